@@ -37,6 +37,9 @@ struct Arguments {
     /// Make disks full or slow, and inject no other fault.
     #[arg(long, conflicts_with = "crawling")]
     sick_disks: bool,
+    /// Damage copies while others fall beyond the reach of the log.
+    #[arg(long, conflicts_with_all = ["crawling", "sick_disks"])]
+    lagging: bool,
     /// Roll the map back undetectably, instead of restoring it from a snapshot.
     #[arg(long)]
     traceless: bool,
@@ -64,6 +67,7 @@ fn main() -> ExitCode {
         cramped,
         crawling,
         sick_disks,
+        lagging,
         traceless,
         plant,
         failures,
@@ -72,6 +76,7 @@ fn main() -> ExitCode {
         let scenario = match (crawling, sick_disks) {
             (true, _) => Scenario::crawling(seed),
             (_, true) => Scenario::sick_disks(seed),
+            _ if lagging => Scenario::lagging(seed),
             _ => Scenario::random(seed),
         };
         let scenario = if cramped { scenario.cramped() } else { scenario };

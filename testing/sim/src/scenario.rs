@@ -266,6 +266,44 @@ impl Scenario {
         self
     }
 
+    /// A cluster whose copies keep falling beyond the log's reach just as others are damaged. The
+    /// last sound copy of some rows or blocks is then often one that must import.
+    pub fn lagging(seed: u64) -> Self {
+        let rng = &mut SmallRng::seed_from_u64(seed.rotate_left(23));
+        let history_bytes = Some(pick(rng, &[2 << 10, 8 << 10, 64 << 10]));
+        let setup = Setup { history_bytes, ..Setup::random(seed) };
+        let damages = [Trouble::DamagedIndexes, Trouble::DamagedBlocks, Trouble::DamagedJournals];
+        let lags = [
+            Trouble::Kill(Disk::Same),
+            Trouble::Crash(Disk::Same),
+            Trouble::Pause,
+            Trouble::Cut(Cut::All),
+            Trouble::Cut(Cut::Incoming),
+            Trouble::Cut(Cut::AllButHeartbeats),
+            Trouble::SlowStore,
+            Trouble::SlowJournal,
+            Trouble::FullDisk,
+            Trouble::Handover,
+            Trouble::Relocation,
+        ];
+        let victims = [Victim::Primary, Victim::Replica, Victim::Other, Victim::Other];
+        let mut faults = Vec::new();
+        for start in [1500, 9500].map(Duration::from_millis) {
+            let at = start + Duration::from_secs(2);
+            let trouble = damages[pick(rng, &[0, 0, 0, 1, 1, 2])];
+            faults.push(InjectedFault { at, lasts: Duration::ZERO, victim: Victim::Any, trouble });
+            for _ in 0..rng.random_range(2..8) {
+                faults.push(InjectedFault {
+                    at: start + millis(rng, &[(0, 2000), (1900, 2500), (2000, 6000)]),
+                    lasts: millis(rng, &[(100, 1000), (1000, 5000)]),
+                    victim: pick(rng, &victims),
+                    trouble: pick(rng, &lags),
+                });
+            }
+        }
+        Self { setup, faults, loses_a_node: false }
+    }
+
     /// A cluster in which nothing goes wrong but that disks are full or slow for a long time.
     pub fn sick_disks(seed: u64) -> Self {
         let setup = Setup::random(seed);

@@ -113,6 +113,13 @@ fn an_import_does_not_replace_the_last_sound_copy_of_a_block_that_is_still_in_th
 }
 
 #[test]
+fn lost_rows_do_not_spread_to_the_last_sound_copy_when_it_imports() {
+    let scenarios = [9_470_455, 9_513_291].map(Scenario::random);
+    let found = sweep(0..2, |at| scenarios[at as usize].clone(), None, 1);
+    assert!(found.failures.is_empty(), "{found}");
+}
+
+#[test]
 fn records_that_are_damaged_on_both_sides_of_a_change_of_epoch_are_repaired() {
     let script = [
         (4000, 100, Victim::Any, Trouble::PowerCut(Disk::Same)),

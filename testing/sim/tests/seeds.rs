@@ -100,6 +100,12 @@ fn a_full_or_slow_disk_stops_no_volume_that_has_two_sound_ones() {
 }
 
 #[test]
+fn copies_that_are_damaged_while_others_lag_all_heal() {
+    let sweep = sweep(0..150, Scenario::lagging, None, 5);
+    assert!(sweep.failures.is_empty(), "{sweep}");
+}
+
+#[test]
 fn a_map_that_goes_back_without_a_trace_breaks_no_promise() {
     // The seeds that restore the map, of the first two thousand.
     let restores = |it: &Scenario| it.faults.iter().any(|it| it.trouble == Trouble::MapRestore);

@@ -255,7 +255,13 @@ impl Node {
                 let snapshot = self.exports.remove(&id)?;
                 StoreEvent::Exported(
                     id,
-                    Chunk { snapshot, last: true, damaged: Vec::new(), body: Bytes::new() },
+                    Chunk {
+                        snapshot,
+                        epoch_ends: Vec::new(),
+                        last: true,
+                        damaged: Vec::new(),
+                        body: Bytes::new(),
+                    },
                 )
             }
             StoreJob::Import(volume, Chunk { snapshot, .. }) => {
@@ -264,7 +270,7 @@ impl Node {
                 let stored = StoredCopy { digested: snapshot, staged, ..StoredCopy::default() };
                 StoreEvent::Imported(volume, stored)
             }
-            StoreJob::Unstage(volume) => StoreEvent::Unstaged(volume, None),
+            StoreJob::Unstage(volume) => StoreEvent::Unstaged(volume, StoredCopy::default()),
             StoreJob::Erase(volume, ..) => StoreEvent::Erased(volume, None),
             StoreJob::EndExport(_)
             | StoreJob::Forfeit(_)

@@ -269,6 +269,12 @@ impl Log {
         }
     }
 
+    /// How far this log is known to match another, whose epochs end at `ends`.
+    pub fn shared_with(&self, ends: &[Position]) -> Index {
+        let shared = |&end: &Position| self.last_within(end).filter(|it| it.epoch == end.epoch);
+        ends.iter().filter_map(shared).map(|position| position.index).max().unwrap_or_default()
+    }
+
     /// The weight of the records in memory after `after`, up to and including `through`.
     pub fn weight(&self, after: Index, through: Index) -> u64 {
         let total = |index: Index| {

@@ -42,6 +42,8 @@ pub(crate) struct Repairs {
     retry_at: Instant,
     /// What the last round found on no reachable copy.
     unrepairable: Option<DamageReport>,
+    /// The copies that have said that they lack all that this one still needs.
+    refused_by: Vec<NodeId>,
     /// The latest request of each other copy, and the job that answers it, once begun.
     requests: BTreeMap<NodeId, (PatchRequest, Option<ExportId>)>,
 }
@@ -88,6 +90,12 @@ impl Repairs {
     pub fn retry_now(&mut self) {
         self.retry_at = Instant(0);
         self.unhelpful.clear();
+        self.refused_by.clear();
+    }
+
+    /// Whether `node` may have a sound version of something that this copy lacks.
+    pub fn may_need(&self, node: NodeId) -> bool {
+        self.is_needed() && !self.refused_by.contains(&node)
     }
 
     pub fn is_needed(&self) -> bool {
@@ -229,6 +237,7 @@ impl VolumeCopy {
             let answers = std::mem::take(&mut repairs.unhelpful);
             let is_nowhere =
                 !answers.is_empty() && answers.values().all(|&has_refused| has_refused);
+            repairs.refused_by = answers.keys().copied().filter(|node| answers[node]).collect();
             repairs.unrepairable = is_nowhere.then_some(report);
             repairs.retry_at = cx.now + repairs.backoff(RETRY_MIN, RETRY_MAX);
             repairs.failed_rounds += u32::from(!answers.is_empty());

@@ -211,9 +211,9 @@ impl<J: Journal> Replicator<J> {
                     copy.handle_import_failed(cx, stored);
                 }
             }
-            StoreEvent::Unstaged(volume, left) => {
+            StoreEvent::Unstaged(volume, stored) => {
                 if let Some(copy) = copies.mark_dirty(volume) {
-                    copy.handle_unstaged(left);
+                    copy.handle_unstaged(stored);
                 }
             }
             StoreEvent::Erased(volume, next) => {

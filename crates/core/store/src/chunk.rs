@@ -23,7 +23,8 @@ use serde::{Deserialize, Serialize};
 use crate::FORMAT;
 use crate::extent::EXTENT_MAX;
 use crate::key::{self, Key, Versioned};
-use crate::lost::KeyRanges;
+use crate::lost::LostRanges;
+use crate::ranges::KeyRanges;
 
 #[derive(Serialize, Deserialize)]
 pub struct Body {
@@ -38,9 +39,16 @@ pub struct Body {
     pub items: Vec<Item<Run>>,
     /// Metadata entries are sent after all inodes.
     pub metadata: Option<Page<MetaKey, Bytes>>,
-    /// The ranges of keys in this chunk whose rows the source has lost. A row's absence there means
-    /// nothing.
-    pub lost: KeyRanges,
+    pub unread: Unread,
+}
+
+/// The ranges of keys in a chunk whose rows the source has lost. A row's absence there means nothing.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Unread {
+    /// No record after `since` has changed these, so the importer keeps its own rows.
+    pub unchanged: KeyRanges,
+    /// The importer's own rows may be out of date, so it inherits the loss.
+    pub lost: LostRanges,
 }
 
 /// `E` stands for an extent: its bytes in a chunk, and its row once they have been stored.
@@ -88,18 +96,18 @@ impl<K, V> Page<K, V> {
 
 impl Body {
     /// Encodes this body as a chunk, and returns the chunk with its checksum.
-    pub fn seal(&self) -> (Chunk, u32) {
+    pub fn seal(&self, epoch_ends: Vec<Position>) -> (Chunk, u32) {
         let header = [[0; 4], FORMAT.to_le_bytes()].concat();
         let mut body = postcard::to_extend(self, header).expect("a vector grows");
         let checksum = crc_fast::crc32_iscsi(&body[4..]);
         body[..4].copy_from_slice(&checksum.to_le_bytes());
         let (snapshot, last, damaged) = (self.snapshot, self.last, self.damaged());
-        (Chunk { snapshot, last, damaged, body: body.into() }, checksum)
+        (Chunk { snapshot, epoch_ends, last, damaged, body: body.into() }, checksum)
     }
 
     fn damaged(&self) -> Vec<Damage> {
         let mut damaged =
-            Vec::from_iter((!self.lost.is_empty()).then_some(Damage::Rows(self.volume)));
+            Vec::from_iter((!self.unread.lost.is_empty()).then_some(Damage::Rows(self.volume)));
         for item in &self.items {
             let Item::File { id, extents, .. } = item else { continue };
             let runs = extents.iter().filter(|run| run.is_damaged);
@@ -156,7 +164,10 @@ mod tests {
     use super::*;
     use crate::{MemoryMedium, Writer};
 
-    const UNSTAGED: StoreEvent = StoreEvent::Unstaged(VolumeId::ROOT, None);
+    fn is_unstaged_in_one_step(writer: &mut Writer<MemoryMedium>) -> bool {
+        let event = writer.unstage(VolumeId::ROOT);
+        matches!(event, Ok(StoreEvent::Unstaged(VolumeId::ROOT, copy)) if copy.staged.is_none())
+    }
 
     fn sample() -> Body {
         let time = Timestamp::default();
@@ -203,7 +214,7 @@ mod tests {
                 Item::Absent(InodeId(4)..InodeId(u64::MAX)),
             ],
             metadata: Some(Page { after: None, rows: metadata, ends: true }),
-            lost: KeyRanges::default(),
+            unread: Unread::default(),
         }
     }
 
@@ -214,7 +225,7 @@ mod tests {
         fn nonsense_under_a_good_checksum_never_panics(
             edits in prop::collection::vec(any::<(prop::sample::Index, u8)>(), 1..4),
         ) {
-            let (sound, _) = sample().seal();
+            let (sound, _) = sample().seal(Vec::new());
             let mut body = sound.body.to_vec();
             for (at, byte) in edits {
                 *at.get_mut(&mut body[8..]) = byte;
@@ -225,10 +236,10 @@ mod tests {
             let mut writer = Writer::open(MemoryMedium::new()).unwrap();
             let imported = writer.import(VolumeId::ROOT, &sound);
             prop_assert!(matches!(imported, Ok(StoreEvent::Imported(..))));
-            prop_assert_eq!(writer.unstage(VolumeId::ROOT), Ok(UNSTAGED));
+            prop_assert!(is_unstaged_in_one_step(&mut writer));
             let chunk = Chunk { body: body.into(), ..sound };
             prop_assert!(writer.import(VolumeId::ROOT, &chunk).is_ok());
-            prop_assert_eq!(writer.unstage(VolumeId::ROOT), Ok(UNSTAGED));
+            prop_assert!(is_unstaged_in_one_step(&mut writer));
         }
     }
 }

@@ -1,11 +1,13 @@
 //! Folds a run of records into their net effect, so that only that is written (R4).
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use emberfs_types::{Change, Damage, Edit, Fragments, InodeId, Record, VolumeId};
 
 use crate::contents::Contents;
 use crate::key::{self, Key, Versioned};
+use crate::lost::LostRanges;
 use crate::{Batch, View};
 
 pub struct Digest {
@@ -33,10 +35,16 @@ impl Digest {
         }
     }
 
-    pub fn fold(&mut self, record: &Record) -> Result<(), Damage> {
+    /// Adds a record, and takes what it removes out of `lost`.
+    pub fn fold(&mut self, record: &Record, lost: &mut LostRanges) -> Result<(), Damage> {
         let (volume, index) = (self.volume, record.position.index);
         let Edit { changes, data } = self.fragments.decode(record).map_err(|_| Damage::Store)?;
         for change in changes {
+            if !lost.is_empty() {
+                for keys in removed_by(volume, &change) {
+                    lost.mark_known(&keys, index);
+                }
+            }
             match change {
                 Change::PutInode(id, inode) => {
                     let value = key::encode(&Versioned { version: index, inode });
@@ -100,5 +108,20 @@ impl Digest {
 
     fn file(&mut self, inode: InodeId) -> &mut Contents {
         self.files.entry(inode).or_default()
+    }
+}
+
+/// The keys that a change leaves without rows.
+fn removed_by(volume: VolumeId, change: &Change) -> Vec<Range<Key>> {
+    match *change {
+        Change::RemoveInode { inode, .. } => key::files(volume, &(inode..inode.next())).into(),
+        Change::RemoveEntry { dir, ref name } => vec![key::only(&key::entry(volume, dir, name))],
+        Change::Punch { inode, start, end } => vec![key::bytes(volume, inode, &(start..end))],
+        Change::RemoveMeta(meta) => vec![key::only(&key::meta(volume, meta))],
+        Change::PutInode(..)
+        | Change::PutEntry { .. }
+        | Change::Write { .. }
+        | Change::PutMeta(..)
+        | Change::Fragmented(_) => Vec::new(),
     }
 }

@@ -12,10 +12,10 @@ use emberfs_types::{
     Chunk, Damage, ExportId, Index, InodeId, Kind, MetaKey, Name, StoreEvent, VolumeId, Wanted,
 };
 
-use crate::chunk::{Body, Item, Page, Run};
+use crate::chunk::{Body, Item, Page, Run, Unread};
 use crate::extent::Extent;
 use crate::key::{self, Key, Table, Versioned};
-use crate::lost::{CopyRow, KeyRanges};
+use crate::lost::{CopyRow, LostRanges};
 use crate::{Rows, View};
 
 /// The size limit of a chunk. Each byte counts as one, and each row as [`ROW_COST`].
@@ -119,14 +119,16 @@ impl Budget {
 
 impl<S: View> Export<S> {
     fn next(&mut self, mut budget: Budget) -> Result<Option<Chunk>, Damage> {
-        let CopyRow { stored: copy, lost } = CopyRow::read(&self.snapshot, self.volume)?;
+        let CopyRow { stored: copy, lost, epoch_ends } =
+            CopyRow::read(&self.snapshot, self.volume)?;
         if !copy.is_readable() {
             return Ok(None);
         }
 
         if self.removals_only && self.place.inode == END {
             let (damaged, body) = Default::default();
-            return Ok(Some(Chunk { snapshot: copy.digested, last: true, damaged, body }));
+            let snapshot = copy.digested;
+            return Ok(Some(Chunk { snapshot, epoch_ends, last: true, damaged, body }));
         }
 
         let mut place = std::mem::take(&mut self.place);
@@ -147,23 +149,23 @@ impl<S: View> Export<S> {
             snapshot: copy.digested,
             last: metadata.as_ref().is_some_and(|page| page.ends),
             follows: self.previous,
-            lost: self.lost_among(&lost, &items, metadata.is_some())?,
+            unread: self.unread_among(&lost, &items, metadata.is_some())?,
             items,
             metadata,
         };
-        let (chunk, checksum) = body.seal();
+        let (chunk, checksum) = body.seal(epoch_ends);
         self.previous = Some(checksum);
         Ok(Some(chunk))
     }
 
     /// The keys whose rows a chunk with these items may wrongly leave out.
-    fn lost_among(
+    fn unread_among(
         &self,
-        lost: &KeyRanges,
+        lost: &LostRanges,
         items: &[Item<Run>],
         has_metadata: bool,
-    ) -> Result<KeyRanges, Damage> {
-        let mut among = KeyRanges::default();
+    ) -> Result<Unread, Damage> {
+        let mut among = Vec::new();
         let keys = |table, inodes: &Range<InodeId>| key::groups(self.volume, table, inodes);
         for item in items.iter().filter(|_| !lost.is_empty()) {
             match item {
@@ -173,26 +175,31 @@ impl<S: View> Export<S> {
                 Item::Directory { id, .. } => {
                     among.extend(lost.within(&keys(Table::Entries, &(*id..id.next()))));
                 }
-                // If an inode's row is lost, we cannot know whether the inode or its contents have
-                // changed.
+                // Without an inode's row, none of its contents are sent. Any change to them would
+                // have changed that row too, so they share its stamp.
                 Item::Absent(inodes) => {
-                    for rows in lost.within(&keys(Table::Inodes, inodes)) {
+                    for (rows, stamp) in lost.within(&keys(Table::Inodes, inodes)) {
                         let first_from = |key: &Key| {
                             key::inode_of(key).map(|id| {
                                 if key.len() > key::GROUP_PREFIX { id.next() } else { id }
                             })
                         };
                         let inodes = first_from(&rows.start)?..first_from(&rows.end)?;
-                        among.extend(
-                            [Table::Entries, Table::Inodes, Table::Extents]
-                                .map(|it| keys(it, &inodes)),
-                        );
+                        among.extend(key::files(self.volume, &inodes).map(|keys| (keys, stamp)));
                     }
                 }
             }
         }
         among.extend(lost.within(&key::meta_range(self.volume, None)).filter(|_| has_metadata));
-        Ok(among)
+        let mut unread = Unread::default();
+        for (keys, stamp) in among {
+            if stamp <= self.since {
+                unread.unchanged.insert(keys, ());
+            } else {
+                unread.lost.insert(keys, stamp);
+            }
+        }
+        Ok(unread)
     }
 
     fn inodes(&self, place: &mut Cursor, budget: &mut Budget) -> Result<Vec<Item<Run>>, Damage> {

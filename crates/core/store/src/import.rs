@@ -13,23 +13,34 @@ use crate::chunk::{Item, Page};
 use crate::contents::Contents;
 use crate::extent::Extent;
 use crate::key::{self, Key, Table};
+use crate::ranges::KeyRanges;
 use crate::stage::Stored;
 use crate::{Batch, Rows, View};
 
+/// Applies an item, but keeps the copy's rows in the `unchanged` ranges. Returns the ranges in which
+/// the item says what rows there are, those included.
 pub fn item(
     view: &impl View,
     batch: &mut impl Batch,
     volume: VolumeId,
     item: &Item<Stored>,
+    unchanged: &KeyRanges,
     has_lost_rows: bool,
-) -> Result<(), Damage> {
+) -> Result<Vec<Range<Key>>, Damage> {
     match item {
-        Item::Absent(inodes) => remove(view, batch, volume, inodes, has_lost_rows),
+        Item::Absent(inodes) => {
+            for keys in unchanged.outside(key::groups(volume, Table::Inodes, inodes)) {
+                let inodes = key::inode_of(&keys.start)?..key::inode_of(&keys.end)?;
+                remove(view, batch, volume, &inodes, has_lost_rows)?;
+            }
+            Ok(key::files(volume, inodes).into())
+        }
         Item::File { id, row, holes, extents } => {
             batch.put(&key::inode(volume, *id), &key::encode(row));
+            let holes: Vec<_> = holes.iter().map(|hole| key::bytes(volume, *id, hole)).collect();
             let mut contents = Contents::default();
-            for hole in holes {
-                contents.punch(hole.clone());
+            for keys in holes.iter().flat_map(|hole| unchanged.outside(hole.clone())) {
+                contents.punch(key::end_of(&keys.start)?..key::end_of(&keys.end)?);
             }
             for extent in extents {
                 contents.punch(extent.span.clone());
@@ -38,7 +49,7 @@ pub fn item(
             for extent in extents {
                 batch.put(&key::extent(volume, *id, extent.span.end), &extent.row);
             }
-            Ok(())
+            Ok(holes)
         }
         Item::Directory { id, row, listing } => {
             batch.put(&key::inode(volume, *id), &key::encode(row));
@@ -46,19 +57,38 @@ pub fn item(
             let rows =
                 rows.map(|(name, entry)| (key::entry(volume, *id, name), key::encode(entry)));
             let keys = key::listing(volume, *id, listing.after.as_ref());
-            replace(view, batch, keys, &rows.collect(), listing.ends)
+            page(view, batch, keys, &rows.collect(), listing.ends, unchanged)
         }
     }
 }
 
+/// As [`item`], for metadata entries.
 pub fn metadata(
     view: &impl View,
     batch: &mut impl Batch,
     volume: VolumeId,
-    page: &Page<MetaKey, Bytes>,
-) -> Result<(), Damage> {
-    let rows = page.rows.iter().map(|(meta, value)| (key::meta(volume, *meta), value.to_vec()));
-    replace(view, batch, key::meta_range(volume, page.after), &rows.collect(), page.ends)
+    entries: &Page<MetaKey, Bytes>,
+    unchanged: &KeyRanges,
+) -> Result<Vec<Range<Key>>, Damage> {
+    let rows = entries.rows.iter().map(|(meta, value)| (key::meta(volume, *meta), value.to_vec()));
+    let keys = key::meta_range(volume, entries.after);
+    page(view, batch, keys, &rows.collect(), entries.ends, unchanged)
+}
+
+/// Unless the page `ends`, it covers `keys` only up to its last row.
+fn page(
+    view: &impl View,
+    batch: &mut impl Batch,
+    mut keys: Range<Key>,
+    rows: &BTreeMap<Key, Vec<u8>>,
+    ends: bool,
+    unchanged: &KeyRanges,
+) -> Result<Vec<Range<Key>>, Damage> {
+    if !ends && let Some((last, _)) = rows.last_key_value() {
+        keys.end = key::following(last);
+    }
+    replace(view, batch, &keys, rows, unchanged)?;
+    Ok(vec![keys])
 }
 
 /// Removes up to `limit` files, starting at `first`, and returns the next file. After the last
@@ -77,7 +107,8 @@ pub fn erase(
     for _ in 0..=limit {
         next = rows.next()?.map(|(key, _)| key::inode_of(key)).transpose()?;
         if next.is_none() {
-            replace(view, batch, key::meta_range(volume, None), &BTreeMap::new(), true)?;
+            let metadata = key::meta_range(volume, None);
+            key::clear(view, batch, key::borrow(&metadata), |_, _, _| Ok(()))?;
             break;
         }
     }
@@ -107,31 +138,29 @@ fn remove(
     Ok(())
 }
 
-/// Makes `wanted` the only rows in `keys`. Unless the page `ends`, the range stops at the last
-/// wanted row. Rows that are already correct are left alone.
+/// Makes `wanted` the only rows in `keys`, but for those in the `kept` ranges. Rows that are already
+/// correct are left alone.
 pub fn replace(
     view: &impl View,
     batch: &mut impl Batch,
-    mut keys: Range<Key>,
+    keys: &Range<Key>,
     wanted: &BTreeMap<Key, Vec<u8>>,
-    ends: bool,
+    kept: &KeyRanges,
 ) -> Result<(), Damage> {
-    if !ends && let Some((last, _)) = wanted.last_key_value() {
-        keys.end = key::following(last);
-    }
     let mut missing: BTreeMap<_, _> = wanted.iter().map(|(key, value)| (&key[..], value)).collect();
     let mut stale = 0;
-    let mut rows = view.scan(key::borrow(&keys));
+    let mut rows = view.scan(key::borrow(keys));
     while let Some((key, value)) = rows.next()? {
         match missing.get(key) {
             Some(&right) if right == value => drop(missing.remove(key)),
             Some(_) => key::remove(batch, key),
-            None if stale < key::POINT_DELETES_MAX => {
+            None if kept.contains(key) => {}
+            None if stale < key::POINT_DELETES_MAX || kept.overlaps(keys) => {
                 stale += 1;
                 key::remove(batch, key);
             }
             None => {
-                batch.delete_range(key::borrow(&keys));
+                batch.delete_range(key::borrow(keys));
                 missing.extend(wanted.iter().map(|(key, value)| (&key[..], value)));
                 break;
             }

@@ -1,7 +1,7 @@
 //! The rows of the shared area. Numbers in keys are big-endian, and values are postcard.
 //!
 //! ```text
-//! 'c' volume                          StoredCopy, and the keys whose rows it has lost
+//! 'c' volume                          CopyRow, which describes the copy
 //! 'f'                                 the format
 //! 's' volume number                   Staged batch, of an import that is staged
 //! 'v' volume 'd' inode cookie name    Entry
@@ -69,8 +69,7 @@ pub fn spare_copy(volume: VolumeId) -> Key {
 
 /// The keys that a volume's rows can have, table by table.
 pub fn tables(volume: VolumeId) -> [Range<Key>; 4] {
-    let [entries, inodes, extents] = [Table::Entries, Table::Inodes, Table::Extents]
-        .map(|table| groups(volume, table, &(InodeId(0)..InodeId(u64::MAX))));
+    let [entries, inodes, extents] = files(volume, &(InodeId(0)..InodeId(u64::MAX)));
     [entries, inodes, meta_range(volume, None), extents]
 }
 
@@ -81,6 +80,11 @@ pub fn groups(volume: VolumeId, table: Table, inodes: &Range<InodeId>) -> Range<
         _ => group(volume, table, inode),
     };
     first(inodes.start)..first(inodes.end)
+}
+
+/// The keys of all rows that these inodes have.
+pub fn files(volume: VolumeId, inodes: &Range<InodeId>) -> [Range<Key>; 3] {
+    [Table::Entries, Table::Inodes, Table::Extents].map(|table| groups(volume, table, inodes))
 }
 
 pub fn staged_rows(volume: VolumeId, number: u64) -> Key {
@@ -132,9 +136,19 @@ pub fn extent(volume: VolumeId, inode: InodeId, end: u64) -> Key {
     join(&[&group(volume, Table::Extents, inode), &end.to_be_bytes()])
 }
 
+/// The range of keys that stands for these bytes of a file.
+pub fn bytes(volume: VolumeId, inode: InodeId, bytes: &Range<u64>) -> Range<Key> {
+    extent(volume, inode, bytes.start)..extent(volume, inode, bytes.end)
+}
+
 /// The least key that is greater than `key`.
 pub fn following(key: &[u8]) -> Key {
     join(&[key, &[0]])
+}
+
+/// The range that holds `key` and no other.
+pub fn only(key: &[u8]) -> Range<Key> {
+    key.into()..following(key)
 }
 
 pub fn borrow(keys: &Range<Key>) -> Range<&[u8]> {

@@ -28,6 +28,7 @@ mod lost;
 mod medium;
 mod memory;
 mod patch;
+mod ranges;
 mod reader;
 mod scrub;
 mod snapshot;
@@ -59,7 +60,7 @@ fn golden() {
         .postcard::<lost::CopyRow>("copy")
         .postcard::<stage::StagedRows>("staged rows")
         .postcard::<chunk::Body>("chunk")
-        .postcard::<lost::KeyRanges>("patch request")
+        .postcard::<ranges::KeyRanges>("patch request")
         .postcard::<patch::Body>("patch")
         .postcard::<Vec<Owner>>("segment summary")
         .text("format", &FORMAT.to_string())

@@ -5,6 +5,11 @@
 //! row that is found within such a range was written after the loss, and is valid. But a lookup
 //! that finds no row there is an error, until another copy has supplied the range.
 //!
+//! Each range has a *stamp*, as an extent has: no record after that index has changed a key of the
+//! range that now has no row. So a copy that has digested up to the stamp still has what this one
+//! lost, and keeps it when it imports from this one. To keep the stamp true, a digest or an import
+//! takes every key that it removes out of the range.
+//!
 //! An extent is keyed by its end. So among extents, a range of keys stands for a range of *bytes*,
 //! from an offset in one file to an offset in another.
 
@@ -14,68 +19,57 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, RwLock};
 
 use emberfs_types::planted::{Bug, is_planted};
-use emberfs_types::{Damage, Staged, StoredCopy, VolumeId};
+use emberfs_types::{Damage, Index, Position, Staged, StoredCopy, VolumeId};
 use serde::{Deserialize, Serialize};
 
 use crate::extent::Extent;
 use crate::key::{self, Key};
+use crate::ranges::KeyRanges;
 use crate::stage::StagedRows;
 use crate::{Address, Batch, FORMAT, Fault, Medium, Owner, Rows, View};
 
-/// Ranges of keys, in order and disjoint. Each lies within one table of one volume.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct KeyRanges(Vec<Range<Key>>);
+/// Removals split a copy's lost ranges into no more than this many. Every digest writes them all.
+const RANGES_MAX: usize = 1024;
 
-impl KeyRanges {
-    pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
-    }
+/// How many epochs' ends a copy remembers.
+const EPOCHS_MAX: usize = 16;
 
-    pub fn iter(&self) -> impl Iterator<Item = &Range<Key>> {
-        self.0.iter()
-    }
+/// Ranges whose rows are lost, with their stamps. Each lies within one table of one volume.
+pub type LostRanges = KeyRanges<Index>;
 
-    /// The parts that lie within `keys`.
-    pub fn within<'a>(&'a self, keys: &'a Range<Key>) -> impl Iterator<Item = Range<Key>> + 'a {
-        let first = self.0.partition_point(|range| range.end <= keys.start);
-        self.0[first..].iter().map_while(|range| intersection(range, keys))
-    }
-
-    pub fn insert(&mut self, keys: Range<Key>) {
-        if !keys.is_empty() {
-            self.remove(&keys);
-            self.0.insert(self.0.partition_point(|range| range.start < keys.start), keys);
+impl LostRanges {
+    /// Notes that at `index`, `keys` have no rows but those that are stored.
+    pub fn mark_known(&mut self, keys: &Range<Key>, index: Index) {
+        match self.overlapping(keys) {
+            [(range, _)]
+                if self.len() >= RANGES_MAX && range.start < keys.start && keys.end < range.end =>
+            {
+                self.insert(range.clone(), index);
+            }
+            _ => self.remove(keys),
         }
     }
-
-    pub fn remove(&mut self, keys: &Range<Key>) {
-        let outside = |range: Range<Key>| {
-            let before = range.start.clone()..range.end.clone().min(keys.start.clone());
-            [before, range.start.max(keys.end.clone())..range.end]
-        };
-        self.0 = self.0.drain(..).flat_map(outside).filter(|range| !range.is_empty()).collect();
-    }
-}
-
-impl Extend<Range<Key>> for KeyRanges {
-    fn extend<I: IntoIterator<Item = Range<Key>>>(&mut self, ranges: I) {
-        ranges.into_iter().for_each(|keys| self.insert(keys));
-    }
-}
-
-fn intersection(a: &Range<Key>, b: &Range<Key>) -> Option<Range<Key>> {
-    let (start, end) = ((&a.start).max(&b.start), (&a.end).min(&b.end));
-    (start < end).then(|| start.clone()..end.clone())
 }
 
 /// The row that describes a copy. Without it all the others are useless, so it is stored twice.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct CopyRow {
     pub stored: StoredCopy,
-    pub lost: KeyRanges,
+    pub lost: LostRanges,
+    /// As in [`Chunk`](emberfs_types::Chunk).
+    pub epoch_ends: Vec<Position>,
 }
 
 impl CopyRow {
+    /// Notes that the next record has been digested.
+    pub fn advance(&mut self, position: Position) {
+        let previous = std::mem::replace(&mut self.stored.digested, position);
+        if previous.epoch != position.epoch && previous.index > Index(0) {
+            self.epoch_ends.insert(0, previous);
+            self.epoch_ends.truncate(EPOCHS_MAX);
+        }
+    }
+
     pub fn read(view: &impl View, volume: VolumeId) -> Result<Self, Damage> {
         let row = view.get(&key::copy(volume), |value| key::decode(value))?;
         Ok(row.transpose()?.unwrap_or_default())
@@ -106,21 +100,21 @@ impl CopyRow {
 pub struct LostRows {
     /// Spares readers the lock on a node that has no damage.
     has_any: AtomicBool,
-    by_volume: RwLock<BTreeMap<VolumeId, Arc<KeyRanges>>>,
+    by_volume: RwLock<BTreeMap<VolumeId, Arc<LostRanges>>>,
 }
 
 impl LostRows {
-    pub fn get(&self, volume: VolumeId) -> Option<Arc<KeyRanges>> {
+    pub fn get(&self, volume: VolumeId) -> Option<Arc<LostRanges>> {
         self.has_any.load(Ordering::Acquire).then_some(())?;
         self.by_volume.read().expect("nothing panics under this lock").get(&volume).cloned()
     }
 
-    pub fn set(&self, volume: VolumeId, lost: KeyRanges) {
+    pub fn set(&self, volume: VolumeId, lost: &LostRanges) {
         if lost.is_empty() && !self.has_any.load(Ordering::Acquire) {
             return;
         }
         let mut by_volume = self.by_volume.write().expect("nothing panics under this lock");
-        by_volume.insert(volume, Arc::new(lost));
+        by_volume.insert(volume, Arc::new(lost.clone()));
         by_volume.retain(|_, lost| !lost.is_empty());
         self.has_any.store(!by_volume.is_empty(), Ordering::Release);
     }
@@ -130,26 +124,24 @@ impl LostRows {
 pub struct Checked<V> {
     view: V,
     volume: VolumeId,
-    lost: Option<Arc<KeyRanges>>,
+    lost: Option<Arc<LostRanges>>,
 }
 
 impl<V: View> Checked<V> {
-    pub fn new(view: V, volume: VolumeId, lost: Option<Arc<KeyRanges>>) -> Self {
+    pub fn new(view: V, volume: VolumeId, lost: Option<Arc<LostRanges>>) -> Self {
         Self { view, volume, lost }
     }
 
     /// Takes a view that never changes, and also returns what it holds of the volume.
     pub fn of_snapshot(snapshot: V, volume: VolumeId) -> Result<(Self, StoredCopy), Damage> {
-        let CopyRow { stored, lost } = CopyRow::read(&snapshot, volume)?;
+        let CopyRow { stored, lost, .. } = CopyRow::read(&snapshot, volume)?;
         Ok((Self::new(snapshot, volume, (!lost.is_empty()).then(|| lost.into())), stored))
     }
 }
 
 impl<V: View> View for Checked<V> {
     fn get<T>(&self, key: &[u8], read: impl FnOnce(&[u8]) -> T) -> Result<Option<T>, Damage> {
-        let is_lost = |lost: &Arc<KeyRanges>| {
-            lost.within(&(key.into()..key::following(key))).next().is_some()
-        };
+        let is_lost = |lost: &Arc<LostRanges>| lost.contains(key);
         match self.view.get(key, read)? {
             None if self.lost.as_ref().is_some_and(is_lost) => Err(Damage::Rows(self.volume)),
             found => Ok(found),
@@ -170,7 +162,7 @@ struct CheckedScan<'a, R> {
     rows: R,
     volume: VolumeId,
     /// The lost ranges if there are any, and the keys that the scan has yet to pass.
-    unseen: Option<(&'a KeyRanges, Range<Key>)>,
+    unseen: Option<(&'a LostRanges, Range<Key>)>,
 }
 
 impl<R: Rows> Rows for CheckedScan<'_, R> {
@@ -182,14 +174,14 @@ impl<R: Rows> Rows for CheckedScan<'_, R> {
             None => unseen.end.clone()..unseen.end.clone(),
         };
         let skipped = std::mem::replace(&mut unseen.start, covered.end)..covered.start;
-        lost.within(&skipped).next().map_or(Ok(row), |_| Err(Damage::Rows(self.volume)))
+        if lost.overlaps(&skipped) { Err(Damage::Rows(self.volume)) } else { Ok(row) }
     }
 }
 
 /// The keys that a row accounts for.
 fn covered_by(key: &[u8], value: &[u8]) -> Result<Range<Key>, Damage> {
     if !key::is_extent(key) {
-        return Ok(key.into()..key::following(key));
+        return Ok(key::only(key));
     }
     let (span, _) = Extent::parse(key, value)?;
     Ok(key::extent(key::volume_of(key)?, key::inode_of(key)?, span.start)..key.into())
@@ -217,10 +209,9 @@ pub fn record_gaps(medium: &impl Medium, gaps: &[Gap]) -> Result<(), Fault> {
     for Gap { after, before } in gaps {
         let start = after.as_ref().map(covered).transpose()?.map_or_else(Key::new, |it| it.end);
         let end = before.as_ref().map(covered).transpose()?;
-        unread.insert(start..end.map_or_else(|| [u8::MAX][..].into(), |it| it.start));
+        unread.insert(start..end.map_or_else(|| [u8::MAX][..].into(), |it| it.start), ());
     }
-    let is_whole =
-        |keys: &Range<&[u8]>| unread.within(&(keys.start.into()..keys.end.into())).next().is_none();
+    let is_whole = |keys: &Range<&[u8]>| !unread.overlaps(&(keys.start.into()..keys.end.into()));
     let copies =
         [key::COPIES, key::SPARE_COPIES].into_iter().find(is_whole).ok_or(Damage::Store)?;
     for (volume, mut copy) in CopyRow::read_all(&view, copies)? {
@@ -228,8 +219,9 @@ pub fn record_gaps(medium: &impl Medium, gaps: &[Gap]) -> Result<(), Fault> {
         if copy.stored.staged == Some(Staged::Whole) && !is_whole(&key::borrow(&staged_batches)) {
             return Err(Damage::Store.into());
         }
+        let stamp = copy.stored.digested.index;
         for table in key::tables(volume).iter().filter(|_| !is_planted(Bug::ForgetLostRows)) {
-            copy.lost.extend(unread.within(table));
+            copy.lost.extend(unread.within(table).map(|(keys, ())| (keys, stamp)));
         }
         copy.write(&mut batch, volume);
     }

@@ -17,7 +17,8 @@ use crate::chunk::Run;
 use crate::contents::Contents;
 use crate::extent::{EXTENT_MAX, Extent};
 use crate::key::{self, Key};
-use crate::lost::{CopyRow, KeyRanges};
+use crate::lost::{CopyRow, LostRanges};
+use crate::ranges::KeyRanges;
 use crate::{Batch, Rows, View, import};
 
 /// The size limit of a patch. Each byte counts as one, and each row as [`ROW_COST`].
@@ -44,7 +45,7 @@ pub fn inspect(
     volume: VolumeId,
     suspects: &[Block],
 ) -> Result<DamageReport, Damage> {
-    let CopyRow { stored, lost: mut wanted } = CopyRow::read(view, volume)?;
+    let CopyRow { stored, lost, .. } = CopyRow::read(view, volume)?;
     let mut blocks = BTreeSet::new();
     for suspect in suspects {
         each_extent(view, &keys_of(volume, suspect), |inode, offset, extent| {
@@ -53,9 +54,11 @@ pub fn inspect(
             true
         })?;
     }
-    wanted.extend(blocks.iter().map(|block| keys_of(volume, block)));
+    let mut wanted = KeyRanges::default();
+    wanted.extend(lost.iter().map(|(keys, _)| (keys.clone(), ())));
+    wanted.extend(blocks.iter().map(|block| (keys_of(volume, block), ())));
     let mut files = BTreeSet::new();
-    for keys in wanted.iter().filter(|keys| !key::is_meta(&keys.start)) {
+    for (keys, ()) in wanted.iter().filter(|(keys, ())| !key::is_meta(&keys.start)) {
         let inodes = key::inode_of(&keys.start)?.0..=key::inode_of(&keys.end)?.0;
         files.extend(inodes.take(FILES_MAX).map(InodeId));
     }
@@ -93,14 +96,14 @@ fn try_read_patch(
     request: &[u8],
     damage: &mut Vec<Damage>,
 ) -> Result<Option<Patch>, Damage> {
-    let CopyRow { stored, lost } = CopyRow::read(snapshot, volume)?;
+    let CopyRow { stored, lost, .. } = CopyRow::read(snapshot, volume)?;
     let Some(mut wanted) = key::decode::<KeyRanges>(request).ok().filter(|_| stored.is_readable())
     else {
         return Ok(None);
     };
-    lost.iter().for_each(|keys| wanted.remove(keys));
+    lost.iter().for_each(|(keys, _)| wanted.remove(keys));
     let (mut body, mut budget) = (Body::default(), PATCH_BUDGET);
-    for keys in wanted.iter() {
+    for (keys, ()) in wanted.iter() {
         if budget == 0 {
             break;
         } else if key::is_extent(&keys.start) {
@@ -185,11 +188,11 @@ impl Body {
         view: &impl View,
         batch: &mut impl Batch,
         volume: VolumeId,
-        lost: &mut KeyRanges,
+        lost: &mut LostRanges,
     ) -> Result<(), Damage> {
         for (keys, rows) in self.rows {
             lost.remove(&keys);
-            import::replace(view, batch, keys, &rows, true)?;
+            import::replace(view, batch, &keys, &rows, &KeyRanges::default())?;
         }
         let mut files = BTreeMap::<InodeId, Contents>::new();
         for (keys, runs) in self.extents {
@@ -207,7 +210,7 @@ impl Body {
 }
 
 fn keys_of(volume: VolumeId, &Block { inode, start, end }: &Block) -> Range<Key> {
-    key::extent(volume, inode, start)..key::extent(volume, inode, end)
+    key::bytes(volume, inode, &(start..end))
 }
 
 /// Calls `visit` with the file, offset and extent of each extent in `keys`, trimmed to that range,

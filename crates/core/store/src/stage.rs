@@ -10,12 +10,12 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use emberfs_types::{Damage, InodeId, MetaKey, VolumeId};
+use emberfs_types::{Damage, Index, InodeId, MetaKey, VolumeId};
 use serde::{Deserialize, Serialize};
 
-use crate::chunk::{Body, Item, Page, Run};
+use crate::chunk::{Body, Item, Page, Run, Unread};
 use crate::extent::Extent;
-use crate::lost::KeyRanges;
+use crate::lost::LostRanges;
 use crate::{Batch, Rows, View, import, key};
 
 /// Keeps a batch small even when every item removes a great deal.
@@ -23,11 +23,16 @@ pub const ITEMS_PER_BATCH: usize = 256;
 
 /// The part of a chunk that is applied in one batch.
 #[derive(Serialize, Deserialize)]
-pub enum StagedRows {
+pub struct StagedRows {
+    contents: StagedContents,
+    /// That of the whole chunk.
+    unread: Unread,
+}
+
+#[derive(Serialize, Deserialize)]
+enum StagedContents {
     Items(Vec<Item<Stored>>),
     Meta(Page<MetaKey, Bytes>),
-    /// See [`Body::lost`]. It is staged before the items that depend on it.
-    Lost(KeyRanges),
 }
 
 /// An extent whose blob has been stored, and the row that it will have.
@@ -43,9 +48,9 @@ impl StagedRows {
         let mut items = body.items.into_iter().map(|item| store(batch, body.volume, item));
         let next_few = || Some(items.by_ref().take(ITEMS_PER_BATCH).collect::<Vec<_>>());
         let lots = std::iter::from_fn(next_few).take_while(|items| !items.is_empty());
-        let lost = (!body.lost.is_empty()).then_some(Self::Lost(body.lost));
-        let rows = lots.map(Self::Items).chain(body.metadata.map(Self::Meta));
-        let staged_batches: Vec<_> = lost.into_iter().chain(rows).collect();
+        let parts = lots.map(StagedContents::Items).chain(body.metadata.map(StagedContents::Meta));
+        let staged_batches: Vec<_> =
+            parts.map(|contents| Self { contents, unread: body.unread.clone() }).collect();
         for (number, staged_rows) in (first..).zip(&staged_batches) {
             batch.put(&key::staged_rows(body.volume, number), &key::encode(staged_rows));
         }
@@ -67,24 +72,39 @@ impl StagedRows {
         Ok(Some((key::number_of(key)?, key::decode(value)?)))
     }
 
-    /// `lost` is the copy's lost ranges, which this may add to.
+    /// Adds the changes to `batch`, and brings the copy's `lost` ranges forward to the `snapshot`.
     pub fn unpack(
         &self,
         view: &impl View,
         batch: &mut impl Batch,
         volume: VolumeId,
-        lost: &mut KeyRanges,
+        snapshot: Index,
+        lost: &mut LostRanges,
     ) -> Result<(), Damage> {
-        match self {
-            Self::Items(items) => items
-                .iter()
-                .try_for_each(|it| import::item(view, batch, volume, it, !lost.is_empty())),
-            Self::Meta(page) => import::metadata(view, batch, volume, page),
-            Self::Lost(inherited) => {
-                lost.extend(inherited.iter().cloned());
-                Ok(())
+        let (unchanged, has_lost_rows) = (&self.unread.unchanged, !lost.is_empty());
+        let mut described = Vec::new();
+        match &self.contents {
+            StagedContents::Items(items) => {
+                for it in items {
+                    described.extend(import::item(
+                        view,
+                        batch,
+                        volume,
+                        it,
+                        unchanged,
+                        has_lost_rows,
+                    )?);
+                }
+            }
+            StagedContents::Meta(page) => {
+                described = import::metadata(view, batch, volume, page, unchanged)?;
             }
         }
+        for keys in described.into_iter().flat_map(|keys| unchanged.outside(keys)) {
+            lost.mark_known(&keys, snapshot);
+        }
+        lost.extend(self.unread.lost.iter().cloned());
+        Ok(())
     }
 
     pub fn discard(&self, batch: &mut impl Batch) -> Result<(), Damage> {
@@ -96,7 +116,8 @@ impl StagedRows {
 
     /// The extents whose blobs it owns, and their files.
     pub fn extents(&self) -> impl Iterator<Item = (InodeId, &Stored)> {
-        let items = if let Self::Items(items) = self { &items[..] } else { &[] };
+        let items =
+            if let StagedContents::Items(items) = &self.contents { &items[..] } else { &[] };
         let files = items.iter().filter_map(|item| match item {
             Item::File { id, extents, .. } => Some((*id, extents)),
             _ => None,

@@ -17,12 +17,12 @@ use emberfs_types::{
 use crate::chunk::Body;
 use crate::digest::Digest;
 use crate::extent::Extent;
-use crate::lost::{CopyRow, KeyRanges, LostRows};
+use crate::lost::{CopyRow, LostRows};
 use crate::stage::{ITEMS_PER_BATCH, StagedRows};
 use crate::{Batch, Fault, Medium, Move, Reader, View, import, key, patch};
 
 /// The version of the layout of rows, and of chunks.
-pub const FORMAT: u32 = 4;
+pub const FORMAT: u32 = 5;
 
 /// A step of unstaging costs about as much as a digest, so that other volumes get their turns.
 const BATCHES_PER_STEP: usize = 4;
@@ -43,7 +43,7 @@ pub enum OpenError {
 /// Digests and imports.
 pub struct Writer<M> {
     medium: M,
-    copies: BTreeMap<VolumeId, StoredCopy>,
+    copies: BTreeMap<VolumeId, CopyRow>,
     lost: Arc<LostRows>,
     imports: BTreeMap<VolumeId, Import>,
     /// For each copy with staged batches, a lower bound on their numbers. Without it, every step
@@ -73,15 +73,14 @@ struct Import {
 impl<M: Medium> Writer<M> {
     /// Opens a medium, which may be empty.
     pub fn open(medium: M) -> Result<Self, OpenError> {
-        let (mut copies, lost) = (BTreeMap::new(), Arc::<LostRows>::default());
         let view = medium.view();
         let format = view.get(key::FORMAT, |value| key::decode(value))?.transpose()?;
         if let Some(format) = format.filter(|&format| format != FORMAT) {
             return Err(OpenError::Format(format));
         }
-        for (volume, row) in CopyRow::read_all(&view, key::COPIES)? {
-            copies.insert(volume, row.stored);
-            lost.set(volume, row.lost);
+        let (copies, lost) = (CopyRow::read_all(&view, key::COPIES)?, Arc::<LostRows>::default());
+        for (&volume, row) in &copies {
+            lost.set(volume, &row.lost);
         }
         drop(view);
         let labelled = format.is_some();
@@ -96,37 +95,37 @@ impl<M: Medium> Writer<M> {
 
     /// The state of each volume's copy.
     pub fn stored(&self) -> BTreeMap<VolumeId, StoredCopy> {
-        self.copies.clone()
+        self.copies.iter().map(|(&volume, row)| (volume, row.stored)).collect()
     }
 
     /// The digested positions, which become durable with the medium's next flush.
     pub fn digested(&self) -> Vec<(VolumeId, Position)> {
-        self.copies.iter().map(|(&volume, copy)| (volume, copy.digested)).collect()
+        self.copies.iter().map(|(&volume, row)| (volume, row.stored.digested)).collect()
     }
 
     /// Folds in committed records. Any that are digested already are skipped.
     pub fn digest(&mut self, volume: VolumeId, records: &[Record]) -> Result<StoreEvent, Fault> {
         self.unless_broken(|this| {
-            let mut copy = this.copy(volume);
-            assert!(copy.is_readable(), "digesting into unreadable volume {volume}");
+            let mut row = this.row(volume);
+            assert!(row.stored.is_readable(), "digesting into unreadable volume {volume}");
             assert!(
                 !records.last().is_some_and(Record::is_between_fragments),
                 "fragments would be lost"
             );
             this.imports.remove(&volume);
             let mut digest = Digest::new(volume);
-            let known = copy.digested.index;
+            let known = row.stored.digested.index;
             for record in records.iter().skip_while(|record| record.position.index <= known) {
-                let expected = copy.digested.index.next();
+                let expected = row.stored.digested.index.next();
                 assert_eq!(record.position.index, expected, "a gap in volume {volume}");
-                digest.fold(record)?;
-                copy.digested = record.position;
+                digest.fold(record, &mut row.lost)?;
+                row.advance(record.position);
             }
             let medium = this.medium.clone();
             let mut batch = medium.batch();
             digest.apply(&medium.view(), &mut batch)?;
-            this.commit(batch, volume, copy)?;
-            Ok(StoreEvent::Digested(volume, copy.digested))
+            this.commit(batch, volume, row)?;
+            Ok(StoreEvent::Digested(volume, this.copy(volume).digested))
         })
     }
 
@@ -139,26 +138,24 @@ impl<M: Medium> Writer<M> {
                 return Ok(StoreEvent::ImportFailed(volume, this.copy(volume)));
             };
             let Chunk { snapshot, last, .. } = *chunk;
-            let copy = if last {
-                StoredCopy {
-                    digested: snapshot,
-                    staged: Some(Staged::Whole),
-                    ..StoredCopy::default()
-                }
-            } else {
-                StoredCopy { staged: Some(Staged::Part(snapshot.index)), ..this.copy(volume) }
-            };
+            let mut row = this.row(volume);
+            row.stored.staged = Some(Staged::Part(snapshot.index));
+            if last {
+                let staged = Some(Staged::Whole);
+                row.stored = StoredCopy { digested: snapshot, staged, ..StoredCopy::default() };
+                row.epoch_ends.clone_from(&chunk.epoch_ends);
+            }
             let medium = this.medium.clone();
             let mut batch = medium.batch();
             let first = this.imports.get(&volume).map_or(0, |import| import.staged_batches);
             let staged_batches = StagedRows::pack(&mut batch, body, first);
-            this.commit(batch, volume, copy)?;
+            this.commit(batch, volume, row)?;
             if last {
                 this.imports.remove(&volume);
             } else {
                 this.imports.insert(volume, Import { checksum, staged_batches });
             }
-            Ok(StoreEvent::Imported(volume, copy))
+            Ok(StoreEvent::Imported(volume, this.copy(volume)))
         })
     }
 
@@ -175,12 +172,14 @@ impl<M: Medium> Writer<M> {
             for _ in 0..BATCHES_PER_STEP {
                 if !this.take_staged_rows(volume, copy, disposal)? {
                     let medium = this.medium.clone();
-                    this.commit(medium.batch(), volume, StoredCopy { staged: None, ..copy })?;
+                    let mut row = this.row(volume);
+                    row.stored.staged = None;
+                    this.commit(medium.batch(), volume, row)?;
                     this.unstaged.remove(&volume);
                     break;
                 }
             }
-            Ok(StoreEvent::Unstaged(volume, this.copy(volume).staged))
+            Ok(StoreEvent::Unstaged(volume, this.copy(volume)))
         })
     }
 
@@ -216,7 +215,7 @@ impl<M: Medium> Writer<M> {
             let next = import::erase(&medium.view(), &mut batch, volume, first, ITEMS_PER_BATCH)?;
             let stored = StoredCopy { incomplete: Some(held), ..StoredCopy::default() };
             // An import that follows describes every row afresh.
-            this.commit_row(batch, volume, CopyRow { stored, lost: KeyRanges::default() })?;
+            this.commit(batch, volume, CopyRow { stored, ..CopyRow::default() })?;
             Ok(StoreEvent::Erased(volume, next))
         })
     }
@@ -234,9 +233,9 @@ impl<M: Medium> Writer<M> {
             let fits = |patch: &&Patch| stored.is_readable() && patch.snapshot == stored.digested;
             if let Some(body) = patch.filter(fits).and_then(|patch| patch::Body::open(&patch.body))
             {
-                let (mut batch, mut lost) = (medium.batch(), this.lost_ranges(volume));
-                body.apply(&medium.view(), &mut batch, volume, &mut lost)?;
-                this.commit_row(batch, volume, CopyRow { stored, lost })?;
+                let (mut batch, mut row) = (medium.batch(), this.row(volume));
+                body.apply(&medium.view(), &mut batch, volume, &mut row.lost)?;
+                this.commit(batch, volume, row)?;
             }
             let report = patch::inspect(&medium.view(), volume, suspects)?;
             Ok(StoreEvent::Inspected(volume, report.into()))
@@ -275,18 +274,25 @@ impl<M: Medium> Writer<M> {
         else {
             return Ok(false);
         };
-        let mut lost = self.lost_ranges(volume);
+        let mut row = CopyRow { stored: copy, ..self.row(volume) };
+        let snapshot = copy.incomplete.unwrap_or(copy.digested.index);
         match disposal {
-            Disposal::Unpack => staged_rows.unpack(&view, &mut batch, volume, &mut lost)?,
+            Disposal::Unpack => {
+                staged_rows.unpack(&view, &mut batch, volume, snapshot, &mut row.lost)?;
+            }
             Disposal::Discard => staged_rows.discard(&mut batch)?,
         }
-        self.commit_row(batch, volume, CopyRow { stored: copy, lost })?;
+        self.commit(batch, volume, row)?;
         self.unstaged.insert(volume, number + 1);
         Ok(true)
     }
 
     fn copy(&self, volume: VolumeId) -> StoredCopy {
-        self.copies.get(&volume).copied().unwrap_or_default()
+        self.copies.get(&volume).map(|row| row.stored).unwrap_or_default()
+    }
+
+    fn row(&self, volume: VolumeId) -> CopyRow {
+        self.copies.get(&volume).cloned().unwrap_or_default()
     }
 
     /// Whether this is the next chunk, and importing it would make the copy equal to the snapshot.
@@ -302,20 +308,7 @@ impl<M: Medium> Writer<M> {
             && previous.is_some() == copy.staged.is_some()
     }
 
-    fn lost_ranges(&self, volume: VolumeId) -> KeyRanges {
-        self.lost.get(volume).map(Arc::unwrap_or_clone).unwrap_or_default()
-    }
-
     fn commit(
-        &mut self,
-        batch: impl Batch,
-        volume: VolumeId,
-        stored: StoredCopy,
-    ) -> Result<(), Fault> {
-        self.commit_row(batch, volume, CopyRow { stored, lost: self.lost_ranges(volume) })
-    }
-
-    fn commit_row(
         &mut self,
         mut batch: impl Batch,
         volume: VolumeId,
@@ -327,8 +320,8 @@ impl<M: Medium> Writer<M> {
         row.write(&mut batch, volume);
         batch.commit()?;
         self.labelled = true;
-        self.copies.insert(volume, row.stored);
-        self.lost.set(volume, row.lost);
+        self.lost.set(volume, &row.lost);
+        self.copies.insert(volume, row);
         Ok(())
     }
 

@@ -4,10 +4,11 @@ mod support;
 
 use emberfs_store::{Address, Batch, Gap, Medium, MemoryMedium, OpenError, Worker};
 use emberfs_types::{
-    Block, Chunk, Cookie, Damage, DamageReport, ExportId, Index, InodeId, Kind, Name, Query,
+    Block, Chunk, Cookie, Damage, DamageReport, Epoch, ExportId, Index, InodeId, Kind, Name, Query,
     StoreEvent, StoreJob, Wanted,
 };
 use rand::rngs::SmallRng;
+use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
 use support::{History, VOLUME, export, unstage};
 
@@ -265,6 +266,120 @@ fn lost_rows_are_never_taken_for_absent_through_digests_and_imports_and_are_repa
             assert_eq!(disk.usage(), (3, 0), "seed {seed} leaks");
         }
     }
+}
+
+/// A copy that has digested the first `count` records, and has then lost a few rows at random.
+fn losing_rows(history: &History, count: usize, rng: &mut SmallRng) -> (MemoryMedium, Worker) {
+    let disk = MemoryMedium::new();
+    let digest = StoreJob::Digest(VOLUME, history.records[..count].to_vec());
+    Worker::open(disk.clone()).unwrap().run(digest);
+    let keys = disk.keys();
+    let first = rng.random_range(1..keys.len() - 1);
+    let before = keys.get(first + rng.random_range(1..30)).cloned();
+    disk.lose_rows(&Gap { after: Some(keys[first].clone()), before }).unwrap();
+    (disk.clone(), Worker::open(disk).unwrap())
+}
+
+/// Brings `behind` up to `source`, in chunks of any size.
+fn import(behind: &mut Worker, source: &mut Worker, rng: &mut SmallRng) {
+    let digested = behind.stored().remove(&VOLUME).unwrap_or_default().digested;
+    source.set_chunk_bytes(1 << rng.random_range(0..20));
+    assert!(export(source, since(digested.index)).iter().all(|chunk| takes(behind, chunk)));
+}
+
+/// One copy loses rows, a second inherits the loss, and the third imports from the second.
+#[test]
+fn the_last_sound_copy_of_some_rows_keeps_them_when_it_imports() {
+    for seed in 0..300 {
+        let rng = &mut SmallRng::seed_from_u64(seed);
+        let mut history = History::random(rng, 120);
+        let (loss, (_, mut last_sound)) = (history.end(), copy_of(&history));
+        let (_, mut hurt) = losing_rows(&history, history.records.len(), rng);
+        let mut heir = Worker::open(MemoryMedium::new()).unwrap();
+        import(&mut heir, &mut hurt, rng);
+        history.grow(rng, 80);
+        assert_eq!(hurt.run(history.after(loss)), heir.run(history.after(loss)));
+
+        import(&mut last_sound, if rng.random() { &mut heir } else { &mut hurt }, rng);
+        assert!(!last_sound.stored()[&VOLUME].has_lost_rows, "seed {seed}");
+        history.check(&last_sound.reader(), history.records.len());
+        for mut copy in [hurt, heir] {
+            assert!((0..20).any(|_| is_sound(&repair(&mut copy, &mut last_sound))), "seed {seed}");
+            history.check(&copy.reader(), history.records.len());
+        }
+    }
+}
+
+/// Every copy has lost rows, each at another position. So most imports keep some rows, inherit some
+/// losses, and change rows that the importer has lost itself.
+#[test]
+fn copies_that_have_all_lost_rows_never_give_a_wrong_answer_after_importing_from_each_other() {
+    for seed in 0..200 {
+        let rng = &mut SmallRng::seed_from_u64(seed);
+        let mut history = History::random(rng, 100);
+        let mut copies = [(); 3].map(|()| losing_rows(&history, rng.random_range(20..100), rng));
+        for round in 0..6 {
+            copies[1..].shuffle(rng);
+            let [(_, source), (_, behind), _] = &mut copies;
+            history.grow(rng, 15);
+            source.run(history.after(Index(0)));
+            if round % 2 == 0 {
+                // An import that forfeits is broken off first.
+                let digested = behind.stored()[&VOLUME].digested.index;
+                source.set_chunk_bytes(2000);
+                let chunks = export(source, since(digested));
+                let count = rng.random_range(0..chunks.len());
+                assert!(chunks[..count].iter().all(|chunk| takes(behind, chunk)));
+                behind.run(StoreJob::Forfeit(VOLUME));
+                while unstage(behind) {}
+                history.grow(rng, 15);
+                source.run(history.after(Index(0)));
+            }
+            import(behind, source, rng);
+            assert_never_wrong(behind, &copy_of(&history).1);
+            copies.swap(0, 1);
+        }
+        let ((disk, copy), mut sound) = (&mut copies[0], copy_of(&history).1);
+        assert!((0..20).any(|_| is_sound(&repair(copy, &mut sound))), "seed {seed}");
+        history.check(&copy.reader(), history.records.len());
+        copy.run(StoreJob::Erase(VOLUME, history.end(), InodeId(0)));
+        assert_eq!(disk.usage(), (3, 0), "seed {seed} leaks");
+    }
+}
+
+#[test]
+fn a_removal_among_lost_rows_is_never_undone_by_an_import_however_many_there_are() {
+    let rng = &mut SmallRng::seed_from_u64(1);
+    let mut history = History::default();
+    let dir = history.create(Kind::Directory);
+    (0..3000).for_each(|number| history.link(dir, name(number), dir));
+    let ((disk, _), (_, mut behind)) = (copy_of(&history), copy_of(&history));
+    let keys = disk.keys();
+    disk.lose_rows(&Gap { after: Some(keys[1].clone()), before: Some(keys[3002].clone()) })
+        .unwrap();
+
+    let (loss, mut hurt) = (history.end(), Worker::open(disk).unwrap());
+    (0..2000).for_each(|number| history.unlink(dir, name(number)));
+    hurt.run(history.after(loss));
+    import(&mut behind, &mut hurt, rng);
+    let found = |number| behind.reader().entry(VOLUME, dir, &name(number));
+    assert!((0..1000).all(|number| found(number) == Ok(None)));
+    assert!((1000..2000).all(|number| !matches!(found(number), Ok(Some(_)))));
+    assert!((2000..3000).all(|number| found(number) != Ok(None)));
+    assert!(behind.stored()[&VOLUME].has_lost_rows, "the list of ranges has no bound");
+}
+
+#[test]
+fn an_export_says_where_epochs_ended_even_if_the_source_has_only_imported_them() {
+    let rng = &mut SmallRng::seed_from_u64(1);
+    let mut history = History::random(rng, 30);
+    for (at, record) in history.records.iter_mut().enumerate() {
+        record.position.epoch = Epoch(1 + (at as u64 / 10).min(2));
+    }
+    let mut source = Worker::open(MemoryMedium::new()).unwrap();
+    import(&mut source, &mut copy_of(&history).1, rng);
+    let ends = [19, 9].map(|at| history.records[at].position);
+    assert_eq!(export(&mut source, Wanted::default())[0].epoch_ends, ends);
 }
 
 #[test]

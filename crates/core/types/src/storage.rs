@@ -266,6 +266,9 @@ pub struct Wanted {
 pub struct Chunk {
     /// The position of the snapshot that is being exported.
     pub snapshot: Position,
+    /// Where the last few epochs before the snapshot's ended, latest first. They tell the importer
+    /// how much of its own log is committed.
+    pub epoch_ends: Vec<Position>,
     /// Whether this is the last chunk.
     pub last: bool,
     /// What the source could not read. The importer inherits this damage, and then repairs it.
@@ -324,8 +327,8 @@ pub enum StoreEvent {
     /// A chunk was malformed, out of order or of too old a snapshot. Its import has ended, and the
     /// copy is as described.
     ImportFailed(VolumeId, StoredCopy),
-    /// A step of unstaging has been done, and this is what is left.
-    Unstaged(VolumeId, Option<Staged>),
+    /// A step of unstaging has been done, and the copy is now as described.
+    Unstaged(VolumeId, StoredCopy),
     /// Some files have been erased. The next job should start at this inode, if any are left.
     Erased(VolumeId, Option<InodeId>),
     /// A [`StoreJob::Repair`] has ended.

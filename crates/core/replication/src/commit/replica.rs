@@ -117,12 +117,6 @@ impl VolumeCopy {
                 self.skip_to(cx, previous);
             } else if append.is_oldest {
                 self.imports.fall_behind(previous.index);
-                // The primary's oldest position is committed, and so is all of its epoch before it.
-                // A disk that is short of space needs the import's removals more than a digest.
-                let last = self.log.last();
-                if !cx.disk.is_space_low() && last.epoch == previous.epoch && last < previous {
-                    self.committed = last.index;
-                }
             }
             let hint = self.log.last_within(previous).unwrap_or(self.log.base());
             cx.send(from, self.volume, Topic::Mismatch(Mismatch { epoch, round, hint }));

@@ -156,9 +156,17 @@ impl VolumeCopy {
         if cx.is_live(change.incoming) && !health.is_sick() {
             change.heard = cx.now;
         }
+        // Only members repair each other, so a copy stays while it may have the last sound version of
+        // a block or row (R18).
+        let is_outgoing_needed =
+            self.repairs.may_need(change.outgoing) && !cx.given_up.contains(&change.outgoing);
+        // The learner first repairs whatever this copy can supply.
+        let condition =
+            if self.repairs.is_needed() { Condition::Damaged } else { Condition::Sound };
         let is_ready = leading.peer(change.incoming).is_some_and(|learner| {
             health.space == SpaceLevel::Ample
-                && is_fit(cx, learner, Condition::Damaged)
+                && !is_outgoing_needed
+                && is_fit(cx, learner, condition)
                 && learner.is_close(&self.log)
         });
         let (old, new) = (Some(change.incoming), Some(change.outgoing));

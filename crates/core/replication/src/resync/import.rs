@@ -14,13 +14,17 @@
 //! only the removal of files, from time to time, and forfeits its old state to do so.
 //!
 //! What is damaged at the source arrives as damaged, and is then repaired like any other damage. So
-//! one bad block never keeps a copy from catching up.
+//! one bad block never keeps a copy from catching up. But this copy may have the last sound version
+//! of that block or those rows, perhaps only in its log (R18). An import leaves alone what has not
+//! changed since the copy's digested position, so the copy first digests every record of its log
+//! that the snapshot shows to be committed.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use emberfs_types::{
-    Chunk, Epoch, ExportId, Index, Instant, NodeId, Position, Staged, StoreJob, StoredCopy, Wanted,
+    Chunk, Damage, Epoch, ExportId, Index, Instant, NodeId, Position, Staged, StoreJob, StoredCopy,
+    Wanted,
 };
 
 use crate::context::Cx;
@@ -167,10 +171,7 @@ impl VolumeCopy {
         if primary.is_some() && self.imports.failures == 0 {
             self.imports.current.take_if(|it| it.received == 0 && Some(it.source) != primary);
         }
-        // The log is digested first. It may hold the last sound copy of a block that the source
-        // would send as damaged (R18).
-        let is_undigested = self.area.offered < self.log.boundary_at_or_before(self.committed);
-        let is_ready = is_full || !is_undigested || !self.area.is_readable();
+        let is_ready = !self.has_undigested_commits();
         if is_ready && !self.is_area_busy() && self.area.staged.is_none() && self.map.has_read() {
             let retry_at = (self.imports.failed + RETRY).max(self.removals_due(cx));
             if now < retry_at {
@@ -193,6 +194,12 @@ impl VolumeCopy {
             cx.send(import.source, self.volume, import.fetch(self.epoch, applied, again));
         }
         import.held_until.front().map_or(import.ask_at, |&until| until.min(import.ask_at))
+    }
+
+    /// Whether the log has committed records that must be digested before an import.
+    fn has_undigested_commits(&self) -> bool {
+        self.area.is_readable()
+            && self.area.offered < self.log.boundary_at_or_before(self.committed)
     }
 
     /// How far the other copies have committed, if that is beyond the end of this copy's log.
@@ -254,7 +261,14 @@ impl VolumeCopy {
         if !is_expected || *import.export.get_or_insert(part.export) != part.export {
             return;
         }
+        let ends = [&[part.chunk.snapshot][..], &part.chunk.epoch_ends].concat();
+        self.committed = self.committed.max(self.log.shared_with(&ends));
         import.early.insert(part.number, part.chunk);
+        if self.has_undigested_commits() {
+            // The import starts again as soon as they have been digested.
+            (self.imports.current, self.imports.removals_began) = (None, Instant(0));
+        }
+        let Some(import) = &mut self.imports.current else { return };
         while let Some(chunk) = import.early.remove(&import.received) {
             import.received += 1;
             if chunk.last && import.wanted.removals_only {
@@ -333,8 +347,12 @@ impl VolumeCopy {
         }
     }
 
-    pub fn handle_unstaged(&mut self, left: Option<Staged>) {
-        (self.area.staged, self.imports.is_unstaging) = (left, false);
+    pub fn handle_unstaged(&mut self, stored: StoredCopy) {
+        (self.area.staged, self.imports.is_unstaging) = (stored.staged, false);
+        // After a restart, nothing else says that the import has passed on a loss.
+        if stored.has_lost_rows {
+            self.repairs.note(Damage::Rows(self.volume));
+        }
     }
 }
 

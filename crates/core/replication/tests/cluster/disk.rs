@@ -177,7 +177,7 @@ impl Contents {
         Patch { snapshot: self.stored.digested, body: body.into() }
     }
 
-    fn unstage(&mut self) -> Option<Staged> {
+    fn unstage(&mut self) -> StoredCopy {
         let staged = self.stored.staged.expect("there is something to unstage");
         for _ in 0..BATCHES_PER_STEP {
             if let Some(staged_rows) =
@@ -187,7 +187,7 @@ impl Contents {
             }
         }
         self.stored.staged.take_if(|_| self.staged_batches.is_empty());
-        self.stored.staged
+        self.stored
     }
 
     fn forfeit(&mut self) {
@@ -297,7 +297,10 @@ impl FakeStore {
         wanted.since = Index(end as u64);
         let mut body = postcard::to_stdvec(&(start, &snapshot.prints[start..end])).unwrap();
         body.resize(body.len() + self.padding, 0);
-        let chunk = Chunk { snapshot: snapshot.stored.digested, last, damaged, body: body.into() };
+        let epochs = snapshot.prints.chunk_by(|a, b| a.0.epoch == b.0.epoch).rev().skip(1);
+        let epoch_ends = epochs.map(|prints| prints[prints.len() - 1].0).collect();
+        let snapshot = snapshot.stored.digested;
+        let chunk = Chunk { snapshot, epoch_ends, last, damaged, body: body.into() };
         vec![StoreEvent::Exported(id, chunk)]
     }
 

@@ -268,7 +268,7 @@ pub fn export<M: Medium>(source: &mut Worker<M>, wanted: Wanted) -> Vec<Chunk> {
 /// Takes one step of unstaging, and says whether there is more to do.
 pub fn unstage<M: Medium>(worker: &mut Worker<M>) -> bool {
     match worker.run(StoreJob::Unstage(VOLUME))[..] {
-        [StoreEvent::Unstaged(VOLUME, left)] => left.is_some(),
+        [StoreEvent::Unstaged(VOLUME, copy)] => copy.staged.is_some(),
         ref other => panic!("{other:?}"),
     }
 }

@@ -115,7 +115,7 @@ impl Store {
         loop {
             self.service.submit(StoreJob::Unstage(VOLUME));
             let event = self.wait(|event| matches!(event, StoreEvent::Unstaged(..)));
-            if event == StoreEvent::Unstaged(VOLUME, None) {
+            if matches!(event, StoreEvent::Unstaged(VOLUME, copy) if copy.staged.is_none()) {
                 return;
             }
         }

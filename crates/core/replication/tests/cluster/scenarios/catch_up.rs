@@ -7,7 +7,7 @@ use emberfs_types::{
 use super::{
     V, expect_identical_copies, expect_primary, longest_stall, running, running_with, status,
 };
-use crate::world::{A, B, C, FOUNDERS, Setup, World, ms};
+use crate::world::{A, B, C, D, FOUNDERS, Setup, World, ms};
 
 fn stored(world: &mut World, node: NodeId) -> StoredCopy {
     world.node(node).disk.store.now[&V].stored
@@ -280,4 +280,81 @@ fn a_copy_that_was_away_repairs_what_both_others_have_lost() {
     world.start(C);
     world.run(ms(10_000));
     expect_identical_copies(&mut world);
+}
+
+/// A cluster in which `C` is down, and its journal has the last sound copy of a file. It does not
+/// know that the record is committed, and the others have gone far beyond it.
+fn with_last_sound_copy_in_a_log(has_new_epoch: bool) -> World {
+    let mut world = running();
+    let file = InodeId(status(&world, C).committed.0);
+    world.crash(C);
+    assert!(stored(&mut world, C).digested.index.0 < file.0);
+    if has_new_epoch {
+        world.act(A, |core, now| core.hand_over(now, V, B)).unwrap().unwrap();
+    }
+    world.run(ms(5000));
+    for node in [A, B] {
+        world.damage(node, V, file);
+    }
+    world
+}
+
+#[test]
+fn an_import_does_not_replace_the_last_sound_copy_of_a_block_in_a_log_of_an_earlier_epoch() {
+    let mut world = with_last_sound_copy_in_a_log(true);
+    world.start(C);
+    world.run(ms(10_000));
+    assert!(status(&world, C).bytes_imported > 0);
+    expect_identical_copies(&mut world);
+}
+
+#[test]
+fn a_disk_that_is_short_of_space_keeps_the_last_sound_copy_of_a_block_in_its_log() {
+    for level in [SpaceLevel::Low, SpaceLevel::Full] {
+        let mut world = with_last_sound_copy_in_a_log(false);
+        world.start(C);
+        world.act(C, |core, now| core.handle_event(now, Event::Store(StoreEvent::Space(level))));
+        world.run(ms(10_000));
+        assert!(status(&world, C).bytes_imported > 0);
+        world.set_space_low(C, false);
+        world.run(ms(10_000));
+        expect_identical_copies(&mut world);
+    }
+}
+
+#[test]
+fn a_replica_is_not_replaced_while_it_may_have_the_last_sound_copy_of_a_block() {
+    let mut world = with_last_sound_copy_in_a_log(false);
+    world.act(A, |core, now| core.replace_copy(now, V, C, D)).unwrap().unwrap();
+    world.run(ms(10_000));
+    world.start(C);
+    world.run(ms(15_000));
+    assert_eq!(world.map[&V].copies, [A, B, D]);
+    expect_identical_copies(&mut world);
+}
+
+#[test]
+fn a_lost_block_does_not_hold_up_the_replacement_of_a_replica_that_lacks_it_or_is_given_up() {
+    for is_given_up in [false, true] {
+        let mut world = running();
+        world.each(|world, node| world.damage(node, V, InodeId(1)));
+        if is_given_up {
+            world.crash(C);
+            world.run(ms(2000));
+            world.act(A, |core, now| core.give_up_on(now, C));
+        }
+        world.act(A, |core, now| core.replace_copy(now, V, C, D)).unwrap().unwrap();
+        world.run_until(ms(5000), |world| world.map[&V].copies == [A, B, D]).unwrap();
+    }
+}
+
+#[test]
+fn lost_rows_that_came_with_an_import_are_noticed_after_a_restart() {
+    let mut world = catching_up(false);
+    world.run_until(ms(10_000), |world| !stored(world, C).is_readable()).unwrap();
+    world.crash(C);
+    world.start(C);
+    // The loss is recorded only as the import is put in place.
+    world.node(C).disk.store.now.get_mut(&V).unwrap().stored.has_lost_rows = true;
+    world.run_until(ms(3000), |world| status(world, C).has_lost_rows).unwrap();
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use emberfs_replication::{Notice, Output, RoleName};
 use emberfs_types::{
     Event, Incarnation, Index, Instant, MapEvent, MapRequest, NodeId, Placement, Position, Record,
-    StoreEvent, StoreJob, VolumeId,
+    StoreEvent, StoreJob, StoredCopy, VolumeId,
 };
 use rand::Rng;
 
@@ -123,7 +123,7 @@ impl World {
         }
         self.record_durable(id);
         for event in events {
-            if let StoreEvent::Unstaged(volume, None) = &event
+            if let StoreEvent::Unstaged(volume, StoredCopy { staged: None, .. }) = &event
                 && let Contents { stored, prints, .. } = &self.nodes[&id].disk.store.now[volume]
                 && stored.is_readable()
             {
