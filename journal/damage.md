@@ -108,7 +108,41 @@ Of 1.1 million fresh seeds at 7748951, eight failed because of damage. All eight
 | 7169309, 7748330 | A copy that refilled a gap in its journal took a deposed primary's uncommitted records, which displaced its own committed ones. | It stops at the first record that conflicts. |
 | 7891000, 8025550 | An import replaced a sound block, still in the importer's log, with the source's damaged one. | The log is digested before the import. |
 | 8030076 | A repair waited out a backoff from before the copy had left. | It starts again after an import. |
-| 7392631, 7742607, 8008026 | One copy lost rows, and both others fell beyond the log's reach before it was repaired. | Not fixed: see [known-issues.md](../docs/known-issues.md). |
+| 7392631, 7742607, 8008026 | One copy lost rows, and both others fell beyond the log's reach before it was repaired. | Lost ranges have stamps, as the next section says. |
 
 Four more seeds had one call of about 2.5 s, because a primary's shared area hung unnoticed. Handing over after 4 s without a digest fixed them in the
 simulator. We left that change out, because a burst can also hold up digestion for seconds, and we had not tried it on real nodes.
+
+## An import must keep the last sound version
+
+One copy lost rows, a second imported from it and inherited the loss, and the two went on committing. The third
+had the rows, but by then it had to import too. The source could not say whether those rows had changed, so the
+third copy dropped them. About 1 seed in 300,000 did this.
+
+| option | why not, or why |
+| --- | --- |
+| Refuse a source that has lost rows | The last sound copy has no other source, so it would never catch up. |
+| Keep the log until the repair | A loss that nobody can repair would fill the journal, and stop the volume. |
+| Keep the importer's rows wherever the source has lost its own | Rows that were removed since would come back. |
+| Give each lost range a stamp | Chosen. Extents already have one, which is why damaged blocks did not spread in this way. |
+
+The stamp is the digested index at the time of the loss. A row that is written later speaks for itself, but a removal
+leaves no trace, so digests and imports take what they remove out of the range. The list of ranges is written with every
+digest, and so has a bound. At the bound, a removal advances its range's stamp instead, which is always safe.
+
+The stamp helps only an importer that has digested that far. Some other copy has flushed that far, because the record
+was committed, but after a restart it does not know how much of its log is committed. Our first rule trusted a log that
+ended in the epoch of the primary's oldest record, and a takeover defeated that. Now the shared area remembers where its
+last 16 epochs ended, and each chunk carries the list. An importer that learns of more committed records digests them and
+starts again. That costs one chunk, and it replaced the first rule and its exception for a disk that is low on space.
+
+`emberfs-sim --lagging` aims at these cases, and failed in 3 of 5,000 seeds before the change. With every request for
+a patch dropped until the faults had ended, it failed in 21 of 2,000. That also found or confirmed three more faults:
+
+- A replica could be replaced while it had the last sound version, and only members repair each other. The replacement
+  now waits until the primary is sound, or that replica has said that it cannot help or has been given up.
+- A new copy could become a member before it had repaired what it had inherited. It now waits, if the primary is sound.
+- A copy that restarted while it put an import in place did not notice the loss that it had inherited, until a read met it.
+
+A journal now also remembers a damaged record that *began* an epoch. Without that, a log that had lost the first two
+records of an epoch took a deposed primary's record in place of the first, and could no longer be completed.

@@ -164,16 +164,16 @@ impl Log {
         let (before, rest) = self.detached.split_at(count);
         // One primary makes one record for each index, so neighbours of one epoch belong together.
         let connects = before.last().is_some_and(|record| record.position == after)
-            || integrity.damaged_epoch_ends.contains(&Some(after))
+            || integrity.damaged_epoch_bounds.contains(&Some(after))
             || rest.first().is_some_and(|record| record.position.epoch == after.epoch);
         if connects { rest } else { &[] }
     }
 
-    /// How many of another copy's `records` this log can take without giving up detached records
-    /// of a more advanced log. The other copy may be a deposed primary, whose last records were
-    /// never committed, while the detached ones were.
+    /// How many of another copy's `records` this log can take without departing from the more
+    /// advanced log that it had before the damage. The other copy may be a deposed primary, whose
+    /// last records were never committed, while the damaged and detached ones were.
     pub fn count_compatible(&self, records: &[Record], integrity: &Integrity) -> usize {
-        if self.last_detached() <= records.last().map(|record| record.position) {
+        if integrity.damaged_through <= records.last().map(|record| record.position) {
             return records.len();
         }
         let position_in = |records: &[Record], index: Index| {
@@ -186,7 +186,10 @@ impl Log {
                 position_in(records, next) == Some(neighbour)
                     || !self.detached_after(position, integrity).is_empty()
             };
-            position_in(&self.detached, position.index).is_none_or(|own| own == position)
+            let is_superseded_by =
+                |own: &Position| own.index <= position.index && own.epoch > position.epoch;
+            !integrity.damaged_epoch_bounds.iter().flatten().any(is_superseded_by)
+                && position_in(&self.detached, position.index).is_none_or(|own| own == position)
                 && position_in(&self.detached, next).is_none_or(precedes)
         };
         records.iter().take_while(is_compatible).count()

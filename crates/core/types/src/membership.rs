@@ -98,8 +98,9 @@ pub struct Integrity {
     pub checkpoint: Index,
     /// Records in the journal were damaged, and the log ended at this position before that.
     pub damaged_through: Option<Position>,
-    /// The first few damaged records that ended an epoch. Only these show what the next one followed.
-    pub damaged_epoch_ends: [Option<Position>; 4],
+    /// The first few damaged records that began or ended an epoch. Only these show which of the
+    /// other copies' records belong in the gaps.
+    pub damaged_epoch_bounds: [Option<Position>; 4],
 }
 
 impl CopyMetadata {

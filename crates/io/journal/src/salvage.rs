@@ -53,16 +53,15 @@ pub(crate) fn salvage(
     let position_at = |address| {
         replay.bodies.get(&address).map_or_else(|| damaged[&address], |record| record.position)
     };
-    let mut epoch_ends = BTreeMap::<VolumeId, Vec<Position>>::new();
-    for (volume, _, records) in replay.live.volumes() {
+    let mut epoch_bounds = BTreeMap::<VolumeId, Vec<Position>>::new();
+    // After an unknown entry, two records that are found together may never have been neighbours.
+    for (volume, _, records) in replay.live.volumes().filter(|_| resumed.is_none()) {
         let records: Vec<u64> = records.collect();
-        for pair in records.windows(2).filter(|pair| damaged.contains_key(&pair[0])) {
-            let (end, next) = (position_at(pair[0]), position_at(pair[1]));
-            // After an unknown entry, the two may never have been neighbours.
-            if end.epoch != next.epoch && resumed.is_none() {
-                epoch_ends.entry(volume).or_default().push(end);
-            }
-        }
+        let epochs = records.chunk_by(|&a, &b| position_at(a).epoch == position_at(b).epoch);
+        let mut bounds: Vec<_> = epochs.flat_map(|it| [it[0], it[it.len() - 1]]).collect();
+        bounds.dedup();
+        epoch_bounds
+            .insert(volume, bounds.iter().filter_map(|it| damaged.get(it)).copied().collect());
     }
     let ends = replay.live.volumes().map(|(id, _, records)| (id, records.last().map(position_at)));
     let ends: BTreeMap<VolumeId, Option<Position>> = ends.collect();
@@ -77,8 +76,8 @@ pub(crate) fn salvage(
         let integrity = &mut metadata.integrity;
         integrity.is_complete &= resumed.as_ref().is_none_or(|it| it.contains(volume));
         integrity.damaged_through = integrity.damaged_through.max(ends[volume]);
-        let mut epoch_ends = epoch_ends.remove(volume).into_iter().flatten();
-        integrity.damaged_epoch_ends = std::array::from_fn(|_| epoch_ends.next());
+        let mut epoch_bounds = epoch_bounds.remove(volume).into_iter().flatten();
+        integrity.damaged_epoch_bounds = std::array::from_fn(|_| epoch_bounds.next());
     }
     Ok(Recovery { copies, damage: Some(Damaged::Entries(places)) })
 }

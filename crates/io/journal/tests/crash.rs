@@ -407,6 +407,31 @@ fn a_copy_keeps_knowing_what_damage_may_have_cost_it() {
 }
 
 #[test]
+fn a_copy_remembers_the_damaged_records_that_began_or_ended_an_epoch() {
+    let (mut log, ..) = open(SimMedium::new(SIZE), 1);
+    let placement = Placement::default();
+    let (membership, unclean_elections) = (Membership::from(&placement), Vec::new());
+    let (volume, integrity) = (placement.volume, Integrity::default());
+    let metadata = CopyMetadata { placement, membership, unclean_elections, integrity };
+    log.append(volume, &JournalEntry::CopyMetadata(metadata.into())).unwrap();
+    let mut positions = Vec::new();
+    for (index, epoch) in (1..).zip([1, 1, 2, 2, 2, 2]) {
+        let mut record = record(0, index, 4032);
+        record.position.epoch = Epoch(epoch);
+        positions.push(record.position);
+        settle(&mut log);
+        log.append(volume, &JournalEntry::Record(record)).unwrap();
+    }
+    settle(&mut log);
+    let mut disk = log.medium().clone();
+    (2..=4).for_each(|index| disk.damage(RING_START + index * PAGE + 500));
+    let (log, _) = open_or_salvage(disk, 2);
+    let copies = Log::open(log.medium().crashed(1), 3).unwrap().1.copies;
+    let bounds = copies[&volume].metadata.as_ref().unwrap().integrity.damaged_epoch_bounds;
+    assert_eq!(bounds, [Some(positions[1]), Some(positions[2]), None, None]);
+}
+
+#[test]
 fn an_unknown_version_is_refused() {
     let mut disk = open(SimMedium::new(SIZE), 1).0.medium().clone();
     for label in LABELS {

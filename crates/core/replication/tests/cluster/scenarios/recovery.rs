@@ -258,7 +258,7 @@ fn records_that_are_damaged_on_both_sides_of_a_change_of_epoch_are_repaired() {
         let copy = world.node(node).disk.journal.durable.get_mut(&V).unwrap();
         let integrity = &mut copy.metadata.as_mut().unwrap().integrity;
         integrity.damaged_through = Some(stream[2].position);
-        integrity.damaged_epoch_ends[0] = epoch_end;
+        integrity.damaged_epoch_bounds[0] = epoch_end;
     }
     for record in &stream {
         world.oracles.get_mut(&V).unwrap().record_committed(print(record));
@@ -310,5 +310,36 @@ fn filling_one_gap_does_not_cost_the_records_beyond_the_next() {
     world.each(World::crash);
     world.each(World::start);
     expect_primary(&mut world, &FOUNDERS, LEASE_TERM + ms(500));
+    expect_identical_copies(&mut world);
+}
+
+/// Only `B`'s log can be completed: `C` lacks a record that both others have digested.
+#[test]
+fn a_log_that_has_lost_the_first_two_records_of_an_epoch_refuses_a_deposed_primarys() {
+    let mut world = World::unstarted(1, Setup::default());
+    world.backdate(Epoch(2));
+    world.has_lost_a_disk = true;
+    let stream = [(1, 1), (1, 2), (2, 3), (2, 4), (2, 5)].map(|(epoch, at)| record(epoch, at, 8));
+    lay_down(&mut world, A, [stream[1].clone(), record(1, 3, 8)]);
+    lay_down(&mut world, B, [stream[1].clone(), stream[4].clone()]);
+    lay_down(&mut world, C, stream[1..].to_vec());
+    for node in [A, B] {
+        world.node(node).disk.store.run(StoreJob::Digest(V, stream[..2].to_vec()));
+    }
+    for (node, damaged) in [(B, 2), (C, 0)] {
+        let copy = world.node(node).disk.journal.durable.get_mut(&V).unwrap();
+        let integrity = &mut copy.metadata.as_mut().unwrap().integrity;
+        integrity.damaged_through = Some(stream[4].position);
+        integrity.damaged_epoch_bounds[0] = Some(stream[damaged].position);
+    }
+    for record in &stream {
+        world.oracles.get_mut(&V).unwrap().record_committed(print(record));
+    }
+    world.start(A);
+    world.start(B);
+    world.run(2 * LEASE_TERM);
+    world.start(C);
+    expect_primary(&mut world, &[B], LEASE_TERM + ms(500));
+    world.run(ms(1000));
     expect_identical_copies(&mut world);
 }
