@@ -87,9 +87,12 @@ The spare copies of tables were not flushed at first, as if a power cut and dama
 The audit flips a byte in every table *after* a power cut, and most nodes that it struck lost their whole
 shared area. The newest tables are the small ones, and their copies were still in the page cache. One bad
 block in such a table covers both rows that describe a copy. A test with six tables failed 40 times of 40,
-and none once each copy was flushed before it got its name. A table is still without a copy from when RocksDB
-adds it until the checkpoint ends, or until the next housekeeping if a compaction made it. The spare
-copy of the manifest is still not flushed.
+and none once each copy was flushed before it got its name. The manifest's copy is now flushed too.
+
+A table has no copy from when RocksDB adds it until the checkpoint ends, and RocksDB's C interface has no hook
+that runs in between. So the manifest's copy is extended only after its tables have been copied, and an index that
+cannot be rebuilt is rolled back to that copy. The journal still has the records of a checkpoint that never ended.
+If the table came from a compaction, its inputs are gone, and what their spare copies lack counts as lost rows.
 
 ## Evidence
 

@@ -133,10 +133,9 @@ impl Disk {
     pub(crate) fn refresh_spares(&self) {
         // 256 KiB, but for a very small disk.
         let bytes_min = self.0.segment_bytes as usize / 256;
-        // The lock is held to the end, so that it also keeps two threads from copying tables at once.
-        let mut spare_manifest = lock(&self.0.spare_manifest);
-        let manifest = spare_manifest.refresh(self.0.index.path());
-        if let Err(error) = spare_tables::refresh(&self.0.index, bytes_min).and(manifest) {
+        let copy_tables = || spare_tables::refresh(&self.0.index, bytes_min);
+        // The lock also keeps two threads from copying tables at once.
+        if let Err(error) = lock(&self.0.spare_manifest).refresh(self.0.index.path(), copy_tables) {
             tracing::debug!(%error, "cannot copy a file of the index");
         }
     }

@@ -18,7 +18,7 @@ use rustix::fs::{CWD, RenameFlags, renameat_with};
 use crate::config::{Config, Sizes, index_options};
 use crate::disk::{INDEX, is_damage, open_error, put_usage};
 use crate::segments::Usage;
-use crate::{Disk, OpenError, next_aside, spare_tables, summary, sync_parent};
+use crate::{Disk, OpenError, next_aside, spare_manifest, spare_tables, summary, sync_parent};
 
 /// While this file exists, the index must be rebuilt before it is used.
 const REQUEST: &str = "rebuild-index";
@@ -40,6 +40,19 @@ pub fn is_rebuild_requested(dir: &Path) -> bool {
 
 /// Replaces the index of a closed store. If rows were lost, the old one is kept for the operator.
 pub fn rebuild(dir: &Path, config: &Config, sizes: Sizes) -> Result<(), OpenError> {
+    match copy_index(dir, config, sizes) {
+        Err(OpenError::Damaged(why)) if spare_manifest::roll_back(&dir.join(INDEX))? => {
+            tracing::warn!(
+                why,
+                "cannot rebuild the index, so its last checkpoint is tried instead"
+            );
+            copy_index(dir, config, sizes)
+        }
+        copied => copied,
+    }
+}
+
+fn copy_index(dir: &Path, config: &Config, sizes: Sizes) -> Result<(), OpenError> {
     let (index, draft) = (dir.join(INDEX), dir.join(DRAFT));
     let mut options = index_options(config, sizes).map_err(io::Error::other)?;
     if draft.exists() {

@@ -3,6 +3,11 @@
 //! Without those two files no row can be read. And RocksDB takes a manifest whose end is missing
 //! for an older one, and deletes the newer tables. So both are restored before every start.
 //!
+//! The copy lists only tables that have spare copies too. A crash can leave the manifest itself with
+//! a newer table that has none. If damage to that table ruins the index, the index is [rolled
+//! back](roll_back) to the copy. That loses nothing: a checkpoint ends only after it has been copied,
+//! so the journal still has the table's records.
+//!
 //! A manifest only grows. Its copy is a series of pieces: first its name, and then its bytes.
 //!
 //! ```text
@@ -18,7 +23,7 @@ use std::path::Path;
 
 use emberfs_store::checksum;
 
-use crate::spare_tables::{SPARES, overwrite};
+use crate::spare_tables::{SPARES, overwrite, write_spare};
 
 /// The copy's name, among the spare copies of the tables.
 pub const SPARE_MANIFEST: &str = "manifest";
@@ -33,8 +38,13 @@ pub struct SpareManifest {
 }
 
 impl SpareManifest {
-    /// Copies what is new. The copy is not flushed: what a crash leaves of it is still a prefix.
-    pub fn refresh(&mut self, index: &Path) -> io::Result<()> {
+    /// Copies what is new, once `copy_tables` has copied the tables that this lists. It does so even
+    /// if that fails.
+    pub fn refresh(
+        &mut self,
+        index: &Path,
+        copy_tables: impl FnOnce() -> io::Result<()>,
+    ) -> io::Result<()> {
         let name = fs::read_to_string(index.join("CURRENT"))?.trim_end().to_owned();
         let mut manifest = File::open(index.join(&name))?;
         let is_new = name != self.name;
@@ -44,39 +54,58 @@ impl SpareManifest {
             add_piece(&mut pieces, name.as_bytes());
         }
         manifest.seek(SeekFrom::Start(self.copied))?;
-        if manifest.read_to_end(&mut bytes)? == 0 {
-            return Ok(());
+        manifest.read_to_end(&mut bytes)?;
+        let tables = copy_tables();
+        if bytes.is_empty() {
+            return tables;
         }
         add_piece(&mut pieces, &bytes);
-        fs::create_dir_all(index.join(SPARES))?;
-        let path = index.join(SPARES).join(SPARE_MANIFEST);
-        let spare = File::options().write(true).create(true).truncate(is_new).open(path)?;
-        spare.write_all_at(&pieces, self.len)?;
+        if is_new {
+            write_spare(index, SPARE_MANIFEST, &pieces)?;
+            File::open(index.join(SPARES))?.sync_all()?;
+        } else {
+            let spare =
+                File::options().write(true).open(index.join(SPARES).join(SPARE_MANIFEST))?;
+            spare.write_all_at(&pieces, self.len)?;
+            spare.sync_data()?;
+        }
         self.name = name;
         self.copied += bytes.len() as u64;
         self.len += pieces.len() as u64;
-        Ok(())
+        tables
     }
 }
 
 /// Writes the copy over the manifest and `CURRENT`, where they differ. The index must be closed.
 pub fn restore(index: &Path) -> io::Result<()> {
-    let spare = fs::read(index.join(SPARES).join(SPARE_MANIFEST)).unwrap_or_default();
-    let mut rest = &spare[..];
-    let mut pieces = std::iter::from_fn(|| take_piece(&mut rest));
-    let Some(name) = pieces.next().and_then(|name| str::from_utf8(name).ok()) else {
-        return Ok(());
-    };
-    let bytes = pieces.collect::<Vec<_>>().concat();
+    let Some((name, bytes)) = read(index) else { return Ok(()) };
     let number = |name: &str| name.strip_prefix("MANIFEST-")?.parse::<u64>().ok();
     let names = fs::read_dir(index)?.map(|entry| Ok(entry?.file_name()));
     let names = names.collect::<io::Result<Vec<_>>>()?;
-    let is_stale = names.iter().any(|it| it.to_str().and_then(number) > number(name));
-    if is_stale || bytes.is_empty() {
+    if names.iter().any(|it| it.to_str().and_then(number) > number(&name)) {
         return Ok(());
     }
-    overwrite(&index.join(name), 0, &bytes)?;
+    overwrite(&index.join(&name), 0, &bytes)?;
     overwrite(&index.join("CURRENT"), 0, format!("{name}\n").as_bytes())
+}
+
+/// Makes the copy the index's manifest, even if it is older. Returns false if there is no copy. The
+/// index must be closed.
+pub fn roll_back(index: &Path) -> io::Result<bool> {
+    let Some((name, bytes)) = read(index) else { return Ok(false) };
+    fs::write(index.join(&name), bytes)?;
+    fs::write(index.join("CURRENT"), format!("{name}\n"))?;
+    Ok(true)
+}
+
+/// The name of the manifest that was copied, and as much of it as is sound.
+fn read(index: &Path) -> Option<(String, Vec<u8>)> {
+    let spare = fs::read(index.join(SPARES).join(SPARE_MANIFEST)).ok()?;
+    let mut rest = &spare[..];
+    let mut pieces = std::iter::from_fn(|| take_piece(&mut rest));
+    let name = str::from_utf8(pieces.next()?).ok()?.to_owned();
+    let bytes = pieces.collect::<Vec<_>>().concat();
+    (!bytes.is_empty()).then_some((name, bytes))
 }
 
 fn add_piece(pieces: &mut Vec<u8>, bytes: &[u8]) {

@@ -51,17 +51,18 @@ pub fn refresh(index: &DB, bytes_min: usize) -> io::Result<()> {
         let (offset, mut end) = ((size - len) as u64, vec![0; len]);
         File::open(index.path().join(name))?.read_exact_at(&mut end, offset)?;
         let spare = checksum::prepend(&[&offset.to_le_bytes()[..], &end].concat());
-        let draft = index.path().join(DRAFT);
-        write_flushed(&draft, &spare).inspect_err(|_| drop(fs::remove_file(&draft)))?;
-        fs::rename(draft, spares.join(name))?;
+        write_spare(index.path(), name, &spare)?;
     }
     if has_new { File::open(spares)?.sync_all() } else { Ok(()) }
 }
 
-fn write_flushed(path: &Path, bytes: &[u8]) -> io::Result<()> {
-    let mut file = File::create(path)?;
-    file.write_all(bytes)?;
-    file.sync_data()
+/// Creates or replaces a spare copy atomically. The caller flushes the directory.
+pub fn write_spare(index: &Path, name: &str, bytes: &[u8]) -> io::Result<()> {
+    let draft = index.join(DRAFT);
+    let mut file = File::create(&draft)?;
+    let written = file.write_all(bytes).and_then(|()| file.sync_data());
+    written.inspect_err(|_| drop(fs::remove_file(&draft)))?;
+    fs::rename(draft, index.join(SPARES).join(name))
 }
 
 /// Writes each sound copy over its table, if they differ. The index must be closed.

@@ -413,6 +413,37 @@ fn a_small_table_is_restored_from_its_spare_copy() {
     }
 }
 
+#[test]
+fn damage_to_a_table_that_a_crash_has_left_without_a_spare_copy_costs_only_that_checkpoint() {
+    let harms: [&dyn Fn(&Path); 3] = [
+        &|table| flip(table, 30),
+        &|table| flip(table, fs::metadata(table).unwrap().len() - 3),
+        &|table| fs::remove_file(table).unwrap(),
+    ];
+    for harm in harms {
+        let (dir, (mut history, boxes)) = (tempfile::tempdir().unwrap(), mailboxes(3, 5000));
+        let mut store = Store::start(dir.path());
+        store.digest(&history);
+        store.checkpoint();
+        let (checkpoint, spares) = (history.end(), dir.path().join("shared/index/spare"));
+        let earlier = dir.path().join("earlier");
+        run(Command::new("cp").arg("-r").arg(&spares).arg(&earlier));
+        history.append(boxes[0], 5000);
+        store.digest(&history);
+        store.checkpoint();
+        drop(store);
+        fs::remove_dir_all(&spares).unwrap();
+        fs::rename(earlier, spares).unwrap();
+
+        harm(files(dir.path(), "index", ".sst").iter().max().unwrap());
+        let mut store = Store::start(dir.path());
+        let stored = store.stored[&VOLUME];
+        assert_eq!((stored.digested.index, stored.has_lost_rows), (checkpoint, false));
+        store.digest(&history);
+        store.check(&history);
+    }
+}
+
 /// The disk has 8 GiB, since a smaller one keeps smaller spare copies. Its image is sparse.
 #[test]
 fn a_flipped_byte_in_every_table_after_a_power_cut_costs_only_those_blocks() {
@@ -449,6 +480,8 @@ fn a_flipped_byte_in_every_table_after_a_power_cut_costs_only_those_blocks() {
         for table in files(&disk.path(), "index", ".sst") {
             flip(&table, 10 + fs::metadata(&table).unwrap().len() * percent / 100);
         }
+        let manifest = files(&disk.path(), "index", "MANIFEST").pop().unwrap();
+        flip(&manifest, fs::metadata(&manifest).unwrap().len() * (99 - percent) / 100);
         request_rebuild(&disk.path().join("shared")).unwrap();
 
         let mut store = Store::start(&disk.path());
