@@ -38,6 +38,13 @@ const EPOCHS_MAX: usize = 16;
 pub type LostRanges = KeyRanges<Index>;
 
 impl LostRanges {
+    /// Adds a range. Where rows have been lost twice, only the later stamp is true of both losses.
+    pub fn add(&mut self, keys: &Range<Key>, stamp: Index) {
+        let later: Vec<_> = self.within(keys).filter(|&(_, other)| other > stamp).collect();
+        self.insert(keys.clone(), stamp);
+        self.extend(later);
+    }
+
     /// Notes that at `index`, `keys` have no rows but those that are stored.
     pub fn mark_known(&mut self, keys: &Range<Key>, index: Index) {
         match self.overlapping(keys) {
@@ -221,7 +228,7 @@ pub fn record_gaps(medium: &impl Medium, gaps: &[Gap]) -> Result<(), Fault> {
         }
         let stamp = copy.stored.digested.index;
         for table in key::tables(volume).iter().filter(|_| !is_planted(Bug::ForgetLostRows)) {
-            copy.lost.extend(unread.within(table).map(|(keys, ())| (keys, stamp)));
+            unread.within(table).for_each(|(keys, ())| copy.lost.add(&keys, stamp));
         }
         copy.write(&mut batch, volume);
     }

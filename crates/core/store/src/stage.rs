@@ -103,7 +103,7 @@ impl StagedRows {
         for keys in described.into_iter().flat_map(|keys| unchanged.outside(keys)) {
             lost.mark_known(&keys, snapshot);
         }
-        lost.extend(self.unread.lost.iter().cloned());
+        self.unread.lost.iter().for_each(|(keys, stamp)| lost.add(keys, *stamp));
         Ok(())
     }
 

@@ -347,6 +347,37 @@ fn copies_that_have_all_lost_rows_never_give_a_wrong_answer_after_importing_from
     }
 }
 
+/// The heir's own loss has a later stamp than the one that it inherits from the next staged batch.
+#[test]
+fn rows_that_are_lost_while_an_import_is_installed_do_not_bring_back_overwritten_bytes() {
+    let lose_extents = |disk: &MemoryMedium| {
+        let keys = disk.keys();
+        let inode = keys.iter().rfind(|key| key[0] == b'v' && key[5] == b'i').cloned();
+        disk.lose_rows(&Gap { after: inode, before: keys.last().cloned() }).unwrap();
+        Worker::open(disk.clone()).unwrap()
+    };
+    let (mut history, file) = one_file(1000);
+    let ((disk, _), (_, mut behind), loss) = (copy_of(&history), copy_of(&history), history.end());
+    let mut hurt = lose_extents(&disk);
+    (0..20).for_each(|number| history.write(file, number * 10_000, 1000));
+    hurt.run(history.after(loss));
+
+    let heir_disk = MemoryMedium::new();
+    let mut heir = Worker::open(heir_disk.clone()).unwrap();
+    hurt.set_chunk_bytes(1000);
+    for chunk in export(&mut hurt, since(Index(0))) {
+        heir.run(StoreJob::Import(VOLUME, chunk));
+    }
+    assert!(unstage(&mut heir));
+    heir = lose_extents(&heir_disk);
+    while unstage(&mut heir) {}
+
+    assert!(export(&mut heir, since(loss)).iter().all(|chunk| takes(&mut behind, chunk)));
+    let query = Query::Bytes { inode: file, offset: 0, len: 8 };
+    let [found, expected] = [&behind, &hurt].map(|copy| copy.reader().fetch(VOLUME, &query));
+    assert!(found.is_err() || found == expected, "{found:?} instead of {expected:?}");
+}
+
 #[test]
 fn a_removal_among_lost_rows_is_never_undone_by_an_import_however_many_there_are() {
     let rng = &mut SmallRng::seed_from_u64(1);
