@@ -132,6 +132,8 @@ third copy dropped them. About 1 seed in 300,000 did this.
 The stamp is the digested index at the time of the loss. A row that is written later speaks for itself, but a removal
 leaves no trace, so digests and imports take what they remove out of the range. The list of ranges is written with every
 digest, and so has a bound. At the bound, a removal advances its range's stamp instead, which is always safe.
+A stamp must never go back. A review found a read of overwritten bytes, where a copy lost rows in the middle of an import and
+then inherited an older stamp for the same range.
 
 The stamp helps only an importer that has digested that far. Some other copy has flushed that far, because the record
 was committed, but after a restart it does not know how much of its log is committed. Our first rule trusted a log that
@@ -143,7 +145,8 @@ starts again. That costs one chunk, and it replaced the first rule and its excep
 a patch dropped until the faults had ended, it failed in 21 of 2,000. That also found or confirmed three more faults:
 
 - A replica could be replaced while it had the last sound version, and only members repair each other. The replacement
-  now waits until the primary is sound, or that replica has said that it cannot help or has been given up.
+  now waits up to 4 s for the primary to be sound, or for that replica to say that it cannot help, and is then abandoned.
+  At first it waited for ever, and a review showed that one lost block then kept a dead or full replica in place. Those are now exempt.
 - A new copy could become a member before it had repaired what it had inherited. It now waits, if the primary is sound.
 - A copy that restarted while it put an import in place did not notice the loss that it had inherited, until a read met it.
 

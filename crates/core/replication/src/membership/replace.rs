@@ -25,6 +25,7 @@ use crate::election::handover::is_fit;
 use crate::message::{Condition, RecoveryState};
 
 /// A learner that is unreachable, or whose disk is sick, for this long is given up, unless it is too late.
+/// So is one that has waited this long for the outgoing copy to help with a repair.
 const LEARNER_TIMEOUT: Duration = Duration::from_secs(4);
 
 /// How often a replacement is re-examined when no input triggers that.
@@ -36,7 +37,7 @@ pub(crate) struct Replacement {
     /// Whether the volume is to be handed over to the new node afterwards.
     pub is_move: bool,
     phase: Phase,
-    /// When the incoming copy was last known to be alive and on a sound disk.
+    /// When the incoming copy was last alive, on a sound disk, and not waiting for the outgoing one.
     heard: Instant,
 }
 
@@ -153,22 +154,23 @@ impl VolumeCopy {
         let Role::Leading(leading) = &mut self.role else { return Instant::NEVER };
         let Some(mut change) = leading.replacement.take() else { return Instant::NEVER };
         let health = cx.health_of(change.incoming);
-        if cx.is_live(change.incoming) && !health.is_sick() {
-            change.heard = cx.now;
-        }
-        // Only members repair each other, so a copy stays while it may have the last sound version of
-        // a block or row (R18).
-        let is_outgoing_needed =
-            self.repairs.may_need(change.outgoing) && !cx.given_up.contains(&change.outgoing);
         // The learner first repairs whatever this copy can supply.
         let condition =
             if self.repairs.is_needed() { Condition::Damaged } else { Condition::Sound };
-        let is_ready = leading.peer(change.incoming).is_some_and(|learner| {
+        let is_fit = leading.peer(change.incoming).is_some_and(|learner| {
             health.space == SpaceLevel::Ample
-                && !is_outgoing_needed
                 && is_fit(cx, learner, condition)
                 && learner.is_close(&self.log)
         });
+        // Only members repair each other, so a copy stays while it may have the last sound version of
+        // a block or row (R18). But one that is dead or sick must be replaceable (R19).
+        let has_failed = !cx.is_live(change.outgoing) || cx.health_of(change.outgoing).is_sick();
+        let is_outgoing_needed =
+            self.repairs.may_need(change.outgoing) && (change.is_move || !has_failed);
+        let is_ready = is_fit && !is_outgoing_needed;
+        if cx.is_live(change.incoming) && !health.is_sick() && is_ready == is_fit {
+            change.heard = cx.now;
+        }
         let (old, new) = (Some(change.incoming), Some(change.outgoing));
         let (own, version) = (self.log.flushed(), Some(self.members.current().version));
         let is_recorded = |outsider| {
@@ -185,7 +187,14 @@ impl VolumeCopy {
         change.phase = match change.phase {
             Phase::Learning if cx.now - change.heard > LEARNER_TIMEOUT => {
                 let (volume, incoming) = (self.volume.0, change.incoming);
-                tracing::warn!(volume, %incoming, "membership: unchanged, as the new node is unreachable");
+                if is_fit && is_outgoing_needed {
+                    tracing::warn!(
+                        volume,
+                        "membership: unchanged, as a repair may need the old copy"
+                    );
+                } else {
+                    tracing::warn!(volume, %incoming, "membership: unchanged, as the new node is unreachable");
+                }
                 leading.peers.retain(|peer| peer.node != change.incoming);
                 return cx.now;
             }

@@ -323,29 +323,64 @@ fn a_disk_that_is_short_of_space_keeps_the_last_sound_copy_of_a_block_in_its_log
 }
 
 #[test]
-fn a_replica_is_not_replaced_while_it_may_have_the_last_sound_copy_of_a_block() {
+fn a_move_is_abandoned_if_the_outgoing_replica_may_have_the_last_sound_copy_of_a_block() {
     let mut world = with_last_sound_copy_in_a_log(false);
-    world.act(A, |core, now| core.replace_copy(now, V, C, D)).unwrap().unwrap();
-    world.run(ms(10_000));
+    world.act(A, |core, now| core.hand_over(now, V, D)).unwrap().unwrap();
+    world.run(ms(20_000));
+    assert_eq!((&world.map[&V].copies[..], status(&world, A).joining), (&FOUNDERS[..], None));
     world.start(C);
-    world.run(ms(15_000));
-    assert_eq!(world.map[&V].copies, [A, B, D]);
+    world.run(ms(10_000));
     expect_identical_copies(&mut world);
 }
 
 #[test]
-fn a_lost_block_does_not_hold_up_the_replacement_of_a_replica_that_lacks_it_or_is_given_up() {
-    for is_given_up in [false, true] {
+fn a_live_replica_is_not_replaced_until_it_has_been_asked_for_a_block_that_the_others_have_lost() {
+    let mut world = running();
+    world.node(C).disk.store.are_exports_hung = true;
+    for node in [A, B] {
+        world.damage(node, V, InodeId(1));
+    }
+    world.act(A, |core, now| core.replace_copy(now, V, C, D)).unwrap().unwrap();
+    world.run(ms(2000));
+    assert_eq!(world.map[&V].copies, FOUNDERS);
+    world.node(C).disk.store.are_exports_hung = false;
+    world.run(ms(15_000));
+    expect_identical_copies(&mut world);
+}
+
+#[test]
+fn a_lost_block_does_not_hold_up_the_replacement_of_a_replica_that_lacks_it_or_has_failed() {
+    let failures: [fn(&mut World); 3] = [
+        |_| {},
+        |world| world.crash(C),
+        |world| {
+            let full = Event::Store(StoreEvent::Space(SpaceLevel::Full));
+            world.act(C, |core, now| core.handle_event(now, full));
+        },
+    ];
+    for fail in failures {
         let mut world = running();
         world.each(|world, node| world.damage(node, V, InodeId(1)));
-        if is_given_up {
-            world.crash(C);
-            world.run(ms(2000));
-            world.act(A, |core, now| core.give_up_on(now, C));
-        }
+        fail(&mut world);
+        world.run(ms(20_000));
         world.act(A, |core, now| core.replace_copy(now, V, C, D)).unwrap().unwrap();
-        world.run_until(ms(5000), |world| world.map[&V].copies == [A, B, D]).unwrap();
+        world.run_until(ms(10_000), |world| world.map[&V].copies == [A, B, D]).unwrap();
     }
+}
+
+#[test]
+fn a_replica_that_was_replaced_while_it_was_down_supplies_a_lost_block_once_it_has_rejoined() {
+    let mut world = with_last_sound_copy_in_a_log(false);
+    world.act(A, |core, now| core.replace_copy(now, V, C, D)).unwrap().unwrap();
+    world.run_until(ms(10_000), |world| world.map[&V].copies == [A, B, D]).unwrap();
+    world.start(C);
+    world.run(ms(10_000));
+    world.act(A, |core, now| core.hand_over(now, V, B)).unwrap().unwrap();
+    expect_primary(&mut world, &[B], ms(1000));
+    world.act(B, |core, now| core.replace_copy(now, V, D, C)).unwrap().unwrap();
+    world.run(ms(30_000));
+    assert!(world.map[&V].copies.contains(&C));
+    expect_identical_copies(&mut world);
 }
 
 #[test]
@@ -357,4 +392,20 @@ fn lost_rows_that_came_with_an_import_are_noticed_after_a_restart() {
     // The loss is recorded only as the import is put in place.
     world.node(C).disk.store.now.get_mut(&V).unwrap().stored.has_lost_rows = true;
     world.run_until(ms(3000), |world| status(world, C).has_lost_rows).unwrap();
+}
+
+#[test]
+fn a_learner_repairs_its_damage_before_it_replaces_a_sound_replica() {
+    let mut world = running();
+    world.node(D).flush_time = ms(1500);
+    world.act(A, |core, now| core.replace_copy(now, V, C, D)).unwrap().unwrap();
+    world.run(ms(500));
+    world.each(|world, node| world.node(node).disk.store.are_exports_hung = true);
+    world.damage(D, V, InodeId(1));
+    world.node(D).flush_time = ms(1);
+    world.run(ms(20_000));
+    assert_eq!(world.map[&V].copies, FOUNDERS);
+    world.each(|world, node| world.node(node).disk.store.are_exports_hung = false);
+    world.run_until(ms(10_000), |world| world.map[&V].copies == [A, B, D]).unwrap();
+    expect_identical_copies(&mut world);
 }
