@@ -36,6 +36,9 @@ timeout is above one second because that is when Linux repeats a lost connection
 
 ## What the tests found
 
+On two busy cores the command itself needed more than 1.4 s for its handshakes, and called 50 to 330 healthy nodes down.
+It now also waits until no answer has come for 0.5 s.
+
 The test of a replica's health fills two disks and waits for `ENOSPC`. It passed once, and then waited a
 minute in vain. The primary gave no new write leases without space, but never recalled one that it had
 given earlier. So a node that kept appending to one file never saw `ENOSPC`, and went on filling the disks.

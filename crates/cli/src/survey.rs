@@ -14,6 +14,11 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 /// Long enough for one lost packet of a connection attempt, which is repeated after a second.
 const TIMEOUT: Duration = Duration::from_millis(1400);
+/// The survey goes on past [`TIMEOUT`] until no answer has come for this long, because a busy machine
+/// may itself need seconds for a thousand TLS handshakes.
+const QUIET: Duration = Duration::from_millis(500);
+/// How long a thread waits for its node at each step, whether or not the survey still waits for it.
+const STEP_TIMEOUT: Duration = Duration::from_secs(10);
 /// Each node that is being asked takes a thread and a descriptor.
 const AT_ONCE: usize = 2048;
 const STACK_SIZE: usize = 256 << 10;
@@ -47,8 +52,8 @@ impl Survey {
             }
             drop(sender);
             let began = Instant::now();
-            let next = || answers.recv_timeout(TIMEOUT.saturating_sub(began.elapsed())).ok();
-            found.extend(std::iter::from_fn(next));
+            let left = || TIMEOUT.saturating_sub(began.elapsed()).max(QUIET);
+            found.extend(std::iter::from_fn(|| answers.recv_timeout(left()).ok()));
         }
         Ok(Self(found))
     }
@@ -81,7 +86,7 @@ impl Survey {
 
 fn ask(querier: &Querier, member: &Member) -> Result<Summary, String> {
     const REFUSED: &str = "it closed the connection without an answer, and its log may say why";
-    match querier.ask(member.node, &member.address, TIMEOUT) {
+    match querier.ask(member.node, &member.address, STEP_TIMEOUT) {
         Ok(answer) => serde_json::from_slice(&answer).map_err(|_| REFUSED.into()),
         Err(error) => Err(match error.kind() {
             io::ErrorKind::WouldBlock | io::ErrorKind::TimedOut => late(),
