@@ -37,7 +37,8 @@ timeout is above one second because that is when Linux repeats a lost connection
 ## What the tests found
 
 On two busy cores the command itself needed more than 1.4 s for its handshakes, and called 50 to 330 healthy nodes down.
-It now also waits until no answer has come for 0.5 s.
+It now also waits until no answer has come for 0.5 s, and for up to 4.2 s if no node has answered yet. On two cores
+that were shared with builds, five of six surveys were then right.
 
 The test of a replica's health fills two disks and waits for `ENOSPC`. It passed once, and then waited a
 minute in vain. The primary gave no new write leases without space, but never recalled one that it had

@@ -52,6 +52,8 @@ impl Survey {
             }
             drop(sender);
             let began = Instant::now();
+            // The handshakes advance together, so on a busy machine even the first ends late.
+            found.extend(answers.recv_timeout(3 * TIMEOUT).ok());
             let left = || TIMEOUT.saturating_sub(began.elapsed()).max(QUIET);
             found.extend(std::iter::from_fn(|| answers.recv_timeout(left()).ok()));
         }
