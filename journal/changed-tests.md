@@ -397,3 +397,9 @@ a second fault, and so was looser. The scrub is now faster only while no fault i
 `nodes_back_up_and_prune_on_schedule_through_a_takeover_and_report_the_age` once restored an empty file. It took the first backup that had the
 file's name, and a backup every second can rightly fall between the create and the write. The test now renames a finished file into place,
 and still demands its contents from the first backup that has the name.
+
+## The two tests of a block that is lost everywhere, not yet checked by another
+
+Both tests in `node/damage.rs` spoiled one copy after another, and the search for the bytes takes seconds on a busy machine. The scrub
+starts after 10 s, and in 3 runs of 12 it repaired two copies from the third before that was spoiled. The read then rightly gave
+the correct bytes. The tests now find the bytes on all three nodes before they change any. Their assertions are the same.

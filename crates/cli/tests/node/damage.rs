@@ -29,7 +29,19 @@ fn wait_until_stored(dir: &Path, bytes: &[u8]) -> Vec<(PathBuf, u64)> {
 
 /// Waits for these bytes to reach a directory, and then changes one of them.
 fn spoil(dir: &Path, bytes: &[u8]) {
-    for (path, offset) in wait_until_stored(dir, bytes) {
+    spoil_at(wait_until_stored(dir, bytes), bytes);
+}
+
+/// Finds the bytes on every node before it changes any. The search takes seconds, in which the scrub
+/// could repair one copy from the next.
+fn spoil_everywhere(cluster: &Cluster, bytes: &[u8]) {
+    let places =
+        cluster.nodes().flat_map(|node| wait_until_stored(&segments(cluster, node), bytes));
+    spoil_at(places.collect(), bytes);
+}
+
+fn spoil_at(places: Vec<(PathBuf, u64)>, bytes: &[u8]) {
+    for (path, offset) in places {
         let file = File::options().write(true).open(path).unwrap();
         file.write_all_at(&[!bytes[100]], offset + 100).unwrap();
     }
@@ -247,7 +259,7 @@ fn a_block_that_is_lost_everywhere_fails_alone_and_is_named() {
     fs::create_dir(path.parent().unwrap()).unwrap();
     deliver(&path, &mailbox).unwrap();
     push_out_of_journals(&cluster, &[1, 2, 3]);
-    cluster.nodes().for_each(|node| spoil(&segments(&cluster, node), &mailbox[8192..][..200]));
+    spoil_everywhere(&cluster, &mailbox[8192..][..200]);
 
     let (file, mut block) = (File::open(&path).unwrap(), [0; 4096]);
     for offset in [8192, 4096, 8192, 12_288] {
@@ -285,7 +297,7 @@ fn a_block_that_is_lost_everywhere_costs_a_backup_only_its_file() {
     deliver(&path, &mailbox).unwrap();
     push_out_of_journals(&cluster, &[1, 2, 3]);
     backup("init").and_then(|_| backup("run MOUNT")).unwrap();
-    cluster.nodes().for_each(|node| spoil(&segments(&cluster, node), &mailbox[8192..][..200]));
+    spoil_everywhere(&cluster, &mailbox[8192..][..200]);
 
     // The first of these backups finds the mailbox changed, and the second finds it unchanged.
     deliver(&path, b"more").unwrap();
