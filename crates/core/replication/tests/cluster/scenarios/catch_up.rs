@@ -364,7 +364,7 @@ fn a_lost_block_does_not_hold_up_the_replacement_of_a_replica_that_lacks_it_or_h
         fail(&mut world);
         world.run(ms(20_000));
         world.act(A, |core, now| core.replace_copy(now, V, C, D)).unwrap().unwrap();
-        world.run_until(ms(10_000), |world| world.map[&V].copies == [A, B, D]).unwrap();
+        world.run_until(ms(5000), |world| world.map[&V].copies == [A, B, D]).unwrap();
     }
 }
 
