@@ -51,6 +51,7 @@ Our first version passed the audit's two scripts, and failed 5 of 600 such seeds
 | A replica was importing from the sick primary, so there was no second copy to move to. | It leaves a slow source. |
 | Reads ended now and then, so the disk never counted as hung, yet the handover waited for one. | A read that takes 2.5 s makes the primary let its lease run out. |
 | The flush that frees room in the journal carries no entry, and nothing timed it. | A journal that stays full for a second counts as a slow disk, whatever the cause. |
+| Under a light load the journal never filled, so a hung shared area went unnoticed until a call had waited 2.5 s for a read (4 of 1.1 million seeds). | A shared area that finishes no digest or checkpoint for 4 s counts as a slow disk. |
 
 **A wrong guess** was that the rate of checkpoints would catch the last case too. A replica with a full journal digests from memory, so the
 rate looked healthy while the node's own volumes stood still.

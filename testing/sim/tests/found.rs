@@ -1,7 +1,7 @@
 //! The circumstances of bugs that the simulator has found; `journal/simulator.md` tells of each.
 //!
 //! A seed's run changes with any change to the code, so what is kept is the shape of its scenario,
-//! with enough seeds for the bug to show in several.
+//! with enough seeds for the bug to show in several. Of a very rare bug, only the seeds are kept.
 
 use std::time::Duration;
 
@@ -126,4 +126,18 @@ fn records_that_are_damaged_on_both_sides_of_a_change_of_epoch_are_repaired() {
         (7200, 0, Victim::Any, Trouble::DamagedJournals),
     ];
     survives(300, &script, |scenario| scenario.setup.plan.rest = Duration::from_secs(1));
+}
+
+#[test]
+fn a_returning_copy_repairs_its_blocks_as_soon_as_it_has_imported() {
+    let sweep = sweep(8_030_076..8_030_077, |seed| Scenario::random(seed).caching(), None, 1);
+    assert!(sweep.failures.is_empty(), "{sweep}");
+}
+
+#[test]
+fn a_lightly_loaded_primary_leaves_a_hung_disk_before_a_call_has_to_read_from_it() {
+    for seed in [7_180_470, 7_634_917, 7_863_527, 7_970_522, 9_634_435, 9_649_471] {
+        let sweep = sweep(seed..seed + 1, Scenario::random, None, 1);
+        assert!(sweep.failures.is_empty(), "{sweep}");
+    }
 }

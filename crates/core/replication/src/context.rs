@@ -26,6 +26,10 @@ const FLUSH_STALL: Duration = Duration::from_millis(2500);
 /// The same for a job of the shared area.
 const DIGEST_STALL: Duration = Duration::from_secs(8);
 
+/// A shared area that finishes no job for this long is slow, however empty the journal is. Under a
+/// light load, the only other sign would be a caller's read that hangs.
+const JOB_OVERDUE: Duration = Duration::from_secs(4);
+
 /// A digest or checkpoint that takes this long is waiting for the disk.
 const LONG_JOB: Duration = Duration::from_millis(100);
 
@@ -144,8 +148,11 @@ impl<J: Journal + ?Sized> Context<J> {
 
     /// Gives the disk monitor its periodic sample.
     pub fn sample_disk(&mut self) {
+        // A pause of the whole node says nothing about its disk.
+        let silence = self.checkpoints.jobs.silence(self.now).min(self.now - self.woke);
         let load = match self.checkpoints.longest_wait(self.now, &self.totals) {
             None => StoreLoad::Idle,
+            Some(_) if silence >= JOB_OVERDUE => StoreLoad::Backlogged,
             Some(wait) if wait >= LONG_JOB && self.journal.fill() >= FILL_EASY => {
                 StoreLoad::Backlogged
             }

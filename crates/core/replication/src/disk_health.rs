@@ -72,7 +72,7 @@ pub(crate) struct DiskMonitor {
 pub(crate) enum StoreLoad {
     Idle,
     Busy,
-    /// A job is taking long, and the journal is full enough for writers to be slowed.
+    /// A job is overdue, or it is taking long and the journal is full enough for writers to be slowed.
     Backlogged,
 }
 
