@@ -80,7 +80,7 @@ Still there on 6f96947, and listed in [known-issues.md](../docs/known-issues.md)
    fsyncs through the mount. We know no fix but to fail the whole queue.
 2. **Five slow disks under bursts failed calls.** With every disk held to 12 MiB/s and every node offering 400 MB/s, about 300 and 1,500 recorded calls
    failed, and one write took 5.67 s. On 7748951 a `flock` through the library failed there after 5.28 s. The documents had said that slow disks alone
-   fail no call. The limit also slowed the disk that held the programs and their records. We did not trace it.
+   fail no call. The limit also slowed the disk that held the programs and their records. It has [since been traced](sick-disks.md#bursts-on-disks-that-are-all-slow), and now only large writes fail.
 3. **One `sendfile` on the bare mount was stale**, just as its paused machine went on. It happened once on 7d79757 too.
    [semantics.md](../docs/semantics.md#what-the-kernel-gets-wrong) lists that limit.
 

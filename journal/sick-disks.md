@@ -58,6 +58,49 @@ rate looked healthy while the node's own volumes stood still.
 
 A read that hangs is still not covered: see [the known issues](../docs/known-issues.md).
 
+The rule of 4 s moves no volume in a burst, because any finished job restarts the count, and a pause of the node does not count. On five machines,
+40 writers of 1 MiB ran unhindered for 20 s, three times, and no epoch changed.
+
+## Bursts on disks that are all slow
+
+[The audit](audit.md#what-was-found) held five disks to 12 MiB/s under bursts, and hundreds of unrelated calls failed. We reproduced that on one machine, with
+a loop device for each node and the kernel's block throttle. The cause was that nothing limited the bytes that were queued ahead of mail.
+
+| what went wrong | now |
+| --- | --- |
+| Every large write entered the stream at once. Forty of them took over 3 s to flush, so the disks counted as hung, calls timed out, and sessions ended. | The primary parks a write of 256 KiB or more while 4 MiB is uncommitted, or 1 MiB if commits are slow (`large_writes.rs`). |
+| Writes were acknowledged before their commit: up to 64 MiB on the primary's node, and 8 MiB under each other node's leases. | 4 MiB, and 1 MiB. |
+| A lagging replica slowed nobody, even if both lagged. Its journal filled, which stopped the volumes that its own node led. | If most of a volume's disks are slow, writers wait for the fullest journal among them. |
+| A pause lasted at most 1 s, so each writer of 1 MiB still wrote 1 MiB/s. | Through the library it may last 3 s. Large writes also leave the last of a journal to small ones. |
+| An unanswered write was sent again, with its data, several times a second. | A large write is sent again once a second. |
+
+On five machines of three cores, each node had eight writers of 1 MiB, five that delivered 4 KB, and three that delivered 100 KB, in five volumes. The limits began
+3 s into the burst. These are single runs. "Before" is 6386a63 with the rule of 4 s. A writer repeats a failed call at once, which inflates its count.
+
+| the disks | other calls that failed: before | after | the large writers' failed calls: before | after |
+| --- | --- | --- | --- | --- |
+| all at 12 MiB/s for 12 s | 217 | 0 | 746 | 38 |
+| the same for 43 s, with three large writers on each node | 2,551 | 0 | 41,295 | 87 |
+| all at 40 MiB/s for 23 s | 1,660 | 0 | 78,290 | 8 |
+| all at 80 MiB/s for 23 s | 72 | 0 | 284 | 8 |
+| one at 5 MiB/s for 17 s | 7 | 0 | 84 | 0 |
+
+Afterwards the longest call took 3.7 s, and the longest of the other calls 2.1 s. With no limit, the large writers made 4,124 writes in 20 s before and 4,712 after, but
+their longest wait rose from 1.3 to 2.2 s.
+
+**Large writes can still fail.** Five disks of 12 MiB/s take 10 MiB/s in all, since each byte is written twice on three of them. Forty writers of 1 MiB then need 4 s each
+on average, so some must either fail or wait for over 5 s. We chose to fail them, before they have changed anything. On the faster disks, we think that a journal stayed
+nearly full for over 3 s, because a checkpoint frees its space all at once.
+
+These were tried on the one machine, which was very busy, and dropped:
+
+| option | why not |
+| --- | --- |
+| Only pace writers by the age of the oldest uncommitted record | The first wave is in the stream before any pause. Up to 130 deliveries' calls failed in a run. |
+| Give large writes a deadline of 4.5 s | Calls took up to 5.6 s. |
+| Keep digestion within 8 MiB of writeback, to shorten checkpoints | Checkpoints stayed about 9 s apart, and about as many writes failed. |
+| Hand over only to a replica that does not lag | About as many volumes moved: up to six of ten in a run. |
+
 ## Garbage
 
 Free space used to be compared with one limit, whatever was waiting to be reclaimed, and only then did cleaning hurry. Now cleaning hurries in the

@@ -17,7 +17,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use emberfs_types::{Instant, SpaceLevel};
+use emberfs_types::{Instant, NodeId, SpaceLevel};
 
 use crate::commit::primary::Leading;
 use crate::commit::ship::Peer;
@@ -177,6 +177,18 @@ impl Leading {
         };
         (cx.disk.should_shed_volumes(cx.now) || cx.is_stalled())
             && self.has_majority(false, is_sound)
+    }
+
+    /// If most copies are on slow disks, the one with the fullest journal, and that journal's fill.
+    pub fn slow_majority(&self, cx: &Cx<'_>) -> Option<(NodeId, f64)> {
+        let is_slow = |peer: &Peer| cx.health_of(peer.node).slow && cx.is_live(peer.node);
+        let is_own_slow = cx.disk.is_slow(cx.now);
+        let replicas = self.peers.iter().filter(|peer| is_slow(peer) && is_working(cx, peer));
+        replicas
+            .map(|peer| (peer.node, cx.health_of(peer.node).fill.share()))
+            .chain(is_own_slow.then(|| (cx.config.node, cx.journal.fill())))
+            .max_by(|a, b| a.1.total_cmp(&b.1))
+            .filter(|_| self.has_majority(is_own_slow, is_slow))
     }
 
     /// Whether to let the volume lease run out, so that a replica takes over (R7). A handover must

@@ -54,6 +54,7 @@ use emberfs_types::{
     Epoch, Incarnation, Index, MapRequest, NodeId, Placement, Record, StoreJob, VolumeId,
 };
 
+pub use commit::ship::WINDOW;
 pub use election::handover::Refusal;
 pub use integrity::Loss;
 pub use message::Message;

@@ -37,7 +37,8 @@ pub struct Flush {
 }
 
 impl Flush {
-    pub(crate) fn pages(&self) -> impl Iterator<Item = Range<u64>> {
+    /// The ranges of the medium that it writes.
+    pub fn pages(&self) -> impl Iterator<Item = Range<u64>> {
         self.pages.iter().filter(|pages| !pages.is_empty()).cloned()
     }
 }

@@ -13,11 +13,16 @@ use crate::message::Response;
 /// Commits that have not advanced for this long are stuck, and not merely slow.
 const STUCK: Duration = Duration::from_millis(2500);
 
+/// Commits count as slow once one has taken this long, and for [`SLOW_HOLD`] afterwards.
+const SLOW: Duration = Duration::from_millis(200);
+const SLOW_HOLD: Duration = Duration::from_secs(1);
+
 pub(super) struct Commits {
     last: Index,
     committed: Index,
     /// Since when the next commit has been awaited, if one is.
     awaited_since: Instant,
+    slow_until: Instant,
     /// The last record whose call has returned to its caller. Later records belong to calls that
     /// have not returned, which no fsync has to cover.
     returned: Index,
@@ -37,6 +42,7 @@ impl Commits {
             last,
             committed,
             awaited_since: now,
+            slow_until: now,
             returned: committed,
             min_dependency: Index(0),
             held: BTreeMap::new(),
@@ -77,7 +83,10 @@ impl Commits {
         self.min_dependency = index;
     }
 
-    pub const fn advance(&mut self, committed: Index, now: Instant) {
+    pub fn advance(&mut self, committed: Index, now: Instant) {
+        if now - self.awaited_since >= SLOW {
+            self.slow_until = now + SLOW_HOLD;
+        }
         (self.committed, self.awaited_since) = (committed, now);
     }
 
@@ -89,6 +98,10 @@ impl Commits {
     /// The next held reply whose dependency is committed.
     pub fn pop_released(&mut self) -> Option<(NodeId, Response)> {
         Some(self.held.first_entry().filter(|first| first.key().0 <= self.committed)?.remove())
+    }
+
+    pub fn are_slow(&self, now: Instant) -> bool {
+        now < self.slow_until
     }
 
     /// For how long nothing could be committed. Replicas whose disks hang still renew the lease.

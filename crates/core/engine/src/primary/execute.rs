@@ -6,6 +6,7 @@ use std::time::Duration;
 use emberfs_cache::Topic;
 use emberfs_fs::{Author, Context, Miss, Plan};
 use emberfs_lease::{Access, GrantReason};
+use emberfs_replication::WINDOW;
 use emberfs_types::planted::{Bug, is_planted};
 use emberfs_types::{
     Answer, Call, Change, Edit, EioCause, Errno, Index, Inode, InodeId, Journal, Op, PageCacheRole,
@@ -244,6 +245,7 @@ impl Primary {
             // Either the file's last writer or the next holder of its lock may have had the lease,
             // but not both.
             || (!leased && self.awaits_replay(&touches, session, env)?)
+            || (edit.is_some() && self.must_wait_for_disks(job, env))
             || (edit.is_some() && !self.ask_for_room(job, env))
         {
             return Ok(None);
@@ -378,6 +380,8 @@ impl Primary {
             let is_unstable = request.allow_unstable
                 && node == env.shared.config.node
                 && commit_dependency <= self.commits.committed()
+                // Otherwise one writer could queue more than a slow disk can flush in time.
+                && (request.returned || env.replicator.uncommitted(self.volume) < WINDOW as usize)
                 // On any other node, the lock would have come with a write lease.
                 && (awaited.is_none() || self.writes_under_lock(job));
             if is_unstable {
@@ -389,6 +393,7 @@ impl Primary {
             let (bottleneck, pressure) = env.replicator.bottleneck(self.volume);
             let debtor = Debtor { node, process: author.process, bottleneck };
             reply.pause = env.shared.pacer.charge(now, debtor, edit.data.len(), pressure);
+            reply.pause = reply.pause.max(self.pause_after_queueing(job, now));
             let size = edit.changes.iter().find_map(|change| match change {
                 Change::PutInode(inode, file) if *inode == request.inode => Some(file.size),
                 _ => None,

@@ -13,9 +13,9 @@ use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
-use emberfs_types::{Change, Edit, Instant, Journal, RECORD_MAX, Stage};
+use emberfs_types::{Change, Edit, Instant, Journal, Op, RECORD_MAX, Stage};
 
-use super::{Env, Primary};
+use super::{Env, Job, Primary};
 
 /// Fragments, and the records between them, may use the journal's size divided by this.
 const JOURNAL_SHARE: usize = 16;
@@ -51,7 +51,10 @@ impl Primary {
         fragment: Range<usize>,
         env: &mut Env<'_, J, S>,
     ) {
-        if !self.has_unwanted_room(fragment.len(), env) {
+        // The fragments of a write that is then parked would be written in vain.
+        let would_wait =
+            fragment.start == 0 && (self.parked.has_large_write() || !self.takes_large_writes(env));
+        if would_wait || !self.has_unwanted_room(fragment.len(), env) {
             return;
         }
         let span = RECORD_MAX.min(env.shared.config.log_bytes / JOURNAL_SHARE);
@@ -67,6 +70,11 @@ impl Primary {
             let edit = Edit { changes, data: data.slice(fragment) };
             self.push(edit.encode(), &edit, None, env);
         }
+    }
+
+    /// Whether the fragments in the stream are this job's.
+    pub(super) fn has_sent_ahead(&self, job: &Job) -> bool {
+        matches!((&job.request.op, &self.ahead), (Op::Write(write), Some(it)) if it.is_for(&write.data))
     }
 
     /// Drops the fragments of a write that has not arrived. This needs no free journal space, since

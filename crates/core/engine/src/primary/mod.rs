@@ -17,6 +17,7 @@ mod fragments;
 mod hints;
 mod hot_files;
 pub(crate) mod journal_space;
+pub(crate) mod large_writes;
 pub(crate) mod lock_files;
 mod locks;
 mod orphans;
@@ -265,6 +266,9 @@ impl Primary {
             self.release(node, response, env.shared);
         }
         self.admit_hot_files(env);
+        if self.parked.has_large_write() && self.takes_large_writes(env) {
+            self.retry_parked(env);
+        }
     }
 
     pub fn handle_digested(&mut self, index: Index, shared: &mut Shared) {

@@ -32,8 +32,13 @@ const RECORD_BYTES: usize = 512;
 /// What a writer may owe without waiting.
 const FREE_BYTES: f64 = 65_536.0;
 
-/// The longest pause. Debt beyond it is forgiven, so that no pause comes near a call's deadline.
-const PAUSE_MAX: Duration = Duration::from_secs(1);
+/// The longest pause after a small write. Debt beyond it is forgiven, so that no pause comes
+/// near a call's deadline.
+pub(crate) const PAUSE_MAX: Duration = Duration::from_secs(1);
+
+/// A larger write through the library may pause this long for each MiB, or a few such writers
+/// would outrun a slow disk.
+const PAUSE_MAX_PER_MIB: Duration = Duration::from_secs(3);
 
 /// Whose debt a record adds to.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -72,7 +77,8 @@ impl Pacer {
         }
         let (debt, since) = owed.entry(writer).or_default();
         *debt = (*debt - paid_in(now - *since)).max(0.0) + (bytes + RECORD_BYTES) as f64;
-        *debt = debt.min(FREE_BYTES + paid_in(PAUSE_MAX));
+        let pause_max = PAUSE_MAX.max(PAUSE_MAX_PER_MIB * bytes as u32 / (1 << 20));
+        *debt = debt.min(FREE_BYTES + paid_in(pause_max));
         // Another shard may have read the clock later than this one.
         *since = now.max(*since);
         Duration::from_secs_f64((*debt - FREE_BYTES).max(0.0) * nanos / 1e9)

@@ -28,6 +28,10 @@ impl Parked {
         self.jobs.is_empty()
     }
 
+    pub fn has_large_write(&self) -> bool {
+        self.jobs.iter().any(Job::is_large_write)
+    }
+
     pub fn push_opening(&mut self, node: NodeId, request: (Attempt, Option<SessionId>)) {
         self.openings.insert(node, request);
     }
@@ -93,7 +97,9 @@ impl Primary {
             };
             let full_since = self.parked.full_since.filter(|_| job.request.op.mutates());
             let since = full_since.map_or(job.arrived, |since| since.min(job.arrived));
-            if self.may_fail(&job) && env.shared.now - since >= PARKED_MAX {
+            let is_late =
+                env.shared.now - since >= PARKED_MAX || self.has_waited_too_long(&job, env);
+            if is_late && self.may_fail(&job) {
                 self.fail(&job, EioCause::Blocked, env);
             } else {
                 self.parked.jobs.push(job);

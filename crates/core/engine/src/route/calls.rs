@@ -1,5 +1,7 @@
 //! The stages of a call in a route: it is queued, sent to the primary, and answered.
 
+use std::time::Duration;
+
 use emberfs_types::{
     Answer, Arrival, Call, CallId, Caller, Create, EioCause, Errno, FileId, Instant, Lock,
     LockMode, Op, PageCacheRole, ProcessId, RecoveryTable, Reply, SessionId, SetAttr, SetTime,
@@ -9,10 +11,20 @@ use super::barriers::{Barriers, count_down, is_unlock, lock_barrier};
 use super::session::RENEW;
 use super::{Pending, Route, Sent};
 use crate::message::{CallReply, CallRequest, Dedup, InSession, RequestId};
+use crate::primary::large_writes::is_large_write;
 use crate::primary::lock_files::DISOWNED;
+use crate::primary::pacing::PAUSE_MAX;
 use crate::stalls::{Stall, Wait, may_have_queued};
 use crate::writers::{Unconfirmed, Writers};
 use crate::{Config, Shared};
+
+/// A paced call is answered this long after it arrived, at the latest. The rest of the five seconds
+/// is for a large write's way to the daemon, which can take over a second on an overloaded machine.
+const PACED_MAX: Duration = Duration::from_secs(3);
+
+/// A large write is resent only after this long. It is probably waiting for slow disks, and copies
+/// of it would fill the network.
+const RESEND_LARGE: Duration = Duration::from_secs(1);
 
 impl Route {
     pub fn handle_call<L: RecoveryTable>(
@@ -291,17 +303,17 @@ impl Route {
     /// `renewal`, has been answered.
     pub(super) fn resend(&mut self, renewal: Instant, shared: &mut Shared) {
         let now = shared.now;
-        let is_due = |at: &mut Instant| {
-            let due = renewal - *at >= RENEW / 2;
+        let is_due = |op: &Op, at: &mut Instant| {
+            let due = renewal - *at >= if is_large_write(op) { RESEND_LARGE } else { RENEW / 2 };
             if due {
                 *at = now;
             }
             due
         };
         let leased = (self.leased.with_send_times())
-            .filter_map(|(request, at)| is_due(at).then(|| request.clone()));
+            .filter_map(|(request, at)| is_due(&request.op, at).then(|| request.clone()));
         let sent = (self.sent.iter_mut()).filter_map(|(&request_id, sent)| {
-            is_due(&mut sent.at).then(|| sent.request(request_id))
+            is_due(&sent.pending.call.op, &mut sent.at).then(|| sent.request(request_id))
         });
         let mut requests: Vec<_> = leased.chain(sent).collect();
         requests.sort_by_key(|request| request.request_id);
@@ -401,7 +413,10 @@ impl Route {
         }
         let mut pending = self.retire(sent, writers);
         if let Some(id) = pending.id.take_if(|_| !pause.is_zero()) {
-            let until = pending.deadline.min(shared.now + pause);
+            // Other calls may be queued behind this one in the kernel, and their waits add up (R11).
+            let is_alone = pending.role == PageCacheRole::Bypassed;
+            let pause = if is_alone { pause } else { pause.min(PAUSE_MAX) };
+            let until = pending.deadline.min(pending.arrived + PACED_MAX).min(shared.now + pause);
             self.paused.insert((until, id), answer.clone());
             shared.wake_at(until);
         }

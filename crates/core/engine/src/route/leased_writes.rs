@@ -10,7 +10,8 @@ use emberfs_types::{Epoch, Instant, Op};
 use crate::message::{CallRequest, ReplayQueue, RequestId};
 
 /// The most that may be written under leases and not yet be committed. Beyond it, writers wait.
-const LEASED_BYTES_MAX: usize = 8 << 20;
+/// The primary cannot hold these writes back, so slow disks must be able to take all of them quickly.
+const LEASED_BYTES_MAX: usize = 1 << 20;
 const LEASED_WRITES_MAX: usize = 1024;
 
 #[derive(Default)]
@@ -31,8 +32,8 @@ impl LeasedWrites {
         self.uncommitted.is_empty()
     }
 
-    pub fn has_room(&self) -> bool {
-        self.uncommitted.len() < LEASED_WRITES_MAX && self.bytes < LEASED_BYTES_MAX
+    pub fn has_room(&self, len: usize) -> bool {
+        self.uncommitted.len() < LEASED_WRITES_MAX && self.bytes + len < LEASED_BYTES_MAX
     }
 
     pub const fn count(&self) -> u64 {

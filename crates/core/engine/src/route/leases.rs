@@ -68,7 +68,7 @@ impl Route {
     ) -> Option<Reply> {
         let size = self.cache.writable_size(call.file.inode)?;
         let end = write.offset.unwrap_or(size).checked_add(write.data.len() as u64)?;
-        let has_room = self.leased.has_room();
+        let has_room = self.leased.has_room(write.data.len());
         if write.sync || write.data.is_empty() || end > Lock::END || !has_room {
             return None;
         }

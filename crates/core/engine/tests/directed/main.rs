@@ -8,6 +8,7 @@ mod fetches;
 mod fragments;
 mod hot_files;
 mod journal_space;
+mod large_writes;
 mod leases;
 mod lock_files;
 mod locks;

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use emberfs_engine::{Admission, Admitted, Config, Engine, Message, NodeState, Output, Recovered};
-use emberfs_journal::{Log, MemoryRecoveryTable, SimMedium};
+use emberfs_journal::{Flush, Log, MemoryRecoveryTable, SimMedium};
 use emberfs_replication::VolumeStatus;
 use emberfs_store::{MemoryMedium, Reader, Worker};
 use emberfs_types::{
@@ -50,6 +50,8 @@ struct Node {
     /// The last change that the kernel has yet to be told of.
     invalidation: Option<Invalidation>,
     saw_lock_pass: bool,
+    /// The flush that is under way, and when it ends.
+    flush: Option<(Flush, Instant)>,
 }
 
 impl Node {
@@ -80,6 +82,8 @@ pub struct Rig {
     pub digests: bool,
     /// The nodes whose journals flush nothing.
     pub hung: Vec<NodeId>,
+    /// How long every journal takes to flush a byte.
+    pub flush_per_byte: Duration,
     /// While this is true, every read of a shared area is a fetch.
     pub is_cold: Rc<Cell<bool>>,
     /// The nodes whose fetches do not end.
@@ -102,15 +106,19 @@ impl Rig {
     }
 
     pub fn with_cache(cache_bytes: usize) -> Self {
-        Self::start(cache_bytes, &[A, B, C, D])
+        Self::start(cache_bytes, JOURNAL, &[A, B, C, D])
     }
 
     /// The other nodes have yet to be [told](Self::tell) of any volume.
     pub fn with_map_known_to(informed: &[NodeId]) -> Self {
-        Self::start(1 << 20, informed)
+        Self::start(1 << 20, JOURNAL, informed)
     }
 
-    fn start(cache_bytes: usize, informed: &[NodeId]) -> Self {
+    pub fn with_journal(log_bytes: usize) -> Self {
+        Self::start(1 << 20, log_bytes, &[A, B, C, D])
+    }
+
+    fn start(cache_bytes: usize, log_bytes: usize, informed: &[NodeId]) -> Self {
         let is_cold = Rc::new(Cell::new(false));
         let now = Instant(1_000_000_000);
         let map = Placement {
@@ -132,9 +140,9 @@ impl Rig {
                 dirsync: false,
                 lock_files: &["dovecot-uidlist.lock", "dovecot*.log.newlock"],
                 cache_bytes,
-                log_bytes: JOURNAL,
+                log_bytes,
             };
-            let (log, _) = Log::open(SimMedium::new(JOURNAL as u64), 1).unwrap();
+            let (log, _) = Log::open(SimMedium::new(log_bytes as u64), 1).unwrap();
             let worker = Worker::open(MemoryMedium::new()).unwrap();
             let (recovery_table, recovered) = (MemoryRecoveryTable::new(64), Recovered::default());
             let area = Area(worker.reader(), Rc::clone(&is_cold));
@@ -148,14 +156,18 @@ impl Rig {
                 now,
             )
             .unwrap();
-            let (jobs, events, outputs, invalidation, saw_lock_pass) = Default::default();
-            (node, Node { engine, worker, jobs, events, outputs, invalidation, saw_lock_pass })
+            let (jobs, events, outputs, invalidation, saw_lock_pass, flush) = Default::default();
+            (
+                node,
+                Node { engine, worker, jobs, events, outputs, invalidation, saw_lock_pass, flush },
+            )
         };
         let nodes = [A, B, C, D].map(start).into();
         let (mail, answers) = Default::default();
         let mut rig = Self {
             digests: true,
             hung: Vec::new(),
+            flush_per_byte: Duration::ZERO,
             is_cold,
             unreadable: Vec::new(),
             map_is_up: true,
@@ -363,7 +375,7 @@ impl Rig {
             node.events.drain(..).for_each(|event| node.engine.handle_event(event));
             node.engine.turn();
             node.collect(&mut self.answers);
-            let Node { engine, worker, jobs, events, outputs, .. } = node;
+            let Node { engine, worker, jobs, events, outputs, flush, .. } = node;
             for output in outputs.drain(..) {
                 match output {
                     Output::Send(to, message) => self.mail.push((id, to, message)),
@@ -383,9 +395,13 @@ impl Rig {
             for job in jobs.extract_if(.., is_done) {
                 events.extend(worker.run(job).into_iter().map(Event::Store));
             }
-            if !self.hung.contains(&id)
-                && let Some(flush) = engine.journal_mut().begin_flush()
-            {
+            if flush.is_none() && !self.hung.contains(&id) {
+                *flush = engine.journal_mut().begin_flush().map(|flush| {
+                    let bytes: u64 = flush.pages().map(|pages| pages.end - pages.start).sum();
+                    (flush, self.now + self.flush_per_byte * bytes as u32)
+                });
+            }
+            if let Some((flush, _)) = flush.take_if(|(_, ends)| *ends <= self.now) {
                 engine.journal_mut().complete(&flush).unwrap();
                 events.push(Event::Flushed(flush.mark));
             }

@@ -3,7 +3,8 @@
 //! Pressure rises smoothly as a journal fills, so writers settle at the speed of digestion and
 //! never meet a cliff. A replica that commits can do without is waited for only while it is seen
 //! to be working on a sound disk, and never to the point of stopping anyone: one that has frozen stops counting
-//! within [`PROGRESS_WINDOW`].
+//! within [`PROGRESS_WINDOW`]. If most of a volume's disks are slow, all of those are waited for,
+//! because a replica's full journal would stop the volumes that its own node leads.
 
 use std::time::Duration;
 
@@ -42,6 +43,11 @@ const PROGRESS_WINDOW: Duration = Duration::from_millis(20);
 /// The most pressure that a spare replica can cause.
 const SPARE_MAX: f64 = 0.8;
 
+/// The range of pressure while most of a volume's disks are slow. Their checkpoints take many
+/// seconds, so heavy writers must be held to a trickle while half of the journal is still free.
+const SLOW_MIN: f64 = 0.85;
+const SLOW_MAX: f64 = 0.96;
+
 fn ramp(value: f64, from: f64, to: f64) -> f64 {
     ((value - from) / (to - from)).clamp(0.0, 1.0)
 }
@@ -78,7 +84,12 @@ impl VolumeCopy {
         let spare = keeping_up()
             .filter(|peer| cx.now - peer.progressed < PROGRESS_WINDOW && peer.is_in_sync(cx))
             .map(|peer| (peer.node, self.pressure_from(cx, peer).min(SPARE_MAX)));
-        spare.chain(needed).fold(own, |worst, it| if it.1 > worst.1 { it } else { worst })
+        let slow = leading.slow_majority(cx).filter(|&(_, fill)| fill > FILL_EASY);
+        let slow = slow.map(|(node, fill)| {
+            (node, SLOW_MIN + (SLOW_MAX - SLOW_MIN) * ramp(fill, FILL_EASY, FILL_STOP))
+        });
+        let all = spare.chain(needed).chain(slow);
+        all.fold(own, |worst, it| if it.1 > worst.1 { it } else { worst })
     }
 
     fn pressure_from(&self, cx: &Cx<'_>, peer: &Peer) -> f64 {

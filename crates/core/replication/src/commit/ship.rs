@@ -20,7 +20,7 @@ use crate::message::{Ack, Append, Condition, MembershipUpdate, Mismatch, Topic};
 
 /// The flow control window: the most bytes sent beyond what the replica has flushed, plus at most
 /// one message.
-pub(crate) const WINDOW: u64 = 4 << 20;
+pub const WINDOW: u64 = 4 << 20;
 
 /// A message ends with the record that takes it past this size.
 pub(crate) const BATCH: u64 = 512 << 10;

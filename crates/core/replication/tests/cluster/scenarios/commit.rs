@@ -76,6 +76,18 @@ fn writers_settle_at_the_speed_of_digestion() {
 }
 
 #[test]
+fn writers_wait_for_a_slow_replica_only_if_most_disks_are_slow() {
+    let mut world = running();
+    world.node(B).job_time = ms(2000);
+    world.run(ms(4000));
+    assert!(status(&world, A).pressure < 0.5);
+    world.node(C).flush_time = ms(600);
+    world.run(ms(3500));
+    assert!(status(&world, A).replicas.iter().all(|replica| replica.slow && replica.degraded));
+    assert!(status(&world, A).pressure > 0.85);
+}
+
+#[test]
 fn the_flush_of_a_truncated_record_is_not_taken_for_that_of_its_successor() {
     let mut world = running_with(Setup { log_bytes: 1 << 20, ..Setup::default() });
     world.isolate(A);

@@ -1,0 +1,72 @@
+//! Makes large writes wait outside the stream while the disks cannot take them, so that mail does
+//! not queue behind them.
+//!
+//! Records commit in order. Forty writes of 1 MiB take over three seconds on disks that write
+//! 12 MiB/s, and every call behind them would time out. A parked write delays only its own caller.
+//! So a large write is parked while a window of records is uncommitted, or while a journal is nearly
+//! full. If the disks cannot take it in time, it fails without having changed anything, which fences
+//! nobody.
+
+use std::time::Duration;
+
+use emberfs_replication::WINDOW;
+use emberfs_types::{Instant, Journal, Op};
+
+use super::{Env, Job, Primary};
+
+/// A write of this size is large.
+const LARGE_WRITE: usize = 256 << 10;
+
+/// The window while commits are slow. With less, smaller writes would keep it full.
+const SLOW_WINDOW: usize = 1 << 20;
+
+/// From this pressure on, the space that is left in the journals is kept for small changes.
+const PRESSURE_MAX: f64 = 0.95;
+
+/// A write that still has to wait after this long fails. If it entered later, its commit could miss
+/// the call's deadline, and that would end its node's session.
+const QUEUED_MAX: Duration = Duration::from_secs(3);
+
+pub(crate) fn is_large_write(op: &Op) -> bool {
+    matches!(op, Op::Write(write) if write.data.len() >= LARGE_WRITE)
+}
+
+impl Job {
+    /// A write that has already returned cannot be held back, however large it is.
+    pub(super) fn is_large_write(&self) -> bool {
+        !self.request.returned && is_large_write(&self.request.op)
+    }
+}
+
+impl Primary {
+    pub(super) fn takes_large_writes<J: Journal, S>(&self, env: &Env<'_, J, S>) -> bool {
+        let window =
+            if self.commits.are_slow(env.shared.now) { SLOW_WINDOW } else { WINDOW as usize };
+        env.replicator.uncommitted(self.volume) < window
+            && env.replicator.pressure(self.volume) < PRESSURE_MAX
+    }
+
+    /// A write whose fragments are already in the stream does not wait.
+    pub(super) fn must_wait_for_disks<J: Journal, S>(
+        &self,
+        job: &Job,
+        env: &Env<'_, J, S>,
+    ) -> bool {
+        job.is_large_write() && !self.has_sent_ahead(job) && !self.takes_large_writes(env)
+    }
+
+    pub(super) fn has_waited_too_long<J: Journal, S>(
+        &self,
+        job: &Job,
+        env: &Env<'_, J, S>,
+    ) -> bool {
+        env.shared.now - job.arrived >= QUEUED_MAX && self.must_wait_for_disks(job, env)
+    }
+
+    /// A writer pauses for as long as it has queued. That halves the queue, so that fewer writes
+    /// reach [`QUEUED_MAX`].
+    pub(super) fn pause_after_queueing(&self, job: &Job, now: Instant) -> Duration {
+        let has_queued = job.is_large_write() && self.commits.are_slow(now);
+        if has_queued { now - job.arrived } else { Duration::ZERO }
+    }
+}

@@ -1,0 +1,127 @@
+//! Bursts on disks that are all slow. They used to fail every call that queued behind them.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use emberfs_types::{Answer, CallId, Epoch, Errno, Op, PageCacheRole, Write};
+
+use crate::rig::{A, B, C, D, Open, Rig, write};
+
+const MIB: usize = 1 << 20;
+
+/// About 4 MiB/s, which is one volume's share of the audit's slow disks.
+const SLOW: Duration = Duration::from_nanos(240);
+
+/// Processes on every node that overwrite their own files without a rest.
+struct Burst {
+    data: Bytes,
+    writers: Vec<(Open, Option<CallId>)>,
+    answers: Vec<Answer>,
+}
+
+impl Burst {
+    fn new(rig: &mut Rig, writers: usize, len: usize) -> Self {
+        let nodes = [A, B, C, D].into_iter().cycle().take(writers);
+        let writers = nodes.map(|node| (rig.create(node), None)).collect();
+        Self { data: vec![1; len].into(), writers, answers: Vec::new() }
+    }
+
+    fn step(&mut self, rig: &mut Rig) {
+        for (open, call) in &mut self.writers {
+            let answer = call.and_then(|id| rig.answer(id));
+            if call.is_none() || answer.is_some() {
+                let data = self.data.clone();
+                let write = Write { offset: Some(0), data, sync: false, drop_setid: false };
+                *call = Some(rig.begin(*open, Op::Write(write)));
+            }
+            self.answers.extend(answer);
+        }
+        rig.run(Duration::from_millis(1));
+    }
+
+    /// Runs beside deliveries, none of which may fail or take longer than `limit`.
+    fn run_beside_mail(&mut self, rig: &mut Rig, span: Duration, limit: Duration) {
+        let (inboxes, end) = ([A, D].map(|node| rig.create(node)), rig.now() + span);
+        while rig.now() < end {
+            for (open, op) in
+                inboxes.into_iter().flat_map(|it| [(it, write("mail")), (it, Op::Sync)])
+            {
+                let (id, began) = (rig.begin(open, op), rig.now());
+                while rig.answer(id).is_none() {
+                    assert!(rig.now() - began < limit, "mail waits behind the burst");
+                    self.step(rig);
+                }
+                rig.answer(id).unwrap().expect("mail is delivered");
+                (0..50).for_each(|_| self.step(rig));
+            }
+        }
+        assert_eq!(rig.copy(A).epoch, Epoch(1));
+    }
+
+    fn failures(&self) -> usize {
+        self.answers.iter().filter(|&answer| *answer == Err(Errno::EIO)).count()
+    }
+}
+
+fn burst_on_slow_disks(writers: usize, len: usize) -> (Rig, Burst) {
+    let mut rig = Rig::with_journal(128 * MIB);
+    let mut burst = Burst::new(&mut rig, writers, len);
+    rig.flush_per_byte = SLOW;
+    burst.run_beside_mail(&mut rig, Duration::from_secs(10), Duration::from_secs(3));
+    (rig, burst)
+}
+
+#[test]
+fn a_burst_on_slow_disks_is_slowed_and_fails_nothing() {
+    for len in [MIB, MIB / 8] {
+        let (_, burst) = burst_on_slow_disks(8, len);
+        assert_eq!(burst.failures(), 0);
+        assert!(burst.answers.len() * len > 25 * MIB, "the disks are left idle");
+    }
+}
+
+#[test]
+fn large_writes_that_slow_disks_cannot_take_in_time_fail_alone() {
+    let (rig, burst) = burst_on_slow_disks(32, MIB);
+    assert!(burst.failures() > 0 && burst.answers.len() - burst.failures() > 25);
+    for node in [A, B, C, D] {
+        assert_eq!(rig.status(node).counters.fences, 0);
+    }
+}
+
+#[test]
+fn large_writes_leave_the_last_of_the_journal_to_mail() {
+    let mut rig = Rig::with_journal(32 * MIB);
+    let mut burst = Burst::new(&mut rig, 8, MIB / 2);
+    rig.digests = false;
+    burst.run_beside_mail(&mut rig, Duration::from_secs(7), Duration::from_millis(100));
+    assert!(burst.failures() > 0, "the journal never filled");
+}
+
+#[test]
+fn a_large_write_that_waits_is_seldom_sent_again() {
+    let mut rig = Rig::with_journal(32 * MIB);
+    let mut burst = Burst::new(&mut rig, 2, MIB / 4);
+    burst.writers.retain(|(open, _)| open.node == B);
+    rig.hung = vec![A, B, C];
+    rig.lose(|_, _, message| {
+        assert!(!message.contains("repeated: true"), "it was sent again");
+        false
+    });
+    (0..900).for_each(|_| burst.step(&mut rig));
+}
+
+#[test]
+fn only_a_write_that_holds_no_lock_in_the_kernel_pauses_for_over_a_second() {
+    let mut rig = Rig::with_journal(128 * MIB);
+    let (open, data) = (rig.create(A), Bytes::from(vec![1; MIB]));
+    let op = Op::Write(Write { offset: Some(0), data, sync: false, drop_setid: false });
+    rig.digests = false;
+    let mut time = |role| {
+        let began = rig.now();
+        rig.call_as(role, open, op.clone()).unwrap();
+        rig.now() - began
+    };
+    while time(PageCacheRole::Bypassed) < Duration::from_millis(1200) {}
+    assert!(time(PageCacheRole::Uncached) < Duration::from_millis(1100));
+}
