@@ -124,7 +124,7 @@ ran with `--contended`, `--heavy`, `--cramped` or `--sick-disks`, and passed. No
 Tracing them led to three fixes: 34c1f5c, cbd0e8f and cbf159d. The first two could have lost confirmed data after damage.
 
 **At 6f96947, four of 530,000 fresh seeds failed**, none of them among the 40,000 with `--caching`. In 9470455 and 9513291 the volumes were not all served and caught up in time.
-In 9634435 and 9649471 a call took 2.6 to 2.7 s beside one sick disk. Nobody has traced these, and there was no time for the rest of the million.
+In 9634435 and 9649471 a call took 2.6 to 2.7 s beside one sick disk. Those two were a hung shared area under a light load, which is [now noticed](sick-disks.md#what-the-simulator-found). There was no time for the rest of the million.
 
 ## Not tested
 

@@ -162,6 +162,18 @@ fn a_primary_whose_disk_crawls_hands_over_and_fails_no_call() {
 }
 
 #[test]
+fn a_lightly_loaded_primary_hands_over_when_its_digestion_stops() {
+    let cluster = small_cluster().start().unwrap();
+    cluster.wait_until_healthy().unwrap();
+    assert_eq!(primary(&cluster), 1);
+    cluster.slow_digestion(1, 0).unwrap();
+    deliver(&cluster.mount(2).join("inbox"), b"mail").unwrap();
+    wait_for("a handover", || (primary(&cluster) != 1).then_some(())).unwrap();
+    cluster.heal(1).unwrap();
+    assert_recovers(&cluster, 1, b"mail");
+}
+
+#[test]
 fn overwriting_a_file_as_fast_as_possible_never_runs_out_of_space() {
     const FILE_MB: u64 = 16;
     // Together the three copies are written about six times the size of their disk.
