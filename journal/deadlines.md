@@ -130,7 +130,8 @@ call while a daemon was starting, and a rebuild of a large index can take minute
 | Stop gracefully, with a handover. | Reads that wait for the broken index would hold the stop for its whole 2 s. |
 | Treat every start as a stall since the last daemon died. | A node that an operator starts after two seconds would fail calls that had not waited at all. |
 
-Now a daemon that ends by itself leaves the age of its oldest call, and the next one treats that as a stall. A daemon that is still starting at
+Now a daemon records the age of its oldest late call every 200 ms, and the next one treats that as a stall. Our first version
+recorded it only at an orderly exit, and a review showed a call of 6.5 s across a crash, and one of 9 s behind daemons that ended while starting. A daemon that is still starting at
 the calls' deadline fails them, as the supervisor does while there is no daemon. That takes a thread while it starts. The supervisor could
 do it only with a handshake in both directions, because the two must never read the device together.
 In nine runs with two such faults each, on a busy machine, the longest wait was 4.35 s.

@@ -72,7 +72,7 @@ fn live(config: Result<Config, ConfigError>, path: &Path) -> Result<(), (Exit, E
     let cannot_start = |error| (Exit::CannotStart, error);
     let config = config.map_err(|error| cannot_start(error.into()))?;
     let _span = tracing::info_span!("daemon", node = config.node.0).entered();
-    let since = restart::inherited_wait();
+    let since = restart::waiting_since(&config.runtime_dir());
     start(&config, path, since).map_err(cannot_start)?.run(since).map_err(|error| match error {
         Error::Device(DeviceError::Unmounted) => (Exit::Unmounted, error),
         Error::StoreHasRoom => (Exit::StartAgain, error),

@@ -101,7 +101,6 @@ fn mount_and_supervise(config: &Config, signals: &StopSignals) -> Result<(), Err
     emptied
         .and_then(|()| emberfs_shm_server::discard_open_files(&config.runtime_dir()))
         .map_err(|error| Error::Log("recovery table", error))?;
-    restart::take_wait(&config.runtime_dir());
     let source = config.runtime_dir().to_string_lossy().into_owned();
     let program = env::current_exe()?;
     let options = Options { source, shared_mappings: config.shared_mappings };
@@ -220,7 +219,7 @@ impl Supervisor<'_> {
         let has = |exit: Exit| status.code() == Some(exit as i32);
         let pause = BACKOFF[self.deaths.min(BACKOFF.len() - 1)];
         let restart = (self.config.restart || has(Exit::StartAgain)).then_some(now + pause);
-        let waited = restart::take_wait(&self.config.runtime_dir()).unwrap_or_default();
+        let waited = emberfs_shm::now() - restart::waiting_since(&self.config.runtime_dir());
         let since = now.checked_sub(waited).unwrap_or(now);
         self.state = State::Down { since, restart, outage: None };
         self.deaths += 1;
@@ -243,11 +242,12 @@ impl Supervisor<'_> {
         {
             waited = since.elapsed();
         }
+        let since = emberfs_shm::now().0.saturating_sub(waited.as_nanos() as u64);
+        restart::record_wait(&self.config.runtime_dir(), Some(emberfs_types::Instant(since)));
         let program =
             if self.program.exists() { &self.program } else { Path::new("/proc/self/exe") };
         let child = again(program)
             .env(daemon::SUPERVISOR_VARIABLE, std::process::id().to_string())
-            .env(restart::WAITED_VARIABLE, waited.as_millis().to_string())
             .stdin(self.device.try_clone()?)
             .spawn()
             .map_err(Error::file(program))?;

@@ -131,18 +131,24 @@ fn assert_fails_in_time(path: &Path) {
     assert!(began.elapsed() < Duration::from_secs(5), "it took {:?}", began.elapsed());
 }
 
-#[test]
-fn a_call_does_not_start_afresh_with_the_next_daemon() {
+/// Ends the daemon of a node that is cut off, `after` a call on it has begun.
+fn check_call_across_restart(end: Signal, after: Duration) {
     let cluster = restarting_cluster();
     let node = cluster.locate(&cluster.mount(1)).unwrap().replicas[0].0;
     let first = cluster.pid(node).unwrap();
     cluster.cut(node, None, Direction::Both).unwrap();
     thread::scope(|scope| {
         scope.spawn(|| assert_fails_in_time(&cluster.mount(node).join("inbox")));
-        thread::sleep(Duration::from_millis(500));
-        signal(&cluster, node, Signal::TERM);
+        thread::sleep(after);
+        signal(&cluster, node, end);
     });
     wait_for("a new pid", || cluster.pid(node).ok().filter(|&pid| pid != first)).unwrap();
+}
+
+#[test]
+fn a_call_does_not_start_afresh_with_the_next_daemon() {
+    check_call_across_restart(Signal::TERM, Duration::from_millis(500));
+    check_call_across_restart(Signal::KILL, Duration::from_millis(2500));
 }
 
 #[test]
@@ -158,7 +164,12 @@ fn calls_fail_in_time_while_a_daemon_is_slow_to_start() {
     let mut pipe = File::options().read(true).write(true).open(&nodes).unwrap();
 
     signal(&cluster, 2, Signal::KILL);
-    assert_fails_in_time(&path);
+    thread::scope(|scope| {
+        scope.spawn(|| assert_fails_in_time(&path));
+        // A daemon that ends while it starts has served no call either.
+        thread::sleep(Duration::from_millis(2500));
+        signal(&cluster, 2, Signal::KILL);
+    });
     fs::remove_file(&nodes).unwrap();
     pipe.write_all(&known).unwrap();
     drop(pipe);

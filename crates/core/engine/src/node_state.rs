@@ -42,8 +42,9 @@ impl NodeState {
         self.stalls.note_restart(began, now);
     }
 
-    /// What the next daemon's [`Self::resume_waits`] must be told if this one ends now.
-    pub fn waiting_since(&self, now: Instant) -> Instant {
-        self.stalls.oldest(now).unwrap_or(now)
+    /// What the next daemon's [`Self::resume_waits`] must be told if this one ends now, unless no
+    /// call is late.
+    pub fn waiting_since(&self, now: Instant) -> Option<Instant> {
+        self.stalls.oldest(now)
     }
 }

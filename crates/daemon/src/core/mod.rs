@@ -80,9 +80,11 @@ struct Common {
 }
 
 impl Common {
-    /// Tells the next daemon how long calls have waited. This one has not served some `since` then.
-    fn record_wait(&self, since: Instant) {
-        restart::record_wait(&self.runtime_dir, since.min(self.node_state.waiting_since(now())));
+    /// Records how long calls have waited, for the next daemon. This one has left some calls
+    /// unserved since `stopped`, if it is stopping.
+    fn record_wait(&self, stopped: Option<Instant>) {
+        let since = self.node_state.waiting_since(now()).into_iter().chain(stopped).min();
+        restart::record_wait(&self.runtime_dir, since);
     }
 }
 
@@ -142,7 +144,7 @@ impl Core {
             threads.push(spawn("engine", run)?);
         }
         if let Err(error) = workers.remove(0).run(polling) {
-            common.record_wait(now());
+            common.record_wait(Some(now()));
             std::mem::forget(common);
             return Err(error);
         }

@@ -145,6 +145,7 @@ impl Coordinator {
                 }
             } else if now >= tick_at {
                 tick_at = now + TICK;
+                self.common.record_wait(None);
                 self.continue_probes(now);
                 self.plan(now);
             }

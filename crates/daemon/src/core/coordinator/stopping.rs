@@ -63,7 +63,7 @@ impl Stopping {
         }
         let has_finished = now - self.last_busy >= GRACE_PERIOD || now - self.began >= TIMEOUT;
         if has_finished {
-            common.record_wait(self.since);
+            common.record_wait(Some(self.since));
         }
         has_finished
     }
