@@ -69,6 +69,9 @@ impl Writeback {
             let next = |dirty: &mut Dirty| Some((dirty.take_step()?, Arc::clone(&dirty.file)));
             if let Some((step, file)) = state.dirty.values_mut().find_map(next) {
                 drop(state);
+                // A sync in progress has older data, and frees journal space only when it ends. If
+                // this thread took half of a saturated disk, writers would wait twice as long.
+                drop(lock(&self.syncing));
                 or_stop(sys::write_back(&file, &step));
                 state = lock(&self.state);
             } else {
