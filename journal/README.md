@@ -17,6 +17,7 @@ One page for each decision: the problem, what was tried with its numbers, and wh
 - [Execute at once, and hold the answer](answers-wait-not-calls.md)
 - [Bursts, and pacing](bursts.md)
 - [Three throttles, or one fair queue](throttles.md)
+- [A burst that outlasts the disk](sustained-bursts.md)
 - [Cold mailboxes, and what the core does for a call](cold-mailboxes.md)
 
 ## The two ways in
