@@ -39,6 +39,12 @@ class Site:
         self.out.mkdir(parents=True)
         self.install_programs(self.first_bin)
 
+    def clear_records(self):
+        """Keeps only the clock's origin, and the logs of the programs that outlive a run."""
+        for path in self.out.iterdir():
+            if not path.name.startswith(("clock-", "node.log", "dovecot.log")):
+                path.unlink()
+
     def install_programs(self, source):
         """Replaces each program by a rename, as a package manager does."""
         (self.work / "bin").mkdir(exist_ok=True)

@@ -34,6 +34,7 @@ def boot(site, disk="same"):
     data, saved = site.data / "emberfs", site.work / "saved"
     with span(site, "stopped"):
         if disk == "save":
+            shutil.rmtree(saved, ignore_errors=True)
             run("cp", "-a", data, saved)
         if disk in ("old", "empty"):
             shutil.rmtree(data)

@@ -176,10 +176,10 @@ def judge_servers(nodes, has_rot, broken):
             if code:
                 broken["a recorder failed"].append((node, (dir / "record.log").read_text()[-300:]))
         for name, code, output in records(dir / "checks"):
-            if name == "finalize":
+            if name in ("finalize", "earlier runs"):
                 print(output.strip())
             if code:
-                broken["fsck, a restore or the end of an upgrade failed"].append(f"{name}: {output}")
+                broken["a check of the stored files, or the end of an upgrade, failed"].append(f"{name}: {output}")
         if rates := [rate for (rate,) in records(dir / "bursts")]:
             print(f"bursts on node {node} got {sum(rates) * 8 / len(rates):.0f} MiB/s")
         if repairs := list(records(dir / "repairs")):

@@ -13,7 +13,6 @@ import time
 
 from common import HERE, IMAP_PORT, LMTP_PORT, MOUNT, NOBODY
 
-USERS = [f"{volume}user{number}" for volume in range(3) for number in range(20)]
 SENDERS, READERS, REST_SECONDS = 10, 4, 0.2
 FAILURES = (OSError, smtplib.SMTPException, imaplib.IMAP4.error, EOFError)
 
@@ -86,6 +85,7 @@ def fetch(host, user):
 
 def use_mail(site):
     settings, now, numbers = site.settings(), site.clock(), itertools.count()
+    users = [f"{volume}run{settings['run']}user{number}" for volume in range(3) for number in range(20)]
     socket.setdefaulttimeout(10)
 
     def send(host, user):
@@ -109,7 +109,7 @@ def use_mail(site):
 
     def repeat(action):
         while now() < settings["start"] + settings["seconds"]:
-            action(random.choice(site.servers), random.choice(USERS))
+            action(random.choice(site.servers), random.choice(users))
             time.sleep(REST_SECONDS)
 
     def together(function, arguments):
@@ -122,7 +122,7 @@ def use_mail(site):
     time.sleep(max(settings["start"] - now(), 0))
     together(repeat, [send] * SENDERS + [read] * READERS)
     # A daemon may still restart now, when it first reads a part of its index that has rotted.
-    together(lambda host: [read(host, user, "last-fetches", 2) for user in USERS], site.servers)
+    together(lambda host: [read(host, user, "last-fetches", 2) for user in users], site.servers)
     site.note("mail-done")
 
 

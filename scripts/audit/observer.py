@@ -7,6 +7,7 @@ reference clock, the S3 server and the mail clients.
 import http.server
 import json
 import os
+import shutil
 import signal
 import socket
 import tarfile
@@ -25,6 +26,7 @@ LOADS = {
     "hot-file": (1, 256, "--clients 60 --shared 1"),
 }
 LEAD_SECONDS = 12
+REPOSITORY = "s3://audit/mail"
 
 
 def certify(site):
@@ -67,13 +69,28 @@ def prepare(site, load, seed):
     """Makes the settings of a run, a repository for backups, and the nodes' configurations."""
     os.chdir(site.work)
     start_s3(site)
-    volumes, journal_mb, options = LOADS[load]
-    options += f" --seed {seed} --nodes {len(site.servers)}"
-    settings = {"load": load, "volumes": volumes, "options": options, "repo": "s3://audit/mail"}
-    Path("run.json").write_text(json.dumps(settings))
-    init = f"emberfs backup init --repo {settings['repo']} --key-file backup.key".split()
+    write_settings(site, 1, load, seed)
+    init = f"emberfs backup init --repo {REPOSITORY} --key-file backup.key".split()
     wait_for("the backup repository", lambda: run(*init, check=False).returncode == 0, step=1)
-    enroll(site, f"--journal-mb {journal_mb} --engine-threads 3 --dovecot")
+    enroll(site, f"--journal-mb {LOADS[load][1]} --engine-threads 3 --dovecot")
+
+
+def prepare_next(site, load, seed):
+    """Puts the records of a run aside, and makes the settings of another on the same cluster."""
+    number = site.settings()["run"]
+    kept = site.work / f"run-{number}"
+    shutil.copytree(site.out, kept / "out")
+    for path in [site.work / "run.json", *site.work.glob("records*")]:
+        path.rename(kept / path.name)
+    site.clear_records()
+    write_settings(site, number + 1, load, seed)
+
+
+def write_settings(site, number, load, seed):
+    volumes, _, options = LOADS[load]
+    options += f" --seed {seed} --nodes {len(site.servers)}"
+    settings = {"run": number, "load": load, "volumes": volumes, "options": options, "repo": REPOSITORY}
+    (site.work / "run.json").write_text(json.dumps(settings))
 
 
 def found(site):
@@ -160,4 +177,4 @@ def announce(site, seconds):
     site.spawn("mail", *site.command("use-mail"))
 
 
-VERBS = [certify, etcd, found, trust, prepare, serve, announce]
+VERBS = [certify, etcd, found, trust, prepare, prepare_next, serve, announce]

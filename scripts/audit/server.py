@@ -1,6 +1,8 @@
 """Starts a server and its load, and collects its records afterwards."""
 
 import bisect
+import contextlib
+import hashlib
 import io
 import json
 import os
@@ -10,6 +12,7 @@ import socket
 import subprocess
 import tarfile
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import mail
@@ -56,6 +59,14 @@ def install(site):
             run("emberfs", "volume", "set", volume, "--quota-bytes", "100G")
 
 
+def carry_on(site):
+    """Makes this server ready for the next run, with the data of the earlier ones."""
+    (site.work / "run.json").write_bytes(site.download("run.json"))
+    site.clear_records()
+    if site.node == 1 and (missing := [volume for volume in volumes(site) if not volume.exists()]):
+        run("emberfs", "volume", "create", "--spread", *missing)
+
+
 def is_healthy():
     return run("emberfs", "status", MOUNT, check=False).returncode == 0
 
@@ -97,7 +108,7 @@ def start_load(site):
 def record(site):
     settings = site.settings()
     command = ["emberfs", "check", "record", *settings["options"].split()]
-    command += [f"--dir={volume}/check" for volume in volumes(site)]
+    command += [f"--dir={volume}/check{settings['run']}" for volume in volumes(site)]
     command += [f"--{name}={settings[name]}" for name in ("start", "seconds")]
     code = subprocess.call([*command, f"--node={site.node}", f"--out={site.out}"])
     site.note("recorded", code)
@@ -141,9 +152,13 @@ def collect(site):
     """Waits for the recorder, compares the copies, and sends every record to the observer."""
     wait_for("the recorder", (site.out / "recorded").exists, seconds=400)
     if site.node == 1:
-        for volume in sorted(MOUNT.iterdir()) + [MOUNT]:
-            site.note("checks", f"fsck {volume}", *check_copies(site, volume))
+        everything = sorted(MOUNT.iterdir()) + [MOUNT]
+        results = ThreadPoolExecutor(4).map(lambda volume: check_copies(site, volume), everything)
+        for volume, result in zip(everything, results):
+            site.note("checks", f"fsck {volume}", *result)
         site.note("checks", "restore", *check_restore(site))
+    else:
+        site.note("checks", "earlier runs", *check_earlier_runs(site))
     site.note("status", run("emberfs", "status", MOUNT, check=False).stdout)
     samples = list(records(site.out / "clock"))
     correct = Correction(samples)
@@ -176,6 +191,36 @@ def check_copies(site, volume):
     return done.returncode, done.stdout[-1500:]
 
 
+def check_earlier_runs(site):
+    """Checks that the recorder's files and the messages are as the earlier runs left them.
+
+    Every server but the first has a share of the volumes.
+    """
+
+    def checksum(path):
+        # Dovecot may be renaming a message of this run, whose sum is then first taken after the next.
+        with contextlib.suppress(FileNotFoundError):
+            return hashlib.sha256(path.read_bytes()).hexdigest()
+
+    def name(path):
+        """A message keeps this name when Dovecot moves it or changes its flags."""
+        return str(path).replace("/new/", "/cur/").partition(":")[0]
+
+    paths = []
+    for volume in MOUNT.iterdir():
+        if sum(volume.name.encode()) % (len(site.servers) - 1) == site.node - 2:
+            for dir, _, files in os.walk(volume):
+                if "/check" in dir or dir.endswith(("/new", "/cur")):
+                    paths += [Path(dir, file) for file in files]
+    sums = zip(paths, ThreadPoolExecutor(16).map(checksum, paths))
+    sums = {name(path): found for path, found in sums if found}
+    kept = site.work / "sums.json"
+    earlier = json.loads(kept.read_text()) if kept.exists() else {}
+    kept.write_text(json.dumps(sums))
+    changed = [path for path in earlier if sums.get(path) != earlier[path]]
+    return len(changed), f"{len(changed)} of {len(earlier)} files of earlier runs changed {changed[:5]}"
+
+
 def check_restore(site):
     """Checks the backups that were taken under faults, and compares the next with the live files."""
     volume, restored = volumes(site)[0], site.work / "restored"
@@ -195,4 +240,4 @@ def check_restore(site):
     return 0, ""
 
 
-VERBS = [install, start, begin, record, compare_clocks, collect]
+VERBS = [install, carry_on, start, begin, record, compare_clocks, collect]
