@@ -398,8 +398,15 @@ a second fault, and so was looser. The scrub is now faster only while no fault i
 file's name, and a backup every second can rightly fall between the create and the write. The test now renames a finished file into place,
 and still demands its contents from the first backup that has the name.
 
-## The two tests of a block that is lost everywhere, not yet checked by another
+## The two tests of a block that is lost everywhere, checked by someone who did not write the change
 
 Both tests in `node/damage.rs` spoiled one copy after another, and the search for the bytes takes seconds on a busy machine. The scrub
 starts after 10 s, and in 3 runs of 12 it repaired two copies from the third before that was spoiled. The read then rightly gave
-the correct bytes. The tests now find the bytes on all three nodes before they change any. Their assertions are the same.
+the correct bytes. The tests now find the bytes on all three nodes before they change any. Their assertions are the same, and they are as strict.
+
+## The tests of replacements beside damage, checked by someone who did not write the change
+
+`a_replica_is_not_replaced_while_it_may_have_the_last_sound_copy_of_a_block` went with its rule in 3eeb739, and its successors are weaker by
+design. It demanded that a replica that is down stays a member. That let one lost block keep a dead replica in place for ever, so the new tests
+demand it only of a move and of a live replica, and demand that a replaced one can rejoin and supply the block. The same commit needlessly
+raised another test's limit from 5 s to 10 s, and the reader had that put back.

@@ -135,6 +135,9 @@ digest, and so has a bound. At the bound, a removal advances its range's stamp i
 A stamp must never go back. A review found a read of overwritten bytes, where a copy lost rows in the middle of an import and
 then inherited an older stamp for the same range.
 
+A digest merges adjacent writes, and gives the extent the latest stamp, so an export can resend a block that has not changed. Exact
+stamps would enlarge every row. Instead a damaged block travels with the checksum that it failed, and an importer whose own bytes pass that keeps them.
+
 The stamp helps only an importer that has digested that far. Some other copy has flushed that far, because the record
 was committed, but after a restart it does not know how much of its log is committed. Our first rule trusted a log that
 ended in the epoch of the primary's oldest record, and a takeover defeated that. Now the shared area remembers where its

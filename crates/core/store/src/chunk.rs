@@ -68,11 +68,16 @@ pub struct Run {
     pub offset: u64,
     pub stamp: Index,
     pub bytes: Bytes,
-    /// The source could not read them. They must never be served.
-    pub is_damaged: bool,
+    /// Set if the source could not read them, to the checksum that their block should have had. They
+    /// must then never be served.
+    pub failed_checksum: Option<[u8; 4]>,
 }
 
 impl Run {
+    pub const fn is_damaged(&self) -> bool {
+        self.failed_checksum.is_some()
+    }
+
     pub fn block(&self, inode: InodeId) -> Block {
         Block { inode, start: self.offset, end: self.offset + self.bytes.len() as u64 }
     }
@@ -110,7 +115,7 @@ impl Body {
             Vec::from_iter((!self.unread.lost.is_empty()).then_some(Damage::Rows(self.volume)));
         for item in &self.items {
             let Item::File { id, extents, .. } = item else { continue };
-            let runs = extents.iter().filter(|run| run.is_damaged);
+            let runs = extents.iter().filter(|run| run.is_damaged());
             damaged.extend(runs.map(|run| Damage::Block(self.volume, run.block(*id))));
         }
         damaged
@@ -194,7 +199,7 @@ mod tests {
             offset: u64::MAX - 9,
             stamp: Index(1),
             bytes: Bytes::from_static(b"mail"),
-            is_damaged: false,
+            failed_checksum: None,
         }];
         let metadata = vec![(MetaKey::NextInode, Bytes::from_static(b"4"))];
         Body {

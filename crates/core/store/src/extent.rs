@@ -167,22 +167,30 @@ impl<'a> Extent<'a> {
         let mut bytes = vec![0; self.len as usize];
         let damaged = self.copy_to(view, &mut bytes);
         let (bytes, mut runs, mut reached) = (Bytes::from(bytes), Vec::new(), 0);
-        let mut push = |part: Range<usize>, is_damaged| {
+        let mut push = |part: Range<usize>, failed_checksum| {
             let (offset, bytes) = (offset + part.start as u64, bytes.slice(part));
             runs.extend((!bytes.is_empty()).then_some(Run {
                 offset,
                 stamp: self.stamp,
                 bytes,
-                is_damaged,
+                failed_checksum,
             }));
         };
         for part in damaged {
-            push(reached..part.start, false);
+            push(reached..part.start, None);
             reached = part.end;
-            push(part, true);
+            let checksum = self.checksums[(self.skip as usize + part.start) / CHECKSUM_SPAN];
+            push(part, Some(checksum));
         }
-        push(reached..bytes.len(), false);
+        push(reached..bytes.len(), None);
         runs
+    }
+
+    /// Returns the same extent with the checksum that its bytes have failed on another copy. It then
+    /// reads as damaged here too, and can still tell a third copy what the right bytes are.
+    pub fn expecting(mut self, checksum: [u8; 4]) -> Self {
+        self.checksums.fill(checksum);
+        self
     }
 
     /// Returns the same extent with wrong checksums, so that it reads as damaged.

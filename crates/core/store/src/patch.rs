@@ -13,7 +13,7 @@ use emberfs_types::{Block, Damage, DamageReport, ExportId, InodeId, Patch, Store
 use serde::{Deserialize, Serialize};
 
 use crate::checksum;
-use crate::chunk::Run;
+use crate::chunk::{Item, Run};
 use crate::contents::Contents;
 use crate::extent::{EXTENT_MAX, Extent};
 use crate::key::{self, Key};
@@ -50,7 +50,7 @@ pub fn inspect(
     for suspect in suspects {
         each_extent(view, &keys_of(volume, suspect), |inode, offset, extent| {
             let runs = extent.runs(view, offset);
-            blocks.extend(runs.iter().filter(|run| run.is_damaged).map(|run| run.block(inode)));
+            blocks.extend(runs.iter().filter(|run| run.is_damaged()).map(|run| run.block(inode)));
             true
         })?;
     }
@@ -157,7 +157,7 @@ impl Body {
                 return false;
             }
             for run in extent.runs(view, offset) {
-                if run.is_damaged {
+                if run.is_damaged() {
                     damage.push(Damage::Block(volume, run.block(inode)));
                     let Range { start, end } = keys_of(volume, &run.block(inode));
                     let before = std::mem::replace(&mut part.start, end)..start;
@@ -207,6 +207,25 @@ impl Body {
         }
         files.iter().try_for_each(|(&inode, contents)| contents.apply(view, batch, volume, inode))
     }
+}
+
+/// Replaces each damaged run of a chunk with the importer's own bytes, if they pass the checksum that
+/// the run has failed. A source sends unchanged bytes if its digest merged them with later ones.
+pub fn mend(view: &impl View, volume: VolumeId, items: &mut [Item<Run>]) -> Result<(), Damage> {
+    for item in items {
+        let Item::File { id, extents, .. } = item else { continue };
+        for run in extents.iter_mut().filter(|run| run.is_damaged()) {
+            let mut own = vec![0; run.bytes.len()];
+            each_extent(view, &keys_of(volume, &run.block(*id)), |_, offset, extent| {
+                let part = &mut own[(offset - run.offset) as usize..][..extent.len() as usize];
+                extent.copy_to(view, part).is_empty()
+            })?;
+            if run.failed_checksum == Some(checksum::of(&own)) {
+                (run.bytes, run.failed_checksum) = (own.into(), None);
+            }
+        }
+    }
+    Ok(())
 }
 
 fn keys_of(volume: VolumeId, &Block { inode, start, end }: &Block) -> Range<Key> {

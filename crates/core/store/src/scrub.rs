@@ -129,7 +129,7 @@ impl Scrub {
             }
             for run in extent.runs(snapshot, span.start) {
                 hash.write(&run.bytes);
-                if run.is_damaged {
+                if run.is_damaged() {
                     on_damage(run.block(id));
                     self.damaged_blocks += 1;
                     self.damaged.extend((self.damaged.len() < NAMED_MAX).then(|| run.block(id)));

@@ -133,7 +133,10 @@ fn store(batch: &mut impl Batch, volume: VolumeId, item: Item<Run>) -> Item<Stor
         Item::File { id, row, holes, extents } => {
             let store = |run: &Run| {
                 let extent = Extent::store(batch, (volume, id, run.offset), run.stamp, &run.bytes);
-                let row = key::encode(&if run.is_damaged { extent.spoiled() } else { extent });
+                let row = key::encode(&match run.failed_checksum {
+                    Some(checksum) => extent.expecting(checksum),
+                    None => extent,
+                });
                 Stored { span: run.offset..run.offset + run.bytes.len() as u64, row: row.into() }
             };
             Item::File { id, row, holes, extents: extents.iter().map(store).collect() }

@@ -131,8 +131,8 @@ impl Step {
         let (volume, inode) = (key::volume_of(key)?, key::inode_of(key)?);
         let mut runs = extent.runs(view, key::end_of(key)? - extent.len());
         self.bytes += extent.len() as usize;
-        let damaged = runs.iter().filter(|run| run.is_damaged);
+        let damaged = runs.iter().filter(|run| run.is_damaged());
         self.damage.extend(damaged.map(|run| Damage::Block(volume, run.block(inode))));
-        Ok(runs.pop().filter(|run| runs.is_empty() && !run.is_damaged).map(|run| run.bytes))
+        Ok(runs.pop().filter(|run| runs.is_empty() && !run.is_damaged()).map(|run| run.bytes))
     }
 }

@@ -133,7 +133,7 @@ impl<M: Medium> Writer<M> {
     pub fn import(&mut self, volume: VolumeId, chunk: &Chunk) -> Result<StoreEvent, Fault> {
         self.unless_broken(|this| {
             let opened = Body::open(chunk).filter(|(body, _)| this.fits(volume, body));
-            let Some((body, checksum)) = opened else {
+            let Some((mut body, checksum)) = opened else {
                 this.imports.remove(&volume);
                 return Ok(StoreEvent::ImportFailed(volume, this.copy(volume)));
             };
@@ -146,6 +146,7 @@ impl<M: Medium> Writer<M> {
                 row.epoch_ends.clone_from(&chunk.epoch_ends);
             }
             let medium = this.medium.clone();
+            patch::mend(&medium.view(), volume, &mut body.items)?;
             let mut batch = medium.batch();
             let first = this.imports.get(&volume).map_or(0, |import| import.staged_batches);
             let staged_batches = StagedRows::pack(&mut batch, body, first);

@@ -8,7 +8,7 @@ use emberfs_types::{
     StoreEvent, StoreJob, Wanted,
 };
 use rand::rngs::SmallRng;
-use rand::seq::SliceRandom;
+use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
 use support::{History, VOLUME, export, unstage};
 
@@ -310,43 +310,6 @@ fn the_last_sound_copy_of_some_rows_keeps_them_when_it_imports() {
     }
 }
 
-/// Every copy has lost rows, each at another position. So most imports keep some rows, inherit some
-/// losses, and change rows that the importer has lost itself.
-#[test]
-fn copies_that_have_all_lost_rows_never_give_a_wrong_answer_after_importing_from_each_other() {
-    for seed in 0..200 {
-        let rng = &mut SmallRng::seed_from_u64(seed);
-        let mut history = History::random(rng, 100);
-        let mut copies = [(); 3].map(|()| losing_rows(&history, rng.random_range(20..100), rng));
-        for round in 0..6 {
-            copies[1..].shuffle(rng);
-            let [(_, source), (_, behind), _] = &mut copies;
-            history.grow(rng, 15);
-            source.run(history.after(Index(0)));
-            if round % 2 == 0 {
-                // An import that forfeits is broken off first.
-                let digested = behind.stored()[&VOLUME].digested.index;
-                source.set_chunk_bytes(2000);
-                let chunks = export(source, since(digested));
-                let count = rng.random_range(0..chunks.len());
-                assert!(chunks[..count].iter().all(|chunk| takes(behind, chunk)));
-                behind.run(StoreJob::Forfeit(VOLUME));
-                while unstage(behind) {}
-                history.grow(rng, 15);
-                source.run(history.after(Index(0)));
-            }
-            import(behind, source, rng);
-            assert_never_wrong(behind, &copy_of(&history).1);
-            copies.swap(0, 1);
-        }
-        let ((disk, copy), mut sound) = (&mut copies[0], copy_of(&history).1);
-        assert!((0..20).any(|_| is_sound(&repair(copy, &mut sound))), "seed {seed}");
-        history.check(&copy.reader(), history.records.len());
-        copy.run(StoreJob::Erase(VOLUME, history.end(), InodeId(0)));
-        assert_eq!(disk.usage(), (3, 0), "seed {seed} leaks");
-    }
-}
-
 /// The heir's own loss has a later stamp than the one that it inherits from the next staged batch.
 #[test]
 fn rows_that_are_lost_while_an_import_is_installed_do_not_bring_back_overwritten_bytes() {
@@ -376,6 +339,151 @@ fn rows_that_are_lost_while_an_import_is_installed_do_not_bring_back_overwritten
     let query = Query::Bytes { inode: file, offset: 0, len: 8 };
     let [found, expected] = [&behind, &hurt].map(|copy| copy.reader().fetch(VOLUME, &query));
     assert!(found.is_err() || found == expected, "{found:?} instead of {expected:?}");
+}
+
+#[test]
+fn an_import_keeps_a_sound_block_that_the_source_merged_with_a_later_append_and_no_stale_one() {
+    for (is_inherited, is_overwritten) in [(false, false), (true, false), (true, true)] {
+        let (rng, (mut history, file)) = (&mut SmallRng::seed_from_u64(1), one_file(8192));
+        let (_, mut behind) = copy_of(&history);
+        history.append(file, 100);
+        if is_overwritten {
+            history.write(file, 5000, 1);
+        }
+        let (disk, mut source) = copy_of(&history);
+        disk.flip(Address { offset: 4096, ..disk.stored_blocks(VOLUME)[0].1 });
+        if is_inherited {
+            let mut heir = Worker::open(MemoryMedium::new()).unwrap();
+            import(&mut heir, &mut source, rng);
+            source = heir;
+        }
+        import(&mut behind, &mut source, rng);
+        if is_overwritten {
+            assert!(behind.reader().read(VOLUME, file, 5000, &mut [0]).is_err());
+        } else {
+            assert!(is_sound(&repair(&mut source, &mut behind)));
+            history.check(&source.reader(), history.records.len());
+        }
+    }
+}
+
+/// Every answer of a readable copy is an error, or right for the position that it has digested.
+fn assert_right_or_refused(copy: &Worker, history: &History, seed: u64) {
+    let stored = copy.stored()[&VOLUME];
+    if !stored.is_readable() {
+        return;
+    }
+    let mut sound = Worker::open(MemoryMedium::new()).unwrap();
+    sound.run(up_to(history, stored.digested.index));
+    let mut queries = vec![Query::Meta];
+    for inode in (0..70).map(InodeId) {
+        queries.extend([
+            Query::Inode(inode),
+            Query::List { dir: inode, after: Cookie::START, limit: 1000 },
+            Query::Bytes { inode, offset: 0, len: 1 << 20 },
+        ]);
+        queries.extend((0..6).map(|number| Query::Entry { dir: inode, name: name(number) }));
+        let size = sound.reader().inode(VOLUME, inode).unwrap().map_or(0, |it| it.size);
+        let offsets = (0..size + 30_000).step_by(7001);
+        queries.extend(offsets.map(|offset| Query::Bytes { inode, offset, len: 40 }));
+    }
+    for query in queries {
+        let [found, expected] = [copy, &sound].map(|it| it.reader().fetch(VOLUME, &query));
+        assert!(found == expected || found.is_err(), "seed {seed}: {query:?}");
+    }
+}
+
+fn up_to(history: &History, end: Index) -> StoreJob {
+    StoreJob::Digest(VOLUME, history.records[..end.0 as usize].to_vec())
+}
+
+/// Restarts a copy, which has lost a few rows of its files.
+fn lose_some_rows((disk, worker): &mut (MemoryMedium, Worker), rng: &mut SmallRng) {
+    let keys: Vec<_> = disk.keys().into_iter().filter(|key| key[0] >= b'v').collect();
+    if keys.len() >= 3 {
+        let first = rng.random_range(0..keys.len() - 2);
+        let last = (first + rng.random_range(1..15)).min(keys.len() - 1);
+        let [after, before] = [first, last].map(|at| Some(keys[at].clone()));
+        disk.lose_rows(&Gap { after, before }).unwrap();
+        *worker = Worker::open(disk.clone()).unwrap();
+    }
+}
+
+/// An import that may be of removals only, be broken off, forfeit, and lose rows as it is installed.
+fn import_badly(copy: &mut (MemoryMedium, Worker), source: &mut Worker, rng: &mut SmallRng) {
+    let (removals_only, digested) = (rng.random_ratio(1, 5), copy.1.stored()[&VOLUME].digested);
+    source.set_chunk_bytes(1 << rng.random_range(4..14));
+    let mut chunks = export(source, Wanted { removals_only, ..since(digested.index) });
+    if removals_only {
+        chunks.pop();
+    } else if rng.random_ratio(1, 4) {
+        chunks.truncate(rng.random_range(0..chunks.len()));
+    }
+    let forfeits = rng.random();
+    for chunk in chunks {
+        let events = copy.1.run(StoreJob::Import(VOLUME, chunk));
+        assert!(matches!(events[..], [StoreEvent::Imported(..)]));
+        if removals_only || (forfeits && rng.random()) {
+            copy.1.run(StoreJob::Forfeit(VOLUME));
+        }
+    }
+    while copy.1.stored()[&VOLUME].staged.is_some() {
+        if rng.random_ratio(1, 5) {
+            lose_some_rows(copy, rng);
+        }
+        unstage(&mut copy.1);
+    }
+}
+
+#[test]
+fn no_order_of_damage_imports_erasures_and_repairs_gives_a_wrong_answer() {
+    for seed in 0..100 {
+        let rng = &mut SmallRng::seed_from_u64(seed);
+        let mut history = History::random(rng, 40);
+        let mut copies = [(); 3].map(|()| copy_of(&history));
+        for _ in 0..40 {
+            copies.shuffle(rng);
+            let [copy, (_, other), _] = &mut copies;
+            let (ours, theirs) = (copy.1.stored()[&VOLUME], other.stored()[&VOLUME]);
+            let held = ours.digested.index.max(ours.incomplete.unwrap_or_default());
+            match rng.random_range(0..12) {
+                0..3 if ours.is_readable() => {
+                    let count = rng.random_range(0..15);
+                    history.grow(rng, count);
+                    copy.1.run(up_to(&history, Index(rng.random_range(held.0..=history.end().0))));
+                }
+                3 => lose_some_rows(copy, rng),
+                4 if seed % 2 == 0 => lose_some_rows(copy, rng),
+                4 => {
+                    if let Some(&(_, address)) = copy.0.stored_blocks(VOLUME).choose(rng) {
+                        copy.0.flip(address);
+                    }
+                }
+                5..10 if theirs.is_readable() => {
+                    other.run(up_to(&history, if rng.random() { history.end() } else { held }));
+                    import_badly(copy, other, rng);
+                }
+                10 if ours.is_readable() && theirs.is_readable() => {
+                    copy.1.run(up_to(&history, theirs.digested.index));
+                    other.run(up_to(&history, held));
+                    repair(&mut copy.1, other);
+                }
+                11 if rng.random_ratio(1, 4) => {
+                    copy.1.run(StoreJob::Erase(VOLUME, held, InodeId(0)));
+                }
+                _ => continue,
+            }
+            assert_right_or_refused(&copy.1, &history, seed);
+        }
+        let (_, mut sound) = copy_of(&history);
+        for (disk, copy) in &mut copies {
+            import(copy, &mut sound, rng);
+            assert!((0..40).any(|_| is_sound(&repair(copy, &mut sound))), "seed {seed}");
+            history.check(&copy.reader(), history.records.len());
+            copy.run(StoreJob::Erase(VOLUME, history.end(), InodeId(0)));
+            assert_eq!(disk.usage(), (3, 0), "seed {seed} leaks");
+        }
+    }
 }
 
 #[test]
