@@ -176,6 +176,7 @@ fn open(config: &Config) -> Result<Parts, Error> {
     http::start(config, moves)?;
     Ok(Parts {
         engines,
+        journal,
         node_state,
         store,
         map,

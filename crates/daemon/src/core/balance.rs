@@ -75,6 +75,11 @@ impl Balancer {
         decision
     }
 
+    /// Whether the thread had too little time to spare in the last period to take on more work.
+    pub fn is_busy(&self) -> bool {
+        self.load_of(self.me) > QUIET
+    }
+
     fn load_of(&self, thread: usize) -> u32 {
         self.loads[thread].load(Relaxed)
     }

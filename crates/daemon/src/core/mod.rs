@@ -16,6 +16,7 @@ mod balance;
 mod completion;
 mod coordinator;
 mod dispatcher;
+mod flusher;
 mod mailbox;
 mod mount;
 mod polling;
@@ -44,6 +45,7 @@ use balance::Balancer;
 use completion::Completions;
 use coordinator::{About, Coordinator};
 use dispatcher::Dispatcher;
+use flusher::Flusher;
 pub use mailbox::{Inboxes, Mailboxes};
 use mount::Mount;
 use shard::Shard;
@@ -55,6 +57,7 @@ type Engine = emberfs_engine::Engine<FileJournal, emberfs_rocks::Reader, MappedR
 pub struct Parts {
     /// One for each shard, in order.
     pub engines: Vec<Engine>,
+    pub journal: FileJournal,
     pub node_state: NodeState,
     pub store: emberfs_rocks::Service,
     pub map: emberfs_map::Service,
@@ -92,6 +95,7 @@ impl Common {
 pub struct Core {
     common: Arc<Common>,
     polling: Polling,
+    flusher: Option<Flusher>,
     workers: Vec<Worker>,
     coordinator: Coordinator,
 }
@@ -129,21 +133,25 @@ impl Core {
         let (map, move_feed, inbox) = (parts.map, parts.move_feed, inboxes.coordinator);
         let coordinator =
             Coordinator::new(about, &common, inbox, map, move_feed, parts.signals, parts.tls)?;
-        Ok(Self { common, polling: config.polling, workers, coordinator })
+        // Otherwise the flusher polls on a processor of its own, or nothing polls, or it has no work.
+        let shares_processor = config.polling == Polling::Auto && !parts.journal.is_volatile();
+        let flusher = shares_processor.then(|| Flusher::new(parts.journal));
+        Ok(Self { common, polling: config.polling, flusher, workers, coordinator })
     }
 
     /// Serves until a signal says to stop, or until the node cannot go on. The calling thread is the
     /// first engine thread. The first calls may have been waiting `since` before the daemon started.
     pub fn run(self, since: Instant) -> Result<(), Error> {
-        let Self { common, polling, mut workers, coordinator } = self;
+        let Self { common, polling, flusher, mut workers, coordinator } = self;
         common.node_state.resume_waits(since, now());
         let mut threads = vec![spawn("coordinator", || coordinator.run())?];
         for worker in workers.split_off(1) {
             let first = common.mailboxes.worker(0).clone();
-            let run = move || worker.run(polling).unwrap_or_else(|it| first.post(Order::Fail(it)));
+            let run =
+                move || worker.run(polling, None).unwrap_or_else(|it| first.post(Order::Fail(it)));
             threads.push(spawn("engine", run)?);
         }
-        if let Err(error) = workers.remove(0).run(polling) {
+        if let Err(error) = workers.remove(0).run(polling, flusher) {
             common.record_wait(Some(now()));
             std::mem::forget(common);
             return Err(error);

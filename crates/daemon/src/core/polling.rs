@@ -16,6 +16,7 @@ use std::time::Duration;
 
 use emberfs_types::Instant;
 
+use super::flusher::Flusher;
 use crate::Polling;
 
 /// How long a thread keeps polling after its last traffic. At 1,667 calls a second the mean gap is
@@ -70,19 +71,21 @@ pub struct Poller {
     mode: Polling,
     is_polling: bool,
     policy: Policy,
-    /// The scheduler's statistics for this thread, if the kernel keeps them.
-    schedstat: Option<File>,
+    schedstat: SchedStat,
+    /// The flusher, if this thread shares its processor with it while polling.
+    flusher: Option<Flusher>,
 }
 
 impl Poller {
     /// Must be called on the engine thread.
-    pub fn new(mode: Polling) -> Self {
+    pub fn new(mode: Polling, flusher: Option<Flusher>) -> Self {
         let is_cramped = mode == Polling::Auto && cores() < CORES_FOR_CORE;
         Self {
             mode: if is_cramped { Polling::Never } else { mode },
             is_polling: false,
             policy: Policy::default(),
-            schedstat: File::open("/proc/thread-self/schedstat").ok(),
+            schedstat: SchedStat::open("thread-self"),
+            flusher,
         }
     }
 
@@ -98,7 +101,9 @@ impl Poller {
 
     /// Ends a pass of the loop that found nothing to do.
     pub fn idle(&self, now: Instant) {
-        if now < self.policy.convoy_ends {
+        if now < self.policy.convoy_ends
+            || self.flusher.as_ref().is_some_and(Flusher::needs_processor)
+        {
             yield_now();
         }
     }
@@ -108,22 +113,47 @@ impl Poller {
         self.is_polling
     }
 
-    pub fn polls(&mut self, now: Instant) -> bool {
+    /// Decides whether to poll. Unless the thread `is_busy`, the flusher then shares its processor.
+    pub fn polls(&mut self, now: Instant, is_busy: bool) -> bool {
+        // Waiting for the flusher is no sign that others want the processor.
+        let lent = || self.flusher.as_ref().map_or(Duration::ZERO, Flusher::time_running);
         self.is_polling = match self.mode {
             Polling::Always => true,
             Polling::Never => false,
-            Polling::Auto => self.policy.polls(now, || time_queued(self.schedstat.as_ref()?)),
+            Polling::Auto => self.policy.polls(now, || (self.schedstat.time_queued(), lent())),
         };
+        if let Some(flusher) = &mut self.flusher {
+            flusher.share_processor(self.is_polling && !is_busy);
+        }
         self.is_polling
     }
 }
 
-/// How long the thread has been ready to run without a core, in all.
-fn time_queued(schedstat: &File) -> Option<Duration> {
-    let mut line = [0; 64];
-    let length = schedstat.read_at(&mut line, 0).ok()?;
-    let nanos = str::from_utf8(&line[..length]).ok()?.split(' ').nth(1)?.parse().ok()?;
-    Some(Duration::from_nanos(nanos))
+/// The scheduler's statistics for a thread. They are zero if the kernel keeps none.
+pub struct SchedStat(Option<File>);
+
+impl SchedStat {
+    /// `thread` is the thread's directory, within `/proc`.
+    pub fn open(thread: &str) -> Self {
+        Self(File::open(format!("/proc/{thread}/schedstat")).ok())
+    }
+
+    /// How long the thread has run, in all.
+    pub fn time_running(&self) -> Duration {
+        self.field(0).unwrap_or_default()
+    }
+
+    /// How long the thread has been ready to run without a core, in all.
+    fn time_queued(&self) -> Duration {
+        self.field(1).unwrap_or_default()
+    }
+
+    fn field(&self, number: usize) -> Option<Duration> {
+        let mut line = [0; 64];
+        let length = self.0.as_ref()?.read_at(&mut line, 0).ok()?;
+        let nanos = str::from_utf8(&line[..length]).ok()?.split(' ').nth(number)?.parse().ok()?;
+        Some(Duration::from_nanos(nanos))
+    }
 }
 
 #[derive(Default)]
@@ -134,6 +164,7 @@ struct Policy {
     was_dense: bool,
     was_contended: bool,
     queued: Duration,
+    lent: Duration,
     backoff_ends: Instant,
     convoy_ends: Instant,
 }
@@ -144,14 +175,15 @@ impl Policy {
         self.turns = self.turns.saturating_add(1);
     }
 
-    fn polls(&mut self, now: Instant, time_queued: impl FnOnce() -> Option<Duration>) -> bool {
+    /// `totals` gives how long the thread has waited to run, and how long the flusher has run.
+    fn polls(&mut self, now: Instant, totals: impl FnOnce() -> (Duration, Duration)) -> bool {
         let period = now - self.period_began;
         if period >= PERIOD {
             self.was_dense = self.turns >= DENSE && period < 2 * PERIOD;
             let has_yielded = self.period_began < self.convoy_ends;
             (self.period_began, self.turns) = (now, 0);
-            let queued = time_queued().unwrap_or_default();
-            let waited = queued.saturating_sub(self.queued);
+            let (queued, lent) = totals();
+            let waited = (queued + self.lent).saturating_sub(self.queued + lent);
             let bearable = if has_yielded {
                 period.saturating_sub(period / STARVED)
             } else {
@@ -161,7 +193,7 @@ impl Policy {
             if std::mem::replace(&mut self.was_contended, is_contended) && is_contended {
                 self.backoff_ends = now + BACKOFF;
             }
-            self.queued = queued;
+            (self.queued, self.lent) = (queued, lent);
         }
         (self.was_dense || self.turns >= DENSE)
             && (now - self.last_traffic < WINDOW || now < self.convoy_ends)
@@ -174,8 +206,8 @@ mod tests {
     use super::*;
 
     /// The percentage of ten seconds spent polling, with a call every `gap` ms.
-    fn share_polling(gap: u64, percent_queued: u32) -> usize {
-        share_polling_after(percent_queued, |policy, ms, now| {
+    fn share_polling(gap: u64, percent_queued: u32, percent_lent: u32) -> usize {
+        share_polling_after(percent_queued, percent_lent, |policy, ms, now| {
             if ms % gap == 0 {
                 policy.note_traffic(now);
             }
@@ -184,7 +216,7 @@ mod tests {
 
     /// The same in a convoy that comes by every 20 ms, for a few calls.
     fn share_polling_in_convoy(percent_queued: u32) -> usize {
-        share_polling_after(percent_queued, |policy, ms, now| {
+        share_polling_after(percent_queued, 0, |policy, ms, now| {
             if ms % 20 < 4 {
                 policy.note_traffic(now);
                 policy.convoy_ends = now + CONVOY_WINDOW;
@@ -192,30 +224,40 @@ mod tests {
         })
     }
 
-    fn share_polling_after(percent_queued: u32, step: impl Fn(&mut Policy, u64, Instant)) -> usize {
+    fn share_polling_after(
+        percent_queued: u32,
+        percent_lent: u32,
+        step: impl Fn(&mut Policy, u64, Instant),
+    ) -> usize {
         let mut policy = Policy::default();
         let polls = |&ms: &u64| {
             let elapsed = Duration::from_millis(ms);
             let now = Instant::default() + elapsed;
             step(&mut policy, ms, now);
-            policy.polls(now, || Some(elapsed * percent_queued / 100))
+            policy.polls(now, || (elapsed * percent_queued / 100, elapsed * percent_lent / 100))
         };
         (0..10_000).filter(polls).count() / 100
     }
 
     #[test]
     fn steady_mail_is_polled_for_without_a_break() {
-        assert_eq!(share_polling(3, 1), 99);
+        assert_eq!(share_polling(3, 1, 0), 99);
     }
 
     #[test]
     fn a_trickle_of_calls_is_not_polled_for() {
-        assert_eq!(share_polling(20, 0), 0);
+        assert_eq!(share_polling(20, 0, 0), 0);
     }
 
     #[test]
     fn polling_is_given_up_if_no_core_is_spare() {
-        assert_eq!(share_polling(1, 30), 1);
+        assert_eq!(share_polling(1, 30, 0), 1);
+    }
+
+    #[test]
+    fn only_waits_for_threads_other_than_the_flusher_end_polling() {
+        assert_eq!(share_polling(1, 30, 25), 99);
+        assert_eq!(share_polling(1, 50, 25), 1);
     }
 
     #[test]

@@ -16,6 +16,7 @@ use rustix::io::Errno;
 use super::Common;
 use super::balance::{self, Balancer, Move};
 use super::dispatcher::Dispatcher;
+use super::flusher::Flusher;
 use super::mailbox::Inbox;
 use super::polling::Poller;
 use super::shard::Shard;
@@ -74,16 +75,17 @@ impl Worker {
     }
 
     /// Serves until it is told to stop, or until the daemon cannot go on.
-    pub fn run(mut self, polling: Polling) -> Result<(), Error> {
+    pub fn run(mut self, polling: Polling, flusher: Option<Flusher>) -> Result<(), Error> {
         if self.dispatcher.is_none()
             && let Err(error) = rustix::process::nice(BURST_NICE)
         {
             tracing::debug!(%error, "cannot raise an engine thread's priority");
         }
-        let outcome = self.serve(&mut Poller::new(polling));
+        let mut poller = Poller::new(polling, flusher);
+        let outcome = self.serve(&mut poller);
         if outcome.is_err() {
             // Dropping would wait for threads that may be stuck on the very disk that has failed.
-            std::mem::forget(self);
+            std::mem::forget((self, poller));
         }
         outcome
     }
@@ -124,7 +126,8 @@ impl Worker {
     fn wait(&mut self, poller: &mut Poller) -> Result<[bool; ShardId::COUNT + 1], Error> {
         let now = now();
         let is_wanted = !self.shards.is_empty() || self.dispatcher.is_some();
-        let may_sleep = !(is_wanted && poller.polls(now)) && self.inbox.may_sleep();
+        let may_sleep =
+            !(is_wanted && poller.polls(now, self.balancer.is_busy())) && self.inbox.may_sleep();
         // A thread other than the first must wake in time to give idle shards back.
         let is_borrowing = self.dispatcher.is_none() && is_wanted;
         let mut deadline = now + if is_borrowing { balance::PERIOD } else { SLEEP_MAX };

@@ -9,12 +9,13 @@ use std::io;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicI32, AtomicU64, AtomicUsize};
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard, mpsc};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 use emberfs_types::{Index, Journal, JournalEntry, JournalFull, JournalMark, VolumeId};
 use rustix::event::{EventfdFlags, eventfd};
+use rustix::thread::{Pid, gettid};
 
 use crate::mapping::Mapping;
 use crate::{Flush, Log, Medium};
@@ -39,6 +40,8 @@ pub struct FileJournal {
 struct Shared {
     state: Mutex<State>,
     is_volatile: bool,
+    /// While this is true, only the flusher thread begins batches. It changes only under the lock.
+    is_flusher_busy: AtomicBool,
     /// Copies of the log's figures, which can be read without the lock.
     flushed: AtomicU64,
     fill: AtomicU64,
@@ -54,8 +57,6 @@ struct State {
     log: Log<Mapping>,
     /// Where the confirmed address is kept for fault tests.
     flushed_marker: Option<Mapping>,
-    /// While this is true, only the flusher thread begins batches.
-    is_flusher_busy: bool,
     /// How long to pretend that the disk is slow.
     delay: Duration,
 }
@@ -72,6 +73,7 @@ struct Waker {
 #[derive(Debug)]
 struct Flusher {
     shared: Arc<Shared>,
+    id: Pid,
     /// Taken when the flusher is dropped.
     thread: Option<JoinHandle<()>>,
 }
@@ -93,13 +95,17 @@ impl FileJournal {
             failure: AtomicI32::new(0),
             is_closed: AtomicBool::new(false),
             wakers: Mutex::default(),
-            state: State { log, flushed_marker, is_flusher_busy: false, delay: Duration::ZERO }
-                .into(),
+            is_flusher_busy: AtomicBool::new(false),
+            state: State { log, flushed_marker, delay: Duration::ZERO }.into(),
         });
-        let theirs = shared.clone();
-        let run = move || theirs.run_flusher(spin, disk);
+        let (theirs, (started, id)) = (shared.clone(), mpsc::channel());
+        let run = move || {
+            _ = started.send(gettid());
+            theirs.run_flusher(spin, disk);
+        };
         let thread = Some(thread::Builder::new().name("flusher".into()).spawn(run)?);
-        Self::attach(Arc::new(Flusher { shared, thread }))
+        let id = id.recv().expect("the thread has started");
+        Self::attach(Arc::new(Flusher { shared, id, thread }))
     }
 
     /// Another handle on the same journal, for another shard.
@@ -122,6 +128,16 @@ impl FileJournal {
         self.shared.is_volatile
     }
 
+    /// The flusher thread's id in the kernel.
+    pub fn flusher_id(&self) -> Pid {
+        self.flusher.id
+    }
+
+    /// Whether the flusher thread has a batch to write, or is waiting for the disk.
+    pub fn is_flushing(&self) -> bool {
+        self.shared.is_flusher_busy.load(Relaxed)
+    }
+
     /// Starts to flush what has been appended. If the disk is busy, the entries join the next batch.
     /// On tmpfs they are flushed on return.
     pub fn start_flush(&mut self) {
@@ -129,7 +145,7 @@ impl FileJournal {
             return;
         }
         let mut state = self.shared.lock();
-        if state.is_flusher_busy {
+        if self.is_flushing() {
             return;
         }
         if self.shared.is_volatile && state.delay.is_zero() {
@@ -140,7 +156,7 @@ impl FileJournal {
             // starts its own flush.
             self.has_changes = state.log.has_work();
         } else if state.log.has_work() {
-            state.is_flusher_busy = true;
+            self.shared.is_flusher_busy.store(true, Relaxed);
             drop(state);
             self.flusher.wake();
         }
@@ -244,7 +260,7 @@ impl Shared {
             if is_closed {
                 return;
             }
-            let is_wanted = || self.state.try_lock().ok()?.is_flusher_busy.then_some(());
+            let is_wanted = || self.is_flusher_busy.load(Relaxed).then_some(());
             if emberfs_spin::poll(spin, thread::yield_now, is_wanted).is_none() {
                 thread::park();
             }
@@ -254,8 +270,8 @@ impl Shared {
     /// Begins a batch for the flusher, or marks the flusher idle.
     fn next_batch(&self) -> Option<(Flush, Duration)> {
         let mut state = self.lock();
-        let flush = state.is_flusher_busy.then(|| state.log.begin_flush()).flatten();
-        state.is_flusher_busy = flush.is_some();
+        let flush = self.is_flusher_busy.load(Relaxed).then(|| state.log.begin_flush()).flatten();
+        self.is_flusher_busy.store(flush.is_some(), Relaxed);
         Some((flush?, state.delay))
     }
 

@@ -1,0 +1,60 @@
+//! Runs the journal's flusher on the processor on which the first engine thread polls.
+//!
+//! The flusher is woken three times for each batch: to start it, when the disk has taken the write,
+//! and when the disk has flushed its cache. On a processor of its own, each of those must first
+//! bring that processor out of a halt, which is slow on a virtual machine. Or the scheduler queues
+//! the flusher behind some other thread, for milliseconds. A polling engine thread's processor is
+//! always awake, and that thread can yield it at once.
+//!
+//! The engine thread still makes no call to the disk, so a hung disk cannot block it (R19).
+
+use std::time::Duration;
+
+use emberfs_journal::FileJournal;
+use rustix::thread::{CpuSet, sched_getaffinity, sched_getcpu, sched_setaffinity};
+
+use super::polling::SchedStat;
+
+/// The first engine thread's view of the flusher.
+pub struct Flusher {
+    journal: FileJournal,
+    schedstat: SchedStat,
+    /// The one processor that the flusher is confined to, if it is.
+    processor: Option<usize>,
+}
+
+impl Flusher {
+    pub fn new(journal: FileJournal) -> Self {
+        let schedstat = SchedStat::open(&format!("self/task/{}", journal.flusher_id()));
+        Self { journal, schedstat, processor: None }
+    }
+
+    /// Confines the flusher to the calling thread's processor, or gives it all that the caller may
+    /// use. This makes a system call only if that is a change.
+    pub fn share_processor(&mut self, is_shared: bool) {
+        let processor = is_shared.then(sched_getcpu).filter(|&it| it < CpuSet::MAX_CPU);
+        if std::mem::replace(&mut self.processor, processor) == processor {
+            return;
+        }
+        let only = |processor| {
+            let mut set = CpuSet::new();
+            set.set(processor);
+            Ok(set)
+        };
+        let allowed = processor.map_or_else(|| sched_getaffinity(None), only);
+        let thread = Some(self.journal.flusher_id());
+        if let Err(error) = allowed.and_then(|allowed| sched_setaffinity(thread, &allowed)) {
+            tracing::debug!(%error, "cannot move the flusher");
+        }
+    }
+
+    /// Whether the flusher may be waiting for the calling thread's processor.
+    pub fn needs_processor(&self) -> bool {
+        self.processor.is_some() && self.journal.is_flushing()
+    }
+
+    /// How long the flusher has run, in all.
+    pub fn time_running(&self) -> Duration {
+        self.schedstat.time_running()
+    }
+}
