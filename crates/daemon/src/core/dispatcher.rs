@@ -8,7 +8,7 @@ use std::mem::MaybeUninit;
 use std::os::fd::{AsFd, BorrowedFd};
 use std::sync::Arc;
 
-use emberfs_fuse::{Handles, PendingReply, Request, Space};
+use emberfs_fuse::{Handles, PendingReply, Reader, Request, Space};
 use emberfs_shm_server::Server;
 use emberfs_types::{Call, CallId, Event, LockMode, Op, ShardId};
 use rustix::event::{Timespec, epoll};
@@ -26,13 +26,15 @@ const REQUESTS_PER_TURN: usize = 16;
 /// As a descriptor, it is readable while [`Dispatcher::dispatch`] has something to do.
 pub struct Dispatcher {
     common: Arc<Common>,
+    reader: Reader,
     handles: Handles,
 }
 
 impl Dispatcher {
     pub fn new(common: &Arc<Common>) -> Result<Self, Error> {
         mount::watch(&common.mount, common.mailboxes.store_events().as_fd(), STORE_EVENTS)?;
-        Ok(Self { common: common.clone(), handles: common.mount.handles() })
+        let reader = common.mount.session().reader();
+        Ok(Self { common: common.clone(), reader, handles: common.mount.handles() })
     }
 
     /// Takes a bounded amount from each source that is ready.
@@ -53,9 +55,10 @@ impl Dispatcher {
     fn read_requests(&mut self) -> Result<(), Error> {
         let Common { mount, mailboxes, store, .. } = &*self.common;
         for _ in 0..REQUESTS_PER_TURN {
-            let request = mount.session().receive(&mut mount.processes(), &mut self.handles)?;
+            let Some(raw) = self.reader.read()? else { break };
+            let request = mount.session().receive(raw, &mut mount.processes(), &mut self.handles);
             match request {
-                None => break,
+                None => {}
                 Some(Request::Call(id, call)) => self.post_call(id, call),
                 Some(Request::Interrupt(id)) => mailboxes.broadcast(|| Input::Interrupt(id)),
                 Some(Request::StatFs(id, volume)) => {

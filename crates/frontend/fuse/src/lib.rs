@@ -37,4 +37,4 @@ pub use outage::Outage;
 pub use page_cache::{CallbackView, InvalidatorProcess, PageCache, run_invalidator};
 pub use proc_status::ProcStatus;
 pub use processes::Processes;
-pub use session::{Origin, Request, Session, Space};
+pub use session::{Origin, RawRequest, Reader, Request, Session, Space};

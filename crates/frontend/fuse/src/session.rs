@@ -28,9 +28,6 @@ use crate::opening::Opening;
 use crate::page_cache::{CallbackView, Next, PageCache, Tracked};
 use crate::{FailStop, Handles, Processes, capabilities, sys};
 
-/// The most requests that one call of [`Session::receive`] handles without returning one.
-const SETTLED_MAX: usize = 64;
-
 /// A longer reply is sent at once, since copying it would cost more than waking its caller.
 const PENDING_MAX: usize = 16 << 10;
 
@@ -66,11 +63,29 @@ pub struct Space {
     pub available: u64,
 }
 
+/// Reads a session's requests. It is apart from the session, so that threads which share the session
+/// need not wait for the system call.
+#[derive(Debug)]
+pub struct Reader {
+    device: Device,
+    buffer: Box<[u8]>,
+}
+
+/// A request as the kernel sent it.
+#[must_use = "the caller waits for ever unless `Session::receive` is given it"]
+pub struct RawRequest<'a>(abi::InHeader, Arguments<'a>);
+
+impl Reader {
+    /// The next request, without waiting.
+    pub fn read(&mut self) -> Result<Option<RawRequest<'_>>, DeviceError> {
+        Ok(self.device.read(&mut self.buffer)?.map(|(header, args)| RawRequest(header, args)))
+    }
+}
+
 /// The daemon's end of the mount. As a descriptor, it is readable while requests are waiting.
 #[derive(Debug)]
 pub struct Session {
     device: Device,
-    request: Box<[u8]>,
     reply: Vec<u8>,
     unanswered: Table,
     page_cache: PageCache,
@@ -127,7 +142,6 @@ impl Session {
         Self {
             page_cache: PageCache::new(device.as_fd().as_raw_fd()),
             device,
-            request: Device::buffer(),
             reply: Vec::new(),
             unanswered,
             deferred: Vec::new(),
@@ -194,38 +208,31 @@ impl Session {
         self.replies.drain(..)
     }
 
-    /// The next request, without waiting. After `None` the descriptor may still be readable, so it
-    /// must be polled by level and not by edge.
+    /// The reader of this session's requests. There must be only one, so that they keep their order.
+    pub fn reader(&self) -> Reader {
+        Reader { device: self.device.clone(), buffer: Device::buffer() }
+    }
+
+    /// Decodes a request. Returns `None` if the session has dealt with it.
     pub fn receive(
         &mut self,
+        RawRequest(header, args): RawRequest,
         processes: &mut Processes,
         handles: &mut Handles,
-    ) -> Result<Option<Request>, DeviceError> {
-        for _ in 0..SETTLED_MAX {
-            let Some((header, args)) = self.device.read(&mut self.request)? else { break };
-            let id = call_id(header.unique);
-            let is_new = header.unique & abi::RESENT == 0 || self.inherited.remove(&id);
-            if let Some(postponed) = &mut self.postponed
-                && !is_awaited(&header, Arguments(args.0), &self.page_cache, processes)
-            {
-                postponed.extend(is_new.then_some(id));
-                continue;
-            }
-            match admit(
-                &mut self.unanswered,
-                &mut self.page_cache,
-                &header,
-                if is_new { Arrival::Waiting } else { Arrival::Repeated },
-                args,
-                processes,
-                handles,
-            ) {
-                Ok(None) => {}
-                Ok(request) => return Ok(request),
-                Err(errno) => self.device.reply(header.unique, Err(errno)),
-            }
+    ) -> Option<Request> {
+        let id = call_id(header.unique);
+        let is_new = header.unique & abi::RESENT == 0 || self.inherited.remove(&id);
+        if let Some(postponed) = &mut self.postponed
+            && !is_awaited(&header, Arguments(args.0), &self.page_cache, processes)
+        {
+            postponed.extend(is_new.then_some(id));
+            return None;
         }
-        Ok(None)
+        let arrival = if is_new { Arrival::Waiting } else { Arrival::Repeated };
+        let Self { unanswered, page_cache, device, .. } = self;
+        admit(unanswered, page_cache, &header, arrival, args, processes, handles)
+            .inspect_err(|&errno| device.reply(header.unique, Err(errno)))
+            .ok()?
     }
 
     /// Checks a call against the page cache. Every call must pass through here before it goes to

@@ -117,9 +117,10 @@ impl Drop for Machine {
 
 fn daemon(mut session: Session, shared: &Shared) {
     let (mut processes, mut handles) = (Processes::new().unwrap(), Handles::default());
-    let mut waiting = BTreeSet::new();
+    let (mut reader, mut waiting) = (session.reader(), BTreeSet::new());
     while !shared.stop.load(Ordering::SeqCst) {
-        let (id, mut next) = match session.receive(&mut processes, &mut handles) {
+        let receive = |raw| session.receive(raw, &mut processes, &mut handles);
+        let (id, mut next) = match reader.read().map(|raw| raw.and_then(receive)) {
             Ok(Some(Request::Call(id, call))) => (id, Some(call)),
             Ok(Some(Request::Interrupt(id))) if waiting.remove(&id) => {
                 (id, session.answer(id, Err(Errno::EINTR)))
