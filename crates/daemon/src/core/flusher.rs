@@ -36,6 +36,7 @@ impl Flusher {
         if std::mem::replace(&mut self.processor, processor) == processor {
             return;
         }
+        self.journal.set_polls_disk(processor.is_some());
         let only = |processor| {
             let mut set = CpuSet::new();
             set.set(processor);

@@ -49,6 +49,8 @@ struct Shared {
     /// The error number of the flush that failed, or zero.
     failure: AtomicI32,
     is_closed: AtomicBool,
+    /// Whether the flusher polls for the end of a write, instead of sleeping.
+    polls_disk: AtomicBool,
     wakers: Mutex<Vec<Arc<Waker>>>,
 }
 
@@ -79,13 +81,13 @@ struct Flusher {
 }
 
 impl FileJournal {
-    /// Starts the flusher, which makes a batch durable by calling `disk`. It spins for `spin` before
-    /// it sleeps.
+    /// Starts the flusher, which makes a batch durable by calling `disk`, and tells it whether to
+    /// poll. It spins for `spin` before it sleeps.
     pub(crate) fn start(
         log: Log<Mapping>,
         flushed_marker: Option<Mapping>,
         spin: Duration,
-        disk: impl FnMut(&Flush) -> io::Result<()> + Send + 'static,
+        disk: impl FnMut(&Flush, bool) -> io::Result<()> + Send + 'static,
     ) -> io::Result<Self> {
         let shared = Arc::new(Shared {
             is_volatile: log.medium().is_volatile(),
@@ -94,6 +96,7 @@ impl FileJournal {
             room: log.room().into(),
             failure: AtomicI32::new(0),
             is_closed: AtomicBool::new(false),
+            polls_disk: AtomicBool::new(!spin.is_zero()),
             wakers: Mutex::default(),
             is_flusher_busy: AtomicBool::new(false),
             state: State { log, flushed_marker, delay: Duration::ZERO }.into(),
@@ -136,6 +139,11 @@ impl FileJournal {
     /// Whether the flusher thread has a batch to write, or is waiting for the disk.
     pub fn is_flushing(&self) -> bool {
         self.shared.is_flusher_busy.load(Relaxed)
+    }
+
+    /// Has the flusher poll for the end of each write, yielding its processor meanwhile, or sleep.
+    pub fn set_polls_disk(&self, polls: bool) {
+        self.shared.polls_disk.store(polls, Relaxed);
     }
 
     /// Starts to flush what has been appended. If the disk is busy, the entries join the next batch.
@@ -245,12 +253,12 @@ impl Shared {
         self.flushed.store(flush.mark.0, SeqCst);
     }
 
-    fn run_flusher(&self, spin: Duration, mut disk: impl FnMut(&Flush) -> io::Result<()>) {
+    fn run_flusher(&self, spin: Duration, mut disk: impl FnMut(&Flush, bool) -> io::Result<()>) {
         loop {
             let is_closed = self.is_closed.load(SeqCst);
             while let Some((flush, delay)) = self.next_batch() {
                 thread::sleep(delay);
-                if let Err(error) = disk(&flush) {
+                if let Err(error) = disk(&flush, self.polls_disk.load(Relaxed)) {
                     self.failure.store(error.raw_os_error().unwrap_or(libc::EIO), SeqCst);
                     return self.wake_shards(|_| true);
                 }
@@ -312,7 +320,7 @@ mod tests {
         let (log, _) = Log::open(Mapping::of(file, FlushMethod::Direct).unwrap(), 1).unwrap();
         let attempts = Arc::new(AtomicUsize::new(0));
         let counted = attempts.clone();
-        let disk = move |_: &Flush| match counted.fetch_add(1, SeqCst) {
+        let disk = move |_: &Flush, _| match counted.fetch_add(1, SeqCst) {
             0 => Err(io::Error::from_raw_os_error(libc::ENOSPC)),
             _ => Ok(()),
         };
