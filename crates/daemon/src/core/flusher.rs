@@ -59,3 +59,24 @@ impl Flusher {
         self.schedstat.time_running()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use emberfs_journal::Options;
+
+    use super::*;
+
+    #[test]
+    fn the_flusher_is_confined_only_while_it_shares_a_processor() {
+        let dir = tempfile::tempdir().unwrap();
+        let options = Options { size: Options::SIZE_MIN, ..Options::default() };
+        let (journal, _) = FileJournal::open(dir.path(), options).unwrap();
+        let thread = Some(journal.flusher_id());
+        let mut flusher = Flusher::new(journal);
+        flusher.share_processor(true);
+        let confined = sched_getaffinity(thread).unwrap();
+        assert!(confined.count() == 1 && confined.is_set(flusher.processor.unwrap()));
+        flusher.share_processor(false);
+        assert_eq!(sched_getaffinity(thread), sched_getaffinity(None));
+    }
+}
