@@ -12,6 +12,7 @@ One page for each decision: the problem, what was tried with its numbers, and wh
 - [Who gets the processor while a caller waits](waiting.md)
 - [Flushing the journal: `msync` or direct writes](flushing.md)
 - [Waiting for the disk](waiting-for-the-disk.md)
+- [Waking the flusher](waking-the-flusher.md)
 - [The journal's format, and how its space comes back](journal-format.md)
 - [Links between nodes](links.md)
 - [Execute at once, and hold the answer](answers-wait-not-calls.md)

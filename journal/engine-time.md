@@ -99,7 +99,7 @@ of 0.84 ms, the open took 0.12, the write 0.05 and the fsync 0.56.
 | callers never poll | 2.4; 2.5 |
 
 The known gain is still the one in [shards.md](shards.md#which-ways-of-waiting-earn-their-place): a flusher that polls, for 0.9 of a core.
-Submitting the journal's write from the engine thread through io_uring might give that gain for nothing, and has not been tried.
+Submitting the journal's write from the engine thread through io_uring can block on a hung disk ([waking-the-flusher.md](waking-the-flusher.md)).
 
 ## An idle node
 

@@ -4,7 +4,8 @@
 //! and when the disk has flushed its cache. On a processor of its own, each of those must first
 //! bring that processor out of a halt, which is slow on a virtual machine. Or the scheduler queues
 //! the flusher behind some other thread, for milliseconds. A polling engine thread's processor is
-//! always awake, and that thread can yield it at once.
+//! always awake, and that thread can yield it at once. The flusher then only submits the write, and
+//! the engine thread collects the result, so one wake-up is left (`journal/waking-the-flusher.md`).
 //!
 //! The engine thread still makes no call to the disk, so a hung disk cannot block it (R19).
 
@@ -36,7 +37,7 @@ impl Flusher {
         if std::mem::replace(&mut self.processor, processor) == processor {
             return;
         }
-        self.journal.set_polls_disk(processor.is_some());
+        self.journal.set_collecting(processor.is_some());
         let only = |processor| {
             let mut set = CpuSet::new();
             set.set(processor);
@@ -49,7 +50,12 @@ impl Flusher {
         }
     }
 
-    /// Whether the flusher may be waiting for the calling thread's processor.
+    /// The journal, whose results the calling thread must collect.
+    pub const fn journal(&mut self) -> &mut FileJournal {
+        &mut self.journal
+    }
+
+    /// Whether the flusher, or the kernel on its behalf, may be waiting for the calling thread's processor.
     pub fn needs_processor(&self) -> bool {
         self.processor.is_some() && self.journal.is_flushing()
     }

@@ -14,6 +14,7 @@ use std::os::unix::fs::FileExt;
 use std::thread::{available_parallelism, yield_now};
 use std::time::Duration;
 
+use emberfs_journal::FileJournal;
 use emberfs_types::Instant;
 
 use super::flusher::Flusher;
@@ -106,6 +107,11 @@ impl Poller {
         {
             yield_now();
         }
+    }
+
+    /// The journal, if this thread collects the results of its writes.
+    pub fn journal(&mut self) -> Option<&mut FileJournal> {
+        self.flusher.as_mut().map(Flusher::journal)
     }
 
     /// What [`Self::polls`] last said.

@@ -113,6 +113,10 @@ impl Worker {
                     was_busy = true;
                 }
             }
+            // The next batch starts only now, so that the answers for the last one have gone first.
+            if let Some(journal) = poller.journal() {
+                journal.start_flush();
+            }
             if !was_busy {
                 poller.idle(clock);
             }
@@ -138,6 +142,8 @@ impl Worker {
 
         let shards = self.shards.iter().map(|(shard, _)| shard.as_fd());
         let sources = shards.chain(self.dispatcher.as_ref().map(Dispatcher::as_fd));
+        let (journal, journal_at) = (poller.journal(), self.shards.len() + 1);
+        let sources = sources.chain(journal.as_ref().map(|journal| journal.completion_fd()));
         let sources = sources.chain(may_sleep.then(|| self.inbox.as_fd()));
         let mut sources: Vec<_> =
             sources.map(|fd| PollFd::from_borrowed_fd(fd, PollFlags::IN)).collect();
@@ -152,7 +158,11 @@ impl Worker {
                 self.inbox.reset();
             }
         }
-        Ok(std::array::from_fn(is_ready))
+        let (ready, has_result) = (std::array::from_fn(is_ready), is_ready(journal_at));
+        if let Some(journal) = journal.filter(|_| has_result) {
+            journal.collect();
+        }
+        Ok(ready)
     }
 
     fn end_period(&mut self, now: Instant) {

@@ -15,6 +15,7 @@ use std::{io, mem, ptr, thread};
 /// A write that takes longer than this gains little from being polled for.
 const SPIN: Duration = Duration::from_millis(2);
 const IOCB_CMD_PWRITE: u16 = 1;
+const IOCB_FLAG_RESFD: u32 = 1;
 
 /// The kernel's `io_event`.
 #[derive(Default)]
@@ -42,8 +43,15 @@ impl Aio {
         Ok(Self(context))
     }
 
-    /// As `pwritev2` with `RWF_DSYNC`. Only the kernel reads `from`, and it has finished on return.
-    pub fn write(&mut self, file: BorrowedFd, from: libc::iovec, at: i64) -> io::Result<usize> {
+    /// Starts a `pwritev2` with `RWF_DSYNC`, whose end signals `eventfd`. This can wait for the disk.
+    /// Only the kernel reads `from`, and it has pinned or copied those pages on return.
+    pub fn submit(
+        &self,
+        file: BorrowedFd,
+        from: libc::iovec,
+        at: i64,
+        eventfd: Option<BorrowedFd>,
+    ) -> io::Result<()> {
         // SAFETY: it is all integers.
         let mut request: libc::iocb = unsafe { mem::zeroed() };
         request.aio_lio_opcode = IOCB_CMD_PWRITE;
@@ -52,15 +60,23 @@ impl Aio {
         request.aio_buf = from.iov_base.expose_provenance() as u64;
         request.aio_nbytes = from.iov_len as u64;
         request.aio_offset = at;
+        if let Some(eventfd) = eventfd {
+            request.aio_flags = IOCB_FLAG_RESFD;
+            request.aio_resfd = eventfd.as_raw_fd().cast_unsigned();
+        }
         let requests = [&raw mut request];
         // SAFETY: the kernel copies the request, and writes to no memory but that.
         checked(unsafe { libc::syscall(libc::SYS_io_submit, self.0, 1 as c_long, &requests) })?;
+        Ok(())
+    }
 
+    /// As `pwritev2` with `RWF_DSYNC`.
+    pub fn write(&mut self, file: BorrowedFd, from: libc::iovec, at: i64) -> io::Result<usize> {
+        self.submit(file, from, at, None)?;
         let began = Instant::now();
         loop {
             match self.take_result(began.elapsed() >= SPIN) {
-                Some(written @ 0..) => return Ok(written.cast_unsigned() as usize),
-                Some(errno) => return Err(io::Error::from_raw_os_error(-errno as i32)),
+                Some(result) => return result,
                 // The kernel's worker may need this very processor for the second step.
                 None => thread::yield_now(),
             }
@@ -68,7 +84,7 @@ impl Aio {
     }
 
     /// `None` if the write is still under way. A wait ends early if the process is stopped.
-    fn take_result(&mut self, wait: bool) -> Option<i64> {
+    pub fn take_result(&self, wait: bool) -> Option<io::Result<usize>> {
         let (mut event, one) = (Event::default(), 1 as c_long);
         let at_once = libc::timespec { tv_sec: 0, tv_nsec: 0 };
         let limit = if wait { ptr::null() } else { &raw const at_once };
@@ -79,7 +95,8 @@ impl Aio {
         if let Err(error) = checked(taken) {
             assert_eq!(error.kind(), io::ErrorKind::Interrupted, "the arguments are valid");
         }
-        (taken == one).then_some(event.result)
+        let failed = |_| io::Error::from_raw_os_error(-event.result as i32);
+        (taken == one).then(|| event.result.try_into().map_err(failed))
     }
 }
 

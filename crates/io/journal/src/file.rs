@@ -100,13 +100,11 @@ impl FileJournal {
             None
         };
         let pages = log.medium().pages();
-        let mut aio = None;
-        let disk = move |flush: &Flush, polls: bool| {
+        let mut aio = options.polls.then(Aio::new).and_then(Result::ok);
+        let disk = move |flush: &Flush| {
             // The directory stays locked for as long as anything can be written.
             let _ = &lock;
-            // A kernel queue makes its process slower to exit, so it is made only when needed.
-            let mut aio = polls.then(|| aio.get_or_insert_with(Aio::new).as_mut().ok()).flatten();
-            flush.pages().try_for_each(|range| pages.flush(range, aio.as_deref_mut()))
+            flush.pages().try_for_each(|range| pages.flush(range, aio.as_mut()))
         };
         let spin = if options.polls { SPIN } else { Duration::ZERO };
         Ok((Self::start(log, flushed_marker, spin, disk)?, recovery))

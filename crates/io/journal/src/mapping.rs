@@ -13,7 +13,7 @@
 
 use std::fs::File;
 use std::ops::Range;
-use std::os::fd::{AsFd, AsRawFd};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 use std::{io, thread};
@@ -68,6 +68,18 @@ impl Pages {
             pages.start += written as u64;
         }
         Ok(())
+    }
+
+    /// Whether pages are flushed by writing them to the file.
+    pub fn is_image(&self) -> bool {
+        self.method == Some(FlushMethod::Direct)
+    }
+
+    /// Starts to make `pages` of an image durable. The end of the write signals `eventfd`.
+    pub fn submit(&self, pages: Range<u64>, aio: &Aio, eventfd: BorrowedFd) -> io::Result<()> {
+        let iov_len = (pages.end - pages.start) as usize;
+        let from = libc::iovec { iov_base: self.pointer(pages.start, iov_len).cast(), iov_len };
+        aio.submit(self.file.as_fd(), from, pages.start.cast_signed(), Some(eventfd))
     }
 
     fn write(&self, from: libc::iovec, at: i64) -> io::Result<usize> {

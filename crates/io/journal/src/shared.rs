@@ -4,12 +4,16 @@
 //! Appending takes a lock for as long as it takes to copy the entry. Nobody holds that lock while
 //! waiting for the disk. The flusher writes one batch at a time, while the next one grows. Once a
 //! batch has failed it takes no other, so nothing is confirmed from then on (R3).
+//!
+//! The flusher either waits for a batch to become durable, or only submits it. In that case a thread
+//! that polls anyway *collects* the result, which saves waking the flusher twice.
 
 use std::io;
+use std::ops::Range;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicI32, AtomicU64, AtomicUsize};
-use std::sync::{Arc, Mutex, MutexGuard, mpsc};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock, mpsc};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
@@ -17,8 +21,12 @@ use emberfs_types::{Index, Journal, JournalEntry, JournalFull, JournalMark, Volu
 use rustix::event::{EventfdFlags, eventfd};
 use rustix::thread::{Pid, gettid};
 
+use crate::aio::Aio;
 use crate::mapping::Mapping;
 use crate::{Flush, Log, Medium};
+
+/// The flusher waits for a larger write than this, since the kernel might do only a part of it.
+const SUBMIT_MAX: u64 = 64 << 20;
 
 /// One shard's handle on the node's journal.
 ///
@@ -49,8 +57,13 @@ struct Shared {
     /// The error number of the flush that failed, or zero.
     failure: AtomicI32,
     is_closed: AtomicBool,
-    /// Whether the flusher polls for the end of a write, instead of sleeping.
-    polls_disk: AtomicBool,
+    /// Whether the flusher may leave a write's result to [`FileJournal::collect`].
+    has_collector: AtomicBool,
+    /// The kernel's queue for such writes, if it gives us one. A queue makes its process slower to
+    /// exit, so it is made only when needed.
+    aio: OnceLock<Option<Aio>>,
+    /// The eventfd that the end of such a write signals.
+    completions: OwnedFd,
     wakers: Mutex<Vec<Arc<Waker>>>,
 }
 
@@ -59,6 +72,8 @@ struct State {
     log: Log<Mapping>,
     /// Where the confirmed address is kept for fault tests.
     flushed_marker: Option<Mapping>,
+    /// The batch whose result has yet to be collected, and its length. The flusher counts as busy.
+    submitted: Option<(Flush, u64)>,
     /// How long to pretend that the disk is slow.
     delay: Duration,
 }
@@ -81,13 +96,13 @@ struct Flusher {
 }
 
 impl FileJournal {
-    /// Starts the flusher, which makes a batch durable by calling `disk`, and tells it whether to
-    /// poll. It spins for `spin` before it sleeps.
+    /// Starts the flusher, which makes a batch durable by calling `disk`. It spins for `spin` before
+    /// it sleeps.
     pub(crate) fn start(
         log: Log<Mapping>,
         flushed_marker: Option<Mapping>,
         spin: Duration,
-        disk: impl FnMut(&Flush, bool) -> io::Result<()> + Send + 'static,
+        disk: impl FnMut(&Flush) -> io::Result<()> + Send + 'static,
     ) -> io::Result<Self> {
         let shared = Arc::new(Shared {
             is_volatile: log.medium().is_volatile(),
@@ -96,10 +111,12 @@ impl FileJournal {
             room: log.room().into(),
             failure: AtomicI32::new(0),
             is_closed: AtomicBool::new(false),
-            polls_disk: AtomicBool::new(!spin.is_zero()),
+            has_collector: AtomicBool::new(false),
+            aio: OnceLock::new(),
+            completions: eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?,
             wakers: Mutex::default(),
             is_flusher_busy: AtomicBool::new(false),
-            state: State { log, flushed_marker, delay: Duration::ZERO }.into(),
+            state: State { log, flushed_marker, submitted: None, delay: Duration::ZERO }.into(),
         });
         let (theirs, (started, id)) = (shared.clone(), mpsc::channel());
         let run = move || {
@@ -141,9 +158,36 @@ impl FileJournal {
         self.shared.is_flusher_busy.load(Relaxed)
     }
 
-    /// Has the flusher poll for the end of each write, yielding its processor meanwhile, or sleep.
-    pub fn set_polls_disk(&self, polls: bool) {
-        self.shared.polls_disk.store(polls, Relaxed);
+    /// Says whether the flusher may leave the results of later writes to the caller. Whoever has once
+    /// allowed that must from then on call [`Self::collect`] when [`Self::completion_fd`] is readable.
+    pub fn set_collecting(&self, is_collecting: bool) {
+        self.shared.has_collector.store(is_collecting, Relaxed);
+    }
+
+    /// A descriptor that is readable while there is a result to collect.
+    pub fn completion_fd(&self) -> BorrowedFd<'_> {
+        self.shared.completions.as_fd()
+    }
+
+    /// Takes the result of a write, if one has ended. It never waits for the disk. The caller must
+    /// call [`Self::start_flush`] soon afterwards, for the batch that has been growing meanwhile.
+    pub fn collect(&mut self) {
+        let shared = &self.shared;
+        // The kernel queues the result before it signals, so no result can be left without a signal.
+        _ = rustix::io::read(&shared.completions, &mut [0; 8]);
+        let Some(result) = shared.aio().and_then(|aio| aio.take_result(false)) else { return };
+        let mut state = shared.lock();
+        let (flush, len) = state.submitted.as_ref().expect("a result belongs to a batch").clone();
+        match result {
+            Ok(written) if written as u64 == len => shared.confirm(&mut state, &flush),
+            Ok(_) => return shared.fail(&io::ErrorKind::WriteZero.into()),
+            Err(error) => return shared.fail(&error),
+        }
+        state.submitted = None;
+        shared.is_flusher_busy.store(false, Relaxed);
+        drop(state);
+        self.has_changes = true;
+        shared.wake_shards(|waker| waker.is_armed.swap(false, SeqCst));
     }
 
     /// Starts to flush what has been appended. If the disk is busy, the entries join the next batch.
@@ -253,19 +297,30 @@ impl Shared {
         self.flushed.store(flush.mark.0, SeqCst);
     }
 
-    fn run_flusher(&self, spin: Duration, mut disk: impl FnMut(&Flush, bool) -> io::Result<()>) {
+    fn run_flusher(&self, spin: Duration, mut disk: impl FnMut(&Flush) -> io::Result<()>) {
+        let pages = self.lock().log.medium().pages();
         loop {
             let is_closed = self.is_closed.load(SeqCst);
             while let Some((flush, delay)) = self.next_batch() {
                 thread::sleep(delay);
-                if let Err(error) = disk(&flush, self.polls_disk.load(Relaxed)) {
-                    self.failure.store(error.raw_os_error().unwrap_or(libc::EIO), SeqCst);
-                    return self.wake_shards(|_| true);
+                if let Some((range, aio)) = self.submittable(&flush).filter(|_| pages.is_image()) {
+                    self.lock().submitted = Some((flush, range.end - range.start));
+                    if let Err(error) = pages.submit(range, aio, self.completions.as_fd()) {
+                        return self.fail(&error);
+                    }
+                    continue;
+                }
+                if let Err(error) = disk(&flush) {
+                    return self.fail(&error);
                 }
                 self.confirm(&mut self.lock(), &flush);
                 self.wake_shards(|waker| waker.is_armed.swap(false, SeqCst));
             }
             if is_closed {
+                // Nobody is left to collect, and the write must not outlive the journal.
+                let is_on_disk = self.lock().submitted.is_some() && self.failure.load(SeqCst) == 0;
+                let aio = self.aio().filter(|_| is_on_disk);
+                while aio.is_some_and(|aio| aio.take_result(true).is_none()) {}
                 return;
             }
             let is_wanted = || self.is_flusher_busy.load(Relaxed).then_some(());
@@ -275,9 +330,31 @@ impl Shared {
         }
     }
 
-    /// Begins a batch for the flusher, or marks the flusher idle.
+    fn aio(&self) -> Option<&Aio> {
+        self.aio.get()?.as_ref()
+    }
+
+    /// The pages of a batch whose result can be left to the collector, and the queue to submit them to.
+    fn submittable(&self, flush: &Flush) -> Option<(Range<u64>, &Aio)> {
+        let mut ranges = flush.pages();
+        let range = ranges.next().filter(|range| range.end - range.start <= SUBMIT_MAX)?;
+        (ranges.next().is_none() && self.has_collector.load(Relaxed)).then_some(())?;
+        Some((range, self.aio.get_or_init(|| Aio::new().ok()).as_ref()?))
+    }
+
+    /// The flusher stays busy after this, so no other batch begins.
+    fn fail(&self, error: &io::Error) {
+        self.failure.store(error.raw_os_error().unwrap_or(libc::EIO), SeqCst);
+        self.wake_shards(|_| true);
+    }
+
+    /// Begins a batch for the flusher, or marks the flusher idle. It does neither while a result has
+    /// yet to be collected.
     fn next_batch(&self) -> Option<(Flush, Duration)> {
         let mut state = self.lock();
+        if state.submitted.is_some() {
+            return None;
+        }
         let flush = self.is_flusher_busy.load(Relaxed).then(|| state.log.begin_flush()).flatten();
         self.is_flusher_busy.store(flush.is_some(), Relaxed);
         Some((flush?, state.delay))
@@ -320,7 +397,7 @@ mod tests {
         let (log, _) = Log::open(Mapping::of(file, FlushMethod::Direct).unwrap(), 1).unwrap();
         let attempts = Arc::new(AtomicUsize::new(0));
         let counted = attempts.clone();
-        let disk = move |_: &Flush, _| match counted.fetch_add(1, SeqCst) {
+        let disk = move |_: &Flush| match counted.fetch_add(1, SeqCst) {
             0 => Err(io::Error::from_raw_os_error(libc::ENOSPC)),
             _ => Ok(()),
         };

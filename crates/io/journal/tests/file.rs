@@ -136,3 +136,33 @@ fn the_way_of_flushing_can_change_between_runs() {
         commit(&mut journal, index);
     }
 }
+
+#[test]
+fn records_are_durable_whether_the_flusher_or_a_collector_sees_their_write_end() {
+    on_each_medium(|dir, options| {
+        let (mut journal, _) = FileJournal::open(dir, options).unwrap();
+        for index in 1..=500 {
+            journal.set_collecting(index % 3 != 0);
+            let mark =
+                journal.append(VolumeId::ROOT, &JournalEntry::Record(record(index))).unwrap();
+            while journal.flushed().unwrap() < mark {
+                journal.start_flush();
+                let mut ended = [PollFd::from_borrowed_fd(journal.completion_fd(), PollFlags::IN)];
+                if poll(&mut ended, Some(&Timespec { tv_sec: 0, tv_nsec: 100_000 })) == Ok(1) {
+                    journal.collect();
+                }
+            }
+            journal.release(VolumeId::ROOT, Index(index.saturating_sub(20)));
+        }
+        // Closing waits for a write that nobody has collected.
+        append(&mut journal, 501);
+        journal.start_flush();
+        drop(journal);
+        let (_, recovery) = FileJournal::open(dir, options).unwrap();
+        let found: Vec<_> =
+            records(&recovery).iter().filter(|it| it.position.index.0 > 480).collect();
+        assert!(
+            found.len() >= 20 && found.iter().zip(481..).all(|(it, index)| **it == record(index))
+        );
+    });
+}
