@@ -136,6 +136,9 @@ the calls' deadline fails them, as the supervisor does while there is no daemon.
 do it only with a handshake in both directions, because the two must never read the device together.
 In nine runs with two such faults each, on a busy machine, the longest wait was 4.35 s.
 
+At first every slow start was a stall. On two cores a start took 1.4 s, so a write that began afterwards and met a paused lease holder
+failed before the lease had expired. A start now counts only if a call is waiting on the mount when the daemon begins to serve.
+
 ## A node that would not die
 
 A supervisor that was killed with its daemon could stay until `umount -f`. **We guessed** that its warden was

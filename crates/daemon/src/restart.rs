@@ -13,6 +13,7 @@ use std::{fs, thread};
 use emberfs_fuse::Outage;
 use emberfs_shm::now;
 use emberfs_types::{CALL_DEADLINE, Instant};
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use tracing::{Span, warn};
 
 use crate::{Config, Error};
@@ -39,6 +40,11 @@ pub fn record_wait(runtime_dir: &Path, since: Option<Instant>) {
 pub fn waiting_since(runtime_dir: &Path) -> Instant {
     let record = fs::read_to_string(runtime_dir.join(RECORD)).ok();
     record.and_then(|nanos| nanos.parse().ok()).map_or_else(now, Instant)
+}
+
+/// Whether any call is waiting on the mount. If none is, later calls have not waited for the restart.
+pub fn has_waiting_calls(device: BorrowedFd) -> bool {
+    poll(&mut [PollFd::new(&device, PollFlags::IN)], Some(&Timespec::default())) != Ok(0)
 }
 
 /// Runs `start`. From when the calls that began at `since` reach their deadline until `start` returns,

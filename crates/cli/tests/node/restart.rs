@@ -8,6 +8,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
 use std::thread;
 use std::time::{Duration, Instant};
 
+use emberfs_daemon::admin::{self, Request};
 use emberfs_harness::{Cluster, Direction, Signal, send_signal, wait_for};
 use emberfs_types::Errno;
 
@@ -151,29 +152,51 @@ fn a_call_does_not_start_afresh_with_the_next_daemon() {
     check_call_across_restart(Signal::KILL, Duration::from_millis(2500));
 }
 
-#[test]
-fn calls_fail_in_time_while_a_daemon_is_slow_to_start() {
-    let cluster = restarting_cluster();
-    let path = cluster.mount(2).join("inbox");
-    deliver(&path, b"hello").unwrap();
+/// Kills a node's daemon, and keeps its successors from starting until `meanwhile` has returned.
+fn delay_restart(cluster: &Cluster, node: u32, meanwhile: impl FnOnce()) {
     // A starting daemon reads this file, and a pipe in its place holds the daemon up.
-    let nodes = config(&cluster, 2).data_dir.join("nodes.json");
+    let nodes = config(cluster, node).data_dir.join("nodes.json");
     let known = fs::read(&nodes).unwrap();
     fs::remove_file(&nodes).unwrap();
     nix::unistd::mkfifo(&nodes, nix::sys::stat::Mode::S_IRWXU).unwrap();
     let mut pipe = File::options().read(true).write(true).open(&nodes).unwrap();
 
-    signal(&cluster, 2, Signal::KILL);
-    thread::scope(|scope| {
-        scope.spawn(|| assert_fails_in_time(&path));
-        // A daemon that ends while it starts has served no call either.
-        thread::sleep(Duration::from_millis(2500));
-        signal(&cluster, 2, Signal::KILL);
-    });
+    signal(cluster, node, Signal::KILL);
+    meanwhile();
     fs::remove_file(&nodes).unwrap();
     pipe.write_all(&known).unwrap();
-    drop(pipe);
+}
+
+#[test]
+fn calls_fail_in_time_while_a_daemon_is_slow_to_start() {
+    let cluster = restarting_cluster();
+    let path = cluster.mount(2).join("inbox");
+    deliver(&path, b"hello").unwrap();
+    delay_restart(&cluster, 2, || {
+        thread::scope(|scope| {
+            scope.spawn(|| assert_fails_in_time(&path));
+            // A daemon that ends while it starts has served no call either.
+            thread::sleep(Duration::from_millis(2500));
+            signal(&cluster, 2, Signal::KILL);
+        });
+    });
     assert_everywhere(&cluster, "inbox", b"hello");
+}
+
+#[test]
+fn a_slow_start_does_not_shorten_the_deadline_of_a_later_call() {
+    let cluster = restarting_cluster();
+    let node = cluster.locate(&cluster.mount(1)).unwrap().replicas[0].0;
+    let first = cluster.pid(node).unwrap();
+    cluster.cut(node, None, Direction::Both).unwrap();
+    delay_restart(&cluster, node, || thread::sleep(Duration::from_secs(2)));
+    let runs = || admin::ask(&cluster.mount(node), &Request::Status).ok();
+    wait_for("the next daemon", runs).unwrap();
+    assert_ne!(cluster.pid(node).unwrap(), first);
+
+    let began = Instant::now();
+    assert_fails_in_time(&cluster.mount(node).join("inbox"));
+    assert!(began.elapsed() > Duration::from_millis(3500), "it took {:?}", began.elapsed());
 }
 
 #[test]

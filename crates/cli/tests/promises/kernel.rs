@@ -494,8 +494,10 @@ fn a_shared_mapping_follows_other_machines_and_never_writes_back_over_them() {
 
     mapping[2] = b'V';
     cluster.pause(2).unwrap();
-    overwrite(&other, 6, "news");
+    // A panic would unmap the file, and that waits for the paused node.
+    let overwritten = other.write_all_at(b"news", 6).and_then(|()| other.sync_all());
     cluster.resume(2).unwrap();
+    overwritten.unwrap();
     assert_eio(mapping.flush());
     assert_eq!(contents(), "Saved news");
 }

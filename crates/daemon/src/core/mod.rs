@@ -25,6 +25,7 @@ mod wire;
 mod worker;
 
 use std::io;
+use std::os::fd::AsFd;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::thread::{self, JoinHandle};
@@ -143,7 +144,9 @@ impl Core {
     /// first engine thread. The first calls may have been waiting `since` before the daemon started.
     pub fn run(self, since: Instant) -> Result<(), Error> {
         let Self { common, polling, flusher, mut workers, coordinator } = self;
-        common.node_state.resume_waits(since, now());
+        if restart::has_waiting_calls(common.mount.session().as_fd()) {
+            common.node_state.resume_waits(since, now());
+        }
         let mut threads = vec![spawn("coordinator", || coordinator.run())?];
         for worker in workers.split_off(1) {
             let first = common.mailboxes.worker(0).clone();
