@@ -92,6 +92,11 @@ their longest wait rose from 1.3 to 2.2 s.
 on average, so some must either fail or wait for over 5 s. We chose to fail them, before they have changed anything. On the faster disks, we think that a journal stayed
 nearly full for over 3 s, because a checkpoint frees its space all at once.
 
+**A lone writer could fail too**, as `bench takeover` once did while it filled a journal. Copies free their journals at different moments, so one slow
+replica was often 90% full beside a primary at 60 to 80%, and no large write entered until that replica's next checkpoint. Now a volume takes one
+large write every 2 s at any pressure, unless its primary's own journal is 90% full. Without that last condition, large writes took the space that mail needed.
+We did not return short writes instead, because a write of up to 1 MiB is promised to be atomic.
+
 These were tried on the one machine, which was very busy, and dropped:
 
 | option | why not |

@@ -394,6 +394,9 @@ impl Primary {
             let debtor = Debtor { node, process: author.process, bottleneck };
             reply.pause = env.shared.pacer.charge(now, debtor, edit.data.len(), pressure);
             reply.pause = reply.pause.max(self.pause_after_queueing(job, now));
+            if job.is_large_write() {
+                self.last_large_write = now;
+            }
             let size = edit.changes.iter().find_map(|change| match change {
                 Change::PutInode(inode, file) if *inode == request.inode => Some(file.size),
                 _ => None,

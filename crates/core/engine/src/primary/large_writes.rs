@@ -3,9 +3,9 @@
 //!
 //! Records commit in order. Forty writes of 1 MiB take over three seconds on disks that write
 //! 12 MiB/s, and every call behind them would time out. A parked write delays only its own caller.
-//! So a large write is parked while a window of records is uncommitted, or while a journal is nearly
-//! full. If the disks cannot take it in time, it fails without having changed anything, which fences
-//! nobody.
+//! So a large write is parked while a window of records is uncommitted. While a journal is nearly
+//! full, large writes also enter only at long intervals. If the disks cannot take one in time, it
+//! fails without having changed anything, which fences nobody.
 
 use std::time::Duration;
 
@@ -22,6 +22,11 @@ const SLOW_WINDOW: usize = 1 << 20;
 
 /// From this pressure on, the space that is left in the journals is kept for small changes.
 const PRESSURE_MAX: f64 = 0.95;
+
+/// One large write in each such interval enters at any pressure, unless the primary's own journal is
+/// too full. A replica can take longer than [`QUEUED_MAX`] to free space, and even a lone writer
+/// would otherwise fail meanwhile.
+const INTERVAL: Duration = Duration::from_secs(2);
 
 /// A write that still has to wait after this long fails. If it entered later, its commit could miss
 /// the call's deadline, and that would end its node's session.
@@ -42,8 +47,11 @@ impl Primary {
     pub(super) fn takes_large_writes<J: Journal, S>(&self, env: &Env<'_, J, S>) -> bool {
         let window =
             if self.commits.are_slow(env.shared.now) { SLOW_WINDOW } else { WINDOW as usize };
+        let is_due = || {
+            env.shared.now - self.last_large_write >= INTERVAL && !env.replicator.is_nearly_full()
+        };
         env.replicator.uncommitted(self.volume) < window
-            && env.replicator.pressure(self.volume) < PRESSURE_MAX
+            && (env.replicator.pressure(self.volume) < PRESSURE_MAX || is_due())
     }
 
     /// A write whose fragments are already in the stream does not wait.

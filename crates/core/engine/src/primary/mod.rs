@@ -123,6 +123,8 @@ pub(crate) struct Primary {
     permit_revocation: Option<PermitRevocation>,
 
     ahead: Option<FragmentedWrite>,
+    /// When a large write last entered the stream.
+    last_large_write: Instant,
     hot_files: HotFiles,
     reaper: Reaper,
     hints: Hints,
@@ -159,6 +161,7 @@ impl Primary {
             locks: Locks::default(),
             permit_revocation: None,
             ahead: None,
+            last_large_write: now,
             hot_files: HotFiles::default(),
             // A node that is restarting needs a moment to say which orphans it has open.
             reaper: Reaper::new(if epoch == Epoch(1) { now } else { now + LEASE_TERM }),

@@ -99,6 +99,17 @@ fn large_writes_leave_the_last_of_the_journal_to_mail() {
 }
 
 #[test]
+fn a_lone_large_writer_is_slowed_and_not_failed_while_the_replicas_have_room() {
+    let mut rig = Rig::with_journal(32 * MIB);
+    let mut burst = Burst::new(&mut rig, 1, MIB / 2);
+    rig.backlogged = vec![B, C];
+    while rig.status(B).replication.journal_fill < 0.92 {
+        burst.step(&mut rig);
+        assert_eq!(burst.failures(), 0);
+    }
+}
+
+#[test]
 fn a_large_write_that_waits_is_seldom_sent_again() {
     let mut rig = Rig::with_journal(32 * MIB);
     let mut burst = Burst::new(&mut rig, 2, MIB / 4);

@@ -80,6 +80,8 @@ pub struct Open {
 pub struct Rig {
     /// While this is false, the shared areas do no job.
     pub digests: bool,
+    /// The nodes that digest nothing, even if the others do.
+    pub backlogged: Vec<NodeId>,
     /// The nodes whose journals flush nothing.
     pub hung: Vec<NodeId>,
     /// How long every journal takes to flush a byte.
@@ -166,6 +168,7 @@ impl Rig {
         let (mail, answers) = Default::default();
         let mut rig = Self {
             digests: true,
+            backlogged: Vec::new(),
             hung: Vec::new(),
             flush_per_byte: Duration::ZERO,
             is_cold,
@@ -390,7 +393,7 @@ impl Rig {
             }
             let is_done = |job: &mut StoreJob| match job {
                 StoreJob::Fetch(_) => !self.unreadable.contains(&id),
-                _ => self.digests,
+                _ => self.digests && !self.backlogged.contains(&id),
             };
             for job in jobs.extract_if(.., is_done) {
                 events.extend(worker.run(job).into_iter().map(Event::Store));
