@@ -45,6 +45,9 @@ impl Aio {
 
     /// Starts a `pwritev2` with `RWF_DSYNC`, whose end signals `eventfd`. This can wait for the disk.
     /// Only the kernel reads `from`, and it has pinned or copied those pages on return.
+    ///
+    /// An error means that the write has not begun, as when the kernel is short of memory, so the
+    /// caller may make it another way. The disk's errors come only as results.
     pub fn submit(
         &self,
         file: BorrowedFd,
@@ -70,9 +73,8 @@ impl Aio {
         Ok(())
     }
 
-    /// As `pwritev2` with `RWF_DSYNC`.
-    pub fn write(&mut self, file: BorrowedFd, from: libc::iovec, at: i64) -> io::Result<usize> {
-        self.submit(file, from, at, None)?;
+    /// Polls for the result of the write that has been submitted.
+    pub fn wait(&self) -> io::Result<usize> {
         let began = Instant::now();
         loop {
             match self.take_result(began.elapsed() >= SPIN) {

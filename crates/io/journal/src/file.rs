@@ -100,11 +100,11 @@ impl FileJournal {
             None
         };
         let pages = log.medium().pages();
-        let mut aio = options.polls.then(Aio::new).and_then(Result::ok);
+        let aio = options.polls.then(Aio::new).and_then(Result::ok);
         let disk = move |flush: &Flush| {
             // The directory stays locked for as long as anything can be written.
             let _ = &lock;
-            flush.pages().try_for_each(|range| pages.flush(range, aio.as_mut()))
+            flush.pages().try_for_each(|range| pages.flush(range, aio.as_ref()))
         };
         let spin = if options.polls { SPIN } else { Duration::ZERO };
         Ok((Self::start(log, flushed_marker, spin, disk)?, recovery))

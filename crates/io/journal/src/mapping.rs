@@ -48,7 +48,7 @@ impl Pages {
     }
 
     /// Makes `pages` durable. With `aio`, it polls for completion instead of sleeping.
-    pub fn flush(&self, mut pages: Range<u64>, mut aio: Option<&mut Aio>) -> io::Result<()> {
+    pub fn flush(&self, mut pages: Range<u64>, aio: Option<&Aio>) -> io::Result<()> {
         if self.method == Some(FlushMethod::Msync) {
             return self
                 .memory
@@ -58,9 +58,9 @@ impl Pages {
             let iov_len = (pages.end - pages.start) as usize;
             let from = libc::iovec { iov_base: self.pointer(pages.start, iov_len).cast(), iov_len };
             let at = pages.start.cast_signed();
-            let written = match &mut aio {
-                Some(aio) => aio.write(self.file.as_fd(), from, at)?,
-                None => self.write(from, at)?,
+            let written = match aio {
+                Some(aio) if aio.submit(self.file.as_fd(), from, at, None).is_ok() => aio.wait()?,
+                _ => self.write(from, at)?,
             };
             if written == 0 {
                 return Err(io::ErrorKind::WriteZero.into());

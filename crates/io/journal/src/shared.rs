@@ -304,11 +304,11 @@ impl Shared {
             while let Some((flush, delay)) = self.next_batch() {
                 thread::sleep(delay);
                 if let Some((range, aio)) = self.submittable(&flush).filter(|_| pages.is_image()) {
-                    self.lock().submitted = Some((flush, range.end - range.start));
-                    if let Err(error) = pages.submit(range, aio, self.completions.as_fd()) {
-                        return self.fail(&error);
+                    self.lock().submitted = Some((flush.clone(), range.end - range.start));
+                    if pages.submit(range, aio, self.completions.as_fd()).is_ok() {
+                        continue;
                     }
-                    continue;
+                    self.lock().submitted = None;
                 }
                 if let Err(error) = disk(&flush) {
                     return self.fail(&error);

@@ -139,6 +139,39 @@ fn the_way_of_flushing_can_change_between_runs() {
 
 #[test]
 fn records_are_durable_whether_the_flusher_or_a_collector_sees_their_write_end() {
+    commit_with_and_without_a_collector();
+}
+
+#[test]
+fn records_are_durable_if_the_kernel_refuses_asynchronous_writes() {
+    for (call, errno) in [(libc::SYS_io_setup, libc::ENOSYS), (libc::SYS_io_submit, libc::EAGAIN)] {
+        let test = move || {
+            refuse(call, errno);
+            commit_with_and_without_a_collector();
+        };
+        std::thread::spawn(test).join().unwrap();
+    }
+}
+
+/// Makes a system call fail in this thread, and in the threads that it starts.
+#[allow(unsafe_code)]
+fn refuse(call: libc::c_long, errno: i32) {
+    use libc::{BPF_ABS, BPF_JEQ, BPF_JMP, BPF_LD, BPF_RET};
+    let rule = |code: u32, k: u32, jf| libc::sock_filter { code: code as u16, jt: 0, jf, k };
+    let mut rules = [
+        rule(BPF_LD | BPF_ABS, 0, 0),
+        rule(BPF_JMP | BPF_JEQ, call.try_into().unwrap(), 1),
+        rule(BPF_RET, libc::SECCOMP_RET_ERRNO | errno.cast_unsigned(), 0),
+        rule(BPF_RET, libc::SECCOMP_RET_ALLOW, 0),
+    ];
+    let filter = libc::sock_fprog { len: rules.len() as u16, filter: rules.as_mut_ptr() };
+    rustix::thread::set_no_new_privs(true).unwrap();
+    let mode = libc::c_ulong::from(libc::SECCOMP_MODE_FILTER);
+    // SAFETY: the kernel only copies the filter.
+    assert_eq!(unsafe { libc::prctl(libc::PR_SET_SECCOMP, mode, &raw const filter) }, 0);
+}
+
+fn commit_with_and_without_a_collector() {
     on_each_medium(|dir, options| {
         let (mut journal, _) = FileJournal::open(dir, options).unwrap();
         for index in 1..=500 {
