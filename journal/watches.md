@@ -82,6 +82,22 @@ happens in every takeover, and most of the work was to keep it from showing:
 In 43 s with four pauses, two partitions, a restart and a takeover, 100,000 `sendfile`s and 83,000 seeks
 beside an appender gave no old end, huge size or zero (one run, on a busy machine).
 
+### On saturated processors
+
+The test of a page that is being read got old data from `sendfile` in four runs of five, beside 32 busy loops on four processors.
+A `pread` at the same moment was right in every run: it never uses the page cache. We expected the search for the locked page to have run out of
+cuts. A trace showed that it ran out of time, with up to 1.1 s against a margin of 0.5 s. There were three causes:
+
+- The search began with 2^51 pages, so it made ten cuts before it reached a file of ordinary size. The first ranges now grow geometrically.
+- A range counted as blocked after 4 ms, even if its thread was only waiting for a processor, so about half the cuts were of empty ranges.
+  The thread's state in `/proc` now decides.
+- The invalidator had the same priority as the programs that it races with. It now runs at nice -10.
+
+| time to poison, beside 32 busy loops on four processors | as before | with the new search | and at nice -10 |
+| --- | --- | --- | --- |
+| one file with a locked page | up to 1,135 ms | 51 to 660 ms | 28 to 76 ms |
+| the slowest batch of 3,000 files, in two runs | not measured | 864 ms | 104 ms |
+
 ## Files that the library opens
 
 Watching them would put a trip to the warden in each of the library's fsyncs. But `sendfile` and `splice` use

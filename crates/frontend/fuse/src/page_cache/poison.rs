@@ -12,11 +12,13 @@ use std::path::Path;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicI64, AtomicUsize};
 use std::sync::mpsc::{self, Sender};
-use std::thread;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
+use std::{fs, iter, thread};
 
 use emberfs_types::FileId;
 use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
+use rustix::thread::{Pid, gettid};
 
 use crate::device::Device;
 
@@ -29,7 +31,7 @@ const LOOKUP_PREFIX: &str = ".emberfs-look-";
 /// How often a file is looked up before it is left poisoned. The waits double from [`STEP`].
 const LOOKUPS_MAX: usize = 11;
 
-/// A step that takes longer than this is taken to have met a locked page.
+/// A step that takes longer than this may have met a locked page.
 const STEP: Duration = Duration::from_millis(4);
 /// A range with a locked page is cut into `PARTS` parts, at most `CUTS_MAX` times for one file.
 const PARTS: u64 = 16;
@@ -94,36 +96,59 @@ pub fn drop_all_pages(device: &Device, mut files: &[FileId]) -> Vec<FileId> {
                 sender.send(())
             })
         });
-        let count = std::iter::from_fn(|| swept.recv_timeout(STEP).ok()).count();
+        let count = iter::from_fn(|| swept.recv_timeout(STEP).ok()).count();
         files = &files[count..];
         slow.extend(files.split_off_first());
     }
     slow
 }
 
-/// Drops all pages of a file that are not locked for a read, by splitting each range that is slow.
+/// Drops all pages of a file that are not locked for a read. The kernel stops at the first such page in
+/// a range, so each range whose thread is blocked is cut into parts.
+///
+/// Every cut waits for the scheduler, and all must fit into [`MARGIN`](super::cached_files::MARGIN).
+/// So the first ranges grow geometrically: the number of cuts then follows from the locked page's
+/// offset, and not from the greatest size of a file.
 pub fn drop_unlocked_pages(device: &Device, file: FileId) {
     let (page, (sender, done)) = (rustix::param::page_size() as u64, mpsc::channel());
-    let begin = |pages: &Range<u64>| {
-        let (device, pages) = (device.clone(), pages.clone());
-        step(&sender, move || {
-            device.drop_pages(file.number(), pages.start * page..pages.end * page);
-            pages
-        })
+    let begin = |pages: Range<u64>| {
+        let thread = Arc::new(OnceLock::new());
+        let (device, range, id) = (device.clone(), pages.clone(), thread.clone());
+        let work = move || {
+            id.get_or_init(gettid);
+            device.drop_pages(file.number(), range.start * page..range.end * page);
+            range
+        };
+        step(&sender, work).then_some((pages, thread))
     };
-    let mut slow: Vec<_> = std::iter::once(0..POISONED_SIZE / page).filter(begin).collect();
-    for _ in 0..CUTS_MAX {
-        while !slow.is_empty()
-            && let Ok(clear) = done.recv_timeout(STEP)
-        {
-            slow.retain(|pages| pages.start < clear.start || pages.end > clear.end);
+    let end = POISONED_SIZE / page;
+    let after = |last: &Range<u64>| (last.end < end).then(|| last.end..end.min(last.end * PARTS));
+    let mut pending: Vec<_> = iter::successors(Some(0..PARTS), after).filter_map(begin).collect();
+    let mut cuts = 0;
+    loop {
+        let (blocked, running): (Vec<_>, Vec<_>) = (0..pending.len())
+            .partition(|&at| pending[at].1.get().copied().is_some_and(is_blocked));
+        let is_divisible = |&at: &usize| pending[at].0.end - pending[at].0.start > 1;
+        if let Some(at) = blocked.into_iter().rfind(is_divisible).filter(|_| cuts < CUTS_MAX) {
+            let (pages, _) = pending.remove(at);
+            let len = (pages.end - pages.start).div_ceil(PARTS);
+            let part = |start| start..pages.end.min(start + len);
+            pending.extend(pages.clone().step_by(len as usize).map(part).filter_map(begin));
+            cuts += 1;
+        } else if running.is_empty() {
+            return;
         }
-        let Some(at) = slow.iter().rposition(|pages| pages.end - pages.start > 1) else { return };
-        let pages = slow.remove(at);
-        let len = (pages.end - pages.start).div_ceil(PARTS);
-        let part = |start| start..pages.end.min(start + len);
-        slow.extend(pages.clone().step_by(len as usize).map(part).filter(begin));
+        for clear in done.recv_timeout(STEP).into_iter().chain(done.try_iter()) {
+            pending.retain(|(pages, _)| pages.start < clear.start || pages.end > clear.end);
+        }
     }
+}
+
+/// Whether one of our threads sleeps in the kernel. A timeout could not tell that from a wait for a
+/// processor.
+fn is_blocked(thread: Pid) -> bool {
+    let stat = fs::read_to_string(format!("/proc/self/task/{thread}/stat"));
+    stat.is_ok_and(|stat| !stat.contains(") R "))
 }
 
 /// Whether any step is still under way.

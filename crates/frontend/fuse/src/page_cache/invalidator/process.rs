@@ -23,6 +23,10 @@ use crate::{FailStop, Outage, sys};
 /// How often requests are failed once the supervisor is gone.
 const REFUSE_EVERY: Duration = Duration::from_millis(1);
 
+/// The invalidator's nice value. Other machines assume that it has done its work by a deadline, so it
+/// must not queue behind the programs that would read the stale pages.
+const NICE: i32 = -10;
+
 /// The supervisor's handle on the invalidator, which ends when this is dropped. As a descriptor, it
 /// is readable if the invalidator has died.
 #[derive(Debug)]
@@ -72,6 +76,9 @@ pub fn resume(invalidator: u32) {
 
 /// Serves one daemon after another, until the supervisor drops its [`InvalidatorProcess`] or dies.
 pub fn run_invalidator(mount: &Path, runtime_dir: &Path) -> io::Result<()> {
+    if let Err(error) = rustix::process::nice(NICE) {
+        tracing::debug!(%error, "cannot raise the invalidator's priority");
+    }
     let device = Device::new(io::stdout().as_fd().try_clone_to_owned()?)?;
     let invalidator = Invalidator::start(device, mount, runtime_dir)?;
     let mut supervisor = UnixStream::from(io::stdin().as_fd().try_clone_to_owned()?);
