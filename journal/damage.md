@@ -155,3 +155,21 @@ a patch dropped until the faults had ended, it failed in 21 of 2,000. That also 
 
 A journal now also remembers a damaged record that *began* an epoch. Without that, a log that had lost the first two
 records of an epoch took a deposed primary's record in place of the first, and could no longer be completed.
+
+## A restart must not make a damaged copy seem sound
+
+A replaced copy is erased once all three members are sound. But a member knew of its damaged blocks only in memory, so after
+three restarts the old copy was erased, with the last sound version of a block. The same could happen without a restart, if the
+block was not among the 1,024 that a copy keeps in memory.
+
+| option | why not, or why |
+| --- | --- |
+| Erase only after a member has read its whole copy since it started | Every move would read the volume again, or wait days for the scrub. |
+| Count an imported damaged block as a range of lost rows | Those are stored already, but they make a primary hand over, and every digest writes them all. |
+| Keep a list in the row that describes the copy | The list needs a bound, and whatever it drops is the same fault again. |
+| Give each damaged block a row of its own | Chosen. Digests never touch these rows, and no existing row or message changes. |
+
+A new member's import reads every block, so it either stores a sound one, or stores the row in the same batch as the damage. An
+inspection also records what it finds, but skips that on a full disk. A copy that starts with such rows counts as damaged until it has read those blocks.
+
+Members still do not repair from the old copy. A patch needs both copies at one position, which only a member or a learner reaches.

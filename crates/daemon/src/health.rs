@@ -16,7 +16,8 @@ use crate::certificate;
 const JOURNAL_HIGH: f64 = 0.8;
 
 const UNREPAIRABLE: &str = "Some blocks are damaged on every copy that can be reached, and give EIO. \
-    Bring back any node that is down. Otherwise see \"Damaged blocks\" in the runbook.";
+    Bring back any node that is down. If a copy has been replaced, move the volume back to that node. \
+    Otherwise see \"Damaged blocks\" in the runbook.";
 
 /// From best to worst. The values are exit codes, and those that monitoring systems expect.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -3,6 +3,8 @@
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
+use std::thread;
+use std::time::Duration;
 
 use emberfs_daemon::health::Health;
 use emberfs_harness::{Cluster, Signal, wait_for};
@@ -278,6 +280,31 @@ fn a_block_that_is_lost_everywhere_fails_alone_and_is_named() {
     drop(file);
     fs::remove_file(&path).unwrap();
     cluster.wait_until_healthy().unwrap();
+}
+
+#[test]
+fn a_replaced_copy_keeps_the_last_sound_block_through_restarts_until_it_is_moved_back() {
+    let cluster = small_cluster().nodes(4).start().unwrap();
+    let (mount, message) = (cluster.mount(1), mail(1, 3000));
+    deliver(&mount.join("inbox"), &message).unwrap();
+    push_out_of_journals(&cluster, &[1, 2, 3]);
+    cluster.kill(3).unwrap();
+    let places = [1, 2].map(|node| wait_until_stored(&segments(&cluster, node), &message));
+    spoil_at(places.concat(), &message);
+    cluster.emberfs(&[&"node", &"drain", &"3", &mount]).unwrap();
+    wait_for_log(&cluster, 1, "to=[1, 2, 4] joint=false");
+    let copy = || status(&cluster, 4).engine.replication.volumes.pop();
+    wait_for("node 4 to give up the repair", || copy()?.unrepairable).unwrap();
+
+    cluster.kill_together(&[1, 2, 4]).unwrap();
+    cluster.nodes().for_each(|node| cluster.start(node).unwrap());
+    // Node 3 asks every two seconds whether it may erase its copy.
+    thread::sleep(Duration::from_secs(9));
+
+    cluster.emberfs(&[&"node", &"drain", &"--undo", &"3", &mount]).unwrap();
+    cluster.move_volume(&mount, 3).unwrap();
+    assert_everywhere(&cluster, "inbox", &message);
+    wait_until_copies_agree(&cluster);
 }
 
 #[test]

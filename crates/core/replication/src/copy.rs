@@ -118,7 +118,7 @@ impl VolumeCopy {
             logged: Logged::default(),
             imports: Imports::default(),
             exports: Exports::default(),
-            repairs: Repairs::new(stored.has_lost_rows),
+            repairs: Repairs::new(stored),
             erasure: Erasure::None,
             is_dirty: false,
             deadline: now,

@@ -12,7 +12,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use emberfs_types::{
-    Block, Damage, DamageReport, ExportId, Index, Instant, NodeId, Patch, StoreJob, VolumeId,
+    Block, Damage, DamageReport, ExportId, Index, Instant, NodeId, Patch, StoreJob, StoredCopy,
+    VolumeId,
 };
 
 use crate::commit::backpressure::FILL_EASY;
@@ -20,7 +21,8 @@ use crate::context::Cx;
 use crate::copy::VolumeCopy;
 use crate::message::{PatchRequest, Topic, TransferId};
 
-/// More damaged blocks than this are forgotten, and found again by the next read or scrub.
+/// More damaged blocks than this are forgotten. They are found again by the next read or scrub, or
+/// in the shared area's records if they came with an import.
 const BLOCKS_MAX: usize = 1024;
 
 /// How long digestion is paused for one patch. The limit doubles with each failed round.
@@ -35,6 +37,8 @@ const RETRY_MAX: Duration = Duration::from_secs(4);
 pub(crate) struct Repairs {
     blocks: BTreeSet<Block>,
     has_lost_rows: bool,
+    /// The shared area recorded damaged blocks before the node started, and has yet to name them.
+    has_suspect_blocks: bool,
     phase: Phase,
     /// The copies that have not helped in this round, and whether each said that it could not.
     unhelpful: BTreeMap<NodeId, bool>,
@@ -65,8 +69,8 @@ struct Attempt {
 }
 
 impl Repairs {
-    pub fn new(has_lost_rows: bool) -> Self {
-        Self { has_lost_rows, ..Self::default() }
+    pub fn new(StoredCopy { has_lost_rows, has_suspect_blocks, .. }: StoredCopy) -> Self {
+        Self { has_lost_rows, has_suspect_blocks, ..Self::default() }
     }
 
     pub fn note(&mut self, damage: Damage) {
@@ -99,7 +103,7 @@ impl Repairs {
     }
 
     pub fn is_needed(&self) -> bool {
-        self.has_lost_rows || !self.blocks.is_empty()
+        self.has_lost_rows || self.has_suspect_blocks || !self.blocks.is_empty()
     }
 
     /// Whether only blocks are damaged, and no attempt to repair them has failed.
@@ -227,6 +231,7 @@ impl VolumeCopy {
         repairs.blocks.retain(|block| suspects.binary_search(block).is_err());
         repairs.blocks.extend(report.blocks.iter().take(BLOCKS_MAX));
         (repairs.has_lost_rows, repairs.phase) = (report.has_lost_rows, Phase::Idle);
+        repairs.has_suspect_blocks = false;
         if report.blocks.is_empty() && !report.has_lost_rows {
             (repairs.failed_rounds, repairs.unrepairable) = (0, None);
             return repairs.unhelpful.clear();

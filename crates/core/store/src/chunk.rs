@@ -110,7 +110,7 @@ impl Body {
         (Chunk { snapshot, epoch_ends, last, damaged, body: body.into() }, checksum)
     }
 
-    fn damaged(&self) -> Vec<Damage> {
+    pub fn damaged(&self) -> Vec<Damage> {
         let mut damaged =
             Vec::from_iter((!self.unread.lost.is_empty()).then_some(Damage::Rows(self.volume)));
         for item in &self.items {

@@ -92,7 +92,7 @@ fn page(
 }
 
 /// Removes up to `limit` files, starting at `first`, and returns the next file. After the last
-/// file, it also removes the metadata entries.
+/// file, it also removes the metadata entries and the records of suspect blocks.
 pub fn erase(
     view: &impl View,
     batch: &mut impl Batch,
@@ -107,8 +107,9 @@ pub fn erase(
     for _ in 0..=limit {
         next = rows.next()?.map(|(key, _)| key::inode_of(key)).transpose()?;
         if next.is_none() {
-            let metadata = key::meta_range(volume, None);
-            key::clear(view, batch, key::borrow(&metadata), |_, _, _| Ok(()))?;
+            for keys in [key::meta_range(volume, None), key::suspects(volume)] {
+                key::clear(view, batch, key::borrow(&keys), |_, _, _| Ok(()))?;
+            }
             break;
         }
     }

@@ -2,6 +2,7 @@
 //!
 //! ```text
 //! 'c' volume                          CopyRow, which describes the copy
+//! 'd' volume inode start end          nothing: the key names a block that was damaged
 //! 'f'                                 the format
 //! 's' volume number                   Staged batch, of an import that is staged
 //! 'v' volume 'd' inode cookie name    Entry
@@ -17,7 +18,7 @@
 
 use std::ops::Range;
 
-use emberfs_types::{Cookie, Damage, Index, Inode, InodeId, MetaKey, Name, VolumeId};
+use emberfs_types::{Block, Cookie, Damage, Index, Inode, InodeId, MetaKey, Name, VolumeId};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -89,6 +90,17 @@ pub fn files(volume: VolumeId, inodes: &Range<InodeId>) -> [Range<Key>; 3] {
 
 pub fn staged_rows(volume: VolumeId, number: u64) -> Key {
     join(&[b"s", &volume.0.to_be_bytes(), &number.to_be_bytes()])
+}
+
+pub fn suspect(volume: VolumeId, block: &Block) -> Key {
+    let numbers = [block.inode.0, block.start, block.end].map(u64::to_be_bytes);
+    join(&[b"d", &volume.0.to_be_bytes(), numbers.as_flattened()])
+}
+
+/// The keys of all of a volume's suspect blocks.
+pub fn suspects(volume: VolumeId) -> Range<Key> {
+    let first = |inode| suspect(volume, &Block { inode: InodeId(inode), start: 0, end: 0 });
+    first(0)..first(u64::MAX)
 }
 
 pub fn table(volume: VolumeId, table: Table) -> Key {
@@ -169,6 +181,11 @@ pub fn volume_of(key: &[u8]) -> Result<VolumeId, Damage> {
 
 pub fn number_of(staged_rows: &[u8]) -> Result<u64, Damage> {
     field(staged_rows, 5).map(u64::from_be_bytes)
+}
+
+pub fn block_of(suspect: &[u8]) -> Result<Block, Damage> {
+    let number = |at| field(suspect, at).map(u64::from_be_bytes);
+    Ok(Block { inode: InodeId(number(5)?), start: number(13)?, end: number(21)? })
 }
 
 pub fn is_extent(key: &[u8]) -> bool {

@@ -33,6 +33,7 @@ mod reader;
 mod scrub;
 mod snapshot;
 mod stage;
+mod suspects;
 mod sweep;
 mod worker;
 mod writer;

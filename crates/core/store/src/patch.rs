@@ -1,6 +1,6 @@
 //! Repairs damaged blocks and lost rows from another copy (R18).
 //!
-//! The damaged copy [inspects](inspect) itself, which yields ranges of keys. Another copy
+//! The damaged copy [reports](report) what it lacks, as ranges of keys. Another copy
 //! [reads](read_patch) the parts of those ranges that it has intact. The damaged copy
 //! [applies](Body::apply) the patch once it has digested exactly as far as the source had, so the
 //! rows describe the same state.
@@ -38,22 +38,28 @@ pub struct Body {
     extents: Parts<Vec<(InodeId, Run)>>,
 }
 
-/// Reports what a copy still lacks. A suspect block is dropped if it now reads correctly or no
-/// longer exists.
-pub fn inspect(
+/// The parts of a block that exist, and do not read correctly.
+pub fn damaged_parts(
     view: &impl View,
     volume: VolumeId,
-    suspects: &[Block],
+    block: &Block,
+) -> Result<Vec<Block>, Damage> {
+    let mut parts = Vec::new();
+    each_extent(view, &keys_of(volume, block), |inode, offset, extent| {
+        let runs = extent.runs(view, offset);
+        parts.extend(runs.iter().filter(|run| run.is_damaged()).map(|run| run.block(inode)));
+        true
+    })?;
+    Ok(parts)
+}
+
+/// Reports what a copy lacks: these damaged blocks, and its lost rows.
+pub fn report(
+    view: &impl View,
+    volume: VolumeId,
+    blocks: BTreeSet<Block>,
 ) -> Result<DamageReport, Damage> {
     let CopyRow { stored, lost, .. } = CopyRow::read(view, volume)?;
-    let mut blocks = BTreeSet::new();
-    for suspect in suspects {
-        each_extent(view, &keys_of(volume, suspect), |inode, offset, extent| {
-            let runs = extent.runs(view, offset);
-            blocks.extend(runs.iter().filter(|run| run.is_damaged()).map(|run| run.block(inode)));
-            true
-        })?;
-    }
     let mut wanted = KeyRanges::default();
     wanted.extend(lost.iter().map(|(keys, _)| (keys.clone(), ())));
     wanted.extend(blocks.iter().map(|block| (keys_of(volume, block), ())));

@@ -19,6 +19,7 @@ use crate::digest::Digest;
 use crate::extent::Extent;
 use crate::lost::{CopyRow, LostRows};
 use crate::stage::{ITEMS_PER_BATCH, StagedRows};
+use crate::suspects::{self, Inspection};
 use crate::{Batch, Fault, Medium, Move, Reader, View, import, key, patch};
 
 /// The version of the layout of rows, and of chunks.
@@ -78,8 +79,10 @@ impl<M: Medium> Writer<M> {
         if let Some(format) = format.filter(|&format| format != FORMAT) {
             return Err(OpenError::Format(format));
         }
-        let (copies, lost) = (CopyRow::read_all(&view, key::COPIES)?, Arc::<LostRows>::default());
-        for (&volume, row) in &copies {
+        let (mut copies, lost) =
+            (CopyRow::read_all(&view, key::COPIES)?, Arc::<LostRows>::default());
+        for (&volume, row) in &mut copies {
+            row.stored.has_suspect_blocks = suspects::has_any(&view, volume)?;
             lost.set(volume, &row.lost);
         }
         drop(view);
@@ -142,12 +145,18 @@ impl<M: Medium> Writer<M> {
             row.stored.staged = Some(Staged::Part(snapshot.index));
             if last {
                 let staged = Some(Staged::Whole);
-                row.stored = StoredCopy { digested: snapshot, staged, ..StoredCopy::default() };
+                row.stored =
+                    StoredCopy { digested: snapshot, incomplete: None, staged, ..row.stored };
                 row.epoch_ends.clone_from(&chunk.epoch_ends);
             }
             let medium = this.medium.clone();
             patch::mend(&medium.view(), volume, &mut body.items)?;
             let mut batch = medium.batch();
+            for damage in body.damaged() {
+                let Damage::Block(_, block) = damage else { continue };
+                suspects::record(&mut batch, volume, &block);
+                row.stored.has_suspect_blocks = true;
+            }
             let first = this.imports.get(&volume).map_or(0, |import| import.staged_batches);
             let staged_batches = StagedRows::pack(&mut batch, body, first);
             this.commit(batch, volume, row)?;
@@ -226,7 +235,7 @@ impl<M: Medium> Writer<M> {
     pub fn repair(
         &mut self,
         volume: VolumeId,
-        suspects: &[Block],
+        reported: &[Block],
         patch: Option<&Patch>,
     ) -> Result<StoreEvent, Fault> {
         self.unless_broken(|this| {
@@ -238,7 +247,19 @@ impl<M: Medium> Writer<M> {
                 body.apply(&medium.view(), &mut batch, volume, &mut row.lost)?;
                 this.commit(batch, volume, row)?;
             }
-            let report = patch::inspect(&medium.view(), volume, suspects)?;
+            let inspection = Inspection::new(&medium.view(), volume, reported)?;
+            // The blocks of a staged import cannot be read yet, and so would seem to be gone.
+            if inspection.is_news() && stored.staged.is_none() {
+                let (mut batch, mut row) = (medium.batch(), this.row(volume));
+                inspection.record(&mut batch, volume);
+                row.stored.has_suspect_blocks = !inspection.damaged.is_empty();
+                match this.commit(batch, volume, row) {
+                    // Digestion must not wait for room because of this. The next inspection retries.
+                    Ok(()) | Err(Fault::Full) => {}
+                    Err(damage) => return Err(damage),
+                }
+            }
+            let report = patch::report(&medium.view(), volume, inspection.damaged)?;
             Ok(StoreEvent::Inspected(volume, report.into()))
         })
     }

@@ -216,6 +216,63 @@ fn an_export_copies_what_is_sound_and_never_serves_the_rest() {
     }
 }
 
+/// Restarts a copy, and returns the damaged blocks that it knows of without a read or a scrub.
+fn remembered_blocks(disk: &MemoryMedium) -> Vec<Block> {
+    disk.crash();
+    let mut worker = Worker::open(disk.clone()).unwrap();
+    if !worker.stored()[&VOLUME].has_suspect_blocks {
+        return Vec::new();
+    }
+    while unstage(&mut worker) {}
+    match worker.run(StoreJob::Repair(VOLUME, Vec::new(), None)).pop() {
+        Some(StoreEvent::Inspected(_, report)) => report.blocks,
+        other => panic!("{other:?}"),
+    }
+}
+
+#[test]
+fn a_copy_remembers_every_damaged_block_that_it_has_imported_until_the_last_is_gone() {
+    let mut history = History::default();
+    let files: Vec<_> = (0..1100).map(|_| history.create(Kind::File)).collect();
+    for &file in &files {
+        history.append(file, 600);
+    }
+    let (source_disk, mut source) = copy_of(&history);
+    assert!(files.iter().all(|&file| source_disk.damage_file(VOLUME, file)));
+    let disk = MemoryMedium::new();
+    let mut heir = Worker::open(disk.clone()).unwrap();
+    for chunk in export(&mut source, Wanted::default()) {
+        heir.run(StoreJob::Import(VOLUME, chunk));
+        heir.run(StoreJob::Repair(VOLUME, Vec::new(), None));
+    }
+    assert_eq!(remembered_blocks(&disk).len(), 1024);
+
+    let (&last, others) = files.split_last().unwrap();
+    for (removed, left) in
+        [(others, vec![Block { inode: last, start: 0, end: 600 }]), (&[last], vec![])]
+    {
+        let (start, mut heir) = (history.end(), Worker::open(disk.clone()).unwrap());
+        for &file in removed {
+            history.remove(file);
+        }
+        heir.run(history.after(start));
+        disk.sync();
+        assert_eq!(remembered_blocks(&disk), left);
+    }
+    assert!(!Worker::open(disk).unwrap().stored()[&VOLUME].has_suspect_blocks);
+}
+
+#[test]
+fn a_copy_remembers_a_block_that_it_could_not_repair_until_it_is_erased() {
+    let (history, file) = one_file(1000);
+    let [(disk, mut hurt), (other_disk, mut other)] = [(); 2].map(|()| copy_of(&history));
+    assert!(disk.damage_file(VOLUME, file) && other_disk.damage_file(VOLUME, file));
+    repair(&mut hurt, &mut other);
+    assert_eq!(remembered_blocks(&disk), [Block { inode: file, start: 0, end: 1000 }]);
+    hurt.run(StoreJob::Erase(VOLUME, history.end(), InodeId(0)));
+    assert_eq!(disk.usage(), (3, 0));
+}
+
 /// Every answer of `hurt` is an error, or that of `sound`.
 fn assert_never_wrong(hurt: &Worker, sound: &Worker) {
     let mut queries = vec![Query::Meta];

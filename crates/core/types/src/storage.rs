@@ -106,6 +106,10 @@ pub struct StoredCopy {
     pub staged: Option<Staged>,
     /// Whether damage to the index has cost it rows that have yet to be repaired.
     pub has_lost_rows: bool,
+    /// Whether it has records of damaged blocks, which a [`StoreJob::Repair`] reports or drops. The
+    /// shared area works this out when it is opened.
+    #[serde(skip)]
+    pub has_suspect_blocks: bool,
 }
 
 impl StoredCopy {
@@ -301,7 +305,8 @@ pub enum StoreJob {
     /// Removes some files, from this inode on, of a copy that has nothing staged. It has then
     /// digested nothing, and is incomplete up to the index, which must be no less than any it held.
     Erase(VolumeId, Index, InodeId),
-    /// Applies the patch if there is one, and durably. Then checks these blocks and the copy's rows.
+    /// Applies the patch if there is one, and durably. Then checks the copy's rows, these blocks, and
+    /// the blocks that imports and earlier checks have recorded as damaged.
     Repair(VolumeId, Vec<Block>, Option<Patch>),
     /// Answers another copy's [`DamageReport::request`] from a snapshot.
     ReadPatch(VolumeId, ExportId, Bytes),

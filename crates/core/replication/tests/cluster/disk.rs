@@ -136,6 +136,8 @@ pub struct Contents {
     pub prints: Vec<Print>,
     /// File `n` is taken to have been last changed by record `n`.
     pub damaged: BTreeSet<InodeId>,
+    /// The files that an import or the last inspection found damaged.
+    suspects: BTreeSet<InodeId>,
     staged_batches: VecDeque<StagedRows>,
 }
 
@@ -160,8 +162,10 @@ impl Contents {
             let files: Vec<InodeId> = postcard::from_bytes(&patch.body).unwrap();
             self.damaged.retain(|file| !files.contains(file));
         }
-        let files = suspects.iter().map(|block| block.inode);
-        let files: Vec<_> = files.filter(|file| self.damaged.contains(file)).collect();
+        self.suspects.extend(suspects.iter().map(|block| block.inode));
+        self.suspects.retain(|file| self.damaged.contains(file));
+        self.stored.has_suspect_blocks = !self.suspects.is_empty();
+        let files: Vec<_> = self.suspects.iter().copied().collect();
         let (blocks, request) = (
             files.iter().copied().map(block).collect(),
             postcard::to_stdvec(&files).unwrap().into(),
@@ -316,12 +320,14 @@ impl FakeStore {
         for damage in &chunk.damaged {
             let Damage::Block(_, block) = damage else { unreachable!("only blocks are damaged") };
             copy.damaged.insert(block.inode);
+            copy.suspects.insert(block.inode);
         }
         copy.stored.staged = part;
         if chunk.last {
             let staged = Some(Staged::Whole);
             copy.stored = StoredCopy { digested: chunk.snapshot, staged, ..StoredCopy::default() };
         }
+        copy.stored.has_suspect_blocks = !copy.suspects.is_empty();
         let event = StoreEvent::Imported(volume, copy.stored);
         if chunk.last {
             self.durable = self.now.clone();

@@ -384,6 +384,26 @@ fn a_replica_that_was_replaced_while_it_was_down_supplies_a_lost_block_once_it_h
 }
 
 #[test]
+fn a_replaced_copy_outlasts_restarts_of_the_members_and_is_erased_once_they_are_sound() {
+    let mut world = with_last_sound_copy_in_a_log(false);
+    world.act(A, |core, now| core.replace_copy(now, V, C, D)).unwrap().unwrap();
+    world.run_until(ms(10_000), |world| world.map[&V].copies == [A, B, D]).unwrap();
+    world.start(C);
+    for node in [D, B, A] {
+        world.crash(node);
+        world.start(node);
+        world.run(ms(10_000));
+    }
+    assert_eq!(stored(&mut world, C).incomplete, None, "the last sound block has been erased");
+
+    // As if the operator had removed the file.
+    for node in [A, B, D] {
+        world.node(node).disk.store.now.get_mut(&V).unwrap().damaged.clear();
+    }
+    world.run_until(ms(10_000), |world| stored(world, C).incomplete.is_some()).unwrap();
+}
+
+#[test]
 fn lost_rows_that_came_with_an_import_are_noticed_after_a_restart() {
     let mut world = catching_up(false);
     world.run_until(ms(10_000), |world| !stored(world, C).is_readable()).unwrap();
