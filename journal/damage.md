@@ -137,6 +137,8 @@ then inherited an older stamp for the same range.
 
 A digest merges adjacent writes, and gives the extent the latest stamp, so an export can resend a block that has not changed. Exact
 stamps would enlarge every row. Instead a damaged block travels with the checksum that it failed, and an importer whose own bytes pass that keeps them.
+The importer may have only the start of a block, as when two messages of a mailbox share it. So it lays its bytes over the source's, and
+the whole block passes if the damage was in its part. Otherwise nothing proves that its part is current, and it inherits the damage.
 
 The stamp helps only an importer that has digested that far. Some other copy has flushed that far, because the record
 was committed, but after a restart it does not know how much of its log is committed. Our first rule trusted a log that

@@ -215,13 +215,14 @@ impl Body {
     }
 }
 
-/// Replaces each damaged run of a chunk with the importer's own bytes, if they pass the checksum that
-/// the run has failed. A source sends unchanged bytes if its digest merged them with later ones.
+/// Lays the importer's own bytes over each damaged run of a chunk, and keeps the result if it passes
+/// the checksum that the run has failed. A source sends unchanged bytes if its digest merged them
+/// with later ones, so the importer may have all of a run, or only the part before an append.
 pub fn mend(view: &impl View, volume: VolumeId, items: &mut [Item<Run>]) -> Result<(), Damage> {
     for item in items {
         let Item::File { id, extents, .. } = item else { continue };
         for run in extents.iter_mut().filter(|run| run.is_damaged()) {
-            let mut own = vec![0; run.bytes.len()];
+            let mut own = run.bytes.to_vec();
             each_extent(view, &keys_of(volume, &run.block(*id)), |_, offset, extent| {
                 let part = &mut own[(offset - run.offset) as usize..][..extent.len() as usize];
                 extent.copy_to(view, part).is_empty()

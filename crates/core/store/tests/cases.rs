@@ -424,6 +424,30 @@ fn an_import_keeps_a_sound_block_that_the_source_merged_with_a_later_append_and_
     }
 }
 
+/// The block holds the end of one message, which the importer has, and a later one, which it lacks.
+#[test]
+fn an_import_mends_a_block_that_has_been_appended_to_if_it_has_the_damaged_part() {
+    for (offset, is_inherited) in [(4500, false), (4500, true), (5500, false), (5500, true)] {
+        let (rng, (mut history, file)) = (&mut SmallRng::seed_from_u64(1), one_file(5000));
+        let (_, mut behind) = copy_of(&history);
+        history.append(file, 1000);
+        let (disk, mut source) = copy_of(&history);
+        disk.flip(Address { offset, ..disk.stored_blocks(VOLUME)[0].1 });
+        if is_inherited {
+            let mut heir = Worker::open(MemoryMedium::new()).unwrap();
+            import(&mut heir, &mut source, rng);
+            source = heir;
+        }
+        import(&mut behind, &mut source, rng);
+        if offset < 5000 {
+            assert!(is_sound(&repair(&mut source, &mut behind)));
+            history.check(&source.reader(), history.records.len());
+        } else {
+            assert!(behind.reader().read(VOLUME, file, offset, &mut [0]).is_err());
+        }
+    }
+}
+
 /// Every answer of a readable copy is an error, or right for the position that it has digested.
 fn assert_right_or_refused(copy: &Worker, history: &History, seed: u64) {
     let stored = copy.stored()[&VOLUME];
