@@ -89,6 +89,11 @@ impl Device {
         }
     }
 
+    /// Fails a request with `EIO`. Returns false if it had already been answered.
+    pub fn fail(&self, unique: u64) -> bool {
+        self.send(unique, -Errno::EIO.0, &[]).is_ok()
+    }
+
     /// Prepares what [`Self::reply`] would send, for later delivery.
     pub fn wrap(&self, unique: u64, body: Result<&[u8], Errno>) -> PendingReply {
         PendingReply { device: self.clone(), unique, body: body.map(<[u8]>::to_vec) }

@@ -98,8 +98,8 @@ impl Reader {
             Device::new(pidfd_getfd(daemon, reply.device, PidfdGetfdFlags::empty())?)
         };
         if let Some(Ok(device)) = self.daemon.as_ref().zip(due.front()).map(borrow) {
-            for reply in due {
-                device.reply(reply.unique, Err(EioCause::LeaseExpiring.report(reply.file, 0)));
+            for reply in due.iter().filter(|reply| device.fail(reply.unique)) {
+                EioCause::LeaseExpiring.report(reply.file, 0);
             }
         }
     }
