@@ -140,4 +140,6 @@ fn a_lightly_loaded_primary_leaves_a_hung_disk_before_a_call_has_to_read_from_it
         let sweep = sweep(seed..seed + 1, Scenario::random, None, 1);
         assert!(sweep.failures.is_empty(), "{sweep}");
     }
+    let sweep = sweep(12_013_062..12_013_063, |seed| Scenario::random(seed).caching(), None, 1);
+    assert!(sweep.failures.is_empty(), "{sweep}");
 }
