@@ -280,10 +280,12 @@ impl Log {
 
     /// The weight of the records in memory after `after`, up to and including `through`.
     pub fn weight(&self, after: Index, through: Index) -> u64 {
-        let total = |index: Index| {
-            self.held(index.min(self.last().index)).map_or(self.base_total, |held| held.total)
-        };
-        total(through).saturating_sub(total(after))
+        self.total(through).saturating_sub(self.total(after))
+    }
+
+    /// The running total of the records' weights at `index`, or at the nearest index in memory.
+    pub fn total(&self, index: Index) -> u64 {
+        self.held(index.min(self.last().index)).map_or(self.base_total, |held| held.total)
     }
 
     /// The records after `after` and up to `through`, stopping once their weight reaches `limit`.

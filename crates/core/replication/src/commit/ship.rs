@@ -71,6 +71,8 @@ pub(crate) struct Peer {
     pub flushed: Index,
     /// The last index that the replica has received, though perhaps only in memory.
     held: Index,
+    /// Where the flow control window begins, as a [`Log::total`].
+    window_start: Option<u64>,
     /// The commit index that this copy knows of.
     committed: Index,
     sent: Index,
@@ -101,6 +103,7 @@ impl Peer {
             condition: None,
             flushed: Index(0),
             held: Index(0),
+            window_start: None,
             committed: Index(0),
             sent: last,
             round: 0,
@@ -210,7 +213,7 @@ impl Peer {
     }
 
     fn seek(&mut self, index: Index) {
-        self.sent = index;
+        (self.sent, self.window_start) = (index, None);
         self.round += 1;
         self.is_streaming = false;
     }
@@ -224,8 +227,11 @@ impl Peer {
         // A replica with a full journal cannot flush a new primary's log until it has received the
         // no-op record too.
         let taken = if stream.is_serving { self.flushed } else { self.flushed.max(self.held) };
+        // The window must not slide on when this log forgets records that the replica has not taken.
+        let start = self.window_start.filter(|_| taken < log.base().index);
+        let start = *self.window_start.insert(start.unwrap_or_else(|| log.total(taken)));
         let may_send = self.is_streaming && !stream.is_suspended;
-        while may_send && self.sent < last && log.weight(taken, self.sent) < WINDOW {
+        while may_send && self.sent < last && log.total(self.sent) < start + WINDOW {
             self.send(cx, stream, log.batch(self.sent, last, BATCH).collect());
         }
 

@@ -58,6 +58,22 @@ fn a_frozen_replica_does_not_slow_writers_even_with_a_full_journal() {
 }
 
 #[test]
+fn a_replica_that_digests_nothing_is_sent_one_window_although_the_history_moves_on() {
+    let mut world =
+        running_with(Setup { record_bytes: 8000, log_bytes: 1 << 20, ..Setup::default() });
+    let job_time = std::mem::replace(&mut world.node(B).job_time, ms(12_000));
+    world.run(ms(10_000));
+    let held = status(&world, B).last;
+    world.run(ms(1000));
+    assert!(status(&world, A).last > held);
+    assert_eq!(status(&world, B).last, held);
+
+    world.node(B).job_time = job_time;
+    world.run(ms(15_000));
+    expect_identical_copies(&mut world);
+}
+
+#[test]
 fn writers_settle_at_the_speed_of_digestion() {
     let mut world = running();
     world.write_interval = Some(Duration::from_micros(200));
