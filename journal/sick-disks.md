@@ -21,7 +21,14 @@ An audit on five machines found all three faults. The options that we did not ch
 | **Suspend it at a second level, and import only removals** | Chosen. |
 
 So there are two levels. At *low* a volume no longer counts on the copy, and refuses new data if fewer than two copies have room. The copy
-still follows. At *full*, up to 512 MB later, it is sent nothing while the volume takes data. Room for the whole journal is left even then.
+still follows. At *full*, up to 512 MB later, it is sent nothing while the volume takes data. Room for two journals is left even then.
+
+That room once ran out in two ways on a disk of 160 MB, and digestion then waited for ever, with the deletions queued behind it:
+
+- A test failed about once in ten runs on two busy processors. The flow control window was measured over the records in the primary's memory, so it slid
+  on as the primary trimmed its history, and a replica with a journal of 32 MiB held up to 66 MiB of undigested records. The window now stays where it began.
+- A full replica is sent what it has missed as soon as a commit needs it, which can be a second journal's worth. We had kept room for only one. This was
+  our first guess at the failing test, and wrong, but a test that pauses the other replica shows it. If a full replica is needed many times, the room can still run out.
 
 A suspended copy never sees a deletion, so a replica that a volume has outgrown would stay full for ever. It therefore asks for an export
 that lists only the files that are gone. That needs no room, but the copy is then incomplete until an ordinary import has ended.

@@ -2,6 +2,7 @@
 
 use std::fs::{self, File};
 use std::io::Write;
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::thread;
@@ -138,6 +139,33 @@ fn a_replica_that_the_volume_has_outgrown_recovers_once_files_are_deleted() {
     for number in (0..200).step_by(8) {
         assert_everywhere(&cluster, &number.to_string(), &mail(number, MB));
     }
+}
+
+#[test]
+fn a_full_replica_has_room_for_the_records_that_it_missed_once_it_is_needed_again() {
+    let cluster = small_cluster().start().unwrap();
+    let disk = OwnDisk::give_to(&cluster, 3);
+    let copy = |node| status(&cluster, node).engine.replication.volumes.remove(0);
+    let write = |numbers: Range<u64>| {
+        for number in numbers {
+            deliver(&cluster.mount(1).join(number.to_string()), &mail(number, MB)).unwrap();
+        }
+    };
+    fs::write(disk.filler(), vec![1; status(&cluster, 3).space.available as usize]).unwrap();
+    // The replica's journal is nearly full when its disk fills.
+    cluster.slow_digestion(3, 0).unwrap();
+    write(0..24);
+    wait_for("the records to arrive", || (copy(3).last == copy(1).last).then_some(())).unwrap();
+    cluster.heal(3).unwrap();
+    wait_for_problem(&cluster, 1, "Node 3's disk is full");
+    write(24..52);
+
+    let last = copy(1).last.index;
+    cluster.pause(2).unwrap();
+    // On a slow machine the replica may have begun to import removals, and is then sent nothing.
+    let is_done = || Some(copy(3)).filter(|it| it.digested >= last || it.incomplete);
+    wait_for("the replica to digest what it missed", is_done).unwrap();
+    cluster.resume(2).unwrap();
 }
 
 #[test]

@@ -17,7 +17,7 @@ pub struct Config {
     /// All the memory that the index may use: memtables, blocks, block indexes and filters. File
     /// contents are cached by the kernel, in memory that it takes back as needed.
     pub cache_bytes: usize,
-    /// The size of the journal. Room is kept on the disk for all that it may hold.
+    /// The size of the journal. Room is kept on the disk for twice what it may hold.
     pub log_bytes: usize,
     /// How fast the scrub reads. Zero turns it off.
     pub scrub_bytes_per_second: u64,
@@ -61,7 +61,9 @@ impl Sizes {
         // Space for compaction and cleaning, and for the records that arrive before the primaries
         // learn that the disk is full.
         let slack = (disk / 16).min(1024 * MIB);
-        let low = (config.log_bytes as u64 + slack).min(disk / 2);
+        // A full replica must digest its journal. If a commit then needs it, it is also sent what it
+        // has missed, of which a primary keeps as much again.
+        let low = (2 * config.log_bytes as u64 + slack).min(disk / 2);
         Self {
             segment: (disk / 128).clamp(MIB, 64 * MIB),
             ballast: (disk / 16).min(64 * MIB),

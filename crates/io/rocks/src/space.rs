@@ -8,7 +8,7 @@
 //! 2. Space is *low*, unless enough is waiting to be reclaimed. Volumes that need this copy for
 //!    their quorum accept only deletions. The other volumes keep sending it records.
 //! 3. The disk is *full*, and the node is sent no more data (R19). There is still enough space to
-//!    digest the whole journal.
+//!    digest the whole journal, and the records that a primary has kept for this node.
 //! 4. If another program fills the disk, the ballast file is deleted. New contents never get the
 //!    last half of the ballast's space, because the index and the cleaner need it in order to
 //!    reclaim more.
