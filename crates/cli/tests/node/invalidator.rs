@@ -63,15 +63,21 @@ fn a_node_can_be_killed_while_its_invalidator_waits_for_its_daemon() {
     let cluster = small_cluster().logs_under("/dev/shm").start().unwrap();
     let (all, truncations) = (helper_processes(&cluster, 2), AtomicUsize::new(0));
     let stop = AtomicBool::new(false);
-    let truncate = |name: u32| {
+    let open = |name: u32| {
         let file = File::create(cluster.mount(3).join(name.to_string())).unwrap();
-        let _watched = File::open(cluster.mount(2).join(name.to_string())).unwrap();
+        (file, File::open(cluster.mount(2).join(name.to_string())).unwrap())
+    };
+    // All are opened first, so that no open is still under way when the node is killed.
+    let files: Vec<_> = (0..32).map(open).collect();
+    let truncate = |(file, _watched): (File, File)| {
         while !stop.load(SeqCst) && file.set_len(1).and_then(|()| file.set_len(0)).is_ok() {
             truncations.fetch_add(1, SeqCst);
         }
     };
     thread::scope(|scope| {
-        (0..32).for_each(|name| _ = scope.spawn(move || truncate(name)));
+        for pair in files {
+            scope.spawn(move || truncate(pair));
+        }
         let busy = wait_for("truncations", || (truncations.load(SeqCst) > 500).then_some(()));
         send_signal(cluster.pid(1).unwrap(), Signal::STOP).unwrap();
         thread::sleep(Duration::from_millis(100));
