@@ -1,7 +1,7 @@
 //! Loopback ports that stay free while their server is down.
 
 use std::io;
-use std::net::{Ipv4Addr, SocketAddr, TcpListener, UdpSocket};
+use std::net::{Ipv4Addr, SocketAddr, TcpStream, UdpSocket};
 use std::ops::Range;
 
 /// Below the range from which the kernel gives ports to outgoing connections.
@@ -21,7 +21,9 @@ impl Port {
         let attempt = |_| {
             let address = (Ipv4Addr::LOCALHOST, rand::random_range(PORTS));
             let token = UdpSocket::bind(address).ok()?;
-            TcpListener::bind(address).ok().map(|_| Self { token })
+            // A trial listener would live on in any child that another thread has just forked, and
+            // would be taken for the server.
+            TcpStream::connect(address).is_err().then_some(Self { token })
         };
         (0..ATTEMPTS).find_map(attempt).ok_or_else(|| io::Error::other("no loopback port is free"))
     }
