@@ -175,3 +175,11 @@ A new member's import reads every block, so it either stores a sound one, or sto
 inspection also records what it finds, but skips that on a full disk. A copy that starts with such rows counts as damaged until it has read those blocks.
 
 Members still do not repair from the old copy. A patch needs both copies at one position, which only a member or a learner reaches.
+
+## A move must not make a damaged copy the primary
+
+In the audit of 225b3df, a move that was still pending handed a volume to a node 0.4 s after that node had rebuilt its index, with rows lost.
+A primary with lost rows normally hands over again at once. This one had just begun to replace a copy, and so it stayed. For 15 s, reads of those
+rows failed with `EIO`, although two copies were sound. A handover now waits for its successor's repair, unless the primary is itself damaged or sick.
+
+We did not make a damaged primary abandon a replacement, because a replacement is how an old copy brings back a block that all members have lost.

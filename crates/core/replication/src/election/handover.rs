@@ -120,12 +120,18 @@ impl VolumeCopy {
 
     /// Advances a handover as far as possible. Returns when to call it again.
     pub fn hand_over(&mut self, cx: &mut Cx<'_>) -> Instant {
+        let is_sound = self.condition() == Condition::Sound && !cx.is_stalled();
         let Role::Leading(leading) = &mut self.role else { return Instant::NEVER };
+        // Calls wait for whatever a primary has lost, so one that can serve them all stays until its
+        // successor is repaired (R18).
+        let can_stay =
+            is_sound && leading.handover.is_some() && !leading.should_leave_sick_disk(cx);
+        let needed = if can_stay { Condition::Sound } else { Condition::Damaged };
         let Some(handover) = &mut leading.handover else { return self.hand_over_if_sick(cx) };
         let (now, last) = (cx.now, self.log.last().index);
         let successor = leading.peers.iter_mut().find(|peer| peer.node == handover.successor);
         let successor = successor.expect("the successor holds a copy");
-        let is_fit = is_fit(cx, successor, Condition::Damaged);
+        let is_fit = is_fit(cx, successor, needed);
         match handover.phase {
             Phase::CatchingUp(_) if now >= handover.deadline => {
                 leading.handover = None;

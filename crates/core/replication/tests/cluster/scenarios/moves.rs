@@ -1,9 +1,9 @@
 //! Handing over, and replacing copies.
 
 use emberfs_replication::{Notice, Refusal};
-use emberfs_types::{Epoch, Journal, LEASE_TERM, Placement};
+use emberfs_types::{Epoch, InodeId, Journal, LEASE_TERM, Placement};
 
-use super::{V, expect_identical_copies, expect_primary, longest_stall, running};
+use super::{V, expect_identical_copies, expect_primary, longest_stall, running, status};
 use crate::world::{A, B, C, D, E, FOUNDERS, Setup, World, ms};
 
 #[test]
@@ -34,6 +34,21 @@ fn a_handover_to_a_node_that_stops_answering_is_abandoned() {
     assert_eq!(world.primary(V), Some(A));
     let refusal = world.act(A, |core, now| core.hand_over(now, V, B));
     assert_eq!(refusal, Some(Err(Refusal::Unreachable(B))));
+}
+
+#[test]
+fn a_sound_primary_hands_over_to_a_damaged_replica_only_once_it_is_repaired() {
+    let mut world = running();
+    world.each(|world, node| world.node(node).disk.store.are_exports_hung = true);
+    world.damage(B, V, InodeId(1));
+    world.act(A, |core, now| core.hand_over(now, V, B)).unwrap().unwrap();
+    assert!(longest_stall(&mut world, ms(5000)) < ms(100));
+    assert_eq!(world.map[&V].epoch, Epoch(1));
+
+    world.each(|world, node| world.node(node).disk.store.are_exports_hung = false);
+    world.run_until(ms(10_000), |world| status(world, B).damaged_files == 0).unwrap();
+    world.act(A, |core, now| core.hand_over(now, V, B)).unwrap().unwrap();
+    expect_primary(&mut world, &[B], ms(500));
 }
 
 #[test]
