@@ -183,3 +183,18 @@ A primary with lost rows normally hands over again at once. This one had just be
 rows failed with `EIO`, although two copies were sound. A handover now waits for its successor's repair, unless the primary is itself damaged or sick.
 
 We did not make a damaged primary abandon a replacement, because a replacement is how an old copy brings back a block that all members have lost.
+
+## A read must not wait behind thousands of repairs
+
+In the same audit, `fsck` found over 5,000 damaged blocks on each of two copies, and a few reads beside it failed with `EIO`. A copy notes at most 1,024 damaged
+blocks, and `fsck` kept that table full, so the block that a read needed was not even noted. The primary did not hand over, because we had assumed that blocks are
+repaired sooner than a handover is done. It now hands over once its table is full.
+
+We repeated the case on two busy processors: 600 MB of files, one byte in 50,000 inverted on two copies, and 16 readers beside `fsck`.
+
+| four alternating runs | files that gave `EIO`, of 150 | longest read that succeeded, s |
+| --- | --- | --- |
+| before | 2, 0, 1, 6 | 3.1, 2.7, 3.0, 3.5 |
+| after | 0, 0, 0, 0 | 0.10, 0.11, 0.11, 0.14 |
+
+This does not help if all three copies are that damaged, and reads then still took up to 3.6 s. The cure for that would be to repair first the blocks that calls wait for.

@@ -106,9 +106,10 @@ impl Repairs {
         self.has_lost_rows || self.has_suspect_blocks || !self.blocks.is_empty()
     }
 
-    /// Whether only blocks are damaged, and no attempt to repair them has failed.
+    /// Whether only blocks are damaged, no attempt to repair them has failed, and there is room to
+    /// note the next block that a read needs.
     pub fn is_routine(&self) -> bool {
-        !self.has_lost_rows && self.failed_rounds == 0
+        !self.has_lost_rows && self.failed_rounds == 0 && self.blocks.len() < BLOCKS_MAX
     }
 
     pub fn is_inspecting(&self) -> bool {

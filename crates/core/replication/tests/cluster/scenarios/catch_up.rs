@@ -67,6 +67,22 @@ fn three_copies_with_different_damage_repair_each_other() {
 }
 
 #[test]
+fn a_primary_with_more_damaged_blocks_than_it_can_note_hands_over_to_a_sound_replica() {
+    let mut world = running();
+    // Each step of the repair is slow, but none fails.
+    world.node(A).job_time = ms(200);
+    world.node(A).disk.store.now.get_mut(&V).unwrap().damaged.extend((1..2000).map(InodeId));
+    world.scrub(A);
+    expect_primary(&mut world, &[B, C], ms(150));
+    world.node(A).job_time = ms(1);
+    world.run(ms(5000));
+    // The blocks that did not fit have to be found again.
+    world.scrub(A);
+    world.run(ms(5000));
+    expect_identical_copies(&mut world);
+}
+
+#[test]
 fn a_file_damaged_everywhere_does_not_stop_the_rest() {
     let mut world = running();
     for node in FOUNDERS {
