@@ -111,20 +111,22 @@ The audit's own mistakes:
 
 ## The simulator
 
-At 7748951, seeds 7,000,000 to 7,999,999 ran with the defaults, which do not use the cache in the process. So 100,000 from 8,000,000 ran with `--caching`. Another 30,000
-ran with `--contended`, `--heavy`, `--cramped` or `--sick-disks`, and passed. No seed broke a rule about what clients read or wrote, but these failed:
+**At 0aff3c2, ten of 1,180,000 fresh seeds failed.** None lost a confirmed write or gave a wrong answer, in 2.1 billion calls. Seeds 40,000,000 to 40,999,999 ran with the
+defaults, 100,000 from 42,000,000 with `--caching`, 40,000 from 43,000,000 with `--lagging`, and 10,000 with each of `--sick-disks`, `--cramped`, `--heavy` and `--contended`.
+One fix followed, 29d33f0. It acts only on 1,024 damaged blocks at once, and 6,000 seeds gave the same counts with it and without it.
 
-| failure | default | `--caching` |
-| --- | --- | --- |
-| The volumes were not all served and caught up in time, after the last fault. | 7169309, 7392631, 7742607, 7748330, 7891000 | 8008026, 8025550 |
-| A call took 2.4 to 2.7 s beside one sick disk. | 7180470, 7634917, 7863527, 7970522 | |
-| A read failed after the last fault. | | 8084221 |
-| One copy still had a damaged block at the end. | | 8030076 |
+| failure, none of them fixed | seeds |
+| --- | --- |
+| Two of a volume's three members lost their disks, one of them just as it joined. The volume rightly waits for `accept-loss` (R17). The simulator should not have allowed the second loss, but it takes the members from the map, which learns of a change last. | 40109024, 40195042, 40741293, 40970251 |
+| A node claimed an epoch just as a fault ended and the old primary's lease was renewed, so the volume was down for one more lease term. | 40859995; 43000805 with `--lagging` |
+| Beside a primary with a crawling shared area, a call took 2.7 s, or failed. We did not trace these further. | 40228965, 40614930, 40646393 |
+| After a restore of the map, a node without a copy kept an epoch that had been claimed but never won, and ignored the primary of a lower one. | 40439233 |
 
-Tracing them led to three fixes: 34c1f5c, cbd0e8f and cbf159d. The first two could have lost confirmed data after damage.
+At 225b3df, three of 590,000 other seeds failed: 30106633 and 30426085 as in the first row, and 30035649 as in the second. For the second row we weighed a shorter life for
+pre-votes, which makes elections sensitive to lost packets, and a longer pause before a lease is renewed, which delays every recovery from a short cut. We built neither.
 
-**At 6f96947, four of 530,000 fresh seeds failed**, none of them among the 40,000 with `--caching`. In 9470455 and 9513291 the volumes were not all served and caught up in time.
-In 9634435 and 9649471 a call took 2.6 to 2.7 s beside one sick disk. Those two were a hung shared area under a light load, which is [now noticed](sick-disks.md#what-the-simulator-found). There was no time for the rest of the million.
+Earlier, 13 of 1,130,000 seeds failed at 7748951. Tracing them led to three fixes: 34c1f5c, cbd0e8f and cbf159d. The first two could have lost confirmed data after damage.
+Four of 530,000 failed at 6f96947, two of them because of a hung shared area under a light load, which is [now noticed](sick-disks.md#what-the-simulator-found).
 
 ## Not tested
 
