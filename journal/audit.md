@@ -1,113 +1,101 @@
 # Auditing the promises on separate machines
 
 > - **Problem.** The promises must hold on separate machines, where power can really be lost.
-> - **Result.** The last audit, of commit 6f96947, recorded 14.5 million calls in 47 minutes of faults. Nothing that was
->   confirmed was lost, and no `read` was stale or wrong. **But it did not pass.** Calls took up to 8.6 s in a crowd on the
->   bare mount, bursts on five slow disks failed calls, and one `sendfile` on the bare mount was stale.
+> - **Result.** The last whole audit, of commit 0aff3c2, recorded 10.2 million calls in 30 minutes of one cluster's life. Nothing that was
+>   confirmed was lost, and no read was stale or wrong. **But it did not pass.** Seven calls took over 5 s while 300 processes shared one file,
+>   and bursts on five slow disks failed 27 small calls. Just before, on 225b3df, the longest call took 8.5 s, and some reads of damaged blocks failed.
+>   The one later change, 29d33f0, was not audited, and in a short trial such reads still failed.
 
-Each audit was made by someone who wrote none of the system. The last auditor did write two fixes, cbe7590 and 6f96947. The promises
-are listed in [promises.md](../docs/promises.md), and [scripts/audit](../scripts/audit/README.md) has the schedules and the judge.
+Each audit was made by someone who wrote none of the system. The promises are listed in [promises.md](../docs/promises.md), and
+[scripts/audit](../scripts/audit/README.md) has the schedules and the judge.
 
 ## How
 
-Ten clusters ran side by side. Each had five virtual machines of three cores, 2 ms apart, with TLS, and an observer that
-suffered no fault. etcd had three members on other machines, and a user for each node. A loss of power killed every program and
-dropped all that the kernel had not synced. The clocks were corrected to within 3 to 11 ms.
+A cluster had five virtual machines of three cores, with TLS, and an observer that suffered no fault. etcd had three members on other
+machines, and a user for each node. A loss of power killed every program and dropped all that the kernel had not synced. The clocks were
+corrected to within 3 to 10 ms.
 
 Four loads ran at once: `emberfs check record`, through the mount and the library; Dovecot on every server, four of them
-under the library; readers with warm caches; and backups of every volume to S3, every 20 s. Afterwards the machines read
-everything back, `fsck` compared the copies, and one volume was restored from a backup and compared with the live files.
+under the library; readers with warm caches; and backups of every volume to S3, every 20 s. One cluster went through all six schedules, and
+kept its data. After each, the machines read everything back, `fsck` compared the copies, one volume was restored from a backup and compared with
+the live files, and the files of all earlier schedules were compared with their checksums.
 
-Our machines take 6 s to lose power, and take one fault at a time. So the schedules were stretched by up to 63 s.
+Our machines take 6 s to lose power, and take one fault at a time. So the schedules were stretched by up to 55 s, and etcd lost power 7 s after the servers.
+The last minute or so of each schedule has load but no new fault.
 
-## The runs on 6f96947
+## The runs on 0aff3c2 and 225b3df
 
-The whole audit ran on 7748951, and again with the same schedules and seeds after the fixes that it led to.
+The audit ran on 225b3df, and again with the same schedules and seeds on 0aff3c2, which only adds the fix for item 5. The rows are in the order of the second run.
 
-| schedule | load | seconds | calls | fsyncs | the recorder's longest wait | [what was broken](#what-was-found) | on 7748951: the wait; the items |
+| schedule | load | seconds | calls | fsyncs | the recorder's longest wait | [what was broken](#what-was-found) | on 225b3df: calls; the wait; the items |
 | --- | --- | --- | --- | --- | --- | --- | --- |
-| `machines` | `mail` | 333 | 2,026,330 | 177,298 | 3.88 s | | 3.82 s |
-| `machines` | `hot-file` | 333 | 2,484,738 | 165,102 | **8.59 s** | 1, 3 | 8.00 s; 1 |
-| `disks` | `large` | 328 | 176,583 | 12,483 | **5.67 s** | 2 | 3.86 s; 2, 4 |
-| `disks` | `library` | 328 | 2,073,886 | 182,110 | 3.83 s | 2 | 5.28 s; 2, 4 |
-| `leases` | `library` | 319 | 1,879,030 | 165,809 | 3.82 s | | 3.83 s |
-| `leases` | `lock` | 319 | 856,479 | 56,960 | 3.78 s | | 3.85 s |
-| `restarts` | `mail` | 296 | 1,651,739 | 142,668 | 3.92 s | | 3.94 s |
-| `appenders` | `mail` | 270 | 1,948,495 | 174,640 | 3.04 s | | 3.17 s; 1, 5 |
-| `upgrade` | `mail` | 270 | 1,403,409 | 117,753 | 3.37 s | | 3.46 s |
+| `appenders` | `mail` | 285 | 1,986,456 | 182,923 | 3.05 s | | 1,847,752; 3.06 s |
+| `machines` | `hot-file` | 308 | 2,070,536 | 131,140 | **5.52 s** | 1 | 2,222,804; **8.48 s**; 1, 5 |
+| `restarts` | `mail` | 340 | 1,500,601 | 132,892 | 4.47 s | | 1,570,305; 3.97 s |
+| `leases` | `library` | 288 | 1,470,333 | 124,325 | 3.82 s | | 1,620,124; 3.84 s |
+| `disks` | `library` | 306 | 1,586,544 | 135,294 | 3.77 s | 2 | 1,748,118; 4.29 s; 2 |
+| `upgrade` | `mail` | 285 | 1,628,368 | 137,188 | 3.46 s | | 1,703,009; 3.20 s; 3 |
+| `machines` | `mail` | 308 | not run | | | | 1,833,631; 4.01 s |
+| `disks` | `large` | 306 | not run | | | | 156,903; 3.80 s |
 
-The readers with warm caches made 38.1 million more calls, of which one was stale (item 3). Dovecot accepted 55,167 of 56,758 messages, and
-none of its 12,401 fetches lacked one, repeated one or damaged one. No daemon crashed. In the end `fsck` passed on
-every volume, and every restore matched. The runs on 7748951 recorded 11.2 million calls, and lost nothing either.
+On 225b3df, `hot-file` and `large` ran on a second cluster. On 0aff3c2, the readers with warm caches made 19.9 million more calls, and none was stale.
+Dovecot accepted 31,579 of 34,576 messages, and none of its 7,255 fetches lacked one, repeated one or damaged one. No daemon crashed. In the end `fsck` passed on
+every volume, every restore matched, and no file of an earlier schedule had changed. All that holds for 225b3df too, with 30.3 million cached calls and 43,971 messages.
 
-| fault, over the nine runs | times |
+| fault, over the six schedules | times |
 | --- | --- |
-| one machine loses power; all five do; etcd does too | 16; 9; 7 |
-| a machine comes back with an old disk; an empty one; a rotten index | 6; 6; 6 |
-| the stored contents rot on two nodes at once | 5 |
-| one machine is paused; all five are; only a daemon is frozen | 14; 2; 19 |
-| one daemon is killed; all five are | 16; 3 |
-| a node is cut off both ways; one way; packets are lost, repeated and reordered | 10; 12; 2 |
-| one disk is slow; all five are; a disk is full | 12; 4; 10 |
-| a member of etcd is paused; all three are | 2; 2 |
-| a daemon is reloaded or upgraded; is rolled back; a volume is told to move | 18; 3; 108 |
+| one machine loses power; all five do; etcd does too | 8; 7; 6 |
+| a machine comes back with an old disk; an empty one; a rotten index | 5; 3; 3 |
+| the stored contents rot on two nodes at once | 3 |
+| one machine is paused; all five are; only a daemon is frozen | 7; 1; 12 |
+| one daemon is killed; all five are | 10; 2 |
+| nodes are cut off both ways; one way; packets are lost, repeated and reordered | 4; 6; 1 |
+| one disk is slow; all five are; a disk is full | 6; 2; 5 |
+| a member of etcd is paused; all three are | 1; 1 |
+| a daemon is reloaded or upgraded; is rolled back; a volume is told to move | 13; 3; 72 |
 
 The recorder also killed and froze its own clients throughout.
 
-- **The upgrade** went from 6f96947 to its unoptimized `make next` build, back on three nodes, forward again, and through
-  `emberfs finalize`. No recorded call failed while the five nodes were first upgraded, or while three went back. Three of twelve moves failed, on the
-  node whose daemon the schedule kills 10 s later. With an optimized build of bd54760, every move succeeded.
-- **The `open` of 5.012 s** on a node with an old disk did not recur. In `restarts` the load starts as soon as there is a mount, and
-  twice the old disk starts before the others. We think that it was the library's own timeout, which is now 4.6 s.
+- **One machine vanished unplanned** on 0aff3c2, just after its records of `restarts` had been collected. Its logs went with it, so we cannot rule out that it ran out of memory,
+  although it had used about half three minutes before. A new, empty machine took its place. The checksums of a quarter of the volumes were lost with it, and were taken anew after `leases`.
+- **The upgrade** went to the commit's `next` build, back on three nodes, forward again, and through `emberfs finalize`. On both commits, no recorded call failed while the five nodes were first upgraded, or while three went back, and every move succeeded.
+- **110 `volume create` commands** began together on five nodes of 225b3df, with four volumes each. All succeeded, within 9.4 s.
 
 ## The three failures
 
-- **A burst.** Eight processes on a node offered 400 MB/s. They got 28 to 87 MiB/s beside the other loads. When all five nodes did
-  so on disks that were held to 12 MiB/s, each got 6 to 18 MiB/s, and other calls failed (item 2).
-- **300 processes on one index.** In `lock` and `hot-file`, no lock had two holders and no update was lost. Under the library, 300 appenders on one node
-  made about 450,000 calls in 25 s through a takeover, with no error, and waited at most 2.99 s. For the bare mount, see item 1.
-- **A million stale blocks.** The primary, and a node without a copy, read 1,000,960 blocks over and over. Both machines were paused for
-  120 s while a third overwrote every block. They then read 6.9 million blocks: none was stale, and no read failed. A process
-  caches at most 32 blocks, so only 512 blocks on each machine were also held in processes, which hit them 2.0 million times in all.
+- **A burst.** Eight processes on a node offered 400 MB/s, and got 25 to 135 MiB/s beside the other loads. When all five nodes did
+  so on disks that were held to 12 MiB/s, each got 4 to 15 MiB/s, and other calls failed (item 2).
+- **300 processes on one index.** In `hot-file`, no lock had two holders and no update was lost. Under the library, 300 appenders on one node
+  made 450,000 to 700,000 calls in 25 s through a takeover, with no error, and waited at most 3.24 s. Through the bare mount they waited at most 4.49 s, and 4.76 s on 225b3df.
+- **A million stale blocks**, on 225b3df only. The primary, and a node without a copy, read 1,000,960 blocks over and over. Both machines were paused for
+  48 s, until a third had overwritten every block. They then read 8.1 million blocks: none was stale, and no read failed. A process
+  caches at most 32 blocks, so only 512 blocks on each machine were also held in processes, whose caches were hit 2.0 million times in all.
 
 ## What was found
 
-Still there on 6f96947, and listed in [known-issues.md](../docs/known-issues.md):
+The judge reported item 1, and counts item 4. Item 3 showed outside the recorded load. The judge allows any `EIO` once there has been a fault, so items 2 and 5 came from comparing the times of the failed calls with
+the schedule. Items 1 to 3 are in [known-issues.md](../docs/known-issues.md).
 
-1. **A crowd on the bare mount waits for over 5 s.** 300 processes that append to one file through one mount wait about a second with
-   no fault, because the kernel lets them through [one at a time](hot-files.md). A takeover comes on top. That took 4.93 s, but 5.58 s on 7748951, and no fix since
-   concerns it. With 300 processes over five nodes, a burst and slow disks, 42 calls took up to 8.59 s. Those that the judge listed were appends and
-   fsyncs through the mount. We know no fix but to fail the whole queue.
-2. **Five slow disks under bursts failed calls.** With every disk held to 12 MiB/s and every node offering 400 MB/s, about 300 and 1,500 recorded calls
-   failed, and one write took 5.67 s. On 7748951 a `flock` through the library failed there after 5.28 s. The documents had said that slow disks alone
-   fail no call. The limit also slowed the disk that held the programs and their records. It has [since been traced](sick-disks.md#bursts-on-disks-that-are-all-slow), and now only large writes fail.
-3. **One `sendfile` on the bare mount was stale**, just as its paused machine went on. It happened once on 7d79757 too.
-   [semantics.md](../docs/semantics.md#what-the-kernel-gets-wrong) lists that limit.
+1. **Calls on one hot file through the bare mount take over 5 s (promise 5).** 300 processes over five nodes shared one file, during a burst on disks that were all held to 30 MiB/s.
+   Seven calls took up to 5.52 s. On 225b3df, 45 took up to 8.48 s, and nothing that concerns them changed in between. Those that the judge listed were appends and fsyncs
+   through the mount, which the kernel lets through [one at a time](hot-files.md). We know no fix but to fail the whole queue.
+2. **Five slow disks under bursts fail some small calls.** The documents said that only large writes fail there. With every disk held to 12 MiB/s and every node offering 400 MB/s,
+   27 small calls through the library gave `EIO`. On 225b3df, 16 did, and Dovecot's workers on one node were killed. On 6f96947 it was 1,500, [before large writes were held back](sick-disks.md#bursts-on-disks-that-are-all-slow).
+   The limit also slows the disk that holds the programs and their records.
+3. **Reads of damaged blocks fail although the blocks can be repaired (R18).** On 225b3df, two minutes after the last fault of `upgrade`, 16 threads read the files of the earlier schedules.
+   Two copies of one volume still had about 5,000 and 9,000 damaged blocks, and at least four reads gave `EIO`. That ended the step that collects the records. We ran that step again
+   after `fsck`, and every file then had its checksum. It did not happen on 0aff3c2, which has no fix for it.
 
-Found on 7748951:
+   **29d33f0 was meant to fix this** ([damage.md](damage.md#a-read-must-not-wait-behind-thousands-of-repairs)), **and is not enough.** There was time only for a trial, with no recorder. We reloaded the cluster with that commit's
+   `next` build, and inverted one byte in 65,536 on two nodes. Four nodes at once began to read the old files, with 16 threads each, and `fsck` began 20 s later. Three of the four got `EIO`, mostly as timeouts,
+   and two of them before `fsck` began. Two volumes changed their primary, 23 and 50 s after the reading began. `fsck` then passed on all 17 volumes. The fourth node found its 15,722 files right. The others did not read theirs again.
+4. **`sendfile` on the bare mount sent a write's new bytes up to the file's old size**, 187 times, and 201 times on 225b3df. That is a documented exception to the atomicity of a write.
+   The bytes were committed, and the judge holds each such result against the fsyncs as the old version. The judge allows the library no such result, and the library gave none.
+5. **A move handed a volume to a node that had just rebuilt a damaged index. Fixed in 0aff3c2.** On 225b3df, 66 calls then failed over 15 s, although a sound primary had been
+   serving ([damage.md](damage.md#a-move-must-not-make-a-damaged-copy-the-primary)). No call failed at that point on 0aff3c2, but we did not confirm that the same move was pending.
 
-4. **A few damaged bytes on two nodes stopped a volume (R18). Fixed in 28a535b.** After a power cut, one byte was inverted in each table of the index on two nodes.
-   Both set their whole shared area aside. The top volume, which one of them led, gave `EIO` until we ran `accept-loss`, although its third copy was sound.
-   The power cut had lost the tables' spare copies ([damage.md](damage.md)). No node lost its shared area in the six such restarts on 6f96947.
-5. **A write lease went back and forth within one node. Fixed in 6f96947.** 300 appenders under the library made either 20,000 appends a second or
-   350, with one recall for each. Each append was granted the lease, and the next, which was already on its way, had to recall it. A call then took a second, and a
-   takeover on top of it failed up to 4,922 calls. That happened in all four runs of `appenders` before the fix, and not in the one after it. Two of the four were made only to sample `status`.
-6. **13 of 1,130,000 simulator seeds failed.** Three fixes followed, but [some seeds still fail](#the-simulator).
-
-Before that, twelve runs of the same schedules on 7d79757, bd54760 and cbe7590 recorded 16.5 million calls in 54 minutes. They showed items 1, 3 and 5. And:
-
-7. **An overloaded etcd never recovered. Fixed in cbe7590.** The test of [120 machines](../docs/scale.md#120-separate-machines-lose-a-rack-measured)
-   found it, and [map.md](map.md#an-overloaded-etcd-must-recover) has the cause.
-
-In every run, `sendfile` on the bare mount sometimes sent a write's new bytes up to the file's old size: 251 times on 6f96947. That is an exception to the atomicity of a write.
-It is no breach of promise 3 or 4 in itself, since the bytes were committed and the judge holds each such result against the fsyncs as the old version. The judge allows the library no
-such result, and the library gave none.
-
-The audit's own mistakes:
-
-- The test of the million blocks first could not fail for the cache in the process ([changed-tests.md](changed-tests.md#the-audits-scripts)).
-- In the first six runs the faults slipped by up to 40 s, and the judge reported calls of paused nodes as late. We judged the same records again with the real times.
-- In `restarts` on 7748951, node 1's recorder made its files too late, and so did not run until after the first power cut. The judge rightly reported that.
+A trial on d6cbebd, with `disks:large` and `machines:hot-file`, recorded 1.9 million calls. It showed item 1, with 21 calls of up to 6.46 s, and warnings of `EIO` that no program had been given, which efd3193 fixed.
+When a slow primary lost power there, 160 calls failed on the other nodes. A first attempt at that trial was discarded, because our own commands never restarted the machines.
 
 ## The simulator
 
@@ -130,51 +118,25 @@ Four of 530,000 failed at 6f96947, two of them because of a hung shared area und
 
 ## Not tested
 
+- Any schedule on 29d33f0.
 - Real disks and real power cuts. The machines were virtual, and no block was ever half written.
-- 30 minutes of one cluster's life. The 47 minutes are the sum of nine clusters.
+- On 0aff3c2: the load `large`, `machines` under the load `mail`, and the million blocks. On either commit: the load `lock`.
 - An upgrade between two different commits. Both builds came from one, and differ in their protocol version.
 - Revoking a key under load, stepped clocks, a restored etcd, `give-up`, rot in a journal, Postfix, and mdbox.
-- The test of 120 machines on 6f96947. It ran on cbe7590, before the shards' heartbeats were aligned.
-- All that [promises.md](../docs/promises.md) lists as not checked under faults, and the recorder's rules, which are the project's own.
+- The test of 120 machines. It ran on cbe7590, before the shards' heartbeats were aligned.
+- All that [promises.md](../docs/promises.md) lists as not checked under faults. The recorder's rules are the project's own. We read the judge and most of the rules, but planted no fault in them.
 
 ## The earlier audits
 
-**One run on 23a85e2**, the first with these scripts, had three clusters of five and 2.2 million calls. Every rule held, and the longest wait was 3.85 s. It found that `fsck`
-repaired only 64 blocks in a run, which 11a9feb fixed, and 82 of the partial results of `sendfile`. Its records were not kept.
+None found a confirmed write lost, or a wrong byte from `read`. This page as it was at 225b3df has the details.
 
-**The third audit**, of b745aa6, recorded 7.3 million calls in six runs of 305 s, with scripts that were not kept. Nothing confirmed was lost, and no `read` was stale.
-Unlike the last audit, it also stepped clocks, restored etcd, destroyed machines, and killed or froze supervisors. It found:
+| commit | calls | what it found |
+| --- | --- | --- |
+| 6f96947 | 14.5 million, in nine clusters | Item 1, up to 8.6 s. Item 2, with up to 1,500 failed calls and a write of 5.67 s. One stale `sendfile` on the bare mount, as a paused machine went on. |
+| 7748951, and three commits before it | 27.7 million | A few damaged bytes on two nodes stopped a volume (28a535b). A write lease went back and forth within one node (6f96947). [An overloaded etcd never recovered](map.md#an-overloaded-etcd-must-recover) (cbe7590). 300 appenders on one mount took 5.58 s through a takeover. This auditor wrote the last two fixes. |
+| 23a85e2 | 2.2 million | `fsck` repaired only 64 blocks in a run (11a9feb). |
+| b745aa6, the third | 7.3 million | Item 1, up to 7.74 s. 84 stale results of `sendfile` on the bare mount, of which one, as a cut link healed, was never explained. An `open` of 5.02 s on a node with an old disk, which has not recurred. Five faults were fixed (82dcf08, 1eec35c, aa51292, 58e5529, 7ac9e25). It also stepped clocks, restored etcd and killed supervisors. |
+| 38a55b8, the second | 16.5 million | Two races in which `sendfile` ended early (95bdf00, 38a55b8). Listings of up to 6.9 s, and [a node that was not answered for 11 s](full-journals.md#the-node-that-was-not-answered). 27 calls of over 5 s across two faults. |
+| 670e7ae, the first | 16.5 million | Item 1, at 5.38 s with 600 processes. Three volumes were down for 128 s, because a clock had been stepped to before etcd's certificate. |
 
-- 102 calls of up to 7.74 s in a crowd of 300, which is item 1. Five of them were `sendfile` calls of 1 MiB.
-- 84 stale results of `sendfile` on the bare mount: 58 on the old descriptors of a node that was killed whole, and 25 for up to 215 ms after a machine was
-  frozen. One came 166 ms after an fsync, as a cut of 3 s healed, and was not explained.
-- In its trials, five faults that were fixed: a file that a crowd truncates crawled (82dcf08); `sendfile` missed the library's fsynced writes on the same machine
-  (1eec35c); `sendfile` sent zeros that nobody wrote (aa51292); a lost write was told to nobody after a whole node was killed (58e5529); and an unlock
-  took 6.5 s (7ac9e25).
-- One `open` through the library that gave `EIO` after 5.02 s, and two volumes that were down for 45 and 47 s until a destroyed machine was replaced (R13).
-
-Two of its runs were repeated after one more fix, 33dfc4b, and the recorder's rules held over 3.5 million calls.
-
-The first two audits ran with a lease term of 4 s, and rules that excused a call that met two faults.
-Neither found a confirmed write lost, or a wrong byte from `read`.
-
-**The second** ran for an hour and 16.5 million calls on 38a55b8, and two of its eight runs did not pass. It found:
-
-- Two races in which an open took the kernel back to an older size, so that `sendfile` ended early. Fixed in 95bdf00 and 38a55b8.
-- Two listings of 6.6 and 6.9 s. A primary with a crawling disk answered other nodes at once, and one not at all for 11 s
-  ([since explained](full-journals.md#the-node-that-was-not-answered)). 27 more calls took over 5 s across two faults.
-- A read of 1.2 MB that came back short across a fault, which Linux allows and the recorder took for the end of the file.
-- Two turns that went by an old size, 3 and 5 ms after a takeover.
-- A supervisor that would not die when it was killed with its daemon.
-- A node that would not start with its clock 30 days back, and volumes that were down for up to 51 s, as R13 demands.
-- Its own mistakes: a daemon's exit that was not recorded as a fault, an old disk that was put back without a sync, and
-  recorders that ran where nothing was mounted.
-
-One more fix, 56c0952, followed it, and was checked only on one machine, where 2.5 million calls kept every rule.
-
-**The first** ran for 41 minutes and 16.5 million calls, the last 13 minutes on 670e7ae. It found:
-
-- A crowd on one mount: with 600 processes appending to one file and the primary frozen, a call took 5.38 s. That is item 1.
-- Three volumes that were down for 128 s, because a clock had been stepped to before etcd's certificate.
-- 17 breaches of Prefix that were its own, from a correction of clocks that was extrapolated too far.
-- That the recorder gave up reading back after 60 s, even while it made progress.
+The first two ran with a lease term of 4 s, and rules that excused a call that met two faults.
