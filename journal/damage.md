@@ -197,4 +197,6 @@ We repeated the case on two busy processors: 600 MB of files, one byte in 50,000
 | before | 2, 0, 1, 6 | 3.1, 2.7, 3.0, 3.5 |
 | after | 0, 0, 0, 0 | 0.10, 0.11, 0.11, 0.14 |
 
-This does not help if all three copies are that damaged, and reads then still took up to 3.6 s. The cure for that would be to repair first the blocks that calls wait for.
+**We took that for the cure, and it is not.** On separate machines, with 64 readers over 17 volumes, reads [still failed](audit.md#what-was-found), some before `fsck` had begun
+to fill any table. We have not traced those. The change also cannot help if all three copies are that damaged, and reads then still took up to 3.6 s on one machine.
+The next thing to try is to repair first the blocks that calls wait for.
