@@ -16,8 +16,8 @@ export PATH := $(PATH):$(or $(CARGO_HOME),$(HOME)/.cargo)/bin
 
 # Tested in the dev profile, whose assertions allow bugs to be planted. None may link RocksDB.
 PURE := $(notdir $(wildcard crates/core/*)) history sim model
-PACKAGES := emberfs emberfs-daemon $(addprefix emberfs-,$(notdir $(wildcard \
-	crates/core/* crates/io/* crates/frontend/* testing/*)))
+PACKAGES := emberfs emberfs-daemon $(addprefix emberfs-,$(notdir $(patsubst %/Cargo.toml,%,$(wildcard \
+	crates/*/*/Cargo.toml testing/*/Cargo.toml))))
 RELEASE := --release --locked --workspace
 
 # Cargo would take the two jobs of `test` for its own limit.
