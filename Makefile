@@ -23,7 +23,7 @@ RELEASE := --release --locked --workspace
 # Cargo would take the two jobs of `test` for its own limit.
 unexport MAKEFLAGS MFLAGS
 
-.PHONY: run demo build test lint test-pure test-pure-aside test-shell planted next golden tools deb
+.PHONY: run demo build test lint test-pure test-pure-aside test-shell test-reproductions planted next golden tools deb
 
 run: build
 	target/release/emberfs dev --dir $(DIR)
@@ -43,6 +43,7 @@ build:
 test:
 	$(MAKE) lint build
 	$(MAKE) --jobs=2 --keep-going --assume-old=tools --assume-old=build test-pure-aside test-shell
+	$(MAKE) --assume-old=tools --assume-old=build test-reproductions
 
 tools:
 	@scripts/install test
@@ -62,6 +63,9 @@ test-pure-aside:
 
 test-shell: tools build next
 	cargo test $(RELEASE) --no-fail-fast $(PURE:%=--exclude emberfs-%)
+
+test-reproductions: tools build
+	testing/reproductions/run target/release
 
 deb: build
 	@packaging/build-deb target/release target/debian
