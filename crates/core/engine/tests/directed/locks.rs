@@ -252,3 +252,24 @@ fn a_holder_may_downgrade_while_a_new_primary_has_not_heard_from_the_next_in_lin
     rig.run(LEASE_TERM + Duration::from_millis(300));
     rig.call(holder, set(LockOwner::Range(1), LockMode::Shared)).unwrap();
 }
+
+fn range(owner: u64, mode: LockMode, start: u64, end: u64) -> Op {
+    Op::Lock {
+        lock: Lock { owner: LockOwner::Range(owner), mode, start, end, pid: 0 },
+        wait: false,
+    }
+}
+
+#[test]
+fn an_unlock_that_would_split_one_lock_too_many_is_refused_and_costs_nobody_a_lock() {
+    let mut rig = Rig::new();
+    let (victim, greedy) = (rig.create(A), rig.create(A));
+    rig.call(victim, lock(1)).unwrap();
+    for at in 0..1024 {
+        rig.call(greedy, range(2, LockMode::Exclusive, 10 * at, 10 * at + 2)).unwrap();
+    }
+    assert_eq!(rig.call(greedy, range(2, LockMode::Unlocked, 1, 1)), Err(Errno::ENOLCK));
+    rig.call(victim, write("still locked")).expect("the victim is not fenced");
+    let rival = rig.open(B, victim.file);
+    assert_eq!(rig.call(rival, lock(3)), Err(Errno::EAGAIN));
+}
