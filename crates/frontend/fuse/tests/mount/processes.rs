@@ -6,6 +6,7 @@ use std::thread;
 
 use emberfs_fuse::Processes;
 use emberfs_types::{Op, ProcessId};
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
 use crate::machine::{Machine, eventually};
 
@@ -44,4 +45,21 @@ fn an_exit_is_reported_once_also_to_a_daemon_that_only_remembers_the_process() {
     child.wait().unwrap();
     assert_eq!(processes.identify(id.pid), Ok(Processes::UNKNOWN));
     assert_eq!(processes.exited(), []);
+}
+
+#[test]
+fn an_exit_that_a_lookup_finds_first_still_wakes_the_daemon() {
+    let is_readable = |processes: &Processes| {
+        poll(&mut [PollFd::new(processes, PollFlags::IN)], Some(&Timespec::default())) == Ok(1)
+    };
+    let mut child = Command::new("sleep").arg("60").spawn().unwrap();
+    let mut processes = Processes::new().unwrap();
+    let id = processes.identify(child.id());
+    child.kill().unwrap();
+    child.wait().unwrap();
+
+    assert_eq!(processes.identify(child.id()), Ok(Processes::UNKNOWN));
+    assert!(is_readable(&processes), "nothing would make the daemon report the exit");
+    assert_eq!(processes.exited(), [id.unwrap()]);
+    assert!(!is_readable(&processes));
 }
