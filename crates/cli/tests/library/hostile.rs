@@ -14,7 +14,7 @@ use std::process::Command;
 use std::time::Duration;
 use std::{env, ffi, thread};
 
-use emberfs_harness::{Cluster, wait_for};
+use emberfs_harness::{Cluster, Signal, wait_for};
 use emberfs_shm::{
     Attributes, ExecCookie, FileCall, Generation, Handshake, Hints, LockProbe, OpenId, Outcome,
     PathCall, Probe, READ_MAX, Request, SOCKET, Sender, Start, WriteToken, fd_passing,
@@ -25,8 +25,9 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rustix::fs::OFlags;
 use rustix::io::Errno;
-use rustix::net::{SendFlags, send};
+use rustix::net::{RecvFlags, SendFlags, send};
 
+use crate::faults::signal;
 use crate::privileges::become_nobody;
 use crate::{
     Child, NOBODY, check_alone_raw as check_alone, chmod, create, errno, in_child, is_root,
@@ -45,7 +46,7 @@ impl Liar {
     fn connect(scene: &Scene) -> Self {
         let connected = || {
             let socket = UnixStream::connect(&scene.socket).unwrap();
-            rustix::net::recv(&socket, &mut [0], rustix::net::RecvFlags::PEEK).unwrap();
+            rustix::net::recv(&socket, &mut [0], RecvFlags::PEEK).unwrap();
             Handshake::receive(socket.as_fd()).map(|handshake| (socket, handshake))
         };
         let (socket, (Handshake { channel, .. }, log, _)) =
@@ -364,6 +365,64 @@ fn a_program_that_is_run_again_as_root_lends_nothing_to_a_channel_from_its_first
             });
         });
         scene.assert_untouched();
+    });
+}
+
+/// The id is part of the name that an upgrade opens, and inotify shows that name to any user.
+#[test]
+fn the_id_of_an_upgraded_file_works_only_on_the_channel_that_used_it() {
+    check_alone(|cluster| {
+        let scene = Scene::set(cluster);
+        let [owner, thief] = [(); 2].map(|()| Liar::connect(&scene));
+        let uid = rustix::process::geteuid().as_raw();
+        let open = on_path(Start::Mount, PathCall::Open { flags: libc::O_RDONLY, mode: 0 }, uid);
+        let Outcome::Opened { file, open, .. } = owner.ask(open, b"vault/secret") else { panic!() };
+        let name = path_of(&scene.mount, &[Probe::Upgrade { file, open }]);
+        let _real = raw_open(&name, OFlags::RDONLY);
+
+        let read = Request::File { file, open, call: READ };
+        assert_eq!(thief.ask(read, b""), Outcome::Unproven);
+        assert_eq!(owner.ask(read, b""), Outcome::Data(6));
+    });
+}
+
+#[test]
+fn a_connection_whose_process_has_exited_is_not_given_to_the_next_holder_of_its_pid() {
+    /// `fork`, with a chosen pid for the child.
+    fn fork_as(pid: i32) -> i64 {
+        let mut arguments = [0_u64; 10];
+        arguments[4] = libc::SIGCHLD as u64;
+        (arguments[8], arguments[9]) = ((&raw const pid).expose_provenance() as u64, 1);
+        unsafe { libc::syscall(libc::SYS_clone3, arguments.as_ptr(), size_of_val(&arguments)) }
+    }
+    check_alone(|cluster| {
+        let pidfd = |pid| rustix::process::pidfd_open(pid, rustix::process::PidfdFlags::empty());
+        let inode = |pid| rustix::fs::fstat(pidfd(pid).unwrap()).unwrap().st_ino;
+        // Before Linux 6.9 a pidfd does not tell two holders of a pid apart.
+        if !is_root() || inode(rustix::process::getpid()) == inode(rustix::process::Pid::INIT) {
+            return;
+        }
+        let (scene, daemon) = (Scene::set(cluster), cluster.pid(1).unwrap());
+        let (family, kind) = (rustix::net::AddressFamily::UNIX, rustix::net::SocketType::STREAM);
+        let address = rustix::net::SocketAddrUnix::new(&scene.socket).unwrap();
+        signal(daemon, Signal::STOP);
+        // Some other process of the machine may take the pid first.
+        let reused = (0..20).find_map(|_| {
+            let socket = rustix::net::socket(family, kind, None).unwrap();
+            let attacker = Child::fork(|| rustix::net::connect(&socket, &address).unwrap());
+            let pid = attacker.0;
+            attacker.wait();
+            match fork_as(pid.as_raw()) {
+                0 => unsafe { libc::_exit(libc::sleep(60).cast_signed()) },
+                result => (result > 0).then_some((socket, Child(pid))),
+            }
+        });
+        signal(daemon, Signal::CONT);
+        let (socket, victim) = reused.expect("a pid can be chosen");
+        let (_, greeting) = rustix::net::recv(&socket, &mut [0], RecvFlags::PEEK).unwrap();
+        signal(victim.0.as_raw().cast_unsigned(), Signal::KILL);
+        victim.wait_for_kill();
+        assert_eq!(greeting, 0, "the connection was given a channel");
     });
 }
 

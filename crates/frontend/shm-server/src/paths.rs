@@ -116,6 +116,8 @@ impl Server {
                 let is_directory = inode.kind == Kind::Directory;
                 let open = OpenFile { process, file, handle, access, is_directory };
                 let open = self.open_files.add_lazy(open);
+                // The channel that opened the file knows its id from the start.
+                self.open_file(id, (file, open), 0);
                 // The successful create shows that the process has no pending fence, so it may log
                 // writes (R6).
                 let token = (created && access & W_OK != 0).then(|| {

@@ -3,7 +3,7 @@
 #![allow(unsafe_code)]
 
 use std::io;
-use std::os::fd::{AsRawFd, BorrowedFd};
+use std::os::fd::{AsRawFd, BorrowedFd, FromRawFd, OwnedFd};
 
 /// The real, effective, saved and file system user, and then the same four groups.
 pub type Ids = [u32; 8];
@@ -33,4 +33,20 @@ pub fn ids(pidfd: BorrowedFd) -> io::Result<Ids> {
         return Err(io::ErrorKind::NotFound.into());
     }
     Ok([0, 2, 4, 6, 1, 3, 5, 7].map(|at| info.ids[at]))
+}
+
+/// The inode of a pidfd for the process that connected to a socket, which is that process's
+/// [`emberfs_types::ProcessId::started`]. `None` before Linux 6.5.
+pub fn peer_started(socket: BorrowedFd) -> io::Result<Option<u64>> {
+    const SO_PEERPIDFD: libc::c_int = 77;
+    let (mut pidfd, mut len) = (-1_i32, size_of::<i32>() as libc::socklen_t);
+    let (fd, value) = (socket.as_raw_fd(), (&raw mut pidfd).cast());
+    // SAFETY: the kernel writes at most `len` bytes.
+    if unsafe { libc::getsockopt(fd, libc::SOL_SOCKET, SO_PEERPIDFD, value, &raw mut len) } != 0 {
+        let error = io::Error::last_os_error();
+        return if error.raw_os_error() == Some(libc::ENOPROTOOPT) { Ok(None) } else { Err(error) };
+    }
+    // SAFETY: the kernel has just made this descriptor, and nothing else owns it.
+    let pidfd = unsafe { OwnedFd::from_raw_fd(pidfd) };
+    Ok(Some(rustix::fs::fstat(pidfd)?.st_ino))
 }

@@ -8,8 +8,9 @@ use crate::Slot;
 /// Names one open file of one process.
 ///
 /// The node gives a file that is opened through the log a random id, which only the program that
-/// opened it knows. That id outlives channels and daemons. A real descriptor that is registered by a
-/// [`crate::LockProbe`] has an id that works only on the channel that the probe named.
+/// opened it knows. That id outlives channels and daemons. Once the file is upgraded the id is no
+/// secret, and works only on the channels that have used it. A real descriptor that is
+/// registered by a [`crate::LockProbe`] has an id that works only on the channel that the probe named.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct OpenId(pub u64);
 
