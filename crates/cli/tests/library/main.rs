@@ -18,6 +18,7 @@ mod paths;
 mod privileges;
 mod programs;
 mod shards;
+mod streams;
 mod upgraded;
 
 use std::fs::{self, File};

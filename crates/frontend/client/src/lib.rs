@@ -37,6 +37,7 @@ mod paths;
 mod process;
 mod settings;
 mod shard_hints;
+mod streams;
 mod sys;
 mod table;
 mod upgrade;
@@ -65,6 +66,7 @@ pub mod calls {
     pub use crate::settings::{
         credentials_changed, leave_paths_to_kernel, umask_changed, use_real_descriptors,
     };
+    pub use crate::streams::{stream_closing, stream_opened};
     pub use crate::upgrade::{
         before_thread, before_vfork, has_lazy_files, keep_working_directory_real, placeholders_end,
         upgrade, upgrade_all, upgrade_directories, upgrade_path,

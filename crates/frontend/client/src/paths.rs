@@ -14,6 +14,7 @@ use crate::connection::{ChannelKey, Connection, Reply, Retry, conclude, done};
 use crate::open_file::kernel_stat;
 use crate::process::Process;
 use crate::shard_hints::HintKey;
+use crate::streams::has_stream;
 use crate::sys::NoCancellation;
 use crate::table::{Lazy, Opened};
 use crate::{Served, Stat, descriptors, settings, upgrade};
@@ -266,9 +267,8 @@ pub fn open(at: At, flags: i32, mode: u32) -> Served<OwnedFd> {
     // `EMFILE` afterwards.
     let mut placeholder =
         if has(libc::O_CREAT | libc::O_TRUNC) { Some(new_placeholder()?) } else { None };
-    // The C library's stdio bypasses our hooks, so the standard descriptors must be real.
     let must_be_real =
-        |fd: &OwnedFd| settings::wants_real_descriptors() || fd.as_raw_fd() <= libc::STDERR_FILENO;
+        |fd: &OwnedFd| settings::wants_real_descriptors() || has_stream(fd.as_raw_fd());
     if placeholder.as_ref().is_some_and(|(_, fd)| must_be_real(fd)) {
         // The upgrade will need a second one.
         descriptors::new_placeholder(true)?;

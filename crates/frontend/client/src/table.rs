@@ -19,7 +19,7 @@ use crate::mounts::MountId;
 use crate::process::Process;
 
 /// Higher descriptors are used through the kernel.
-const DESCRIPTORS_MAX: usize = 1 << 16;
+pub const DESCRIPTORS_MAX: usize = 1 << 16;
 const LAZY_FILES_MAX: usize = 1 << 14;
 
 /// The states of an [`Entry`].

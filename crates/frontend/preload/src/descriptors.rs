@@ -4,7 +4,7 @@ use std::ffi::{c_char, c_int, c_uint, c_ulong};
 use std::os::fd::IntoRawFd;
 
 use emberfs_client::calls;
-use libc::{AT_FDCWD, mode_t};
+use libc::{AT_FDCWD, FILE, mode_t};
 
 use crate::hook::{at, descriptor, fail, hook, status};
 use crate::locks::{lock_range, lock_through_kernel};
@@ -50,6 +50,29 @@ hook!(__openat_2 | __openat64_2(dir: c_int, path: *const c_char, flags: c_int) -
     |next| open_existing(dir, path, flags, next));
 hook!(creat | creat64(path: *const c_char, mode: mode_t) -> c_int, needs [(AT_FDCWD, path)],
     |next| open_at(AT_FDCWD, path, libc::O_CREAT | libc::O_WRONLY | libc::O_TRUNC, mode, next));
+
+/// The number of a stream, or -1 if it has none. Keeps `errno`.
+unsafe fn number_of(stream: *mut FILE) -> c_int {
+    unsafe {
+        let errno = *libc::__errno_location();
+        let fd = if stream.is_null() { -1 } else { libc::fileno(stream) };
+        fail(errno);
+        fd
+    }
+}
+
+unsafe fn new_stream(stream: *mut FILE) -> *mut FILE {
+    calls::stream_opened(unsafe { number_of(stream) });
+    stream
+}
+
+hook!(fopen | fopen64(path: *const c_char, mode: *const c_char) -> *mut FILE, needs [(AT_FDCWD, path)],
+    |next| new_stream(next()));
+hook!(fdopen(fd: c_int, mode: *const c_char) -> *mut FILE, needs [fd], |next| new_stream(next()));
+hook!(fclose(stream: *mut FILE) -> c_int, |next| {
+    calls::stream_closing(number_of(stream));
+    next()
+});
 
 hook!(close(fd: c_int) -> c_int, |next| {
     calls::closing(fd);

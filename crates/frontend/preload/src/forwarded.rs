@@ -45,7 +45,7 @@ fn everything(_: &Arguments) {
 }
 
 forward!(descriptor::<0>;
-    fdopen dprintf vdprintf __dprintf_chk __vdprintf_chk fstatfs fstatfs64 fstatvfs fstatvfs64
+    dprintf vdprintf __dprintf_chk __vdprintf_chk fstatfs fstatfs64 fstatvfs fstatvfs64
     fgetxattr fsetxattr flistxattr fremovexattr syncfs sync_file_range readahead getdirentries
     getdirentries64);
 // These fail on a file in any case, but programs tell files from sockets and terminals by the error.
@@ -54,7 +54,7 @@ forward!(descriptor::<1>; backtrace_symbols_fd);
 forward!(descriptor::<2>; epoll_ctl);
 
 forward!(path::<0>;
-    fopen fopen64 truncate truncate64 statfs statfs64 statvfs statvfs64 mknod mkfifo realpath
+    truncate truncate64 statfs statfs64 statvfs statvfs64 mknod mkfifo realpath
     __realpath_chk canonicalize_file_name setxattr lsetxattr
     removexattr lremovexattr mkstemp mkstemp64 mkostemp mkostemp64 mkstemps mkstemps64 mkostemps
     mkostemps64 mkdtemp mktemp ftok glob glob64 ftw ftw64 setmntent catopen swapon
