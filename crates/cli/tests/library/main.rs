@@ -19,6 +19,7 @@ mod privileges;
 mod programs;
 mod shards;
 mod streams;
+mod threads;
 mod upgraded;
 
 use std::fs::{self, File};

@@ -64,7 +64,8 @@ pub mod calls {
         symlink,
     };
     pub use crate::settings::{
-        credentials_changed, leave_paths_to_kernel, umask_changed, use_real_descriptors,
+        before_thread_changes, credentials_changed, leave_paths_to_kernel, umask_changed,
+        use_real_descriptors,
     };
     pub use crate::streams::{stream_closing, stream_opened};
     pub use crate::upgrade::{

@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicBool, AtomicU32};
 
 use emberfs_shm::Hints;
 use rustix::process::geteuid;
+use rustix::thread::gettid;
 
 use crate::process::Process;
 use crate::upgrade::upgrade_all;
@@ -53,6 +54,15 @@ pub fn use_real_descriptors() {
 /// to have different credentials, since the node sees only the main thread's.
 pub fn leave_paths_to_kernel() {
     LEAVES_PATHS.store(true, Relaxed);
+}
+
+/// Says that the calling thread is about to change its own credentials, umask or mounts. If there
+/// are other threads, they keep theirs.
+pub fn before_thread_changes() {
+    let has_threads = |it: &Process| it.has_threads.load(SeqCst) || gettid() != it.pid;
+    if Process::get().is_some_and(has_threads) {
+        leave_paths_to_kernel();
+    }
 }
 
 pub fn leaves_paths_to_kernel() -> bool {

@@ -178,16 +178,30 @@ fn system_call(arguments: &Arguments) {
             calls::before_thread();
             calls::before_vfork();
         }
+        // Without the C library's wrappers, all of these change one thread alone.
+        libc::SYS_setfsuid | libc::SYS_setfsgid => {
+            calls::leave_paths_to_kernel();
+            calls::upgrade_all();
+        }
+        libc::SYS_setuid
+        | libc::SYS_setgid
+        | libc::SYS_setreuid
+        | libc::SYS_setregid
+        | libc::SYS_setresuid
+        | libc::SYS_setresgid => {
+            calls::before_thread_changes();
+            calls::upgrade_all();
+        }
+        libc::SYS_capset | libc::SYS_setgroups | libc::SYS_unshare | libc::SYS_setns => {
+            calls::before_thread_changes();
+            calls::use_real_descriptors();
+        }
         // The library would not hear of what these change, or of the calls that follow.
         libc::SYS_io_setup
         | libc::SYS_io_uring_setup
         | libc::SYS_umask
-        | libc::SYS_capset
-        | libc::SYS_setgroups
         | libc::SYS_chroot
         | libc::SYS_pivot_root
-        | libc::SYS_unshare
-        | libc::SYS_setns
         | libc::SYS_mount
         | libc::SYS_umount2
         | libc::SYS_move_mount

@@ -25,14 +25,16 @@ macro_rules! changes_credentials {
 
 // The node reads user and group ids for every call, so `seteuid` and `setegid` need no hook.
 changes_credentials!(|| {}; setgroups | initgroups);
-changes_credentials!(calls::upgrade_directories; setuid | setreuid | setresuid | capset);
+changes_credentials!(calls::upgrade_directories; setuid | setreuid | setresuid);
 // After these the mount may be out of reach, and an upgrade with it.
 changes_credentials!(calls::upgrade_all;
-    chroot | pivot_root | setns | mount | umount | umount2 | move_mount | mount_setattr);
-// Threads may then differ in their umask and working directory, or even in their descriptors.
-changes_credentials!(calls::use_real_descriptors; unshare);
+    chroot | pivot_root | mount | umount | umount2 | move_mount | mount_setattr);
 
 // These change one thread alone.
+changes_credentials!(|| { calls::before_thread_changes(); calls::upgrade_directories(); }; capset);
+changes_credentials!(|| { calls::before_thread_changes(); calls::upgrade_all(); }; setns);
+// Threads may then differ in their umask and working directory, or even in their descriptors.
+changes_credentials!(|| { calls::before_thread_changes(); calls::use_real_descriptors(); }; unshare);
 hook!(setfsuid | setfsgid(id: c_uint) -> c_int, |next| {
     calls::leave_paths_to_kernel();
     next()
