@@ -10,9 +10,10 @@ use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::Duration;
 use std::{fs, thread};
 
+use emberfs_engine::LATE;
 use emberfs_fuse::Outage;
 use emberfs_shm::now;
-use emberfs_types::{CALL_DEADLINE, Instant};
+use emberfs_types::{CALL_DEADLINE, Instant, WAIT_MAX};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use tracing::{Span, warn};
 
@@ -42,6 +43,12 @@ pub fn waiting_since(runtime_dir: &Path) -> Instant {
     record.and_then(|nanos| nanos.parse().ok()).map_or_else(now, Instant)
 }
 
+/// How much longer calls may wait for a daemon, if the oldest may have `waited` so long already. That
+/// call may have been answered since, so later ones are given as much time as the engine would give.
+pub fn time_left(waited: Duration) -> Duration {
+    WAIT_MAX.saturating_sub(waited).max(LATE)
+}
+
 /// Whether any call is waiting on the mount. If none is, later calls have not waited for the restart.
 pub fn has_waiting_calls(device: BorrowedFd) -> bool {
     poll(&mut [PollFd::new(&device, PollFlags::IN)], Some(&Timespec::default())) != Ok(0)
@@ -60,7 +67,7 @@ pub fn refusing_late_calls<T>(
     let refuse = move || {
         let _span = span.entered();
         let lasts = |wait| started.recv_timeout(wait) == Err(RecvTimeoutError::Timeout);
-        if lasts(since + CALL_DEADLINE - now()) {
+        if lasts(time_left(now() - since).min(CALL_DEADLINE)) {
             warn!("the daemon is still starting, so calls on the mount now fail with EIO");
             let mut outage = Outage::begin(device, config.fail_stop())?;
             outage.refuse()?;

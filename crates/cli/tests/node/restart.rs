@@ -213,6 +213,38 @@ fn a_supervisor_restarts_its_daemon_and_no_call_fails() {
 }
 
 #[test]
+fn reloads_in_quick_succession_fail_no_call() {
+    let cluster = restarting_cluster();
+    let node = cluster.locate(&cluster.mount(1)).unwrap().replicas[0].0;
+    for _ in 0..4 {
+        end_daemon(&cluster, node, Signal::TERM);
+        deliver(&cluster.mount(node).join("inbox"), b"hello").unwrap();
+    }
+}
+
+/// Signals a node's daemon, and waits until its supervisor has seen it end.
+fn end_daemon(cluster: &Cluster, node: u32, how: Signal) {
+    let daemon = format!("/proc/{}", cluster.pid(node).unwrap());
+    signal(cluster, node, how);
+    wait_for("the daemon to end", || (!Path::new(&daemon).exists()).then_some(())).unwrap();
+}
+
+#[test]
+fn a_call_that_was_late_before_the_daemon_ended_leaves_the_next_call_its_own_time() {
+    let cluster = small_cluster().start().unwrap();
+    let path = cluster.mount(2).join("inbox");
+    deliver(&path, b"hello").unwrap();
+    // The record of a daemon whose last call has waited out a takeover. A paused one cannot update it.
+    cluster.pause(2).unwrap();
+    let since = emberfs_shm::now().0 - 3_100_000_000;
+    fs::write(config(&cluster, 2).runtime_dir().join("waiting-since"), since.to_string()).unwrap();
+    let killed = Instant::now();
+    end_daemon(&cluster, 2, Signal::KILL);
+    assert_fails_in_time(&path);
+    assert!(killed.elapsed() >= Duration::from_millis(250), "it took {:?}", killed.elapsed());
+}
+
+#[test]
 fn a_daemon_that_is_told_to_stop_first_commits_what_was_not_fsynced() {
     let cluster = small_cluster().start().unwrap();
     cluster.wait_until_healthy().unwrap();

@@ -266,3 +266,17 @@ fn the_pieces_of_a_large_read_have_five_seconds_together() {
     assert_eq!(rig.call_as(PageCacheRole::Uncached, reader, read(1 << 20)), Err(Errno::EIO));
     assert_in_time(&rig, began);
 }
+
+#[test]
+fn prompt_calls_do_not_keep_an_ended_stall_on_record_for_the_next_daemon() {
+    let mut rig = Rig::new();
+    let open = rig.create(D);
+    delayed(&mut rig, open, durable(), 1700).unwrap();
+    let ended = rig.now();
+    assert!(rig.waiting_since(D).is_some());
+    rig.flush_per_byte = Duration::from_micros(3);
+    while rig.now() - ended < Duration::from_millis(900) {
+        rig.call_as(PageCacheRole::Uncached, open, durable()).unwrap();
+    }
+    assert_eq!(rig.waiting_since(D), None);
+}
