@@ -17,6 +17,7 @@ mod lazy;
 mod paths;
 mod privileges;
 mod programs;
+mod restarts;
 mod shards;
 mod streams;
 mod threads;

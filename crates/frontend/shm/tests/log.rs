@@ -10,8 +10,8 @@ use std::thread;
 use std::time::Duration;
 
 use emberfs_shm::{
-    FileCall, Generation, LOG_BYTES, OpenId, Outcome, Receiver, Refusal, Request, SLOTS, Sender,
-    WRITE_MAX, WriteToken, now,
+    FileCall, Generation, LOG_BYTES, Leftover, OpenId, Outcome, Receiver, Refusal, Request, SLOTS,
+    Sender, WRITE_MAX, WriteToken, now,
 };
 use emberfs_types::{Epoch, FileId, Instant};
 use rand::rngs::SmallRng;
@@ -84,19 +84,26 @@ fn unanswered_writes_fill_the_log_but_leave_room_for_one_that_waits() {
     assert!(log());
 }
 
+/// A write to the file of this number.
+const fn write_to(number: u64) -> Request {
+    let (file, token) = (FileId::from_number(number), WriteToken(number));
+    Request::Logged { file, open: OpenId(1), offset: 0, epoch: Epoch(1), token }
+}
+
+fn lost_files(log: &File) -> Vec<u64> {
+    Leftover::close(log.as_fd()).unwrap().writes.iter().map(|(file, _)| file.number()).collect()
+}
+
 #[test]
 fn the_next_daemon_finds_exactly_the_writes_that_had_no_answer() {
     let (file, sender, mut receiver) = log();
-    assert!((0..3).all(|offset| sender.log(&write(offset), &[], FIRST).is_ok()));
+    assert!((1..=3).all(|number| sender.log(&write_to(number), &[], FIRST).is_ok()));
     let answered = receiver.take(now()).unwrap().unwrap();
     receiver.take(now()).unwrap().unwrap();
     receiver.settle(answered.place);
     drop((sender, receiver));
 
-    let mut next = Receiver::map(file.as_fd()).unwrap();
-    let found: Vec<_> =
-        std::iter::from_fn(|| next.take(now()).unwrap()).map(|it| it.request).collect();
-    assert_eq!(found, [write(1), write(2)]);
+    assert_eq!(lost_files(&file), [2, 3]);
 }
 
 #[test]

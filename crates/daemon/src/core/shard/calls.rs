@@ -3,10 +3,10 @@
 use emberfs_engine::Admitted;
 use emberfs_fuse::CallbackView;
 use emberfs_shm::now;
-use emberfs_shm_server::{Intercepted, Server};
+use emberfs_shm_server::{Intercepted, Loss, Server};
 use emberfs_types::{
-    Answer, Call, CallId, Errno, FileId, Instant, Invalidation, LockMode, Op, PageCacheRole,
-    ShardId, VolumeId,
+    Answer, Call, CallId, EioCause, Errno, FileId, Instant, Invalidation, LockMode, Op,
+    PageCacheRole, ShardId, VolumeId,
 };
 
 use super::volume_admin::VolumeAdmin;
@@ -207,5 +207,17 @@ impl CallbackView for EngineCallbacks<'_> {
 
     fn until(&self, volume: VolumeId) -> Instant {
         self.0.callbacks_until(volume)
+    }
+}
+
+/// Fences the processes for which the library's server has found a loss (R6).
+pub(super) fn fence_losses(library: &mut Server, engine: &mut Engine) {
+    while let Some(loss) = library.next_loss() {
+        match loss {
+            Loss::Write(process, file) => {
+                EioCause::LostWrite.report(file, process.pid);
+                engine.handle_lost_write(process, file);
+            }
+        }
     }
 }

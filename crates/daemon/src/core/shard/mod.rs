@@ -153,6 +153,7 @@ impl Shard {
         })?;
         net.await_revocations();
 
+        calls::fence_losses(&mut library, &mut engine);
         let remembered = engine.processes().into_iter().chain(library.processes());
         let exited = remembered.filter(|&process| !common.mount.processes().watch(process));
         let inputs = exited.map(Input::Exit).collect();

@@ -1,0 +1,162 @@
+//! What a process had not been answered when its daemon, or its whole node, ended (R6).
+
+use std::fs::{self, File};
+use std::io::{Read, Write};
+use std::os::unix::fs::FileExt;
+use std::os::unix::net::UnixStream;
+use std::path::{Path, PathBuf};
+use std::thread;
+use std::time::Duration;
+
+use emberfs_harness::{Cluster, Signal, wait_for};
+use emberfs_shm::LOG_BYTES;
+use emberfs_types::{FileId, ShardId};
+use rustix::fs::OFlags;
+
+use crate::faults::{primed, restart, signal, wait_for_permit};
+use crate::{
+    Child, LAZY, builder, check_alone, check_alone_with, create, errno, raw_contents, raw_open,
+};
+
+fn runtime_dir(cluster: &Cluster) -> PathBuf {
+    emberfs_daemon::Config::load(&cluster.node_dir(1).join("config.toml")).unwrap().runtime_dir()
+}
+
+/// Two volumes of one shard, which node 1 leads, and so two that share a process's log.
+fn volumes_of_one_shard(cluster: &Cluster) -> [PathBuf; 2] {
+    let shard =
+        |dir: &Path| ShardId::of(FileId::from_number(rustix::fs::stat(dir).unwrap().st_ino).volume);
+    let mut dirs: Vec<PathBuf> = Vec::new();
+    loop {
+        let dir = cluster.mount(1).join(dirs.len().to_string());
+        cluster.emberfs(&[&"volume", &"create", &"--primary=1", &dir]).unwrap();
+        if let Some(other) = dirs.iter().find(|other| shard(other) == shard(&dir)) {
+            cluster.wait_until_healthy().unwrap();
+            return [other.clone(), dir];
+        }
+        dirs.push(dir);
+    }
+}
+
+/// Logs a write that stays unanswered, because a node that is then paused has a lease on its file.
+/// The process's later records are then still in the log when its daemon ends.
+fn log_a_write_that_waits(cluster: &Cluster, dir: &Path) -> File {
+    let file = primed(&dir.join("leased"));
+    file.write_all_at(b"first", 0).and_then(|()| file.sync_all()).unwrap();
+    let elsewhere = cluster.mount(3).join(dir.file_name().unwrap()).join("leased");
+    let reader = raw_open(&elsewhere, OFlags::RDONLY);
+    (0..5).for_each(|_| _ = rustix::io::pread(&reader, &mut [0], 0).unwrap());
+    drop(reader);
+    signal(cluster.pid(3).unwrap(), Signal::STOP);
+    file.write_all_at(b"waits", 0).unwrap();
+    file
+}
+
+#[test]
+fn a_lost_write_is_found_behind_calls_that_the_last_daemon_had_served() {
+    check_alone_with(LAZY, builder(), |cluster| {
+        let [first, second] = volumes_of_one_shard(cluster);
+        let file = primed(&second.join("file"));
+        let _leased = log_a_write_that_waits(cluster, &first);
+        file.sync_all().and_then(|()| file.sync_all()).unwrap();
+        signal(cluster.pid(1).unwrap(), Signal::STOP);
+        // If a slow machine has let the permit run out, this fails instead, and so loses nothing.
+        let is_logged = file.write_all_at(b" lost", 6).is_ok();
+        signal(cluster.pid(3).unwrap(), Signal::CONT);
+        restart(cluster);
+        if is_logged {
+            assert_eq!(errno(file.write_all_at(b" later", 11)), libc::EIO);
+        }
+        assert_eq!(raw_contents(&second.join("file")), b"synced");
+    });
+}
+
+#[test]
+fn an_append_that_the_last_daemon_made_is_not_made_again() {
+    check_alone_with(LAZY, builder(), |cluster| {
+        let [first, second] = volumes_of_one_shard(cluster);
+        let (path, daemon) = (second.join("file"), cluster.pid(1).unwrap());
+        let (mut ours, mut theirs) = UnixStream::pair().unwrap();
+        let child = Child::fork(|| {
+            let mut file = File::options().append(true).create(true).open(&path).unwrap();
+            file.write_all(b"synced").and_then(|()| file.sync_all()).unwrap();
+            let _leased = log_a_write_that_waits(cluster, &first);
+            signal(daemon, Signal::STOP);
+            theirs.write_all(&[0]).unwrap();
+            _ = file.write(b" once");
+            _ = file.sync_all();
+        });
+        drop(theirs);
+        ours.read_exact(&mut [0]).unwrap();
+        thread::sleep(Duration::from_millis(100));
+        // The child does not see its answer until the next daemon has read its log.
+        let pid = child.0.as_raw().cast_unsigned();
+        signal(pid, Signal::STOP);
+        signal(daemon, Signal::CONT);
+        thread::sleep(Duration::from_millis(300));
+        signal(cluster.pid(3).unwrap(), Signal::CONT);
+        signal(daemon, Signal::KILL);
+        cluster.start(1).and_then(|()| cluster.wait_until_healthy()).unwrap();
+        signal(pid, Signal::CONT);
+        child.wait();
+        assert!(b"synced once".starts_with(&raw_contents(&path)));
+    });
+}
+
+/// Sends the supervisor of node 1 a signal that ends the node, and starts the node again.
+fn restart_node(cluster: &Cluster, supervisor: u32, how: Signal) {
+    signal(supervisor, how);
+    let has_ended =
+        || fs::read(format!("/proc/{supervisor}/cmdline")).unwrap_or_default().is_empty();
+    wait_for("the supervisor to end", || has_ended().then_some(())).unwrap();
+    cluster.start(1).and_then(|()| cluster.wait_until_healthy()).unwrap();
+}
+
+/// Loses a logged write with the daemon, and has `end` end the rest of the node.
+fn check_write_lost_with_node(end: impl Fn(&Cluster, u32)) {
+    check_alone(|cluster| {
+        wait_for_permit(cluster);
+        let (path, supervisor) = (cluster.mount(1).join("file"), cluster.supervisor(1).unwrap());
+        let file = create(&path);
+        file.write_all_at(b"synced", 0).and_then(|()| file.sync_all()).unwrap();
+        signal(cluster.pid(1).unwrap(), Signal::STOP);
+        file.write_all_at(b" lost", 6).unwrap();
+        end(cluster, supervisor);
+
+        let file = File::options().write(true).open(&path).unwrap();
+        assert_eq!(errno(file.write_all_at(b" later", 11)), libc::EIO);
+        assert_eq!(raw_contents(&path), b"synced");
+    });
+}
+
+#[test]
+fn a_write_that_is_lost_with_the_daemon_fences_its_process_after_the_node_is_stopped_and_started() {
+    check_write_lost_with_node(|cluster, supervisor| {
+        signal(cluster.pid(1).unwrap(), Signal::KILL);
+        restart_node(cluster, supervisor, Signal::TERM);
+    });
+}
+
+#[test]
+fn a_write_that_is_lost_with_the_supervisor_fences_its_process() {
+    check_write_lost_with_node(|cluster, supervisor| {
+        restart_node(cluster, supervisor, Signal::KILL);
+    });
+}
+
+#[test]
+fn a_daemon_starts_however_many_logs_the_last_one_left() {
+    check_alone_with(LAZY, builder(), |cluster| {
+        let logs = runtime_dir(cluster).join("process-logs");
+        cluster.kill(1).unwrap();
+        for channel in 0..20_000 {
+            File::create(logs.join(format!("1-1-{channel}")))
+                .unwrap()
+                .set_len(LOG_BYTES as u64)
+                .unwrap();
+        }
+        cluster.start(1).and_then(|()| cluster.wait_until_healthy()).unwrap();
+        let are_removed = || (fs::read_dir(&logs).unwrap().count() < 10).then_some(());
+        wait_for("the logs to be removed", are_removed).unwrap();
+    });
+}

@@ -1,0 +1,24 @@
+# P4. Stopping a node deletes the evidence of a lost write
+
+## How it showed
+
+The daemon died with a write still in a process log, and the node was then stopped and started. The process opened its file
+again, wrote and called `fsync` with success, and the file had a hole.
+
+## Cause
+
+The supervisor removed the default runtime directory unless the recovery table named a live process. A write that no daemon has
+taken is recorded only among the process logs.
+
+## Fix
+
+The directory is also kept while it tells of an unanswered write of a live process.
+
+## Test
+
+`a_write_that_is_lost_with_the_daemon_fences_its_process_after_the_node_is_stopped_and_started` (`library`) fails without the
+fix. The review's case passes.
+
+## Cost
+
+None. The supervisor is not replaced by a reload, so the fix takes effect when the node is next restarted.
