@@ -14,6 +14,9 @@ taken is recorded only among the process logs.
 
 The directory is also kept while it tells of an unanswered write of a live process.
 
+The new tests found a second way around the fence. When two nodes of one machine were restarted together, their mounts could
+swap device numbers, and the library then sent a call on a path to the other node. It now leaves that call to the kernel.
+
 ## Test
 
 `a_write_that_is_lost_with_the_daemon_fences_its_process_after_the_node_is_stopped_and_started` (`library`) fails without the

@@ -193,8 +193,14 @@ impl Process {
         }
         let mut connection = slot.connection.try_write().ok()?;
         if connection.take().is_some() || slot.retry_at.load(Relaxed) != 0 {
-            // The device's number may have passed to another mount.
+            // The device's number may have passed to another mount. The caller may have found this
+            // one by its old path, so the present call must not go to the other mount's node.
+            let before = self.mounts.socket(key.mount, key.shard);
             self.mounts.scan();
+            let after = self.mounts.socket(key.mount, key.shard);
+            if before.zip(after).is_some_and(|(old, new)| old.as_bytes() != new.as_bytes()) {
+                return None;
+            }
         }
         close_socket(&SOCKETS[key.index()]);
         let path = self.mounts.socket(key.mount, key.shard);
