@@ -177,7 +177,7 @@ fn nobody_can_make_the_node_wait_by_giving_it_a_descriptor_to_close() {
         if fd_passing::refuse_descriptors(probe.as_fd()).is_err() {
             return;
         }
-        for name in [SOCKET, "admin.sock", "supervisor.sock"] {
+        for name in [SOCKET, "admin.sock", "supervisor.sock", "events.sock"] {
             let socket = UnixStream::connect(scene.socket.with_file_name(name)).unwrap();
             assert_eq!(errno(fd_passing::send(socket.as_fd(), b"x", [probe.as_fd()])), libc::EPERM);
         }

@@ -1,0 +1,25 @@
+# O15. A local user freezes the HTTP server
+
+## How it showed
+
+A user sent a lingering TCP socket to `events.sock`. `/healthz`, `/readyz`, `/metrics` and `/locate` then gave no answer
+for as long as the user liked.
+
+## Cause
+
+Reading the message closed the socket that it carried, and that blocked the only HTTP thread. The node's other sockets
+refused descriptors, but this one did not.
+
+## Fix
+
+`events.sock` refuses descriptors too. That needs Linux 6.16. On an older kernel any user can still stall the node in
+this way, through any of its sockets, and `SECURITY.md` says so. No test can show that on a newer kernel.
+
+## Test
+
+`nobody_can_make_the_node_wait_by_giving_it_a_descriptor_to_close` now includes this socket, and fails at 3d6dfa5. The
+case O15 passes.
+
+## Cost
+
+None.
