@@ -20,6 +20,7 @@ mod query;
 mod revocations;
 mod send_worker;
 mod tls;
+mod verifier;
 mod version;
 
 pub use authority::{Authority, Credentials, etcd_user};
