@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
-use emberfs_backup::{Repository, Summary};
+use emberfs_backup::{Access, Repository, Summary};
 use emberfs_daemon::admin::{self, Request, Response};
 use emberfs_daemon::backup::{Message, Order, Report, Stage};
 use serde_json::{Value, json};
@@ -58,6 +58,7 @@ impl Options {
             location.repo.is_some() || location.key_file.is_some() || location.config.is_some();
         // Otherwise each node uses its own settings and credentials, and no secret is sent.
         let access = is_explicit.then(|| location.access(Some(&self.paths[0]))).transpose()?;
+        access.iter().try_for_each(Access::expect_self_contained)?;
         access.as_ref().map(Repository::open).transpose()?;
         let mut waiting = VecDeque::new();
         for (volume, path) in self.volumes()? {

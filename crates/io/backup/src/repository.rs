@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::crypto::{self, Cipher, MasterKey, Secret};
 use crate::manifest::{BackupId, Manifest, Object, ObjectId, Summary};
-use crate::storage::Storage;
+use crate::storage::{self, Storage};
 use crate::{Error, Result, parallel};
 
 /// The version of everything that is stored. It changes with any type that is.
@@ -42,6 +42,13 @@ impl Access {
             .filter_map(|(name, value)| name.into_string().ok().zip(value.into_string().ok()));
         let variables = stored.chain(own).filter(|(name, _)| name.starts_with("AWS_"));
         Self { url, secret, variables: variables.collect() }
+    }
+
+    /// Fails if opening the repository could use a file or a credential of the machine that opens
+    /// it. A node checks this before it obeys an order, which may come from a stolen peer.
+    pub fn expect_self_contained(&self) -> Result<()> {
+        let is_directory = !self.url.contains("://");
+        if is_directory { Ok(()) } else { storage::expect_self_contained(&self.variables) }
     }
 }
 

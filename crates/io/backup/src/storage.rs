@@ -15,7 +15,7 @@ use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
-use object_store::{ObjectStore, ObjectStoreExt, RetryConfig};
+use object_store::{ClientConfigKey, ObjectStore, ObjectStoreExt, RetryConfig};
 use tokio::runtime::{self, Runtime};
 
 use crate::{Error, Result};
@@ -182,6 +182,69 @@ impl Drop for Storage {
     }
 }
 
+/// The setting of the S3 client that a variable stands for. The client ignores other variables.
+fn setting(name: &str) -> Option<AmazonS3ConfigKey> {
+    name.to_ascii_lowercase().parse().ok()
+}
+
+/// Fails unless the S3 client would use nothing but these variables to prove who it is. Some
+/// variables have it send a local file to a server of their choice, and without an access key it
+/// would ask for the credentials of the machine's own role.
+pub fn expect_self_contained(variables: &BTreeMap<String, String>) -> Result<()> {
+    use {AmazonS3ConfigKey as S3, ClientConfigKey as Http};
+    let is_harmless = |key| {
+        matches!(
+            key,
+            S3::AccessKeyId
+                | S3::SecretAccessKey
+                | S3::Token
+                | S3::Region
+                | S3::DefaultRegion
+                | S3::Bucket
+                | S3::Endpoint
+                | S3::S3Endpoint
+                | S3::VirtualHostedStyleRequest
+                | S3::UseDualstackEndpoint
+                | S3::S3Express
+                | S3::UnsignedPayload
+                | S3::Checksum
+                | S3::CopyIfNotExists
+                | S3::ConditionalPut
+                | S3::DisableTagging
+                | S3::DisableBulkDelete
+                | S3::RequestPayer
+                | S3::Encryption(_)
+                | S3::Client(
+                    Http::AllowHttp
+                        | Http::AllowInvalidCertificates
+                        | Http::ConnectTimeout
+                        | Http::ReadTimeout
+                        | Http::Timeout
+                        | Http::Http1Only
+                        | Http::Http2Only
+                        | Http::ProxyUrl
+                        | Http::ProxyCaCertificate
+                        | Http::ProxyExcludes
+                        | Http::UserAgent
+                )
+        )
+    };
+    let advice = "or leave out --repo, so that each node uses its own [backup] and backup.env";
+    let mut names = variables.keys();
+    if let Some(name) = names.find(|name| setting(name).is_some_and(|key| !is_harmless(key))) {
+        let text = format!("a node does not accept {name} from a command. Unset it, {advice}");
+        return Err(Error::Refused(text));
+    }
+    let has = |key| variables.keys().any(|name| setting(name) == Some(key));
+    if !has(S3::AccessKeyId) || !has(S3::SecretAccessKey) {
+        return Err(Error::Refused(format!(
+            "a node does not use its own credentials for a repository that a command names. Set \
+             AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, {advice}"
+        )));
+    }
+    Ok(())
+}
+
 fn s3(
     location: &str,
     variables: &BTreeMap<String, String>,
@@ -189,7 +252,7 @@ fn s3(
     let (bucket, prefix) = location.split_once('/').unwrap_or((location, ""));
     let mut builder = AmazonS3Builder::new();
     for (name, value) in variables {
-        if let Ok(key) = name.to_ascii_lowercase().parse::<AmazonS3ConfigKey>() {
+        if let Some(key) = setting(name) {
             builder = builder.with_config(key, value);
         }
     }
