@@ -4,7 +4,8 @@ use std::fs;
 use std::os::unix::fs::{lchown, symlink};
 use std::path::Path;
 
-use rustix::fs::{Mode, OFlags};
+use emberfs_harness::wait_for;
+use rustix::fs::{FileType, Mode, OFlags};
 
 use crate::tree::{assert_same, describe};
 use crate::{Repo, builder, healthy, noise};
@@ -108,4 +109,51 @@ fn a_tree_that_is_absurdly_deep_is_refused_and_costs_no_other_file() {
     repo.fails(&[&"restore", &"/", &"--into", &into], "--keep-going");
     repo.fails(&[&"restore", &"/", &"--into", &into, &"--keep-going"], "or 65536 bytes");
     assert_eq!(fs::read(into.join("inbox")).unwrap(), b"mail");
+}
+
+#[test]
+fn a_link_of_roots_does_not_lead_the_restore_through_a_link_of_another_user() {
+    let (cluster, repo) = (healthy(builder()), Repo::in_directory());
+    let (link, outside, alias) = (repo.path("Maildir"), repo.path("etc"), repo.path("alias"));
+    fs::write(cluster.mount(1).join("crontab"), "a user's commands").unwrap();
+    repo.run(&cluster.mount(1));
+    fs::create_dir(&outside).unwrap();
+    symlink("etc", &link).unwrap();
+    symlink(&link, &alias).unwrap();
+    lchown(&link, Some(5000), None).unwrap();
+    repo.fails(&[&"restore", &"/", &"--into", &alias], "link of uid 5000");
+    assert_eq!(fs::read_dir(&outside).unwrap().count(), 0);
+    lchown(&link, Some(0), None).unwrap();
+    repo.ok(&[&"restore", &"/", &"--into", &alias]);
+    assert!(outside.join("crontab").exists());
+}
+
+#[test]
+fn a_failed_restore_removes_only_the_directory_that_it_made() {
+    let (cluster, repo) = (healthy(builder()), Repo::in_directory());
+    fs::write(cluster.mount(1).join("inbox"), "mail").unwrap();
+    repo.run(&cluster.mount(1));
+    cluster.emberfs(&[&"volume", &"create", &cluster.mount(1).join("unsaved")]).unwrap();
+    repo.run(&cluster.mount(1));
+    let (victim, into) = (repo.path("victim"), repo.path("into"));
+    fs::create_dir(&victim).unwrap();
+    fs::write(victim.join("message"), "precious").unwrap();
+
+    // This path cannot be followed until the restore has made `absent`.
+    repo.fails(&[&"restore", &"/", &"--into", &repo.path("absent/../victim")], "has no backup");
+    assert!(victim.join("message").exists());
+
+    // The restore waits to open its pack, and meanwhile a link takes the place of its directory.
+    let pack = repo.objects("data").into_iter().find(|it| it.to_str().unwrap().ends_with("_0"));
+    let pack = pack.unwrap();
+    fs::remove_file(&pack).unwrap();
+    rustix::fs::mknodat(rustix::fs::CWD, &pack, FileType::Fifo, Mode::RWXU, 0).unwrap();
+    let mut restore = repo.command(&[&"restore", &"/inbox", &"--into", &into]).spawn().unwrap();
+    wait_for("the restore to begin", || into.join(MARKER).exists().then_some(())).unwrap();
+    fs::rename(&into, repo.path("aside")).unwrap();
+    symlink(&victim, &into).unwrap();
+    let _writer = fs::File::options().read(true).write(true).open(&pack).unwrap();
+    assert!(!restore.wait().unwrap().success());
+    assert!(victim.join("message").exists());
+    assert_eq!(fs::read_dir(repo.path("aside")).unwrap().count(), 0);
 }
