@@ -86,6 +86,10 @@ pub fn verify(repository: &Repository, selection: &Selection, json: bool) -> Res
             let path = path.as_deref().unwrap_or(UNKNOWN_VOLUME);
             print(&format!("The backup of {path} as of {} is damaged.", time(*id)));
         }
+        let volumes = verified.iter().map(|it| it.path.as_deref().unwrap_or(UNKNOWN_VOLUME));
+        for path in volumes.collect::<BTreeSet<_>>() {
+            print(&format!("Read the backups of {path}."));
+        }
         print(&format!("{} of {} backups are good.", verified.len() - bad.len(), verified.len()));
     }
     ensure!(

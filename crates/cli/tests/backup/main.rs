@@ -6,6 +6,7 @@ mod orders;
 mod races;
 mod s3;
 mod schedule;
+mod selection;
 mod target;
 mod tree;
 

@@ -198,12 +198,27 @@ impl Repository {
         Ok(volumes)
     }
 
-    /// The volume that holds `path`, and those below it.
+    /// The volume that holds `path`, and those below it. The volume above counts only if its backups
+    /// show that it holds the path, so that a wrong path does not stand for the root volume.
     pub(crate) fn volumes_around(&self, path: &[u8]) -> Result<Vec<VolumeBackups<'_>>> {
         let mut volumes = self.volumes_below(path)?;
         let own = self.volume(path).prefix;
-        if volumes.iter().all(|(volume, _)| volume.prefix != own) {
-            volumes.extend(self.volumes_above(path)?.pop());
+        if volumes.iter().all(|(volume, _)| volume.prefix != own)
+            && let Some(above) = self.volumes_above(path)?.pop()
+            && Self::has_held(&above, path)?
+        {
+            volumes.push(above);
+        }
+        // A volume whose first backup has not ended has only a lock.
+        if volumes.is_empty()
+            && components(path).next().is_some()
+            && self.volumes_with("locks", path)?.is_empty()
+        {
+            return Err(Error::Refused(format!(
+                "{} is in no backup that can be read. The path starts at the top of the file \
+                 system, without the mount point",
+                path.escape_ascii()
+            )));
         }
         Ok(volumes)
     }

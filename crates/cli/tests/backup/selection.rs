@@ -1,0 +1,31 @@
+//! Which volumes a path selects.
+
+use std::fs;
+
+use crate::{Repo, builder, healthy, text};
+
+#[test]
+fn a_path_that_is_in_no_backup_does_not_stand_for_the_volume_above() {
+    let (cluster, repo) = (healthy(builder()), Repo::in_directory());
+    let mount = cluster.mount(1);
+    for volume in ["mail", "unsaved", "unsaved/saved"] {
+        cluster.emberfs(&[&"volume", &"create", &mount.join(volume)]).unwrap();
+    }
+    fs::create_dir(mount.join("deleted")).unwrap();
+    repo.run(&mount);
+    fs::remove_dir(mount.join("deleted")).unwrap();
+    for volume in ["", "mail", "unsaved/saved"] {
+        repo.run(&mount.join(volume));
+    }
+
+    for path in [mount.join("mail"), "/mial".into(), "/unsaved/ada".into(), "/mail/ada".into()] {
+        repo.fails(&[&"prune", &path, &"--keep-last=1"], "is in no backup");
+        repo.fails(&[&"verify", &path], "is in no backup");
+    }
+    let volumes = |verb: &str, path: &str| -> Vec<String> {
+        let found = repo.ok(&[&verb, &path]);
+        found.as_array().unwrap().iter().map(|it| text(&it["path"]).into()).collect()
+    };
+    assert_eq!(volumes("prune", "/unsaved"), ["/unsaved/saved"]);
+    assert_eq!(volumes("list", "/deleted"), ["/", "/"]);
+}
