@@ -28,7 +28,7 @@ mod error;
 pub mod health;
 mod http;
 mod metrics;
-mod mount_point;
+pub mod mount_point;
 pub mod mounts;
 pub mod moves;
 mod process;

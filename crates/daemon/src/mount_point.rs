@@ -2,18 +2,73 @@
 //!
 //! In the underlying directory, a mail server would find every mailbox missing, and would deliver
 //! to the root disk. So a node that fails leaves a disconnected mount there, on which every call
-//! gives `ENOTCONN`. In case nothing is mounted, only root has access to the directory itself.
+//! gives `ENOTCONN`. In case nothing is mounted, the directory itself is *sealed*: it has mode 0,
+//! and the immutable flag, which stops even root and survives a reboot.
 
-use std::fs;
+use std::fs::{self, File};
+use std::io;
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
 use emberfs_fuse::Options;
+use rustix::fs::{IFlags, ioctl_getflags, ioctl_setflags};
+use rustix::io::Errno;
+use rustix::process::{Pid, getppid};
 
-use crate::mounts;
+use crate::{Config, mounts};
+
+/// The directory that a node's mount covers.
+pub(crate) struct Covered {
+    /// `None` if it has contents, since `mount` may then be a mistake.
+    dir: Option<File>,
+    /// The parent of a test cluster's node. Nobody can remove a sealed directory, so such a node
+    /// seals its own only as it stops, and only if `emberfs dev` is still there to undo that.
+    owner: Option<Pid>,
+}
+
+impl Covered {
+    /// Clears away dead mounts, and prepares the directory for a new one.
+    pub fn prepare(config: &Config) -> Self {
+        let point = &*config.mount;
+        while rustix::fs::statfs(point).is_err_and(|error| error == Errno::NOTCONN)
+            && emberfs_fuse::unmount(point).is_ok()
+        {}
+        deny_access(point);
+        let dir = is_bare_and_empty(point).then(|| File::open(point).ok()).flatten();
+        let owner = getppid().filter(|_| config.faults);
+        if let Some(dir) = &dir {
+            _ = set_immutable(dir, owner.is_none());
+        }
+        Self { dir, owner }
+    }
+
+    /// Seals the directory, and returns whether it may now be uncovered. It may not if the disk or
+    /// this user's rights do not allow the flag.
+    pub fn seal(&self) -> bool {
+        let is_abandoned = self.owner.is_some_and(|owner| getppid() != Some(owner));
+        is_abandoned || self.dir.as_ref().is_some_and(|dir| set_immutable(dir, true).is_ok())
+    }
+}
+
+/// Lets a bare mount point be removed, as `chattr -i` does.
+pub fn unseal(point: &Path) {
+    if is_bare(point) {
+        _ = File::open(point).and_then(|dir| set_immutable(&dir, false));
+    }
+}
+
+fn set_immutable(dir: &File, is_immutable: bool) -> io::Result<()> {
+    let mut flags = ioctl_getflags(dir)?;
+    if flags.contains(IFlags::IMMUTABLE) == is_immutable {
+        return Ok(());
+    }
+    flags.toggle(IFlags::IMMUTABLE);
+    ioctl_setflags(dir, flags)?;
+    dir.sync_all()
+}
 
 /// Leaves a disconnected mount at `point`, unless there is a mount of emberfs already.
-pub fn block(point: &Path, runtime_dir: &Path) {
+pub(crate) fn block(point: &Path, runtime_dir: &Path) {
     if is_bare(point) {
         deny_access(point);
         let source = runtime_dir.to_string_lossy().into_owned();
@@ -26,14 +81,14 @@ pub fn block(point: &Path, runtime_dir: &Path) {
 
 /// Like [`block`], for a node whose runtime directory is not known. It covers only an empty
 /// directory.
-pub fn block_if_empty(point: &Path) {
+pub(crate) fn block_if_empty(point: &Path) {
     if is_bare_and_empty(point) {
         block(point, Path::new("unavailable"));
     }
 }
 
 /// Takes all permissions from a bare, empty mount point. Only root can then mount on it.
-pub fn deny_access(point: &Path) {
+fn deny_access(point: &Path) {
     if rustix::process::geteuid().is_root() && is_bare(point) {
         _ = fs::create_dir_all(point);
         if is_bare_and_empty(point) {

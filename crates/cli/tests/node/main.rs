@@ -6,6 +6,7 @@ mod damage;
 mod fuzz;
 mod invalidator;
 mod local_users;
+mod mount_point;
 mod moves;
 mod quota;
 mod restart;

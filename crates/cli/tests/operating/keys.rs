@@ -65,12 +65,14 @@ impl Thief {
     }
 }
 
-struct Server(Child);
+/// A supervisor, and its mount point.
+struct Server(Child, PathBuf);
 
 impl Drop for Server {
     fn drop(&mut self) {
         send_signal(self.0.id(), Signal::TERM).unwrap();
         let _ = self.0.wait();
+        emberfs_daemon::mount_point::unseal(&self.1);
     }
 }
 
@@ -218,7 +220,7 @@ impl Site {
             command.args(["--pdeathsig=TERM", EMBERFS, "node", "--config"]);
             command.arg(self.path(format!("etc{node}/config.toml")));
             let log = File::create(self.path(format!("log{node}"))).unwrap();
-            self.servers.push(Server(command.stderr(log).spawn().unwrap()));
+            self.servers.push(Server(command.stderr(log).spawn().unwrap(), self.mount(node)));
         }
         for node in nodes {
             let is_well = || outcome(&mut self.emberfs(&format!("status mnt{node}"))).0 == 0;

@@ -49,6 +49,7 @@ impl Root {
 
 struct Server {
     supervisor: Child,
+    mount: PathBuf,
     http: Port,
 }
 
@@ -66,7 +67,7 @@ impl Server {
         let mut start = Command::new("setpriv");
         start.arg("--pdeathsig=TERM").args(root.unit("ExecStart=", node)[0].split(' '));
         start.stderr(File::create(root.join(&format!("log{node}"))).unwrap());
-        Self { supervisor: start.spawn().unwrap(), http }
+        Self { supervisor: start.spawn().unwrap(), mount: root.join(&format!("mnt{node}")), http }
     }
 
     fn wait_until_ready(&self) {
@@ -80,6 +81,7 @@ impl Drop for Server {
     fn drop(&mut self) {
         _ = kill_process(Pid::from_child(&self.supervisor), Signal::TERM);
         _ = self.supervisor.wait();
+        emberfs_daemon::mount_point::unseal(&self.mount);
     }
 }
 

@@ -15,7 +15,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use emberfs_daemon::admin::{self, Request, Response};
-use emberfs_daemon::{Config, mounts};
+use emberfs_daemon::{Config, mount_point, mounts};
 use emberfs_harness::wait_for;
 use emberfs_placement::Step;
 use emberfs_types::{AdminOp, FileId, NodeId, Placement};
@@ -194,7 +194,9 @@ pub fn is_gone(layout: &Layout, node: NodeId) -> bool {
 /// Removes every trace of a node's run, but for its data.
 fn clear(layout: &Layout, node: NodeId) -> Result<()> {
     let _ = fs::remove_file(layout.start_request(node));
-    clear_processes(layout, node)
+    clear_processes(layout, node)?;
+    mount_point::unseal(&layout.mount(node));
+    Ok(())
 }
 
 fn clear_processes(layout: &Layout, node: NodeId) -> Result<()> {

@@ -1,0 +1,32 @@
+# M10. Root's fsynced file lands under a stopped node's mount point
+
+## How it showed
+
+With a node stopped, root wrote and fsynced a message under its mount point. Both calls succeeded, on the local disk,
+and the next mount hid the file.
+
+## Cause
+
+The bare directory had mode 0, which does not stop root.
+
+## Fix
+
+The supervisor sets the directory's immutable flag before it mounts, so the flag also holds after a power cut. If the
+flag cannot be set, or the directory has contents, a node that stops leaves its disconnected mount there instead.
+
+Nobody can remove an immutable directory. So a node with `faults = true`, as those of `emberfs dev` are, sets the flag
+only as it stops, and only while its parent lives. `emberfs dev` clears the flag when it ends, and when it starts.
+
+Nothing protects a directory on which no node has ever been mounted. Nor does anything after a reboot, if the flag could
+not be set.
+
+## Test
+
+`root_cannot_deliver_below_the_mount_point_of_a_stopped_node` and
+`a_mount_point_that_a_power_cut_leaves_bare_accepts_nothing` fail at 3d6dfa5.
+`the_directory_of_a_development_cluster_can_be_removed_however_it_ends` guards the clean-up. The case M10 passes.
+
+## Cost
+
+Removing a mount point takes `chattr -i` first. So does removing the directory of a development cluster that was killed
+while one of its supervisors was stopped. A node that does not run as root leaves a disconnected mount when it stops.
