@@ -63,7 +63,7 @@ impl Cluster {
 
     /// The cluster whose mount holds `path`, for a command that changes nothing.
     pub fn for_reading(path: &Path) -> Result<Self> {
-        Self::configured_in(&status::ask(path)?.config)
+        Self::configured_in(&status::config_file(path)?)
     }
 
     /// The cluster of the node that this file configures. The node need not be running.

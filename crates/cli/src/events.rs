@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 use std::io::{self, BufRead, BufReader, Write};
-use std::os::unix::net::UnixStream;
 use std::path::Path;
 use std::thread;
 use std::time::Duration;
@@ -18,8 +17,8 @@ const RETRY: Duration = Duration::from_millis(200);
 pub fn run(path: &Path) -> Result<()> {
     let found = mounts::containing(path).map_err(|error| admin::Error::Path(path.into(), error))?;
     let (mount, _) = found.ok_or_else(|| admin::Error::NotMounted(path.into()))?;
-    let socket = mount.runtime_dir.join(SOCKET);
-    let mut stream = UnixStream::connect(&socket).map_err(admin::Error::Unreachable)?;
+    let connect = || admin::connect(&mount.runtime_dir, SOCKET);
+    let mut stream = connect().map_err(admin::Error::Unreachable)?;
     let mut printed = BTreeMap::new();
     loop {
         let mut reader = BufReader::new(stream);
@@ -34,7 +33,7 @@ pub fn run(path: &Path) -> Result<()> {
         }
         stream = loop {
             thread::sleep(RETRY);
-            match UnixStream::connect(&socket) {
+            match connect() {
                 Ok(stream) => break stream,
                 Err(_) if matches!(mounts::containing(path), Ok(Some(_))) => {}
                 Err(_) => return Err(admin::Error::NotMounted(path.into()).into()),

@@ -6,11 +6,12 @@
 
 use std::cmp::Reverse;
 use std::fmt::Write;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use clap::Args;
 use emberfs_daemon::admin::{self, Request, Response};
 use emberfs_daemon::health::{Health, Problem};
@@ -134,6 +135,20 @@ pub fn ask(path: &Path) -> Result<admin::Status> {
         ),
         Err(error) => Err(error.into()),
     }
+}
+
+/// The file that the node behind a path was started with. A configuration can have a command send
+/// any file to any server, so this fails if another user has put a file or a link in its place.
+pub fn config_file(path: &Path) -> Result<PathBuf> {
+    let file = ask(path)?.config;
+    for found in [file.symlink_metadata(), file.metadata()].into_iter().flatten() {
+        let (file, user) = (file.display(), found.uid());
+        ensure!(
+            mounts::is_trusted(user),
+            "the node's configuration, {file}, belongs to uid {user}. Give it to root with chown"
+        );
+    }
+    Ok(file)
 }
 
 /// Fails, with the worst problem, unless all is well.

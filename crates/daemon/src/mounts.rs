@@ -3,6 +3,9 @@
 //! A node names its runtime directory as the source of its mount, so the kernel's mount table is
 //! enough to find it. Nothing here accesses an emberfs mount, because this must work while the node
 //! is frozen or down.
+//!
+//! Any user can make a FUSE mount with our type and any source. So only the mounts of root and of
+//! this process's own user count.
 
 use std::ffi::OsString;
 use std::fs::File;
@@ -25,7 +28,12 @@ pub struct Mount {
     pub runtime_dir: PathBuf,
 }
 
-/// Every mount of emberfs that this process can see, oldest first.
+/// Whether a command may believe what this user's mount, socket or file says.
+pub fn is_trusted(user: u32) -> bool {
+    user == 0 || user == rustix::process::geteuid().as_raw()
+}
+
+/// Every mount of emberfs that this process can see and trusts, oldest first.
 pub fn all() -> io::Result<Vec<Mount>> {
     read(&File::open("/proc/self/mountinfo")?)
 }
@@ -35,7 +43,8 @@ fn read(table: &File) -> io::Result<Vec<Mount>> {
     let mut mounts = Vec::new();
     mount_table::read(table.as_fd(), |line| {
         let (point, root) = (path(line.point), path(line.root));
-        mounts.extend(line.node.map(|node| Mount { point, root, runtime_dir: path(node) }));
+        let node = line.node.filter(|_| line.owner.is_some_and(is_trusted));
+        mounts.extend(node.map(|node| Mount { point, root, runtime_dir: path(node) }));
         ControlFlow::Continue(())
     })?;
     Ok(mounts)
@@ -70,11 +79,23 @@ mod tests {
 
     #[test]
     fn only_our_mounts_are_found_and_their_paths_are_unescaped() {
-        let ours = br"9 1 0:5 /a /my\040mail rw shared:7 - fuse.emberfs /dev/shm/e rw,user_id=0";
+        let ours = br"9 1 0:5 /a /my\040mail rw shared:7 - fuse.emberfs /dev/shm/e rw,user_id=0,group_id=0";
         let expected =
             Mount { point: "/my mail".into(), root: "/a".into(), runtime_dir: "/dev/shm/e".into() };
         let table = tempfile::NamedTempFile::new().unwrap();
         fs::write(&table, [&ours[..], b"\n9 1 8:1 / / rw - ext4 /dev/sda1 rw\n"].concat()).unwrap();
         assert_eq!(read(table.as_file()).unwrap(), [expected]);
+    }
+
+    #[test]
+    fn another_users_mount_is_ignored_wherever_its_line_is_cut() {
+        let mut table = tempfile::NamedTempFile::new().unwrap();
+        let user = format!("{}7", rustix::process::geteuid().as_raw());
+        for length in [1].into_iter().chain(1950..2050) {
+            let (point, options) = ("x".repeat(length), format!("rw,user_id={user},group_id=0"));
+            let line = format!("9 1 0:5 / /{point} rw - fuse.emberfs /dev/shm/e {options}\n");
+            io::Write::write_all(&mut table, line.as_bytes()).unwrap();
+        }
+        assert_eq!(read(&table.reopen().unwrap()).unwrap(), []);
     }
 }

@@ -128,7 +128,7 @@ impl Location {
         let file =
             match self.config.clone().or_else(|| packaged_config().filter(|_| near.is_none())) {
                 Some(file) => file,
-                None => status::ask(&status::or_only_mount(near)?)?.config,
+                None => status::config_file(&status::or_only_mount(near)?)?,
             };
         Config::load(&file)?.backup.with_context(|| format!("{} has no [backup]", file.display()))
     }

@@ -4,6 +4,7 @@ mod bad_input;
 mod capacity;
 mod damage;
 mod fuzz;
+mod impostors;
 mod invalidator;
 mod local_users;
 mod mount_point;

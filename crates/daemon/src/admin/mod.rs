@@ -11,6 +11,8 @@ mod server;
 use std::collections::BTreeMap;
 use std::fmt;
 use std::io::{self, Read, Write};
+use std::os::fd::AsFd;
+use std::os::unix::fs::MetadataExt;
 use std::os::unix::net::UnixStream;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -317,10 +319,26 @@ pub fn tell_at(runtime_dir: &Path, request: &Request) -> Result<(), Error> {
 
 fn send(runtime_dir: &Path, request: &Request) -> Result<UnixStream, Error> {
     let socket = if *request == Request::Start { SUPERVISOR_SOCKET } else { DAEMON_SOCKET };
-    let mut stream = UnixStream::connect(runtime_dir.join(socket))?;
+    let mut stream = connect(runtime_dir, socket)?;
     stream.set_read_timeout(Some(TIMEOUT))?;
     stream.set_write_timeout(Some(TIMEOUT))?;
     stream.write_all(&line(request)?)?;
+    Ok(stream)
+}
+
+/// Connects to one of a node's sockets, if root or this user is behind it. A dead mount may name a
+/// directory that is gone, and any user could make that again and pose as the node.
+pub fn connect(runtime_dir: &Path, socket: &str) -> io::Result<UnixStream> {
+    if runtime_dir.is_relative() {
+        return Err(io::Error::other("its configuration could not be read"));
+    }
+    let expect_trusted = |user| {
+        let refusal = || format!("{} is in the hands of uid {user}", runtime_dir.display());
+        mounts::is_trusted(user).then_some(()).ok_or_else(|| io::Error::other(refusal()))
+    };
+    expect_trusted(runtime_dir.symlink_metadata()?.uid())?;
+    let stream = UnixStream::connect(runtime_dir.join(socket))?;
+    expect_trusted(emberfs_shm::fd_passing::peer(stream.as_fd())?.uid)?;
     Ok(stream)
 }
 
