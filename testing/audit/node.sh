@@ -1,0 +1,141 @@
+#!/bin/bash
+# The first process of one machine, started by `run` in new network, mount and pid namespaces.
+# It obeys lines of `VERB [ARGUMENT...] [+ VERB...]`, and answers each with the last status.
+set -u
+[ $$ = 1 ] || { echo "only run may start this" >&2; exit 2; }
+WORK=/mnt/work DISK=/mnt/disk MOUNT=/mnt/emberfs
+TAPES=$WORK/tapes STATE=$DISK/emberfs HOME=$WORK/$NODE CONFIG=$WORK/cluster/node/$NODE/config.toml
+mkdir -p "$HOME"
+e2fsck -p "$DEVICE" >&2 || [ $? = 1 ] || e2fsck -fy "$DEVICE" >&2
+mount -t tmpfs tmpfs /dev/shm && mount -o discard "$DEVICE" $DISK || exit 2
+ulimit -n "$(ulimit -Hn)"
+hostname "machine$NODE"  # Dovecot tells its own locks from other machines' by this name.
+if [ -n "$OLD" ]; then  # Each machine has programs of its own, which `install` replaces.
+    [ -d "$HOME/bin" ] || { mkdir "$HOME/bin" && cp /mnt/old/{emberfs,libemberfs_preload.so} "$HOME/bin"; }
+    mount --bind "$HOME/bin" /mnt/bin || exit 2
+fi
+
+note() { echo "${EPOCHREALTIME/./} $*" >>"$TAPES/$NODE.notes"; }
+supervisor() { cat "$HOME/supervisor.pid"; }
+pid_of() {
+    case $1 in
+    supervisor) supervisor ;;
+    daemon) pgrep --parent "$(supervisor)" -f "emberfs node" ;;
+    invalidator) pgrep -f '^emberfs-invalidator' ;;
+    etcd-leader) cat "$HOME/leader.pid" ;;
+    esac
+}
+
+# ---- etcd: three members on one machine
+etcd_up() {
+    note "etcd etcd_up"
+    local tls=$WORK/tls peers=1=http://127.0.0.1:2381,2=http://127.0.0.1:2382,3=http://127.0.0.1:2383
+    for m in 1 2 3; do
+        GOMAXPROCS=2 etcd --name $m --data-dir $DISK/etcd$m --listen-client-urls https://0.0.0.0:237$m --listen-peer-urls http://127.0.0.1:238$m \
+            --advertise-client-urls "https://$ADDRESS:237$m" --initial-advertise-peer-urls http://127.0.0.1:238$m --initial-cluster $peers \
+            --cert-file $tls/server.pem --key-file $tls/server.key --client-cert-auth --trusted-ca-file $tls/trusted.pem \
+            --election-timeout "${ETCD_TIMEOUT:-500}" --heartbeat-interval $((${ETCD_TIMEOUT:-500} / 10)) >>"$HOME/etcd$m.log" 2>&1 &
+        echo $! >"$HOME/etcd$m.pid"
+    done
+}
+etcd_down() { note "etcd power"; local pids=$(cat "$HOME"/etcd?.pid); kill -KILL $pids; wait $pids; true; }
+find_leader() { cp "$HOME/etcd$(etcdctl endpoint status | sed -n 's/.*:237\(.\), [^,]*, [^,]*, [^,]*, true.*/\1/p').pid" "$HOME/leader.pid"; }
+snapshot() { etcdctl snapshot save "$HOME/map.db" --endpoints "https://$ADDRESS:2371" 2>&1 || ETCDCTL_ENDPOINTS=https://$ADDRESS:2371 etcdctl snapshot save "$HOME/map.db"; }
+restore() {
+    note "etcd restore"
+    for m in 1 2 3; do
+        rm -rf $DISK/etcd$m
+        etcdctl snapshot restore "$HOME/map.db" --name $m --data-dir $DISK/etcd$m --initial-advertise-peer-urls http://127.0.0.1:238$m \
+            --initial-cluster 1=http://127.0.0.1:2381,2=http://127.0.0.1:2382,3=http://127.0.0.1:2383
+    done
+}
+
+# ---- Running
+boot() {  # The load goes on as soon as there is a mount.
+    note "$NODE boot"
+    (   # What the unit's Restart=on-failure does.
+        until emberfs node --config "$CONFIG" & echo $! >"$HOME/supervisor.pid"; wait $!; do note "$NODE exited $?"; sleep 2; done
+    ) >>"$HOME/node.log" 2>&1 &
+    [ ! -e $WORK/until ] || [ -n "${loaded:-}" ] || load
+}
+load() {
+    loaded=1
+    (until grep -q " $MOUNT " /proc/mounts; do sleep 0.02; done
+        exec recorder run $MOUNT "$VOLUMES" $TAPES /mnt/bin/libemberfs_preload.so "$(cat $WORK/until)" "$RATE" "$NODE" $HOSTS) >>"$HOME/recorder.log" 2>&1 &
+    [ -z "$MAIL" ] || serve_mail >>"$HOME/dovecot.log" 2>&1 &
+}
+serve_mail() {  # with the example settings, and under the library on all machines but the last
+    local dir=$HOME/dovecot library=(emberfs exec --)
+    [ "$NODE" != 5 ] || library=()
+    rm -rf "$dir" && cp -r $WORK/dovecot "$dir" && python3 /mnt/rig/mail.py configure "$dir" "$MAIL" || return
+    until grep -q " $MOUNT " /proc/mounts; do sleep 0.02; done
+    exec "${library[@]}" dovecot -F -c "$dir/dovecot.conf"
+}
+healthy() { for _ in $(seq $(($1 * 2))); do timeout 10 emberfs status --cluster --config "$CONFIG" >"$HOME/status" 2>&1 && return; sleep 0.5; done; false; }
+volumes() {  # Volume N is led by node N, with replicas on the next two, so that plans can aim.
+    for v in $(seq "$VOLUMES"); do
+        timeout 60 emberfs volume create --primary $(((v - 1) % 5 + 1)) --replicas $((v % 5 + 1)),$(((v + 1) % 5 + 1)) $MOUNT/v$v || return
+    done
+    for v in ${MAIL:+1 2 3}; do
+        timeout 60 emberfs volume create --primary $v --replicas $((v + 1)),$((v + 2)) $MOUNT/mail$v && mkdir -m 777 $MOUNT/mail$v/homes || return
+    done
+    timeout 120 recorder prepare $MOUNT "$VOLUMES"
+}
+scan() { (for v; do timeout 120 recorder scan $MOUNT "v$v" >"$TAPES/end-n$NODE-v$v.scan" & done; wait); }
+verify() {  # A second try is allowed, since the first repairs what it finds.
+    timeout 100 emberfs fsck --rate-mb 1000 "$MOUNT/v$1" >"$HOME/fsck$1" 2>&1 || { sleep 5; timeout 100 emberfs fsck --rate-mb 1000 "$MOUNT/v$1" >>"$HOME/fsck$1" 2>&1; }
+    note "$NODE verified v$1 $?"
+}
+
+# ---- A node with an old map. `settle` tries to put a directory of its own where a volume has been made, and delivers there.
+settle() {  # PATH, and the directory above it to rename; without that, PATH is removed
+    local top=$MOUNT/$1 mail=$1/mail$NODE
+    (   if [ -n "${2:-}" ]; then mv -T "$MOUNT/$2" "$MOUNT/$2.old$NODE"; else rmdir "$top"; fi
+        note "$NODE displaced $1 $?"
+        for _ in $(seq 30); do
+            mkdir -p "$top" && echo "$mail" | dd of="$MOUNT/$mail" conv=fsync status=none && sync "$top" && note "$NODE settled $mail" && break
+            sleep 1
+        done) &
+}
+folder() { mkdir -p "$MOUNT/$1" && sync "$MOUNT/$1"; }
+seek() {  # At the end, every machine looks for what any has delivered.
+    for mail in $(awk '$3 == "settled" { print $4 }' $TAPES/*.notes); do
+        [ "$(timeout 20 cat "$MOUNT/$mail")" = "$mail" ]
+        note "$NODE sought $mail $?"
+    done
+}
+
+# ---- Upgrades, as in docs/runbook.md. Programs that are running keep their library, and the supervisor keeps its release.
+install() {  # old or new
+    note "$NODE install $1"
+    for file in emberfs libemberfs_preload.so; do cp "/mnt/$1/$file" /mnt/bin/next && mv /mnt/bin/next /mnt/bin/$file || return; done
+    timeout 20 emberfs doctor --config "$CONFIG"
+    note "$NODE doctor $?"
+}
+finalize() { admin finalize $MOUNT; }
+
+# ---- Faults that a machine does to itself. `wipe`, `keep` and `rewind` are for while it is down.
+wipe() { note "$NODE wipe"; rm -rf $STATE; sync -f $DISK; }
+keep() { note "$NODE keep"; rm -rf "$HOME/old"; cp -a $STATE "$HOME/old"; }
+rewind() { note "$NODE rewind"; rm -rf $STATE; cp -a "$HOME/old" $STATE; sync -f $DISK; }
+rot() { note "$NODE rot $1 $(python3 /mnt/rig/rot.py $STATE "$@")"; }  # PATTERN FLIPS
+fill() {  # keeps taking whatever is free, until `unfill`
+    note "$NODE fill"; fallocate -l $(($(df -B1 --output=avail $DISK | tail -1) - 4000000)) $DISK/filler; touch $DISK/filler; sync $DISK/filler
+    (while [ -e $DISK/filler ]; do cat /dev/zero; sleep 0.2; done) >>$DISK/filler2 2>/dev/null &
+}
+unfill() { rm -f $DISK/filler; sleep 0.3; rm -f $DISK/filler2; sync -f $DISK; note "$NODE unfill"; }
+reload() { note "$NODE reload"; kill $(pgrep --parent "$(supervisor)"); }  # the unit's ExecReload
+signal() { note "$NODE signal $*"; kill "-$1" $(pid_of "$2"); }  # KILL, STOP or CONT; daemon, supervisor, invalidator or etcd-leader
+admin() { note "$NODE admin $*"; (said=$(timeout 120 emberfs "$@" 2>&1); note "$NODE said $1 $2 gave $?: $(echo $said | cut -c-400)") & }
+home() { admin volume move $MOUNT/v$NODE --to "$NODE"; }
+health() { note "$NODE status $(timeout 10 emberfs status $MOUNT 2>&1 | sed '/^node  /,$d' | tr -s ' \n' ' ' | cut -c-600)" & }
+
+set -f
+echo 0
+while read -r line; do
+    verb=()
+    for word in $line +; do
+        if [ "$word" = + ]; then set +f; "${verb[@]}" >>"$HOME/machine.log" 2>&1 </dev/null; status=$?; set -f; verb=(); else verb+=("$word"); fi
+    done
+    echo $status
+done

@@ -1,0 +1,165 @@
+"""selftest.py RUN: proves that check.py can fail. RUN must pass; each mutation of a copy of it must break its rule.
+
+A run of 0-calm.plan gets MUTATIONS, and a run of 0-calm-all.plan gets MORE_MUTATIONS."""
+import glob, json, os, re, shutil, sys, tempfile
+import check
+
+
+def edit(run, files, pattern, change, every=False):
+    """Rewrites the last match in the first file that has one, or in every file."""
+    done = False
+    for path in sorted(glob.glob(f"{run}/{files}")):
+        text = open(path).read()
+        for match in list(re.finditer(pattern, text, re.M))[-1:]:
+            open(path, "w").write(text[:match.start()] + (change(match) if callable(change) else match.expand(change)) + text[match.end():])
+            done = True
+        if done and not every:
+            break
+    assert done, pattern
+
+
+def stale(m):  # the first answer that a reader had for a file, in place of its last
+    return m[0][:m.start(3) - m.start()] + m[2]
+
+
+def told_only(run):  # a read that the clocks excuse, but that had been told of a later change to its file
+    edit(run, "*.tape", STALE_CELL, lambda m: re.sub(r" \d+ \|", " 9999999 |", m[0], count=1))
+
+
+def after_pause(run):  # a stale block, on a machine whose pulse has just come back
+    when = []
+    edit(run, "*.tape", STALE_CELL, lambda m: when.append(int(m[0].rsplit("\n", 1)[1][:16])) or stale(m))
+    for path in glob.glob(run + "/*.pulse"):
+        lines = [line for line in open(path) if not 0 < when[0] - int(line.split()[0]) < 1_500_000]
+        open(path, "w").writelines(lines)
+
+
+def no_fsyncs(run):
+    begin = check.Machines(run).start + 5_000_000
+    for path in check.tapes(run, 1):
+        lines = [line for line in open(path) if not (" fsync " in line and 0 < int(line[:16]) - begin < 6_000_000)]
+        open(path, "w").writelines(lines)
+
+
+RECORD = r"\d+\.\d+\*\d+"
+STALE_CELL = r"read (\S+/cell/\S+) \d+ \d+ \|.* ok - (0 (?:4096|8192) 0 \d+\.[1-9]\d?\*8.*)\n(?:.*\n){200,}?\d+ read \1 .* ok - (0 32768.*)"
+STALE_LOG = r"read (\S+/log/\S+) \d+ \d+ \|.* ok - (.*)\n(?:.*\n){300,}?\d+ read \1 .* ok - (?!\2)(.*)"
+STALE_SENT = r"\A\d \d sender mount\n(?:.*\n)*?\d+ read (\S+/log/\S+) .* ok - (\d.*)\n(?:.*\n){300,}?\d+ read \1 .* ok - (?!\2)(.*)"
+scans = lambda pattern, change: lambda run: edit(run, "*-v1.scan", pattern, change, True)
+tape = lambda pattern, change: lambda run: edit(run, "*.tape", pattern, change)
+MUTATIONS = [
+    ("durable", "a mailbox loses its end", scans(rf"^(v1/log/0 0 {RECORD})\S*", r"\1")),
+    ("prefix", "a hole in a mailbox", scans(rf"^(v1/log/1 0 ){RECORD},", r"\1")),
+    ("once", "an append made twice", scans(rf"^(v1/log/2 0 )({RECORD})(\S*)", r"\1\2\3,\2")),
+    ("prefix", "appends out of order", scans(rf"^(v1/log/3 0 )({RECORD}),(\S*)", r"\1\3,\2")),
+    ("prefix", "a locked write is overwritten", scans(rf"^(v1/log/fcntl 0 ){RECORD},", r"\1")),
+    ("prefix", "one file of several goes back", scans(rf"^(v1/cell/\S+ 0 {RECORD}),\S*", r"\1")),
+    ("prefix", "a delivered message is gone", scans(r"^v1/box\d/(cur|new)/\d+\.\d .*\n", "")),
+    ("prefix", "a delivered message is empty", scans(r"^(v1/box\d/(?:cur|new)/\d+\.\d 0 )\S*", r"\1empty")),
+    ("intact", "a torn write", scans(rf"^(v1/log/flock 0 \S*,)({RECORD})(?= )", r"\1BAD-\2")),
+    ("undivided", "two machines disagree", lambda run: edit(run, "*-v1.scan", rf"^(v1/log/flock 0 \S*),{RECORD}(?= )", r"\1")),
+    ("unproven", "a scan is cut short", scans(r"^v1 0 END.*\n", "")),
+    ("fresh", "a stale block", tape(STALE_CELL, stale)),
+    ("fresh", "a stale block, by the side channel alone", told_only),
+    ("fresh", "a stale end of a mailbox", tape(STALE_LOG, stale)),
+    ("fresh", "an index is missing", tape(r"(\bread \S+index .*\| \d+) ok .*", r"\1 ENOENT - ")),
+    ("rejoin", "a stale block after a pause", after_pause),
+    ("lost", "a read of what did not last", tape(r"(\bread \S+/log/.*,\d+)\.\d+", r"\1.999999")),
+    ("exclusion", "two win O_EXCL", tape(r"ok - taken(?=\n.*\n)", "ok - won")),
+    ("deadline", "a slow fsync", tape(r"^(\d+)( fsync \| \d+ ok) -", r"\1\2 fsync:\1:5000001")),
+    ("fresh-sendfile", "a stale end from sendfile", tape(STALE_SENT, stale)),
+    ("links", "a link count is wrong", scans(r"^(v1/cell/.*):2$", r"\1:1")),
+    ("prefix", "an attribute is lost", scans(r"^v1/cell/\S+@ .*\n", "")),
+    ("prefix", "half of an exchange", scans(r"^(v1/swap/\d+\.b 0 )\S+", r"\g<1>1.1*2")),
+    ("shared", "a write under another's shared lock", tape(r"(steady .* ok - )same", r"\1differs")),
+    ("listing", "a listing misses a name", tape(r"(list .* ok - )200", r"\g<1>199")),
+    ("available", "EIO without a fault", tape(r"(\bread .*\| \d+) ok .*", r"\1 EIO - ")),
+    ("takeover", "six seconds without an fsync", no_fsyncs),
+    ("heals", "fsck fails", lambda run: edit(run, "*.notes", r"(verified v1) 0", r"\1 1")),
+    ("errors", "a strange error", tape(r"(\bread .*\| \d+) ok .*", r"\1 ESTALE - ")),
+]
+
+
+def role(name, pattern, change):
+    """Like `tape`, but only in the tapes of one role."""
+    return tape(rf"(?P<before>\A\d+ \d+ {name} .*\n(?:.*\n)*?){pattern}", lambda m: m["before"] + change(m))
+
+
+def last_spans(run):
+    """A spanner on v1 that had no error: its tape, its id, the number of its changes, and when it ended."""
+    for path in sorted(check.tapes(run, 1)):
+        head, calls = check.load_tape(path)
+        writes = [i for i, call in enumerate(calls) if call.verb in check.CHANGES]
+        if head[2] == "spanner" and len(writes) > 20 and all(call.outcome == "ok" for call in calls):
+            return path, os.path.basename(path)[:-5], len(writes), calls[-1].ended
+    raise AssertionError("no spanner ran to the end")
+
+
+def span_on(first):
+    """A spanner makes two more writes and an fsync. The first write ends as `first`, and the scan has only the second."""
+    def mutate(run):
+        path, me, k, t = last_spans(run)
+        with open(path, "a") as f:
+            f.write(f"{t} put v1/cell/{me}.0 0 8 | {t} {first} - \n{t} put v1/cell/{me}.0 1 8 | {t} ok - \n{t} fsync | {t} ok - \n")
+        scans(rf"^(v1/cell/{me}\.0 0 {RECORD},){RECORD}", rf"\g<1>{me}.{k + 2}*8")(run)
+    return mutate
+
+
+def append_twice(run):
+    scans(rf"^(v1/swap/{last_spans(run)[1]}\.tail 0 )({RECORD})", r"\1\2,\2")(run)
+
+
+def lose_before_kill(run):  # The write in which a drifter was killed lands, and the one before it does not.
+    for path in check.tapes(run, 1):
+        head, calls = check.load_tape(path)
+        me, k = os.path.basename(path)[:-5], sum(call.verb == "append" for call in calls)
+        if head[2] == "drifter" and k > 1 and calls[-1].outcome == "ok":
+            with open(path, "a") as f:
+                f.write(f"{calls[-1].ended} append {' '.join(calls[-1].args)} |")
+            return scans(rf"\b{me}\.{k}\*", f"{me}.{k + 1}*")(run)
+
+
+def mail(verb, change, every=False):
+    def mutate(run):
+        entries = [json.loads(line) for line in open(run + "/mail.record")]
+        for entry in [entry for entry in entries if entry[2] == verb and entry[6]][:None if every else 1]:
+            change(entry[6])
+        open(run + "/mail.record", "w").writelines(json.dumps(entry) + "\n" for entry in entries)
+    return mutate
+
+
+def noted(text):
+    return lambda run: open(run + "/1.notes", "a").write(f"{check.Machines(run).end} {text}\n")
+
+
+MORE_MUTATIONS = [
+    ("prefix", "a killed writer's last write lands without the one before", lose_before_kill),
+    ("far-lock", "a write lands after the next holder has looked", role("straddler", r"(?P<call>\d+ fstat .* ok - )\d{5,}(?=\n.* append )", lambda m: m["call"] + "0")),
+    ("gap", "a write lands after one that failed and was not made", span_on("EIO")),
+    ("prefix", "a write to the second volume is lost with no error", span_on("ok")),
+    ("prefix", "an append of a process with two volumes is made twice", append_twice),
+    ("private", "a user opens root's file", tape(r"(trespass .* ok - )refused", r"\1allowed")),
+    ("private", "a user replaces another's file", tape(r"(lodge .* ok - )kept", r"\1harmed")),
+    ("hidden", "a node with an old map hides a message", lambda run: edit(run, "*.notes", r"(sought \S+) 0", r"\1 1")),
+    ("upgrade", "finalize is refused", noted("1 said finalize /mnt/emberfs gave 1: refused")),
+    ("uid", "one UID for two messages", mail("append", lambda answer: answer.__setitem__(1, answer[1] + 1))),
+    ("uid", "a new UIDVALIDITY", mail("last", lambda answer: answer.__setitem__(0, 1))),
+    ("mail", "an accepted message is lost", mail("last", lambda answer: answer[1].pop(), True)),
+    ("mail", "a message is there twice", mail("last", lambda answer: answer[1].append(answer[1][0]))),
+    ("mail", "a message is damaged", mail("last", lambda answer: answer[1].append([99999, -1]))),
+]
+
+if __name__ == "__main__":
+    breaches = lambda run: {breach for result in check.check(run)[1] for breach in result[0]}
+    before = breaches(sys.argv[1])
+    assert {rule for rule, _ in before} <= set(os.environ.get("IGNORE", "").split(",")), "the run must pass as it is"
+    rules = lambda run: {rule for rule, _ in breaches(run) - before}
+    missed = 0
+    for rule, what, mutate in MORE_MUTATIONS if os.path.exists(sys.argv[1] + "/mail.record") else MUTATIONS:
+        with tempfile.TemporaryDirectory() as run:
+            shutil.copytree(sys.argv[1], run, dirs_exist_ok=True)
+            mutate(run)
+            found = rules(run)
+        missed += rule not in found
+        print("caught" if rule in found else "MISSED", what, sorted(found), flush=True)
+    sys.exit(missed > 0)
