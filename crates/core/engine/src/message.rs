@@ -229,6 +229,10 @@ pub(crate) struct CallReply {
     pub answer: Answer,
     /// The record of an unstable change.
     pub unconfirmed: Option<Position>,
+    /// The files that an unstable change gave a name or took one from. Such a reply never leaves
+    /// its node.
+    #[serde(skip)]
+    pub named: [Option<InodeId>; 2],
     /// How long to withhold the answer from the caller, in order to throttle it.
     pub pause: Duration,
     pub grants: Vec<Grant>,
@@ -239,7 +243,7 @@ pub(crate) struct CallReply {
 impl CallReply {
     pub fn plain(&CallRequest { request_id, repeated, .. }: &CallRequest, answer: Answer) -> Self {
         let (unconfirmed, pause, grants) = (None, Duration::ZERO, Vec::new());
-        Self { request_id, answer, unconfirmed, pause, grants, repeated }
+        Self { request_id, answer, unconfirmed, named: [None; 2], pause, grants, repeated }
     }
 }
 

@@ -1,0 +1,81 @@
+//! What a restarted daemon finds in the recovery table.
+
+use emberfs_journal::MemoryRecoveryTable;
+use emberfs_types::{Caller, Create, Kind, Write};
+
+use super::*;
+
+const SLOTS: u32 = 1024;
+const WRITER: ProcessId = ProcessId { pid: 1, started: 1 };
+const OTHER: ProcessId = ProcessId { pid: 2, started: 2 };
+
+fn start(table: MemoryRecoveryTable, version: Version) -> Writers<MemoryRecoveryTable> {
+    let free = FreeSlots::of(&table);
+    let mut writers = Writers::recover(table, ShardId::FIRST, free).unwrap();
+    writers.set_version(version);
+    writers
+}
+
+fn call(process: ProcessId, inode: u64, op: Op) -> Call {
+    let caller = Caller { process, ..Caller::default() };
+    Call { caller, file: FileId::from_number(inode), handle: None, op, arrival: Arrival::Waiting }
+}
+
+fn write() -> Op {
+    Op::Write(Write { offset: None, data: "x".into(), sync: false, drop_setid: false })
+}
+
+#[test]
+fn more_fences_than_the_table_has_slots_outlive_a_restart() {
+    for are_open in [false, true] {
+        let mut writers = start(MemoryRecoveryTable::new(SLOTS), Version::V2);
+        let files = 2..2 + u64::from(SLOTS);
+        for inode in files.clone() {
+            if are_open {
+                writers.opened(Handle(inode), FileId::from_number(inode));
+            }
+            writers.lose(Unconfirmed::of(&call(WRITER, inode, write())));
+        }
+        let mut writers = start(writers.recovery_table, Version::V2);
+        for inode in files {
+            for call in [call(OTHER, inode, Op::Sync), call(WRITER, inode, write())] {
+                assert_eq!(writers.admit(&call), Err(EioCause::Fenced), "{call:?}");
+            }
+            assert_eq!(writers.admit(&call(WRITER, inode, write())), Ok(()));
+        }
+    }
+}
+
+#[test]
+fn the_entries_of_version_2_are_stored_only_once_the_cluster_is_at_it() {
+    let mut writers = start(MemoryRecoveryTable::new(SLOTS), Version::OLDEST);
+    for inode in 2..u64::from(SLOTS) {
+        writers.lose(Unconfirmed::of(&call(WRITER, inode, write())));
+    }
+    for entry in (0..SLOTS).filter_map(|slot| writers.recovery_table.get(slot)) {
+        let entry = postcard::from_bytes(&entry).unwrap();
+        assert!(matches!(entry, RecoveryEntry::Fence(Scope::Process(..) | Scope::File(_), _)));
+    }
+    writers.set_version(Version::V2);
+    let mut writers = start(writers.recovery_table, Version::V2);
+    for inode in 2..u64::from(SLOTS) {
+        assert_eq!(writers.admit(&call(WRITER, inode, write())), Err(EioCause::Fenced));
+    }
+}
+
+#[test]
+fn a_file_that_was_never_made_leaves_no_fence() {
+    let mut writers = start(MemoryRecoveryTable::new(SLOTS), Version::V2);
+    let name = Name::new(b"new").unwrap();
+    let create = Create { name, kind: Kind::File, mode: 0, device: 0, target: "".into() };
+    let changes =
+        [(call(WRITER, 1, Op::Create(create)), Some(InodeId(2))), (call(WRITER, 2, write()), None)];
+    for (index, (call, named)) in (10..).zip(changes) {
+        let (slot, epoch) = (writers.reserve().unwrap(), Epoch(1));
+        writers.appended(slot, &call, [named, None], Position { epoch, index: Index(index) });
+    }
+    let mut writers = start(writers.recovery_table, Version::V2);
+    assert_eq!(writers.settle(VolumeId::ROOT, &[(Epoch(1), Index(1)), (Epoch(2), Index(10))]), 2);
+    writers.forget(WRITER);
+    assert_eq!(writers.fences.into_keys().collect::<Vec<_>>(), [Scope::File(FileId::ROOT)]);
+}

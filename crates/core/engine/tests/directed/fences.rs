@@ -1,0 +1,129 @@
+//! Every process that has lost a change or a lock gets an error, on the call that needs it.
+
+use std::time::Duration;
+
+use emberfs_types::{Errno, FileId, Handle, Name, NodeId, Op, RenameMode, Reply, SetAttr, SetTime};
+
+use crate::rig::{A, B, Open, Rig, create, write};
+
+const READ: Op = Op::Read { offset: 0, len: 100 };
+const SHORT: Duration = Duration::from_millis(100);
+const LONG: Duration = Duration::from_secs(7);
+
+fn name(text: &str) -> Name {
+    Name::new(text.as_bytes()).unwrap()
+}
+
+/// A process that has nothing open, and makes calls on the top directory.
+fn process(node: NodeId, pid: u32) -> Open {
+    Open { node, pid, file: FileId::ROOT, handle: Handle(pid.into()) }
+}
+
+fn isolate(rig: &mut Rig, node: NodeId) {
+    rig.lose(move |from, to, _| from == node || to == node);
+}
+
+/// Lets the others give up on an isolated node, and then lets it back.
+fn rejoin(rig: &mut Rig) {
+    rig.run(LONG);
+    rig.heal();
+    rig.run(LONG);
+}
+
+/// The same process, with a new descriptor for a file.
+fn reopen(rig: &mut Rig, by: Open, file: FileId) -> Open {
+    Open { pid: by.pid, ..rig.open(by.node, file) }
+}
+
+fn touch() -> Op {
+    Op::SetAttr(SetAttr { mtime: Some(SetTime::Now), ..SetAttr::default() })
+}
+
+#[test]
+fn an_error_on_another_call_does_not_let_a_write_follow_a_lost_one() {
+    for touches_same_file in [false, true] {
+        let mut rig = Rig::new();
+        let (writer, other) = (rig.create(A), rig.create(A));
+        rig.run(SHORT);
+        isolate(&mut rig, A);
+        rig.call(writer, write("lost")).unwrap();
+        rig.call(writer, Op::Release).unwrap();
+        rejoin(&mut rig);
+
+        let file = if touches_same_file { writer.file } else { other.file };
+        let toucher = reopen(&mut rig, writer, file);
+        assert_eq!(rig.call(toucher, touch()), Err(Errno::EIO));
+        let elsewhere = reopen(&mut rig, writer, other.file);
+        rig.call(elsewhere, write("fine")).expect("this file has lost nothing");
+        let writer = reopen(&mut rig, writer, writer.file);
+        assert_eq!(rig.call(writer, write("later")), Err(Errno::EIO));
+        rig.call(writer, write("again")).expect("the writer knows of the loss");
+    }
+}
+
+#[test]
+fn an_fsync_fails_for_each_file_that_lost_a_write_however_many_did() {
+    // The rig's recovery table has 64 slots, and so room for 16 files. A node's has room for 32,768.
+    let mut rig = Rig::new();
+    let files: Vec<_> = (0..20).map(|_| rig.create(A)).collect();
+    rig.run(SHORT);
+    isolate(&mut rig, A);
+    for &file in &files {
+        rig.call(file, write("lost")).unwrap();
+        rig.call(file, Op::Release).unwrap();
+        rig.exit(file);
+    }
+    rejoin(&mut rig);
+    for file in files.iter().rev() {
+        let syncer = rig.open(A, file.file);
+        assert_eq!(rig.call(syncer, READ), Ok(Reply::Data("".into())));
+        assert_eq!(rig.call(syncer, Op::Sync), Err(Errno::EIO), "{:?}", file.file);
+        rig.call(syncer, Op::Release).unwrap();
+        let next = rig.open(A, file.file);
+        rig.call(next, Op::Sync).expect("the loss has been reported");
+    }
+}
+
+#[test]
+fn an_fsync_fails_if_a_change_to_the_names_of_its_file_is_lost() {
+    let rename = |from, to| Op::Rename {
+        name: name(from),
+        to_dir: FileId::ROOT.inode,
+        to_name: name(to),
+        mode: RenameMode::Replace,
+    };
+    for case in 0..4 {
+        let mut rig = Rig::new();
+        let mover = process(A, 1001);
+        rig.call(process(A, 1000), create("other")).unwrap();
+        let Ok(Reply::Found(file, _)) = rig.call(mover, create("tmp")) else { panic!() };
+        let syncer = rig.open(A, file);
+        rig.call(syncer, Op::Sync).unwrap();
+        isolate(&mut rig, A);
+        let change = match case {
+            0 => rename("tmp", "new"),
+            1 => rename("other", "tmp"),
+            2 => Op::Link { name: name("new"), target: file.inode },
+            _ => Op::Remove { name: name("tmp"), directory: false },
+        };
+        rig.call(mover, change).unwrap();
+        let sync = rig.begin(syncer, Op::Sync);
+        rig.run(Duration::from_millis(3200));
+        assert_eq!(rig.answer(sync), None, "it waits for the change");
+        rig.heal();
+        let answer = rig.finish(sync);
+        assert_eq!(rig.call(process(B, 998), Op::Lookup(name("new"))), Err(Errno::ENOENT));
+        assert_eq!(answer, Err(Errno::EIO), "case {case}");
+    }
+}
+
+#[test]
+fn an_fsync_by_a_child_fails_if_the_file_that_it_inherited_was_never_made() {
+    let mut rig = Rig::new();
+    rig.create(A);
+    rig.run(SHORT);
+    isolate(&mut rig, A);
+    let child = Open { pid: 999, ..rig.create(A) };
+    rejoin(&mut rig);
+    assert_eq!(rig.call(child, Op::Sync), Err(Errno::EIO));
+}
