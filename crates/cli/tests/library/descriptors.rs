@@ -9,7 +9,7 @@ use std::os::unix::fs::FileExt;
 use std::os::unix::net::UnixStream;
 use std::process::Command;
 use std::sync::atomic::{AtomicI32, AtomicUsize, Ordering::SeqCst};
-use std::thread;
+use std::thread::{self, ScopedJoinHandle};
 
 use rustix::fs::{FlockOperation, OFlags, fcntl_lock, fcntl_setfl, flock, tell};
 use rustix::io::Errno;
@@ -199,6 +199,34 @@ fn more_threads_than_slots_keep_their_order_across_both_ways() {
             }
         });
         assert_lines(&raw_contents(&dir.join("file")), 20, 300);
+    });
+}
+
+#[test]
+fn closing_copies_of_a_descriptor_loses_no_write_of_the_threads_that_use_it() {
+    const WRITERS: u64 = 3;
+    const WRITES: u64 = 60;
+    check_raw(|dir, _| {
+        for round in 0..300 {
+            let path = dir.join(round.to_string());
+            let file = &File::from(raw_open(&path, OFlags::RDWR | OFlags::CREATE));
+            let write = |first| {
+                (0..WRITES).for_each(|it| file.write_all_at(b"x", it * WRITERS + first).unwrap());
+            };
+            thread::scope(|scope| {
+                let writers: Vec<_> =
+                    (0..WRITERS).map(|it| scope.spawn(move || write(it))).collect();
+                for turn in (0..).take_while(|_| !writers.iter().all(ScopedJoinHandle::is_finished))
+                {
+                    let copy = file.try_clone().unwrap();
+                    (turn % 2 == 0).then(|| copy.metadata().unwrap());
+                    drop(copy);
+                    (0..turn % 7 * (1 << (round % 12))).for_each(|_| std::hint::spin_loop());
+                }
+            });
+            file.sync_all().unwrap();
+            assert_eq!(raw_contents(&path), [b'x'; (WRITERS * WRITES) as usize]);
+        }
     });
 }
 

@@ -92,12 +92,13 @@ impl OpenFile<'_> {
     ) -> Served<u64> {
         let (_staged, payload) =
             if len > WRITE_MAX { (Some(self.stage(data, len)?), &[][..]) } else { (None, data) };
-        let reply = self.ask(FileCall::Write { offset, sync }, payload)?;
+        let (reply, open) = self.ask_with_id(FileCall::Write { offset, sync }, payload)?;
         conclude(reply.outcome, |outcome| {
             let Outcome::Written { end, token } = outcome else { return None };
             // The write succeeded, so the file is not fenced. Later writes may be logged until the
             // node revokes that.
-            self.grant().set(self.connection.serial, reply.waiter.published.generation, token);
+            let holder = (self.connection.serial, self.file, open);
+            self.grant().set(holder, reply.waiter.published.generation, token);
             Some(end)
         })
     }
@@ -107,7 +108,7 @@ impl OpenFile<'_> {
         if !sync
             && len <= WRITE_MAX
             && let Some(open) = self.id()
-            && let Some((generation, token)) = self.grant().get(connection.serial)
+            && let Some((generation, token)) = self.grant().get((connection.serial, file, open))
             && let Some(epoch) = connection.control.permit(file.volume, now())
             && connection.log(
                 &Request::Logged { file, open, offset, epoch, token },

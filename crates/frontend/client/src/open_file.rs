@@ -147,15 +147,17 @@ impl OpenFile<'_> {
 
     /// Makes a call, after any probe that the node needs first.
     pub fn ask(&self, call: FileCall, payload: &[IoSlice]) -> Option<Reply<'_>> {
+        self.ask_with_id(call, payload).map(|(reply, _)| reply)
+    }
+
+    /// Also gives the id under which the call was made. Another thread may have changed it since.
+    pub fn ask_with_id(&self, call: FileCall, payload: &[IoSlice]) -> Option<(Reply<'_>, OpenId)> {
         let ask = |open| {
-            self.connection.ask(
-                &Request::File { file: self.file, open, call },
-                payload,
-                self.retry(),
-            )
+            let request = Request::File { file: self.file, open, call };
+            Some((self.connection.ask(&request, payload, self.retry())?, open))
         };
         if let Some(open) = self.id() {
-            let reply = ask(open)?;
+            let (reply, _) = ask(open)?;
             match reply.outcome {
                 Outcome::Unproven => {}
                 Outcome::UnknownLockOwner => {
@@ -163,7 +165,7 @@ impl OpenFile<'_> {
                     self.connection.probe_lock_owner(self.process)?;
                     return ask(open);
                 }
-                _ => return Some(reply),
+                _ => return Some((reply, open)),
             }
         }
         ask(self.register()?)

@@ -205,7 +205,11 @@ impl<'a> MountPath<'a> {
                 return None;
             };
             if let Some(token) = token {
-                lazy.grant.set(connection.serial, reply.waiter.published.generation, token);
+                lazy.grant.set(
+                    (connection.serial, file, open),
+                    reply.waiter.published.generation,
+                    token,
+                );
             }
             Some(Ok(lazy))
         })

@@ -59,10 +59,15 @@ pub struct Entry {
     pub grant: Grant,
 }
 
-/// The node's permission to log writes to a file without waiting.
+/// The node's permission to log writes without waiting. It holds only for the id under which it was
+/// given, since the node revokes it only when that id is closed.
 pub struct Grant {
+    /// Odd while the other fields are being changed. They must never be mixed from two grants.
+    sequence: AtomicU32,
     /// Zero, or the serial number of the connection that it holds for.
     connection: AtomicU32,
+    file: AtomicU64,
+    open: AtomicU64,
     generation: AtomicU64,
     token: AtomicU64,
 }
@@ -97,16 +102,34 @@ fn pause() {
 }
 
 impl Grant {
-    pub fn set(&self, connection: u32, generation: Generation, token: WriteToken) {
-        self.token.store(token.0, Relaxed);
-        self.generation.store(generation.0, Relaxed);
-        self.connection.store(connection, SeqCst);
+    /// Does nothing if another call is setting the grant too.
+    pub fn set(
+        &self,
+        (connection, file, open): (u32, FileId, OpenId),
+        generation: Generation,
+        token: WriteToken,
+    ) {
+        if self.sequence.fetch_or(1, SeqCst) & 1 == 0 {
+            self.connection.store(connection, SeqCst);
+            self.file.store(file.number(), SeqCst);
+            self.open.store(open.0, SeqCst);
+            self.generation.store(generation.0, SeqCst);
+            self.token.store(token.0, SeqCst);
+            self.sequence.fetch_add(1, SeqCst);
+        }
     }
 
-    pub fn get(&self, connection: u32) -> Option<(Generation, WriteToken)> {
-        (self.connection.load(SeqCst) == connection).then(|| {
-            (Generation(self.generation.load(Relaxed)), WriteToken(self.token.load(Relaxed)))
-        })
+    /// The grant, if it was given for this connection, file and id.
+    pub fn get(
+        &self,
+        (connection, file, open): (u32, FileId, OpenId),
+    ) -> Option<(Generation, WriteToken)> {
+        let before = self.sequence.load(SeqCst);
+        let fits = self.connection.load(SeqCst) == connection
+            && self.file.load(SeqCst) == file.number()
+            && self.open.load(SeqCst) == open.0;
+        let grant = (Generation(self.generation.load(SeqCst)), WriteToken(self.token.load(SeqCst)));
+        (fits && before & 1 == 0 && self.sequence.load(SeqCst) == before).then_some(grant)
     }
 }
 
@@ -172,7 +195,6 @@ impl Entry {
     }
 
     pub fn set_real(&self, file: FileId, open: OpenId) {
-        self.grant.connection.store(0, SeqCst);
         self.file.store(file.number(), SeqCst);
         self.open.store(open.0, SeqCst);
     }
@@ -260,7 +282,6 @@ impl Lazy {
         new.is_directory.store(opened.is_directory, Relaxed);
         new.created.store(opened.created, Relaxed);
         new.may_hold_flock.store(false, Relaxed);
-        new.grant.connection.store(0, Relaxed);
         new.references.store(1, SeqCst);
         Some(Self { process, index: index as u32 })
     }

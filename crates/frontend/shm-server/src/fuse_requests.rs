@@ -266,8 +266,23 @@ impl Server {
             LockMode::Unlocked => 0,
         };
         let (process, file) = (call.caller.process, call.file);
+        self.forget_closed(process, handle);
         let open = OpenFile { process, file, handle, access, is_directory: false };
         self.open_files.add_real(probe.open_id(), open).then_some(Reply::Done).ok_or(Errno::ENOLCK)
+    }
+
+    /// Forgets the closed registrations of a descriptor, except those that a logged write may still
+    /// name. A close and a later probe can come in one turn, with no record taken between them.
+    fn forget_closed(&mut self, process: ProcessId, handle: Handle) {
+        let is_taken = |(id, end): &(ChannelId, u64)| {
+            self.channels.get(id).is_none_or(|channel| channel.log.receiver.has_taken(*end))
+        };
+        for open in self.open_files.sharing(handle, process) {
+            let entry = self.open_files.get(process, open).expect("it was just listed");
+            if matches!(&entry.state, State::Closed(ends) if ends.iter().all(is_taken)) {
+                self.open_files.remove(open);
+            }
+        }
     }
 
     /// Revokes a process's access to a descriptor that it has closed. Waiting for the release would
