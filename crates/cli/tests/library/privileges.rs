@@ -1,10 +1,16 @@
 //! A privilege that is dropped behind the library's back is not kept through its channel (R16).
 
+use std::ffi::CString;
 use std::fs::{self, File};
 use std::io::Write;
+use std::os::fd::AsRawFd;
 use std::os::unix::fs::{MetadataExt, chown};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
+use emberfs_harness::Cluster;
+use rustix::mount::{
+    MountFlags, MountPropagationFlags, UnmountFlags, mount, mount_change, unmount,
+};
 use rustix::process::{Gid, Uid, chroot};
 use rustix::thread::{
     CapabilitySet, capabilities, set_capabilities, set_thread_groups, set_thread_res_gid,
@@ -146,5 +152,59 @@ fn a_mount_behind_a_closed_directory_is_out_of_reach() {
             become_nobody();
             assert_eq!(errno(fs::metadata(&path)), libc::EACCES);
         });
+    });
+}
+
+/// A mount of our type that names a real node as its source, as `fusermount3` lets any user make.
+/// Nobody serves it.
+struct ForgedMount(PathBuf);
+
+impl ForgedMount {
+    fn new(cluster: &Cluster, owner: u32) -> Self {
+        let config = emberfs_daemon::Config::load(&cluster.node_dir(1).join("config.toml"));
+        let point = cluster.dir().join(format!("home-{owner}"));
+        fs::create_dir(&point).unwrap();
+        let device = File::options().read(true).write(true).open("/dev/fuse").unwrap();
+        let fd = device.as_raw_fd();
+        let data = CString::new(format!("fd={fd},rootmode=40000,user_id={owner},group_id={owner}"));
+        let (source, flags) = (config.unwrap().runtime_dir(), MountFlags::NOSUID);
+        mount(source, &point, "fuse.emberfs", flags, &*data.unwrap()).unwrap();
+        Self(point)
+    }
+}
+
+impl Drop for ForgedMount {
+    fn drop(&mut self) {
+        _ = unmount(&self.0, UnmountFlags::DETACH | UnmountFlags::NOFOLLOW);
+    }
+}
+
+#[test]
+fn a_mount_that_only_names_a_node_does_not_lead_to_that_node_s_files() {
+    check_alone(|cluster| {
+        if !is_root() {
+            return;
+        }
+        let inbox = cluster.mount(1).join("inbox");
+        fs::write(&inbox, "mail").unwrap();
+        // Root seems to own a mount that was made in a user namespace.
+        for owner in [ALICE, 0] {
+            in_child(|| {
+                assert_eq!(unsafe { libc::unshare(libc::CLONE_NEWNS) }, 0);
+                let private = MountPropagationFlags::PRIVATE | MountPropagationFlags::REC;
+                mount_change("/", private).unwrap();
+                let forged = ForgedMount::new(cluster, owner);
+                in_child(|| {
+                    // A delivery agent looks at a home as its user, and then goes on as root.
+                    for uid in [0, owner, 0] {
+                        switch_to(uid);
+                        fs::metadata(&inbox).unwrap();
+                        assert!(fs::metadata(forged.0.join("inbox")).is_err());
+                    }
+                    assert!(fs::remove_file(forged.0.join("inbox")).is_err());
+                });
+            });
+        }
+        assert_eq!(raw_contents(&inbox), b"mail");
     });
 }

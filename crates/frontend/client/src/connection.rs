@@ -94,6 +94,8 @@ pub struct Connection {
     pub key: ChannelKey,
     /// The node's name for the channel.
     pub channel: u32,
+    /// The user who runs the node.
+    owner: u32,
     fail_stop: bool,
     socket: LibrarySocket,
     /// Without one, the node takes no call on a path.
@@ -159,7 +161,7 @@ impl Process {
             self.reconnect(key)?;
             guard = read()?;
         }
-        act(guard.as_ref().filter(|connection| connection.key == key)?)
+        act(guard.as_ref().filter(|it| it.key == key && is_trusted(it.owner))?)
     }
 
     /// Makes one of the program's calls over a connection, and counts it.
@@ -203,8 +205,9 @@ impl Process {
             }
         }
         close_socket(&SOCKETS[key.index()]);
-        let path = self.mounts.socket(key.mount, key.shard);
-        *connection = path.and_then(|path| Connection::connect(key, path.as_bytes()));
+        let node = self.mounts.socket(key.mount, key.shard).zip(self.mounts.owner(key.mount));
+        *connection =
+            node.and_then(|(path, owner)| Connection::connect(key, path.as_bytes(), owner));
         if connection.is_none() {
             slot.retry_at.store((now() + RETRY_AFTER).0, Relaxed);
         }
@@ -214,24 +217,28 @@ impl Process {
 }
 
 impl Connection {
-    fn connect(key: ChannelKey, path: &[u8]) -> Option<Self> {
+    /// Connects to the node at `path`, if that is the node of a mount that `owner` has made.
+    fn connect(key: ChannelKey, path: &[u8], owner: u32) -> Option<Self> {
+        is_trusted(owner).then_some(())?;
         let flags = SocketFlags::CLOEXEC | SocketFlags::NONBLOCK;
         let socket = move_to_high_number(
             socket_with(AddressFamily::UNIX, SocketType::STREAM, flags, None).ok()?,
         )?;
         let before = now();
         connect(&socket, &SocketAddrUnix::new(path).ok()?).ok()?;
-        // Trust only a node that runs as root or as this user. Any user can make a mount, and could
-        // then crash this process by truncating its log.
+        // A mount can name any node as its source, so the node must prove that the mount is its own.
         let node = sys::preserving_errno(|| fd_passing::peer(socket.as_fd())).ok()?;
-        (node.uid == 0 || node.uid == geteuid().as_raw()).then_some(())?;
+        (node.uid == owner).then_some(())?;
         retry_on_intr(|| poll(&mut [PollFd::new(&socket, PollFlags::IN)], Some(&HANDSHAKE_MAX)))
             .ok()?;
         let (handshake, log, control) = Handshake::receive(socket.as_fd())?;
         (before..=now()).contains(&handshake.now).then_some(())?;
+        let control = ControlView::map(control.as_fd()).ok()?;
+        control.device().is_none_or(|device| device == key.mount.device).then_some(())?;
         Some(Self {
             sender: Sender::map(log.as_fd()).ok()?,
-            control: ControlView::map(control.as_fd()).ok()?,
+            control,
+            owner,
             cache: ProcessCache::new()?,
             serial: SERIAL.fetch_add(1, Relaxed),
             key,
@@ -385,6 +392,12 @@ impl Connection {
             }
         }
     }
+}
+
+/// Whether the process may rely on a node that this user runs. Such a node could give false answers,
+/// or crash the process by truncating its log. The effective user can change between two calls.
+fn is_trusted(owner: u32) -> bool {
+    owner == 0 || owner == geteuid().as_raw()
 }
 
 fn close_socket(kept: &AtomicU64) {

@@ -63,6 +63,8 @@ pub struct MountId {
 
 struct Mount {
     device: u64,
+    /// The user who made it.
+    owner: u32,
     /// `None` if it is no longer listed, as after a `chroot`. Its open files still work.
     socket: Option<ShortPath<107>>,
     /// Where all of it appears, if anywhere.
@@ -169,6 +171,11 @@ impl Mounts {
         ShortPath::collect(first.as_bytes().iter().copied().chain(shard.suffix().bytes()))
     }
 
+    /// The user who made a mount. Any user can make one, and name any node as its source.
+    pub fn owner(&self, id: MountId) -> Option<u32> {
+        self.read(id, |mount| Some(mount.owner))
+    }
+
     /// Where the whole mount appears.
     pub fn point(&self, id: MountId) -> Option<ShortPath<255>> {
         self.read(id, |mount| mount.point)
@@ -242,11 +249,13 @@ impl Mounts {
         }
         let Ok(file) = file else { return true };
         let _ = mount_table::read(file.as_fd(), |line| {
-            let Some(node) = line.node else { return ControlFlow::Continue(()) };
+            let Some((node, owner)) = line.node.zip(line.owner) else {
+                return ControlFlow::Continue(());
+            };
             let socket = ShortPath::collect(node.bytes().chain(*b"/").chain(SOCKET.bytes()));
             let point =
                 ShortPath::collect(line.point.bytes()).filter(|_| line.is_whole() && line.plain);
-            table.add(Mount { device: line.device, socket, point }, wanted);
+            table.add(Mount { device: line.device, owner, socket, point }, wanted);
             ControlFlow::Continue(())
         });
         if table.vacancy().is_none() {

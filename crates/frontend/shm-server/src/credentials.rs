@@ -56,7 +56,7 @@ const ROOT_CAPABILITIES: CapabilitySet = CapabilitySet::DAC_OVERRIDE
 /// budgets.
 pub struct Host {
     /// The `st_dev` of the mount. Its name would not do: anyone can give a mount any name.
-    device: u64,
+    pub device: u64,
     user_namespace: Option<FileLocation>,
     /// Holds the namespace open, so that the kernel does not recreate its inode for every `statx`.
     _held: Option<OwnedFd>,

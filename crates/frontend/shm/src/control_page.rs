@@ -2,7 +2,7 @@
 //! the processes from changing it.
 //!
 //! ```text
-//!    0 │ asleep 4 │ spin 4 │ processor 4 │ busy_poll 4 │
+//!    0 │ asleep 4 │ spin 4 │ processor 4 │ busy_poll 4 │ device 8 │
 //!   64 │ heartbeat 8 │
 //!  128 │ a robust mutex that the daemon holds for as long as it lives │
 //! 4096 │ 1024 × permit: volume 8, epoch 8, until 8, spare 8
@@ -30,6 +30,7 @@ const ASLEEP: usize = 0;
 const SPIN: usize = 4;
 const PROCESSOR: usize = 8;
 const BUSY_POLL: usize = 12;
+const DEVICE: usize = 16;
 const HEARTBEAT: usize = 64;
 const LIVENESS: usize = 128;
 const PERMITS_START: usize = 4096;
@@ -81,6 +82,11 @@ impl ControlPage {
     /// The generation counters, with a secret key that decides which stands for what.
     pub fn generations(&self, key: &[u8; 16]) -> Generations {
         Generations::new(Arc::new(Counters(self.memory.clone())), key)
+    }
+
+    /// Shows the `st_dev` of the node's mount.
+    pub fn set_device(&self, device: u64) {
+        self.memory.u64(DEVICE).store(device, SeqCst);
     }
 
     /// Tells waiters how long to poll before they sleep.
@@ -159,6 +165,11 @@ impl ControlView {
             .then_some(Epoch(before.1))
     }
 
+    /// The `st_dev` of the node's mount. A daemon of release 0.2 does not show it.
+    pub fn device(&self) -> Option<u64> {
+        Some(self.0.u64(DEVICE).load(SeqCst)).filter(|&device| device != 0)
+    }
+
     /// The generation counters.
     pub fn generations(&self) -> &[AtomicU64] {
         self.0.u64s(COUNTERS_START, COUNTERS)
@@ -213,7 +224,10 @@ fn golden() {
         COUNTERS_START,
         BYTES,
     ];
-    emberfs_golden::Golden::new("control-page").text("offsets", &format!("{offsets:?}")).check();
+    emberfs_golden::Golden::new("control-page")
+        .text("offsets", &format!("{offsets:?}"))
+        .text("device", &DEVICE.to_string())
+        .check();
 }
 
 #[cfg(test)]
