@@ -199,3 +199,41 @@ fn commit_with_and_without_a_collector() {
         );
     });
 }
+
+/// After a failed flush the kernel calls the pages clean, although the disk lacks them. Changing a loop
+/// device's image behind its file system has the same effect.
+#[test]
+fn a_record_that_is_only_in_the_page_cache_is_not_recovered() {
+    if !rustix::process::geteuid().is_root() {
+        return;
+    }
+    let dir = tempfile::tempdir().unwrap();
+    let (image, disk) = (dir.path().join("image"), dir.path().join("disk"));
+    let test = || {
+        mount_privately(&image, &disk);
+        let options =
+            Options { size: Options::SIZE_MIN, method: FlushMethod::Msync, ..Options::default() };
+        let (mut journal, _) = FileJournal::open(&disk, options).unwrap();
+        commit(&mut journal, 1);
+        let before = std::fs::read(&image).unwrap();
+        commit(&mut journal, 2);
+        drop(journal);
+        let backing = std::fs::File::options().write(true).open(&image).unwrap();
+        std::os::unix::fs::FileExt::write_all_at(&backing, &before, 0).unwrap();
+
+        let (_, recovery) = FileJournal::open(&disk, options).unwrap();
+        assert_eq!(records(&recovery).len(), 1);
+    };
+    std::thread::scope(|scope| scope.spawn(test).join().unwrap());
+}
+
+/// Makes ext4 in `image`, and mounts it in a namespace that ends with this thread.
+#[allow(unsafe_code)]
+fn mount_privately(image: &Path, on: &Path) {
+    // SAFETY: the thread goes on sharing its descriptors.
+    assert_eq!(unsafe { libc::unshare(libc::CLONE_NEWNS) }, 0);
+    let script = r#"mount --make-rprivate / && truncate -s 48M "$0" && mkdir "$1" &&
+        mkfs.ext4 -qF -b4096 -E lazy_itable_init=0,lazy_journal_init=0 "$0" && mount -o loop "$0" "$1""#;
+    let made = std::process::Command::new("sh").args(["-c", script]).args([image, on]).status();
+    assert!(made.unwrap().success());
+}
