@@ -58,7 +58,7 @@ pub struct Inbox<T> {
     waker: Waker,
 }
 
-fn channel<T>() -> io::Result<(Mailbox<T>, Inbox<T>)> {
+pub fn channel<T>() -> io::Result<(Mailbox<T>, Inbox<T>)> {
     let ((sender, receiver), waker) = (unbounded(), Waker::new()?);
     let is_asleep = Arc::<AtomicBool>::default();
     let mailbox = Mailbox { queue: sender, is_asleep: is_asleep.clone(), waker: waker.clone() };

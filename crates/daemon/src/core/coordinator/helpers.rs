@@ -3,6 +3,7 @@
 
 use std::net::ToSocketAddrs;
 use std::path::Path;
+use std::sync::mpsc::RecvTimeoutError::Timeout;
 use std::sync::mpsc::{self, SyncSender};
 use std::time::Duration;
 use std::{io, thread};
@@ -93,11 +94,50 @@ fn serve(mut server: Server, coordinator: &Mailbox<Notice>) {
             // a commit or the map is set aside, and holds up no other.
             let limit = match request {
                 Request::VolumeAdmin(..) => Duration::ZERO,
-                Request::Locate(_) if coordinator.is_empty() => LOCATE_WAIT,
+                Request::Locate(_) => LOCATE_WAIT,
                 _ => Duration::MAX,
             };
+            let is_open_to_all = matches!(request, Request::Locate(_));
             coordinator.post(Notice::Admin(request, reply));
-            outcome.recv_timeout(limit).map_or_else(|_| Progress::Begun(outcome), Progress::Done)
+            loop {
+                match outcome.recv_timeout(limit) {
+                    Ok(outcome) => return Progress::Done(outcome),
+                    // The coordinator may not have taken it yet.
+                    Err(Timeout) if is_open_to_all && !coordinator.is_empty() => {}
+                    Err(_) => return Progress::Begun(outcome),
+                }
+            }
+        });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::core::mailbox::channel;
+
+    #[test]
+    fn a_path_that_waits_for_the_map_holds_up_nobody_though_the_coordinator_was_busy() {
+        let dir = tempfile::tempdir().unwrap();
+        let (coordinator, inbox) = channel().unwrap();
+        coordinator.post(Notice::LookUp(NodeId(1), String::new()));
+        serve_admin_socket(dir.path(), coordinator).unwrap();
+        admin::tell_at(dir.path(), &Request::Locate("/".into())).unwrap();
+        thread::sleep(Duration::from_millis(100));
+
+        thread::scope(|scope| {
+            let probe = scope.spawn(|| admin::ask_at(dir.path(), &Request::Status));
+            let mut waiting_for_the_map = Vec::new();
+            while !probe.is_finished() {
+                for notice in inbox.take() {
+                    match notice {
+                        Notice::Admin(Request::Status, reply) => _ = reply.send(Ok(Response::Done)),
+                        other => waiting_for_the_map.push(other),
+                    }
+                }
+                thread::sleep(Duration::from_millis(1));
+            }
+            assert!(probe.join().unwrap().is_ok());
         });
     }
 }
