@@ -18,6 +18,8 @@ pub const CHECK_EVERY: Duration = Duration::from_millis(5);
 const GRACE_PERIOD: Duration = Duration::from_millis(100);
 /// How long processes have to release their locks. Those that ask for a lock meanwhile must wait.
 const LOCK_TIMEOUT: Duration = Duration::from_secs(1);
+/// How often handovers are ordered again, since a volume that is changing its copies refuses one.
+const HANDOVER_RETRY: Duration = Duration::from_millis(200);
 const TIMEOUT: Duration = Duration::from_secs(2);
 
 pub struct Stopping {
@@ -26,6 +28,7 @@ pub struct Stopping {
     /// When the present phase began.
     began: Instant,
     last_busy: Instant,
+    last_ordered: Instant,
     /// Volumes that their successors have yet to claim, or `None` while the node waits for locks.
     leaving: Option<Vec<VolumeId>>,
 }
@@ -34,7 +37,7 @@ impl Stopping {
     pub(in crate::core) fn begin(common: &Common) -> Self {
         tracing::info!("stopping");
         common.mailboxes.ask_all(Shard::begin_stopping);
-        Self { since: now(), began: now(), last_busy: now(), leaving: None }
+        Self { since: now(), began: now(), last_busy: now(), last_ordered: now(), leaving: None }
     }
 
     pub(in crate::core) fn has_finished(&mut self, me: NodeId, common: &Common) -> bool {
@@ -48,6 +51,7 @@ impl Stopping {
                     shard.engine().hand_over_all()
                 });
                 (self.began, self.last_busy, self.leaving) = (now(), now(), Some(leaving.concat()));
+                self.last_ordered = now();
             }
             return false;
         };
@@ -56,6 +60,10 @@ impl Stopping {
                 mailboxes.ask(ShardId::of(volume), move |it| it.engine().placement(volume));
             placement.is_some_and(|placement| placement.primary == me)
         });
+        if !leaving.is_empty() && now() - self.last_ordered >= HANDOVER_RETRY {
+            self.last_ordered = now();
+            mailboxes.ask_all(|shard| shard.engine().hand_over_all());
+        }
         let settled = mailboxes.ask_all(|it| it.engine().is_settled() && it.library().is_settled());
         let now = now();
         if settled.contains(&false) || mount.session().owes_answers() || !leaving.is_empty() {
