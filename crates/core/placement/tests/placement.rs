@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use emberfs_placement::{Fleet, Order, Planner, Step, rebalance};
-use emberfs_replication::{ReplicaStatus, RoleName, VolumeStatus};
+use emberfs_replication::{ReplicaStatus, RoleName, VolumeStatus, WaitingFor};
 use emberfs_types::{Instant, Member, MemberState, NodeId, Placement, VolumeId};
 
 const GRACE: Duration = Duration::from_mins(10);
@@ -170,5 +170,19 @@ fn a_replica_on_a_full_or_slow_disk_is_replaced_like_an_unreachable_one() {
         copies[0].replicas[0].slow = false;
         assert_eq!(planner.decide(Instant(0) + GRACE / 2, &fleet, &copies), []);
         assert_eq!(replacement(&planner.decide(Instant(0) + GRACE, &fleet, &copies)).1, 3);
+    }
+}
+
+#[test]
+fn a_volume_without_a_quorum_holds_up_no_other_rebuild() {
+    for joining in [None, Some(NodeId(8))] {
+        let fleet = Fleet::new(&members(8, 2));
+        let mut planner = Planner::new(NodeId(1), GRACE);
+        let mut copies = [led(0, [-3, -5]), led(1, [-3, 7])];
+        (copies[0].waiting_for, copies[0].joining) = (Some(WaitingFor::Quorum), joining);
+        assert_eq!(planner.decide(Instant(0), &fleet, &copies), []);
+        let (volume, leaving, _) =
+            replacement(&planner.decide(Instant(0) + GRACE, &fleet, &copies));
+        assert_eq!((volume, leaving), (1, 3));
     }
 }
