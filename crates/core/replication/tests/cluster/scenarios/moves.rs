@@ -226,3 +226,15 @@ fn copies_that_have_left_do_not_pin_a_journal_that_they_fill() {
     world.run(ms(5000));
     assert!(fill(&mut world) == 0.0);
 }
+
+#[test]
+fn a_new_copy_catches_up_with_writers_that_are_faster_than_its_first_import() {
+    let mut world = running();
+    // A chunk of 16 records then takes 125 ms at the limit for new copies, and 25 are written meanwhile.
+    world.node(A).disk.store.padding = 4 << 20;
+    world.node(B).disk.store.padding = 4 << 20;
+    world.run(ms(3000));
+    world.crash(C);
+    world.act(A, |core, now| core.replace_copy(now, V, C, D)).unwrap().unwrap();
+    world.run_until(ms(30_000), |world| world.map[&V].copies == [A, B, D]).expect("a new copy");
+}
