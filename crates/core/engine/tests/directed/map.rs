@@ -61,3 +61,15 @@ fn a_primary_is_found_although_a_restored_map_has_named_another_for_its_epoch() 
     rig.tell(D, Placement { primary: B, ..rig.entry() });
     rig.call(TOP, Op::GetAttr).unwrap();
 }
+
+#[test]
+fn a_node_that_has_seen_a_claim_which_a_restored_map_has_forgotten_is_served_again() {
+    let mut rig = Rig::with_map_known_to(&[A, B, C]);
+    let entry = rig.entry();
+    rig.tell(D, Placement { epoch: entry.epoch.next(), primary: B, ..entry });
+    let mut is_served = || {
+        rig.run(Duration::from_secs(1));
+        rig.call(TOP, Op::GetAttr).is_ok()
+    };
+    assert!((0..10).any(|_| is_served()), "the primary ignores the node");
+}
