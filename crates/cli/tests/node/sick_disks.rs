@@ -238,3 +238,26 @@ fn a_write_lease_from_before_the_disks_filled_is_recalled() {
     let refusal = wait_for("a write to fail", || write().err()).unwrap();
     assert_eq!(refusal.raw_os_error(), Some(libc::ENOSPC));
 }
+
+#[test]
+#[should_panic(expected = "the node does not start")]
+fn known_bug_a_node_with_a_damaged_journal_starts_on_a_full_disk() {
+    let cluster = small_cluster().start().unwrap();
+    let disk = OwnDisk::give_to(&cluster, 3);
+    cluster.slow_digestion(3, 0).unwrap();
+    let path = disk.0.join("log/journal");
+    let [first, ..] = [b"first mail", b"other mail", b"third mail"].map(|mail| {
+        deliver(&cluster.mount(3).join("inbox"), mail).unwrap();
+        let find = || fs::read(&path).unwrap().windows(mail.len()).position(|it| it == mail);
+        wait_for("the mail to reach the journal", find).unwrap()
+    });
+    cluster.kill(3).unwrap();
+    let journal = File::options().write(true).open(&path).unwrap();
+    std::os::unix::fs::FileExt::write_all_at(&journal, b"?", first as u64).unwrap();
+    disk.fill();
+    _ = cluster.start(3);
+    let log = || fs::read_to_string(cluster.node_dir(3).join("log")).unwrap();
+    let has_failed = || log().contains("cannot open the journal");
+    wait_for("an outcome", || (has_failed() || cluster.status(3).is_ok()).then_some(())).unwrap();
+    assert!(!has_failed(), "the node does not start");
+}

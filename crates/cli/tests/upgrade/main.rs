@@ -183,3 +183,28 @@ fn no_write_fails_in_a_reload_while_another_node_truncates_its_file() {
         reloaded.unwrap();
     });
 }
+
+#[test]
+#[should_panic(expected = "the reload fenced the holder")]
+fn known_bug_a_process_keeps_its_lock_through_a_reload() {
+    let cluster = Cluster::builder(EMBERFS).options(SIZES).start().unwrap();
+    let locked = fs::File::create(cluster.mount(2).join("locked")).unwrap();
+    locked.lock().unwrap();
+    reload(&cluster, &[2]);
+    let saved = locked.write_all_at(b"mail", 0).and_then(|()| locked.sync_all());
+    assert!(saved.is_ok(), "the reload fenced the holder");
+}
+
+#[test]
+#[should_panic(expected = "its own status does not say why")]
+fn known_bug_a_node_that_is_refused_for_its_release_says_so() {
+    let (builds, cluster) = start();
+    builds.install_other().unwrap();
+    reload(&cluster, &[1, 2]);
+    cluster.emberfs(&[&"finalize", &cluster.mount(1), &"--without", &"3"]).unwrap();
+    wait_for_log(&cluster, 3, &format!("the cluster is at protocol version {NEXT}"));
+    let status = cluster.command().arg("status").arg(cluster.mount(3)).output().unwrap();
+    let screen = String::from_utf8(status.stdout).unwrap();
+    let problems = screen.split("\n\n").next().unwrap();
+    assert!(problems.contains("protocol version"), "its own status does not say why: {screen}");
+}

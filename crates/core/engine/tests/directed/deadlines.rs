@@ -280,3 +280,15 @@ fn prompt_calls_do_not_keep_an_ended_stall_on_record_for_the_next_daemon() {
     }
     assert_eq!(rig.waiting_since(D), None);
 }
+
+#[test]
+#[should_panic(expected = "the takeover failed a call")]
+fn known_bug_a_call_that_was_already_slow_outlasts_a_takeover() {
+    let mut rig = Rig::new();
+    let open = rig.create(D);
+    rig.lose(|_, _, message| message.contains("CallRequest"));
+    let call = rig.begin_mounted(open, durable());
+    rig.run(Duration::from_millis(1200));
+    rig.lose(|from, to, _| from == A || to == A);
+    assert!(rig.finish(call).is_ok(), "the takeover failed a call");
+}

@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use emberfs_types::{Errno, FileId, Name, Op, Reply};
+use emberfs_types::{Block, Errno, FileId, Name, Op, Reply};
 
-use crate::rig::{A, D, Open, Rig, create, write};
+use crate::rig::{A, B, C, D, Open, Rig, create, write};
 
 const MOMENT: Duration = Duration::from_millis(100);
 const READ: Op = Op::Read { offset: 0, len: 99 };
@@ -74,4 +74,50 @@ fn a_primary_that_cannot_read_its_disk_is_replaced_by_one_that_must_fetch_its_me
     assert!(answer == Err(Errno::EIO) || answer == Ok(Reply::Data("old".into())));
     rig.run(Duration::from_secs(5));
     assert_eq!(rig.call(open, READ), Ok(Reply::Data("old".into())));
+}
+
+#[test]
+#[should_panic(expected = "the read waited")]
+fn known_bug_a_shared_area_that_hung_while_it_was_idle_delays_no_call() {
+    let (mut rig, open) = cold_file(0);
+    rig.run(Duration::from_secs(30));
+    let began = rig.now();
+    _ = rig.call(open, READ);
+    assert!(rig.now() - began < Duration::from_secs(1), "the read waited for the hung disk");
+}
+
+#[test]
+#[should_panic(expected = "one hung disk failed a call")]
+fn known_bug_a_primary_whose_reads_hang_under_a_leased_write_fails_no_call() {
+    let (mut rig, open) = cold_file(8 << 10);
+    rig.unreadable.clear();
+    let far = rig.open(D, open.file);
+    for _ in 0..3 {
+        rig.call(far, write("far")).unwrap();
+        rig.run(MOMENT);
+    }
+    // These push the file out of the primary's cache.
+    for _ in 0..400 {
+        rig.create(A);
+    }
+    rig.run(MOMENT);
+    rig.unreadable = vec![A];
+    rig.call(far, write("new")).expect("it has a write lease");
+    let read = rig.call(open, READ);
+    assert!(read.is_ok() && rig.call(far, Op::Sync).is_ok(), "one hung disk failed a call");
+}
+
+#[test]
+#[should_panic(expected = "the volume was not handed over")]
+fn known_bug_a_node_that_stops_hands_over_to_the_sound_replica() {
+    let mut rig = Rig::new();
+    let open = rig.create(A);
+    rig.call(open, write("old")).unwrap();
+    rig.run(Duration::from_secs(1));
+    rig.backlogged = vec![C];
+    rig.report_damage(C, Block { inode: open.file.inode, start: 0, end: 3 });
+    rig.run(MOMENT);
+    rig.begin_stopping(A);
+    rig.run(Duration::from_secs(1));
+    assert_eq!(rig.entry().primary, B, "the volume was not handed over");
 }

@@ -445,3 +445,26 @@ fn a_learner_repairs_its_damage_before_it_replaces_a_sound_replica() {
     world.run_until(ms(10_000), |world| world.map[&V].copies == [A, B, D]).unwrap();
     expect_identical_copies(&mut world);
 }
+
+#[test]
+#[should_panic(expected = "is damaged")]
+fn known_bug_a_replica_that_was_replaced_while_it_was_down_is_asked_for_a_lost_block() {
+    let mut world = with_last_sound_copy_in_a_log(false);
+    world.act(A, |core, now| core.replace_copy(now, V, C, D)).unwrap().unwrap();
+    world.run_until(ms(10_000), |world| world.map[&V].copies == [A, B, D]).unwrap();
+    world.start(C);
+    world.run(ms(60_000));
+    expect_identical_copies(&mut world);
+}
+
+#[test]
+#[should_panic(expected = "a primary in time")]
+fn known_bug_a_heavily_damaged_primary_hands_over_although_it_is_replacing_a_copy() {
+    let mut world = running();
+    world.node(D).job_time = ms(1000);
+    world.act(A, |core, now| core.replace_copy(now, V, C, D)).unwrap().unwrap();
+    world.node(A).job_time = ms(200);
+    world.node(A).disk.store.now.get_mut(&V).unwrap().damaged.extend((1..2000).map(InodeId));
+    world.scrub(A);
+    expect_primary(&mut world, &[B, C], ms(150));
+}
