@@ -9,6 +9,7 @@
 mod cache;
 mod corners;
 mod descriptors;
+mod exits;
 mod faults;
 mod greedy;
 mod hostile;

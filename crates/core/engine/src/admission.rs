@@ -122,6 +122,11 @@ impl Admission {
     /// learns of the exit.
     pub fn handle_exit(&mut self, process: ProcessId) {
         self.paid.remove(&process);
+        self.admit_process(process);
+    }
+
+    /// Admits the held writes of a process.
+    pub fn admit_process(&mut self, process: ProcessId) {
         self.admit_all(|held| held.caller.process == process);
     }
 

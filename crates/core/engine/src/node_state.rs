@@ -1,8 +1,8 @@
 //! What the engines of one node have in common, besides its journal and its shared area.
 //!
-//! Volumes share no order (R2), so an engine needs nothing from another to decide a call. What is
-//! here are budgets, the debts of paced writers, and the record of stalls, which follows a system call
-//! from volume to volume.
+//! Volumes share no order (R2), so an engine needs little from another to decide a call. What is
+//! here are budgets, the debts of paced writers, the record of stalls, which follows a system call
+//! from volume to volume, and the pending changes, for which a lock in any volume may have to wait.
 
 use std::sync::Arc;
 
@@ -10,6 +10,7 @@ use emberfs_fs::Cache;
 use emberfs_replication::NodeTotals;
 use emberfs_types::{Instant, RecoveryTable};
 
+use crate::pending_changes::PendingChanges;
 use crate::primary::pacing::Pacer;
 use crate::stalls::Stalls;
 use crate::writers::FreeSlots;
@@ -19,6 +20,7 @@ pub struct NodeState {
     pub(crate) cache: Cache,
     pub(crate) free_slots: FreeSlots,
     pub(crate) pacer: Pacer,
+    pub(crate) pending_changes: PendingChanges,
     pub(crate) stalls: Stalls,
     pub(crate) totals: Arc<NodeTotals>,
 }
@@ -31,6 +33,7 @@ impl NodeState {
             cache: Cache::new(cache_bytes / 2),
             free_slots: FreeSlots::of(recovery_table),
             pacer: Pacer::default(),
+            pending_changes: PendingChanges::default(),
             stalls: Stalls::default(),
             totals: Arc::default(),
         }

@@ -83,6 +83,9 @@ impl Server {
             // The engine has already handled the process's exit, and would never free the state of
             // a further call.
             _ if exited => Conclusion::Outcome(Outcome::Declined),
+            Progress::Ask(call) if self.channel(id).declines(slot, &call.op) => {
+                Conclusion::Outcome(Outcome::Declined)
+            }
             // A search through a huge directory must not keep the shard from other calls.
             Progress::Ask(call) if matches!(call.op, Op::List { .. }) => {
                 return self.next_turn.push((Awaited::Path(id, slot, job), call));

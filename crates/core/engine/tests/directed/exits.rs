@@ -3,9 +3,15 @@
 
 use std::time::Duration;
 
-use emberfs_types::{NodeId, Op, Reply};
+use emberfs_types::{
+    CallId, Errno, FileId, Handle, Lock, LockMode, LockOwner, Name, NodeId, Op, RenameMode, Reply,
+};
 
-use crate::rig::{A, B, Open, Rig, append};
+use crate::rig::{A, B, C, D, Open, Rig, append, create};
+
+const LOCK_FILE: &str = "dovecot-uidlist.lock";
+const MOMENT: Duration = Duration::from_millis(20);
+const SECOND: Duration = Duration::from_secs(1);
 
 fn isolate(rig: &mut Rig, node: NodeId) {
     rig.lose(move |from, to, _| from == node || to == node);
@@ -50,4 +56,288 @@ fn a_write_that_was_logged_after_a_lost_one_is_not_made_when_its_process_exits()
     rig.exit(writer);
     rig.heal();
     assert_eq!(contents(&mut rig, other), "other ");
+}
+
+fn name(text: &str) -> Name {
+    Name::new(text.as_bytes()).unwrap()
+}
+
+fn set(owner: LockOwner, mode: LockMode, wait: bool) -> Op {
+    Op::Lock { lock: Lock { owner, mode, start: 0, end: Lock::END, pid: 0 }, wait }
+}
+
+fn lock(owner: u64, wait: bool) -> Op {
+    set(LockOwner::Range(owner), LockMode::Exclusive, wait)
+}
+
+fn unlock(owner: u64) -> Op {
+    set(LockOwner::Range(owner), LockMode::Unlocked, false)
+}
+
+/// What the kernel sends when a process closes a descriptor, as it does for one that is killed.
+fn close(rig: &mut Rig, open: Open, owner: u64) -> CallId {
+    rig.begin_mounted(open, unlock(owner))
+}
+
+/// A process that has nothing open, and makes calls on the top directory.
+fn process(node: NodeId, pid: u32) -> Open {
+    Open { node, pid, file: FileId::ROOT, handle: Handle(pid.into()) }
+}
+
+/// Begins an append on `D` by the process of `by`, which stays on its way until the rig is healed.
+fn begin_delayed_append(rig: &mut Rig, by: Open) -> (Open, CallId) {
+    let writer = Open { pid: by.pid, ..rig.create(D) };
+    rig.lose(|_, _, message| message.contains("late"));
+    (writer, rig.begin(writer, append("late")))
+}
+
+/// A holder on `D` with owner 1, and the wait of the next on `B`.
+fn holder_and_next(rig: &mut Rig) -> (Open, CallId) {
+    let holder = rig.create(D);
+    rig.call(holder, lock(1, false)).unwrap();
+    let next = rig.open(B, holder.file);
+    (holder, rig.begin(next, lock(2, true)))
+}
+
+#[track_caller]
+fn assert_still_waiting(rig: &mut Rig, wait: CallId, span: Duration) {
+    rig.run(span);
+    assert_eq!(rig.answer(wait), None, "the lock has passed while a change is in doubt");
+}
+
+#[test]
+fn a_killed_holders_rename_is_made_before_its_lock_passes() {
+    let mut rig = Rig::new();
+    let (holder, next) = holder_and_next(&mut rig);
+    let top = process(D, holder.pid);
+    rig.call(Open { handle: Handle(1000), ..top }, create("new")).unwrap();
+    rig.lose(|_, _, message| message.contains("Rename"));
+    let (to_dir, mode) = (FileId::ROOT.inode, RenameMode::Replace);
+    rig.begin(top, Op::Rename { name: name("new"), to_dir, to_name: name("list"), mode });
+    rig.begin(holder, Op::Release);
+    rig.exit(holder);
+    assert_still_waiting(&mut rig, next, SECOND);
+    rig.heal();
+    rig.finish(next).unwrap();
+    rig.call(process(B, 1001), Op::Lookup(name("list"))).unwrap();
+}
+
+#[test]
+fn a_killed_holders_lock_file_stays_until_its_write_is_made() {
+    let mut rig = Rig::new();
+    let (holder, rival) = (process(D, 1000), process(B, 1001));
+    rig.call(holder, create(LOCK_FILE)).unwrap();
+    let (_, write) = begin_delayed_append(&mut rig, holder);
+    rig.exit(holder);
+    // Dovecot removes a lock file whose holder, on the same machine, is dead.
+    let breaking =
+        rig.begin(process(D, 1002), Op::Remove { name: name(LOCK_FILE), directory: false });
+    assert_still_waiting(&mut rig, breaking, SECOND);
+    rig.call(rival, Op::Lookup(name(LOCK_FILE))).expect("the lock file is still there");
+    rig.heal();
+    rig.finish(write).unwrap();
+    rig.run(SECOND);
+    assert_eq!(rig.call(rival, Op::Lookup(name(LOCK_FILE))), Err(Errno::ENOENT));
+}
+
+/// As in the shell's `( flock 9; ... ) 9>lock`. The node hears of the exit after the release.
+#[test]
+fn an_inherited_flock_outlasts_the_write_of_a_sharer_that_is_killed() {
+    let mut rig = Rig::new();
+    let flock = |by: Open, wait| set(LockOwner::Flock(by.handle), LockMode::Exclusive, wait);
+    let taker = rig.create(D);
+    rig.call(taker, flock(taker, false)).unwrap();
+    rig.exit(taker);
+    let (sharer, next) = (Open { pid: 1000, ..taker }, rig.open(B, taker.file));
+    let next = rig.begin(next, flock(next, true));
+    rig.use_library(sharer);
+    begin_delayed_append(&mut rig, sharer);
+    let closing = close(&mut rig, sharer, 1);
+    rig.finish(closing).unwrap();
+    rig.begin_mounted(Open { pid: 0, ..taker }, Op::Release);
+    assert_still_waiting(&mut rig, next, SECOND);
+    rig.heal();
+    rig.finish(next).unwrap();
+}
+
+#[test]
+fn a_parents_lock_outlasts_the_write_of_a_child_that_it_has_killed() {
+    let mut rig = Rig::new();
+    let (parent, next) = holder_and_next(&mut rig);
+    let (child, _) = begin_delayed_append(&mut rig, process(D, 1000));
+    rig.exit(child);
+    rig.begin(parent, unlock(1));
+    assert_still_waiting(&mut rig, next, SECOND);
+    rig.heal();
+    rig.finish(next).unwrap();
+}
+
+#[test]
+fn a_lock_outlasts_its_killed_holders_write_to_a_volume_of_another_shard() {
+    let mut locks = Rig::new();
+    let mut data = locks.second_shard();
+    let (holder, next) = holder_and_next(&mut locks);
+    let bystander = locks.create(D);
+    locks.call(bystander, lock(3, false)).unwrap();
+    let (_, write) = begin_delayed_append(&mut data, holder);
+    let closing = close(&mut locks, holder, 1);
+    assert_eq!(locks.finish(closing), Ok(Reply::Done));
+    locks.exit(holder);
+
+    // The wait is longer than a call's deadline, and yet the session and its other locks stay.
+    assert_still_waiting(&mut locks, next, 8 * SECOND);
+    locks.call(bystander, append("not fenced")).unwrap();
+    data.heal();
+    data.finish(write).unwrap();
+    locks.finish(next).unwrap();
+}
+
+#[test]
+fn a_lock_waits_for_a_change_that_was_still_in_its_killed_holders_log() {
+    let mut locks = Rig::new();
+    let mut data = locks.second_shard();
+    let (holder, next) = holder_and_next(&mut locks);
+    data.use_library(holder);
+    close(&mut locks, holder, 1);
+    // The other shard takes the record only when it is asked to drain the log.
+    begin_delayed_append(&mut data, holder);
+    assert_still_waiting(&mut locks, next, 2 * SECOND);
+    data.heal();
+    data.run(SECOND);
+    locks.finish(next).unwrap();
+}
+
+#[test]
+fn a_lock_outlasts_a_change_that_has_timed_out_until_its_session_is_gone() {
+    for is_healed in [false, true] {
+        let mut locks = Rig::new();
+        let mut data = locks.second_shard();
+        let (holder, next) = holder_and_next(&mut locks);
+        let (_, write) = begin_delayed_append(&mut data, holder);
+        data.lose(|from, _, message| from == D && !message.contains("Renew"));
+        assert_eq!(data.finish(write), Err(Errno::EIO));
+        assert_eq!(locks.call(holder, unlock(1)), Ok(Reply::Done));
+        data.run(2 * SECOND);
+        assert_still_waiting(&mut locks, next, SECOND);
+        if is_healed {
+            data.heal();
+        }
+        data.run(if is_healed { SECOND } else { 5 * SECOND });
+        locks.finish(next).unwrap();
+    }
+}
+
+#[test]
+fn a_stalled_change_delays_no_lock_that_it_cannot_have_been_made_under() {
+    let mut locks = Rig::new();
+    let mut data = locks.second_shard();
+    let (stranger, next) = holder_and_next(&mut locks);
+    let (writer, _) = begin_delayed_append(&mut data, process(D, 1000));
+    locks.begin(stranger, unlock(1));
+    locks.run(MOMENT);
+    assert_eq!(locks.answer(next), Some(Ok(Reply::Done)));
+
+    data.exit(writer);
+    let (later, next) = holder_and_next(&mut locks);
+    locks.begin(later, unlock(1));
+    locks.run(MOMENT);
+    assert_eq!(locks.answer(next), Some(Ok(Reply::Done)));
+}
+
+#[test]
+fn a_lock_is_free_for_whoever_has_seen_its_holder_exit() {
+    let mut rig = Rig::new();
+    let child = rig.create(D);
+    let parent = rig.open(D, child.file);
+    rig.use_library(child);
+    rig.call(child, lock(1, false)).unwrap();
+    rig.begin(child, Op::Release);
+    rig.exit(child);
+    rig.call(parent, lock(2, false)).expect("it is free");
+}
+
+#[test]
+fn a_lock_that_is_granted_to_a_dying_waiter_ends_with_it() {
+    for is_granted_first in [false, true] {
+        let mut rig = Rig::new();
+        let holder = rig.create(B);
+        // Another process has this open file too, so no `Release` comes.
+        let waiter = rig.open(D, holder.file);
+        rig.call(holder, lock(1, false)).unwrap();
+        rig.begin(waiter, lock(2, true));
+        rig.run(MOMENT);
+        if is_granted_first {
+            rig.lose(|_, to, _| to == D);
+            rig.call(holder, unlock(1)).unwrap();
+        }
+        // The kernel closes a killed process's files before the node hears of its exit.
+        close(&mut rig, waiter, 2);
+        rig.heal();
+        rig.call(holder, unlock(1)).unwrap();
+        rig.run(SECOND);
+        rig.exit(waiter);
+        rig.run(SECOND);
+        rig.call(holder, lock(1, false)).expect("the file is free");
+    }
+}
+
+/// The kernel names an owner by the address of its table of descriptors, which the next `fork` reuses.
+#[test]
+fn the_end_of_a_dead_owners_request_spares_a_later_process_with_the_same_owner() {
+    for case in 0..16 {
+        let [first_waits, second_waits, is_closed, is_heard_late] =
+            [1, 2, 4, 8].map(|bit| case & bit != 0);
+        let mut rig = Rig::new();
+        let rival = rig.create(C);
+        rig.call(rival, Op::Sync).unwrap();
+        let (first, second) = (rig.open(D, rival.file), rig.open(D, rival.file));
+        rig.lose(|_, to, _| to == D);
+        rig.begin(first, lock(7, first_waits));
+        rig.run(MOMENT);
+        // The kernel closes a real descriptor before it frees the table. The node closes a lazy one.
+        if is_closed {
+            close(&mut rig, first, 7);
+        }
+        let early = is_heard_late.then(|| rig.begin(second, lock(7, second_waits)));
+        rig.begin(first, Op::Release);
+        rig.exit(first);
+        let granted = early.unwrap_or_else(|| rig.begin(second, lock(7, second_waits)));
+        rig.run(MOMENT);
+        rig.heal();
+        rig.finish(granted).unwrap();
+        rig.run(SECOND);
+        assert_eq!(rig.call(rival, lock(8, false)), Err(Errno::EAGAIN), "case {case}");
+        rig.begin(second, Op::Release);
+        rig.run(SECOND);
+        assert_eq!(rig.call(rival, lock(8, false)), Ok(Reply::Done), "case {case}");
+    }
+}
+
+#[test]
+fn the_late_release_of_a_dead_owners_lock_spares_a_later_process_with_the_same_owner() {
+    for wait in [false, true] {
+        let mut rig = Rig::new();
+        let rival = rig.create(C);
+        let (first, second) = (rig.open(D, rival.file), rig.open(D, rival.file));
+        rig.call(first, lock(7, false)).unwrap();
+        let granted = rig.begin(second, lock(7, wait));
+        rig.begin(first, Op::Release);
+        rig.finish(granted).unwrap();
+        rig.run(SECOND);
+        assert_eq!(rig.call(rival, lock(8, false)), Err(Errno::EAGAIN));
+    }
+}
+
+/// The lock's session expires, so there is no release to hold.
+#[test]
+#[should_panic(expected = "the lock has passed while a change is in doubt")]
+fn known_bug_a_lock_that_is_taken_away_does_not_wait_for_a_change_to_another_volume() {
+    let mut locks = Rig::new();
+    let mut data = locks.second_shard();
+    let (holder, next) = holder_and_next(&mut locks);
+    locks.lose(|from, to, _| from == D || to == D);
+    locks.run(2 * SECOND);
+    begin_delayed_append(&mut data, holder);
+    data.run(2 * SECOND);
+    assert_still_waiting(&mut locks, next, 2 * SECOND);
 }

@@ -261,6 +261,24 @@ fn range(owner: u64, mode: LockMode, start: u64, end: u64) -> Op {
 }
 
 #[test]
+fn a_process_that_has_unlocked_each_of_its_ranges_is_not_fenced_when_the_session_ends() {
+    for keeps_a_byte in [false, true] {
+        let mut rig = Rig::new();
+        let open = rig.create(D);
+        rig.call(open, range(1, LockMode::Exclusive, 10, 19)).unwrap();
+        rig.call(open, range(1, LockMode::Shared, 20, 29)).unwrap();
+        rig.call(open, range(1, LockMode::Unlocked, 15, 24)).unwrap();
+        rig.call(open, range(1, LockMode::Unlocked, 0, 14)).unwrap();
+        rig.call(open, range(1, LockMode::Unlocked, 25 + u64::from(keeps_a_byte), 99)).unwrap();
+        rig.lose(|from, to, _| from == D || to == D);
+        rig.run(2 * LEASE_TERM);
+        rig.heal();
+        rig.run(SETTLE);
+        assert_eq!(rig.call(open, write("later")).is_err(), keeps_a_byte);
+    }
+}
+
+#[test]
 fn an_unlock_that_would_split_one_lock_too_many_is_refused_and_costs_nobody_a_lock() {
     let mut rig = Rig::new();
     let (victim, greedy) = (rig.create(A), rig.create(A));

@@ -1,6 +1,10 @@
 //! Carries calls from the mount and the library to a shard's engine, and their answers back.
 
-use emberfs_engine::Admitted;
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::SeqCst;
+
+use emberfs_engine::{Admitted, Drain};
 use emberfs_fuse::CallbackView;
 use emberfs_shm::now;
 use emberfs_shm_server::{Intercepted, Loss, Server};
@@ -96,6 +100,8 @@ impl Shard {
 
     fn admit(&mut self, id: CallId, call: Call) {
         self.activity.begin(id, &call);
+        self.engine
+            .check_exits_before(&call, |process| self.common.mount.processes().watch(process));
         self.admission.push(id, call, self.now);
         self.hand_in_admitted();
     }
@@ -110,6 +116,20 @@ impl Shard {
                 Admitted::Fragment(fragment) => self.engine.handle_fragment(fragment),
             }
         }
+    }
+
+    /// Carries out [`Output::Drain`](emberfs_engine::Output::Drain). A shard runs a task only after it
+    /// has handed in the records that were published before the task was posted.
+    pub(super) fn drain(&self, drain: Drain) {
+        let (asker, left) = (self.id, Arc::new(AtomicUsize::new(ShardId::COUNT)));
+        self.common.mailboxes.tell_all(move |shard| {
+            shard.library.decline_begun_changes(drain.process);
+            shard.admission.admit_process(drain.process);
+            shard.hand_in_admitted();
+            if left.fetch_sub(1, SeqCst) == 1 {
+                shard.common.mailboxes.tell(asker, move |it| it.engine.handle_drained(drain));
+            }
+        });
     }
 
     fn role(&self, id: CallId, call: &Call) -> PageCacheRole {

@@ -249,6 +249,9 @@ impl Shard {
             path_of: &|volume| Some(self.engine.placement(volume)?.path),
         };
         let mut has_traffic = self.library.gather(self.now, &mut self.handles, tree);
+        while let Some(process) = self.library.next_new_process() {
+            self.engine.handle_process_log(process);
+        }
         self.report_flush()?;
         self.admit_library_calls();
 
@@ -362,6 +365,7 @@ impl Shard {
                     Output::Answer(id, answer) => was_called |= self.answer(id, answer),
                     Output::Forward(id, call, role) => was_called |= self.forward(id, *call, role),
                     Output::Invalidation(invalidation) => self.invalidate(invalidation, poller),
+                    Output::Drain(drain) => self.drain(drain),
                     Output::LockPassed => poller.note_handoff(self.now),
                     Output::Send(to, message) => self.send(to, message),
                     Output::Store(job) => self.jobs.push(job),

@@ -1,0 +1,107 @@
+//! The changes of a node's processes whose outcome is not known yet, in all of its shards.
+//!
+//! A lock in one volume can guard files in another, and it must not pass on while a change that was
+//! made under it may still take effect. So a route that is about to release a lock looks here
+//! (`route/releases.rs`). Changes are numbered in the order in which they reach the node's engines,
+//! which tells the route which of them began while the lock was held.
+//!
+//! A write that has returned is not here, because other calls on its file wait for it (R8, R9).
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use emberfs_types::{ProcessId, ShardId, VolumeId};
+use rustc_hash::FxHashMap;
+
+/// A change's place in the order of arrival at the node.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct ChangeNumber(u64);
+
+#[derive(Clone, Copy)]
+pub(crate) struct PendingChange {
+    pub process: ProcessId,
+    pub volume: VolumeId,
+    /// It came through the library, so its process can die without waiting for it.
+    pub may_outlive_process: bool,
+    /// Its process has exited, or has closed a file whose lock it shared. Nobody can tell any
+    /// longer which locks it was made under.
+    pub is_abandoned: bool,
+}
+
+/// Clones share the table.
+#[derive(Clone, Default)]
+pub(crate) struct PendingChanges(Arc<Mutex<Table>>);
+
+#[derive(Default)]
+struct Table {
+    /// Bounded by the calls in the routes, and by those that have failed in the last few seconds.
+    changes: BTreeMap<ChangeNumber, PendingChange>,
+    next: ChangeNumber,
+    /// For each process that uses the library, a bit for each shard that has a log of it.
+    logs: FxHashMap<ProcessId, u32>,
+}
+
+impl PendingChanges {
+    fn lock(&self) -> MutexGuard<'_, Table> {
+        self.0.lock().expect("a panic ends the daemon")
+    }
+
+    pub fn begin(&self, change: PendingChange) -> ChangeNumber {
+        let mut table = self.lock();
+        let number = table.next;
+        table.next.0 += 1;
+        table.changes.insert(number, change);
+        number
+    }
+
+    /// Forgets a change that has been made, or never will be.
+    pub fn end(&self, number: ChangeNumber) {
+        self.lock().changes.remove(&number);
+    }
+
+    /// The number that the next change will get.
+    pub fn next(&self) -> ChangeNumber {
+        self.lock().next
+    }
+
+    pub fn abandon(&self, process: ProcessId) {
+        for change in self.lock().changes.values_mut() {
+            change.is_abandoned |= change.process == process;
+        }
+    }
+
+    pub fn any(&self, among: Range<ChangeNumber>, test: impl Fn(&PendingChange) -> bool) -> bool {
+        self.lock().changes.range(among).any(|(_, change)| test(change))
+    }
+
+    /// The processes that may have died unnoticed during a change that began at `since` or later.
+    pub fn authors(&self, since: ChangeNumber) -> Vec<ProcessId> {
+        let table = self.lock();
+        let changes = table.changes.range(since..).map(|(_, change)| change);
+        changes
+            .filter(|it| it.may_outlive_process && !it.is_abandoned)
+            .map(|it| it.process)
+            .collect()
+    }
+
+    pub fn add_log(&self, process: ProcessId, shard: ShardId) {
+        *self.lock().logs.entry(process).or_default() |= 1 << shard.index();
+    }
+
+    /// Notes that a shard has handled a process's exit, and so will take no more changes from it.
+    pub fn remove_log(&self, process: ProcessId, shard: ShardId) {
+        let mut table = self.lock();
+        if let Some(shards) = table.logs.get_mut(&process) {
+            *shards &= !(1 << shard.index());
+            if *shards == 0 {
+                table.logs.remove(&process);
+            }
+        }
+    }
+
+    /// Whether the process may have begun a change that has not reached an engine yet.
+    pub fn has_log(&self, process: ProcessId) -> bool {
+        self.lock().logs.contains_key(&process)
+    }
+}

@@ -1,0 +1,225 @@
+//! Keeps a lock from passing on while a change that may have been made under it is in doubt.
+//!
+//! The kernel closes a killed process's files without waiting for its calls through the library. So
+//! such a change can still be parked, or on its way, when the lock that guarded it is released. A
+//! change that has timed out is in the same state, until its session is gone at the primary. Either
+//! can be in any of the node's volumes, and would land on top of the next holder's writes.
+//!
+//! A *release* is an unlock, a downgrade, or the removal or disowning of a lock file. It is *held*
+//! in the queue while a [pending change](crate::pending_changes) that began during the lock's tenure
+//! is the releaser's, is the taker's, or has been abandoned. If the releaser may be dying, the daemon
+//! first drains its logs, so that no change of its own is still on its way to an engine.
+
+use std::time::Duration;
+
+use emberfs_types::{
+    Arrival, CALL_DEADLINE, Call, Errno, Instant, LEASE_TERM, Lock, LockMode, LockOwner, Op,
+    PageCacheRole, ProcessId, RecoveryTable, Reply,
+};
+use rustc_hash::FxHashSet;
+
+use super::barriers::{is_change, is_unlock, lock_barrier};
+use super::holdings::Tenure;
+use super::{Pending, Route};
+use crate::message::RequestId;
+use crate::pending_changes::{ChangeNumber, PendingChange};
+use crate::writers::Writers;
+use crate::{Config, Drain, Output, Shared};
+
+/// How long a caller waits for a release that is held. It is then answered, and the route goes on
+/// alone. A timeout would not do, because that ends the session, and so passes the lock on.
+const HELD_WAIT_MAX: Duration = Duration::from_secs(1);
+
+/// A session has expired this long after its route has stopped using it. One term is for a renewal
+/// that was still on its way.
+const SESSION_EXPIRY: Duration = LEASE_TERM.saturating_mul(2);
+
+/// Why a call must stay in the queue.
+#[derive(Clone, Copy, Debug)]
+pub(super) enum Hold {
+    /// The daemon has yet to answer the [`Drain`] with this id. A call without a tenure releases
+    /// nothing: it closes one of the descriptors that share a lock.
+    Draining(RequestId, Option<Tenure>),
+    /// The changes from the start of the tenure until this one may have been made under the lock.
+    Changes(Tenure, ChangeNumber),
+}
+
+/// Whether a call is what the kernel sends whenever a process closes a descriptor, or exits.
+pub(super) fn is_close(call: &Call, role: PageCacheRole) -> bool {
+    let Op::Lock { lock: Lock { owner, mode, start, end, .. }, .. } = call.op else { return false };
+    role != PageCacheRole::Bypassed
+        && matches!(owner, LockOwner::Range(_))
+        && (mode, start, end) == (LockMode::Unlocked, 0, Lock::END)
+}
+
+impl Route {
+    /// The tenure that a call would end, if it is a release.
+    pub fn tenure_ended_by(&self, call: &Call, is_routes_own: bool) -> Option<Tenure> {
+        let inode = call.file.inode;
+        match &call.op {
+            &Op::Lock { lock, .. } if lock.mode != LockMode::Exclusive => {
+                self.holdings.overlapping(inode, lock)
+            }
+            Op::Remove { name, .. } | Op::Rename { name, .. } => {
+                self.holdings.lock_file(inode, name)
+            }
+            Op::SetAttr(_) if is_routes_own => self.holdings.lock_file_by_inode(inode),
+            _ => None,
+        }
+    }
+
+    /// Decides what a new call must wait for, and numbers it if it is a change.
+    pub(super) fn note_arrival(&mut self, pending: &mut Pending, shared: &mut Shared) {
+        let Pending { id, ref call, role, .. } = *pending;
+        let (process, changes) = (call.caller.process, &shared.pending_changes);
+        let tenure = self.tenure_ended_by(call, id.is_none());
+        let shares_lock = is_close(call, role)
+            && call.handle.is_some_and(|it| self.holdings.has_lock_through(call.file.inode, it));
+        let may_be_dying =
+            shares_lock || (tenure.is_some() && (id.is_none() || is_close(call, role)));
+        if may_be_dying && changes.has_log(process) {
+            let drain = Drain { process, volume: self.volume, id: self.take_request_id() };
+            shared.outputs.push_back(Output::Drain(drain));
+            self.drains += 1;
+            pending.hold = Some(Hold::Draining(drain.id, tenure));
+        } else {
+            if shares_lock {
+                changes.abandon(process);
+            }
+            pending.hold = tenure.map(|tenure| Hold::Changes(tenure, changes.next()));
+        }
+        if id.is_some() && is_change(&call.op) && !matches!(call.arrival, Arrival::Logged(_)) {
+            pending.number = Some(changes.begin(PendingChange {
+                process,
+                volume: self.volume,
+                may_outlive_process: role == PageCacheRole::Bypassed,
+                is_abandoned: false,
+            }));
+        }
+    }
+
+    /// Takes the daemon's answer to a [`Drain`].
+    pub fn handle_drained<L: RecoveryTable>(
+        &mut self,
+        drain: Drain,
+        writers: &mut Writers<L>,
+        shared: &mut Shared,
+    ) {
+        self.drains = self.drains.saturating_sub(1);
+        let is_it = |it: &Pending| matches!(it.hold, Some(Hold::Draining(id, _)) if id == drain.id);
+        let Some(at) = self.queued.iter().position(is_it) else { return };
+        let Some(Hold::Draining(_, tenure)) = self.queued[at].hold else { return };
+        let Pending { ref call, role, .. } = self.queued[at];
+        if is_close(call, role) {
+            shared.pending_changes.abandon(drain.process);
+        }
+        let next = shared.pending_changes.next();
+        self.queued[at].hold = tenure.map(|tenure| Hold::Changes(tenure, next));
+        if self.releases_nothing(&self.queued[at].call, writers) {
+            let pending = self.queued.remove(at).expect("it was just found");
+            self.finish(pending, Ok(Reply::Done), writers, shared);
+        }
+        self.send_queued(writers, shared);
+    }
+
+    /// Whether a call could see a lock whose release only waits for a drain. Its caller may know that
+    /// the holder has exited, and expect the lock to be free.
+    pub(super) fn follows_drain(&self, call: &Call, config: &Config) -> bool {
+        let sees_locks = || match &call.op {
+            Op::Lock { .. } | Op::TestLock(_) => !is_unlock(call),
+            Op::Lookup(name) => config.is_lock_file(name),
+            _ => false,
+        };
+        self.drains > 0
+            && sees_locks()
+            && self.queued.iter().any(|it| matches!(it.hold, Some(Hold::Draining(..))))
+    }
+
+    /// Whether a call is an unlock by an owner that neither has a lock on the file nor is getting
+    /// one. Every `close` asks this. A lock taken by a repeated call went with its session.
+    pub(super) fn releases_nothing<L: RecoveryTable>(
+        &self,
+        call: &Call,
+        writers: &Writers<L>,
+    ) -> bool {
+        matches!(call.op, Op::Lock { lock, .. } if is_unlock(call)
+            && self.barriers.lock_calls(call.file.inode, lock.owner) <= 1
+            && !writers.may_hold_lock(call.file, lock.owner))
+    }
+
+    /// Answers the callers that have waited long enough for a held release, keeps the rest from
+    /// timing out, and sends what is no longer held. Other shards give no notice, so this polls.
+    pub(super) fn tend_releases<L: RecoveryTable>(
+        &mut self,
+        writers: &mut Writers<L>,
+        shared: &mut Shared,
+    ) {
+        if self.queued.iter().all(|pending| pending.hold.is_none()) {
+            return;
+        }
+        let mut held = FxHashSet::default();
+        for mut pending in std::mem::take(&mut self.queued) {
+            let is_held = pending.is_held(shared);
+            held.extend(lock_barrier(&pending.call).filter(|_| is_held));
+            let is_late = shared.now - pending.arrived >= HELD_WAIT_MAX;
+            let is_concerned = match pending.call.op {
+                Op::Lock { lock, .. } => {
+                    is_held || held.contains(&(pending.call.file.inode, lock.owner))
+                }
+                _ => is_held && pending.id.is_none(),
+            };
+            if is_concerned {
+                pending.deadline = shared.now + CALL_DEADLINE;
+            }
+            if is_concerned && is_late && pending.id.is_some() && !pending.waits_for_lock() {
+                if !is_unlock(&pending.call) {
+                    self.finish(pending, Err(Errno::EAGAIN), writers, shared);
+                    continue;
+                }
+                let id = pending.id.take().expect("it has just been checked");
+                shared.answer(id, Ok(Reply::Done));
+            }
+            self.queued.push_back(pending);
+        }
+        self.send_queued(writers, shared);
+        shared.wake_soon();
+    }
+
+    /// Keeps a change pending although its caller is about to get `EIO`. The session in which it
+    /// was sent has ended here, but the primary may not know that yet.
+    pub(super) fn keep_in_doubt(&mut self, pending: &mut Pending, now: Instant) {
+        if self.session.id().is_none() {
+            self.in_doubt.extend(pending.number.take().map(|it| (it, now + SESSION_EXPIRY)));
+        }
+    }
+
+    /// Forgets the changes in doubt whose sessions are gone by `time`.
+    pub(super) fn end_doubts(&mut self, time: Instant, shared: &mut Shared) {
+        while let Some((number, _)) = self.in_doubt.pop_front_if(|(_, until)| *until <= time) {
+            shared.pending_changes.end(number);
+        }
+        if let Some(&(_, until)) = self.in_doubt.front() {
+            shared.wake_at(until);
+        }
+    }
+}
+
+impl Pending {
+    /// Whether the call must stay in the queue. A hold that has ended is forgotten.
+    pub(super) fn is_held(&mut self, shared: &Shared) -> bool {
+        if let Some(Hold::Changes(Tenure { since, taker }, until)) = self.hold {
+            let call = &self.call;
+            let is_holder = |it: ProcessId| it == taker || it == call.caller.process;
+            // Waiting can fail any other call, and a stranger in another volume must not cause that.
+            let cannot_fail = is_unlock(call) || self.id.is_none();
+            let concerns = |it: &PendingChange| {
+                is_holder(it.process)
+                    || (it.is_abandoned && (cannot_fail || it.volume == call.file.volume))
+            };
+            if !shared.pending_changes.any(since..until, concerns) {
+                self.hold = None;
+            }
+        }
+        self.hold.is_some()
+    }
+}

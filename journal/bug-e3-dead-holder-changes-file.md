@@ -1,0 +1,52 @@
+# E3. A killed lock holder's change lands under the next holder's lock
+
+This page has the design that also fixes [U1](bug-u1-lock-in-another-volume.md).
+
+## How it showed
+
+A lock holder under the library was killed while its change waited for a frozen node's lease. The next holder read the file twice,
+and got different contents. It showed with a rename under an `fcntl` lock, with a write under `dovecot-uidlist.lock`, and (E3v) with
+a write under a `flock` that the writer had inherited.
+
+## Cause
+
+The kernel closes a killed process's files without waiting for its calls through the library. The route held back only unlocks, only
+behind writes of the process that had taken the lock, and only within one volume.
+
+## Fix
+
+The node's shards share one table of *pending changes* (`pending_changes.rs`). A change is in it from its arrival until its outcome is
+known. One that times out stays until its session has been replaced, or for two lease terms, by when that session has expired.
+
+An unlock, a downgrade, and the removal or disowning of a lock file are all *releases* (`route/releases.rs`). A release is held while
+the table has a change that began while the lock was held, and whose process took the lock, is releasing it, or has *abandoned* the change.
+A process abandons its changes when it exits, or closes a descriptor that shares a lock. That covers an inherited `flock`, and a parent
+that unlocks after it has killed its child. The daemon checks for such an exit before it hands in a release.
+
+A dying process may also have a change that no engine has yet: in a log that another shard has not read, in admission control, or in a
+path that is still being resolved. So a release by a close or an exit first has every shard hand in or decline those (`Output::Drain`).
+
+A held release never times out, because that would end the session and pass the lock on. Its caller is answered after a second.
+
+The review suggested holding a release behind every earlier change of the route. That would let one stalled file delay all of a
+volume's locks, so we did not.
+
+**What remains.** A lock that is *taken away*, because its node is unreachable or its daemon has restarted, passes on without a release.
+A change to the same volume ends with the same session. A change that is already on its way to another volume does not, and can land
+until that volume's session ends too. `exits::known_bug_a_lock_that_is_taken_away_does_not_wait_for_a_change_to_another_volume` shows it.
+
+## Test
+
+In the engine's directed tests, `exits::a_killed_holders_rename_is_made_before_its_lock_passes`,
+`a_killed_holders_lock_file_stays_until_its_write_is_made` and `an_inherited_flock_outlasts_the_write_of_a_sharer_that_is_killed` fail
+without the fix. `a_stalled_change_delays_no_lock_that_it_cannot_have_been_made_under` and `a_lock_is_free_for_whoever_has_seen_its_holder_exit`
+guard against holding too much. The review's cases E3 and E3v pass.
+
+## Cost
+
+Each change that waits for its answer takes a node-wide mutex twice. A process under the library that closes a locked file, or exits with
+a lock, costs each shard one turn. Neither was measured.
+
+A lock passes later if a change is in doubt: by up to 10 s if that change's primary cannot be reached. The same delay meets any other lock of the
+node that was held from before an abandoned change began. Meanwhile a lock request of the same owner that does not wait gets `EAGAIN`.
+No format has changed.
