@@ -152,6 +152,16 @@ fn a_peek_never_mistakes_what_is_on_the_disk_for_nothing_and_a_fetch_brings_it_i
 }
 
 #[test]
+fn contents_on_tmpfs_need_no_fetch_once_their_segment_is_open() {
+    let dir = tempfile::tempdir_in("/dev/shm").unwrap();
+    let (mut store, (history, inodes)) = (Store::start(dir.path()), mailboxes(10, 2000));
+    store.digest(&history);
+    let query = Query::Bytes { inode: inodes[0], offset: 0, len: 9000 };
+    let found = store.reader.fetch(VOLUME, &query);
+    assert!(store.reader.peek(VOLUME, &query) == Some(found));
+}
+
+#[test]
 fn inodes_stay_in_memory_when_they_are_flushed_and_come_back_after_a_restart() {
     let dir = tempfile::tempdir().unwrap();
     let (mut store, (history, inodes)) = (Store::start(dir.path()), mailboxes(5000, 10));
