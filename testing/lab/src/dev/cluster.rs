@@ -74,7 +74,9 @@ fn watch_owner(abandoned: &Arc<AtomicBool>) {
     // its pipe stays open until we unmount. It has let go of its program by then.
     let (flag, parent) = (Arc::clone(abandoned), std::os::unix::process::parent_id());
     thread::spawn(move || {
-        while fs::read_link(format!("/proc/{parent}/exe")).is_ok() {
+        // We may not look at a parent that has more capabilities than we do.
+        let is_hidden = |error: io::Error| error.kind() == io::ErrorKind::PermissionDenied;
+        while fs::read_link(format!("/proc/{parent}/exe")).err().is_none_or(is_hidden) {
             thread::sleep(10 * TICK);
         }
         flag.store(true, SeqCst);
