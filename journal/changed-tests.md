@@ -410,3 +410,9 @@ the correct bytes. The tests now find the bytes on all three nodes before they c
 design. It demanded that a replica that is down stays a member. That let one lost block keep a dead replica in place for ever, so the new tests
 demand it only of a move and of a live replica, and demand that a replaced one can rejoin and supply the block. The same commit needlessly
 raised another test's limit from 5 s to 10 s, and the reader had that put back.
+
+# A racing append by `io_submit` is refused
+
+`racing_appends_by_io_submit_overwrite_nothing` required all 200 appends to succeed. The node no longer reads the caller's control blocks
+([M3](bug-m3-user-blocks-invalidator.md)), so one that races gives `EAGAIN`. The test has the same workload, and still requires that the file holds
+exactly the appends that succeeded on both machines. The new `an_append_by_io_submit_follows_another_machines` requires success without a race.

@@ -8,7 +8,7 @@ use std::os::fd::AsRawFd;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::process::Command;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::mpsc;
 use std::time::Duration;
 use std::{ptr, thread};
@@ -23,19 +23,19 @@ use crate::{EMBERFS, assert_eio, cluster, in_time, inbox, read, save};
 
 /// Commands of `io_submit`.
 const READ: u64 = 0;
-const WRITE: u64 = 1;
+pub const WRITE: u64 = 1;
 
 /// `inbox`, for writing in place.
-fn open(cluster: &Cluster, node: u32) -> File {
+pub fn open(cluster: &Cluster, node: u32) -> File {
     File::options().read(true).write(true).open(cluster.mount(node).join("inbox")).unwrap()
 }
 
-fn overwrite(file: &File, offset: u64, text: &str) {
+pub fn overwrite(file: &File, offset: u64, text: &str) {
     file.write_all_at(text.as_bytes(), offset).unwrap();
     file.sync_all().unwrap();
 }
 
-fn sendfile(file: &File, mut offset: u64) -> io::Result<String> {
+pub fn sendfile(file: &File, mut offset: u64) -> io::Result<String> {
     let (reader, writer) = io::pipe()?;
     rustix::fs::sendfile(writer, file, Some(&mut offset), 1 << 14)?;
     io::read_to_string(reader)
@@ -48,7 +48,7 @@ fn copy_file_range(file: &File, mut offset: u64, to: &Path) -> String {
 }
 
 /// Makes one call with `io_submit`, for which libc has neither a function nor the layouts.
-fn submit(
+pub fn submit(
     file: &File,
     command: u64,
     flags: i32,
@@ -230,10 +230,27 @@ fn beside_appends(times: usize, call: impl Fn(&File) + Send) -> String {
 
 #[test]
 fn racing_appends_by_io_submit_overwrite_nothing() {
-    let append = |file: &File| {
-        assert_eq!(submit(file, WRITE, libc::RWF_APPEND, b"<2>".as_ptr(), 3, 0).unwrap(), 3);
+    let appended = AtomicUsize::new(0);
+    let append = |file: &File| match submit(file, WRITE, libc::RWF_APPEND, b"<2>".as_ptr(), 3, 0) {
+        // One that races is refused, and must then have written nothing.
+        Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
+        written => {
+            assert_eq!(written.unwrap(), 3);
+            appended.fetch_add(1, Ordering::SeqCst);
+        }
     };
-    assert_eq!(beside_appends(200, append), format!("saved{}", "<2>".repeat(200)));
+    let rest = beside_appends(200, append);
+    assert_eq!(rest, format!("saved{}", "<2>".repeat(appended.into_inner())));
+}
+
+#[test]
+fn an_append_by_io_submit_follows_another_machines() {
+    between_any_two(|cluster, here, there| {
+        let (file, other) = (open(cluster, here), inbox(cluster, there).unwrap());
+        save(&other, " one").unwrap();
+        assert_eq!(submit(&file, WRITE, libc::RWF_APPEND, b" two".as_ptr(), 4, 0).unwrap(), 4);
+        assert_eq!(read(&other).unwrap(), "saved one two");
+    });
 }
 
 #[test]

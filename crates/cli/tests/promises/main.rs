@@ -2,6 +2,7 @@
 //!
 //! Node 1 leads a new cluster's root volume. To each node, this process is a writer of its own.
 
+mod callers;
 mod kernel;
 mod leases;
 mod sqlite;

@@ -76,9 +76,7 @@ impl Dispatcher {
 
     fn hear_invalidator(&self) {
         let mut session = self.common.mount.session();
-        while let Some((id, call)) = session.poll_invalidator() {
-            self.post_call(id, call);
-        }
+        session.page_cache().poll_invalidator();
         session.take_replies().for_each(PendingReply::deliver);
         mount::report_invalidations(&mut session, &self.common.mailboxes);
         for shard in ShardId::all().filter(|&shard| session.page_cache().is_due(shard)) {

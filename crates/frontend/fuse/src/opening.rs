@@ -116,6 +116,11 @@ impl Opening {
         self.flags & libc::O_ACCMODE != libc::O_WRONLY
     }
 
+    /// The descriptor's handle, if the open ends once its present call has succeeded.
+    pub fn handle(&self) -> Option<Handle> {
+        matches!(self.step, Step::Create | Step::Open(_)).then_some(self.handle)
+    }
+
     /// Makes the open return a handle that the engine already has.
     pub const fn adopt(&mut self, handle: Handle) {
         self.handle = handle;

@@ -103,11 +103,18 @@ impl Route {
         }
     }
 
-    /// Whether a [`PageCacheRole::MayAppend`] is to be refused without asking the primary, which would not see
-    /// it at all under a write lease.
-    pub(super) fn may_have_stale_size(&self, call: &Call) -> bool {
+    /// Whether a call that may rest on the kernel's size is to be refused without asking the primary,
+    /// which would not see it at all under a write lease.
+    pub(super) fn may_have_stale_size(&self, call: &Call, role: PageCacheRole) -> bool {
         let inode = call.file.inode;
-        let size = self.cache.writable_size(inode);
+        let size = match role {
+            PageCacheRole::MayAppend => self.cache.writable_size(inode),
+            PageCacheRole::OnlyAtEnd => {
+                let size = self.cache.writable_size(inode);
+                return size.is_some() && size != call.op.offset();
+            }
+            _ => return false,
+        };
         let went_around = |request: &CallRequest| {
             request.inode == inode && request.role == PageCacheRole::Bypassed
         };

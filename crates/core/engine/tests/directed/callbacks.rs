@@ -179,3 +179,16 @@ fn a_change_whose_answer_went_with_the_last_primary_still_waits_for_the_invalida
     assert_eq!(rig.refresh(D), Some(3));
     rig.finish(call).unwrap();
 }
+
+#[test]
+fn a_call_that_is_only_for_the_end_of_the_file_is_refused_anywhere_else() {
+    let mut rig = Rig::new();
+    let (writer, holder) = callbacks(&mut rig);
+    rig.call(holder, Op::Release).unwrap();
+    let cut = |size| Op::SetAttr(emberfs_types::SetAttr { size: Some(size), ..Default::default() });
+    rig.call(writer, cut(3)).unwrap();
+    for op in [write("old"), cut(0), cut(4)] {
+        assert_eq!(rig.call_as(PageCacheRole::OnlyAtEnd, writer, op), Err(Errno::EAGAIN));
+    }
+    rig.call_as(PageCacheRole::OnlyAtEnd, writer, cut(3)).unwrap();
+}

@@ -7,8 +7,6 @@ use std::os::unix::net::UnixStream;
 use emberfs_types::{FileId, Instant, VolumeId};
 use serde::{Deserialize, Serialize};
 
-use super::append_detection::Syscall;
-
 /// Where the invalidator listens, in a node's runtime directory.
 pub const SOCKET: &str = "invalidator.sock";
 
@@ -47,7 +45,7 @@ pub enum Command {
         size: u64,
         has_pages: bool,
     },
-    /// Waits until a thread sleeps, and reports which system call it is in.
+    /// Only a daemon of 0.2 sends this. It asks which system call a thread is in.
     Inspect {
         tid: u32,
         call: u64,
@@ -74,6 +72,15 @@ pub enum Report {
         call: u64,
         syscall: Syscall,
     },
+}
+
+/// What a daemon of 0.2 is told of a system call.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Syscall {
+    /// Whether its write is an append, if that is known.
+    pub appends: Option<bool>,
+    /// Whether the request comes from `io_submit` or `io_uring`.
+    pub is_asynchronous: bool,
 }
 
 pub fn frame(message: &impl Serialize) -> [u8; FRAME] {

@@ -1,0 +1,90 @@
+//! Finds out which system call is behind a request, where the request does not say.
+//!
+//! `RWF_APPEND` arrives as a plain write at the cached `i_size`, which may be stale, and
+//! `RWF_NOAPPEND` arrives as an append. When an asynchronous write fails, the kernel truncates the
+//! file to the cached size, with a request that looks like `ftruncate`. But the caller sleeps in its
+//! system call until we reply, so `/proc` shows the call and its arguments.
+//!
+//! Only a call that is listed here is trusted. The caller's memory is never read, because the caller
+//! could make that wait for ever.
+
+use std::fs;
+
+/// What the system call behind a request does.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Syscall {
+    /// Its requests mean what they say.
+    Plain,
+    /// It writes with `RWF_APPEND`.
+    Append,
+    /// It writes with `RWF_NOAPPEND`.
+    NoAppend,
+    /// `io_submit`, whose flags are in the caller's memory.
+    Submit,
+    /// A call of `io_uring`. The kernel does not advance the position of such a call on this mount, so
+    /// it would repeat the bytes of a short read, and put one write on top of the last.
+    Uring,
+    /// Any other call, a call of a 32-bit program, or a thread that we may not inspect.
+    Unknown,
+}
+
+const PLAIN: &[libc::c_long] = &[
+    libc::SYS_write,
+    libc::SYS_writev,
+    libc::SYS_pwrite64,
+    libc::SYS_pwritev,
+    libc::SYS_sendfile,
+    libc::SYS_splice,
+    libc::SYS_copy_file_range,
+    libc::SYS_ftruncate,
+    libc::SYS_openat,
+    libc::SYS_openat2,
+    #[cfg(target_arch = "x86_64")]
+    libc::SYS_open,
+    #[cfg(target_arch = "x86_64")]
+    libc::SYS_creat,
+];
+
+/// Inspects a thread that has sent a request. Gives `None` if the thread is not asleep yet.
+pub fn inspect(tid: u32) -> Option<Syscall> {
+    let call = fs::read_to_string(format!("/proc/{tid}/syscall")).unwrap_or_default();
+    let mut fields = call.split_whitespace();
+    let number = fields.next().and_then(|number| number.parse::<libc::c_long>().ok());
+    let hex = |field: &str| u64::from_str_radix(field.strip_prefix("0x")?, 16).ok();
+    // Six arguments, the stack pointer and the program counter.
+    let registers: Vec<_> = fields.filter_map(hex).collect();
+    Some(match (number, &registers[..]) {
+        _ if call.starts_with("running") => return None,
+        // A thread of the kernel has no stack or program, and shows the call that started it.
+        (_, [.., 0, 0]) => Syscall::Unknown,
+        (Some(libc::SYS_io_uring_enter), _) => Syscall::Uring,
+        (Some(libc::SYS_io_submit), _) => Syscall::Submit,
+        (Some(libc::SYS_pwritev2), &[.., flags, _, _]) => match flags as i32 {
+            flags if flags & libc::RWF_APPEND != 0 => Syscall::Append,
+            flags if flags & libc::RWF_NOAPPEND != 0 => Syscall::NoAppend,
+            _ => Syscall::Plain,
+        },
+        (Some(number), _) if PLAIN.contains(&number) => Syscall::Plain,
+        _ => Syscall::Unknown,
+    })
+}
+
+/// Whether `io_uring` has started a thread to make its calls. That needs no right to trace the thread.
+pub fn is_uring_thread(tid: u32) -> bool {
+    let name = fs::read(format!("/proc/{tid}/comm")).unwrap_or_default();
+    name.starts_with(b"iou-wrk-") || name.starts_with(b"iou-sqp-")
+}
+
+/// The answer to a poll for `events`. A file is always ready, but not for `io_uring`'s probe.
+///
+/// `io_uring` makes a call in the submitter's own thread if that probe finds the file ready, and the
+/// request could then come in the middle of any other system call. Otherwise it hands the call to
+/// [one of its threads](is_uring_thread). Every other poll also asks for errors or exceptions.
+pub const fn ready_events(events: u32) -> u32 {
+    const IN: u32 = libc::POLLIN as u32;
+    const OUT: u32 = libc::POLLOUT as u32;
+    match events {
+        IN | OUT => 0,
+        _ => IN | OUT | (libc::POLLRDNORM | libc::POLLWRNORM) as u32,
+    }
+}
