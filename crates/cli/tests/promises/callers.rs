@@ -41,7 +41,8 @@ fn uring(
     let map = |offset, len| MmapOptions::new().offset(offset).len(len).map_raw(&ring).unwrap();
     let (queues, entries) = (map(0, 4096), map(0x1000_0000, 64));
     let head = u64::from(operation) | u64::from(file.as_raw_fd().cast_unsigned()) << 32;
-    let entry = [head, offset, bytes as u64, u64::from(len) | u64::from(flags.cast_unsigned()) << 32];
+    let entry =
+        [head, offset, bytes as u64, u64::from(len) | u64::from(flags.cast_unsigned()) << 32];
     // SAFETY: the offsets of the tail and of the completions come from the kernel, and the buffer
     // outlives the call, which is waited for.
     let result = unsafe {

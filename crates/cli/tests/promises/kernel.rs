@@ -16,6 +16,7 @@ use std::{ptr, thread};
 use emberfs_harness::{Cluster, Direction, wait_for};
 use emberfs_types::LEASE_TERM;
 use memmap2::MmapOptions;
+use nix::fcntl::{FcntlArg, fcntl};
 use rustix::io::{ReadWriteFlags, pwritev2};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
@@ -326,6 +327,70 @@ fn calls_that_go_by_the_kernels_size_wait_out_a_takeover() {
         }
         assert_eq!(appended.stream_position().unwrap(), 6);
     });
+}
+
+/// Pauses node 2, and returns once its invalidator has poisoned `file`.
+fn poison_on_paused_node(cluster: &Cluster, file: &File) {
+    cluster.pause(2).unwrap();
+    // This asks the kernel alone.
+    let is_poisoned = || (rustix::io::ioctl_fionread(file).unwrap() > 100).then_some(());
+    wait_for("poisoning", is_poisoned).unwrap();
+}
+
+/// Begins a call on paused node 2, and then lets the node go on.
+fn across_resume<T: Send>(cluster: &Cluster, call: impl FnOnce() -> T + Send) -> T {
+    let (sender, tid) = mpsc::channel();
+    thread::scope(|scope| {
+        let calling =
+            scope.spawn(move || sender.send(rustix::thread::gettid()).map(|()| call()).unwrap());
+        let stat = format!("/proc/self/task/{}/stat", tid.recv().unwrap());
+        let is_running = || fs::read_to_string(&stat).is_ok_and(|it| it.contains(") R "));
+        thread::sleep(Duration::from_millis(200));
+        wait_for("the call to wait or end", || (!is_running()).then_some(())).unwrap();
+        cluster.resume(2).unwrap();
+        calling.join().unwrap()
+    })
+}
+
+/// A cluster with `inbox` open for appending on node 2, which is paused, and has poisoned another file.
+fn appender_on_expired_node() -> (Cluster, File, File) {
+    let cluster = cluster(3);
+    fs::write(cluster.mount(1).join("other"), "other").unwrap();
+    let (file, other) = (inbox(&cluster, 2).unwrap(), cluster.mount(2).join("other"));
+    let other = File::open(other).unwrap();
+    poison_on_paused_node(&cluster, &other);
+    (cluster, file, other)
+}
+
+/// A lease comes as near to its end in every takeover.
+#[test]
+fn an_append_that_begins_as_its_nodes_lease_runs_out_is_made() {
+    let (cluster, mut file, _other) = appender_on_expired_node();
+    across_resume(&cluster, || save(&file, " more")).unwrap();
+    assert_eq!(file.stream_position().unwrap(), 10);
+}
+
+#[test]
+#[should_panic(expected = "a false end of file")]
+fn known_bug_a_file_that_is_open_for_appending_keeps_its_old_end_in_an_outage() {
+    let (cluster, file, _other) = appender_on_expired_node();
+    save(&inbox(&cluster, 1).unwrap(), " more").unwrap();
+    let sent = across_resume(&cluster, || sendfile(&file, 5));
+    assert!(!sent.is_ok_and(|text| text.is_empty()), "a false end of file");
+}
+
+#[test]
+fn a_lock_is_not_counted_from_the_end_of_a_poisoned_file() {
+    let cluster = cluster(3);
+    let [file, rival] = [2, 3].map(|node| open(&cluster, node));
+    let (l_type, l_whence) = (libc::F_WRLCK as _, libc::SEEK_END as _);
+    let range = libc::flock { l_type, l_whence, l_start: -2, l_len: 10, l_pid: 0 };
+    let lock = |file: &File| fcntl(file, FcntlArg::F_OFD_SETLK(&range));
+    poison_on_paused_node(&cluster, &file);
+    assert_eq!(across_resume(&cluster, || lock(&file)), Err(nix::Error::EIO));
+    lock(&rival).unwrap();
+    wait_for("the node to be back", || read(&file).ok()).unwrap();
+    assert_eq!(lock(&file), Err(nix::Error::EAGAIN));
 }
 
 #[test]

@@ -5,7 +5,7 @@
 //! The daemon keeps extending it. If it passes, the invalidator [poisons](super::poison) the
 //! volume's files (R10).
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use emberfs_types::{FileId, InodeId, Instant, VolumeId};
@@ -18,6 +18,10 @@ pub struct CachedFiles {
     /// Each file, and whether the kernel has read pages of it.
     pub files: BTreeMap<FileId, bool>,
     pub deadlines: BTreeMap<VolumeId, Instant>,
+    /// The files that have a descriptor with `O_APPEND`. An append to a poisoned file fails, or kills
+    /// its program with `SIGXFSZ`. So at a deadline these are poisoned only if they have pages, which
+    /// shows that somebody reads them through the cache.
+    pub appended: BTreeSet<FileId>,
 }
 
 impl CachedFiles {

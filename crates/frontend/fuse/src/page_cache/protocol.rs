@@ -50,6 +50,8 @@ pub enum Command {
         tid: u32,
         call: u64,
     },
+    /// Whether a file has a descriptor with `O_APPEND`. It is sent only after [`Report::Extended`].
+    SetAppended(FileId, bool),
 }
 
 /// A request, and the daemon's descriptor through which it must be answered.
@@ -72,6 +74,8 @@ pub enum Report {
         call: u64,
         syscall: Syscall,
     },
+    /// It follows the list of files, if the invalidator knows the commands that 0.2 lacked.
+    Extended,
 }
 
 /// What a daemon of 0.2 is told of a system call.

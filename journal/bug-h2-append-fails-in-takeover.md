@@ -1,0 +1,30 @@
+# H2. An append on a healthy node fails, or kills its program, in every takeover
+
+## How it showed
+
+On the bare mount, an `O_APPEND` write to a file that was open for reading gave `EIO` if it began 2 to 3 s after the primary had died. Under `RLIMIT_FSIZE` its program
+got `SIGXFSZ`. `descriptors_and_locks_on_other_machines_carry_on_through_a_takeover` failed that way in 4 of 78 runs.
+
+## Cause
+
+Shortly before a node's lease runs out, the invalidator gives each such file a huge size, so that the kernel cannot report an old end of file. The kernel takes an append's
+offset from that size before it sends any request.
+
+## Fix
+
+The daemon tells the invalidator which files have a descriptor with `O_APPEND`, and those are not poisoned at a deadline. A file of which the kernel has read pages is still
+poisoned, because somebody is reading it through the cache, and an error is better than a wrong answer. Every file is still poisoned when the mount ends.
+
+**This is the narrow fix, and two things remain.** An append still fails in a takeover if its file has such pages, if it uses `RWF_APPEND` on another descriptor, or if it is the first since
+`F_SETFL` set the flag. And in an outage, a spared file can give its old end to a program's first `sendfile`, or to `io_submit`. One field holds the size for both uses, so only a hook before
+the read can end both ([M5](bug-m5-stale-page-cache.md)).
+
+## Test
+
+`an_append_that_begins_as_its_nodes_lease_runs_out_is_made` in `promises`. Both of the review's cases pass.
+`known_bug_a_file_that_is_open_for_appending_keeps_its_old_end_in_an_outage` shows what remains.
+
+## Cost
+
+The old end of file described above, which a spared file did not give before. The invalidator's protocol has a new command, which is sent only to an invalidator that asks for it. So
+a node that ran 0.2 gets this fix at its next restart, and not at a reload.

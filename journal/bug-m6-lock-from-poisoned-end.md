@@ -1,0 +1,21 @@
+# M6. Two machines hold the same exclusive lock after an ordinary takeover
+
+## How it showed
+
+A lock that was counted from `SEEK_END` in the last second of a takeover was granted, and another node was then granted the same range.
+
+## Cause
+
+The kernel counts the range from its cached size, which was poisoned. The daemon looked for that size only in writes and truncations.
+
+## Fix
+
+A lock, an unlock or a test of a lock that starts within 2^48 bytes of the poisoned size fails with `EIO`.
+
+## Test
+
+`a_lock_is_not_counted_from_the_end_of_a_poisoned_file` in `promises`. The review's case passes.
+
+## Cost
+
+Such a call fails, and does not wait for the takeover. Nobody is fenced, but a `fail_stop` program is killed.
