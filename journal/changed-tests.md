@@ -416,3 +416,8 @@ raised another test's limit from 5 s to 10 s, and the reader had that put back.
 `racing_appends_by_io_submit_overwrite_nothing` required all 200 appends to succeed. The node no longer reads the caller's control blocks
 ([M3](bug-m3-user-blocks-invalidator.md)), so one that races gives `EAGAIN`. The test has the same workload, and still requires that the file holds
 exactly the appends that succeeded on both machines. The new `an_append_by_io_submit_follows_another_machines` requires success without a race.
+## Mount points are recorded in the stream
+
+| test | change | why |
+| --- | --- | --- |
+| The simulator | Its volumes have no junction in the map. | No process there ever looked one up, and a mounted volume now stays closed until it is started. Every seed keeps its history. |

@@ -8,14 +8,16 @@ use std::sync::Arc;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use emberfs_daemon::admin::{self, Request, Response};
 use emberfs_daemon::{Config, load_tls, mounts};
 use emberfs_map::Map;
 use emberfs_map::Swap;
 use emberfs_placement::{Fleet, Step, Target};
 use emberfs_types::Member;
-use emberfs_types::{AdminOp, Answer, FileId, NodeId, Placement, VolumeId};
+use emberfs_types::{
+    AdminOp, Answer, FileId, Junction, JunctionStage, NodeId, Placement, Reply, Version, VolumeId,
+};
 
 use crate::presence::absent;
 use crate::survey::Survey;
@@ -129,6 +131,32 @@ impl Cluster {
             Response::VolumeAdmin(answer) => Ok(answer),
             other => Err(other.unexpected().into()),
         }
+    }
+
+    /// The cluster version, as far as this node knows.
+    pub fn version(&self) -> Result<Version> {
+        match admin::ask_at(&self.config.runtime_dir(), &Request::Status)? {
+            Response::Status(status) => Ok(status.protocol.in_use),
+            other => Err(other.unexpected().into()),
+        }
+    }
+
+    /// Takes the record that `parent` keeps of a volume inside it to `stage`, and returns it.
+    pub fn advance_junction(
+        &self,
+        parent: VolumeId,
+        volume: VolumeId,
+        stage: JunctionStage,
+    ) -> Result<Option<Box<Junction>>> {
+        match self.administer(FileId::root_of(parent), AdminOp::Advance(volume, stage))? {
+            Ok(Reply::Junction(junction)) => Ok(junction),
+            other => bail!("the volume around it does not answer ({other:?}); try again"),
+        }
+    }
+
+    /// The record that `parent` keeps of a volume inside it.
+    pub fn junction(&self, parent: VolumeId, volume: VolumeId) -> Result<Option<Box<Junction>>> {
+        self.advance_junction(parent, volume, JunctionStage::Creating)
     }
 
     /// A path on this machine as the cluster names it.

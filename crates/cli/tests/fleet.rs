@@ -11,7 +11,8 @@ use std::time::Duration;
 
 use emberfs_daemon::admin::{self, Request};
 use emberfs_harness::{Builder, Cluster, Direction, EtcdCluster, deliver, tool, wait_for};
-use emberfs_types::{AdminOp, FileId};
+use emberfs_map::{Embedded, Map};
+use emberfs_types::{AdminOp, Epoch, FileId, Name, Placement, VolumeId};
 use serde::Deserialize;
 
 const RACKS: u32 = 3;
@@ -395,4 +396,157 @@ fn a_removal_that_is_cut_short_outlasts_a_takeover_and_is_finished_by_repeating_
     run(&cluster, "volume remove @2/a").unwrap();
     run(&cluster, "volume create @2/a").unwrap();
     deliver(&top.join("mail"), b"hello").unwrap();
+}
+
+fn map_of(cluster: &Cluster) -> Embedded {
+    Embedded::open(&cluster.dir().join("map")).unwrap()
+}
+
+/// Waits until `status --cluster` fails, and says these words.
+#[track_caller]
+fn expect_problem(cluster: &Cluster, words: &str) {
+    let said = || {
+        let mut status = cluster.command();
+        let output = status.args(["status", "--cluster"]).arg(cluster.mount(2)).output().unwrap();
+        let text = String::from_utf8_lossy(&output.stdout);
+        (!output.status.success() && text.contains(words)).then_some(())
+    };
+    wait_for(words, said).unwrap();
+}
+
+/// Takes the first step of `volume create` for `/NAME`, and returns the entry that it would write
+/// next. The cluster must have the volume `/0`.
+fn begin_creation(cluster: &Cluster, name: &str, volume: VolumeId) -> Placement {
+    let dir = cluster.mount(1).join(name);
+    fs::create_dir(&dir).unwrap();
+    fs::set_permissions(&dir, Permissions::from_mode(0o750)).unwrap();
+    let covered = FileId::from_number(dir.metadata().unwrap().ino());
+    admin::ask(&cluster.mount(1), &Request::VolumeAdmin(covered, AdminOp::Cover(volume))).unwrap();
+    entry_at(cluster, name, volume)
+}
+
+/// The first entry of a volume at `/NAME`, beside `/0`.
+fn entry_at(cluster: &Cluster, name: &str, volume: VolumeId) -> Placement {
+    let Placement { way, primary, copies, .. } =
+        map_of(cluster).read(VolumeId(1)).unwrap().unwrap();
+    let junction = Some((FileId::ROOT, Name::new(name.as_bytes()).unwrap()));
+    let path = format!("/{name}");
+    Placement { volume, path, junction, way, primary, copies, ..Placement::default() }
+}
+
+#[test]
+fn a_removal_that_is_written_only_to_the_map_is_corrected_and_erases_nothing() {
+    let cluster = racked(4).start().unwrap();
+    populate(&cluster, 1, "--primary=1 --replicas=2,3");
+    let map = map_of(&cluster);
+    let entry = map.read(VolumeId(1)).unwrap().unwrap();
+    let forged = Placement { volume: entry.volume, epoch: Epoch(1000), ..Placement::default() };
+    assert_eq!(map.swap(&entry, &forged).unwrap(), emberfs_map::Swap::Won);
+
+    let corrected =
+        wait_for("the correction", || map.read(entry.volume).ok()?.filter(|it| !it.is_removed()));
+    let corrected = corrected.unwrap();
+    assert_eq!(
+        (corrected.path, corrected.junction, corrected.way),
+        (entry.path, entry.junction, entry.way)
+    );
+    cluster.nodes().for_each(|node| assert_populated(&cluster, 1, node));
+    cluster.wait_until_healthy().unwrap();
+}
+
+#[test]
+fn a_volume_that_is_written_only_to_the_map_does_not_pass_for_the_directory_that_it_covers() {
+    let cluster = racked(3).start().unwrap();
+    populate(&cluster, 1, "--primary=1");
+    let dir = cluster.mount(2).join("plain");
+    fs::create_dir(&dir).unwrap();
+    deliver(&dir.join("mail"), b"hello").unwrap();
+    map_of(&cluster).create(&entry_at(&cluster, "plain", VolumeId(9))).unwrap();
+
+    let top = FileId::root_of(VolumeId(9)).number();
+    wait_for("the volume", || dir.metadata().ok().filter(|it| it.ino() == top)).unwrap();
+    assert_eq!(fs::read(dir.join("mail")).unwrap_err().raw_os_error(), Some(libc::EIO));
+    assert!(deliver(&dir.join("more"), b"misplaced").is_err());
+    expect_problem(&cluster, "volume 9 (/plain) gives EIO");
+    run(&cluster, "volume remove @2/plain").unwrap();
+    assert_eq!(fs::read(dir.join("mail")).unwrap(), b"hello");
+}
+
+#[test]
+fn an_interrupted_creation_is_reported_and_its_late_write_to_the_map_hides_nothing() {
+    let cluster = racked(3).start().unwrap();
+    populate(&cluster, 1, "--primary=1");
+    let [resumed, abandoned, late] = [("resumed", 7), ("abandoned", 8), ("late", 9)]
+        .map(|(name, volume)| begin_creation(&cluster, name, VolumeId(volume)));
+    let dir = |name| cluster.mount(2).join(name);
+    assert_eq!(fs::remove_dir(dir("late")).unwrap_err().kind(), ErrorKind::ResourceBusy);
+    expect_problem(&cluster, "creation has not been finished");
+
+    run(&cluster, "volume create --resume @2/resumed").unwrap();
+    run(&cluster, "volume remove --destroy-files @2/abandoned").unwrap();
+    for name in ["resumed", "abandoned"] {
+        deliver(&dir(name).join("mail"), b"hello").unwrap();
+    }
+    let map = map_of(&cluster);
+    assert_eq!([resumed, abandoned, late].map(|it| map.create(&it).unwrap()), [false, false, true]);
+
+    // The nodes finish a creation whose entry has reached the map.
+    wait_for("the late volume", || deliver(&dir("late").join("mail"), b"hello").ok()).unwrap();
+    for name in ["resumed", "abandoned", "late"] {
+        assert_eq!(fs::read(dir(name).join("mail")).unwrap(), b"hello");
+        assert_eq!(dir(name).metadata().unwrap().mode() & 0o777, 0o750);
+    }
+    cluster.wait_until_healthy().unwrap();
+}
+
+#[test]
+fn a_volume_that_an_interrupted_removal_has_closed_is_reported() {
+    let cluster = racked(3).start().unwrap();
+    run(&cluster, "volume create @1/a").unwrap();
+    let close = Request::VolumeAdmin(FileId::root_of(VolumeId(1)), AdminOp::Close(VolumeId(1)));
+    admin::ask(&cluster.mount(1), &close).unwrap();
+    expect_problem(&cluster, "volume 1 (/a) gives EIO");
+    run(&cluster, "volume remove @2/a").unwrap();
+    cluster.wait_until_healthy().unwrap();
+}
+
+#[test]
+fn a_node_whose_map_is_frozen_neither_moves_the_way_to_a_volume_nor_keeps_that_of_a_removed_one() {
+    let cluster = racked(4).start().unwrap();
+    let path = |node, name: &str| cluster.mount(node).join(name);
+    for name in ["former", "above"] {
+        fs::create_dir(path(1, name)).unwrap();
+    }
+    run(&cluster, "volume create @1/former/a --replicas=2,3").unwrap();
+
+    cluster.kill(4).unwrap();
+    let copied =
+        Command::new("cp").args(["-r", "map", "frozen"]).current_dir(cluster.dir()).status();
+    assert!(copied.unwrap().success());
+    let config = cluster.node_dir(4).join("config.toml");
+    fs::write(&config, fs::read_to_string(&config).unwrap().replace("../map", "../frozen"))
+        .unwrap();
+    cluster.start(4).unwrap();
+    wait_for("node 4", || fs::read_dir(path(4, "former/a")).ok()).unwrap();
+
+    run(&cluster, "volume create @1/above/b --replicas=2,3").unwrap();
+    for refused in [fs::remove_dir(path(4, "above/b")), fs::rename(path(4, "above"), path(4, "x"))]
+    {
+        assert_eq!(refused.unwrap_err().kind(), ErrorKind::ResourceBusy);
+    }
+
+    // While node 4 cannot be told of the removal, the way stays as that node knows it.
+    cluster.cut(4, None, Direction::Both).unwrap();
+    assert!(run(&cluster, "volume remove @1/former/a").unwrap().contains("forgotten: 4."));
+    let move_aside = || fs::rename(path(1, "former"), path(1, "aside"));
+    assert_eq!(move_aside().unwrap_err().kind(), ErrorKind::ResourceBusy);
+    cluster.heal(4).unwrap();
+    wait_for("the way to be free", || move_aside().ok()).unwrap();
+    fs::create_dir(path(1, "former")).unwrap();
+    deliver(&path(1, "former/mail"), b"hello").unwrap();
+    let read = || match fs::read(path(4, "former/mail")) {
+        Err(error) if error.raw_os_error() == Some(libc::EIO) => None,
+        outcome => Some(outcome),
+    };
+    assert_eq!(wait_for("an answer", read).unwrap().unwrap(), b"hello");
 }

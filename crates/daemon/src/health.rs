@@ -5,8 +5,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use emberfs_engine::Unfinished;
 use emberfs_replication::{VolumeStatus, WaitingFor};
-use emberfs_types::{NodeId, VolumeId};
+use emberfs_types::{JunctionStage, NodeId, VolumeId};
 use serde::{Deserialize, Serialize};
 
 use crate::admin::Status;
@@ -14,6 +15,9 @@ use crate::certificate;
 
 /// Above this, writers are being paced noticeably.
 const JOURNAL_HIGH: f64 = 0.8;
+
+/// How many closed directories are reported. The status as JSON has them all.
+const UNFINISHED_MAX: usize = 64;
 
 const UNREPAIRABLE: &str = "Some blocks are damaged on every copy that can be reached, and give EIO. \
     Bring back any node that is down. If a copy has been replaced, move the volume back to that node. \
@@ -63,6 +67,20 @@ impl Status {
             for problem in outage.chain(risks) {
                 found.entry(problem).or_default().push(copy.volume);
             }
+        }
+        // The map may not list these volumes, so the problems are given as the node's own.
+        for copy in self.engine.replication.volumes.iter().filter(|copy| copy.falsely_removed) {
+            let what = format!(
+                "The map says that volume {} ({}) is removed, but this node has had no order to \
+                 remove it, and keeps its copy. Start the other copies, which settle that. If nobody \
+                 ran `emberfs volume remove`, find out who can write to etcd.",
+                copy.volume,
+                self.path_of(copy.volume)
+            );
+            found.insert((Health::Degraded, what), Vec::new());
+        }
+        for closed in self.engine.unfinished.iter().take(UNFINISHED_MAX) {
+            found.insert((Health::Degraded, unfinished(closed)), Vec::new());
         }
         for backup in self.backup.volumes.iter().filter(|backup| backup.overdue) {
             let cause = backup.error.as_ref().map(|error| format!(" Last error: {error}."));
@@ -249,6 +267,23 @@ impl Status {
         }
         risks
     }
+}
+
+fn unfinished(Unfinished { volume, stage, path }: &Unfinished) -> String {
+    let place = path.as_ref().map(|path| format!(" ({path})")).unwrap_or_default();
+    let cause = match stage {
+        Some(JunctionStage::Creating) => {
+            "its creation has not been finished. Start its nodes, and run `emberfs volume create \
+             --resume` on it"
+        }
+        Some(JunctionStage::Live) => "the map has lost the volume. Start the nodes that hold it",
+        Some(_) => "its removal has not been finished. Run `emberfs volume remove` on it again",
+        None => {
+            "the volume is closed. If its removal was interrupted, run `emberfs volume remove` on it \
+             again. If its creation was, run `emberfs volume create --resume`"
+        }
+    };
+    format!("The directory of volume {volume}{place} gives EIO, because {cause}.")
 }
 
 /// Sorts the nodes, so that volumes with the same problem get the same message.

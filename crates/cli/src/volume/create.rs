@@ -2,6 +2,9 @@
 //!
 //! A volume covers an empty directory, as a mount does, so its name stays in the parent's listing.
 //! The volume's top directory inherits that directory's owner and mode.
+//!
+//! The command closes the directory, puts the volume in the map, and starts it. A write to the map
+//! cannot be called back, so an interrupted creation is never undone, but only finished or removed.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, DirBuilder, Metadata};
@@ -15,8 +18,8 @@ use clap::Args;
 use emberfs_daemon::moves::Location;
 use emberfs_placement::{COPIES, Fleet};
 use emberfs_types::{
-    AdminOp, Ancestor, Errno, FileId, MemberState, Name, NodeId, Placement, Reply, Timestamp,
-    VolumeId,
+    AdminOp, Ancestor, Errno, FileId, JunctionStage, MemberState, Name, NodeId, Ownership,
+    Placement, Reply, Timestamp, Version, VolumeId,
 };
 
 use super::batch::{BATCH, Batch};
@@ -37,7 +40,7 @@ pub struct Create {
     /// Give each volume to the node that is the primary of the fewest
     #[arg(long, conflicts_with_all = ["primary", "replicas"])]
     spread: bool,
-    /// Skip paths that are already volumes, to resume an interrupted command
+    /// Resume an interrupted command: skip the volumes that it has made, and finish the others
     #[arg(long)]
     resume: bool,
     #[arg(skip)]
@@ -51,7 +54,7 @@ struct KnownVolumes {
     /// The numbers that this command has been given and has not used, and how many more it may need.
     reserved: Range<u32>,
     wanted: usize,
-    paths: BTreeSet<String>,
+    paths: BTreeMap<String, VolumeId>,
     led: BTreeMap<NodeId, usize>,
     held: BTreeMap<NodeId, usize>,
 }
@@ -60,7 +63,7 @@ impl KnownVolumes {
     fn count(&mut self, placement: &Placement) {
         self.next = self.next.max(placement.volume.next());
         if !placement.is_removed() {
-            self.paths.insert(placement.path.clone());
+            self.paths.insert(placement.path.clone(), placement.volume);
             *self.led.entry(placement.primary).or_default() += 1;
             placement.copies.iter().for_each(|&node| *self.held.entry(node).or_default() += 1);
         }
@@ -96,19 +99,19 @@ impl Create {
         let cluster = Cluster::behind(&self.paths[0])?;
         let (fleet, mut known) = (self.candidates(&cluster)?, KnownVolumes::default());
         with_retries(|| cluster.map.list())?.iter().for_each(|placement| known.count(placement));
-        let mut batch = Batch::new(self.quiet);
+        let (mut batch, has_junctions) =
+            (Batch::new(self.quiet), cluster.version()? >= Version::V2);
         let begun = self.paths.iter().enumerate().try_for_each(|(done, path)| {
             let path = cluster.path(&cluster.inside(path)?);
             batch.finish_if_blocking(&path)?;
             known.wanted = self.paths.len() - done;
             let failure = format!("cannot make {} a volume", path.display());
-            let planned =
-                self.plan(&cluster, &fleet, &mut known, &path).context(failure.clone())?;
-            if let Some((covered, placement)) = planned {
+            // Entries are written one at a time, so that many commands cannot overload the map.
+            let registered = self.register(&cluster, &fleet, &mut known, &path, has_junctions);
+            if let Some((ownership, placement)) = registered.context(failure.clone())? {
                 let cluster = &cluster;
-                // Entries are written one at a time, so that many commands cannot overload the map.
-                register(cluster, &covered, &placement).context(failure.clone())?;
-                batch.add(path, move || finish(cluster, &covered, &placement).context(failure));
+                let job = move || finish(cluster, ownership, &placement, has_junctions);
+                batch.add(path, move || job().context(failure));
             }
             Ok(())
         });
@@ -132,18 +135,20 @@ impl Create {
         Ok(Some(Fleet::new(&members)).filter(|up| up.active().count() >= COPIES).unwrap_or(all))
     }
 
-    /// Returns the directory that a volume is to cover, and its entry.
-    fn plan(
+    /// Closes a directory, and puts a volume for it in the map. Returns the volume's entry and what
+    /// its top is to inherit, unless there is nothing left to do.
+    fn register(
         &self,
         cluster: &Cluster,
         fleet: &Fleet,
         known: &mut KnownVolumes,
         path: &Path,
-    ) -> Result<Option<(Metadata, Placement)>> {
+        has_junctions: bool,
+    ) -> Result<Option<(Ownership, Placement)>> {
         let inside = cluster.inside(path)?;
-        if known.paths.contains(&inside) {
+        if let Some(&volume) = known.paths.get(&inside) {
             ensure!(self.resume, "it is one already");
-            return Ok(None);
+            return if has_junctions { unstarted(cluster, path, volume) } else { Ok(None) };
         }
         match DirBuilder::new().mode(0o755).create(path) {
             Err(error) if error.kind() != ErrorKind::AlreadyExists => return Err(error.into()),
@@ -151,11 +156,10 @@ impl Create {
         }
         let covered = fs::symlink_metadata(path)?;
         ensure!(covered.is_dir(), "it is not a directory");
-        let above = Path::new(&inside).ancestors().skip(1);
-        let mut way = above.map(|dir| ancestor(&cluster.path(dir))).collect::<Result<Vec<_>>>()?;
+        let dir = FileId::from_number(covered.ino());
+        ensure!(dir != FileId::root_of(dir.volume), "it is one already");
         let name = Name::new(path.file_name().context("it has no name")?.as_encoded_bytes())?;
-        let junction = Some((way[0].dir, name));
-        way.reverse();
+        let way = way_to(cluster, &inside)?;
 
         let copies = self.copies(cluster, fleet, known)?;
         let mut pairs = copies.iter().flat_map(|&one| copies.iter().map(move |&two| (one, two)));
@@ -163,12 +167,66 @@ impl Create {
         {
             eprintln!("Warning: {inside} has two copies in one rack, on nodes {one} and {two}.");
         }
-        let volume = known.number(cluster, FileId::from_number(covered.ino()).volume)?;
+        let number = known.number(cluster, dir.volume)?;
+        let volume = self.cover(cluster, dir, number, has_junctions)?;
+        let (way, ownership) = if has_junctions {
+            pinned_way_to(cluster, &inside, dir, volume, volume == number)?
+        } else {
+            (way, Ownership { uid: covered.uid(), gid: covered.gid(), mode: covered.mode() as u16 })
+        };
+        let junction = way.last().map(|parent| (parent.dir, name));
         let (path, primary) = (inside, copies[0]);
-        let placement =
+        let mut placement =
             Placement { volume, path, junction, way, primary, copies, ..Placement::default() };
+        // This loses only to an attempt at the same volume that seemed to fail.
+        if !with_retries(|| cluster.map.create(&placement))? {
+            placement = cluster.placement(volume)?;
+            ensure!(!placement.is_removed(), "finish `emberfs volume remove` of it first");
+        }
         known.count(&placement);
-        Ok(Some((covered, placement)))
+        Ok(Some((ownership, placement)))
+    }
+
+    /// Closes the directory that a volume is to cover, and returns that volume: `number`, or the one
+    /// whose creation is resumed. Of two who race for one path, only one closes it.
+    fn cover(
+        &self,
+        cluster: &Cluster,
+        dir: FileId,
+        number: VolumeId,
+        has_junctions: bool,
+    ) -> Result<VolumeId> {
+        let op = if has_junctions { AdminOp::Cover(number) } else { AdminOp::Close(number) };
+        let owner = match cluster.administer(dir, op)? {
+            Ok(Reply::Found(_, closed)) => closed.closed_for().context("it has not been closed")?,
+            Err(Errno::ENOTEMPTY) => {
+                bail!("it is not empty; choose a new directory, and copy into it")
+            }
+            other => bail!("cannot check that it is empty ({other:?}); try again"),
+        };
+        if owner == number {
+            return Ok(owner);
+        }
+        let junction = if has_junctions { cluster.junction(dir.volume, owner)? } else { None };
+        if junction.is_some_and(|it| it.stage == JunctionStage::Creating) {
+            ensure!(self.resume, "another command has begun that; to finish it, give --resume");
+            eprintln!(
+                "An earlier command has closed a directory for volume {owner}, so `rmdir` refuses it. \
+                 Finishing that volume."
+            );
+            return Ok(owner);
+        }
+        match with_retries(|| cluster.map.read(owner))? {
+            Some(found) if found.is_removed() => {
+                bail!("finish `emberfs volume remove` of it first")
+            }
+            Some(_) => bail!("it is one already"),
+            None => bail!(
+                "it is volume {owner}, which the map does not have. If the map has been restored, \
+                 start the nodes that hold it. If they are lost for good, or the volume was never \
+                 used, run `emberfs volume remove --destroy-files` on it and try again"
+            ),
+        }
     }
 
     fn copies(
@@ -195,25 +253,56 @@ impl Create {
     }
 }
 
-/// Closes the directory that a volume is to cover. Of two who race for one path, only one does.
-fn cover(cluster: &Cluster, dir: FileId, volume: VolumeId) -> Result<()> {
-    ensure!(dir != FileId::root_of(dir.volume), "it is one already");
-    let owner = match cluster.administer(dir, AdminOp::Close(volume))? {
-        Ok(Reply::Found(_, closed)) => closed.closed_for().context("it has not been closed")?,
-        Err(Errno::ENOTEMPTY) => bail!("it is not empty; choose a new directory, and copy into it"),
-        other => bail!("cannot check that it is empty ({other:?}); try again"),
+/// As [`Create::register`], for a volume that is in the map already.
+fn unstarted(
+    cluster: &Cluster,
+    path: &Path,
+    volume: VolumeId,
+) -> Result<Option<(Ownership, Placement)>> {
+    // A top directory has no time until it is first changed.
+    let is_started =
+        |top: Metadata| top.ino() == FileId::root_of(volume).number() && top.ctime() != 0;
+    if fs::metadata(path).ok().is_none_or(is_started) {
+        return Ok(None);
+    }
+    let placement = cluster.placement(volume)?;
+    let Some((parent, _)) = placement.junction else { return Ok(None) };
+    Ok(cluster.junction(parent.volume, volume)?.map(|junction| (junction.ownership, placement)))
+}
+
+/// The directories above a path, from `/` down.
+fn way_to(cluster: &Cluster, inside: &str) -> Result<Vec<Ancestor>> {
+    let above: Vec<_> = Path::new(inside).ancestors().skip(1).collect();
+    above.into_iter().rev().map(|dir| ancestor(&cluster.path(dir))).collect()
+}
+
+/// The way to a covered directory, and its ownership. They could still change until it was covered,
+/// so they are read again. If it had been moved, and `is_ours` alone, it is opened again.
+fn pinned_way_to(
+    cluster: &Cluster,
+    inside: &str,
+    covered: FileId,
+    volume: VolumeId,
+    is_ours: bool,
+) -> Result<(Vec<Ancestor>, Ownership)> {
+    let parent = covered.volume;
+    let junction = cluster.junction(parent, volume)?.context("it has been removed meanwhile")?;
+    let read = || {
+        let way = way_to(cluster, inside)?;
+        let pinned = way.iter().rev().filter(|it| it.dir.volume == parent).map(|it| it.dir.inode);
+        let found = FileId::from_number(fs::symlink_metadata(cluster.path(inside))?.ino());
+        let is_in_place = pinned.eq(junction.above.iter().copied())
+            && [covered, FileId::root_of(volume)].contains(&found);
+        ensure!(is_in_place, "it has been moved meanwhile; try again");
+        Ok((way, junction.ownership))
     };
-    if owner == volume {
-        return Ok(());
+    let outcome = read();
+    if outcome.is_err() && is_ours {
+        cluster.advance_junction(parent, volume, JunctionStage::Removing)?;
+        cluster.administer(covered, AdminOp::Reopen(volume))??;
+        cluster.advance_junction(parent, volume, JunctionStage::Released)?;
     }
-    match with_retries(|| cluster.map.read(owner))? {
-        Some(found) if found.is_removed() => bail!("finish `emberfs volume remove` of it first"),
-        Some(_) => bail!("it is one already"),
-        None => bail!(
-            "it is volume {owner}, which the map does not have. If the map has been restored, \
-             start the nodes that hold it. If its creation was cut short, `rmdir` it and try again"
-        ),
-    }
+    outcome
 }
 
 fn ancestor(dir: &Path) -> Result<Ancestor> {
@@ -228,32 +317,29 @@ fn ancestor(dir: &Path) -> Result<Ancestor> {
     })
 }
 
-/// Puts a volume in the map.
-fn register(cluster: &Cluster, covered: &Metadata, placement: &Placement) -> Result<()> {
-    cover(cluster, FileId::from_number(covered.ino()), placement.volume)?;
-    // The number is ours alone, so this can lose only to an attempt that seemed to fail.
-    with_retries(|| cluster.map.create(placement)).map(drop)
-}
-
-/// Waits until a volume can be used, and describes it.
-fn finish(cluster: &Cluster, covered: &Metadata, placement: &Placement) -> Result<String> {
-    inherit(cluster, covered, placement)?;
-    let Location { volume, path, primary, replicas, .. } = placement.into();
-    let copies = format!("led by node {primary} with replicas on {}", list(replicas));
-    Ok(format!("{path} is volume {volume}, {copies}."))
-}
-
-/// Waits for a volume to answer, and gives its root the owner and mode of what it covers.
-fn inherit(cluster: &Cluster, covered: &Metadata, placement: &Placement) -> Result<()> {
+/// Waits for a volume to answer, gives its top the owner and mode of what it covers, and describes it.
+fn finish(
+    cluster: &Cluster,
+    ownership: Ownership,
+    placement: &Placement,
+    has_junctions: bool,
+) -> Result<String> {
     let (path, root) = (cluster.path(&placement.path), FileId::root_of(placement.volume));
     let answers = || fs::metadata(&path).ok().filter(|found| found.ino() == root.number());
     wait_for("the new volume to answer", answers).with_context(|| {
         let (path, nodes) = (&placement.path, list(&placement.copies));
         format!("{path} is in the map, but are the nodes {nodes} all up?")
     })?;
-    let (uid, gid, mode) = (covered.uid(), covered.gid(), covered.mode() as u16);
-    let inherited = cluster.administer(root, AdminOp::Inherit { uid, gid, mode })?;
-    inherited
-        .map(drop)
-        .context("its top directory still belongs to root; set its owner and mode by hand")
+    if let Some((parent, _)) = placement.junction.as_ref().filter(|_| has_junctions) {
+        (cluster.administer(root, AdminOp::Start(ownership))?)
+            .context("it has not been started; run this command again with --resume")?;
+        cluster.advance_junction(parent.volume, placement.volume, JunctionStage::Live)?;
+    } else {
+        let Ownership { uid, gid, mode } = ownership;
+        (cluster.administer(root, AdminOp::Inherit { uid, gid, mode })?)
+            .context("its top directory still belongs to root; set its owner and mode by hand")?;
+    }
+    let Location { volume, path, primary, replicas, .. } = placement.into();
+    let copies = format!("led by node {primary} with replicas on {}", list(replicas));
+    Ok(format!("{path} is volume {volume}, {copies}."))
 }

@@ -1,22 +1,34 @@
 //! `emberfs volume remove`.
 //!
-//! It closes the volume, deletes it from the map, and reopens the directory that it covered. Each
-//! step is idempotent, so an interrupted command can be run again.
+//! It closes the volume, orders the nodes to remove it, deletes it from the map, and reopens the
+//! directory that it covered. Each step is idempotent, so an interrupted command can be run again.
+//! At protocol version 1 there is no order, and the nodes obey the map.
 
-use std::collections::BTreeMap;
-use std::fs;
+use std::collections::{BTreeMap, BTreeSet};
 use std::os::unix::fs::MetadataExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+use std::{fs, thread};
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use emberfs_daemon::admin::{self, Request, Response};
 
-use emberfs_types::{AdminOp, Errno, FileId, Placement, VolumeId};
+use emberfs_types::{
+    AdminOp, Epoch, Errno, FileId, JunctionStage, MemberState, NodeId, Placement, Reply, Version,
+    VolumeId,
+};
 
 use super::batch::Batch;
 use crate::cluster::{Cluster, wait_for, with_retries};
+use crate::list;
+use crate::presence::absent;
 
+/// How long the nodes that take connections have to confirm the order, and how often it is sent.
+const ORDER_TIMEOUT: Duration = Duration::from_secs(5);
+const ORDER_REPEAT: Duration = Duration::from_millis(10);
+
+const RUN_AGAIN: &str = "it may be closed already; run this command again";
 const HOLDS_FILES: &str = "it holds files; delete them, or give --destroy-files";
 
 #[derive(Args)]
@@ -24,13 +36,20 @@ pub struct Remove {
     /// The top directories of volumes that are no longer in use
     #[arg(value_name = "PATH", required = true)]
     paths: Vec<PathBuf>,
-    /// Remove the volumes even if they contain files or are unreachable. The files are lost for
+    /// Remove the volumes even if they contain files or have no primary. The files are lost for
     /// good
     #[arg(long)]
     destroy_files: bool,
     /// Show what would be removed, and change nothing
     #[arg(long)]
     dry_run: bool,
+}
+
+/// The nodes that must be told of a removal: all that have not been forgotten.
+struct Audience {
+    nodes: Vec<NodeId>,
+    /// Those that take no connection.
+    down: BTreeSet<NodeId>,
 }
 
 impl Remove {
@@ -41,52 +60,165 @@ impl Remove {
             if found.is_removed() { &mut removed } else { &mut volumes }
                 .insert(found.path, found.volume);
         }
+        let audience = (cluster.version()? >= Version::V2).then(|| Audience::of(&cluster));
+        let audience = audience.transpose()?;
         let mut batch = Batch::default();
         let begun = self.paths.iter().try_for_each(|path| {
-            let (cluster, inside) = (&cluster, cluster.inside(path)?);
+            let (cluster, audience, inside) = (&cluster, audience.as_ref(), cluster.inside(path)?);
             let (place, failure) =
                 (PathBuf::from(&inside), format!("cannot remove {}", path.display()));
             batch.finish_if_blocking(&place)?;
             let below = volumes.range(format!("{inside}/")..format!("{inside}0")).next();
             ensure!(below.is_none(), "{failure}: it has volumes inside; remove those first");
-            match (volumes.remove(&inside), removed.get(&inside)) {
-                (Some(volume), _) => {
-                    batch
-                        .add(place, move || self.remove(cluster, &inside, volume).context(failure));
-                }
-                (None, Some(_)) if self.dry_run => {}
-                (None, Some(&volume)) => {
-                    batch.add(place, move || uncover(cluster, &inside, volume).context(failure));
-                }
-                (None, None) => bail!("{failure}: it is not the top directory of a volume"),
+            let listed = volumes.remove(&inside);
+            let unlisted = if listed.is_none() { closed_for(cluster, &inside) } else { None };
+            let Some(volume) = listed.or(unlisted).or(removed.get(&inside).copied()) else {
+                bail!("{failure}: it is not the top directory of a volume");
+            };
+            if !self.dry_run || listed.or(unlisted).is_some() {
+                let job = move || self.remove(cluster, audience, &inside, volume).context(failure);
+                batch.add(place, job);
             }
             Ok(())
         });
         batch.finish().and(begun)
     }
 
-    fn remove(&self, cluster: &Cluster, inside: &str, volume: VolumeId) -> Result<String> {
+    fn remove(
+        &self,
+        cluster: &Cluster,
+        audience: Option<&Audience>,
+        inside: &str,
+        volume: VolumeId,
+    ) -> Result<String> {
         ensure!(volume != VolumeId::ROOT, "the root volume cannot be removed");
+        let entry = with_retries(|| cluster.map.read(volume))?;
+        ensure!(
+            entry.is_some() || self.destroy_files,
+            "it is closed for volume {volume}, which the map does not have. Start the nodes that hold \
+             it, or finish its creation with `emberfs volume create --resume`, or give --destroy-files"
+        );
+        let copies = entry.map(|entry| entry.copies).unwrap_or_default();
         if self.dry_run {
             let is_empty = || anyhow::Ok(fs::read_dir(cluster.path(inside))?.next().is_none());
-            ensure!(self.destroy_files || is_empty()?, HOLDS_FILES);
+            ensure!(self.destroy_files || copies.is_empty() || is_empty()?, HOLDS_FILES);
             return Ok(format!("Would remove volume {volume} ({inside})."));
         }
+        if !copies.is_empty() {
+            self.close(cluster, audience, volume, &copies)?;
+        }
+        let done = format!("Removed volume {volume}. {inside} is an empty directory again.");
+        let Some(audience) = audience else {
+            remove_from_map(cluster, inside, volume).context(RUN_AGAIN)?;
+            return uncover(cluster, inside, volume).map(|()| done);
+        };
+
+        let above = cluster.path(Path::new(inside).parent().context("it is the top directory")?);
+        let parent = FileId::from_number(fs::metadata(above).context(RUN_AGAIN)?.ino()).volume;
+        // If this command has not found the volume empty, the record must show that an earlier one did.
+        if copies.is_empty() && !self.destroy_files {
+            let Some(junction) = cluster.junction(parent, volume)? else {
+                return uncover(cluster, inside, volume).map(|()| done);
+            };
+            ensure!(
+                junction.stage >= JunctionStage::Removing,
+                "only the map says that it is removed, so it may hold files. Start its nodes, which \
+                 correct the map, or give --destroy-files"
+            );
+        }
+        cluster.advance_junction(parent, volume, JunctionStage::Removing).context(RUN_AGAIN)?;
+        let unconfirmed = audience.order_removal(cluster, volume).context(RUN_AGAIN)?;
+        require_minority(&copies, &unconfirmed).context(RUN_AGAIN)?;
+        remove_from_map(cluster, inside, volume).context(RUN_AGAIN)?;
+        uncover(cluster, inside, volume)?;
+        if !unconfirmed.is_empty() {
+            return Ok(format!(
+                "{done} The directories above it stay fixed until these nodes are back or forgotten: {}.",
+                list(unconfirmed)
+            ));
+        }
+        cluster.advance_junction(parent, volume, JunctionStage::Released)?;
+        Ok(done)
+    }
+
+    /// Has the volume refuse every call on a name from now on.
+    fn close(
+        &self,
+        cluster: &Cluster,
+        audience: Option<&Audience>,
+        volume: VolumeId,
+        copies: &[NodeId],
+    ) -> Result<()> {
+        let top = FileId::root_of(volume);
         if !self.destroy_files {
-            match cluster.administer(FileId::root_of(volume), AdminOp::Close(volume))? {
+            match cluster.administer(top, AdminOp::Close(volume))? {
                 Ok(_) => {}
                 Err(Errno::ENOTEMPTY) => bail!(HOLDS_FILES),
                 Err(errno) => bail!("cannot check that it is empty ({errno}); try again"),
             }
+        } else if let Some(audience) = audience {
+            require_minority(copies, &audience.down)?;
+            // The volume may have no primary, and then the order is enough.
+            _ = cluster.administer(top, AdminOp::Condemn)?;
         }
-        remove_from_map(cluster, volume)
-            .context("it may be closed already; run this command again")?;
-        uncover(cluster, inside, volume)
+        Ok(())
     }
 }
 
-/// The new epoch deposes the primary, and with no copies nobody can succeed it.
-fn remove_from_map(cluster: &Cluster, volume: VolumeId) -> Result<()> {
+impl Audience {
+    fn of(cluster: &Cluster) -> Result<Self> {
+        let mut members = cluster.members()?;
+        members.retain(|member| member.state != MemberState::Forgotten);
+        Ok(Self { nodes: members.iter().map(|it| it.node).collect(), down: absent(&members) })
+    }
+
+    /// Returns the nodes that have not confirmed the order. The primary of the parent volume keeps
+    /// sending it to those.
+    fn order_removal(&self, cluster: &Cluster, volume: VolumeId) -> Result<BTreeSet<NodeId>> {
+        let (began, order) = (Instant::now(), Request::RemoveVolume(volume, self.nodes.clone()));
+        loop {
+            let unconfirmed = match admin::ask_at(&cluster.config.runtime_dir(), &order)? {
+                Response::Unconfirmed(nodes) => BTreeSet::from_iter(nodes),
+                other => return Err(other.unexpected().into()),
+            };
+            if unconfirmed.is_subset(&self.down) || began.elapsed() > ORDER_TIMEOUT {
+                return Ok(unconfirmed);
+            }
+            thread::sleep(ORDER_REPEAT.max(began.elapsed() / 8));
+        }
+    }
+}
+
+/// Fails if the copies that miss the order could go on serving the volume by themselves.
+fn require_minority(copies: &[NodeId], silent: &BTreeSet<NodeId>) -> Result<()> {
+    let silent: Vec<_> = copies.iter().filter(|node| silent.contains(node)).collect();
+    ensure!(
+        2 * silent.len() <= copies.len(),
+        "its copies on nodes {} do not answer. Start those nodes, or if they will never return, run \
+         `emberfs node forget --abandon-copies`",
+        list(silent)
+    );
+    Ok(())
+}
+
+/// The volume for which the directory at this path is closed, if no volume covers it.
+fn closed_for(cluster: &Cluster, inside: &str) -> Option<VolumeId> {
+    let dir = FileId::from_number(fs::symlink_metadata(cluster.path(inside)).ok()?.ino());
+    // No directory is closed for the root volume, so this only reads.
+    match cluster.administer(dir, AdminOp::Reopen(VolumeId::ROOT)) {
+        Ok(Ok(Reply::Found(_, found))) => found.closed_for(),
+        _ => None,
+    }
+}
+
+/// The new epoch deposes the primary, and with no copies nobody can succeed it. A volume that has no
+/// entry gets one, so that a write of its creation that is still on its way cannot succeed.
+fn remove_from_map(cluster: &Cluster, inside: &str, volume: VolumeId) -> Result<()> {
+    if with_retries(|| cluster.map.read(volume))?.is_none() {
+        let entry =
+            Placement { volume, path: inside.into(), epoch: Epoch(1), ..Placement::default() };
+        with_retries(|| cluster.map.create(&entry))?;
+    }
     cluster.update(cluster.placement(volume)?, |old| {
         (!old.is_removed()).then(|| Placement {
             epoch: old.epoch.next(),
@@ -96,7 +228,7 @@ fn remove_from_map(cluster: &Cluster, volume: VolumeId) -> Result<()> {
     })
 }
 
-fn uncover(cluster: &Cluster, inside: &str, volume: VolumeId) -> Result<String> {
+fn uncover(cluster: &Cluster, inside: &str, volume: VolumeId) -> Result<()> {
     let reopen = || {
         // Until the node has heard, a look at the path would wait for a primary that has gone.
         let found = admin::ask_at(&cluster.config.runtime_dir(), &Request::Locate(inside.into()));
@@ -109,5 +241,5 @@ fn uncover(cluster: &Cluster, inside: &str, volume: VolumeId) -> Result<String> 
     };
     wait_for("the directory under it", reopen)
         .context("the volume is gone, but its directory is still closed; run this command again")?;
-    Ok(format!("Removed volume {volume}. {inside} is an empty directory again."))
+    Ok(())
 }

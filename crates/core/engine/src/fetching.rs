@@ -6,10 +6,11 @@
 
 use emberfs_types::{
     Damage, Epoch, Fetch, Journal, NodeId, Query, Reading, Record, RecoveryTable, SharedArea,
-    VolumeId,
+    Version, VolumeId,
 };
 
 use crate::Engine;
+use crate::namespace::Row;
 use crate::primary::{Env, Primary};
 use crate::route::Route;
 
@@ -50,7 +51,13 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
         };
         let epoch = promotion.epoch;
         match Primary::load(volume, promotion, metadata, cache, env) {
-            Ok(primary) => self.primaries.insert(volume, primary),
+            Ok(mut primary) => {
+                let is_mounted = self.namespace.row(volume).and_then(Row::parent_dir).is_some();
+                if is_mounted && env.shared.version >= Version::V2 {
+                    primary.close_until_started();
+                }
+                self.primaries.insert(volume, primary)
+            }
             Err(error) => return tracing::error!(%volume, "cannot serve the volume: {error}"),
         };
         self.shared.dentry_generation += 1;

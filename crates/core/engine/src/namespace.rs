@@ -11,12 +11,12 @@
 
 mod table;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use emberfs_fs::permits;
 use emberfs_types::{
     Ancestor, Answer, Call, Caller, Create, Errno, FileId, Inode, InodeId, Kind, Name, Op,
-    Placement, Reply, SetAttr, Timestamp, VolumeId, X_OK,
+    Placement, Reply, Timestamp, VolumeId, X_OK,
 };
 
 pub(crate) use table::Row;
@@ -32,6 +32,8 @@ pub(crate) struct Namespace {
     /// The names that lead to fixed directories.
     names: BTreeMap<FileId, BTreeMap<Name, FileId>>,
     fixed: BTreeMap<FileId, Fixed>,
+    /// The volumes whose removal has been ordered. Like the rows, they are never forgotten.
+    destroyed: BTreeSet<VolumeId>,
     /// When an operator last set the top directory's owner or mode.
     top_set_at: Option<Timestamp>,
 }
@@ -47,16 +49,46 @@ impl Namespace {
         if let (VolumeId::ROOT, [top]) = (placement.volume, &placement.way[..]) {
             self.set_top(top);
         }
-        let known = self.row(placement.volume);
-        if known.is_some_and(|known| known.epoch > placement.epoch || known.is_removed()) {
-            return;
+        let volume = placement.volume;
+        let is_stale = |known: &Row| {
+            // The copies undo a false removal by claiming a later epoch.
+            known.epoch > placement.epoch || (known.is_removed() && known.epoch == placement.epoch)
+        };
+        if self.destroyed.contains(&volume) {
+            self.store(&Placement { copies: Vec::new(), ..placement.clone() });
+        } else if !self.row(volume).is_some_and(is_stale) {
+            self.store(placement);
         }
-        match (known.is_some(), placement.is_removed()) {
-            (false, false) => self.attach(placement),
-            (true, true) => self.detach(placement),
-            _ => {}
+    }
+
+    /// Takes the operator's order to remove a volume. Nothing in the map can bring it back.
+    pub fn destroy(&mut self, volume: VolumeId) {
+        let mut doomed = vec![volume];
+        // A node that was cut off may have missed the removals of the volumes inside it.
+        if self.fixed.contains_key(&FileId::root_of(volume)) {
+            doomed.extend(self.rows().filter(|(_, row)| row.is_below(volume)).map(|(id, _)| id));
         }
+        for volume in doomed {
+            self.destroyed.insert(volume);
+            if let Some(placement) = self.placement(volume) {
+                self.learn(&placement);
+            }
+        }
+    }
+
+    /// Stores an entry. The path is the one with which the volume first appeared.
+    fn store(&mut self, placement: &Placement) {
+        let was_attached = self.is_attached(placement.volume);
         self.volumes.store(placement);
+        if was_attached == placement.is_removed() {
+            let stored = self.placement(placement.volume).expect("it has just been stored");
+            if was_attached { self.detach(&stored) } else { self.attach(&stored) }
+        }
+    }
+
+    /// Whether the volume is known, and has not been removed.
+    pub fn is_attached(&self, volume: VolumeId) -> bool {
+        self.row(volume).is_some_and(|row| !row.is_removed())
     }
 
     /// Takes the operator's setting, unless a later one is known. The top stays fixed from then on.
@@ -166,7 +198,7 @@ impl Namespace {
                 return self.answer(call);
             }
             Op::GetAttr => return Some(Ok(Reply::Found(dir, self.fixed.get(&dir)?.shown))),
-            Op::SetAttr(change) => contradicts(change, &self.fixed.get(&dir)?.shown),
+            Op::SetAttr(change) => change.changes(&self.fixed.get(&dir)?.shown),
             Op::Remove { name, .. } => is_fixed(dir.inode, name),
             Op::Rename { name, to_dir, to_name, .. } => {
                 is_fixed(dir.inode, name) || is_fixed(*to_dir, to_name)
@@ -199,11 +231,4 @@ fn shown(ancestor: &Ancestor, above: Option<FileId>) -> Inode {
     let parent = above.filter(|above| above.volume == dir.volume).map_or(dir.inode, |it| it.inode);
     // Only the directory's primary knows whether it has extended attributes.
     Inode { uid, gid, parent, has_xattrs: true, ..Inode::empty(Kind::Directory, mode, time) }
-}
-
-fn contradicts(change: &SetAttr, shown: &Inode) -> bool {
-    change.mode.is_some_and(|mode| mode != shown.mode)
-        || change.uid.is_some_and(|uid| uid != shown.uid)
-        || change.gid.is_some_and(|gid| gid != shown.gid)
-        || change.atime.or(change.mtime).is_some()
 }

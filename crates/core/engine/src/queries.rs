@@ -2,8 +2,8 @@
 
 use emberfs_replication as replication;
 use emberfs_types::{
-    Epoch, FileId, Instant, Journal, Name, NodeId, Placement, ProcessId, RecoveryTable, SharedArea,
-    VolumeId, VolumeSpace,
+    Epoch, FileId, Instant, Journal, Junction, Name, NodeId, Placement, ProcessId, RecoveryTable,
+    SharedArea, VolumeId, VolumeSpace,
 };
 
 use crate::primary::Primary;
@@ -98,9 +98,21 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
         self.replicator.status(self.shared.now).volumes
     }
 
+    /// The mount points, in the volumes led here, whose creation or removal has stopped half-way.
+    /// Each comes with the volume that holds it, and the volume that is mounted there.
+    pub fn stalled_junctions(&self) -> Vec<(VolumeId, VolumeId, Junction)> {
+        let stalled = self.primaries.iter().flat_map(|(&parent, primary)| {
+            let inside = primary.stalled_junctions(self.shared.wall);
+            inside.map(move |(volume, junction)| (parent, volume, junction.clone()))
+        });
+        stalled.collect()
+    }
+
     /// A report for the operator.
     pub fn status(&self) -> Status {
+        let unfinished = |it: &Primary| it.unfinished(&self.namespace, &self.area, &self.shared);
         Status {
+            unfinished: self.primaries.values().flat_map(unfinished).collect(),
             node: self.shared.config.node,
             replication: self.replicator.status(self.shared.now),
             space: self.primaries.iter().map(|(&volume, it)| (volume, it.space())).collect(),

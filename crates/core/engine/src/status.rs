@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use emberfs_types::{Epoch, NodeId, ProcessId, VolumeId, VolumeSpace};
+use emberfs_types::{Epoch, JunctionStage, NodeId, ProcessId, VolumeId, VolumeSpace};
 use serde::{Deserialize, Serialize};
 
 /// A node's state at one moment.
@@ -17,6 +17,9 @@ pub struct Status {
     /// The usage and the quota of each volume that it leads.
     #[serde(default)]
     pub space: Vec<(VolumeId, VolumeSpace)>,
+    /// The closed directories, in the volumes that it leads, that no working volume covers.
+    #[serde(default)]
+    pub unfinished: Vec<Unfinished>,
     /// How many live processes have lost a write or a lock.
     pub fenced_processes: usize,
     /// Those processes, so that one that is fenced in several shards is counted once.
@@ -24,6 +27,17 @@ pub struct Status {
     pub(crate) fenced: BTreeSet<ProcessId>,
     /// Totals since the daemon started.
     pub counters: Counters,
+}
+
+/// A directory that gives `EIO`, because a volume there is half made, half removed or missing.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Unfinished {
+    /// The volume for which the directory is closed.
+    pub volume: VolumeId,
+    /// The stage of its mount point, or `None` if the directory is the volume's own top.
+    pub stage: Option<JunctionStage>,
+    /// Its path, if the map has it.
+    pub path: Option<String>,
 }
 
 /// The state of a node's route to one volume.
@@ -81,6 +95,7 @@ impl Status {
         self.routes.sort_by_key(|route| route.volume);
         self.space.extend(other.space);
         self.space.sort_by_key(|&(volume, _)| volume);
+        self.unfinished.extend(other.unfinished);
         self.fenced.extend(other.fenced);
         self.fenced_processes = self.fenced.len();
         self.counters = self.counters + other.counters;

@@ -22,6 +22,7 @@ impl<A: SharedArea> Transaction<'_, A> {
         }
         require(set.mode.is_none() || file.inode.kind != Kind::Symlink, Errno::EOPNOTSUPP)?;
         access::permit_setting(caller, &file.inode, set)?;
+        self.require_settable(file, set)?;
         if let Some(size) = set.size {
             self.truncate(file, size)?;
         }

@@ -27,6 +27,7 @@ mod contents;
 mod extents;
 mod fetches;
 mod inode_numbers;
+mod junctions;
 mod listing;
 mod names;
 mod seek;

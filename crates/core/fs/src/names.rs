@@ -94,6 +94,7 @@ impl<A: SharedArea> Transaction<'_, A> {
         let victim = self.search(dir, name)?.ok_or(Errno::ENOENT)?;
         access::permit_removing(self.caller(), &dir.inode, &victim.inode)?;
         require_kind(&victim, directory)?;
+        self.require_movable(&victim)?;
         self.detach(dir, &victim);
         self.push(Change::RemoveEntry { dir: dir.id, name: name.clone() });
         self.unlink(&victim)?;
@@ -163,6 +164,7 @@ impl<A: SharedArea> Transaction<'_, A> {
         if let Some(replaced) = target.filter(|_| !exchange) {
             require_kind(replaced, source.is_directory())?;
         }
+        [Some(source), target].into_iter().flatten().try_for_each(|it| self.require_movable(it))?;
         // A directory that changes parents has its `..` rewritten.
         for moved in [Some(source), target.filter(|_| exchange)].into_iter().flatten() {
             if crosses && moved.is_directory() {
@@ -170,6 +172,17 @@ impl<A: SharedArea> Transaction<'_, A> {
             }
         }
         Ok(())
+    }
+
+    /// The directories above `dir` in this volume, from its parent up.
+    pub fn ancestors(&mut self, dir: &File) -> Outcome<Vec<InodeId>> {
+        let (mut above, mut at) = (Vec::new(), dir.id);
+        while at != InodeId::ROOT {
+            require(above.len() < DEPTH_MAX, Errno::ELOOP)?;
+            at = self.inode(at)?.parent;
+            above.push(at);
+        }
+        Ok(above)
     }
 
     /// Whether `dir` is `ancestor`, or lies beneath it.

@@ -86,6 +86,11 @@ impl<'a, A: SharedArea> Transaction<'a, A> {
     /// Fails unless this is a directory whose names may be used.
     pub fn require_open_directory(&self, dir: &File) -> Result<(), Errno> {
         require(dir.is_directory(), Errno::ENOTDIR)?;
+        self.require_not_closed(dir)
+    }
+
+    /// Fails if this is a closed directory.
+    pub fn require_not_closed(&self, dir: &File) -> Result<(), Errno> {
         if dir.inode.closed_for().is_some() {
             let dir = FileId { volume: self.volume.id, inode: dir.id };
             return Err(EioCause::VolumeClosed.report(dir, self.caller().process.pid));

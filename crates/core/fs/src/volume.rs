@@ -9,14 +9,15 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use emberfs_types::{
-    Change, Damage, Edit, Errno, FileId, Fragments, Index, Inode, InodeId, Kind, MetaKey, Name, Op,
-    Query, Reading, Record, Reply, SharedArea, Timestamp, Undecodable, VolumeId, VolumeSpace,
-    read_meta,
+    Change, Damage, Edit, Errno, FileId, Fragments, Index, Inode, InodeId, Junction, Kind, MetaKey,
+    Name, Op, Query, Reading, Record, Reply, SharedArea, Timestamp, Undecodable, VolumeId,
+    VolumeSpace, read_meta,
 };
 
 use crate::cache::{Cache, Section};
 use crate::fetches::{Fetches, Miss};
 use crate::inode_numbers::InodeNumbers;
+use crate::junctions::Junctions;
 use crate::tail::Tail;
 use crate::transaction::{Outcome, Transaction};
 use crate::{Author, Context, Plan, xattrs};
@@ -37,6 +38,9 @@ pub struct Volume {
     pub(crate) numbers: InodeNumbers,
     pub(crate) next_number: VolumeId,
     pub(crate) space: VolumeSpace,
+    pub(crate) junctions: Junctions,
+    /// The top directory, for as long as no record has changed it.
+    first_top: Inode,
     pub(crate) applied: Index,
     pub(crate) committed: Index,
     digested: Index,
@@ -63,6 +67,8 @@ impl Volume {
             numbers: InodeNumbers::default(),
             next_number: VolumeId::ROOT.next(),
             space: VolumeSpace::default(),
+            junctions: Junctions::default(),
+            first_top: EMPTY_ROOT,
             applied: Index(0),
             committed: Index(0),
             digested: Index(0),
@@ -144,6 +150,7 @@ impl Volume {
             match change {
                 Change::PutMeta(key, value) => self.put_meta(*key, value)?,
                 Change::RemoveMeta(MetaKey::Orphan(inode)) => _ = self.orphans.remove(inode),
+                Change::RemoveMeta(MetaKey::Junction(volume)) => self.junctions.remove(*volume),
                 _ => {}
             }
         }
@@ -161,9 +168,24 @@ impl Volume {
             MetaKey::Quota => self.space.quota = read_meta(value)?,
             MetaKey::NextVolume => self.next_number = read_meta(value)?,
             MetaKey::Orphan(inode) => _ = self.orphans.insert(inode),
+            MetaKey::Junction(volume) => self.junctions.put(volume, read_meta(value)?),
             _ => {}
         }
         Ok(())
+    }
+
+    /// Keeps the top directory closed unless a record has changed it. Call this before any plan.
+    ///
+    /// An entry in the map is enough to found an empty volume, which would hide the files of the
+    /// directory that it claims to cover. So the volume stays closed until it is
+    /// [started](emberfs_types::AdminOp::Start).
+    pub const fn close_until_started(&mut self) {
+        self.first_top.device = self.id.0;
+    }
+
+    /// The records of the mount points inside the volume.
+    pub const fn junctions(&self) -> &BTreeMap<VolumeId, Junction> {
+        self.junctions.records()
     }
 
     /// The volume's usage and quota, as of the last record that was applied.
@@ -248,7 +270,7 @@ impl Volume {
     }
 
     fn cache_inode(&self, id: InodeId, stored: Option<Inode>) -> Option<Inode> {
-        let inode = stored.or((id == InodeId::ROOT).then_some(EMPTY_ROOT));
+        let inode = stored.or((id == InodeId::ROOT).then_some(self.first_top));
         self.cache.put_inode(id, inode);
         inode
     }

@@ -6,9 +6,13 @@
 //! the directory that a new volume covers, and to the top of a volume that is removed. A call that
 //! still reaches a closed directory gets `EIO`. It can neither create a file that would be lost,
 //! nor conclude that a volume's files are gone.
+//!
+//! A node that has not heard of a volume must not be able to move the way to it. So a closed
+//! directory cannot be removed or renamed, and its [`Junction`] *pins* the directories above it.
 
 use emberfs_types::{
-    AdminOp, Change, Errno, InodeId, MetaKey, Quota, Reply, SharedArea, VolumeId, VolumeSpace,
+    AdminOp, Change, Errno, InodeId, Junction, JunctionStage, MetaKey, Ownership, Quota, Reply,
+    SessionId, SetAttr, SharedArea, VolumeId, VolumeSpace,
 };
 
 use crate::transaction::{File, Outcome, Transaction, require};
@@ -30,22 +34,41 @@ impl<A: SharedArea> Transaction<'_, A> {
                 ));
                 return Ok(Reply::Numbered(first));
             }
-            AdminOp::Close(volume) if dir.inode.closed_for().is_none() => {
-                self.depend_on_all_of(dir);
-                require(dir.inode.links > 0, Errno::ENOENT)?;
-                require(dir.inode.size == 0, Errno::ENOTEMPTY)?;
-                self.change(dir).device = volume.0;
+            AdminOp::Close(volume) if dir.inode.closed_for().is_none() || is_untouched_top(dir) => {
+                self.close(dir, volume)?;
+            }
+            AdminOp::Cover(volume) if dir.inode.closed_for().is_none() => {
+                require(dir.id != InodeId::ROOT, Errno::EBUSY)?;
+                self.close(dir, volume)?;
+                let ownership =
+                    Ownership { uid: dir.inode.uid, gid: dir.inode.gid, mode: dir.inode.mode };
+                let (stage, since) = (JunctionStage::Creating, self.context.now);
+                let junction = Junction { stage, since, above: self.ancestors(dir)?, ownership };
+                self.push(Change::put_meta(MetaKey::Junction(volume), &junction));
+            }
+            AdminOp::Condemn => {
+                require(
+                    dir.id == InodeId::ROOT && self.volume.id != VolumeId::ROOT,
+                    Errno::EINVAL,
+                )?;
+                self.change(dir).device = self.volume.id.0;
             }
             AdminOp::Reopen(volume) if dir.inode.closed_for() == Some(volume) => {
-                // A removal may be on its way to the map, and cannot be called back.
+                // A removal may be on its way to the copies, and cannot be called back.
                 require(dir.id != InodeId::ROOT, Errno::EBUSY)?;
+                let junction = self.advance(volume, JunctionStage::Creating);
+                require(
+                    junction.is_none_or(|it| it.stage >= JunctionStage::Removing),
+                    Errno::EBUSY,
+                )?;
+                self.advance(volume, JunctionStage::Reopened);
                 self.change(dir).device = 0;
             }
-            AdminOp::Inherit { uid, gid, mode } => {
-                let top = self.change(dir);
-                (top.uid, top.gid, top.mode) = (uid, gid, mode & 0o7777);
-                (top.atime, top.mtime) = (top.ctime, top.ctime);
+            AdminOp::Advance(volume, stage) => {
+                return Ok(Reply::Junction(self.advance(volume, stage).map(Box::new)));
             }
+            AdminOp::Inherit { uid, gid, mode } => self.inherit(dir, Ownership { uid, gid, mode }),
+            AdminOp::Start(ownership) if is_untouched_top(dir) => self.inherit(dir, ownership),
             AdminOp::SetQuota { bytes, files } => {
                 let space = self.volume.space;
                 let limit = |new: Option<u64>, old| new.or(old).filter(|&limit| limit > 0);
@@ -57,8 +80,66 @@ impl<A: SharedArea> Transaction<'_, A> {
                 self.commit_dependency = self.volume.applied;
                 return Ok(Reply::Space(VolumeSpace { quota, ..space }));
             }
-            AdminOp::Close(_) | AdminOp::Reopen(_) => {}
+            AdminOp::Close(_) | AdminOp::Cover(_) | AdminOp::Reopen(_) | AdminOp::Start(_) => {}
         }
         Ok(self.found(dir))
     }
+
+    fn close(&mut self, dir: &File, volume: VolumeId) -> Result<(), Errno> {
+        self.depend_on_all_of(dir);
+        require(dir.inode.links > 0, Errno::ENOENT)?;
+        require(dir.inode.size == 0, Errno::ENOTEMPTY)?;
+        self.change(dir).device = volume.0;
+        Ok(())
+    }
+
+    fn inherit(&mut self, dir: &File, Ownership { uid, gid, mode }: Ownership) {
+        let top = self.change(dir);
+        (top.uid, top.gid, top.mode) = (uid, gid, mode & 0o7777);
+        (top.atime, top.mtime) = (top.ctime, top.ctime);
+        if is_untouched_top(dir) {
+            top.device = 0;
+        }
+    }
+
+    /// Takes a volume's junction to `stage` if it is not there yet, and returns it.
+    fn advance(&mut self, volume: VolumeId, stage: JunctionStage) -> Option<Junction> {
+        self.commit_dependency = self.volume.applied;
+        let mut junction = self.volume.junctions().get(&volume)?.clone();
+        if junction.stage < stage {
+            (junction.stage, junction.since) = (stage, self.context.now);
+            self.push(match stage {
+                JunctionStage::Released => Change::RemoveMeta(MetaKey::Junction(volume)),
+                _ => Change::put_meta(MetaKey::Junction(volume), &junction),
+            });
+        }
+        Some(junction)
+    }
+
+    /// Fails if the way to a volume depends on this file's name.
+    pub fn require_movable(&mut self, file: &File) -> Result<(), Errno> {
+        require(file.inode.closed_for().is_none(), Errno::EBUSY)?;
+        self.require_unpinned(file)
+    }
+
+    /// Fails if the change would contradict what the map says of a directory, or would be hidden.
+    pub fn require_settable(&mut self, file: &File, set: &SetAttr) -> Result<(), Errno> {
+        if file.is_directory() && set.changes(&file.inode) {
+            self.require_unpinned(file)?;
+        }
+        self.require_not_closed(file)
+    }
+
+    fn require_unpinned(&mut self, file: &File) -> Result<(), Errno> {
+        let is_pinned = self.volume.junctions.is_pinned(file.id);
+        if is_pinned {
+            self.commit_dependency = self.volume.applied;
+        }
+        require(!is_pinned, Errno::EBUSY)
+    }
+}
+
+/// Whether this is a top directory that no record has changed.
+fn is_untouched_top(dir: &File) -> bool {
+    dir.id == InodeId::ROOT && dir.inode.writer == SessionId(0)
 }

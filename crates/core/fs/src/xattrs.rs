@@ -32,6 +32,7 @@ impl<A: SharedArea> Transaction<'_, A> {
 
     pub fn set_xattr(&mut self, file: &File, set: &SetXattr) -> Outcome<Reply> {
         access::permit_xattr(self.caller(), &file.inode, &set.name, W_OK)?;
+        self.require_not_closed(file)?;
         let mut xattrs = self.xattrs(file)?;
         let exists = xattrs.get(&set.name).is_some();
         require(!exists || set.condition != XattrCondition::Absent, Errno::EEXIST)?;

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::{Entry, Epoch, Inode, InodeId, Name, NodeId, Position, Undecodable};
+use crate::{Entry, Epoch, Inode, InodeId, Name, NodeId, Position, Undecodable, VolumeId};
 
 /// The most bytes that one call reads or writes.
 pub const IO_MAX: usize = 1 << 20;
@@ -216,6 +216,8 @@ pub enum MetaKey {
     Usage,
     /// The volume's [`Quota`](crate::Quota).
     Quota,
+    /// The [`Junction`](crate::Junction) of a volume that is mounted inside this one.
+    Junction(VolumeId),
     /// Stands in for what the next release will add, in the build that `make next` makes.
     #[cfg(feature = "next-version")]
     NextVersion,

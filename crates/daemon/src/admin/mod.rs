@@ -96,6 +96,9 @@ pub enum Request {
     Fault(Fault),
     /// Reads the files of `tls` again, and uses them if they are sound.
     ReloadKeys,
+    /// Orders these nodes to remove a volume, and to erase their copies. The messages may be lost,
+    /// so the client repeats the request. Gives [`Response::Unconfirmed`].
+    RemoveVolume(VolumeId, Vec<NodeId>),
 }
 
 /// A fault to inject.
@@ -135,6 +138,8 @@ pub enum Response {
     Findings(BTreeMap<NodeId, ScrubResult>),
     /// The latest report on a backup order, unless there has been none for some seconds.
     BackupReport(Option<Box<backup::Report>>),
+    /// The nodes that have not confirmed an order yet.
+    Unconfirmed(Vec<NodeId>),
 }
 
 impl Response {

@@ -36,6 +36,10 @@ pub enum Control {
     Backup(Box<crate::backup::Message>),
     /// Only brings the receiver the sender's cluster version, as every message does.
     Finalized,
+    /// The operator's order to remove a volume. It came with version 2.
+    Remove(VolumeId),
+    /// Replies that the sender has taken that order.
+    Removed(VolumeId),
 }
 
 #[test]

@@ -414,6 +414,7 @@ fn golden() {
         .postcard::<VolumeId>("next volume")
         .postcard::<Usage>("usage")
         .postcard::<Quota>("quota")
+        .postcard::<emberfs_types::Junction>("junction")
         .postcard::<CopyMetadata>("copy metadata")
         .text("reserved slots", &format!("{LEASED_SLOT} {CALLBACK_HOLDER_SLOT}"))
         .bytes("extended attributes", xattrs.encode())

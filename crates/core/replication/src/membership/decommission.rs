@@ -4,12 +4,13 @@
 //! this node. The node asks the primary. The primary agrees only while it holds the lease and three
 //! sound copies have everything that this copy has. If the primary is behind this copy, or its
 //! epoch began before this copy's last committed record, then committed data has been lost
-//! elsewhere, and this copy is kept. Only a volume that the operator has removed is erased without
-//! asking.
+//! elsewhere, and this copy is kept. Only the operator's order to remove the volume erases a copy
+//! without asking.
 //!
 //! The first step marks the copy incomplete (R14). It is therefore never read, and the node can
 //! rejoin at any moment.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use emberfs_types::{Index, InodeId, Instant, Integrity, NodeId, Position, StoreJob, StoredCopy};
@@ -84,6 +85,9 @@ impl VolumeCopy {
         from: NodeId,
         request: DecommissionRequest,
     ) {
+        if self.members.current().is_removed() {
+            return cx.send(from, self.volume, Topic::Membership(self.members.current().clone()));
+        }
         let is_sure =
             |leading: &&Leading| leading.lease(cx.now) > cx.now && leading.peer(from).is_none();
         let Some(leading) = self.serving().filter(is_sure) else { return };
@@ -94,6 +98,8 @@ impl VolumeCopy {
         let reply = if is_fork || self.committed < request.holds {
             DecommissionReply::Keep
         } else if self.condition() == Condition::Sound
+            // Only a forged entry of the map can have left the volume with fewer copies.
+            && self.others(cx.config.node).collect::<BTreeSet<_>>().len() >= 2
             && replicas.all(|it| is_fit(cx, it, Condition::Sound) && it.flushed >= request.holds)
         {
             DecommissionReply::Erase

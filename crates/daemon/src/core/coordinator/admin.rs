@@ -26,6 +26,8 @@ use crate::core::wire::Control;
 /// How long a request to locate a volume waits for the map, before it is answered from the cache.
 const MAP_TIMEOUT: Duration = Duration::from_millis(400);
 
+const NOT_FINALIZED: &str = "this needs a later protocol version; run `emberfs finalize` first";
+
 /// Requests to locate volumes that have no copy on this node. The node is not notified of their
 /// takeovers, so it must read the map.
 #[derive(Default)]
@@ -59,10 +61,16 @@ impl Lookups {
 impl Coordinator {
     pub(super) fn administer(&mut self, request: Request, reply: SyncSender<Outcome>) {
         let (me, mailboxes) = (self.about.config.node, &self.common.mailboxes);
+        let version = self.common.version.get();
         let outcome = match request {
             Request::CheckDown(node) => return self.begin_probe(node, false, reply),
             Request::GiveUp(node) => return self.begin_probe(node, true, reply),
             Request::Locate(path) => return self.locate(&path, reply),
+            Request::VolumeAdmin(_, op) if op.since() > version => Err(NOT_FINALIZED.into()),
+            Request::RemoveVolume(..) if version < Version::V2 => Err(NOT_FINALIZED.into()),
+            Request::RemoveVolume(volume, nodes) => {
+                Ok(Response::Unconfirmed(self.order_removal(volume, nodes)))
+            }
             Request::VolumeAdmin(file, op) => {
                 let call = move |shard: &mut Shard| shard.administer_volume(file, op, reply);
                 return mailboxes.tell(ShardId::of(file.volume), call);

@@ -26,6 +26,12 @@ impl Members {
         Self { by_node: BTreeMap::new(), fleet: Fleet::default(), planner }
     }
 
+    /// The nodes that have not been forgotten.
+    pub fn expected(&self) -> Vec<NodeId> {
+        let members = self.by_node.values().filter(|it| it.state != MemberState::Forgotten);
+        members.map(|member| member.node).collect()
+    }
+
     /// A node and the peers among whom its copies are placed.
     pub fn group_of(&self, node: NodeId) -> impl Iterator<Item = NodeId> {
         let group = self.fleet.group(node);

@@ -10,6 +10,7 @@ mod keys;
 mod liveness;
 mod scrubs;
 mod stopping;
+mod volumes;
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
@@ -39,6 +40,7 @@ use keys::Keys;
 use liveness::Probes;
 use scrubs::Scrubs;
 use stopping::Stopping;
+use volumes::Volumes;
 
 /// How often moves are planned, and timeouts checked.
 const TICK: Duration = Duration::from_millis(200);
@@ -83,6 +85,7 @@ pub struct Coordinator {
     members: Members,
     probes: Probes,
     scrubs: Scrubs,
+    volumes: Volumes,
     backups: Backups,
     stopping: Option<Stopping>,
 }
@@ -112,6 +115,7 @@ impl Coordinator {
             members: Members::new(&about.config),
             probes: Probes::default(),
             scrubs: Scrubs::default(),
+            volumes: Volumes::default(),
             backups: Backups::start(&about.config, common.store.snapshots())?,
             stopping: None,
             about,
@@ -148,6 +152,7 @@ impl Coordinator {
                 self.common.record_wait(None);
                 self.continue_probes(now);
                 self.plan(now);
+                self.finish_junctions(now);
             }
         }
     }
@@ -214,6 +219,8 @@ impl Coordinator {
             Control::Backup(message) => self.backups.receive(*message),
             Control::Found(id, finding) => self.scrubs.note_finding(id, from, finding),
             Control::Finalized => {}
+            Control::Remove(volume) => self.obey_removal(from, volume),
+            Control::Removed(volume) => self.volumes.handle_confirmation(from, volume),
         }
     }
 

@@ -1,0 +1,127 @@
+//! Mount points, as the stream of the volume around them records them. Only the primary is ever
+//! told of the mounted volume, so `D` stands for a node that has not heard of it.
+
+use std::time::Duration;
+
+use emberfs_types::{
+    AdminOp, Ancestor, Answer, Create, Epoch, Errno, FileId, Handle, InodeId, JunctionStage, Kind,
+    Name, Op, Placement, RenameMode, Reply, SetAttr, Timestamp, VolumeId,
+};
+
+use crate::rig::{A, B, D, Open, Rig, create};
+
+const INNER: VolumeId = VolumeId(1);
+
+fn name(text: &str) -> Name {
+    Name::new(text.as_bytes()).unwrap()
+}
+
+fn call(rig: &mut Rig, file: FileId, op: Op) -> Answer {
+    rig.call(Open { node: D, pid: 1, file, handle: Handle(1) }, op)
+}
+
+fn administer(rig: &mut Rig, file: FileId, op: AdminOp) -> Answer {
+    call(rig, file, Op::Admin(op))
+}
+
+fn make_dir(rig: &mut Rig, parent: FileId, text: &str) -> FileId {
+    let Op::Create(file) = create(text) else { unreachable!() };
+    let made = call(rig, parent, Op::Create(Create { kind: Kind::Directory, ..file }));
+    let Ok(Reply::Found(dir, _)) = made else { panic!("{made:?}") };
+    dir
+}
+
+/// Makes `/mail/ada`, and returns both directories.
+fn make_way(rig: &mut Rig) -> [FileId; 2] {
+    let mail = make_dir(rig, FileId::ROOT, "mail");
+    [mail, make_dir(rig, mail, "ada")]
+}
+
+fn rename(from: &str, to: &str, mode: RenameMode) -> Op {
+    Op::Rename { name: name(from), to_dir: InodeId::ROOT, to_name: name(to), mode }
+}
+
+fn entry(rig: &Rig, mail: FileId) -> Placement {
+    let ancestor = |dir| Ancestor { dir, mode: 0o755, uid: 0, gid: 0, time: Timestamp::default() };
+    Placement {
+        volume: INNER,
+        path: "/mail/ada".into(),
+        junction: Some((mail, name("ada"))),
+        way: [FileId::ROOT, mail].map(ancestor).into(),
+        ..rig.entry()
+    }
+}
+
+#[track_caller]
+fn expect_pinned(rig: &mut Rig, mail: FileId) {
+    let chmod = Op::SetAttr(SetAttr { mode: Some(0o700), ..SetAttr::default() });
+    let changes = [
+        (FileId::ROOT, rename("mail", "old", RenameMode::Replace)),
+        (FileId::ROOT, rename("other", "mail", RenameMode::Exchange)),
+        (mail, rename("ada", "old", RenameMode::Replace)),
+        (mail, Op::Remove { name: name("ada"), directory: true }),
+        (mail, chmod),
+    ];
+    for (file, op) in changes {
+        assert_eq!(call(rig, file, op.clone()), Err(Errno::EBUSY), "{op:?}");
+    }
+}
+
+#[test]
+fn a_directory_that_a_volume_covers_cannot_be_removed_by_a_node_that_has_not_heard_of_it() {
+    let mut rig = Rig::new();
+    let dir = make_dir(&mut rig, FileId::ROOT, "volume");
+    administer(&mut rig, dir, AdminOp::Close(INNER)).unwrap();
+    let remove = Op::Remove { name: name("volume"), directory: true };
+    assert_eq!(call(&mut rig, FileId::ROOT, remove), Err(Errno::EBUSY));
+}
+
+#[test]
+fn the_way_to_a_volume_is_pinned_through_a_handover_until_it_is_released() {
+    let mut rig = Rig::new();
+    let [mail, ada] = make_way(&mut rig);
+    make_dir(&mut rig, FileId::ROOT, "other");
+    administer(&mut rig, ada, AdminOp::Cover(INNER)).unwrap();
+    expect_pinned(&mut rig, mail);
+    rig.hand_over(A, B);
+    expect_pinned(&mut rig, mail);
+
+    // A command that has removed the volume only from the map must not open its directory.
+    assert_eq!(administer(&mut rig, ada, AdminOp::Reopen(INNER)), Err(Errno::EBUSY));
+    administer(&mut rig, mail, AdminOp::Advance(INNER, JunctionStage::Removing)).unwrap();
+    administer(&mut rig, ada, AdminOp::Reopen(INNER)).unwrap();
+    let move_away = rename("mail", "old", RenameMode::Replace);
+    assert_eq!(call(&mut rig, FileId::ROOT, move_away.clone()), Err(Errno::EBUSY));
+    administer(&mut rig, mail, AdminOp::Advance(INNER, JunctionStage::Released)).unwrap();
+    call(&mut rig, FileId::ROOT, move_away).unwrap();
+}
+
+#[test]
+fn the_way_to_a_volume_that_was_made_at_version_1_is_pinned_by_the_primary() {
+    let mut rig = Rig::new();
+    let [mail, ada] = make_way(&mut rig);
+    make_dir(&mut rig, FileId::ROOT, "other");
+    administer(&mut rig, ada, AdminOp::Close(INNER)).unwrap();
+    rig.tell(A, entry(&rig, mail));
+    rig.run(Duration::from_millis(500));
+    rig.hand_over(A, B);
+    expect_pinned(&mut rig, mail);
+}
+
+#[test]
+fn a_node_takes_back_a_volume_whose_removal_is_corrected_in_a_later_epoch() {
+    let mut rig = Rig::new();
+    let [mail, _] = make_way(&mut rig);
+    let live = entry(&rig, mail);
+    let forged = Placement { volume: INNER, epoch: Epoch(7), ..Placement::default() };
+    // Only a directory that is fixed by the map shows a single link.
+    let mut is_fixed_after = |entry: Placement| {
+        rig.tell(D, entry);
+        rig.run(Duration::from_millis(10));
+        matches!(call(&mut rig, mail, Op::GetAttr), Ok(Reply::Found(_, dir)) if dir.links == 1)
+    };
+    assert!(is_fixed_after(live.clone()));
+    assert!(!is_fixed_after(forged));
+    assert!(!is_fixed_after(live.clone()), "a late notification counts for nothing");
+    assert!(is_fixed_after(Placement { epoch: Epoch(8), ..live }));
+}

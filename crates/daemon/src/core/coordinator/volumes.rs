@@ -1,0 +1,120 @@
+//! Carries the order to remove a volume, and finishes what `volume create` and `volume remove` have
+//! left undone.
+//!
+//! The order goes to every node over the nodes' own connections, so that it needs no trust in the
+//! map and reaches a node that is cut off from it. The directories above the volume stay pinned
+//! until all have confirmed, since a node that still knows the volume answers for them by itself.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::mpsc::{self, Receiver, TryRecvError};
+use std::time::Duration;
+
+use emberfs_shm::now;
+use emberfs_types::{AdminOp, FileId, Instant, JunctionStage, NodeId, ShardId, VolumeId};
+
+use super::Coordinator;
+use crate::admin::{Outcome, Response};
+use crate::core::shard::Shard;
+use crate::core::wire::Control;
+
+/// How often the volumes led here are searched for unfinished mount points.
+const LOOK_EVERY: Duration = Duration::from_secs(1);
+/// How long the confirmations of an order are kept after it was last sent.
+const KEEP_CONFIRMATIONS: Duration = Duration::from_mins(1);
+/// How many volumes are being started at once.
+const STARTING_MAX: usize = 256;
+
+#[derive(Default)]
+pub struct Volumes {
+    /// For each order, when it was last sent and who has confirmed it.
+    orders: BTreeMap<VolumeId, (Instant, BTreeSet<NodeId>)>,
+    /// For each volume that is being started, its parent and where the answer will come.
+    starting: BTreeMap<VolumeId, (VolumeId, Receiver<Outcome>)>,
+    look_at: Instant,
+}
+
+impl Volumes {
+    pub fn handle_confirmation(&mut self, from: NodeId, volume: VolumeId) {
+        if let Some((_, confirmed)) = self.orders.get_mut(&volume) {
+            confirmed.insert(from);
+        }
+    }
+}
+
+impl Coordinator {
+    /// Sends the order to those of `nodes` that have not confirmed it, and returns them.
+    pub(super) fn order_removal(
+        &mut self,
+        volume: VolumeId,
+        mut nodes: Vec<NodeId>,
+    ) -> Vec<NodeId> {
+        let (sent, confirmed) = self.volumes.orders.entry(volume).or_default();
+        *sent = now();
+        nodes.retain(|node| !confirmed.contains(node));
+        for &node in &nodes {
+            self.send(node, Control::Remove(volume));
+        }
+        nodes
+    }
+
+    pub(super) fn obey_removal(&self, from: NodeId, volume: VolumeId) {
+        let remove = move |shard: &mut Shard| shard.engine().remove_volume(volume);
+        if !self.common.mailboxes.ask_all(remove).contains(&false) {
+            self.send(from, Control::Removed(volume));
+        }
+    }
+
+    /// Starts the volumes whose entries have reached the map after their commands ended, and releases
+    /// the pins of removed volumes once every node knows.
+    pub(super) fn finish_junctions(&mut self, now: Instant) {
+        for (volume, (parent, answer)) in std::mem::take(&mut self.volumes.starting) {
+            match answer.try_recv() {
+                Err(TryRecvError::Empty) => {
+                    _ = self.volumes.starting.insert(volume, (parent, answer));
+                }
+                Ok(Ok(Response::VolumeAdmin(Ok(_)))) => {
+                    self.call_top(parent, AdminOp::Advance(volume, JunctionStage::Live));
+                }
+                _ => {}
+            }
+        }
+        if now < self.volumes.look_at {
+            return;
+        }
+        self.volumes.look_at = now + LOOK_EVERY;
+        self.volumes.orders.retain(|_, (sent, _)| now - *sent < KEEP_CONFIRMATIONS);
+        let stalled = self.common.mailboxes.ask_all(|shard| shard.engine().stalled_junctions());
+        for (parent, volume, junction) in stalled.into_iter().flatten() {
+            match junction.stage {
+                JunctionStage::Creating if self.may_start(volume) => {
+                    let answer = self.call_top(volume, AdminOp::Start(junction.ownership));
+                    self.volumes.starting.insert(volume, (parent, answer));
+                }
+                // Without the map, the list of nodes may be incomplete.
+                JunctionStage::Reopened if !self.map.is_down() => {
+                    let unconfirmed = self.order_removal(volume, self.members.expected());
+                    if unconfirmed.is_empty() {
+                        self.call_top(parent, AdminOp::Advance(volume, JunctionStage::Released));
+                    }
+                }
+                _ => {}
+            }
+        }
+    }
+
+    fn may_start(&self, volume: VolumeId) -> bool {
+        let entry = move |shard: &mut Shard| shard.engine().placement(volume);
+        self.volumes.starting.len() < STARTING_MAX
+            && !self.volumes.starting.contains_key(&volume)
+            && self.common.mailboxes.ask(ShardId::FIRST, entry).is_some_and(|it| !it.is_removed())
+    }
+
+    /// Begins a call on a volume's top directory.
+    fn call_top(&self, volume: VolumeId, op: AdminOp) -> Receiver<Outcome> {
+        let (reply, answer) = mpsc::sync_channel(1);
+        self.common.mailboxes.tell(ShardId::of(volume), move |shard| {
+            shard.administer_volume(FileId::root_of(volume), op, reply);
+        });
+        answer
+    }
+}
