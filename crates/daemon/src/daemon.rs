@@ -4,7 +4,7 @@
 //! replicas make that safe, whereas a half-working node could hold its leases for ever.
 
 use std::hash::{BuildHasher, RandomState};
-use std::os::fd::AsFd;
+use std::os::fd::{AsFd, OwnedFd};
 use std::path::Path;
 use std::{env, fs, io, panic};
 
@@ -26,6 +26,9 @@ use crate::{Config, ConfigError, Error, Polling, dirs, http, restart};
 
 /// Holds the supervisor's pid, in the environment of a daemon. Its standard input is `/dev/fuse`.
 pub const SUPERVISOR_VARIABLE: &str = "EMBERFS_SUPERVISOR";
+/// Is set in the environment of a daemon whose standard output is a socket to the supervisor's keeper
+/// of process logs. A supervisor of release 0.2 has none.
+pub const KEEPER_VARIABLE: &str = "EMBERFS_LOG_KEEPER";
 /// Names a [`Bug`] to plant, in a build that can have them.
 const PLANT_VARIABLE: &str = "EMBERFS_PLANT";
 /// The engine's part of the caches is one in this many. The shared area has the rest.
@@ -45,6 +48,11 @@ pub enum Exit {
 /// The supervisor, if this process is its daemon.
 pub fn supervisor() -> Option<Pid> {
     Pid::from_raw(env::var(SUPERVISOR_VARIABLE).ok()?.parse().ok()?)
+}
+
+/// The socket to the supervisor's keeper of process logs, if it has one.
+pub fn log_keeper() -> io::Result<Option<OwnedFd>> {
+    env::var_os(KEEPER_VARIABLE).map(|_| io::stdout().as_fd().try_clone_to_owned()).transpose()
 }
 
 pub fn main(path: &Path, supervisor: Pid) -> ! {

@@ -185,6 +185,48 @@ fn nobody_can_make_the_node_wait_by_giving_it_a_descriptor_to_close() {
 }
 
 #[test]
+fn a_process_cannot_grow_its_log() {
+    check_alone(|cluster| {
+        let Liar { log, .. } = Liar::connect(&Scene::set(cluster));
+        let grow = rustix::fs::fallocate(&log, rustix::fs::FallocateFlags::KEEP_SIZE, 0, 1 << 20);
+        assert_eq!(grow, Err(Errno::PERM));
+        assert_eq!(errno(log.write_all_at(b"x", 1 << 20)), libc::EPERM);
+        assert_eq!(errno(log.set_len(1 << 20)), libc::EPERM);
+    });
+}
+
+#[test]
+fn a_process_that_holds_the_lock_of_its_log_keeps_no_daemon_from_serving_or_ending() {
+    check_alone(|cluster| {
+        let scene = Scene::set(cluster);
+        let Liar { socket, log, .. } = Liar::connect(&scene);
+        let notice = raw_open(&cluster.mount(3).join("notice"), OFlags::RDONLY);
+        let (access, flags) = (libc::PROT_READ, libc::MAP_PRIVATE);
+        let page =
+            unsafe { libc::mmap(std::ptr::null_mut(), 6, access, flags, notice.as_raw_fd(), 0) };
+        assert_ne!(page, libc::MAP_FAILED);
+        let page = unsafe { std::slice::from_raw_parts(page.cast::<u8>(), 6) };
+        let (paused, daemon) = (cluster.pid(3).unwrap(), cluster.pid(1).unwrap());
+        signal(paused, Signal::STOP);
+        thread::scope(|scope| {
+            // The kernel takes the log's lock, and then waits for the paused node to give it the page.
+            scope.spawn(|| log.write_at(page, 8192));
+            thread::sleep(Duration::from_millis(100));
+            drop(socket);
+            thread::sleep(Duration::from_millis(500));
+            let next = UnixStream::connect(&scene.socket).unwrap();
+            let served = wait_for("a handshake", || Handshake::receive(next.as_fd()));
+            signal(daemon, Signal::KILL);
+            let is_gone = || !Path::new(&format!("/proc/{daemon}")).exists();
+            let ended = wait_for("the daemon to end", || is_gone().then_some(()));
+            signal(paused, Signal::CONT);
+            served.and(ended).unwrap();
+        });
+        cluster.start(1).and_then(|()| cluster.wait_until_healthy()).unwrap();
+    });
+}
+
+#[test]
 fn forged_requests_reach_nothing_that_the_kernel_would_deny() {
     check_alone(|cluster| {
         if !is_root() {

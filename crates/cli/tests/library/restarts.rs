@@ -145,6 +145,37 @@ fn a_write_that_is_lost_with_the_supervisor_fences_its_process() {
 }
 
 #[test]
+fn a_process_that_has_closed_its_files_or_is_idle_is_not_fenced_by_a_crash_of_the_supervisor() {
+    check_alone_with(LAZY, builder(), |cluster| {
+        wait_for_permit(cluster);
+        let (dir, supervisor) = (cluster.mount(1), cluster.supervisor(1).unwrap());
+        let (mut ours, mut theirs) = UnixStream::pair().unwrap();
+        let idle = Child::fork(|| {
+            let _open = primed(&dir.join("idle"));
+            theirs.write_all(&[0]).and_then(|()| theirs.read_exact(&mut [0])).unwrap();
+            primed(&dir.join("idle-again"));
+        });
+        drop(theirs);
+        ours.read_exact(&mut [0]).unwrap();
+        drop(primed(&dir.join("closed")));
+        let logs = runtime_dir(cluster).join("process-logs");
+        let name_no_file = || {
+            // This keeps the node from taking this process for idle too.
+            File::open(&dir).unwrap().sync_all().unwrap();
+            let mut logs = fs::read_dir(&logs).unwrap().map(|entry| entry.unwrap().path());
+            let is_empty = |log| fs::read(log).is_ok_and(|it| it.starts_with(&[0; 8]));
+            logs.all(|log| log.ends_with("key") || is_empty(log)).then_some(())
+        };
+        wait_for("the intent files to name no file", name_no_file).unwrap();
+        restart_node(cluster, supervisor, Signal::KILL);
+
+        File::open(dir.join("closed")).unwrap().sync_all().unwrap();
+        ours.write_all(&[0]).unwrap();
+        idle.wait();
+    });
+}
+
+#[test]
 fn a_daemon_starts_however_many_logs_the_last_one_left() {
     check_alone_with(LAZY, builder(), |cluster| {
         let logs = runtime_dir(cluster).join("process-logs");

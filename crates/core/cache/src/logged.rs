@@ -33,6 +33,11 @@ impl Loggers {
         }
     }
 
+    /// Whether a process may log writes to a file.
+    pub fn includes(&self, file: FileId, process: ProcessId) -> bool {
+        self.descriptors.contains_key(&(file, process))
+    }
+
     /// Whether a process may cache a file: it may not if another can log writes to it.
     pub(crate) fn allow_caching(&self, file: FileId, process: ProcessId) -> bool {
         let from_here = self.descriptors.range((file, ProcessId::default())..);

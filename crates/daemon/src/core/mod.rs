@@ -41,7 +41,7 @@ use tracing::{Span, info};
 
 use crate::moves::MoveFeed;
 use crate::process::StopSignals;
-use crate::{Config, Error, Polling, restart};
+use crate::{Config, Error, Polling, daemon, restart};
 use balance::Balancer;
 use completion::Completions;
 use coordinator::{About, Coordinator};
@@ -117,7 +117,7 @@ impl Core {
             store,
             completions,
             version: parts.version,
-            library: Arc::default(),
+            library: emberfs_shm_server::NodeWide::new(daemon::log_keeper()?).into(),
             node_state,
             runtime_dir: config.runtime_dir(),
         });

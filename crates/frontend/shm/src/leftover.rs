@@ -19,8 +19,10 @@ use crate::{Request, WriteToken};
 /// What is unanswered in a log. Like the log, it cannot be trusted.
 #[derive(Debug, Default, PartialEq, Eq)]
 pub struct Leftover {
-    /// The files of the logged writes that may be lost, each with the token that came with it.
+    /// The file and the token of each logged write that may be lost, in the order of the log.
     pub writes: Vec<(FileId, WriteToken)>,
+    /// Whether some records could not be read.
+    pub is_garbled: bool,
 }
 
 impl Leftover {
@@ -35,13 +37,12 @@ impl Leftover {
         while (1..=RING_BYTES as u64).contains(&end.wrapping_sub(place))
             && let Ok((header, request)) = read_record(&memory, place, end)
         {
-            if let Request::Logged { file, token, .. } = request
-                && !leftover.writes.contains(&(file, token))
-            {
+            if let Request::Logged { file, token, .. } = request {
                 leftover.writes.push((file, token));
             }
             place += header.span();
         }
+        leftover.is_garbled = place != end;
         Ok(leftover)
     }
 }
