@@ -11,7 +11,7 @@ use std::time::Duration;
 use std::{fs, thread};
 
 use emberfs_engine::LATE;
-use emberfs_fuse::Outage;
+use emberfs_fuse::{DeviceError, Outage, Processes};
 use emberfs_shm::now;
 use emberfs_types::{CALL_DEADLINE, Instant, WAIT_MAX};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
@@ -54,6 +54,17 @@ pub fn has_waiting_calls(device: BorrowedFd) -> bool {
     poll(&mut [PollFd::new(&device, PollFlags::IN)], Some(&Timespec::default())) != Ok(0)
 }
 
+/// Fails some of the mount's calls, and has the next daemon fence those whose changes are in doubt.
+pub fn refuse(outage: &mut Outage, config: &Config) -> Result<(), DeviceError> {
+    outage.refuse_recording(|thread, volume| {
+        let process = Processes::new().and_then(|mut it| Ok(it.identify(thread)?));
+        process
+            .and_then(|it| emberfs_shm_server::record_doubt(&config.runtime_dir(), it, volume))
+            .inspect_err(|error| warn!("a change must wait for the next daemon: {error}"))
+            .is_ok()
+    })
+}
+
 /// Runs `start`. From when the calls that began at `since` reach their deadline until `start` returns,
 /// the mount's calls fail with `EIO`. A start can take minutes, if it rebuilds a large index.
 pub fn refusing_late_calls<T>(
@@ -70,9 +81,9 @@ pub fn refusing_late_calls<T>(
         if lasts(time_left(now() - since).min(CALL_DEADLINE)) {
             warn!("the daemon is still starting, so calls on the mount now fail with EIO");
             let mut outage = Outage::begin(device, config.fail_stop())?;
-            outage.refuse()?;
+            refuse(&mut outage, config)?;
             while lasts(REFUSE_EVERY) {
-                outage.refuse()?;
+                refuse(&mut outage, config)?;
             }
         }
         Ok::<(), Error>(())

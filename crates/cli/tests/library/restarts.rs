@@ -1,21 +1,23 @@
 //! What a process had not been answered when its daemon, or its whole node, ended (R6).
 
 use std::fs::{self, File};
-use std::io::{Read, Write};
+use std::io::{self, Read, Write};
 use std::os::unix::fs::FileExt;
 use std::os::unix::net::UnixStream;
 use std::path::{Path, PathBuf};
 use std::thread;
 use std::time::Duration;
 
-use emberfs_harness::{Cluster, Signal, wait_for};
+use emberfs_daemon::admin::{self, Request, Response};
+use emberfs_harness::{Cluster, Direction, Signal, wait_for};
 use emberfs_shm::LOG_BYTES;
 use emberfs_types::{FileId, ShardId};
 use rustix::fs::OFlags;
 
 use crate::faults::{primed, restart, signal, wait_for_permit};
 use crate::{
-    Child, LAZY, builder, check_alone, check_alone_with, create, errno, raw_contents, raw_open,
+    BOTH, Child, Descriptors, LAZY, REAL, builder, check_alone, check_alone_with, create, errno,
+    raw_contents, raw_open,
 };
 
 fn runtime_dir(cluster: &Cluster) -> PathBuf {
@@ -101,6 +103,117 @@ fn an_append_that_the_last_daemon_made_is_not_made_again() {
         child.wait();
         assert!(b"synced once".starts_with(&raw_contents(&path)));
     });
+}
+
+/// Has `strike` fail a write that is waiting on node 2, which is cut off. The descriptor must then be
+/// fenced. `write` goes through the library or around it.
+fn check_change_in_doubt(
+    kinds: Descriptors,
+    write: fn(&File, &[u8], u64) -> io::Result<usize>,
+    strike: impl Fn(&Cluster, &dyn Fn()),
+) {
+    check_alone_with(kinds, builder(), |cluster| {
+        drop(primed(&cluster.mount(1).join("file")));
+        let (mut ours, mut theirs) = UnixStream::pair().unwrap();
+        // Only a child has the file open, since starting a command would make its descriptor real.
+        let child = Child::fork(|| {
+            let file = File::options().write(true).open(cluster.mount(2).join("file")).unwrap();
+            file.sync_all().unwrap();
+            let mut pause =
+                || theirs.write_all(&[0]).and_then(|()| theirs.read_exact(&mut [0])).unwrap();
+            pause();
+            assert_eq!(errno(write(&file, b" in doubt", 6)), libc::EIO);
+            pause();
+            assert_eq!(errno(write(&file, b" later", 15)), libc::EIO);
+            // It has been told, and may start afresh.
+            primed(&cluster.mount(2).join("afresh"));
+        });
+        drop(theirs);
+        ours.read_exact(&mut [0]).unwrap();
+        cluster.cut(2, None, Direction::Both).unwrap();
+        ours.write_all(&[0]).unwrap();
+        strike(cluster, &|| (&ours).read_exact(&mut [0]).unwrap());
+        cluster.heal(2).and_then(|()| cluster.start(2)).unwrap();
+        cluster.wait_until_healthy().unwrap();
+        ours.write_all(&[0]).unwrap();
+        child.wait();
+    });
+}
+
+/// Waits until the daemon of node 2 has a write that it cannot answer.
+fn wait_for_write(cluster: &Cluster) {
+    let has_write = || match admin::ask(&cluster.mount(2), &Request::Status) {
+        Ok(Response::Status(status)) => {
+            status.engine.routes.iter().any(|route| route.waiting > 0)
+                || status.engine.fenced_processes > 0
+        }
+        _ => false,
+    };
+    wait_for("the write", || has_write().then_some(())).unwrap();
+}
+
+#[test]
+fn a_change_through_the_library_that_is_in_flight_when_the_daemon_dies_fences_its_process() {
+    check_change_in_doubt(BOTH, File::write_at, |cluster, wait_for_error| {
+        wait_for_write(cluster);
+        cluster.kill(2).unwrap();
+        wait_for_error();
+    });
+}
+
+#[test]
+fn a_change_through_the_library_that_a_reload_gives_up_on_fences_its_process() {
+    check_change_in_doubt(LAZY, File::write_at, |cluster, wait_for_error| {
+        wait_for_write(cluster);
+        cluster.reload(2).unwrap();
+        wait_for_error();
+    });
+}
+
+#[test]
+fn a_change_through_the_mount_that_the_supervisor_fails_fences_its_process() {
+    let around_library = |file: &File, data: &[u8], at| Ok(rustix::io::pwrite(file, data, at)?);
+    check_change_in_doubt(REAL, around_library, |cluster, wait_for_error| {
+        wait_for_write(cluster);
+        cluster.kill(2).unwrap();
+        wait_for_error();
+    });
+}
+
+/// Has the library give up on a write to a frozen daemon, which is then sent `signal`.
+fn check_change_given_up(how: Signal) {
+    check_alone_with(LAZY, builder(), |cluster| {
+        let (path, daemon) = (cluster.mount(1).join("file"), cluster.pid(1).unwrap());
+        let (mut ours, mut theirs) = UnixStream::pair().unwrap();
+        let child = Child::fork(|| {
+            drop(primed(&path));
+            // An append always waits for its answer.
+            let mut file = File::options().append(true).open(&path).unwrap();
+            signal(daemon, Signal::STOP);
+            assert_eq!(errno(file.write(b" in doubt")), libc::EIO);
+            theirs.write_all(&[0]).and_then(|()| theirs.read_exact(&mut [0])).unwrap();
+            assert_eq!(errno(file.write(b" later")), libc::EIO);
+        });
+        drop(theirs);
+        let gave_up = ours.read_exact(&mut [0]);
+        signal(daemon, how);
+        gave_up.unwrap();
+        cluster.start(1).and_then(|()| cluster.wait_until_healthy()).unwrap();
+        ours.write_all(&[0]).unwrap();
+        child.wait();
+        assert_eq!(raw_contents(&path), b"synced");
+    });
+}
+
+#[test]
+fn a_change_that_the_library_gave_up_on_is_not_made_when_the_daemon_goes_on_and_fences_its_process()
+{
+    check_change_given_up(Signal::CONT);
+}
+
+#[test]
+fn a_change_that_the_library_gave_up_on_fences_its_process_if_the_frozen_daemon_is_killed() {
+    check_change_given_up(Signal::KILL);
 }
 
 /// Sends the supervisor of node 1 a signal that ends the node, and starts the node again.

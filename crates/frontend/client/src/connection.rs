@@ -3,7 +3,7 @@
 //!
 //! A channel is never resumed. When its daemon or its socket is gone, the channel is closed, the
 //! current call goes to the kernel, and a later call opens a new channel. If the old daemon left a
-//! write unread in the old log, the next daemon finds it and fences the process (R6).
+//! write unread in the old log, or a change unanswered, the next daemon fences the process (R6).
 
 use std::io::IoSlice;
 use std::os::fd::AsFd;
@@ -387,8 +387,9 @@ impl Connection {
             let last = heartbeat.replace(self.control.heartbeat());
             stalled_for = if last == heartbeat { stalled_for + CHECK_EVERY } else { CHECK_EVERY };
             if stalled_for >= NODE_TIMEOUT {
+                // A node that answers a change after this sees the log closed, and fences the process.
                 self.sender.close();
-                return Outcome::Failed(Errno::EIO);
+                return waiter.outcome().unwrap_or(Outcome::Failed(Errno::EIO));
             }
         }
     }

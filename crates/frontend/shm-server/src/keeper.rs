@@ -14,7 +14,7 @@ use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 
-use emberfs_shm::{Intents, Leftover, fd_passing};
+use emberfs_shm::{Intents, Leftover, Slot, fd_passing};
 use rustix::cmsg_space;
 use rustix::io::retry_on_intr;
 use rustix::net::{
@@ -87,14 +87,18 @@ impl AsFd for LogKeeper {
 
 fn narrow(path: &Path, log: BorrowedFd) -> io::Result<()> {
     let found = Leftover::close(log)?;
+    let file = File::options().read(true).write(true).open(path)?;
+    let intended = Leftover::close(file.as_fd())?.writes;
+    let mut intents = Intents::resume(file, intended);
+    for (slot, volume) in Slot::all().zip(found.doubts).filter(|(_, it)| it.is_some()) {
+        intents.set_doubt(slot, volume)?;
+    }
     // A supervisor keeps its release through upgrades, and the log may have a later one's requests.
     if found.is_garbled {
         return Ok(());
     }
-    let file = File::options().read(true).write(true).open(path)?;
-    let intended = Leftover::close(file.as_fd())?.writes;
     let written: BTreeSet<_> = found.writes.iter().map(|&(file, _)| file).collect();
-    Intents::resume(file, intended).retain(|file| written.contains(&file))
+    intents.retain(|file| written.contains(&file))
 }
 
 /// Gives the supervisor a log, unless it is too far behind to take it.

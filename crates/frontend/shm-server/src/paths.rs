@@ -86,11 +86,17 @@ impl Server {
             Progress::Ask(call) if self.channel(id).declines(slot, &call.op) => {
                 Conclusion::Outcome(Outcome::Declined)
             }
+            Progress::Ask(call) if call.op.mutates() && self.channel(id).is_abandoned(slot) => {
+                Conclusion::Outcome(Outcome::Failed(Errno::EIO))
+            }
             // A search through a huge directory must not keep the shard from other calls.
             Progress::Ask(call) if matches!(call.op, Op::List { .. }) => {
                 return self.next_turn.push((Awaited::Path(id, slot, job), call));
             }
             Progress::Ask(call) => {
+                if call.op.mutates() {
+                    self.channel(id).begin_change(slot, call.file.volume);
+                }
                 self.submit(Awaited::Path(id, slot, job), call);
                 return;
             }

@@ -3,7 +3,8 @@
 //! A log is anonymous memory, because only that can be sealed, and so it can be lost with the node's
 //! processes. Like the write-intent bitmap of a RAID array, this file is written before the process
 //! may log a write, and says what must be taken for lost if nothing better is known. Only the node can
-//! open it.
+//! open it. It also names the volume of each change that the process is waiting for, because the
+//! library gives `EIO` for such a change if the daemon ends, and the process must then be fenced (R6).
 //!
 //! It has the layout of a log, with one empty write for each file. So the daemons of every release
 //! read it as they would read a [left-over log](crate::Leftover).
@@ -12,10 +13,10 @@ use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
 
-use emberfs_types::{Epoch, FileId, Instant};
+use emberfs_types::{Epoch, FileId, Instant, VolumeId};
 
 use crate::layout::{self, Header, LOG_BYTES, RECORD_ALIGN, RING_BYTES, TAIL};
-use crate::{OpenId, Request, WriteToken};
+use crate::{OpenId, Request, Slot, WriteToken};
 
 /// The node's handle on an intent file. Whenever its writer is killed, the file still names every
 /// file that has been added and not taken out.
@@ -62,7 +63,13 @@ impl Intents {
         self.write_from(first)
     }
 
-    /// Says whether the log is empty and takes no writes for now. The file then names nothing.
+    /// Names the volume in which the call in a slot may be making a change, or none.
+    pub fn set_doubt(&self, slot: Slot, volume: Option<VolumeId>) -> io::Result<()> {
+        let word = volume.map_or(0, |volume| u64::from(volume.0) + 1);
+        self.file.write_all_at(&word.to_ne_bytes(), slot.doubt() as u64)
+    }
+
+    /// Says whether the log is empty and takes no writes for now. The intent file then names no file.
     pub fn set_suspended(&mut self, is_suspended: bool) -> io::Result<()> {
         self.is_suspended = is_suspended;
         self.write_end()

@@ -7,6 +7,7 @@
 //!       64 │ taken, freed    the node's progress        │
 //!      128 │ counters        the process's own counts   │
 //!      256 │ 8 × slot: a state and an outcome         │
+//!     2304 │ 8 × doubt       only in an intent file     │
 //!     4096 ├────────────────────────────────────────────┤
 //!          │ ring of records, 256 KiB                   │
 //!          ├────────────────────────────────────────────┤
@@ -46,6 +47,7 @@ impl Counter {
 
 const SLOTS_START: usize = 256;
 const SLOT_BYTES: usize = 256;
+const DOUBTS_START: usize = SLOTS_START + SLOTS * SLOT_BYTES;
 const RING_START: usize = 4096;
 pub const RING_BYTES: usize = 256 << 10;
 const DATA_START: usize = RING_START + RING_BYTES;
@@ -82,6 +84,11 @@ impl Slot {
     pub(crate) const ASLEEP: u32 = 1;
     pub(crate) const ANSWERED: u32 = 2;
 
+    /// Every slot, in order.
+    pub fn all() -> impl Iterator<Item = Self> {
+        (0..SLOTS as u8).map(Self)
+    }
+
     /// Below [`SLOTS`], unless it was read from a request.
     pub const fn index(self) -> usize {
         self.0 as usize
@@ -98,6 +105,11 @@ impl Slot {
 
     pub(crate) const fn outcome(self) -> usize {
         self.state() + 8
+    }
+
+    /// Zero, or one more than the number of the volume in which this slot's change is under way.
+    pub(crate) const fn doubt(self) -> usize {
+        DOUBTS_START + self.index() * 8
     }
 
     pub(crate) const fn data(self) -> usize {
@@ -208,6 +220,7 @@ fn golden() {
         .text("lock probe", &format!("{:?}", (lock_probe.range(), lock_probe.open_id().0)))
         .text("tail", &format!("{:?}", [Tail::IDLE, Tail::CLOSED, Tail::REVOKED]))
         .text("slot states", &format!("{:?}", [Slot::WAITING, Slot::ASLEEP, Slot::ANSWERED]))
+        .text("doubt", &Slot(1).doubt().to_string())
         .text("socket", crate::SOCKET)
         .check();
 }

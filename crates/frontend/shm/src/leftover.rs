@@ -7,10 +7,10 @@ use std::io;
 use std::os::fd::BorrowedFd;
 use std::sync::atomic::Ordering::{Acquire, SeqCst};
 
-use emberfs_types::FileId;
+use emberfs_types::{FileId, VolumeId, WAIT_MAX};
 use rustix::mm::{MapFlags, ProtFlags};
 
-use crate::layout::{FREED, LOG_BYTES, RECORD_ALIGN, RING_BYTES, TAIL, Tail};
+use crate::layout::{FREED, LOG_BYTES, RECORD_ALIGN, RING_BYTES, SLOTS, Slot, TAIL, TAKEN, Tail};
 use crate::memory::Memory;
 use crate::receiver::read_record;
 use crate::truncation::Guard;
@@ -21,6 +21,8 @@ use crate::{Request, WriteToken};
 pub struct Leftover {
     /// The file and the token of each logged write that may be lost, in the order of the log.
     pub writes: Vec<(FileId, WriteToken)>,
+    /// By slot, the volume of a change for which the process gets `EIO`, without knowing its outcome.
+    pub doubts: [Option<VolumeId>; SLOTS],
     /// Whether some records could not be read.
     pub is_garbled: bool,
 }
@@ -31,14 +33,26 @@ impl Leftover {
         let access = ProtFlags::READ | ProtFlags::WRITE;
         let memory = Memory::map(file, LOG_BYTES, access, MapFlags::empty())?;
         let _guard = Guard::new(&memory)?;
-        let end = Tail(memory.u64(TAIL).fetch_or(Tail::CLOSED, SeqCst)).place();
+        let tail = Tail(memory.u64(TAIL).fetch_or(Tail::CLOSED, SeqCst));
+        let (end, taken, now) = (tail.place(), memory.u64(TAKEN).load(Acquire), crate::now());
         let mut place = Tail(memory.u64(FREED).load(Acquire)).place() & !(RECORD_ALIGN as u64 - 1);
         let mut leftover = Self::default();
+        for slot in Slot::all() {
+            let volume = memory.u64(slot.doubt()).load(Acquire).checked_sub(1);
+            leftover.doubts[slot.index()] = volume.map(|volume| VolumeId(volume as u32));
+        }
         while (1..=RING_BYTES as u64).contains(&end.wrapping_sub(place))
             && let Ok((header, request)) = read_record(&memory, place, end)
         {
-            if let Request::Logged { file, token, .. } = request {
-                leftover.writes.push((file, token));
+            // The library repeats a call that was never taken, unless it has already given up on it.
+            let is_abandoned =
+                place >= taken && tail.has(Tail::CLOSED) && now - header.stamp >= WAIT_MAX;
+            match (request, header.slot) {
+                (Request::Logged { file, token, .. }, _) => leftover.writes.push((file, token)),
+                (Request::File { file, .. }, Some(slot)) if request.mutates() && is_abandoned => {
+                    leftover.doubts[slot.index()] = Some(file.volume);
+                }
+                _ => {}
             }
             place += header.span();
         }

@@ -234,7 +234,7 @@ impl Waiter<'_> {
 
     /// The answer, if it has come.
     pub fn outcome(&self) -> Option<Outcome> {
-        if self.claim.state().load(Acquire) != Slot::ANSWERED {
+        if self.claim.state().load(SeqCst) != Slot::ANSWERED {
             return None;
         }
         let mut encoded = [0; OUTCOME_MAX];

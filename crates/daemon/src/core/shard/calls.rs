@@ -81,6 +81,7 @@ impl Shard {
 
     /// Returns whether the library had any calls.
     pub(super) fn admit_library_calls(&mut self) -> bool {
+        fence_losses(&mut self.library, &mut self.engine);
         let mut had_any = false;
         while let Some((id, call)) = self.library.next_call() {
             if self.must_postpone(&call) {
@@ -237,6 +238,10 @@ pub(super) fn fence_losses(library: &mut Server, engine: &mut Engine) {
             Loss::Write(process, file) => {
                 EioCause::LostWrite.report(file, process.pid);
                 engine.handle_lost_write(process, file);
+            }
+            Loss::Doubt(process, volume) => {
+                tracing::warn!(pid = process.pid, %volume, "fencing a process whose change got no answer");
+                engine.handle_doubt(process, volume);
             }
         }
     }

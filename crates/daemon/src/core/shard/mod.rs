@@ -153,6 +153,7 @@ impl Shard {
         })?;
         net.await_revocations();
 
+        engine.set_version(common.version.get());
         calls::fence_losses(&mut library, &mut engine);
         let remembered = engine.processes().into_iter().chain(library.processes());
         let exited = remembered.filter(|&process| !common.mount.processes().watch(process));
