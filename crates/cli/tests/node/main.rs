@@ -9,6 +9,7 @@ mod invalidator;
 mod local_users;
 mod mount_point;
 mod moves;
+mod owners;
 mod quota;
 mod restart;
 mod shards;

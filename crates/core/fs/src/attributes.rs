@@ -30,8 +30,11 @@ impl<A: SharedArea> Transaction<'_, A> {
         let inode = self.change(file);
         let gid = set.gid.unwrap_or(inode.gid);
         if let Some(mode) = set.mode {
-            let allowed =
-                if access::acts_in_group(caller, gid) { 0o7777 } else { 0o7777 & !SET_GID };
+            let allowed = if access::may_keep_set_gid(caller, &file.inode, gid) {
+                0o7777
+            } else {
+                0o7777 & !SET_GID
+            };
             inode.mode = mode & allowed;
         }
         let chown = set.uid.is_some() || set.gid.is_some();

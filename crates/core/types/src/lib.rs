@@ -6,6 +6,7 @@
 #![forbid(unsafe_code)]
 
 mod call;
+mod capabilities;
 mod eio;
 mod errno;
 mod id;
@@ -22,6 +23,7 @@ mod version;
 mod xattrs;
 
 pub use call::*;
+pub use capabilities::{Capability, IdRange};
 pub use eio::EioCause;
 pub use errno::*;
 pub use id::*;

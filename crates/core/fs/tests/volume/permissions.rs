@@ -177,3 +177,34 @@ fn a_set_group_id_directory_passes_on_its_group() {
         assert_eq!((made.uid, (made.gid, made.mode)), (uid, expected));
     }
 }
+
+#[test]
+fn a_capability_reaches_only_its_own_calls_and_the_ids_of_the_callers_namespace() {
+    use emberfs_types::Capability::{Chown, DacOverride, DacReadSearch, Fowner};
+
+    let mut primary = Primary::new();
+    let sticky = owned(&mut primary, ROOT, "sticky", Kind::Directory, 0o1777);
+    let closed = owned(&mut primary, ROOT, "closed", Kind::Directory, 0o700);
+    let file = owned(&mut primary, sticky, "file", Kind::File, 0o600);
+    owned(&mut primary, closed, "file", Kind::File, 0o600);
+    let cases = [
+        (sticky, unlink("file"), Fowner, EPERM),
+        (sticky, rename("file", sticky, "other"), Fowner, EPERM),
+        (file, chmod(0o666), Fowner, EPERM),
+        (file, chown(Some(OTHER_USER), None), Chown, EPERM),
+        (closed, unlink("file"), DacOverride, EACCES),
+    ];
+    for (inode, op, needed, refusal) in cases {
+        for capability in [Chown, DacOverride, DacReadSearch, Fowner] {
+            for (users, is_mapped) in
+                [([OWNER, 1], true), ([0, OWNER], false), ([MEMBER, 9], false)]
+            {
+                let mut caller = user(OTHER_USER);
+                caller.add_capabilities(capability.bit(), &[users], &[[GROUP, 1]]);
+                let expected = if is_mapped && capability == needed { OK } else { refusal };
+                let outcome = primary.plan(&caller, inode, &op).answer.map(drop);
+                assert_eq!(outcome, expected, "{op:?} with {capability:?} over {users:?}");
+            }
+        }
+    }
+}

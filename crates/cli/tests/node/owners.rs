@@ -1,0 +1,182 @@
+//! A call is judged by who owns the file now, and not by what the caller's kernel has seen.
+
+use std::fs::{self, File, Permissions};
+use std::io::{BufRead, BufReader, Write};
+use std::os::unix::fs::{MetadataExt, PermissionsExt, chown};
+use std::path::Path;
+use std::process::{Child, Command, Stdio};
+
+use emberfs_harness::{Cluster, deliver, wait_for};
+
+use crate::small_cluster;
+
+const MALLORY: u32 = 1001;
+const ADA: u32 = 1002;
+/// The first of Mallory's subordinate ids.
+const SUBORDINATE: u32 = 100_000;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Rights {
+    Plain,
+    Capability(&'static str),
+    /// Root of a user namespace, as in a rootless container.
+    SubordinateIds,
+}
+
+const HARMLESS: [Rights; 4] = [
+    Rights::Plain,
+    Rights::Capability("net_bind_service"),
+    Rights::Capability("dac_override"),
+    Rights::SubordinateIds,
+];
+
+/// A Python process of Mallory's, which evaluates each line that it is sent.
+struct Mallory(Child);
+
+impl Mallory {
+    fn start(rights: Rights, dir: &Path) -> Self {
+        const LOOP: &str = "import ctypes, os, sys\n\
+            for line in sys.stdin:\n \
+                try: exec(line); print(0, flush=True)\n \
+                except OSError as error: print(error.errno, flush=True)";
+        let mut command = Command::new("setpriv");
+        command.args([format!("--reuid={MALLORY}"), format!("--regid={MALLORY}")]);
+        if let Rights::Capability(name) = rights {
+            command.args([format!("--inh-caps=+{name}"), format!("--ambient-caps=+{name}")]);
+        }
+        command.args(["--clear-groups", "/usr/bin/python3", "-I", "-c", LOOP]).current_dir(dir);
+        let mut mallory =
+            Self(command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap());
+        if rights == Rights::SubordinateIds {
+            let unshare = format!("assert ctypes.CDLL(None).unshare({}) == 0", libc::CLONE_NEWUSER);
+            assert_eq!(mallory.run(&unshare), 0);
+            for map in ["uid_map", "gid_map"] {
+                let ranges = format!("0 {MALLORY} 1\n1 {SUBORDINATE} 65536\n");
+                fs::write(format!("/proc/{}/{map}", mallory.0.id()), ranges).unwrap();
+            }
+        }
+        mallory
+    }
+
+    fn begin(&mut self, line: &str) {
+        writeln!(self.0.stdin.as_mut().unwrap(), "{line}").unwrap();
+    }
+
+    /// The number of the error, or 0.
+    fn finish(&mut self) -> i32 {
+        let mut lines = BufReader::new(self.0.stdout.as_mut().unwrap()).lines();
+        lines.next().unwrap().unwrap().parse().unwrap()
+    }
+
+    fn run(&mut self, line: &str) -> i32 {
+        self.begin(line);
+        self.finish()
+    }
+}
+
+impl Drop for Mallory {
+    fn drop(&mut self) {
+        _ = self.0.kill().and_then(|()| self.0.wait());
+    }
+}
+
+fn make(path: &Path, uid: u32) {
+    deliver(path, b"mail").unwrap();
+    chown(path, Some(uid), Some(uid)).unwrap();
+}
+
+fn sticky_directory(cluster: &Cluster) {
+    fs::create_dir(cluster.mount(1).join("spool")).unwrap();
+    fs::set_permissions(cluster.mount(1).join("spool"), Permissions::from_mode(0o1777)).unwrap();
+}
+
+/// Mallory's kernel finds the name free, and root's file has it by the time of the rename.
+#[test]
+fn the_sticky_bit_protects_the_file_that_has_the_name_when_the_call_arrives() {
+    const ATTACK: &str = "exec('while True:\\n for names in (\"mine\", \"box\"), (\"box\", \"mine\"):\\n  \
+        try: os.rename(*names)\\n  except OSError: pass')";
+    let cluster = small_cluster().start().unwrap();
+    sticky_directory(&cluster);
+    let path = cluster.mount(2).join("spool/box");
+    for rights in HARMLESS {
+        let mut mallory = Mallory::start(rights, &cluster.mount(1).join("spool"));
+        assert_eq!(mallory.run("open('mine', 'a').close()"), 0);
+        mallory.begin(ATTACK);
+        for _ in 0..25 {
+            let file = wait_for("the name", || File::create_new(&path).ok()).unwrap();
+            file.sync_all().unwrap();
+            assert_eq!(
+                file.metadata().unwrap().nlink(),
+                1,
+                "the file is destroyed with {rights:?}"
+            );
+            fs::remove_file(&path).unwrap();
+        }
+        drop(mallory);
+        _ = fs::remove_file(&path);
+    }
+}
+
+#[test]
+fn a_former_owner_cannot_change_an_open_directory() {
+    let cluster = small_cluster().start().unwrap();
+    // No kernel is told when a directory changes.
+    let dir = cluster.mount(1).join("dir");
+    fs::create_dir(&dir).unwrap();
+    for rights in HARMLESS {
+        chown(&dir, Some(MALLORY), Some(MALLORY)).unwrap();
+        let mut mallory = Mallory::start(rights, &cluster.mount(2));
+        assert_eq!(mallory.run("fd = os.open('dir', os.O_RDONLY); os.fchmod(fd, 0o700)"), 0);
+        chown(&dir, Some(ADA), Some(ADA)).unwrap();
+        for call in
+            ["os.fchmod(fd, 0o777)", "os.fchown(fd, os.getuid(), -1)", "os.utime(fd, (1, 1))"]
+        {
+            assert_eq!(mallory.run(call), libc::EPERM, "{call} with {rights:?}");
+        }
+    }
+}
+
+#[test]
+fn a_capability_still_reaches_the_files_that_it_should() {
+    let cluster = small_cluster().start().unwrap();
+    sticky_directory(&cluster);
+    let spool = cluster.mount(2).join("spool");
+    for (rights, owner) in
+        [(Rights::Capability("fowner"), ADA), (Rights::SubordinateIds, SUBORDINATE)]
+    {
+        make(&spool.join("box"), owner);
+        let mut mallory = Mallory::start(rights, &spool);
+        assert_eq!(
+            mallory.run("os.chmod('box', 0o640); os.rename('box', 'old'); os.unlink('old')"),
+            0
+        );
+    }
+    make(&spool.join("box"), MALLORY);
+    assert_eq!(Mallory::start(Rights::SubordinateIds, &spool).run("os.chown('box', 5, 5)"), 0);
+    assert_eq!(fs::metadata(spool.join("box")).unwrap().uid(), SUBORDINATE + 4);
+}
+
+/// Gives Mallory a file that is open on another node, where Mallory then changes its mode.
+fn change_as_new_owner(cluster: &Cluster) -> i32 {
+    let (path, mut mallory) =
+        (cluster.mount(1).join("box"), Mallory::start(Rights::Plain, &cluster.mount(2)));
+    assert_eq!(mallory.run("fd = os.open('box', os.O_RDONLY)"), 0);
+    chown(&path, Some(MALLORY), None).unwrap();
+    File::open(&path).unwrap().sync_all().unwrap();
+    mallory.run("os.fchmod(fd, 0o700)")
+}
+
+#[test]
+fn a_new_owner_can_change_an_open_file() {
+    let cluster = small_cluster().start().unwrap();
+    make(&cluster.mount(1).join("box"), ADA);
+    assert_eq!(change_as_new_owner(&cluster), 0);
+}
+
+#[test]
+#[should_panic(expected = "the new owner is refused")]
+fn known_bug_a_new_owner_cannot_change_an_open_directory() {
+    let cluster = small_cluster().start().unwrap();
+    fs::create_dir(cluster.mount(1).join("box")).unwrap();
+    assert_eq!(change_as_new_owner(&cluster), 0, "the new owner is refused");
+}

@@ -1,0 +1,35 @@
+# E5. The sticky bit does not hold between machines
+
+## How it showed
+
+In a directory of mode 1777, a user renamed its own file onto a name in a loop, and destroyed a third of the fsynced
+files that another user made under that name on another machine. A first fix was defeated by any capability, and by a
+user namespace with subordinate ids.
+
+## Cause
+
+The kernel judged the file that had the name at its lookup. The request then went by name, and the primary checked
+nothing, because the kernel had.
+
+## Fix
+
+For a caller other than root, the mount sends the groups with every `unlink`, `rmdir` and `rename`, and the primary
+checks the call against the files that it really changes. A caller's capabilities go with it, together with the ids that
+exist in its user namespace, and `fs/src/access.rs` applies Linux's rules for them. So no capability exempts a caller
+from more than it should. The same goes for setting a `user.` attribute, which a sticky directory reserves for its
+owner. If the caller's thread cannot be inspected, the kernel's word is taken for the mode bits, and the primary still
+checks ownership.
+
+## Test
+
+`the_sticky_bit_protects_the_file_that_has_the_name_when_the_call_arrives` runs the race with four kinds of caller, and
+fails at 3d6dfa5. `a_capability_reaches_only_its_own_calls_and_the_ids_of_the_callers_namespace` has the rules, and
+`a_capability_still_reaches_the_files_that_it_should` guards against refusing too much. The cases E5 and E5v pass, and
+so does pjdfstest.
+
+## Cost
+
+Each such call through the mount reads `/proc/TID/status`, unless it is root's. We have not measured that. Capabilities
+are an addition of version 2. Until the cluster is finalized, a caller with a file capability over other users is still
+judged by its kernel alone, and one whose namespace has a single user is treated as having none. A caller outside the
+daemon's pid namespace has no capability over ownership, and cannot give a file to a supplementary group.
