@@ -6,9 +6,9 @@ use std::io::{self, Write};
 use std::os::fd::{AsRawFd, OwnedFd};
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::net::UnixDatagram;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::OnceLock;
-use std::sync::atomic::{AtomicBool, AtomicI32, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicI32, AtomicUsize, Ordering::SeqCst};
 use std::{env, mem, ptr, thread};
 
 use emberfs_harness::wait_for;
@@ -90,6 +90,50 @@ fn threads_lose_and_misplace_no_write_while_dup2_rotates_their_file() {
             assert_eq!(error, None);
             writers.map(|writer| writer.join().unwrap()).iter().sum()
         });
+        let written: Vec<_> = paths.iter().flat_map(|path| raw_contents(path)).collect();
+        assert!(written == LINE.repeat(lines), "{} bytes for {lines} lines", written.len());
+    });
+}
+
+#[test]
+fn a_signal_handler_that_reopens_a_log_loses_and_misplaces_no_write() {
+    const LINE: &[u8] = b"a line\n";
+    const FILES: usize = 400;
+    static PATHS: OnceLock<Vec<CString>> = OnceLock::new();
+    static LOG: AtomicI32 = AtomicI32::new(-1);
+    static OPENED: AtomicUsize = AtomicUsize::new(0);
+    extern "C" fn rotate(_: c_int) {
+        unsafe extern "C" {
+            fn ualarm(microseconds: u32, interval: u32) -> u32;
+        }
+        let number = OPENED.fetch_add(1, SeqCst);
+        let Some(path) = PATHS.get().unwrap().get(number) else { return };
+        unsafe {
+            let open = || libc::open(path.as_ptr(), libc::O_WRONLY | libc::O_CREAT, 0o644);
+            if number % 3 == 2 {
+                let new = open();
+                assert_eq!(libc::dup2(new, LOG.load(SeqCst)), LOG.load(SeqCst));
+                libc::close(new);
+            } else {
+                libc::close(LOG.load(SeqCst));
+                LOG.store(open(), SeqCst);
+            }
+            ualarm(500 + number as u32 % 97, 0);
+        }
+    }
+    check(|dir, _| {
+        let paths: Vec<_> = (0..FILES).map(|number| dir.join(number.to_string())).collect();
+        let text = |path: &PathBuf| CString::new(path.as_os_str().as_bytes()).unwrap();
+        PATHS.set(paths.iter().map(text).collect()).unwrap();
+        unsafe { libc::signal(libc::SIGALRM, rotate as *const () as usize) };
+        rotate(0);
+        let mut lines = 0;
+        while OPENED.load(SeqCst) <= FILES {
+            let written =
+                unsafe { libc::write(LOG.load(SeqCst), LINE.as_ptr().cast(), LINE.len()) };
+            assert_eq!(failure(written), None);
+            lines += 1;
+        }
         let written: Vec<_> = paths.iter().flat_map(|path| raw_contents(path)).collect();
         assert!(written == LINE.repeat(lines), "{} bytes for {lines} lines", written.len());
     });

@@ -14,6 +14,7 @@ use crate::connection::{conclude, done};
 use crate::descriptors::lazy;
 use crate::open_file::{Backing, OpenFile, kernel_stat, serve};
 use crate::process::Process;
+use crate::sys::BlockedSignals;
 use crate::{Served, Stat};
 
 /// Where a write goes, and whether it must be committed before it returns.
@@ -286,9 +287,11 @@ pub(crate) const fn errno(error: rustix::io::Errno) -> Errno {
     Errno(error.raw_os_error())
 }
 
-/// Serves a read or a write, and keeps a `dup2` from replacing the descriptor meanwhile.
+/// Serves a read or a write. Its steps must all find the same file behind the descriptor, so a `dup2`
+/// or `close` by another thread waits for it, and so do signal handlers, as they would for the kernel.
 fn serve_transfer(fd: BorrowedFd, call: impl FnOnce(&OpenFile) -> Served<usize>) -> Served<usize> {
     let entry = Process::get()?.table.entry(fd.as_raw_fd()).filter(|entry| !entry.is_foreign())?;
+    let _signals = BlockedSignals::new();
     entry.transferring(|| serve(fd, call))
 }
 

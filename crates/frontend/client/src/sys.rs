@@ -85,7 +85,8 @@ impl Drop for NoCancellation {
     }
 }
 
-/// Keeps signals from this thread, and its `errno` as it was, until it is dropped.
+/// Keeps signals from this thread, and its `errno` as it was, until it is dropped. The signals of
+/// faults are let through, because the kernel kills a thread that has blocked its own fault.
 pub struct BlockedSignals(libc::sigset_t, c_int);
 
 impl BlockedSignals {
@@ -94,6 +95,9 @@ impl BlockedSignals {
         unsafe {
             let [mut all, mut before] = mem::zeroed::<[libc::sigset_t; 2]>();
             libc::sigfillset(&raw mut all);
+            for fault in [libc::SIGSEGV, libc::SIGBUS, libc::SIGSYS, libc::SIGTRAP] {
+                libc::sigdelset(&raw mut all, fault);
+            }
             libc::pthread_sigmask(libc::SIG_BLOCK, &raw const all, &raw mut before);
             Self(before, *libc::__errno_location())
         }
