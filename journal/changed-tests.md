@@ -421,3 +421,9 @@ exactly the appends that succeeded on both machines. The new `an_append_by_io_su
 | test | change | why |
 | --- | --- | --- |
 | The simulator | Its volumes have no junction in the map. | No process there ever looked one up, and a mounted volume now stays closed until it is started. Every seed keeps its history. |
+
+## Writes at an offset that other processes share (L8)
+
+| test | change | why |
+| --- | --- | --- |
+| `one_offset_is_shared_through…`, `closing_every_other_descriptor…` | They make the same writes, and demand the same contents and offset. Where they demanded that the library serve a `write` on a descriptor that had been forked, they now demand that of a `pwrite` beside it. | Such a `write` must now go to the kernel, which alone holds the offset's lock across it. |

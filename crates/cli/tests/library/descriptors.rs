@@ -102,7 +102,9 @@ fn one_offset_is_shared_through_dup_raw_calls_stdio_fork_exec_and_sockets() {
         }
         in_child(|| {
             put(&file, "g");
-            served(dir, || put(&file, "h"));
+            put(&file, "h");
+            file.metadata().unwrap();
+            served(dir, || file.write_all_at(b"a", 0).unwrap());
         });
         put(&file, "i");
         for (program, text) in
@@ -114,7 +116,8 @@ fn one_offset_is_shared_through_dup_raw_calls_stdio_fork_exec_and_sockets() {
         }
         // Its copies have been closed, so it takes a probe to show that this one is still open.
         file.metadata().unwrap();
-        served(dir, || put(&file, "l"));
+        put(&file, "l");
+        served(dir, || file.write_all_at(b"a", 0).unwrap());
         put(&pass(&file), "m");
         put(&file, "n");
         assert_eq!(tell(&file), Ok(14));
@@ -334,7 +337,8 @@ fn closing_every_other_descriptor_costs_nothing_and_their_numbers_are_left_alone
                 put(&file, "c");
                 file.sync_all().unwrap();
             }
-            served(dir, || put(&file, "d"));
+            put(&file, "d");
+            served(dir, || file.write_all_at(b"a", 0).unwrap());
             far.set_nonblocking(true).unwrap();
             assert_eq!(errno((&far).read(&mut [0])), libc::EAGAIN);
         });

@@ -15,6 +15,7 @@ mod greedy;
 mod hostile;
 mod kernel;
 mod lazy;
+mod offsets;
 mod paths;
 mod privileges;
 mod programs;

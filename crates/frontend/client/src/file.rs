@@ -116,7 +116,9 @@ impl Drop for File {
 impl AsFd for File {
     fn as_fd(&self) -> BorrowedFd<'_> {
         // If the upgrade fails, so does whatever is done with the placeholder.
-        self.real().unwrap_or(&self.0).as_fd()
+        let _ = self.real();
+        calls::share(self.0.as_raw_fd());
+        self.0.as_fd()
     }
 }
 

@@ -12,7 +12,7 @@ use rustix::process::{Resource, getrlimit};
 
 use crate::connection::{conclude, done};
 use crate::descriptors::lazy;
-use crate::open_file::{Backing, OpenFile, kernel_stat, serve};
+use crate::open_file::{Backing, Descriptor, OpenFile, kernel_stat, serve, with_descriptor};
 use crate::process::Process;
 use crate::sys::BlockedSignals;
 use crate::{Served, Stat};
@@ -24,6 +24,18 @@ struct Target {
     offset: Option<u64>,
     appends: bool,
     sync: bool,
+}
+
+impl Descriptor<'_> {
+    /// Writes through the kernel, for a call that has already had effects and so cannot be
+    /// declined.
+    fn write_through_kernel(&self, data: &[IoSlice], target: Target) -> Result<usize, Errno> {
+        let mut flags = ReadWriteFlags::empty();
+        flags.set(ReadWriteFlags::DSYNC, target.sync);
+        flags.set(ReadWriteFlags::APPEND, target.appends);
+        self.make_real()?;
+        rustix::io::pwritev2(self.fd, data, target.offset.unwrap_or(u64::MAX), flags).map_err(errno)
+    }
 }
 
 impl OpenFile<'_> {
@@ -123,16 +135,6 @@ impl OpenFile<'_> {
         Some(self.write_and_wait(data, len, Some(offset), sync)?.map(|_| len))
     }
 
-    /// Writes through the kernel, for a call that has already had effects and so cannot be
-    /// declined.
-    fn write_through_kernel(&self, data: &[IoSlice], target: Target) -> Result<usize, Errno> {
-        let mut flags = ReadWriteFlags::empty();
-        flags.set(ReadWriteFlags::DSYNC, target.sync);
-        flags.set(ReadWriteFlags::APPEND, target.appends);
-        self.make_real()?;
-        rustix::io::pwritev2(self.fd, data, target.offset.unwrap_or(u64::MAX), flags).map_err(errno)
-    }
-
     /// Makes a write of at most [`IO_MAX`] bytes, which is atomic.
     fn write_once(&self, data: &[IoSlice], len: usize, target: Target) -> Served<usize> {
         let Target { offset, appends, sync } = target;
@@ -157,7 +159,7 @@ impl OpenFile<'_> {
         }
         let end = self.seek(SeekFrom::Current(len.try_into().ok()?))?;
         let offset = end - len as u64;
-        // Other threads may have reserved later ranges by now, so we must write this one ourselves.
+        // The offset has moved, so the call can no longer be declined.
         let written = self.write_at(data, len, offset, sync).unwrap_or_else(|| {
             self.write_through_kernel(data, Target { offset: Some(offset), ..target })
         });
@@ -289,10 +291,10 @@ pub(crate) const fn errno(error: rustix::io::Errno) -> Errno {
 
 /// Serves a read or a write. Its steps must all find the same file behind the descriptor, so a `dup2`
 /// or `close` by another thread waits for it, and so do signal handlers, as they would for the kernel.
-fn serve_transfer(fd: BorrowedFd, call: impl FnOnce(&OpenFile) -> Served<usize>) -> Served<usize> {
+fn serve_transfer(fd: BorrowedFd, call: impl FnOnce(Descriptor) -> Served<usize>) -> Served<usize> {
     let entry = Process::get()?.table.entry(fd.as_raw_fd()).filter(|entry| !entry.is_foreign())?;
     let _signals = BlockedSignals::new();
-    entry.transferring(|| serve(fd, call))
+    entry.transferring(|| with_descriptor(fd, call))
 }
 
 /// `writev`, or with an offset `pwritev`.
@@ -307,16 +309,25 @@ pub fn write_as(
     offset: Option<u64>,
     extra: i32,
 ) -> Served<usize> {
-    serve_transfer(fd, |open| {
-        let flags = open.flags_for(OFlags::WRONLY)?.bits().cast_signed() | extra;
+    serve_transfer(fd, |descriptor| {
+        let flags = descriptor.flags_for(OFlags::WRONLY)?.bits().cast_signed() | extra;
         // `O_SYNC` includes the bit of `O_DSYNC`.
         let (appends, sync) = (flags & libc::O_APPEND != 0, flags & libc::O_DSYNC != 0);
         let target = Target { offset, appends, sync };
-        let served = match total(data)? {
+        let len = total(data)?;
+        let write = |open: &OpenFile| match len {
             0 => Some(Ok(0)),
-            len @ ..=IO_MAX => open.write_once(data, len, target),
+            1..=IO_MAX => open.write_once(data, len, target),
             _ => Some(open.write_in_pieces(data, target)),
         };
+        if offset.is_none() && !appends {
+            let _offset = descriptor.process.table.offset_lock(descriptor.file).take();
+            // Even a write that the kernel makes must not pass one that has moved the offset.
+            let through_kernel = || descriptor.write_through_kernel(data, target);
+            return (descriptor.is_private())
+                .then(|| descriptor.serve(write).unwrap_or_else(through_kernel));
+        }
+        let served = descriptor.serve(write);
         if served.is_none() && appends {
             refresh(fd);
         }
@@ -326,12 +337,12 @@ pub fn write_as(
 
 /// `readv`, or with an offset `preadv`.
 pub fn read(fd: BorrowedFd, buffers: &mut [IoSliceMut], offset: Option<u64>) -> Served<usize> {
-    serve_transfer(fd, |open| {
-        let len = open.flags_for(OFlags::RDONLY).and(total(buffers))?;
-        match offset {
+    serve_transfer(fd, |descriptor| {
+        let len = descriptor.flags_for(OFlags::RDONLY).and(total(buffers))?;
+        descriptor.serve(|open| match offset {
             Some(offset) => open.read_at(buffers, offset, len),
             None => open.read_here(buffers, len),
-        }
+        })
     })
 }
 

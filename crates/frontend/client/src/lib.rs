@@ -22,7 +22,8 @@
 //!   unusual, or if the ring cannot take it. Calls still stay in order, because the node reads the
 //!   process log before any request from the mount (R2).
 //! - [`calls`] never allocates, starts no thread and preserves `errno`. It never waits indefinitely
-//!   for another thread, except for one that is upgrading a descriptor with its signals blocked.
+//!   for another thread, except for one that is upgrading a descriptor or writing at a shared offset,
+//!   with its signals blocked.
 
 mod cache;
 mod connection;
@@ -32,6 +33,7 @@ mod file;
 mod io;
 mod locks;
 mod mounts;
+mod offsets;
 mod open_file;
 mod paths;
 mod process;
@@ -59,6 +61,7 @@ pub mod calls {
         allocate, fstat, is_on_mount, offset, read, refresh, seek, sync, truncate, write, write_as,
     };
     pub use crate::locks::{Conflict, flock, lock, note_kernel_lock, test_lock};
+    pub use crate::offsets::{has_private_files, share};
     pub use crate::paths::{
         At, access, is_mount, link, mkdir, open, readlink, remove, rename, set_attributes, stat,
         symlink,

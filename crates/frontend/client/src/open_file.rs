@@ -8,6 +8,7 @@
 //! such close and refuses the old id, so the library then registers the descriptor anew.
 
 use std::io::IoSlice;
+use std::ops::Deref;
 use std::os::fd::{AsRawFd, BorrowedFd};
 use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
@@ -23,13 +24,28 @@ use crate::process::Process;
 use crate::table::{Entry, Grant, Lazy};
 use crate::{Served, descriptors, settings, sys, upgrade};
 
-/// A descriptor, and the connection that serves it.
-pub struct OpenFile<'a> {
+/// A descriptor on a mount.
+#[derive(Clone, Copy)]
+pub struct Descriptor<'a> {
     pub process: &'static Process,
-    pub connection: &'a Connection,
+    key: ChannelKey,
     pub fd: BorrowedFd<'a>,
     pub file: FileId,
     pub backing: Backing<'a>,
+}
+
+/// A descriptor, and the connection that serves it.
+pub struct OpenFile<'a> {
+    descriptor: Descriptor<'a>,
+    pub connection: &'a Connection,
+}
+
+impl<'a> Deref for OpenFile<'a> {
+    type Target = Descriptor<'a>;
+
+    fn deref(&self) -> &Descriptor<'a> {
+        &self.descriptor
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -60,23 +76,35 @@ pub fn kernel_stat(fd: BorrowedFd) -> Option<(&'static Process, MountId, Statx)>
 
 /// Makes a call on a descriptor, if it is on a mount.
 pub fn serve<T>(fd: BorrowedFd, call: impl FnOnce(&OpenFile) -> Served<T>) -> Served<T> {
+    with_descriptor(fd, |descriptor| descriptor.serve(call))
+}
+
+/// The same for a call that has something to do even if the node cannot be reached.
+pub fn with_descriptor<T>(fd: BorrowedFd, call: impl FnOnce(Descriptor) -> Served<T>) -> Served<T> {
     if let Some(lazy) = descriptors::lazy(fd.as_raw_fd())
         && !(settings::is_upgrade_due() && upgrade::upgrade_file(&lazy).is_ok())
     {
         let (process, file, backing) = (lazy.process, lazy.file(), Backing::Lazy(&lazy));
-        return process.serve(lazy.key(), |connection| {
-            call(&OpenFile { process, connection, fd, file, backing })
-        });
+        return call(Descriptor { process, key: lazy.key(), fd, file, backing });
     }
     let (process, mount, cached) = kernel_stat(fd)?;
     let file = FileId::from_number(cached.stx_ino);
     let backing = Backing::Real(process.table.entry(fd.as_raw_fd())?, &cached);
-    process.serve(ChannelKey::of(mount, file.volume), |connection| {
-        call(&OpenFile { process, connection, fd, file, backing })
-    })
+    call(Descriptor { process, key: ChannelKey::of(mount, file.volume), fd, file, backing })
 }
 
-impl OpenFile<'_> {
+impl Descriptor<'_> {
+    pub fn serve<T>(self, call: impl FnOnce(&OpenFile) -> Served<T>) -> Served<T> {
+        self.process.serve(self.key, |connection| call(&OpenFile { descriptor: self, connection }))
+    }
+
+    /// Whether the open file is [private](crate::offsets).
+    pub fn is_private(&self) -> bool {
+        let entry = || self.process.table.entry(self.fd.as_raw_fd());
+        matches!(self.backing, Backing::Lazy(lazy) if !lazy.is_upgraded())
+            || entry().is_some_and(|entry| entry.private_file() == Some(self.file))
+    }
+
     pub fn id(&self) -> Option<OpenId> {
         match self.backing {
             Backing::Lazy(lazy) => Some(lazy.open()),
@@ -144,7 +172,9 @@ impl OpenFile<'_> {
     pub fn tell(&self) -> Option<u64> {
         self.seek(SeekFrom::Current(0))
     }
+}
 
+impl OpenFile<'_> {
     /// Makes a call, after any probe that the node needs first.
     pub fn ask(&self, call: FileCall, payload: &[IoSlice]) -> Option<Reply<'_>> {
         self.ask_with_id(call, payload).map(|(reply, _)| reply)

@@ -295,6 +295,9 @@ pub fn open(at: At, flags: i32, mode: u32) -> Served<OwnedFd> {
         // The kernel may well succeed, since it needs no path from the top of the mount.
         return lazy.created.load(Relaxed).then_some(Err(errno));
     }
+    if has_stream(fd.as_raw_fd()) {
+        entry.set_private_file(None);
+    }
     Some(Ok(fd))
 }
 

@@ -19,6 +19,7 @@ fn place(fd: RawFd) -> Option<(&'static AtomicU64, u64)> {
 /// Says that a stream has been opened on this number.
 pub fn stream_opened(fd: RawFd) {
     place(fd).map(|(word, bit)| word.fetch_or(bit, SeqCst));
+    crate::offsets::share(fd);
 }
 
 /// Says that the stream on this number is about to be closed.

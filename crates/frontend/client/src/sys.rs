@@ -39,6 +39,12 @@ fn quietly(call: impl FnOnce() -> c_long) -> Option<c_long> {
     Some(preserving_errno(call)).filter(|&result| result != -1)
 }
 
+/// Tells this thread from the process's others. It is never zero.
+pub fn this_thread() -> usize {
+    // SAFETY: the call has no requirements.
+    unsafe { libc::pthread_self() as usize }
+}
+
 /// One of the program's descriptors, which is not -1. If it is not open, system calls on it fail.
 pub const fn borrow<'a>(fd: RawFd) -> BorrowedFd<'a> {
     // SAFETY: the library stands in for the C library, which would use the number in the same way.

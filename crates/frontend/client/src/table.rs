@@ -4,6 +4,7 @@
 //! waits without limit only for another thread's upgrade, which runs with signals blocked. Zeroed
 //! memory is a valid empty table.
 
+use std::hash::BuildHasher;
 use std::ops::Deref;
 use std::os::fd::RawFd;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
@@ -12,15 +13,19 @@ use std::time::Duration;
 
 use emberfs_shm::{Generation, OpenId, WriteToken, now};
 use emberfs_types::FileId;
+use rustc_hash::FxBuildHasher;
 use rustix::thread::nanosleep;
 
 use crate::connection::ChannelKey;
 use crate::mounts::MountId;
+use crate::offsets::OffsetLock;
 use crate::process::Process;
 
 /// Higher descriptors are used through the kernel.
 pub const DESCRIPTORS_MAX: usize = 1 << 16;
 const LAZY_FILES_MAX: usize = 1 << 14;
+/// Files that share one of these locks wait for each other's writes, so there are many.
+const OFFSET_LOCKS: usize = 1 << 10;
 
 /// The states of an [`Entry`].
 const UNKNOWN: u32 = 0;
@@ -46,6 +51,8 @@ pub struct Table {
     working_directory: Entry,
     entries: [Entry; DESCRIPTORS_MAX],
     files: [LazyFile; LAZY_FILES_MAX],
+    pub has_private_files: AtomicBool,
+    offset_locks: [OffsetLock; OFFSET_LOCKS],
 }
 
 /// One descriptor number, or the working directory.
@@ -56,6 +63,8 @@ pub struct Entry {
     /// For a real descriptor: its [`FileId::number`] when last seen, and its [`OpenId`] or zero.
     file: AtomicU64,
     open: AtomicU64,
+    /// The number of its file while a real descriptor is [private](crate::offsets), or zero.
+    private_file: AtomicU64,
     pub grant: Grant,
 }
 
@@ -199,6 +208,14 @@ impl Entry {
         self.open.store(open.0, SeqCst);
     }
 
+    pub fn private_file(&self) -> Option<FileId> {
+        Some(self.private_file.load(SeqCst)).filter(|&number| number != 0).map(FileId::from_number)
+    }
+
+    pub fn set_private_file(&self, file: Option<FileId>) {
+        self.private_file.store(file.map_or(0, FileId::number), SeqCst);
+    }
+
     /// The lazy file that the entry stands for.
     pub fn lazy(&self, process: &'static Process) -> Option<Lazy> {
         loop {
@@ -217,7 +234,9 @@ impl Entry {
 
     /// Forgets what the entry was, and gives back its reference if it had one.
     pub fn detach(&self, process: &'static Process) -> Option<Lazy> {
-        self.replace_state(process, UNKNOWN)
+        let lazy = self.replace_state(process, UNKNOWN);
+        self.set_private_file(None);
+        lazy
     }
 
     /// Makes the entry stand for a lazy file.
@@ -236,7 +255,7 @@ impl Table {
         self.entries.get(usize::try_from(fd).ok()?)
     }
 
-    /// The entry for a descriptor that is about to be a placeholder.
+    /// The entry for a descriptor that is about to be a placeholder, or private.
     pub fn placeholder_entry(&self, fd: RawFd) -> Option<&Entry> {
         let entry = self.entry(fd)?;
         self.end.fetch_max(usize::try_from(fd).map_or(0, |fd| fd + 1), SeqCst);
@@ -245,6 +264,15 @@ impl Table {
 
     pub fn has_lazy_files(&self) -> bool {
         self.lazy_count.load(SeqCst) > 0
+    }
+
+    /// The entries of all the descriptors that have been placeholders, or private.
+    pub fn used_entries(&self) -> &[Entry] {
+        &self.entries[..self.end.load(SeqCst)]
+    }
+
+    pub fn offset_lock(&self, file: FileId) -> &OffsetLock {
+        &self.offset_locks[FxBuildHasher.hash_one(file.number()) as usize % OFFSET_LOCKS]
     }
 
     /// The descriptors that may be placeholders.
@@ -296,6 +324,8 @@ impl Lazy {
             {
                 replace(fd);
                 entry.set_real(self.file(), self.open());
+                table.has_private_files.store(true, SeqCst);
+                entry.set_private_file(Some(self.file()));
                 entry.state.store(UNKNOWN, SeqCst);
                 self.references.fetch_sub(1, SeqCst);
             }

@@ -56,9 +56,10 @@ pub fn upgrade_path(At(dir, path): At) -> Result<(), Errno> {
 }
 
 /// Upgrades every descriptor and the working directory. Those that fail stay lazy, and a child that
-/// inherits them gets `EBADF`.
+/// inherits them gets `EBADF`. Afterwards, none of the others is [private](crate::offsets).
 pub fn upgrade_all() {
     upgrade_those(|_| true);
+    crate::offsets::share_all();
 }
 
 /// Upgrades the directories, which need a path, before the process loses the right to follow it.

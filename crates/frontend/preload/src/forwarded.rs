@@ -97,7 +97,8 @@ forward!(|arguments| unsafe { socket_address(pointer(arguments[4]), arguments[5]
 /// The address of a message, and the descriptors that it passes to another process.
 unsafe fn passed_descriptors(arguments: &Arguments) {
     let message = pointer::<libc::msghdr>(arguments[1]);
-    if !calls::has_lazy_files() || !is_plausible(message, size_of::<libc::msghdr>()) {
+    let is_needed = calls::has_lazy_files() || calls::has_private_files();
+    if !is_needed || !is_plausible(message, size_of::<libc::msghdr>()) {
         return;
     }
     unsafe {
@@ -108,7 +109,9 @@ unsafe fn passed_descriptors(arguments: &Arguments) {
                 let len = header.cmsg_len.min((*message).msg_controllen);
                 let len = len.saturating_sub(libc::CMSG_LEN(0) as usize);
                 for fd in slice::from_raw_parts(libc::CMSG_DATA(next), len).as_chunks().0 {
-                    let _ = calls::upgrade(c_int::from_ne_bytes(*fd).max(-1));
+                    let fd = c_int::from_ne_bytes(*fd).max(-1);
+                    let _ = calls::upgrade(fd);
+                    calls::share(fd);
                 }
             }
             next = libc::CMSG_NXTHDR(message, next);
