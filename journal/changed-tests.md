@@ -427,3 +427,9 @@ exactly the appends that succeeded on both machines. The new `an_append_by_io_su
 | test | change | why |
 | --- | --- | --- |
 | `one_offset_is_shared_through…`, `closing_every_other_descriptor…` | They make the same writes, and demand the same contents and offset. Where they demanded that the library serve a `write` on a descriptor that had been forked, they now demand that of a `pwrite` beside it. | Such a `write` must now go to the kernel, which alone holds the offset's lock across it. |
+
+## The working directory is always real (L6)
+
+| test | change | why |
+| --- | --- | --- |
+| `directories_are_listed_entered_moved_and_removed_without_the_kernel` | It has lost `entered` from its name. Its `chdir` is outside the part that must not ask the kernel, and it opens directories by absolute paths. A raw relative `mkdir` must now work, where it had to fail. | `chdir`, and opening a directory from there, are now left to the kernel. Every result that it checks is the same. |

@@ -24,7 +24,7 @@ fn connect(dir: &Path) {
     wait_until_served(dir, || drop(fs::metadata(dir)));
 }
 
-/// Runs a test in a process that has one thread, and so can have a lazy working directory.
+/// Runs a test in a process that has one thread.
 fn check(test: impl FnOnce(&Path, &Path)) {
     crate::check(|dir, other| {
         in_child(|| {

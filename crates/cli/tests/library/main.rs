@@ -10,6 +10,7 @@ mod cache;
 mod corners;
 mod descriptors;
 mod exits;
+mod directories;
 mod faults;
 mod greedy;
 mod hostile;

@@ -56,7 +56,7 @@ pub mod calls {
         closing, closing_range, duplicate, forget, get_flags, is_lazy_directory, leave_to_kernel,
         set_close_on_exec, set_flags, was_created,
     };
-    pub use crate::directory::{change_directory, directory_changed, read_entries};
+    pub use crate::directory::read_entries;
     pub use crate::io::{
         allocate, fstat, is_on_mount, offset, read, refresh, seek, sync, truncate, write, write_as,
     };
@@ -72,8 +72,8 @@ pub mod calls {
     };
     pub use crate::streams::{stream_closing, stream_opened};
     pub use crate::upgrade::{
-        before_thread, before_vfork, has_lazy_files, keep_working_directory_real, placeholders_end,
-        upgrade, upgrade_all, upgrade_directories, upgrade_path,
+        before_thread, before_vfork, has_lazy_files, placeholders_end, upgrade, upgrade_all,
+        upgrade_directories, upgrade_path,
     };
 }
 

@@ -58,7 +58,7 @@ pub enum Backing<'a> {
 /// What the kernel knows of a real descriptor without asking the file system, if it is on a mount.
 pub fn kernel_stat(fd: BorrowedFd) -> Option<(&'static Process, MountId, Statx)> {
     let process = Process::get()?;
-    let entry = process.table.entry(fd.as_raw_fd()).filter(|_| fd.as_raw_fd() >= 0);
+    let entry = process.table.entry(fd.as_raw_fd());
     if entry.is_some_and(Entry::is_foreign) {
         return None;
     }

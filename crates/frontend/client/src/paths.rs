@@ -31,6 +31,9 @@ const KEPT_FLAGS: i32 = libc::O_ACCMODE
 const USUAL_FLAGS: i32 =
     KEPT_FLAGS | libc::O_CLOEXEC | libc::O_CREAT | libc::O_EXCL | libc::O_NOCTTY | libc::O_TRUNC;
 const LARGE_FILE: i32 = OFlags::LARGEFILE.bits().cast_signed();
+/// A directory with a longer path is opened by the kernel. This is well below `PATH_MAX`, which the
+/// mount point and the path together must not reach when the directory is upgraded.
+const LAZY_PATH_MAX: usize = 2048;
 
 /// Whether files with this `st_dev` are on a mount of emberfs.
 pub fn is_mount(device: u64) -> bool {
@@ -42,8 +45,8 @@ pub fn is_mount(device: u64) -> bool {
 pub struct At<'a>(pub BorrowedFd<'a>, pub &'a [u8]);
 
 /// A path within a mount.
-pub struct MountPath<'a> {
-    pub process: &'static Process,
+struct MountPath<'a> {
+    process: &'static Process,
     /// The channel of the directory at which the path starts.
     key: ChannelKey,
     start: Start,
@@ -56,7 +59,7 @@ pub struct MountPath<'a> {
 
 impl<'a> MountPath<'a> {
     /// An empty path is allowed only if `may_be_empty`, and then only at a lazy descriptor.
-    pub fn of(At(dir, path): At<'a>, may_be_empty: bool) -> Option<Self> {
+    fn of(At(dir, path): At<'a>, may_be_empty: bool) -> Option<Self> {
         let fits = path.len() < libc::PATH_MAX as usize && (may_be_empty || !path.is_empty());
         let process = Process::get().filter(|_| fits && !settings::leaves_paths_to_kernel())?;
         if path.starts_with(b"/") {
@@ -145,6 +148,16 @@ impl<'a> MountPath<'a> {
         }
     }
 
+    /// The length of the path from the top of the mount, if a directory here may be lazy. Its upgrade
+    /// will follow that whole path. Above a real start, the way may be too long or closed.
+    fn lazy_path_len(&self) -> Option<usize> {
+        let above = match (self.start, &self.lazy) {
+            (Start::Mount, _) => 0,
+            (_, lazy) => lazy.as_ref()?.path_len.load(Relaxed) + 1,
+        };
+        Some(above + self.path.len()).filter(|&len| len <= LAZY_PATH_MAX)
+    }
+
     const fn cached_path(&self, follow: bool) -> CachedPath<'a> {
         CachedPath { start: self.start_file(), mount: self.start_mount, path: self.path, follow }
     }
@@ -184,11 +197,7 @@ impl<'a> MountPath<'a> {
     }
 
     /// Has the node open a file, which `keep` must find a place for.
-    pub fn open(
-        &self,
-        call: PathCall,
-        mut keep: impl FnMut(Opened) -> Option<Lazy>,
-    ) -> Served<Lazy> {
+    fn open(&self, call: PathCall, mut keep: impl FnMut(Opened) -> Option<Lazy>) -> Served<Lazy> {
         let creates = matches!(call, PathCall::Open { flags, .. } if flags & libc::O_CREAT != 0);
         let absent = |it: &Connection| {
             (!creates).then(|| it.cached_absence(self.cached_path(true)))?.map(Err)
@@ -198,9 +207,10 @@ impl<'a> MountPath<'a> {
                 return conclude(reply.outcome, |_| None);
             };
             let is_directory = inode.kind == Kind::Directory;
-            let Some(lazy) =
-                keep(Opened { mount: self.key.mount, file, open, is_directory, created })
-            else {
+            let (mount, path_len) =
+                (self.key.mount, if is_directory { self.lazy_path_len() } else { Some(0) });
+            let opened = |path_len| Opened { mount, file, open, is_directory, path_len, created };
+            let Some(lazy) = path_len.map(opened).and_then(&mut keep) else {
                 connection.tell(&Request::Close { open });
                 return None;
             };
@@ -262,6 +272,7 @@ pub fn open(at: At, flags: i32, mode: u32) -> Served<OwnedFd> {
     let is_usual = flags & !USUAL_FLAGS == 0
         && if has(libc::O_CREAT) { !has(libc::O_DIRECTORY) } else { !has(libc::O_EXCL) };
     let place = at.place().filter(|_| is_usual)?;
+    (!has(libc::O_DIRECTORY) || place.lazy_path_len().is_some()).then_some(())?;
     let process = place.process;
     let new_placeholder = || {
         let fd = descriptors::new_placeholder(has(libc::O_CLOEXEC))?;

@@ -32,7 +32,6 @@ pub struct Process {
     pub table: &'static Table,
     pub locked: LockedFiles,
     pub has_threads: AtomicBool,
-    pub needs_real_working_directory: AtomicBool,
     /// A child may be running in this memory, as after `vfork`.
     pub lends_memory: AtomicBool,
     /// Some thread has descriptors of its own, and the table is not about those.
@@ -88,7 +87,6 @@ impl Process {
             table,
             locked,
             has_threads,
-            needs_real_working_directory: false.into(),
             lends_memory,
             has_private_descriptors,
         };

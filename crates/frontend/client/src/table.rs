@@ -48,14 +48,13 @@ pub struct Table {
     /// How many lazy files there are, and one more than the highest number that has been one.
     lazy_count: AtomicUsize,
     end: AtomicUsize,
-    working_directory: Entry,
     entries: [Entry; DESCRIPTORS_MAX],
     files: [LazyFile; LAZY_FILES_MAX],
     pub has_private_files: AtomicBool,
     offset_locks: [OffsetLock; OFFSET_LOCKS],
 }
 
-/// One descriptor number, or the working directory.
+/// One descriptor number.
 pub struct Entry {
     state: AtomicU32,
     /// How many reads and writes are under way.
@@ -95,6 +94,8 @@ pub struct LazyFile {
     /// As `F_GETFL` gives them.
     pub flags: AtomicI32,
     is_directory: AtomicBool,
+    /// For a directory, the length of the path from the top of the mount by which it was reached.
+    pub path_len: AtomicUsize,
     pub created: AtomicBool,
     pub may_hold_flock: AtomicBool,
     pub grant: Grant,
@@ -247,11 +248,7 @@ impl Entry {
 }
 
 impl Table {
-    /// The entry of a descriptor, or for `AT_FDCWD` of the working directory.
     pub fn entry(&self, fd: RawFd) -> Option<&Entry> {
-        if fd == libc::AT_FDCWD {
-            return Some(&self.working_directory);
-        }
         self.entries.get(usize::try_from(fd).ok()?)
     }
 
@@ -289,6 +286,7 @@ pub struct Opened {
     pub file: FileId,
     pub open: OpenId,
     pub is_directory: bool,
+    pub path_len: usize,
     pub created: bool,
 }
 
@@ -308,6 +306,7 @@ impl Lazy {
         new.offset.store(0, Relaxed);
         new.flags.store(flags, Relaxed);
         new.is_directory.store(opened.is_directory, Relaxed);
+        new.path_len.store(opened.path_len, Relaxed);
         new.created.store(opened.created, Relaxed);
         new.may_hold_flock.store(false, Relaxed);
         new.references.store(1, SeqCst);

@@ -11,7 +11,7 @@ use std::sync::atomic::Ordering::SeqCst;
 
 use emberfs_shm::{FileCall, Outcome, Probe, Request};
 use emberfs_types::Errno;
-use rustix::fs::{AtFlags, CWD, Mode, OFlags, SeekFrom, StatxFlags};
+use rustix::fs::{AtFlags, Mode, OFlags, SeekFrom, StatxFlags};
 use rustix::fs::{fcntl_setfl, fstat, open, seek, statx};
 use rustix::io::Errno as Raw;
 
@@ -32,13 +32,9 @@ pub fn placeholders_end() -> RawFd {
     Process::get().map_or(0, |process| process.table.candidates().end)
 }
 
-/// Makes a descriptor real if it is lazy. `AT_FDCWD` stands for the working directory.
+/// Makes a descriptor real if it is lazy.
 pub fn upgrade(fd: RawFd) -> Result<(), Errno> {
-    match lazy(fd) {
-        Some(lazy) if fd == libc::AT_FDCWD => upgrade_working_directory(&lazy),
-        Some(lazy) => upgrade_file(&lazy),
-        None => Ok(()),
-    }
+    lazy(fd).map_or(Ok(()), |lazy| upgrade_file(&lazy))
 }
 
 /// Upgrades whatever the kernel needs in order to follow a path.
@@ -48,14 +44,14 @@ pub fn upgrade_path(At(dir, path): At) -> Result<(), Errno> {
     }
     let mut names = path.split(|&byte| byte == b'/').filter(|name| !name.is_empty());
     if matches!(names.next(), Some(b"proc" | b"dev"))
-        && names.any(|name| matches!(name, b"fd" | b"fdinfo" | b"cwd"))
+        && names.any(|name| matches!(name, b"fd" | b"fdinfo"))
     {
         upgrade_all();
     }
     Ok(())
 }
 
-/// Upgrades every descriptor and the working directory. Those that fail stay lazy, and a child that
+/// Upgrades every descriptor. Those that fail stay lazy, and a child that
 /// inherits them gets `EBADF`. Afterwards, none of the others is [private](crate::offsets).
 pub fn upgrade_all() {
     upgrade_those(|_| true);
@@ -69,7 +65,6 @@ pub fn upgrade_directories() {
 
 fn upgrade_those(is_wanted: impl Fn(&LazyFile) -> bool) {
     let Some(process) = Process::get().filter(|it| it.table.has_lazy_files()) else { return };
-    let _ = upgrade(libc::AT_FDCWD);
     for lazy in process.table.candidates().filter_map(lazy).filter(|lazy| is_wanted(lazy)) {
         let _ = upgrade_file(&lazy);
     }
@@ -83,7 +78,7 @@ pub fn upgrade_file(lazy: &Lazy) -> Result<(), Errno> {
     }
     let real = if lazy.is_directory() {
         let flags = OFlags::DIRECTORY | status_flags(lazy);
-        open_directory(lazy, true, flags)
+        open_directory(lazy, flags)
     } else {
         open_real_file(lazy.process, lazy)
     };
@@ -139,7 +134,7 @@ pub fn open_real_file(process: &Process, lazy: &LazyFile) -> Result<OwnedFd, Err
 /// Opens a lazy directory by its current path, so that the kernel's dentry tree has it in the right
 /// place.
 #[inline(never)]
-fn open_directory(lazy: &Lazy, upgrade: bool, flags: OFlags) -> Result<OwnedFd, Errno> {
+fn open_directory(lazy: &Lazy, flags: OFlags) -> Result<OwnedFd, Errno> {
     /// How often the directory may move between being located and being opened.
     const TRIES: usize = 4;
     let (process, key, file) = (lazy.process, lazy.key(), lazy.file());
@@ -149,15 +144,19 @@ fn open_directory(lazy: &Lazy, upgrade: bool, flags: OFlags) -> Result<OwnedFd, 
     path[..prefix].copy_from_slice(point.as_bytes());
     let mut error = Errno::EIO;
     for _ in 0..TRIES {
-        let request = Request::File { file, open: lazy.open(), call: FileCall::Locate { upgrade } };
+        let request =
+            Request::File { file, open: lazy.open(), call: FileCall::Locate { upgrade: true } };
         let located = process.with_connection(key, |connection| {
             let reply = connection.ask(&request, &[], Retry::Briefly)?;
             conclude(reply.outcome, |outcome| {
                 let Outcome::Data(len) = outcome else { return None };
-                let end = prefix + Some(len as usize).filter(|&len| len < rest)?;
+                if len as usize >= rest {
+                    return Some(Err(Errno::ENAMETOOLONG));
+                }
+                let end = prefix + len as usize;
                 reply.waiter.read(0, &mut path[prefix..end]);
                 path[end] = 0;
-                Some(())
+                Some(Ok(()))
             })
         });
         let Some(located) = located else {
@@ -170,7 +169,7 @@ fn open_directory(lazy: &Lazy, upgrade: bool, flags: OFlags) -> Result<OwnedFd, 
             process.retry_now(key);
             continue;
         };
-        located?;
+        located??;
         let path = CStr::from_bytes_until_nul(&path).expect("it ends in a NUL");
         match open(path, flags | OFlags::CLOEXEC, Mode::empty()) {
             Ok(real) if is_on(real.as_fd(), key.mount.device, file.number()) => return Ok(real),
@@ -189,28 +188,10 @@ fn is_on(fd: BorrowedFd, device: u64, inode: u64) -> bool {
     )
 }
 
-#[cold]
-fn upgrade_working_directory(lazy: &Lazy) -> Result<(), Errno> {
-    let _guards = (BlockedSignals::new(), NoCancellation::new());
-    let real = open_directory(lazy, false, OFlags::PATH | OFlags::DIRECTORY)?;
-    rustix::process::fchdir(real).map_err(crate::io::errno)?;
-    lazy.process.table.entry(CWD.as_raw_fd()).map(|entry| entry.detach(lazy.process));
-    Ok(())
-}
-
-/// Readies the process for a thread. The working directory is lazy only while there is just one.
+/// Readies the process for a thread.
 pub fn before_thread() {
     if let Some(process) = Process::get() {
         process.has_threads.store(true, SeqCst);
-    }
-    keep_working_directory_real();
-}
-
-/// Upgrades the working directory, and leaves every later change of it to the kernel.
-pub fn keep_working_directory_real() {
-    if let Some(process) = Process::get() {
-        process.needs_real_working_directory.store(true, SeqCst);
-        let _ = upgrade(libc::AT_FDCWD);
     }
 }
 

@@ -1,4 +1,4 @@
-//! Directory streams, and the working directory.
+//! Directory streams.
 //!
 //! The C library's streams make their system calls directly, so a lazy directory gets a stream of
 //! ours. Every function that takes a `DIR` is hooked, and tells the two kinds apart.
@@ -9,11 +9,10 @@ use std::os::fd::IntoRawFd;
 use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::{ptr, slice};
 
-use emberfs_client::Served;
-use emberfs_client::calls::{self, At};
+use emberfs_client::{Served, calls};
 use libc::{AT_FDCWD, dirent64};
 
-use crate::hook::{Failure, buffer, count, descriptor, fail, here, hook, status};
+use crate::hook::{Failure, buffer, count, descriptor, fail, here, hook};
 
 type Path = *const c_char;
 
@@ -224,21 +223,3 @@ needs [(AT_FDCWD, path)], |next| match open_stream(path) {
     Some(Err(errno)) => fail(errno.0).into(),
     None => next(),
 });
-
-fn changed_by_kernel(result: c_int) -> c_int {
-    if result == 0 {
-        calls::directory_changed();
-    }
-    result
-}
-
-hook!(chdir(path: Path) -> c_int, needs [(AT_FDCWD, path)], |next| status(
-    || calls::change_directory(here(path).filter(|at| !at.1.is_empty())?), || changed_by_kernel(next())));
-hook!(fchdir(fd: c_int) -> c_int, needs [fd],
-    |next| status(|| calls::change_directory(At(descriptor(fd)?, b"")), || changed_by_kernel(next())));
-
-// If the upgrade fails, these must not give the empty directory that the kernel has meanwhile.
-hook!(getcwd(into: *mut c_char, len: usize) -> *mut c_char, needs [(AT_FDCWD, c".".as_ptr())], |next| next());
-hook!(__getcwd_chk(into: *mut c_char, len: usize, room: usize) -> *mut c_char,
-    needs [(AT_FDCWD, c".".as_ptr())], |next| next());
-hook!(get_current_dir_name() -> *mut c_char, needs [(AT_FDCWD, c".".as_ptr())], |next| next());

@@ -36,10 +36,6 @@ unsafe fn path_at(arguments: &Arguments) {
     let _ = unsafe { upgrade_at(integer(arguments[0]), pointer(arguments[1])) };
 }
 
-fn working_directory(_: &Arguments) {
-    let _ = calls::upgrade(AT_FDCWD);
-}
-
 fn everything(_: &Arguments) {
     calls::upgrade_all();
 }
@@ -62,11 +58,8 @@ forward!(path::<0>;
 forward!(path::<1>; inotify_add_watch __xmknod);
 forward!(path_at; mknodat mkfifoat name_to_handle_at open_tree fspick futimesat scandirat scandirat64);
 // `dlopen` goes by its caller's address, which the trampoline keeps.
-forward!(working_directory; getwd dlopen dlmopen tempnam bindtextdomain);
-// These change the kernel's working directory unseen, in between calls of the program's.
-forward!(|_| calls::keep_working_directory_real(); fts_open fts64_open);
-forward!(|arguments| { calls::keep_working_directory_real(); unsafe { path::<0>(arguments) } };
-    nftw nftw64);
+forward!(path::<0>; chdir nftw nftw64 dlopen);
+forward!(descriptor::<0>; fchdir);
 
 forward!(everything;
     _Fork execve execv execvp execvpe execl execlp execle fexecve execveat posix_spawn posix_spawnp
@@ -79,22 +72,7 @@ forward!(|_| { calls::before_thread(); calls::before_vfork(); }; clone);
 forward!(|_| calls::use_real_descriptors();
     aio_read aio_read64 aio_write aio_write64 aio_fsync aio_fsync64 lio_listio lio_listio64);
 
-/// The address of a Unix socket may be a relative path.
-unsafe fn socket_address(address: *const libc::sockaddr_un, len: usize) {
-    if calls::has_lazy_files() && is_plausible(address, 3) && integer(len) > 2 {
-        let (family, first) = unsafe {
-            ((*address).sun_family, (&raw const (*address).sun_path).cast::<u8>().read())
-        };
-        if c_int::from(family) == libc::AF_UNIX && !matches!(first, b'/' | 0) {
-            let _ = calls::upgrade(AT_FDCWD);
-        }
-    }
-}
-
-forward!(|arguments| unsafe { socket_address(pointer(arguments[1]), arguments[2]) }; bind connect);
-forward!(|arguments| unsafe { socket_address(pointer(arguments[4]), arguments[5]) }; sendto);
-
-/// The address of a message, and the descriptors that it passes to another process.
+/// The descriptors that a message passes to another process.
 unsafe fn passed_descriptors(arguments: &Arguments) {
     let message = pointer::<libc::msghdr>(arguments[1]);
     let is_needed = calls::has_lazy_files() || calls::has_private_files();
@@ -102,7 +80,6 @@ unsafe fn passed_descriptors(arguments: &Arguments) {
         return;
     }
     unsafe {
-        socket_address((*message).msg_name.cast(), (*message).msg_namelen as usize);
         let mut next = libc::CMSG_FIRSTHDR(message);
         while let Some(header) = next.as_ref() {
             if (header.cmsg_level, header.cmsg_type) == (libc::SOL_SOCKET, libc::SCM_RIGHTS) {

@@ -6,6 +6,7 @@ use emberfs_client::calls;
 use libc::mode_t;
 
 use crate::hook::hook;
+use crate::trampoline::forward;
 
 /// Makes a call that changes what the node must read from `/proc`.
 fn changing(prepare: fn(), next: impl FnOnce() -> c_int) -> c_int {
@@ -23,9 +24,9 @@ macro_rules! changes_credentials {
     };
 }
 
-// The node reads user and group ids for every call, so `seteuid` and `setegid` need no hook.
-changes_credentials!(|| {}; setgroups | initgroups);
-changes_credentials!(calls::upgrade_directories; setuid | setreuid | setresuid);
+changes_credentials!(calls::upgrade_directories; setuid | setreuid | setresuid | setgroups | initgroups);
+// The node reads user and group ids for every call, so it need not be told of these.
+forward!(|_| calls::upgrade_directories(); seteuid setegid setgid setregid setresgid);
 // After these the mount may be out of reach, and an upgrade with it.
 changes_credentials!(calls::upgrade_all;
     chroot | pivot_root | mount | umount | umount2 | move_mount | mount_setattr);
@@ -37,6 +38,7 @@ changes_credentials!(|| { calls::before_thread_changes(); calls::upgrade_all(); 
 changes_credentials!(|| { calls::before_thread_changes(); calls::use_real_descriptors(); }; unshare);
 hook!(setfsuid | setfsgid(id: c_uint) -> c_int, |next| {
     calls::leave_paths_to_kernel();
+    calls::upgrade_directories();
     next()
 });
 

@@ -12,7 +12,7 @@ use emberfs_shm::READ_MAX;
 use emberfs_types::{Cookie, Entry, Errno, FileId, InodeId, Name, Op, Reply, with_dots};
 use rustc_hash::{FxBuildHasher, FxHashMap};
 
-use crate::walk::{Conclusion, Stop, Walker, decline_unless, found};
+use crate::walk::{Conclusion, Stop, Walker, found};
 
 /// How many names are asked of the engine at once. It gives fewer only at the end of a directory.
 pub const PAGE: u32 = 512;
@@ -79,7 +79,9 @@ impl Walker {
             }
             let parent = FileId { inode: inode.parent, ..dir };
             path = [b"/", self.name_in(parent, dir).await?.as_bytes(), &path].concat();
-            decline_unless(volume.len() + path.len() < libc::PATH_MAX as usize)?;
+            if volume.len() + path.len() >= libc::PATH_MAX as usize {
+                return Err(Stop::Fail(Errno::ENAMETOOLONG));
+            }
             dir = parent;
         }
         Ok(Conclusion::Data([volume.trim_end_matches('/').as_bytes(), &path].concat().into()))

@@ -131,7 +131,8 @@ pub enum Start {
     WorkingDirectory(FileId),
     /// At the file of a real descriptor.
     Descriptor(u32, FileId),
-    /// At a file that was opened through the log: a lazy descriptor or a lazy working directory.
+    /// At a file that was opened through the log: a lazy descriptor, or the lazy working directory
+    /// of release 0.2's library.
     Open(OpenId, FileId),
 }
 
@@ -159,7 +160,8 @@ pub enum PathCall {
     ReadLink,
     /// Opens or creates a regular file, or opens a directory. Gives [`Outcome::Opened`].
     Open { flags: i32, mode: u16 },
-    /// Opens a directory only for paths to start at, as `chdir` does. Gives [`Outcome::Opened`].
+    /// Opens a directory only for paths to start at, as `chdir` does in release 0.2's library. Gives
+    /// [`Outcome::Opened`].
     Enter,
     /// `chmod`, `chown` or `utimensat`.
     SetAttributes { attributes: Attributes, follow: bool },

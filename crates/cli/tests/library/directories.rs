@@ -1,0 +1,87 @@
+//! Calls in a directory whose path can no longer be followed go where they would on the mount (R15).
+
+use std::fs::{self, File};
+use std::os::fd::AsRawFd;
+use std::path::Path;
+use std::process::Command;
+use std::{env, io};
+
+use crate::{LAZY, NOBODY, check_with, chmod, create, in_child, is_root, wait_until_served};
+
+/// Runs a test in a process that has one thread.
+fn check(test: impl FnOnce(&Path, &Path)) {
+    check_with(LAZY, |dir, other| {
+        in_child(|| {
+            wait_until_served(dir, || drop(fs::metadata(dir)));
+            test(dir, other);
+        });
+    });
+}
+
+#[test]
+fn no_path_leads_from_a_removed_working_directory_to_the_machine_s_root() {
+    check(|dir, other| {
+        let victim = tempfile::NamedTempFile::new().unwrap();
+        let path = format!("../../..{}", victim.path().display());
+        fs::create_dir_all(dir.join("a/b/c")).unwrap();
+        env::set_current_dir(dir.join("a/b/c")).unwrap();
+        rustix::fs::rmdir(other.join("a/b/c")).unwrap();
+        assert!(!Command::new("rm").arg(&path).output().unwrap().status.success());
+        assert!(rustix::fs::unlink(&path).is_err());
+        assert!(victim.path().exists());
+    });
+}
+
+#[test]
+fn a_tree_that_is_deeper_than_a_path_can_be_is_removed() {
+    check(|dir, _| {
+        let (top, name) = (dir.join("top"), "x".repeat(200));
+        fs::create_dir(&top).unwrap();
+        rustix::process::chdir(&top).unwrap();
+        for _ in 0..25 {
+            rustix::fs::mkdir(&name, rustix::fs::Mode::RWXU).unwrap();
+            rustix::process::chdir(&name).unwrap();
+        }
+        rustix::process::chdir("/").unwrap();
+        fs::remove_dir_all(&top).unwrap();
+    });
+}
+
+#[test]
+fn directories_that_were_entered_or_opened_stay_usable_beneath_one_that_is_closed() {
+    check(|dir, _| {
+        if !is_root() {
+            return;
+        }
+        let home = dir.join("homes/ada");
+        fs::create_dir_all(home.join("mail")).unwrap();
+        create(&home.join("mail/letter"));
+        chmod(&dir.join("homes"), 0o700);
+        chmod(&home, 0o777);
+        env::set_current_dir(&home).unwrap();
+        let before = File::open(home.join("mail")).unwrap();
+        assert_eq!(unsafe { libc::seteuid(NOBODY) }, 0);
+
+        assert!(!unsafe { libc::fopen(c"new".as_ptr(), c"w".as_ptr()) }.is_null());
+        in_child(|| assert_eq!(env::current_dir().unwrap(), home));
+        for mail in [before, File::open("mail").unwrap()] {
+            let entered = unsafe { libc::fchdir(mail.as_raw_fd()) };
+            assert_eq!(entered, 0, "{}", io::Error::last_os_error());
+            rustix::fs::stat("letter").unwrap();
+        }
+    });
+}
+
+#[test]
+#[should_panic(expected = "the child has lost its directory")]
+fn known_bug_a_removed_directory_can_be_passed_to_a_child() {
+    check(|dir, other| {
+        fs::create_dir(dir.join("gone")).unwrap();
+        let gone = File::open(dir.join("gone")).unwrap();
+        rustix::fs::rmdir(other.join("gone")).unwrap();
+        in_child(|| {
+            let flags = rustix::fs::fcntl_getfl(&gone).unwrap();
+            assert!(!flags.contains(rustix::fs::OFlags::PATH), "the child has lost its directory");
+        });
+    });
+}
