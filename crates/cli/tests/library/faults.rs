@@ -257,3 +257,26 @@ fn an_upgrade_that_spans_a_reload_gives_the_kernel_and_the_library_one_lock_owne
         });
     });
 }
+
+#[test]
+fn a_fail_stop_program_is_killed_when_an_upgrade_fails_in_an_outage() {
+    let option = format!("--fail-stop={}", std::env::current_exe().unwrap().display());
+    check_alone_with(LAZY, builder().options([option]), |cluster| {
+        let (dir, (mut ours, mut theirs)) =
+            (cluster.mount(2).join("new"), UnixStream::pair().unwrap());
+        fs::create_dir(&dir).unwrap();
+        let program = Child::fork(|| {
+            wait_until_served(&dir, || drop(fs::metadata(&dir)));
+            let dir = File::open(&dir).unwrap();
+            theirs.write_all(&[0]).and_then(|()| theirs.read_exact(&mut [0])).unwrap();
+            // Only the kernel locks a directory.
+            dir.lock_shared().unwrap();
+        });
+        drop(theirs);
+        ours.read_exact(&mut [0]).unwrap();
+        cluster.kill_together(&[1, 3]).unwrap();
+        thread::sleep(emberfs_types::LEASE_TERM + Duration::from_secs(1));
+        ours.write_all(&[0]).unwrap();
+        program.wait_for_kill();
+    });
+}

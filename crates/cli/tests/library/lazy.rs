@@ -410,6 +410,27 @@ fn an_upgrade_that_fails_gives_an_error_and_loses_nothing() {
 }
 
 #[test]
+fn a_call_that_is_left_to_the_kernel_gives_the_error_of_its_upgrade() {
+    check(|dir, _| {
+        let file = create(&dir.join("file"));
+        let (fd, resource) = (file.as_raw_fd(), rustix::process::Resource::Nofile);
+        let limit = rustix::process::getrlimit(resource);
+        rustix::process::setrlimit(resource, rustix::process::Rlimit { current: Some(0), ..limit })
+            .unwrap();
+        let failure = |result: i64| (result, io::Error::last_os_error().raw_os_error());
+        let results = unsafe {
+            [
+                failure(libc::flistxattr(fd, std::ptr::null_mut(), 0) as i64),
+                failure(libc::fstatfs(fd, &mut mem::zeroed()).into()),
+                failure(libc::syscall(libc::SYS_lseek, fd, 0, libc::SEEK_SET)),
+            ]
+        };
+        rustix::process::setrlimit(resource, limit).unwrap();
+        assert_eq!(results, [(-1, Some(libc::EMFILE)); 3]);
+    });
+}
+
+#[test]
 fn descriptors_outlive_setuid_and_chroot_and_paths_do_not() {
     check(|dir, _| {
         if !is_root() {

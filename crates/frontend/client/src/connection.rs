@@ -96,7 +96,7 @@ pub struct Connection {
     pub channel: u32,
     /// The user who runs the node.
     owner: u32,
-    fail_stop: bool,
+    pub fail_stop: bool,
     socket: LibrarySocket,
     /// Without one, the node takes no call on a path.
     _cookie: Option<ExecCookie>,
@@ -173,12 +173,17 @@ impl Process {
         self.with_connection(key, |connection| self.count(connection, call(connection)))
     }
 
+    /// Kills the process, which must not see `EIO`.
+    pub fn fail_stop(&self) {
+        // Dovecot logs what its workers print.
+        let _ = rustix::io::write(rustix::stdio::stderr(), FAIL_STOP_MESSAGE);
+        let _ = kill_process(self.pid, Signal::KILL);
+    }
+
     /// Counts the result of one of the program's calls, and applies `fail_stop` to it.
     pub fn count<T>(&self, connection: &Connection, served: Served<T>) -> Served<T> {
         if connection.fail_stop && matches!(served, Some(Err(Errno::EIO))) {
-            // Dovecot logs what its workers print.
-            let _ = rustix::io::write(rustix::stdio::stderr(), FAIL_STOP_MESSAGE);
-            let _ = kill_process(self.pid, Signal::KILL);
+            self.fail_stop();
         }
         connection.sender.count(if served.is_some() { Counter::Served } else { Counter::Passed });
         served

@@ -150,7 +150,9 @@ impl Descriptor<'_> {
     /// Makes the descriptor one that the kernel can use.
     pub fn make_real(&self) -> Result<(), Errno> {
         match self.backing {
-            Backing::Lazy(lazy) => upgrade::upgrade_file(lazy),
+            Backing::Lazy(lazy) => {
+                upgrade::upgrade_file(lazy).map_err(|errno| upgrade::report(lazy, errno))
+            }
             Backing::Real(..) => Ok(()),
         }
     }

@@ -209,7 +209,9 @@ impl<'a> MountPath<'a> {
             let is_directory = inode.kind == Kind::Directory;
             let (mount, path_len) =
                 (self.key.mount, if is_directory { self.lazy_path_len() } else { Some(0) });
-            let opened = |path_len| Opened { mount, file, open, is_directory, path_len, created };
+            let fail_stop = connection.fail_stop;
+            let opened =
+                |path_len| Opened { mount, file, open, is_directory, path_len, created, fail_stop };
             let Some(lazy) = path_len.map(opened).and_then(&mut keep) else {
                 connection.tell(&Request::Close { open });
                 return None;
@@ -304,7 +306,7 @@ pub fn open(at: At, flags: i32, mode: u32) -> Served<OwnedFd> {
     {
         entry.detach(process);
         // The kernel may well succeed, since it needs no path from the top of the mount.
-        return lazy.created.load(Relaxed).then_some(Err(errno));
+        return lazy.created.load(Relaxed).then(|| Err(upgrade::report(&lazy, errno)));
     }
     if has_stream(fd.as_raw_fd()) {
         entry.set_private_file(None);

@@ -97,6 +97,8 @@ pub struct LazyFile {
     /// For a directory, the length of the path from the top of the mount by which it was reached.
     pub path_len: AtomicUsize,
     pub created: AtomicBool,
+    /// As the node said when it opened the file. An upgrade can fail while there is no connection.
+    pub fail_stop: AtomicBool,
     pub may_hold_flock: AtomicBool,
     pub grant: Grant,
 }
@@ -288,6 +290,7 @@ pub struct Opened {
     pub is_directory: bool,
     pub path_len: usize,
     pub created: bool,
+    pub fail_stop: bool,
 }
 
 impl Lazy {
@@ -307,6 +310,7 @@ impl Lazy {
         new.flags.store(flags, Relaxed);
         new.is_directory.store(opened.is_directory, Relaxed);
         new.path_len.store(opened.path_len, Relaxed);
+        new.fail_stop.store(opened.fail_stop, Relaxed);
         new.created.store(opened.created, Relaxed);
         new.may_hold_flock.store(false, Relaxed);
         new.references.store(1, SeqCst);

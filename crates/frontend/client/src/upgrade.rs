@@ -32,9 +32,17 @@ pub fn placeholders_end() -> RawFd {
     Process::get().map_or(0, |process| process.table.candidates().end)
 }
 
-/// Makes a descriptor real if it is lazy.
+/// Makes a descriptor real if it is lazy. If that fails, so must the program's call.
 pub fn upgrade(fd: RawFd) -> Result<(), Errno> {
-    lazy(fd).map_or(Ok(()), |lazy| upgrade_file(&lazy))
+    lazy(fd).map_or(Ok(()), |lazy| upgrade_file(&lazy).map_err(|errno| report(&lazy, errno)))
+}
+
+/// Applies `fail_stop` to the error of an upgrade, which the program is about to get.
+pub fn report(lazy: &Lazy, errno: Errno) -> Errno {
+    if errno == Errno::EIO && lazy.fail_stop.load(SeqCst) {
+        lazy.process.fail_stop();
+    }
+    errno
 }
 
 /// Upgrades whatever the kernel needs in order to follow a path.

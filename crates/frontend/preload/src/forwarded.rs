@@ -1,13 +1,14 @@
 //! The C library functions that always go to the kernel, and the descriptors that are upgraded
 //! before each.
 //!
-//! If an upgrade fails, the function gets the placeholder and fails too. So does any function that
-//! is missing from this list.
+//! If the upgrade of a descriptor that it names fails, the function fails with that error. A function
+//! that is missing from this list gets the placeholder, and fails too.
 
 use std::ffi::{c_char, c_int};
 use std::{ptr, slice};
 
 use emberfs_client::calls;
+use emberfs_types::Errno;
 use libc::AT_FDCWD;
 
 use crate::hook::{is_plausible, upgrade_at};
@@ -22,8 +23,8 @@ const fn pointer<T>(argument: usize) -> *const T {
 }
 
 /// Argument `N` is a descriptor.
-fn descriptor<const N: usize>(arguments: &Arguments) {
-    let _ = calls::upgrade(integer(arguments[N]).max(-1));
+fn descriptor<const N: usize>(arguments: &Arguments) -> Result<(), Errno> {
+    calls::upgrade(integer(arguments[N]).max(-1))
 }
 
 /// Argument `N` is a path.
@@ -32,22 +33,22 @@ unsafe fn path<const N: usize>(arguments: &Arguments) {
 }
 
 /// Argument 0 is a directory, and argument 1 a path from there.
-unsafe fn path_at(arguments: &Arguments) {
-    let _ = unsafe { upgrade_at(integer(arguments[0]), pointer(arguments[1])) };
+unsafe fn path_at(arguments: &Arguments) -> Result<(), Errno> {
+    unsafe { upgrade_at(integer(arguments[0]), pointer(arguments[1])) }
 }
 
 fn everything(_: &Arguments) {
     calls::upgrade_all();
 }
 
-forward!(descriptor::<0>;
+forward!(try descriptor::<0>;
     dprintf vdprintf __dprintf_chk __vdprintf_chk fstatfs fstatfs64 fstatvfs fstatvfs64
     fgetxattr fsetxattr flistxattr fremovexattr syncfs sync_file_range readahead getdirentries
     getdirentries64);
 // These fail on a file in any case, but programs tell files from sockets and terminals by the error.
-forward!(descriptor::<0>; send recv getsockopt getsockname getpeername tcgetattr);
-forward!(descriptor::<1>; backtrace_symbols_fd);
-forward!(descriptor::<2>; epoll_ctl);
+forward!(try descriptor::<0>; send recv getsockopt getsockname getpeername tcgetattr);
+forward!(try descriptor::<1>; backtrace_symbols_fd);
+forward!(try descriptor::<2>; epoll_ctl);
 
 forward!(path::<0>;
     truncate truncate64 statfs statfs64 statvfs statvfs64 mknod mkfifo realpath
@@ -56,10 +57,10 @@ forward!(path::<0>;
     mkostemps64 mkdtemp mktemp ftok glob glob64 ftw ftw64 setmntent catopen swapon
     swapoff acct utmpname utmpxname updwtmp updwtmpx);
 forward!(path::<1>; inotify_add_watch __xmknod);
-forward!(path_at; mknodat mkfifoat name_to_handle_at open_tree fspick futimesat scandirat scandirat64);
+forward!(try path_at; mknodat mkfifoat name_to_handle_at open_tree fspick futimesat scandirat scandirat64);
 // `dlopen` goes by its caller's address, which the trampoline keeps.
 forward!(path::<0>; chdir nftw nftw64 dlopen);
-forward!(descriptor::<0>; fchdir);
+forward!(try descriptor::<0>; fchdir);
 
 forward!(everything;
     _Fork execve execv execvp execvpe execl execlp execle fexecve execveat posix_spawn posix_spawnp
@@ -73,11 +74,11 @@ forward!(|_| calls::use_real_descriptors();
     aio_read aio_read64 aio_write aio_write64 aio_fsync aio_fsync64 lio_listio lio_listio64);
 
 /// The descriptors that a message passes to another process.
-unsafe fn passed_descriptors(arguments: &Arguments) {
+unsafe fn passed_descriptors(arguments: &Arguments) -> Result<(), Errno> {
     let message = pointer::<libc::msghdr>(arguments[1]);
     let is_needed = calls::has_lazy_files() || calls::has_private_files();
     if !is_needed || !is_plausible(message, size_of::<libc::msghdr>()) {
-        return;
+        return Ok(());
     }
     unsafe {
         let mut next = libc::CMSG_FIRSTHDR(message);
@@ -87,29 +88,31 @@ unsafe fn passed_descriptors(arguments: &Arguments) {
                 let len = len.saturating_sub(libc::CMSG_LEN(0) as usize);
                 for fd in slice::from_raw_parts(libc::CMSG_DATA(next), len).as_chunks().0 {
                     let fd = c_int::from_ne_bytes(*fd).max(-1);
-                    let _ = calls::upgrade(fd);
+                    calls::upgrade(fd)?;
                     calls::share(fd);
                 }
             }
             next = libc::CMSG_NXTHDR(message, next);
         }
     }
+    Ok(())
 }
 
-forward!(passed_descriptors; sendmsg);
+forward!(try passed_descriptors; sendmsg);
 
-unsafe fn polled_descriptors(arguments: &Arguments) {
+unsafe fn polled_descriptors(arguments: &Arguments) -> Result<(), Errno> {
     let (polled, len) = (pointer::<libc::pollfd>(arguments[0]), arguments[1]);
     if calls::has_lazy_files() && len < 1 << 20 && is_plausible(polled, len) {
         for polled in unsafe { slice::from_raw_parts(polled, len) } {
-            let _ = calls::upgrade(polled.fd.max(-1));
+            calls::upgrade(polled.fd.max(-1))?;
         }
     }
+    Ok(())
 }
 
-forward!(polled_descriptors; poll ppoll __poll_chk __ppoll_chk);
+forward!(try polled_descriptors; poll ppoll __poll_chk __ppoll_chk);
 
-unsafe fn selected_descriptors(arguments: &Arguments) {
+unsafe fn selected_descriptors(arguments: &Arguments) -> Result<(), Errno> {
     let sets = arguments[1..4].iter().map(|&set| pointer::<u64>(set));
     for set in sets.filter(|&set| calls::has_lazy_files() && is_plausible(set, 8)) {
         let is_set = |&fd: &c_int| {
@@ -118,14 +121,15 @@ unsafe fn selected_descriptors(arguments: &Arguments) {
         };
         // The kernel reads no further than its table goes, so a set may be shorter than the count.
         let end = integer(arguments[0]).min(calls::placeholders_end());
-        (0..end).filter(is_set).for_each(|fd| _ = calls::upgrade(fd));
+        (0..end).filter(is_set).try_for_each(calls::upgrade)?;
     }
+    Ok(())
 }
 
-forward!(selected_descriptors; select pselect);
+forward!(try selected_descriptors; select pselect);
 
 /// `syscall()` upgrades everything, unless the call is one that is known to need less.
-fn system_call(arguments: &Arguments) {
+fn system_call(arguments: &Arguments) -> Result<(), Errno> {
     let fd = integer(arguments[1]).max(-1);
     match arguments[0].cast_signed() as libc::c_long {
         libc::SYS_futex
@@ -153,7 +157,7 @@ fn system_call(arguments: &Arguments) {
         | libc::SYS_getdents64
         | libc::SYS_lseek
         | libc::SYS_read
-        | libc::SYS_write => _ = calls::upgrade(fd),
+        | libc::SYS_write => calls::upgrade(fd)?,
         libc::SYS_clone | libc::SYS_clone3 => {
             calls::before_thread();
             calls::before_vfork();
@@ -188,6 +192,7 @@ fn system_call(arguments: &Arguments) {
         | libc::SYS_mount_setattr => calls::use_real_descriptors(),
         _ => calls::upgrade_all(),
     }
+    Ok(())
 }
 
-forward!(system_call; syscall);
+forward!(try system_call; syscall);

@@ -6,6 +6,8 @@
 use std::arch::naked_asm;
 use std::ffi::c_void;
 
+use emberfs_types::Errno;
+
 use crate::hook::{Next, fail};
 
 /// The integer arguments that are passed in registers on every supported machine.
@@ -13,12 +15,22 @@ pub type Arguments = [usize; 6];
 
 pub struct Forward {
     pub next: Next,
-    pub prepare: unsafe fn(&Arguments),
+    pub prepare: Prepare,
 }
 
-/// Defines C functions that call `$prepare` with their arguments, and go on in the C library.
+pub enum Prepare {
+    Infallible(unsafe fn(&Arguments)),
+    /// After an error the function is not called, and gives -1.
+    Fallible(unsafe fn(&Arguments) -> Result<(), Errno>),
+}
+
+/// Defines C functions that call `$prepare` with their arguments, and go on in the C library. With
+/// `try`, they fail if it does.
 macro_rules! forward {
-    ($prepare:expr; $($name:ident)+) => {$(
+    (try $prepare:expr; $($name:ident)+) => {
+        forward!(@ $crate::trampoline::Prepare::Fallible($prepare); $($name)+);
+    };
+    (@ $prepare:expr; $($name:ident)+) => {$(
         const _: () = {
             static FORWARD: $crate::trampoline::Forward = $crate::trampoline::Forward {
                 next: $crate::hook::Next::new(concat!(stringify!($name), "\0")),
@@ -39,17 +51,30 @@ macro_rules! forward {
             }
         };
     )+};
+    ($prepare:expr; $($name:ident)+) => {
+        forward!(@ $crate::trampoline::Prepare::Infallible($prepare); $($name)+);
+    };
 }
 pub(crate) use forward;
 
 /// Gives the function to jump to.
 unsafe extern "C" fn prepare(forward: &Forward, arguments: &Arguments) -> *const c_void {
-    extern "C" fn missing() -> isize {
-        fail(libc::ENOSYS).into()
+    extern "C" fn failed() -> isize {
+        -1
     }
-    unsafe { (forward.prepare)(arguments) };
-    let next = forward.next.get();
-    if next.is_null() { missing as *const c_void } else { next }
+    let prepared = match forward.prepare {
+        Prepare::Infallible(prepare) => {
+            unsafe { prepare(arguments) };
+            Ok(())
+        }
+        Prepare::Fallible(prepare) => unsafe { prepare(arguments) },
+    };
+    match prepared.map(|()| forward.next.get()) {
+        Ok(next) if !next.is_null() => return next,
+        Ok(_) => fail(libc::ENOSYS),
+        Err(errno) => fail(errno.0),
+    };
+    failed as *const c_void
 }
 
 /// Saves the argument registers around [`prepare`]. The [`Forward`] comes in `r11`.
