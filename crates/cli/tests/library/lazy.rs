@@ -295,6 +295,28 @@ fn transfers_are_served_like_reads_and_writes() {
 }
 
 #[test]
+fn a_transfer_never_gives_parts_of_two_writes() {
+    const LEN: usize = 256 << 10;
+    check(|dir, _| {
+        let (file, sink) = (create(&dir.join("file")), tempfile::tempfile().unwrap());
+        file.write_all_at(&vec![0; LEN], 0).unwrap();
+        thread::scope(|scope| {
+            let writer = scope.spawn(|| {
+                (1..=200).for_each(|byte| file.write_all_at(&vec![byte; LEN], 0).unwrap());
+            });
+            let mut sent = vec![0; LEN];
+            while !writer.is_finished() {
+                (&sink).rewind().unwrap();
+                let len =
+                    unsafe { libc::sendfile(sink.as_raw_fd(), file.as_raw_fd(), &mut 0, LEN) };
+                sink.read_exact_at(&mut sent, 0).unwrap();
+                assert_eq!((len.cast_unsigned(), sent[0]), (LEN, sent[LEN - 1]));
+            }
+        });
+    });
+}
+
+#[test]
 fn stdio_mappings_and_passed_descriptors_get_real_ones() {
     check(|dir, _| {
         let files = ["stream", "mapped", "passed", "printed"].map(|name| create(&dir.join(name)));

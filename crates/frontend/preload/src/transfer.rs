@@ -3,19 +3,38 @@
 //! The kernel would answer these from its page cache without asking the node. Served like this, they
 //! are as fresh as `read`.
 
-use std::ffi::{c_int, c_uint};
+use std::ffi::{c_int, c_uint, c_void};
 use std::io;
 use std::mem::MaybeUninit;
 use std::os::fd::BorrowedFd;
 
 use emberfs_client::{Served, calls};
-use emberfs_types::Errno;
+use emberfs_types::{Errno, IO_MAX};
 use libc::off_t;
 use rustix::fs::{FileType, OFlags, fstat};
+use rustix::mm::{MapFlags, ProtFlags, mmap_anonymous, munmap};
 
 use crate::hook::{count, descriptor, hook, is_plausible};
 
-const STEP: usize = 32 << 10;
+/// A longer transfer is copied through a mapping of its own.
+const ON_STACK_MAX: usize = 32 << 10;
+
+/// Memory for one transfer. It does not come from `malloc`, which a signal handler may not call.
+struct Mapping(*mut c_void, usize);
+
+impl Mapping {
+    fn new(len: usize) -> Result<Self, Errno> {
+        let access = ProtFlags::READ | ProtFlags::WRITE;
+        let base = unsafe { mmap_anonymous(std::ptr::null_mut(), len, access, MapFlags::PRIVATE) };
+        base.map(|base| Self(base, len)).map_err(|_| Errno(libc::ENOMEM))
+    }
+}
+
+impl Drop for Mapping {
+    fn drop(&mut self) {
+        let _ = unsafe { munmap(self.0, self.1) };
+    }
+}
 
 /// One end of a transfer. A null `offset` means the descriptor's own.
 #[derive(Clone, Copy)]
@@ -96,10 +115,17 @@ unsafe fn copy(from: End, to: End, mut len: usize, waits: bool) -> Served<usize>
         }
         len = len.min(room_in_pipe(to.fd).max(libc::PIPE_BUF));
     }
-    let mut buffer = MaybeUninit::<[u8; STEP]>::uninit();
-    let (buffer, mut done) = (buffer.as_mut_ptr().cast::<u8>(), 0);
+    // Each step is as long as a read or a write can be and still be atomic.
+    let step = len.min(IO_MAX);
+    let mut on_stack = MaybeUninit::<[u8; ON_STACK_MAX]>::uninit();
+    let mapping = match (step > ON_STACK_MAX).then(|| Mapping::new(step)).transpose() {
+        Ok(mapping) => mapping,
+        Err(errno) => return Some(Err(errno)),
+    };
+    let buffer: *mut u8 = mapping.as_ref().map_or(on_stack.as_mut_ptr().cast(), |it| it.0.cast());
+    let mut done = 0;
     while done < len {
-        let wanted = STEP.min(len - done);
+        let wanted = step.min(len - done);
         let found =
             checked(unsafe { libc::pread(from.fd, buffer.cast(), wanted, from.position()) });
         match found
