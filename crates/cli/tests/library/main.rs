@@ -9,8 +9,8 @@
 mod cache;
 mod corners;
 mod descriptors;
-mod exits;
 mod directories;
+mod exits;
 mod faults;
 mod greedy;
 mod hostile;

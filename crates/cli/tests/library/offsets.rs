@@ -49,6 +49,7 @@ fn a_parent_that_is_killed_in_a_write_leaves_no_zeros_before_its_child_s_next() 
             let mut file = create(&dir.join("file"));
             let mut child = std::process::Command::new("sh");
             child.args(["-c", "read line; printf child"]).stdin(std::process::Stdio::piped());
+            #[expect(clippy::zombie_processes, reason = "it outlives its parent")]
             let _child = child.stdout(file.try_clone().unwrap()).stderr(ending).spawn().unwrap();
             file.write_all(b"parent ").unwrap();
             write_with_a_fault(&file, die);
