@@ -433,3 +433,11 @@ exactly the appends that succeeded on both machines. The new `an_append_by_io_su
 | test | change | why |
 | --- | --- | --- |
 | `directories_are_listed_entered_moved_and_removed_without_the_kernel` | It has lost `entered` from its name. Its `chdir` is outside the part that must not ask the kernel, and it opens directories by absolute paths. A raw relative `mkdir` must now work, where it had to fail. | `chdir`, and opening a directory from there, are now left to the kernel. Every result that it checks is the same. |
+
+
+# Shared mappings are removed
+
+No cluster can allow a shared mapping any more ([M11](bug-m11-shared-mappings.md)), so five tests of how one behaves are deleted: `fsx_passes_with_mapped_reads`,
+`a_mapping_shows_a_write_that_raced_with_its_page_fault`, `a_store_through_a_mapping_never_undoes_a_write_and_is_never_lost_in_silence`,
+`a_shared_mapping_follows_other_machines_and_never_writes_back_over_them` and `a_store_through_a_shared_mapping_is_refused_at_writeback`. The tests that remain require
+the refusal of the mapping and of the setting. The test of the library's refusal is the same, without the option.

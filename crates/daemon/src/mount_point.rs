@@ -73,7 +73,7 @@ pub(crate) fn block(point: &Path, runtime_dir: &Path) {
         deny_access(point);
         let source = runtime_dir.to_string_lossy().into_owned();
         // Dropping the descriptor disconnects the mount.
-        if let Err(error) = emberfs_fuse::mount(point, &Options { source, ..Options::default() }) {
+        if let Err(error) = emberfs_fuse::mount(point, &Options { source }) {
             eprintln!("Warning: the mount point looks like an empty file system: {error}");
         }
     }

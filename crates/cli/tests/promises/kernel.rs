@@ -20,7 +20,7 @@ use nix::fcntl::{FcntlArg, fcntl};
 use rustix::io::{ReadWriteFlags, pwritev2};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
-use crate::{EMBERFS, assert_eio, cluster, in_time, inbox, read, save};
+use crate::{assert_eio, cluster, in_time, inbox, read, save};
 
 /// Commands of `io_submit`.
 const READ: u64 = 0;
@@ -550,36 +550,4 @@ fn an_open_file_keeps_its_callback_after_a_handover_and_a_restart() {
     cluster.kill(3).unwrap();
     cluster.start(3).unwrap();
     check(" restarted");
-}
-
-#[test]
-fn a_shared_mapping_follows_other_machines_and_never_writes_back_over_them() {
-    let builder = Cluster::builder(EMBERFS).options(["--shared-mappings"]);
-    let cluster = match builder.start() {
-        Err(error) if format!("{error:#}").contains("shared_mappings needs Linux") => return,
-        cluster => cluster.unwrap(),
-    };
-    fs::write(cluster.mount(1).join("inbox"), "saved mail").unwrap();
-    let (file, other) = (open(&cluster, 2), open(&cluster, 1));
-    let contents = || fs::read_to_string(cluster.mount(3).join("inbox")).unwrap();
-    // SAFETY: nothing changes the file while the mapping is being used.
-    let mut mapping = unsafe { MmapOptions::new().map_mut(&file) }.unwrap();
-    assert_eq!(&*mapping, b"saved mail");
-    overwrite(&other, 0, "S");
-    overwrite(&other, 6, "Mail");
-    assert_eq!(&*mapping, b"Saved Mail");
-
-    mapping[1] = b'A';
-    overwrite(&other, 6, "post");
-    assert_eio(mapping.flush());
-    assert_eq!((&*contents(), &*mapping), ("Saved post", &b"Saved post"[..]));
-
-    mapping[2] = b'V';
-    cluster.pause(2).unwrap();
-    // A panic would unmap the file, and that waits for the paused node.
-    let overwritten = other.write_all_at(b"news", 6).and_then(|()| other.sync_all());
-    cluster.resume(2).unwrap();
-    overwritten.unwrap();
-    assert_eio(mapping.flush());
-    assert_eq!(contents(), "Saved news");
 }

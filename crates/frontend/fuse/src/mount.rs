@@ -34,8 +34,6 @@ const FEATURES: u64 = feature::POSIX_LOCKS
 pub struct Options {
     /// What `/proc/self/mountinfo` shows as the mount's source.
     pub source: String,
-    /// Allows read-only shared mappings, although they cannot be fenced (R10).
-    pub shared_mappings: bool,
 }
 
 /// Why there is no mount.
@@ -77,7 +75,7 @@ pub fn mount(path: &Path, options: &Options) -> Result<OwnedFd, MountError> {
     }
     let mount = if geteuid().is_root() { mount_directly } else { mount_through_helper };
     let device = mount(path, &options.source).map_err(failed)?;
-    let agreed = handshake(&device, options).map_err(failed).flatten();
+    let agreed = handshake(&device).map_err(failed).flatten();
     if agreed.is_err() {
         // Closing the device kills the mount in any case. This only tidies up.
         let _ = unmount(path);
@@ -148,7 +146,7 @@ fn run_helper(command: &mut Command) -> io::Result<()> {
 }
 
 /// Answers `FUSE_INIT`. The inner error means that the kernel is too old.
-fn handshake(device: &OwnedFd, options: &Options) -> io::Result<Result<(), MountError>> {
+fn handshake(device: &OwnedFd) -> io::Result<Result<(), MountError>> {
     let (device, mut buffer) = (Device::new(device.try_clone()?)?, Device::buffer());
     rustix::io::retry_on_intr(|| poll(&mut [PollFd::new(&device, PollFlags::IN)], None))?;
     let request = device.read(&mut buffer).map_err(io::Error::other)?;
@@ -162,13 +160,7 @@ fn handshake(device: &OwnedFd, options: &Options) -> io::Result<Result<(), Mount
         offered |= u64::from(args.take::<u32>()?) << 32;
     }
 
-    let mut features = (FEATURES | feature::INIT_EXT) & offered;
-    if options.shared_mappings {
-        if offered & feature::DIRECT_IO_ALLOW_MMAP == 0 {
-            return Ok(Err(MountError::OldKernel { what: "shared_mappings", version: "6.6" }));
-        }
-        features |= feature::DIRECT_IO_ALLOW_MMAP;
-    }
+    let features = (FEATURES | feature::INIT_EXT) & offered;
     let choice = abi::InitOut {
         major: abi::MAJOR,
         minor: abi::MINOR,
@@ -197,7 +189,7 @@ mod tests {
     fn the_helper_mounts_with_a_source_that_needs_escaping() {
         let dir = tempfile::tempdir().unwrap();
         let device = mount_through_helper(dir.path(), "/run/a,b").unwrap();
-        let agreed = handshake(&device, &Options::default());
+        let agreed = handshake(&device);
         let mounts = std::fs::read_to_string("/proc/self/mountinfo");
         unmount(dir.path()).unwrap();
         agreed.unwrap().unwrap();

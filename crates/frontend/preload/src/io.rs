@@ -141,12 +141,8 @@ unsafe extern "C" fn mmap(
     let file = descriptor(fd).filter(|_| flags & libc::MAP_ANONYMOUS == 0);
     let mapped = file.map_or(Ok(()), |_| calls::upgrade(fd)).and_then(|()| {
         if file.is_some_and(calls::refresh) && flags & libc::MAP_SHARED != 0 {
-            // The node refuses writeback, so fail now instead of at `msync`.
-            if access & libc::PROT_WRITE != 0 {
-                return Err(Errno(libc::ENODEV));
-            }
-            // The kernel keeps a shared mapping in step only with writes that pass through it.
-            calls::leave_to_kernel(fd);
+            // A mount that 0.2 made may allow the mapping, but it could show stale data.
+            return Err(Errno(libc::ENODEV));
         }
         let access = ProtFlags::from_bits_retain(access.cast_unsigned());
         let raw_flags = MapFlags::from_bits_retain(flags.cast_unsigned());

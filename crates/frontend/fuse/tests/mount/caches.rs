@@ -7,7 +7,6 @@ use std::io::{Seek, SeekFrom, Write};
 use std::os::unix::fs::{FileExt, symlink};
 use std::process::Command;
 
-use emberfs_fuse::Options;
 use memmap2::MmapOptions;
 
 use crate::errno;
@@ -101,22 +100,6 @@ fn a_new_private_mapping_is_fresh_and_a_shared_one_is_refused() {
     assert_eq!(&*map(&File::open(here.path("file")).unwrap()), b"new");
     // SAFETY: it is never read.
     assert_eq!(errno(unsafe { MmapOptions::new().map(&file) }), libc::ENODEV);
-}
-
-#[test]
-fn a_store_through_a_shared_mapping_is_refused_at_writeback() {
-    let machine = match Machine::try_with(&Options { source: "test".into(), shared_mappings: true })
-    {
-        Err(emberfs_fuse::MountError::OldKernel { what: "shared_mappings", .. }) => return,
-        machine => machine.unwrap(),
-    };
-    fs::write(machine.path("file"), "old").unwrap();
-    let file = File::options().read(true).append(true).open(machine.path("file")).unwrap();
-    // SAFETY: nothing else changes the file.
-    let mut mapping = unsafe { MmapOptions::new().map_mut(&file) }.unwrap();
-    mapping.copy_from_slice(b"new");
-    assert_eq!(errno(mapping.flush()), libc::EIO);
-    assert_eq!(fs::read(machine.neighbour().path("file")).unwrap(), b"old");
 }
 
 #[test]

@@ -36,16 +36,13 @@ pub struct Machine {
 
 impl Machine {
     pub fn new() -> Self {
-        Self::try_with(&Options { source: "test".into(), shared_mappings: false }).unwrap()
-    }
-
-    pub fn try_with(options: &Options) -> Result<Self, MountError> {
-        Self::serving(Arc::new(Mutex::new(Files::new())), options)
+        let options = Options { source: "test".into() };
+        Self::serving(Arc::new(Mutex::new(Files::new())), &options).unwrap()
     }
 
     /// Another mount of the same files, of which this one's kernel state knows nothing.
     pub fn neighbour(&self) -> Self {
-        let options = Options { source: "neighbour".into(), shared_mappings: false };
+        let options = Options { source: "neighbour".into() };
         Self::serving(self.shared.files.clone(), &options).unwrap()
     }
 
