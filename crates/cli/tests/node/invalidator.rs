@@ -1,14 +1,18 @@
 //! A node's processes are killed or frozen while its kernel must be told of changes.
 
+#![allow(unsafe_code)]
+
 use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
+use std::sync::mpsc;
 use std::thread;
 use std::time::Duration;
 
 use emberfs_harness::{Cluster, Signal, send_signal, wait_for};
+use rustix::thread::{Pid, gettid};
 
 use crate::small_cluster;
 
@@ -127,4 +131,40 @@ fn a_node_whose_invalidator_is_killed_gives_errors_and_not_an_empty_directory() 
     let error = fs::metadata(cluster.mount(2).join("inbox")).unwrap_err();
     _ = emberfs_fuse::unmount(&cluster.mount(2));
     assert_eq!(error.kind(), io::ErrorKind::NotConnected);
+}
+
+/// Waits until a thread of this process sleeps in a system call.
+fn wait_until_in(thread: Pid, syscall: libc::c_long) {
+    let call = || fs::read_to_string(format!("/proc/self/task/{thread}/syscall")).unwrap();
+    wait_for("a system call", || call().starts_with(&format!("{syscall} ")).then_some(())).unwrap();
+}
+
+#[test]
+fn a_caller_who_holds_the_top_directorys_lock_does_not_block_the_invalidator() {
+    let (cluster, file) = paged();
+    let other = File::options().write(true).open(cluster.mount(3).join("inbox")).unwrap();
+    other.set_len(2).unwrap();
+    // A link of a locked file holds the directory's lock. Here a write to the file holds its lock,
+    // because the write's buffer is a page that is never read.
+    let silent = small_cluster().start().unwrap();
+    fs::write(silent.mount(1).join("page"), "x").unwrap();
+    let page = File::open(silent.mount(1).join("page")).unwrap();
+    // SAFETY: only the kernel reads the mapping.
+    let page = unsafe { memmap2::MmapOptions::new().map_copy_read_only(&page) }.unwrap();
+    let (locked, link) = (cluster.mount(2).join("locked"), cluster.mount(2).join("link"));
+    let writer = File::create(&locked).unwrap();
+    silent.pause(1).unwrap();
+    let (sender, threads) = mpsc::channel();
+    let cut = thread::scope(|scope| {
+        scope.spawn(|| sender.send(gettid()).map(|()| writer.write_at(&page, 0)));
+        wait_until_in(threads.recv().unwrap(), libc::SYS_pwrite64);
+        scope.spawn(|| sender.send(gettid()).map(|()| fs::hard_link(&locked, &link)));
+        wait_until_in(threads.recv().unwrap(), libc::SYS_linkat);
+        thread::sleep(Duration::from_millis(200));
+        let cut = other.set_len(1).and_then(|()| other.sync_all());
+        silent.resume(1).unwrap();
+        cut
+    });
+    cut.unwrap();
+    assert_eq!(rustix::io::ioctl_fionread(&file), Ok(1));
 }

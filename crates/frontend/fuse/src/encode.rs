@@ -5,6 +5,7 @@ use emberfs_types::{Cookie, Entry, FileId, Handle, Inode, InodeId, Lock, LockMod
 use zerocopy::{Immutable, IntoBytes};
 
 use crate::abi;
+use crate::page_cache::LOOKUP_DIRECTORY_ID;
 
 /// The form that a successful reply takes, with what it needs of the request.
 #[derive(Clone, Copy, Debug)]
@@ -104,6 +105,7 @@ fn entry(file: FileId, inode: &Inode) -> abi::EntryOut {
     let attr_valid = if file.volume == VolumeId::RESERVED { u32::MAX.into() } else { 0 };
     abi::EntryOut {
         node: file.number(),
+        entry_valid: if file == LOOKUP_DIRECTORY_ID { attr_valid } else { 0 },
         attr_valid,
         attr: attributes(file, inode),
         ..Default::default()

@@ -52,6 +52,8 @@ pub enum Command {
     },
     /// Whether a file has a descriptor with `O_APPEND`. It is sent only after [`Report::Extended`].
     SetAppended(FileId, bool),
+    /// The answer to [`Report::Extended`]. A daemon of 0.2 serves lookups only in the top directory.
+    UseLookupDirectory,
 }
 
 /// A request, and the daemon's descriptor through which it must be answered.

@@ -1,0 +1,23 @@
+# M9. The invalidator deadlocks with a caller in the top directory
+
+## How it showed
+
+In a takeover of 3 s, appends and links in the top directory took up to 9.5 s.
+
+## Cause
+
+The invalidator corrects a file's size by looking up a special name in the top directory, which needs that directory's lock. A `link`, `unlink` or `rename` held that lock and waited
+for a file's lock. The holder of the file's lock was waiting for the lookup.
+
+## Fix
+
+The invalidator looks its names up in a pseudo directory, `.emberfs-look`, which no other user may search. The kernel may cache that one name, and the invalidator uses it every ten seconds while
+it has work. We do not hold the directory open, because that would keep the mount from being removed. So if the kernel evicts the name, one lookup needs the top directory's lock again.
+
+## Test
+
+`a_caller_who_holds_the_top_directorys_lock_does_not_block_the_invalidator` in `node`. The review's case passes.
+
+## Cost
+
+The invalidator's protocol has a new command. A node that ran 0.2 gets this fix at its next restart, and not at a reload.
