@@ -9,7 +9,7 @@ use std::path::Path;
 use std::{env, fs, io, panic};
 
 use emberfs_engine::{Engine, NodeState, Recovered};
-use emberfs_fuse::{DeviceError, Session};
+use emberfs_fuse::{DeviceError, InvalidatorLink, Session};
 use emberfs_journal::{FileJournal, MappedRecoveryTable};
 use emberfs_shm::now;
 use emberfs_types::planted::{self, Bug};
@@ -97,8 +97,17 @@ fn start(config: &Config, path: &Path, since: Instant) -> Result<Core, Error> {
     // release it.
     std::mem::forget(dirs::claim_data(config)?);
     let device = io::stdin().as_fd().try_clone_to_owned()?;
-    let parts = restart::refusing_late_calls(config, device.as_fd(), since, || open(config))?;
-    let session = Session::resume(device)?.with_fail_stop(config.fail_stop());
+    let prepare = || Ok((open(config)?, InvalidatorLink::connect(&config.runtime_dir())));
+    let (parts, link) = restart::refusing_late_calls(config, device.as_fd(), since, prepare)?;
+    let mut session = Session::resume(device)?.with_fail_stop(config.fail_stop());
+    match link {
+        Ok(link) => session.page_cache().attach(link),
+        // Nothing may be served without it (R10). The supervisor stops the node once it has died.
+        Err(error) if error.kind() != io::ErrorKind::NotFound => {
+            return Err(Error::Invalidator(error));
+        }
+        Err(error) => warn!("pages may go stale until the supervisor is restarted: {error}"),
+    }
     let started = parts.started;
     let core = Core::new(config, fs::canonicalize(path)?, session, parts)?;
     info!(listen = %config.listen, took = ?(now() - started), "running");

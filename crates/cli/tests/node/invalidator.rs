@@ -11,6 +11,8 @@ use std::sync::mpsc;
 use std::thread;
 use std::time::Duration;
 
+use emberfs_daemon::Config;
+use emberfs_daemon::admin::{self, Request};
 use emberfs_harness::{Cluster, Signal, send_signal, wait_for};
 use rustix::thread::{Pid, gettid};
 
@@ -167,4 +169,58 @@ fn a_caller_who_holds_the_top_directorys_lock_does_not_block_the_invalidator() {
     });
     cut.unwrap();
     assert_eq!(rustix::io::ioctl_fionread(&file), Ok(1));
+}
+
+#[test]
+fn no_page_or_end_of_file_outlasts_an_invalidator_that_is_killed() {
+    let (cluster, file) = paged();
+    let all = helper_processes(&cluster, 2);
+    send_signal(all[0], Signal::KILL).unwrap();
+    wait_for("the node to end", || have_ended(&all)).unwrap();
+    let answers = [0, FAR + 1].map(|offset| page_in(&file, offset));
+    _ = emberfs_fuse::unmount(&cluster.mount(2));
+    assert!(answers.iter().all(Result::is_err), "{answers:?}");
+}
+
+#[test]
+fn a_node_ends_if_its_daemon_is_killed_with_an_invalidator_that_waits_for_it() {
+    let cluster = small_cluster().logs_under("/dev/shm").start().unwrap();
+    let config = Config::load(&cluster.node_dir(2).join("config.toml")).unwrap();
+    let (all, primary) = (helper_processes(&cluster, 2), cluster.pid(1).unwrap());
+    let open = |name: u32| {
+        let file = File::create(cluster.mount(3).join(name.to_string())).unwrap();
+        (file, File::open(cluster.mount(2).join(name.to_string())).unwrap())
+    };
+    let (files, stop): (Vec<_>, _) = ((0..32).map(open).collect(), AtomicBool::new(false));
+    let is_looking_up = || {
+        let tasks = fs::read_dir(format!("/proc/{}/task", all[0])).unwrap().flatten();
+        let mut calls = tasks.flat_map(|task| fs::read_to_string(task.path().join("syscall")));
+        calls.any(|call| call.starts_with(&format!("{} ", libc::SYS_statx)))
+    };
+    // A frozen primary keeps a lookup waiting, after node 2's daemon has read it.
+    let hold_lookup = || {
+        send_signal(primary, Signal::CONT).unwrap();
+        thread::sleep(Duration::from_millis(20));
+        send_signal(primary, Signal::STOP).unwrap();
+        thread::sleep(Duration::from_millis(200));
+        is_looking_up().then_some(())
+    };
+    thread::scope(|scope| {
+        for (file, _) in &files {
+            let truncate = || file.set_len(1).and_then(|()| file.set_len(0)).is_ok();
+            let stop = &stop;
+            scope.spawn(move || while !stop.load(SeqCst) && truncate() {});
+        }
+        let held = wait_for("a lookup", hold_lookup);
+        stop.store(true, SeqCst);
+        for pid in [cluster.pid(2).unwrap(), all[0]] {
+            send_signal(pid, Signal::KILL).unwrap();
+        }
+        send_signal(primary, Signal::CONT).unwrap();
+        // In production the supervisor starts a daemon unasked.
+        _ = admin::ask_at(&config.runtime_dir(), &Request::Start);
+        let ended = wait_for("the node to end", || have_ended(&all));
+        _ = emberfs_fuse::unmount(&cluster.mount(2));
+        held.and(ended).unwrap();
+    });
 }

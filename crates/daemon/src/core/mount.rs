@@ -46,9 +46,8 @@ impl Mount {
         let (epoll, processes) = (epoll::create(epoll::CreateFlags::CLOEXEC)?, Processes::new()?);
         watch(&epoll, session.as_fd(), token::REQUESTS)?;
         watch(&epoll, processes.as_fd(), token::EXITS)?;
-        match session.page_cache().connect(runtime_dir) {
-            Ok(invalidator) => watch(&epoll, invalidator, token::INVALIDATOR)?,
-            Err(error) => warn!("pages may go stale until the supervisor is restarted: {error}"),
+        if let Some(invalidator) = session.page_cache().descriptor() {
+            watch(&epoll, invalidator, token::INVALIDATOR)?;
         }
 
         let postponed = runtime_dir.join(POSTPONED);

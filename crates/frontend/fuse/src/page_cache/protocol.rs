@@ -3,9 +3,12 @@
 use std::io::{self, ErrorKind, Read, Write};
 use std::os::fd::RawFd;
 use std::os::unix::net::UnixStream;
+use std::path::Path;
 
 use emberfs_types::{FileId, Instant, VolumeId};
 use serde::{Deserialize, Serialize};
+
+use super::invalidator::process::resume;
 
 /// Where the invalidator listens, in a node's runtime directory.
 pub const SOCKET: &str = "invalidator.sock";
@@ -100,6 +103,31 @@ pub fn read_command(mut daemon: &UnixStream) -> io::Result<Command> {
     let mut frame = [0; FRAME];
     daemon.read_exact(&mut frame)?;
     postcard::from_bytes(&frame).map_err(io::Error::other)
+}
+
+/// A new daemon's connection to the invalidator, for [`super::PageCache::attach`].
+#[derive(Debug)]
+pub struct InvalidatorLink {
+    pub(super) connection: Connection,
+    /// The files that earlier daemons have tracked, with whether each has pages.
+    pub(super) inherited: Vec<(FileId, bool)>,
+}
+
+impl InvalidatorLink {
+    /// Connects, and waits for the invalidator. One that has been killed keeps its socket until its own
+    /// requests to the mount have been answered, so somebody must fail those if this takes long.
+    pub fn connect(runtime_dir: &Path) -> io::Result<Self> {
+        let mut stream = UnixStream::connect(runtime_dir.join(SOCKET))?;
+        let pid = rustix::net::sockopt::socket_peercred(&stream)?.pid.as_raw_pid().cast_unsigned();
+        resume(pid);
+        let (mut frame, mut inherited) = ([0; FRAME], Vec::new());
+        while let Ok(Report::Inherited(Some(file))) =
+            stream.read_exact(&mut frame).map(|()| postcard::from_bytes(&frame))?
+        {
+            inherited.push(file);
+        }
+        Ok(Self { connection: Connection::new(stream, pid)?, inherited })
+    }
 }
 
 /// The daemon's end of the socket, which never blocks.
