@@ -551,3 +551,21 @@ fn an_open_file_keeps_its_callback_after_a_handover_and_a_restart() {
     cluster.start(3).unwrap();
     check(" restarted");
 }
+
+#[test]
+fn sendfile_gives_no_zeros_for_what_a_waiting_truncation_has_cut_off() {
+    let cluster = cluster(3);
+    let (file, _watched) = (open(&cluster, 2), open(&cluster, 3));
+    // This takes away the lease of node 3, and leaves its callback.
+    overwrite(&file, 0, &"x".repeat(1 << 14));
+    cluster.pause(3).unwrap();
+    let sent = thread::scope(|scope| {
+        scope.spawn(|| file.set_len(2).unwrap());
+        wait_for("the truncation", || read(&file).ok().filter(|it| it == "xx")).unwrap();
+        let sending = scope.spawn(|| sendfile(&file, 0));
+        thread::sleep(Duration::from_millis(200));
+        cluster.resume(3).unwrap();
+        sending.join().unwrap()
+    });
+    assert_eq!(sent.unwrap(), "xx");
+}
