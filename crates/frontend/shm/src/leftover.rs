@@ -9,6 +9,7 @@ use std::sync::atomic::Ordering::{Acquire, SeqCst};
 
 use emberfs_types::{FileId, VolumeId, WAIT_MAX};
 use rustix::mm::{MapFlags, ProtFlags};
+use rustix::thread::futex;
 
 use crate::layout::{FREED, LOG_BYTES, RECORD_ALIGN, RING_BYTES, SLOTS, Slot, TAIL, TAKEN, Tail};
 use crate::memory::Memory;
@@ -28,7 +29,8 @@ pub struct Leftover {
 }
 
 impl Leftover {
-    /// Closes a log, so that nothing more is added to it, and reads it. It is mapped only meanwhile.
+    /// Closes a log, so that nothing more is added to it, wakes its waiters, and reads it. It is mapped
+    /// only meanwhile.
     pub fn close(file: BorrowedFd) -> io::Result<Self> {
         let access = ProtFlags::READ | ProtFlags::WRITE;
         let memory = Memory::map(file, LOG_BYTES, access, MapFlags::empty())?;
@@ -38,6 +40,10 @@ impl Leftover {
         let mut place = Tail(memory.u64(FREED).load(Acquire)).place() & !(RECORD_ALIGN as u64 - 1);
         let mut leftover = Self::default();
         for slot in Slot::all() {
+            // The kernel wakes only one waiter when the daemon dies, and that one may not pass it on.
+            if memory.u32(slot.state()).load(SeqCst) == Slot::ASLEEP {
+                _ = futex::wake(memory.u32(slot.state()), futex::Flags::empty(), 1);
+            }
             let volume = memory.u64(slot.doubt()).load(Acquire).checked_sub(1);
             leftover.doubts[slot.index()] = volume.map(|volume| VolumeId(volume as u32));
         }

@@ -1,7 +1,8 @@
 //! Wakes sleeping processes when their daemon dies.
 //!
 //! The daemon locks a robust mutex in the control page and never unlocks it. However the daemon
-//! ends, the kernel then marks the mutex's futex and wakes one waiter, which wakes the others.
+//! ends, the kernel then marks the mutex's futex and wakes one waiter, which wakes the others. Since that
+//! one may be hostile, whoever [closes the logs](crate::Leftover::close) afterwards wakes them too.
 
 #![allow(unsafe_code)]
 

@@ -107,6 +107,21 @@ fn the_next_daemon_finds_exactly_the_writes_that_had_no_answer() {
 }
 
 #[test]
+fn closing_the_log_of_a_dead_daemon_wakes_its_waiters() {
+    let (file, sender, _receiver) = log();
+    let (waiter, limit) = (sender.ask(&SYNC, &[]).unwrap(), Duration::from_secs(30));
+    let began = now();
+    thread::scope(|scope| {
+        let sleeper = scope.spawn(|| waiter.sleep(limit));
+        while !sleeper.is_finished() {
+            Leftover::close(file.as_fd()).unwrap();
+            thread::sleep(Duration::from_millis(1));
+        }
+    });
+    assert!(now() - began < limit);
+}
+
+#[test]
 fn no_write_is_logged_after_the_node_has_revoked_stopped_polling_or_closed() {
     let (_file, sender, mut receiver) = log();
     let log = |generation| sender.log(&write(0), &[], generation).err();
