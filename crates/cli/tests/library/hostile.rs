@@ -185,6 +185,36 @@ fn nobody_can_make_the_node_wait_by_giving_it_a_descriptor_to_close() {
 }
 
 #[test]
+fn writes_that_are_logged_without_a_permit_do_not_pass_a_quota() {
+    check_alone(|cluster| {
+        let (scene, limit) = (Scene::set(cluster), 1 << 20);
+        cluster.emberfs(&[&"volume", &"set", &scene.mount, &"--quota-bytes", &"1M"]).unwrap();
+        let epoch =
+            Epoch(cluster.status(1).unwrap()["engine"]["routes"][0]["epoch"].as_u64().unwrap());
+        let (liar, path) = (Liar::connect(&scene), scene.mount.join("big"));
+        let own = raw_open(&path, OFlags::RDWR | OFlags::CREATE);
+        let (file, open) =
+            (FileId::from_number(rustix::fs::fstat(&own).unwrap().st_ino), liar.open_id());
+        assert!(liar.register(&own, libc::F_WRLCK));
+        let ask = |call, data: &[u8]| liar.ask(Request::File { file, open, call }, data);
+        let Outcome::Written { token, .. } =
+            ask(FileCall::Write { offset: Some(0), sync: false }, b"x")
+        else {
+            panic!("it may write its own file");
+        };
+        let data = vec![7; 32 << 10];
+        for offset in (0..4 * limit).step_by(data.len()) {
+            let write = Request::Logged { file, open, offset, epoch, token };
+            let log = |it| liar.sender.log(&write, &[IoSlice::new(&data)], Generation(it));
+            _ = (0..1000).any(|generation| log(generation).is_ok());
+            // Its answer shows that the node has taken the write.
+            ask(FileCall::Stat, b"");
+        }
+        assert!(fs::metadata(cluster.mount(2).join("big")).unwrap().len() <= limit);
+    });
+}
+
+#[test]
 fn a_process_cannot_grow_its_log() {
     check_alone(|cluster| {
         let Liar { log, .. } = Liar::connect(&Scene::set(cluster));
