@@ -215,6 +215,41 @@ fn writes_that_are_logged_without_a_permit_do_not_pass_a_quota() {
 }
 
 #[test]
+fn writes_that_are_begun_and_never_finished_hold_bounded_memory() {
+    check_alone(|cluster| {
+        let scene = Scene::set(cluster);
+        let ((mut reports, report), (ends, mut end)) = (io::pipe().unwrap(), io::pipe().unwrap());
+        let hoard = |_| {
+            Child::fork(|| {
+                let own = raw_open(&scene.mount.join("notice"), OFlags::WRONLY);
+                let liars = [(); 6].map(|()| Liar::connect(&scene));
+                assert!(liars.iter().all(|liar| liar.register(&own, libc::F_WRLCK)));
+                let stage = |liar: &Liar, at| {
+                    let (file, open, call) =
+                        (scene.notice, liar.open_id(), FileCall::Stage { at, len: 1 << 20 });
+                    liar.ask(Request::File { file, open, call }, b"x")
+                };
+                // Each goes on adding a byte, since an idle channel loses what it has staged.
+                let mut is_refused = liars.iter().any(|liar| stage(liar, 0) == Outcome::Declined);
+                rustix::io::ioctl_fionbio(&ends, true).unwrap();
+                (&report).write_all(&[is_refused.into()]).unwrap();
+                for at in (1..).take_while(|_| (&ends).read(&mut [0]).is_err()) {
+                    is_refused =
+                        is_refused || liars.iter().any(|liar| stage(liar, at) == Outcome::Declined);
+                    thread::sleep(Duration::from_millis(100));
+                }
+            })
+        };
+        let (hoarders, mut refusals): (Vec<_>, _) = ((0..30).map(hoard).collect(), [0; 30]);
+        drop(report);
+        let reported = reports.read_exact(&mut refusals);
+        end.write_all(&[0; 30]).and(reported).unwrap();
+        hoarders.into_iter().for_each(Child::wait);
+        assert!(refusals.contains(&1), "180 MiB were staged");
+    });
+}
+
+#[test]
 fn a_process_cannot_grow_its_log() {
     check_alone(|cluster| {
         let Liar { log, .. } = Liar::connect(&Scene::set(cluster));

@@ -7,10 +7,16 @@ use std::collections::HashMap;
 use std::time::Duration;
 
 use emberfs_shm::thread_cpu_time;
-use emberfs_types::Instant;
+use emberfs_types::{Instant, ShardId};
 
 /// In each shard, processes beyond this many use the mount. Their logs take 650 MiB between them.
 pub const CHANNELS_MAX: usize = 1280;
+// The limits for each user protect others only if no limit of the whole node is reached first. As many
+// logs again may be waiting to be removed.
+const _: () = assert!(2 * CHANNELS_MAX * ShardId::COUNT < emberfs_shm::GUARDED_MAX);
+/// The most memory that one shard keeps for long writes that are being staged, and long reads that are
+/// being fetched. Further ones go through the mount.
+pub const BUFFERED_MAX: usize = 128 << 20;
 /// A user may hold this many channels for each one that is still free. Often one user owns all the
 /// mail, and so gets 1,120 channels. A second user then gets 140, and a third 18.
 const HELD_PER_FREE: usize = 7;

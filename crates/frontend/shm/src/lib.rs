@@ -40,6 +40,7 @@ pub use probe::{LockProbe, Probe};
 pub use protocol::*;
 pub use receiver::{Corrupt, Received, Receiver, Wakeup};
 pub use sender::{Published, Refusal, Sender, Waiter, Woken};
+pub use truncation::GUARDED_MAX;
 
 use std::time::Duration;
 

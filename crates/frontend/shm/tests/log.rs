@@ -211,3 +211,10 @@ fn a_log_that_is_scribbled_on_or_truncated_harms_nothing() {
     }
     assert!(corrupt > 500 && taken > 5000, "{corrupt} corrupt, {taken} taken");
 }
+
+#[test]
+fn a_node_can_map_every_log_that_its_shards_admit() {
+    let (file, ..) = log();
+    let receivers: Result<Vec<_>, _> = (0..9 * 1280).map(|_| Receiver::map(file.as_fd())).collect();
+    receivers.unwrap();
+}
