@@ -155,6 +155,24 @@ fn a_frozen_daemon_answers_nothing_and_calls_fail_in_the_end() {
 }
 
 #[test]
+fn a_second_call_beside_a_frozen_daemon_fails_in_the_end_too() {
+    check_alone_with(LAZY, builder(), |cluster| {
+        let (dir, daemon) = (cluster.mount(1), cluster.pid(1).unwrap());
+        signal(daemon, Signal::STOP);
+        let outcomes = thread::scope(|scope| {
+            let caller =
+                scope.spawn(|| ["first", "second"].map(|name| fs::metadata(dir.join(name))));
+            let has_ended = wait_for("both calls", || caller.is_finished().then_some(()));
+            signal(daemon, Signal::CONT);
+            has_ended.map(|()| caller.join().unwrap()).unwrap()
+        });
+        assert_eq!(outcomes.map(errno), [libc::EIO; 2]);
+        cluster.wait_until_healthy().unwrap();
+        assert_eq!(errno(fs::metadata(dir.join("third"))), libc::ENOENT);
+    });
+}
+
+#[test]
 fn a_fail_stop_program_is_killed_whether_the_library_the_supervisor_or_the_daemon_fails_its_call() {
     let option = format!("--fail-stop={}", std::env::current_exe().unwrap().display());
     check_alone_on(builder().options([option]), |cluster| {

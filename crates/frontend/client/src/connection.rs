@@ -23,7 +23,7 @@ use rustix::io::{Errno as Raw, retry_on_intr};
 use rustix::net::{AddressFamily, SendFlags, SocketAddrUnix, SocketFlags, SocketType};
 use rustix::net::{connect, send, socket_with};
 use rustix::process::{Signal, geteuid, kill_process};
-use rustix::thread::sched_yield;
+use rustix::thread::{NanosleepRelativeResult, nanosleep, sched_yield};
 
 use crate::Served;
 use crate::cache::ProcessCache;
@@ -106,6 +106,8 @@ pub struct Connection {
     /// longer than the polling time. If so, the next such call sleeps at once, because hundreds of
     /// processes that poll in vain would take every core.
     was_slow: [AtomicBool; 3],
+    /// The node's heartbeat when a call gave up on it, and otherwise `u64::MAX`.
+    frozen_at: AtomicU64,
 }
 
 /// An outcome, and the slot that holds any data that came with it.
@@ -156,7 +158,7 @@ impl Process {
         let slot = &self.channels[key.index()];
         let read = || slot.connection.try_read().ok();
         let mut guard = read()?;
-        if !guard.as_ref().is_some_and(|it| it.key == key && it.is_usable()) {
+        if !guard.as_ref().is_some_and(|it| it.key == key && (it.is_usable() || it.is_frozen())) {
             drop(guard);
             self.reconnect(key)?;
             guard = read()?;
@@ -253,6 +255,7 @@ impl Connection {
             _cookie: sys::preserving_errno(|| ExecCookie::new(handshake.channel).ok()),
             staging: Mutex::new(()),
             was_slow: Default::default(),
+            frozen_at: AtomicU64::new(u64::MAX),
         })
     }
 
@@ -272,11 +275,39 @@ impl Connection {
 
     /// Makes a request and waits for its outcome. `None` if nothing has been done.
     pub fn ask(&self, request: &Request, payload: &[IoSlice], retry: Retry) -> Option<Reply<'_>> {
+        if self.is_frozen() {
+            return self.wait_for_thaw(request);
+        }
         let writes = self.cache.own_writes.count();
         let waiter = retry.publish(|| self.sender.ask(request, payload))?;
         let outcome = self.wait(&waiter, request);
         self.cache.insert(&waiter, writes);
         Some(Reply { outcome, waiter })
+    }
+
+    /// Whether a call has given up on the daemon, which has neither run nor died since.
+    fn is_frozen(&self) -> bool {
+        let frozen_at = self.frozen_at.load(Relaxed);
+        frozen_at != u64::MAX && frozen_at == self.control.heartbeat().0 && !self.control.is_dead()
+    }
+
+    /// Fails a call unless the frozen daemon goes on or dies in time. Only then may the call go to the
+    /// kernel, where it would wait without limit (R11).
+    #[cold]
+    fn wait_for_thaw(&self, request: &Request) -> Option<Reply<'_>> {
+        if matches!(request, Request::File { call, .. } if call.waits()) {
+            return None;
+        }
+        let step = Timespec::try_from(CHECK_EVERY).ok()?;
+        for _ in 0..NODE_TIMEOUT.as_millis() / CHECK_EVERY.as_millis() {
+            let mut left = step;
+            while let NanosleepRelativeResult::Interrupted(rest) = nanosleep(&left) {
+                left = rest;
+            }
+            self.is_frozen().then_some(())?;
+        }
+        let waiter = Retry::Briefly.publish(|| self.sender.unpublished())?;
+        Some(Reply { outcome: Outcome::Failed(Errno::EIO), waiter })
     }
 
     /// Makes a further request in the slot of a reply.
@@ -392,6 +423,7 @@ impl Connection {
             let last = heartbeat.replace(self.control.heartbeat());
             stalled_for = if last == heartbeat { stalled_for + CHECK_EVERY } else { CHECK_EVERY };
             if stalled_for >= NODE_TIMEOUT {
+                self.frozen_at.store(heartbeat.unwrap_or_default().0, Relaxed);
                 // A node that answers a change after this sees the log closed, and fences the process.
                 self.sender.close();
                 return waiter.outcome().unwrap_or(Outcome::Failed(Errno::EIO));

@@ -87,12 +87,22 @@ impl Sender {
 
     /// Publishes a request whose answer will be waited for.
     pub fn ask(&self, request: &Request, payload: &[IoSlice]) -> Result<Waiter<'_>, Refusal> {
-        let claim = |used: u8| (used != u8::MAX).then(|| used | 1 << used.trailing_ones());
-        let used = self.slots.fetch_update(Acquire, Relaxed, claim).map_err(|_| Refusal::Busy)?;
-        let claim = SlotGuard { sender: self, slot: Slot(used.trailing_ones() as u8) };
+        let claim = self.claim_slot()?;
         claim.state().store(Slot::WAITING, Relaxed);
         let published = self.publish(request, payload, Some(claim.slot), |_, _| true)?;
         Ok(Waiter { claim, published })
+    }
+
+    /// A waiter for a call that fails without having been published.
+    pub fn unpublished(&self) -> Result<Waiter<'_>, Refusal> {
+        let published = Published { is_idle: false, generation: Generation(0), place: u64::MAX };
+        Ok(Waiter { claim: self.claim_slot()?, published })
+    }
+
+    fn claim_slot(&self) -> Result<SlotGuard<'_>, Refusal> {
+        let claim = |used: u8| (used != u8::MAX).then(|| used | 1 << used.trailing_ones());
+        let used = self.slots.fetch_update(Acquire, Relaxed, claim).map_err(|_| Refusal::Busy)?;
+        Ok(SlotGuard { sender: self, slot: Slot(used.trailing_ones() as u8) })
     }
 
     fn publish(
