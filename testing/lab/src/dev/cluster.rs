@@ -222,7 +222,7 @@ fn clear_runtime_dir(config: &Config) {
     // One that was chosen by hand may hold files that are not ours.
     let _ = match &config.runtime_dir {
         Some(chosen) => fs::remove_file(chosen.join(admin::FAULTS_FILE)),
-        None => fs::remove_dir_all(config.runtime_dir()),
+        None => emberfs_daemon::remove_runtime(&config.runtime_dir()),
     };
 }
 
