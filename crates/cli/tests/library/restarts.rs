@@ -184,12 +184,16 @@ fn a_change_through_the_mount_that_the_supervisor_fails_fences_its_process() {
 fn check_change_given_up(how: Signal) {
     check_alone_with(LAZY, builder(), |cluster| {
         let (path, daemon) = (cluster.mount(1).join("file"), cluster.pid(1).unwrap());
+        // The other nodes are frozen too, or the write's session would end, which is a fence by itself.
+        let others = [2, 3].map(|node| cluster.pid(node).unwrap());
         let (mut ours, mut theirs) = UnixStream::pair().unwrap();
         let child = Child::fork(|| {
             drop(primed(&path));
             // An append always waits for its answer.
             let mut file = File::options().append(true).open(&path).unwrap();
-            signal(daemon, Signal::STOP);
+            for pid in [daemon, others[0], others[1]] {
+                signal(pid, Signal::STOP);
+            }
             assert_eq!(errno(file.write(b" in doubt")), libc::EIO);
             theirs.write_all(&[0]).and_then(|()| theirs.read_exact(&mut [0])).unwrap();
             assert_eq!(errno(file.write(b" later")), libc::EIO);
@@ -197,6 +201,9 @@ fn check_change_given_up(how: Signal) {
         drop(theirs);
         let gave_up = ours.read_exact(&mut [0]);
         signal(daemon, how);
+        for pid in others {
+            signal(pid, Signal::CONT);
+        }
         gave_up.unwrap();
         cluster.start(1).and_then(|()| cluster.wait_until_healthy()).unwrap();
         ours.write_all(&[0]).unwrap();
