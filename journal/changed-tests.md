@@ -441,3 +441,8 @@ No cluster can allow a shared mapping any more ([M11](bug-m11-shared-mappings.md
 `a_mapping_shows_a_write_that_raced_with_its_page_fault`, `a_store_through_a_mapping_never_undoes_a_write_and_is_never_lost_in_silence`,
 `a_shared_mapping_follows_other_machines_and_never_writes_back_over_them` and `a_store_through_a_shared_mapping_is_refused_at_writeback`. The tests that remain require
 the refusal of the mapping and of the setting. The test of the library's refusal is the same, without the option.
+
+## A left-over log is read once, and not served (P1)
+
+`the_next_daemon_finds_exactly_the_writes_that_had_no_answer` mapped the log with a second receiver, which no daemon does any more. It now asks
+`Leftover::close`, which gives files and not offsets, so its three writes go to three files. It demands the same two writes, in the same order.
