@@ -3,10 +3,14 @@
 //! Only the authority can sign a list, and each has a higher number than the last. So whoever
 //! carries a list need not be trusted: a node keeps the highest that it has verified. While the
 //! authority is being rotated, the text holds the same list twice, signed by each key.
+//!
+//! An authority that was restored from a backup can sign a list that lacks earlier revocations. A
+//! text may then hold several lists, and revokes what any of them does.
 
 use std::collections::BTreeSet;
 use std::fmt;
 
+use pem::{EncodeConfig, LineEnding, Pem, encode_many_config};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, CertificateRevocationListDer};
 use serde::{Deserialize, Serialize};
@@ -47,17 +51,40 @@ pub struct Revocations {
 }
 
 impl Revocations {
-    /// The latest list in `pem` that one of the authorities has signed, or else the empty list.
+    /// Its number, and how many certificates it revokes. Neither ever falls on a node.
+    pub fn extent(&self) -> (u64, u64) {
+        (self.number, self.serials.len() as u64)
+    }
+
+    /// Both lists in one. The text is written anew, so that junk in one cannot hide the other.
+    pub(crate) fn joined_with(&self, other: &Self) -> Self {
+        let lists = lists(&self.pem).chain(lists(&other.pem)).map(|der| der.to_vec());
+        let lists: BTreeSet<_> = lists.collect();
+        let lists: Vec<_> = lists.into_iter().map(|der| Pem::new("X509 CRL", der)).collect();
+        let config = EncodeConfig::new().set_line_ending(LineEnding::LF);
+        Self {
+            number: self.number.max(other.number),
+            serials: &self.serials | &other.serials,
+            pem: encode_many_config(&lists, config).into_bytes(),
+        }
+    }
+
+    /// The union of the lists in `pem` that one of the authorities has signed.
     pub(crate) fn verify(pem: &[u8], authorities: &[CertificateDer]) -> Self {
         let verify = |der: CertificateRevocationListDer| {
             let list = parse_x509_crl(&der).ok()?.1;
             let mut authorities = authorities.iter().flat_map(|it| parse_x509_certificate(it));
             authorities.find(|(_, it)| list.verify_signature(it.public_key()).is_ok())?;
             let serials = list.iter_revoked_certificates().map(|it| Serial::cut_from(it.serial()));
-            let number = list.crl_number()?.try_into().ok()?;
-            Some(Self { number, serials: serials.collect(), pem: pem.into() })
+            let number: u64 = list.crl_number()?.try_into().ok()?;
+            Some((number, serials.collect::<Vec<_>>()))
         };
-        let lists = CertificateRevocationListDer::pem_slice_iter(pem).map_while(Result::ok);
-        lists.filter_map(verify).max_by_key(|list| list.number).unwrap_or_default()
+        let (numbers, serials): (Vec<u64>, Vec<_>) = lists(pem).filter_map(verify).unzip();
+        let Some(number) = numbers.into_iter().max() else { return Self::default() };
+        Self { number, serials: serials.into_iter().flatten().collect(), pem: pem.into() }
     }
+}
+
+fn lists(pem: &[u8]) -> impl Iterator<Item = CertificateRevocationListDer<'static>> {
+    CertificateRevocationListDer::pem_slice_iter(pem).map_while(Result::ok)
 }

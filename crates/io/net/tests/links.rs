@@ -324,3 +324,33 @@ fn a_node_hears_nobody_until_it_has_the_revocations_and_then_closes_a_revoked_co
         assert!(!anything_passes(&mut one, &mut two));
     }
 }
+
+#[test]
+fn nodes_with_conflicting_revocations_refuse_the_union_and_agree_on_one_list() {
+    let authority = Authority::generate(CLUSTER).unwrap();
+    let new_tls = || Tls::new(&authority.issue(CLUSTER, ONE).unwrap()).unwrap();
+    let serials = [(); 2].map(|()| new_tls().status().certificate);
+    // An authority that was restored from a backup has signed the second.
+    let lists = [(0, serials[0]), (u64::MAX / 4, serials[1])].map(|(previous, serial)| {
+        let list = authority.sign_revocations(CLUSTER, previous, &[serial].into()).unwrap();
+        (list + "-----BEGIN X509 CRL-----\njunk").into_bytes()
+    });
+    for first in [0, 1] {
+        let mut nodes = [new_tls(), new_tls()];
+        for (node, list) in nodes.iter_mut().zip(&lists) {
+            assert!(node.offer_revocations(list).is_gt());
+        }
+        let mut in_map = lists[first].clone();
+        for turn in 0..6 {
+            if nodes[turn % 2].offer_revocations(&in_map).is_lt() {
+                assert!(turn < 2, "the nodes keep overwriting each other's lists");
+                in_map.clone_from(&nodes[turn % 2].revocations().pem);
+            }
+        }
+        let mut restarted = new_tls();
+        restarted.offer_revocations(&in_map);
+        for node in nodes.iter().chain([&restarted]) {
+            assert_eq!(node.revocations().serials, serials.into());
+        }
+    }
+}
