@@ -40,6 +40,12 @@ pub enum Control {
     Remove(VolumeId),
     /// Replies that the sender has taken that order.
     Removed(VolumeId),
+    /// The number of the sender's list of revocations, and how many certificates it has. Version 2.
+    HasRevocations(u64, u64),
+    /// Asks for that list. Version 2.
+    WantsRevocations,
+    /// The list, as the authority has signed it. Version 2.
+    Revocations(Vec<u8>),
 }
 
 #[test]

@@ -151,6 +151,7 @@ impl Coordinator {
                 tick_at = now + TICK;
                 self.common.record_wait(None);
                 self.continue_probes(now);
+                self.announce_revocations(now);
                 self.plan(now);
                 self.finish_junctions(now);
             }
@@ -219,6 +220,9 @@ impl Coordinator {
             Control::Backup(message) => self.backups.receive(*message),
             Control::Found(id, finding) => self.scrubs.note_finding(id, from, finding),
             Control::Finalized => {}
+            Control::HasRevocations(number, count) => self.compare_revocations(from, number, count),
+            Control::WantsRevocations => self.send_revocations(from),
+            Control::Revocations(list) => self.adopt_revocations(&list),
             Control::Remove(volume) => self.obey_removal(from, volume),
             Control::Removed(volume) => self.volumes.handle_confirmation(from, volume),
         }
