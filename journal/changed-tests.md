@@ -446,3 +446,10 @@ the refusal of the mapping and of the setting. The test of the library's refusal
 
 `the_next_daemon_finds_exactly_the_writes_that_had_no_answer` mapped the log with a second receiver, which no daemon does any more. It now asks
 `Leftover::close`, which gives files and not offsets, so its three writes go to three files. It demands the same two writes, in the same order.
+
+## `keys revoke` fails until etcd has the list (O4b)
+
+| test | change | why |
+| --- | --- | --- |
+| The tests in `operating/keys.rs` that revoke with TLS to etcd | Where etcd has not been restarted with the list, they demand exit code 1 where they demanded 0. They demand the same words about the nodes, and all their other checks are the same. | The success was false. The revoked certificate could still write to etcd. |
+| `guides.sh` | `node forget` must fail in that way, and `keys revoke` must succeed after `update_etcd`. | The same. |

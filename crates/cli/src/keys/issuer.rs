@@ -138,14 +138,7 @@ impl Issuer {
     /// First checks that etcd knows the certificate, and gives it no rights without a user.
     /// Otherwise the node could not start, or its certificate could never be shut out.
     fn add_etcd_user(&self, etcd: &EtcdSettings, user: &str, keys: &Credentials) -> Result<()> {
-        let scratch = tempfile::tempdir_in(&self.dir)?;
-        let (certificate, key) = (scratch.path().join("pem"), scratch.path().join("key"));
-        files::write(&certificate, &keys.certificate, PUBLIC)?;
-        files::write(&key, &keys.key, SECRET)?;
-        let (certificate, key) = (Some(certificate), Some(key));
-        let as_node =
-            EtcdSettings { certificate, key, user: None, password_file: None, ..etcd.clone() };
-        let has_rights = Etcd::open(&as_node)?.may_read().with_context(|| {
+        let has_rights = self.ask_etcd_as(etcd, keys, Etcd::may_read)?.with_context(|| {
             format!(
                 "etcd does not accept a node's certificate. Run each member with --client-cert-auth, \
                  add {} to its --trusted-ca-file, and restart it",
@@ -157,8 +150,66 @@ impl Issuer {
             "etcd lets any certificate use the map, so a stolen one could not be revoked. Turn on its \
              authentication with `etcdctl auth enable`: see \"Prepare etcd\" in deploy.md"
         );
+        if matches!(self.ask_etcd_as(etcd, keys, Etcd::may_write_nested)?, Ok(true)) {
+            eprintln!(
+                "Warning: this etcd lets a certificate without a user write in a nested transaction. So \
+                 each revocation will need its members restarted with --client-crl-file: see SECURITY.md."
+            );
+        }
         let as_admin = Etcd::open(etcd)?;
         with_retries(|| as_admin.add_user(user)).context(NEEDS_ROOT)
+    }
+
+    /// Makes a call to etcd with these credentials alone.
+    fn ask_etcd_as<T>(
+        &self,
+        etcd: &EtcdSettings,
+        keys: &Credentials,
+        call: impl FnOnce(&Etcd) -> T,
+    ) -> Result<T> {
+        let scratch = tempfile::tempdir_in(&self.dir)?;
+        let (certificate, key) = (scratch.path().join("pem"), scratch.path().join("key"));
+        files::write(&certificate, &keys.certificate, PUBLIC)?;
+        files::write(&key, &keys.key, SECRET)?;
+        let (certificate, key) = (Some(certificate), Some(key));
+        let settings =
+            EtcdSettings { certificate, key, user: None, password_file: None, ..etcd.clone() };
+        Ok(call(&Etcd::open(&settings)?))
+    }
+
+    /// The members of etcd that are not known to keep every revoked certificate from writing.
+    pub fn unconfirmed_etcd_members(&self) -> Result<Vec<String>> {
+        let etcd = self.spec.etcd_with_users().filter(|_| !self.revocations.serials.is_empty());
+        let mut unconfirmed = Vec::new();
+        for (etcd, url) in etcd.iter().flat_map(|it| it.endpoints.iter().map(move |url| (it, url)))
+        {
+            let member = EtcdSettings { endpoints: vec![url.clone()], ..(*etcd).clone() };
+            if !self.shuts_out_revoked(&member)? {
+                unconfirmed.push(url.clone());
+            }
+        }
+        Ok(unconfirmed)
+    }
+
+    /// A member that refuses a certificate only closes the connection. So that counts only if the
+    /// member answers another certificate both before and after.
+    fn shuts_out_revoked(&self, member: &EtcdSettings) -> Result<bool> {
+        let probe = |serial| self.authority.issue_probe(&self.spec.cluster, serial);
+        let write = |etcd: &Etcd| with_retries(|| etcd.may_write_nested());
+        let control = || self.ask_etcd_as(member, &probe(None)?, write);
+        match control()? {
+            Ok(true) => {}
+            // If it checks permissions everywhere, deleting the users was enough.
+            other => return Ok(other.is_ok()),
+        }
+        for &serial in &self.revocations.serials {
+            let tried = self.ask_etcd_as(member, &probe(Some(serial))?, Etcd::may_write_nested)?;
+            let is_slow = |error: &str| ["timed out", "leader"].iter().any(|it| error.contains(it));
+            if !tried.is_err_and(|error| !is_slow(&error.to_string())) {
+                return Ok(false);
+            }
+        }
+        Ok(control()?.is_ok())
     }
 
     /// Revokes these certificates, and tells etcd and the nodes of all that have ever been revoked.

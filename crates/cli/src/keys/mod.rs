@@ -32,7 +32,8 @@ const UNRECORDED: &str = "uses a certificate that issued.toml lacks, so it canno
 pub enum Command {
     /// Shut out a node's certificates for good, from its peers and from etcd
     ///
-    /// The command waits until the other nodes have confirmed. With neither NODE nor --superseded, it
+    /// The command waits until the other nodes have confirmed. It fails for as long as a revoked
+    /// certificate can write to etcd, which may have to be restarted with the list. With neither NODE nor --superseded, it
     /// only repeats the earlier revocations and corrects etcd's users, as is needed after etcd has been
     /// restored.
     Revoke {
@@ -103,19 +104,26 @@ pub fn revoke_node(dir: &Path, node: NodeId) -> Result<()> {
     revoke(&mut issuer, &certificates)
 }
 
-/// Revokes certificates, and says what remains to be done in etcd.
+/// Revokes certificates, without asking who has heard.
 pub fn revoke_unconfirmed(issuer: &mut Issuer, certificates: &[Issued]) -> Result<()> {
     issuer.revoke(certificates)?;
     for Issued { node, serial, .. } in certificates {
         print(&format!("Revoked node {node}'s certificate {serial}."));
     }
-    if let Some(warning) = issuer.spec.etcd_warning() {
-        print(warning);
-    } else if issuer.spec.etcd_with_users().is_some() {
-        print(
-            "A revoked certificate can still write to etcd, until you copy revoked.pem to its --client-crl-file, and restart its members one at a time.",
-        );
-    }
+    issuer.spec.etcd_warning().into_iter().for_each(print);
+    Ok(())
+}
+
+/// Fails unless every member of etcd is seen to keep the revoked certificates from writing.
+pub fn expect_etcd_closed(issuer: &Issuer) -> Result<()> {
+    let members = issuer.unconfirmed_etcd_members()?;
+    ensure!(
+        members.is_empty(),
+        "a revoked certificate may still write to etcd, through {}. Copy {} to the --client-crl-file of \
+         its members, restart them one at a time, and confirm with `emberfs keys revoke`",
+        list(members.iter()),
+        issuer.file(emberfs_daemon::certificate::REVOCATIONS_FILE).display()
+    );
     Ok(())
 }
 
@@ -130,12 +138,13 @@ fn revoke(issuer: &mut Issuer, certificates: &[Issued]) -> Result<()> {
         reports = survey(issuer)?;
     }
     let problems = problems(issuer, &reports, |_, keys| revocation_problem(issuer, keys));
-    conclude(
-        &problems,
-        "have not confirmed the revocations; one that is down learns of them as it starts",
-    )?;
+    let etcd = expect_etcd_closed(issuer);
+    let summary =
+        "have not confirmed the revocations; one that is down learns of them as it starts";
+    conclude(&problems, summary)
+        .inspect_err(|_| etcd.as_ref().err().iter().for_each(|it| eprintln!("emberfs: {it}")))?;
     print(&format!("All {} nodes refuse every revoked certificate.", reports.len()));
-    Ok(())
+    etcd
 }
 
 fn find_superseded(issuer: &Issuer) -> Result<Vec<Issued>> {

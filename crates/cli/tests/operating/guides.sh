@@ -245,7 +245,10 @@ END
 fi
 
 emberfs --remote cluster node drain 1 /mnt/emberfs
-emberfs --remote cluster node forget 1 /mnt/emberfs >forgotten 2>&1
+emberfs --remote cluster node forget 1 /mnt/emberfs >forgotten 2>&1 && exit 1
+grep -q 'may still write to etcd' forgotten
+update_etcd
+emberfs keys revoke --dir cluster
 grep -q 'Running on node 2' forgotten
 grep -q "Revoked node 1's certificate" forgotten
 emberfs --remote cluster node list | grep -q '^1 *forgotten'

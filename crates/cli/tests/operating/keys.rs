@@ -157,6 +157,13 @@ impl Site {
         expect(&mut self.emberfs(line), code, &[phrase]);
     }
 
+    /// Runs `keys revoke`, which must fail only because etcd does not have the list yet.
+    #[track_caller]
+    fn revoke_on_nodes(&self, options: &str, phrase: &str) {
+        let phrases = [phrase, "nodes refuse every", "may still write to etcd"];
+        expect(&mut self.emberfs(&format!("keys revoke {options}")), 1, &phrases);
+    }
+
     fn etcdctl_as_root(&self, endpoint: &str, line: &str) -> (i32, String) {
         let mut command = Command::new(tool("etcdctl").unwrap());
         command.args([
@@ -266,7 +273,7 @@ fn revoked_files_open_neither_the_peers_nor_etcd() {
     let endpoint = site.etcd.endpoints().remove(0);
     assert_eq!(site.etcdctl_as_root(&endpoint, "snapshot save map.db").0, 0);
     site.run("keys revoke 9 --dir admin", 1, "no certificate of node 9");
-    site.run("keys revoke 4 --dir admin", 0, "All 3 nodes refuse");
+    site.revoke_on_nodes("4 --dir admin", "All 3 nodes refuse");
     deliver(&site.mount(1).join("after"), b"private").unwrap();
     assert_eq!(fs::read(site.mount(4).join("after")).unwrap_err().raw_os_error(), Some(libc::EIO));
     wait_for("a takeover", || fs::read(site.mount(1).join("led/mail")).ok()).unwrap();
@@ -305,13 +312,14 @@ fn revoked_files_open_neither_the_peers_nor_etcd() {
     site.etcd.restore_snapshot(&site.dir).unwrap();
     wait_for("etcd", || thief.etcdctl("get PREFIX/revoked").then_some(())).unwrap();
     assert_eq!(site.answering(&thief), [0; 0]);
-    site.run("keys revoke --dir admin", 0, "All 4 nodes refuse");
+    site.revoke_on_nodes("--dir admin", "All 4 nodes refuse");
     assert!(!thief.etcdctl("get PREFIX/revoked"));
 
     // etcd serves some requests without a user, until it has the list itself.
     assert!(thief.etcdctl("member list"));
     site.update_etcd();
     assert!(!thief.etcdctl("member list"));
+    site.run("keys revoke --dir admin", 0, "All 4 nodes refuse");
     site.run("doctor --config etc4/config.toml", 0, "lists 4 nodes");
 }
 
@@ -495,14 +503,14 @@ fn rotate(site: &mut Site, progress: impl Fn()) {
         site.run("keys check --dir admin", 1, &format!("emberfs enroll {node} --renew"));
         site.run(&format!("enroll {node} --dir admin --renew"), 0, "keys reload");
         // The certificate that a node still uses is not superseded.
-        site.run("keys revoke --superseded --dir admin", 0, "All 3 nodes refuse");
+        site.run("keys revoke --superseded --dir admin", i32::from(node > 1), "All 3 nodes refuse");
         site.copy(&format!("node/{node}/node.pem"), node);
         site.run(&format!("keys reload mnt{node}"), 1, "keeps its present certificates");
         site.send(&format!("node/{node}/node.key"), node);
         progress();
     }
     site.run("keys retire --dir admin", 1, "still valid, for nodes 3");
-    site.run("keys revoke --superseded --dir admin", 0, "Revoked node 3's");
+    site.revoke_on_nodes("--superseded --dir admin", "Revoked node 3's");
     site.run("keys retire --dir admin", 0, "destroyed");
     distribute_authority(site);
     site.run("keys check --dir admin", 0, "All 3 nodes have the latest");
@@ -513,7 +521,7 @@ fn rotate(site: &mut Site, progress: impl Fn()) {
 fn a_revoked_primary_stays_out_until_it_is_enrolled_on_purpose() {
     let site = Site::running(4);
     deliver(&site.mount(1).join("before"), b"private").unwrap();
-    site.run("keys revoke 1 --dir admin", 0, "All 3 nodes refuse");
+    site.revoke_on_nodes("1 --dir admin", "All 3 nodes refuse");
     assert_eq!(fs::read(site.mount(2).join("before")).unwrap(), b"private");
     deliver(&site.mount(2).join("after"), b"private").unwrap();
     assert_eq!(fs::read(site.mount(1).join("after")).unwrap_err().raw_os_error(), Some(libc::EIO));
@@ -532,11 +540,11 @@ fn a_revoked_primary_stays_out_until_it_is_enrolled_on_purpose() {
 fn a_rotation_from_an_old_backup_keeps_the_revocations() {
     let site = Site::running(4);
     let (thief, old) = (Thief::rob(&site.path("etc4")), fs::read(site.path("admin/revoked.pem")));
-    site.run("keys revoke 4 --dir admin", 0, "All 3 nodes refuse");
+    site.revoke_on_nodes("4 --dir admin", "All 3 nodes refuse");
     fs::write(site.path("admin/revoked.pem"), old.unwrap()).unwrap();
     site.run("keys rotate --dir admin", 0, "new key");
     assert!(!thief.etcdctl("get PREFIX/revoked"));
-    site.run("keys revoke 3 --dir admin", 0, "All 2 nodes refuse");
+    site.revoke_on_nodes("3 --dir admin", "All 2 nodes refuse");
 }
 
 #[test]
@@ -590,10 +598,10 @@ fn a_stolen_authority_cannot_disable_revocation_beyond_its_rotation() {
     site.run("keys revoke --superseded --dir admin", 1, "has another list");
     site.run("keys retire --dir admin", 0, "destroyed");
     (1..=3).for_each(|node| site.send("ca.pem", node));
-    site.run("keys revoke --dir admin", 0, "All 3 nodes refuse");
+    site.revoke_on_nodes("--dir admin", "All 3 nodes refuse");
 
     let thief = Thief::rob(&site.path("etc3"));
-    site.run("keys revoke 3 --dir admin", 0, "All 2 nodes refuse");
+    site.revoke_on_nodes("3 --dir admin", "All 2 nodes refuse");
     assert!(!site.answering(&thief).iter().any(|node| [1, 2].contains(node)));
 }
 
@@ -611,4 +619,38 @@ fn a_user_that_an_interrupted_command_left_without_rights_gets_them() {
     assert!(!node.etcdctl("get PREFIX/revoked"));
     site.run("keys revoke --dir admin", 1, "Node 1 does not answer");
     assert!(node.etcdctl("get PREFIX/revoked"));
+}
+
+#[test]
+fn a_primary_that_is_cut_off_from_etcd_learns_of_a_revocation_from_its_replicas() {
+    let etcd = EtcdCluster::start(&[]).unwrap();
+    let builder = Cluster::builder(EMBERFS).nodes(4).options(SMALL);
+    let cluster = builder.options(["--etcd", &etcd.endpoints().join(",")]).start().unwrap();
+    cluster.wait_until_healthy().unwrap();
+    deliver(&cluster.mount(1).join("mail"), b"private").unwrap();
+    assert_eq!(fs::read(cluster.mount(4).join("mail")).unwrap(), b"private");
+
+    // Only node 2 is given the list.
+    drop(etcd);
+    let mut revoke = cluster.command();
+    expect(revoke.args(["keys", "revoke", "4", "--dir"]).arg(cluster.dir()), 1, &["not been told"]);
+    fs::copy(cluster.dir().join("revoked.pem"), cluster.node_dir(2).join("revoked.pem")).unwrap();
+    cluster.emberfs(&[&"keys", &"reload", &cluster.mount(2)]).unwrap();
+    let number = |node| cluster.status(node).unwrap()["keys"]["revocations"].clone();
+    wait_for("the primary to learn", || (number(1) == number(2)).then_some(())).unwrap();
+    let is_refused = || fs::read(cluster.mount(4).join("mail")).err();
+    wait_for("the thief to be refused", is_refused).unwrap();
+}
+
+#[test]
+fn a_revocation_succeeds_only_once_every_member_of_etcd_has_it() {
+    let mut site = Site::running(4);
+    site.run("enroll 4 --dir admin --renew", 0, "write in a nested transaction");
+    site.revoke_on_nodes("4 --dir admin", "Revoked node 4's");
+    site.update_etcd();
+    site.run("keys revoke --dir admin", 0, "All 3 nodes refuse");
+
+    // A member that is down may come back with any list.
+    site.etcd.kill(2).unwrap();
+    site.revoke_on_nodes("--dir admin", &site.etcd.endpoints()[2]);
 }

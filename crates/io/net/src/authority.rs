@@ -113,14 +113,25 @@ impl Authority {
         node: NodeId,
         expiry: SystemTime,
     ) -> Result<Credentials, CredentialsError> {
-        self.issue_by(self.newest(), cluster, node, expiry.into())
+        self.issue_by(self.newest(), cluster, node, random_serial(), expiry.into())
     }
 
     /// An identity for a command's queries. The oldest key certifies it, since every node trusts that.
     pub fn querier(&self, cluster: &str) -> Result<Querier, CredentialsError> {
-        let (node, expiry) = (NodeId(0), OffsetDateTime::now_utc() + BACKDATING);
-        let tls = Tls::new(&self.issue_by(&self.signers[0], cluster, node, expiry)?)?;
-        Ok(Querier { cluster: cluster.into(), node, tls: Some(tls) })
+        let tls = Tls::new(&self.issue_probe(cluster, None)?)?;
+        Ok(Querier { cluster: cluster.into(), node: NodeId(0), tls: Some(tls) })
+    }
+
+    /// A short-lived certificate of no node, which has no user in etcd. With the serial number of
+    /// a revoked certificate, it shows whether a server has the revocation.
+    pub fn issue_probe(
+        &self,
+        cluster: &str,
+        serial: Option<Serial>,
+    ) -> Result<Credentials, CredentialsError> {
+        let (serial, expiry) =
+            (serial.unwrap_or_else(random_serial), OffsetDateTime::now_utc() + BACKDATING);
+        self.issue_by(&self.signers[0], cluster, NodeId(0), serial, expiry)
     }
 
     /// Signs a list that replaces the one with the number `previous`.
@@ -165,9 +176,9 @@ impl Authority {
         signer: &Signer,
         cluster: &str,
         node: NodeId,
+        serial: Serial,
         expiry: OffsetDateTime,
     ) -> Result<Credentials, CredentialsError> {
-        let serial = random_serial();
         let mut params = CertificateParams::new([certified_name(cluster, node)])?;
         params.serial_number = Some(serial.0.into());
         params.distinguished_name.push(DnType::CommonName, etcd_user(node, serial));

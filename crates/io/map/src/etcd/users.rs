@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 
-use etcd_client::{Permission, UserAddOptions};
+use etcd_client::{Permission, Txn, TxnOp, UserAddOptions};
 
 use super::Etcd;
 use crate::{Error, Map};
@@ -21,6 +21,16 @@ impl Etcd {
         self.members[1..]
             .iter()
             .fold(ask(&self.members[0]), |so_far, it| so_far.or_else(|_| ask(it)))
+    }
+
+    /// Whether the first member lets this client write inside a nested transaction, where etcd 3.4
+    /// checks no permissions. The write deletes a key that does not exist, so it changes nothing.
+    pub fn may_write_nested(&self) -> Result<bool, Error> {
+        let write = Txn::new().and_then([TxnOp::delete(format!("{}/probe", self.prefix), None)]);
+        let nested = Txn::new().and_then([TxnOp::txn(write)]);
+        self.runtime.block_on(self.members[0].call(async |mut client| {
+            succeeds_unless("permission denied", client.txn(nested).await)
+        }))
     }
 
     /// Removes these users, whose open connections lose their rights too.
