@@ -71,11 +71,13 @@ pub struct Coverage {
     paths: [u64; Path::ALL.len()],
     /// Calls that a process answered from its own cache, in the scenarios that have caches.
     pub cache_hits: u64,
+    /// Processes that were killed in the middle of a call, in the scenarios that do that.
+    pub killings: u64,
 }
 
 impl Default for Coverage {
     fn default() -> Self {
-        Self { paths: [0; Path::ALL.len()], cache_hits: Default::default() }
+        Self { paths: [0; Path::ALL.len()], cache_hits: 0, killings: 0 }
     }
 }
 
@@ -99,6 +101,7 @@ impl AddAssign for Coverage {
             self[path] += other[path];
         }
         self.cache_hits += other.cache_hits;
+        self.killings += other.killings;
     }
 }
 
@@ -107,6 +110,7 @@ impl fmt::Display for Coverage {
         for &path in Path::ALL {
             writeln!(f, "{:12} {}", self[path], path.meaning())?;
         }
+        writeln!(f, "{:12} processes killed in the middle of a call", self.killings)?;
         writeln!(f, "{:12} calls answered from a process's cache", self.cache_hits)
     }
 }

@@ -13,6 +13,7 @@ use emberfs_types::{
 
 use crate::daemon::Engine;
 use crate::event_queue::Time;
+use crate::killings::Dying;
 use crate::world::{Event, World};
 use crate::{Failure, Path};
 
@@ -70,6 +71,9 @@ pub struct Kernel {
     pub notices: BTreeMap<ShardId, Notices>,
     /// The processes that log.
     pub loggers: BTreeSet<ProcessId>,
+    /// The unanswered calls that wait in the library, in the scenarios that kill their processes.
+    pub through_library: BTreeSet<CallId>,
+    pub dying: BTreeMap<ProcessId, Dying>,
     /// Until when no daemon was running, or it was frozen.
     pub stopped_until: Time,
     /// When a logged write was last made.
@@ -92,6 +96,12 @@ impl Kernel {
     /// Puts every unanswered call to a new daemon. Returns how many the last had taken.
     pub fn resend(&mut self) -> u64 {
         let mut repeats = 0;
+        // Nobody repeats the call of a process that has been killed.
+        self.unanswered.retain(|id, it| {
+            let process = &it.call.caller.process;
+            let is_alive = self.loggers.contains(process) && !self.dying.contains_key(process);
+            is_alive || !it.is_awaited() || !self.through_library.contains(id)
+        });
         self.requests = Default::default();
         for (&id, Unanswered { call, is_taken, is_interrupted, .. }) in &mut self.unanswered {
             if *is_taken && call.arrival == Arrival::Waiting {
@@ -134,6 +144,10 @@ impl Kernel {
         })
     }
 
+    pub fn is_unanswered(&self, id: CallId) -> bool {
+        self.unanswered.contains_key(&id)
+    }
+
     pub fn is_idle(&self) -> bool {
         self.unanswered.is_empty()
     }
@@ -154,6 +168,12 @@ impl World {
         id
     }
 
+    pub fn call_through_library(&mut self, node: NodeId, call: Call) -> CallId {
+        let id = self.call(node, call);
+        self.machine_mut(node).kernel.through_library.insert(id);
+        id
+    }
+
     pub fn interrupt(&mut self, node: NodeId, id: CallId) {
         let kernel = &mut self.machine_mut(node).kernel;
         if let Some(unanswered) = kernel.unanswered.get_mut(&id) {
@@ -170,6 +190,7 @@ impl World {
         let now = self.now();
         let kernel = &mut self.machine_mut(node).kernel;
         let unanswered = kernel.unanswered.remove(&id).expect("a call is answered once");
+        kernel.through_library.remove(&id);
         if matches!(unanswered.call.arrival, Arrival::Logged(_)) && answer.is_ok() {
             kernel.logged_at = now;
         }
@@ -182,6 +203,9 @@ impl World {
         if waited > DEADLINE && !matches!(call.op, Op::Lock { wait: true, .. }) {
             let call = Request::Call(id, Box::new(call.clone())).to_string();
             self.failure.get_or_insert(Failure::Late { node, call, waited, at: now });
+        }
+        if !self.processes.contains_key(&call.caller.process.pid) {
+            return self.answer_the_dead(node, id, &call, &answer);
         }
         self.check_turns(node, id, &call, since, &answer);
         self.continue_step(&call, answer);

@@ -31,6 +31,7 @@ mod damage;
 mod event_queue;
 mod faults;
 mod kernel;
+mod killings;
 mod machine;
 mod map;
 mod network;

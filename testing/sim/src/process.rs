@@ -41,6 +41,7 @@ pub struct Process {
     pub client: Client,
     pub who: history::Process,
     pub duty: Duty,
+    pub lock_owner: LockOwner,
     /// Empty until the present daemon has answered one of its calls.
     pub caches: BTreeMap<ShardId, ProcessCache>,
     descriptors: BTreeMap<File, (FileId, Handle)>,
@@ -55,7 +56,7 @@ pub struct Process {
 }
 
 impl Process {
-    const fn id(&self) -> ProcessId {
+    pub const fn id(&self) -> ProcessId {
         ProcessId { pid: self.who.writer, started: 0 }
     }
 
@@ -78,7 +79,7 @@ impl Process {
 
     fn lock(&self, file: File, kind: LockKind, mode: LockMode, wait: bool) -> Call {
         let owner = match kind {
-            LockKind::Fcntl => LockOwner::Range(self.who.writer.into()),
+            LockKind::Fcntl => self.lock_owner,
             LockKind::Flock => LockOwner::Flock(self.descriptors[&file].1),
         };
         let lock = Lock { owner, mode, start: 0, end: Lock::END, pid: self.who.writer };
@@ -96,7 +97,12 @@ impl World {
     pub fn spawn(&mut self, node: NodeId, duty: Duty, client: impl FnOnce(u32) -> Client) {
         let writer = self.next_serial();
         let logs = self.rng.random_bool(self.setup.logging);
+        let owner = match duty {
+            Duty::Work(seat) if self.setup.has_killings => u32::MAX - seat,
+            _ => writer,
+        };
         let process = Process {
+            lock_owner: LockOwner::Range(owner.into()),
             client: client(writer),
             who: history::Process { writer, node: node.0, boot: self.machine(node).boot, logs },
             duty,
@@ -129,12 +135,19 @@ impl World {
 
     /// Ends a machine's processes where they stand.
     pub fn kill_processes(&mut self, node: NodeId) {
-        let dead: Vec<_> = self.processes.extract_if(.., |_, it| it.node() == node).collect();
-        for (_, process) in dead {
-            if let (Some(step), Some(began)) = (process.step, process.began) {
-                self.record(process.who, began, step, Outcome::CutShort);
-            }
+        let dead = self.processes.iter().filter(|(_, it)| it.node() == node);
+        for writer in dead.map(|(&writer, _)| writer).collect::<Vec<_>>() {
+            self.cut_short(writer);
         }
+    }
+
+    /// Ends a process where it stands. Returns its descriptors.
+    pub fn cut_short(&mut self, writer: u32) -> Vec<(FileId, Handle)> {
+        let process = self.processes.remove(&writer).expect("a process ends once");
+        if let (Some(step), Some(began)) = (process.step, process.began) {
+            self.record(process.who, began, step, Outcome::CutShort);
+        }
+        process.descriptors.into_values().collect()
     }
 
     fn process_mut(&mut self, writer: u32) -> &mut Process {
@@ -186,7 +199,13 @@ impl World {
 
     fn call_unless_cached(&mut self, node: NodeId, call: Call) -> Option<CallId> {
         let Some(answer) = self.cached_answer(node, &call) else {
-            return Some(self.call(node, call));
+            let writer = call.caller.process.pid;
+            if !self.setup.has_killings || !self.processes[&writer].who.logs {
+                return Some(self.call(node, call));
+            }
+            let id = self.call_through_library(node, call);
+            self.aim_kill(writer, id);
+            return Some(id);
         };
         trace!(self, "process {} has {answer:?} in its cache", call.caller.process.pid);
         self.coverage.cache_hits += 1;
@@ -204,7 +223,7 @@ impl World {
         let (machine, process) = (self.machine(node), call.caller.process);
         let notices = machine.kernel.notices.get(&ShardId::of(call.file.volume))?;
         let &(epoch, until) = notices.permits.get(&call.file.volume)?;
-        (matches!(call.op, Op::Write(_))
+        (matches!(call.op, Op::Write(Write { sync: false, .. }))
             && machine.kernel.loggers.contains(&process)
             && self.may_log(call)
             && !notices.fenced.contains(&process)
@@ -227,12 +246,11 @@ impl World {
         let (handle, plan) = (self.new_handle(), self.setup.plan);
         let process = &self.processes[&writer];
         let in_parent = |op| process.on(self.directory(file.parent()), op);
+        // A write under a lease returns at once, which leaves no time to kill a lock's holder in it.
+        let sync = self.setup.has_killings && matches!(file.place, Place::Counter(_));
         let write = |offset, stamp| {
             let data = plan.bytes(stamp).into();
-            process.on_descriptor(
-                file,
-                Op::Write(Write { offset, data, sync: false, drop_setid: false }),
-            )
+            process.on_descriptor(file, Op::Write(Write { offset, data, sync, drop_setid: false }))
         };
         match action {
             Action::Open if file.is_directory() => Call {
