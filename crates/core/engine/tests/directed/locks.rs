@@ -291,3 +291,22 @@ fn an_unlock_that_would_split_one_lock_too_many_is_refused_and_costs_nobody_a_lo
     let rival = rig.open(B, victim.file);
     assert_eq!(rig.call(rival, lock(3)), Err(Errno::EAGAIN));
 }
+
+#[test]
+fn one_users_waits_for_locks_stop_neither_changes_nor_other_users_waits() {
+    let mut rig = Rig::large();
+    let holder = rig.create(D);
+    rig.call(holder, lock(1)).unwrap();
+    rig.uid = 1001;
+    let waits: Vec<_> = (2..5000).map(|it| rig.begin_mounted(holder, wait_for_lock(it))).collect();
+    assert_eq!(rig.answer(waits[1000]), None);
+    assert_eq!(rig.answer(waits[4000]), Some(Err(Errno::ENOLCK)));
+
+    rig.uid = 0;
+    let other = rig.create(D);
+    rig.call(other, write("mail")).unwrap();
+    rig.call(other, lock(1)).unwrap();
+    let wait = rig.begin_mounted(other, wait_for_lock(2));
+    rig.call(other, unlock(1)).unwrap();
+    assert_eq!(rig.finish(wait), Ok(Reply::Done));
+}
