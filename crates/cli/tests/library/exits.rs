@@ -1,14 +1,18 @@
-//! A lock holder that is killed while the node still has a call of its own.
+//! Lock holders that exit, or are killed while the node still has a call of theirs.
 
 use std::fs::{self, File};
 use std::io::{Read, Write};
+use std::os::fd::AsRawFd;
 use std::path::Path;
 use std::thread::sleep;
 use std::time::Duration;
 
 use emberfs_harness::{Cluster, Signal, deliver, send_signal};
+use nix::sys::wait::waitpid;
+use rustix::fs::{FlockOperation, OFlags, fcntl_lock};
 
-use crate::{Child, check_alone, raw_contents};
+use crate::faults::signal;
+use crate::{Child, LAZY, builder, check_alone, check_alone_with, raw_contents, raw_open};
 
 /// Kills a process that holds a lock in one volume, while its `change` to `list` in another waits
 /// for the lease that a frozen node has on it. The next holder must not see that file change.
@@ -66,4 +70,51 @@ fn a_killed_holders_rename_in_another_volume_is_not_made_under_the_next_holder()
             fs::rename(top.join("new"), top.join("list")).unwrap();
         });
     });
+}
+
+/// A holder ends while its node is frozen for a moment. Once it has been reaped, the lock must be free.
+fn assert_lock_ends_with_holder(cluster: &Cluster, end: fn()) {
+    deliver(&cluster.mount(1).join("guard"), b"").unwrap();
+    let rival = raw_open(&cluster.mount(1).join("guard"), OFlags::RDWR);
+    let daemon = cluster.pid(2).unwrap();
+    let (mut hear, mut tell) = std::io::pipe().unwrap();
+    let holder = Child::fork(|| {
+        let guard = File::options().write(true).open(cluster.mount(2).join("guard")).unwrap();
+        assert_eq!(unsafe { libc::lockf(guard.as_raw_fd(), libc::F_LOCK, 0) }, 0);
+        signal(daemon, Signal::STOP);
+        tell.write_all(&[0]).unwrap();
+        end();
+    });
+    drop(tell);
+    hear.read_exact(&mut [0]).unwrap();
+    let (done, is_done) = std::sync::mpsc::channel();
+    let taken = std::thread::scope(|scope| {
+        scope.spawn(move || {
+            _ = is_done.recv_timeout(Duration::from_millis(1500));
+            signal(daemon, Signal::CONT);
+        });
+        waitpid(holder.0, None).unwrap();
+        let taken = fcntl_lock(&rival, FlockOperation::NonBlockingLockExclusive);
+        _ = done.send(());
+        taken
+    });
+    assert_eq!(taken, Ok(()), "the lock has outlived its holder");
+}
+
+#[test]
+fn a_lock_is_free_on_every_node_once_its_holder_has_exited() {
+    check_alone_with(LAZY, builder(), |cluster| {
+        assert_lock_ends_with_holder(cluster, || unsafe { libc::_exit(0) });
+        assert_lock_ends_with_holder(cluster, || unsafe { libc::exit(0) });
+    });
+}
+
+#[test]
+#[should_panic(expected = "the lock has outlived its holder")]
+fn known_bug_a_lock_is_free_on_every_node_once_its_holder_has_been_killed() {
+    check_alone_with(LAZY, builder(), |cluster| {
+        assert_lock_ends_with_holder(cluster, || _ = unsafe { libc::raise(libc::SIGKILL) });
+    });
+    // Only the outer run comes here, and only if the run under the library has failed as expected.
+    assert!(std::env::var_os(crate::MOUNTS).is_some(), "the lock has outlived its holder");
 }

@@ -66,6 +66,11 @@ impl LockedFiles {
         removed > 0 || self.overflowed.load(SeqCst)
     }
 
+    /// Whether the process may hold an `fcntl` lock on the file.
+    pub fn contains(&self, file: FileId, device: u64) -> bool {
+        self.places(file, device).next().is_some() || self.overflowed.load(SeqCst)
+    }
+
     /// Notes that the kernel is dropping the locks on the file of a real descriptor.
     pub fn note_real_close(&self, entry: &Entry, fd: BorrowedFd) {
         let number = entry.last_real().0.number();

@@ -71,6 +71,14 @@ pub fn upgrade_directories() {
     upgrade_those(LazyFile::is_directory);
 }
 
+/// Upgrades the files on which an exiting process holds `fcntl` locks. The kernel then releases those
+/// before anybody can see the exit, whereas the node closes a lazy file only after it. Unlocking here
+/// would be too early, since other threads and the C library's last flush may still write.
+pub fn before_exit() {
+    let Some(process) = Process::get() else { return };
+    upgrade_those(|lazy| process.locked.contains(lazy.file(), lazy.key().mount.device));
+}
+
 fn upgrade_those(is_wanted: impl Fn(&LazyFile) -> bool) {
     let Some(process) = Process::get().filter(|it| it.table.has_lazy_files()) else { return };
     for lazy in process.table.candidates().filter_map(lazy).filter(|lazy| is_wanted(lazy)) {

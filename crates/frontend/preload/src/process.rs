@@ -47,3 +47,27 @@ hook!(umask(mask: mode_t) -> c_int, |next| {
     calls::umask_changed(mask);
     old
 });
+
+/// Runs in `exit`, after the program's own handlers.
+#[used]
+#[unsafe(link_section = ".fini_array")]
+static ON_EXIT: extern "C" fn() = {
+    extern "C" fn on_exit() {
+        calls::before_exit();
+    }
+    on_exit
+};
+
+/// Does not look for the C library's function, which is unsafe in a signal handler or after `vfork`.
+#[unsafe(export_name = "_exit")]
+extern "C" fn end_process(status: c_int) -> ! {
+    calls::before_exit();
+    loop {
+        unsafe { libc::syscall(libc::SYS_exit_group, status) };
+    }
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn _Exit(status: c_int) -> ! {
+    end_process(status)
+}
