@@ -453,3 +453,8 @@ the refusal of the mapping and of the setting. The test of the library's refusal
 | --- | --- | --- |
 | The tests in `operating/keys.rs` that revoke with TLS to etcd | Where etcd has not been restarted with the list, they demand exit code 1 where they demanded 0. They demand the same words about the nodes, and all their other checks are the same. | The success was false. The revoked certificate could still write to etcd. |
 | `guides.sh` | `node forget` must fail in that way, and `keys revoke` must succeed after `update_etcd`. | The same. |
+
+## The test of changed hellos, with two protocol versions
+
+`no_changed_hello_passes_for_the_original` demanded that a change to any byte of a hello changes the verdict. With a second protocol version, the same peer may rightly
+name either. The test now demands that exactly those values of that one byte pass, and that every other change is refused or names another peer, as before.

@@ -169,7 +169,10 @@ mod tests {
             for flip in 1..=u8::MAX {
                 let mut changed = hello;
                 changed[at] ^= flip;
-                assert_ne!(me.check_hello(&changed), verdict);
+                // The same peer may be at any version that this build supports.
+                let is_valid =
+                    at == MAGIC.len() && Version::SUPPORTED.contains(&Version(changed[at]));
+                assert_eq!(me.check_hello(&changed) == verdict, is_valid);
             }
         }
     }
