@@ -14,8 +14,9 @@ The bare directory had mode 0, which does not stop root.
 The supervisor sets the directory's immutable flag before it mounts, so the flag also holds after a power cut. If the
 flag cannot be set, or the directory has contents, a node that stops leaves its disconnected mount there instead.
 
-Nobody can remove an immutable directory. So a node with `faults = true`, as those of `emberfs dev` are, sets the flag
-only as it stops, and only while its parent lives. `emberfs dev` clears the flag when it ends, and when it starts.
+Nobody can remove an immutable directory. So a node with `faults = true`, as those of `emberfs dev` are, never sets the
+flag. It leaves its disconnected mount, which `emberfs dev` clears away. Our first version set the flag there too as the
+node stopped, and scripts that had killed a cluster could then not delete it.
 
 Nothing protects a directory on which no node has ever been mounted. Nor does anything after a reboot, if the flag could
 not be set.
@@ -24,9 +25,10 @@ not be set.
 
 `root_cannot_deliver_below_the_mount_point_of_a_stopped_node` and
 `a_mount_point_that_a_power_cut_leaves_bare_accepts_nothing` fail at 3d6dfa5.
-`the_directory_of_a_development_cluster_can_be_removed_however_it_ends` guards the clean-up. The case M10 passes.
+`the_directory_of_a_development_cluster_can_be_removed_however_it_ends` guards the clean-up, and
+`a_real_node_unmounts_only_a_directory_that_it_has_sealed` the fallback. The case M10 passes.
 
 ## Cost
 
-Removing a mount point takes `chattr -i` first. So does removing the directory of a development cluster that was killed
-while one of its supervisors was stopped. A node that does not run as root leaves a disconnected mount when it stops.
+Removing a real node's mount point takes `chattr -i` first. A node that does not run as root, or has `faults = true`,
+leaves a disconnected mount when it stops.

@@ -18,12 +18,13 @@ use rustix::process::{Pid, getppid};
 use crate::{Config, mounts};
 
 /// The directory that a node's mount covers.
-pub(crate) struct Covered {
-    /// `None` if it has contents, since `mount` may then be a mistake.
-    dir: Option<File>,
-    /// The parent of a test cluster's node. Nobody can remove a sealed directory, so such a node
-    /// seals its own only as it stops, and only if `emberfs dev` is still there to undo that.
-    owner: Option<Pid>,
+pub(crate) enum Covered {
+    Sealed,
+    /// It has contents, so `mount` may be a mistake, or the disk or this user cannot set the flag.
+    Unsealed,
+    /// Nobody can remove a sealed directory, and a test cluster must be removable however it ends.
+    /// So its nodes never seal. This is the node's parent, which clears away its mounts.
+    Disposable(Option<Pid>),
 }
 
 impl Covered {
@@ -34,30 +35,35 @@ impl Covered {
             && emberfs_fuse::unmount(point).is_ok()
         {}
         deny_access(point);
-        let dir = is_bare_and_empty(point).then(|| File::open(point).ok()).flatten();
-        let owner = getppid().filter(|_| config.faults);
-        if let Some(dir) = &dir {
-            _ = set_immutable(dir, owner.is_none());
+        if config.faults {
+            Self::Disposable(getppid())
+        } else if is_bare_and_empty(point) && set_immutable(point, true).is_ok() {
+            Self::Sealed
+        } else {
+            Self::Unsealed
         }
-        Self { dir, owner }
     }
 
-    /// Seals the directory, and returns whether it may now be uncovered. It may not if the disk or
-    /// this user's rights do not allow the flag.
-    pub fn seal(&self) -> bool {
-        let is_abandoned = self.owner.is_some_and(|owner| getppid() != Some(owner));
-        is_abandoned || self.dir.as_ref().is_some_and(|dir| set_immutable(dir, true).is_ok())
+    /// Whether a node that stops may unmount, or must leave its disconnected mount.
+    pub fn may_be_uncovered(&self) -> bool {
+        match *self {
+            Self::Sealed => true,
+            Self::Unsealed => false,
+            // If the parent has gone, so has the cluster.
+            Self::Disposable(parent) => getppid() != parent,
+        }
     }
 }
 
 /// Lets a bare mount point be removed, as `chattr -i` does.
 pub fn unseal(point: &Path) {
     if is_bare(point) {
-        _ = File::open(point).and_then(|dir| set_immutable(&dir, false));
+        _ = set_immutable(point, false);
     }
 }
 
-fn set_immutable(dir: &File, is_immutable: bool) -> io::Result<()> {
+fn set_immutable(point: &Path, is_immutable: bool) -> io::Result<()> {
+    let dir = &File::open(point)?;
     let mut flags = ioctl_getflags(dir)?;
     if flags.contains(IFlags::IMMUTABLE) == is_immutable {
         return Ok(());
