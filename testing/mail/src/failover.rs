@@ -2,9 +2,10 @@
 //!
 //! Every node's Dovecot delivers to and reads from the same few inboxes, which is harder than any
 //! real site would make it. A message is sent only once, so it may be stored only once: if it was
-//! accepted it must be, and if not it may be.
+//! accepted it must be, and if not it may be. A UID that any fetch has shown must never name another
+//! message.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
@@ -17,6 +18,7 @@ use clap::ValueEnum;
 use emberfs_harness::{Direction, wait_for};
 
 use crate::logs::Warnings;
+use crate::protocol::Uid;
 use crate::{Dovecot, Format, Imap, Message, Sender, Site};
 
 const USERS: [&str; 4] = ["ada", "grace", "edsger", "barbara"];
@@ -63,6 +65,8 @@ struct Acceptance {
 struct Traffic {
     sent: AtomicU64,
     acceptances: Mutex<Vec<Acceptance>>,
+    /// The messages that each user's UIDs have been seen to name.
+    uids: Mutex<BTreeMap<(&'static str, Uid), BTreeSet<Message>>>,
     closed: AtomicBool,
 }
 
@@ -122,7 +126,7 @@ fn run_phases(
     let successor = wait_for("a takeover", primary)?;
     traffic.wait_for_more(messages, &[2, 3])?;
     let accepted = traffic.accepted();
-    audit(site, successor, &accepted)?;
+    audit(site, traffic, successor, &accepted)?;
     say(&format!(
         "Node {successor} has taken over, and has all {} so far by IMAP.",
         accepted.len()
@@ -140,10 +144,12 @@ fn run_phases(
 
 fn report(site: &Site, traffic: &Traffic) -> Result<Report> {
     let accepted = traffic.accepted();
-    let stored = audit(site, 1, &accepted)?;
+    let stored = audit(site, traffic, 1, &accepted)?;
     for node in [2, 3] {
-        ensure!(audit(site, node, &accepted)? == stored, "nodes 1 and {node} have different mail");
+        let found = audit(site, traffic, node, &accepted)?;
+        ensure!(found == stored, "nodes 1 and {node} have different mail");
     }
+    traffic.check_uids(stored.len())?;
     let warnings = Warnings(site.logged(Dovecot::warnings));
     warnings.check()?;
     // Only a delivery that was cut short leaves one. Any other would show a stale read of the map.
@@ -165,10 +171,16 @@ fn report(site: &Site, traffic: &Traffic) -> Result<Report> {
 }
 
 /// The messages on a node. Fails if one is damaged, misplaced, there twice, or missing.
-fn audit(site: &Site, node: u32, accepted: &BTreeSet<Message>) -> Result<BTreeSet<Message>> {
+fn audit(
+    site: &Site,
+    traffic: &Traffic,
+    node: u32,
+    accepted: &BTreeSet<Message>,
+) -> Result<BTreeSet<Message>> {
     let mut stored = BTreeSet::new();
     for user in USERS {
-        let messages = Imap::open(site.dovecot(node).imap, user).and_then(|mut it| it.messages());
+        let messages = Imap::open(site.dovecot(node).imap, user)
+            .and_then(|mut imap| imap.messages().inspect(|_| traffic.note_uids(user, &mut imap)));
         for message in
             messages.with_context(|| format!("cannot read {user}'s mail on node {node}"))?
         {
@@ -198,8 +210,27 @@ impl Traffic {
         );
     }
 
-    fn read(&self, dovecot: &Dovecot, user: &str) {
-        self.repeat(|| Imap::open(dovecot.imap, user), |imap| imap.read_newest().map(drop));
+    fn read(&self, dovecot: &Dovecot, user: &'static str) {
+        self.repeat(
+            || Imap::open(dovecot.imap, user),
+            |imap| imap.read_newest().map(|_| self.note_uids(user, imap)),
+        );
+    }
+
+    fn note_uids(&self, user: &'static str, imap: &mut Imap) {
+        let mut uids = self.uids.lock().expect("no client panics");
+        for (uid, message) in imap.take_uids() {
+            uids.entry((user, uid)).or_default().insert(message);
+        }
+    }
+
+    fn check_uids(&self, stored: usize) -> Result<()> {
+        let uids = self.uids.lock().expect("no client panics");
+        ensure!(uids.len() >= stored, "some messages were fetched without a UID");
+        for ((user, uid), messages) in uids.iter() {
+            ensure!(messages.len() == 1, "{user}'s {uid:?} has named each of {messages:?}");
+        }
+        Ok(())
     }
 
     /// Acts until the traffic stops, on a new connection after each error.

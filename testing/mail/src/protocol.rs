@@ -96,17 +96,36 @@ impl Response {
     }
 }
 
+/// What names one message of a folder for ever.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Uid {
+    validity: u32,
+    uid: u32,
+}
+
+fn number_after(line: &str, word: &str) -> Option<u32> {
+    line.split_once(word)?.1.split([' ', ']', ')']).next()?.parse().ok()
+}
+
 /// One user's IMAP session.
 pub struct Imap {
     connection: Connection,
     /// How many messages the server has last said that there are.
     exists: usize,
+    /// The selected folder's `UIDVALIDITY`.
+    validity: u32,
+    uids: Vec<(Uid, Message)>,
 }
 
 impl Imap {
     /// Logs in, and selects no folder.
     pub fn login(address: SocketAddr, user: &str) -> Result<Self> {
-        let mut imap = Self { connection: Connection::open(address)?, exists: 0 };
+        let mut imap = Self {
+            connection: Connection::open(address)?,
+            exists: 0,
+            validity: 0,
+            uids: Vec::new(),
+        };
         imap.connection.line()?;
         imap.command(&format!("LOGIN {user} {PASSWORD}"))?;
         Ok(imap)
@@ -127,7 +146,25 @@ impl Imap {
     /// Every message in the selected folder. It is an error if one is not intact.
     pub fn messages(&mut self) -> Result<Vec<Message>> {
         self.command("NOOP")?;
-        self.command("UID FETCH 1:* BODY.PEEK[]")?.messages()
+        let response = self.command("UID FETCH 1:* BODY.PEEK[]")?;
+        self.note_uids(&response);
+        response.messages()
+    }
+
+    /// Takes the UIDs of the messages in the answer to a `UID FETCH`.
+    fn note_uids(&mut self, response: &Response) {
+        let fetches = response.lines.iter().filter(|line| line.ends_with('}'));
+        for (line, body) in fetches.zip(&response.literals) {
+            if let (Some(uid), Ok(message)) = (number_after(line, "UID "), Message::recognize(body))
+            {
+                self.uids.push((Uid { validity: self.validity, uid }, message));
+            }
+        }
+    }
+
+    /// The messages that have been fetched since this was last called, each with its UID.
+    pub fn take_uids(&mut self) -> Vec<(Uid, Message)> {
+        std::mem::take(&mut self.uids)
     }
 
     /// Adds messages to the inbox, in one transaction.
@@ -142,7 +179,7 @@ impl Imap {
     /// Reads the newest message and flags it, which changes the index and in a Maildir renames it.
     pub fn read_newest(&mut self) -> Result<Response> {
         self.command("NOOP")?;
-        self.command("UID FETCH * BODY[]")
+        self.command("UID FETCH * BODY[]").inspect(|response| self.note_uids(response))
     }
 
     /// Begins to wait for new mail.
@@ -185,6 +222,7 @@ impl Imap {
         if let Some(count) = line.strip_prefix("* ").and_then(|it| it.strip_suffix(" EXISTS")) {
             self.exists = count.parse()?;
         }
+        self.validity = number_after(&line, "[UIDVALIDITY ").unwrap_or(self.validity);
         Ok(line)
     }
 }

@@ -114,6 +114,8 @@ pub(crate) enum InSession {
         round: u64,
         inodes: Vec<InodeId>,
     },
+    /// A call whose [`CallRequest::is_by_holder`] is set. Since version 2.
+    CallByHolder(CallRequest),
 }
 
 /// The leased writes of earlier epochs that are not known to be committed, and so must be replayed.
@@ -154,6 +156,10 @@ pub(crate) struct CallRequest {
     pub has_callback: bool,
     /// The request has been sent before.
     pub repeated: bool,
+    /// The call makes a lock file whose maker its node will fence, or is that maker's removal of it.
+    /// Between nodes, [`InSession::CallByHolder`] says this.
+    #[serde(skip)]
+    pub is_by_holder: bool,
 }
 
 /// How the primary detects a duplicate of a request, so that the call is applied once (R6).

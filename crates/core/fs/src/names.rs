@@ -217,9 +217,8 @@ impl<A: SharedArea> Transaction<'_, A> {
         parent.links = links;
         parent.size += 1;
         let child = self.change(file);
-        if file.is_directory() {
-            child.parent = dir.id;
-        }
+        // A lock file's holder goes with the name that it made, and not with any later one.
+        child.parent = if file.is_directory() { dir.id } else { InodeId::default() };
         let entry = Entry { inode: file.id, kind: file.inode.kind };
         self.push(Change::PutEntry { dir: dir.id, name: name.clone(), entry });
         Ok(())

@@ -61,7 +61,7 @@ pub struct Inode {
     pub mtime: Timestamp,
     /// When anything last changed.
     pub ctime: Timestamp,
-    /// A directory's `..`.
+    /// A directory's `..`. For a regular file, see [`Self::lock_holder`].
     pub parent: InodeId,
     /// The session that last changed the file. A write made under a lease is good only while this
     /// still names the holder, which is how it can be replayed safely after a takeover.
@@ -100,6 +100,17 @@ impl Inode {
     /// The type and the permission bits together, as `stat` shows them.
     pub const fn st_mode(&self) -> u32 {
         self.kind.mode_bits() | self.mode as u32
+    }
+
+    /// The session in which a regular file was given its latest name, if that was the name of a lock
+    /// file. It is recorded since version 2.
+    pub fn lock_holder(&self) -> Option<SessionId> {
+        (self.kind == Kind::File && self.parent.0 != 0).then_some(SessionId(self.parent.0))
+    }
+
+    /// Sets a regular file's [`Self::lock_holder`].
+    pub const fn set_lock_holder(&mut self, session: SessionId) {
+        self.parent = InodeId(session.0);
     }
 
     /// The volume that covers this directory, or that it is the top of and that is being removed.

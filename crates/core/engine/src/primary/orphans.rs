@@ -8,6 +8,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use emberfs_lease::Access;
 use emberfs_types::{InodeId, Instant, Journal, SessionId, SharedArea};
 
 use super::{Env, Primary};
@@ -103,6 +104,14 @@ impl Primary {
             };
             let batch: Vec<_> =
                 self.fs.orphans_from(self.reaper.next).filter(is_eligible).take(BATCH).collect();
+            // The return of a lease can be lost, and only a recall makes up for that.
+            let is_passed = |inode: &InodeId| batch.get(BATCH - 1).is_none_or(|last| inode < last);
+            for inode in self.fs.orphans_from(self.reaper.next).take_while(is_passed) {
+                if self.leases.is_leased(inode) {
+                    self.leases.clear(shared.now, inode, SessionId::default(), Access::Change);
+                }
+            }
+            self.send_recalls(shared);
             self.reaper.next = batch.get(BATCH - 1).map_or(InodeId(0), |last| last.next());
             if batch.is_empty() {
                 return;

@@ -201,6 +201,10 @@ impl Primary {
             InSession::Call(request) => {
                 self.accept(Job { node, session: id, request, arrived: now }, env);
             }
+            InSession::CallByHolder(request) => {
+                let request = CallRequest { is_by_holder: true, ..request };
+                self.accept(Job { node, session: id, request, arrived: now }, env);
+            }
             InSession::Close => session.refused = true,
             InSession::DropCallbacks(at, inodes) => {
                 for inode in inodes {

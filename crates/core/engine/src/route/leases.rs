@@ -85,6 +85,7 @@ impl Route {
             allow_unstable: false,
             returned: true,
             repeated: false,
+            is_by_holder: false,
             has_callback: self.has_callback(call.file.inode),
         };
 

@@ -3,9 +3,12 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use emberfs_types::{Answer, Create, Errno, FileId, Handle, Kind, Name, NodeId, Op};
+use emberfs_types::{
+    Answer, Create, Errno, FileId, Handle, Kind, Name, NodeId, Op, Reply, SetAttr, SetTime,
+    Timestamp, Version,
+};
 
-use crate::rig::{A, B, D, Open, Rig};
+use crate::rig::{A, B, C, D, Open, Rig};
 
 const LOCK: &str = "dovecot-uidlist.lock";
 const SHORT: Duration = Duration::from_millis(200);
@@ -100,4 +103,112 @@ fn a_holder_that_exits_does_not_take_away_the_lock_file_that_has_overridden_its_
     rig.exit(holder);
     rig.run(SHORT);
     look_up(&mut rig, rival, LOCK).expect("its holder is well");
+}
+
+fn process(node: NodeId, pid: u32) -> Open {
+    Open { node, pid, file: FileId::ROOT, handle: Handle(pid.into()) }
+}
+
+/// Cuts a node off until its session has ended, and lets it back.
+fn lose_session(rig: &mut Rig, node: NodeId) {
+    rig.lose(move |from, to, _| from == node || to == node);
+    rig.run(LONG);
+    rig.heal();
+    rig.run(LONG);
+}
+
+fn mtime(rig: &mut Rig, text: &str) -> Timestamp {
+    let Ok(Reply::Found(_, file)) = look_up(rig, process(B, 900), text) else { panic!("no file") };
+    file.mtime
+}
+
+#[test]
+fn the_guarded_file_gets_a_new_time_whenever_anyone_but_the_holder_removes_its_lock_file() {
+    const GUARDED: &str = "dovecot-uidlist";
+    type Ending = fn(&mut Rig, Open);
+    let endings: [(&str, Ending); 5] = [
+        ("unlock", |rig, holder| drop(rig.call(holder, remove(LOCK)).unwrap())),
+        ("exit", |rig, holder| rig.exit(holder)),
+        ("cut", |rig, holder| lose_session(rig, holder.node)),
+        ("rival", |rig, _| drop(rig.call(process(B, 999), remove(LOCK)).unwrap())),
+        ("neighbour", |rig, it| drop(rig.call(process(it.node, 999), remove(LOCK)).unwrap())),
+    ];
+    for (version, node) in
+        [Version::OLDEST, Version::V2].into_iter().flat_map(|it| [(it, A), (it, D)])
+    {
+        for (ending, end) in endings {
+            let mut rig = Rig::new();
+            rig.set_version(version);
+            make(&mut rig, node, GUARDED, 1000);
+            let holder = make(&mut rig, node, LOCK, 1001);
+            let before = mtime(&mut rig, GUARDED);
+            end(&mut rig, holder);
+            rig.run(SHORT);
+            assert_eq!(look_up(&mut rig, process(B, 998), LOCK), Err(Errno::ENOENT));
+            let cannot_tell = (version, node, ending) == (Version::OLDEST, D, "neighbour");
+            let is_touched = mtime(&mut rig, GUARDED) != before;
+            assert_eq!(is_touched, ending != "unlock" && !cannot_tell, "{ending} {node} {version}");
+        }
+    }
+}
+
+#[test]
+fn a_lock_file_stays_with_its_holder_whoever_else_changes_it() {
+    let touch = Op::SetAttr(SetAttr { mtime: Some(SetTime::Now), ..SetAttr::default() });
+    for is_linked in [false, true] {
+        let mut rig = Rig::new();
+        let (holder, rival) = (process(D, 1000), process(B, 999));
+        let first = if is_linked { "temp" } else { LOCK };
+        let Ok(Reply::Found(file, _)) = rig.call(holder, create(first)) else { panic!("no file") };
+        if is_linked {
+            rig.call(holder, Op::Link { name: name(LOCK), target: file.inode }).unwrap();
+        }
+        rig.call(Open { file, ..process(C, 998) }, touch.clone()).unwrap();
+        lose_session(&mut rig, C);
+        look_up(&mut rig, rival, LOCK).expect("its holder is well");
+
+        rig.call(Open { file, ..rival }, touch.clone()).unwrap();
+        lose_session(&mut rig, D);
+        assert_eq!(look_up(&mut rig, rival, LOCK), Err(Errno::ENOENT));
+    }
+}
+
+#[test]
+fn a_lock_file_is_not_taken_from_a_holder_whose_node_does_not_list_it() {
+    // The rig's node C does not list this name.
+    const UNLISTED: &str = "dovecot.index.log.newlock";
+    let mut rig = Rig::new();
+    make(&mut rig, C, UNLISTED, 1000);
+    lose_session(&mut rig, C);
+    look_up(&mut rig, process(B, 999), UNLISTED).expect("its holder has not been fenced");
+}
+
+#[test]
+fn a_late_reply_to_the_last_holder_does_not_unfence_the_next_holder_of_a_lock_file() {
+    let mut rig = Rig::new();
+    let (first, second) = (process(D, 1000), process(D, 1001));
+    rig.call(first, create(LOCK)).unwrap();
+    rig.lose(|_, to, message| to == D && message.contains("answer: Ok(Done)"));
+    let removal = rig.begin(first, remove(LOCK));
+    rig.call(second, create(LOCK)).unwrap();
+    rig.heal();
+    rig.finish(removal).unwrap();
+    lose_session(&mut rig, D);
+    assert_eq!(look_up(&mut rig, process(B, 999), LOCK), Err(Errno::ENOENT));
+    assert_eq!(rig.call(second, create("guarded")).map(drop), Err(Errno::EIO));
+}
+
+#[test]
+fn a_lock_file_goes_even_if_its_holder_exits_while_no_primary_answers() {
+    let mut rig = Rig::new();
+    let holder = process(D, 1000);
+    rig.call(holder, create(LOCK)).unwrap();
+    // No two copies can talk, so the primary has no lease, but D keeps its session.
+    rig.lose(|from, to, _| ![(A, D), (D, A)].contains(&(from, to)));
+    rig.run(Duration::from_secs(3));
+    assert_eq!(rig.call(process(D, 1002), Op::GetAttr), Err(Errno::EIO));
+    rig.exit(holder);
+    rig.lose(|from, to, _| from != A && to != A);
+    rig.run(LONG);
+    assert_eq!(look_up(&mut rig, process(B, 999), LOCK), Err(Errno::ENOENT));
 }
