@@ -2,9 +2,12 @@
 
 use std::time::Duration;
 
-use emberfs_types::{Errno, FileId, Handle, Name, NodeId, Op, RenameMode, Reply, SetAttr, SetTime};
+use emberfs_types::{
+    Errno, FileId, Handle, Lock, LockMode, LockOwner, Name, NodeId, Op, PageCacheRole, RenameMode,
+    Reply, SetAttr, SetTime,
+};
 
-use crate::rig::{A, B, Open, Rig, create, write};
+use crate::rig::{A, B, D, Open, Rig, create, write};
 
 const READ: Op = Op::Read { offset: 0, len: 100 };
 const SHORT: Duration = Duration::from_millis(100);
@@ -126,4 +129,45 @@ fn an_fsync_by_a_child_fails_if_the_file_that_it_inherited_was_never_made() {
     let child = Open { pid: 999, ..rig.create(A) };
     rejoin(&mut rig);
     assert_eq!(rig.call(child, Op::Sync), Err(Errno::EIO));
+}
+
+fn lock(owner: LockOwner, mode: LockMode) -> Op {
+    Op::Lock { lock: Lock { owner, mode, start: 0, end: Lock::END, pid: 0 }, wait: false }
+}
+
+#[test]
+fn a_reader_that_has_lost_its_lock_is_told_by_its_next_call_and_again_by_its_next_change() {
+    for node in [A, D] {
+        let mut rig = Rig::new();
+        let (reader, mail) = (rig.create(node), rig.create(B));
+        rig.call(reader, lock(LockOwner::Range(1), LockMode::Shared)).unwrap();
+        rig.run(SHORT);
+        isolate(&mut rig, node);
+        rejoin(&mut rig);
+
+        let opener = Open { file: mail.file, handle: Handle(2000), ..reader };
+        assert_eq!(rig.call(opener, Op::Open { access: 6 }), Err(Errno::EIO));
+        let opener = Open { handle: Handle(2001), ..opener };
+        rig.call(opener, Op::Open { access: 6 }).expect("it has been told");
+        rig.call(opener, READ).unwrap();
+        assert_eq!(rig.call(opener, write("x")), Err(Errno::EIO), "it may have ignored that");
+    }
+}
+
+#[test]
+fn a_process_that_looks_for_the_file_that_it_has_lost_gets_eio_and_not_enoent() {
+    // The kernel hides the failure of a lookup that revalidates a name, and makes it again.
+    for (role, failures) in [(PageCacheRole::Bypassed, 1), (PageCacheRole::Uncached, 2)] {
+        let mut rig = Rig::new();
+        rig.create(A);
+        rig.run(SHORT);
+        isolate(&mut rig, A);
+        rig.call(process(A, 1000), create("made")).unwrap();
+        rejoin(&mut rig);
+        let maker = Open { handle: Handle(2000), ..process(A, 1000) };
+        for _ in 0..failures {
+            assert_eq!(rig.call_as(role, maker, Op::Lookup(name("made"))), Err(Errno::EIO));
+        }
+        assert_eq!(rig.call_as(role, maker, Op::Lookup(name("made"))), Err(Errno::ENOENT));
+    }
 }
