@@ -1,7 +1,8 @@
 //! A node holds a file's lease or lock, and then cannot be reached.
 
 use std::fs;
-use std::io::Write;
+use std::io::{BufRead, BufReader, Write};
+use std::process::{Command, Stdio};
 
 use emberfs_harness::{Direction, wait_for};
 
@@ -80,4 +81,35 @@ fn a_leased_write_that_others_have_missed_does_not_appear_after_a_takeover() {
     assert_eq!(holder.sync_all().is_ok(), settled.ends_with("late"));
     cluster.start(1).unwrap();
     assert_everywhere(&cluster, &settled);
+}
+
+#[test]
+fn a_lost_flock_fences_those_who_inherited_it_and_not_those_who_opened_the_file_themselves() {
+    const UPDATE: &str =
+        "echo ready; read _; true >shell || echo fenced; touch child || echo fenced";
+    let cluster = cluster(3);
+    let start = |name: &str, script: &str| {
+        let dir = cluster.mount(2).join(name);
+        fs::create_dir(&dir).unwrap();
+        let mut shell = Command::new("bash");
+        shell.args(["-c", script, UPDATE]).current_dir(dir);
+        let mut child = shell.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+        let mut lines = BufReader::new(child.stdout.take().unwrap()).lines().map(Result::unwrap);
+        assert_eq!(lines.next().unwrap(), "ready");
+        move || {
+            drop(child.stdin.take());
+            let fenced = lines.count();
+            child.wait().unwrap();
+            fenced
+        }
+    };
+    let taker_has_exited = start("a", r#"exec 9>lock; flock 9; eval "$0""#);
+    let taker_waits = start("b", r#"exec flock lock bash -c "$0""#);
+    let bystander = start("c", r#"exec 9<../b/lock; eval "$0""#);
+    cluster.kill(2).unwrap();
+    cluster.start(2).unwrap();
+    cluster.wait_until_healthy().unwrap();
+    wait_for("the mount", || fs::metadata(cluster.mount(2).join("inbox")).ok()).unwrap();
+
+    assert_eq!([bystander(), taker_has_exited(), taker_waits()], [0, 2, 2]);
 }

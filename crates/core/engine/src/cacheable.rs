@@ -52,7 +52,9 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Source for Engine<J, S, L> {
             self.namespace.may_search(caller, dir).then_some(())?;
             return Some((Some((target, Kind::Directory)), self.map_validity()?));
         }
-        if self.writers.refuses_reads(caller.process, dir.volume) {
+        if self.writers.refuses_reads(caller.process, dir.volume)
+            || self.writers.may_be_heir(caller.process, dir.volume)
+        {
             return None;
         }
         let (answer, validity) = if self.serves(dir) {

@@ -166,6 +166,11 @@ impl Server {
         self.by_process.contains_key(&process)
     }
 
+    /// Whether an open file is a lazy one of this process, which no other can share.
+    pub fn has_lazy(&self, process: ProcessId, handle: Handle) -> bool {
+        self.open_files.has_lazy(process, handle)
+    }
+
     fn newest_channel(&mut self, process: ProcessId) -> Option<&mut Channel> {
         self.channels.get_mut(self.by_process.get(&process)?.last()?)
     }

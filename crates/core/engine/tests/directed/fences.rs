@@ -171,3 +171,22 @@ fn a_process_that_looks_for_the_file_that_it_has_lost_gets_eio_and_not_enoent() 
         assert_eq!(rig.call_as(role, maker, Op::Lookup(name("made"))), Err(Errno::ENOENT));
     }
 }
+
+#[test]
+fn whoever_has_inherited_a_lost_lock_is_fenced_even_if_forked_after_the_loss() {
+    for node in [A, D] {
+        let mut rig = Rig::new();
+        let taker = rig.create(node);
+        rig.call(taker, lock(LockOwner::Flock(taker.handle), LockMode::Exclusive)).unwrap();
+        rig.exit(taker);
+        rig.run(SHORT);
+        isolate(&mut rig, node);
+        rejoin(&mut rig);
+
+        rig.inherited = [1000, 1002].map(|pid| (pid, taker.handle)).into();
+        assert_eq!(rig.call(process(node, 1000), create("a")), Err(Errno::EIO));
+        rig.call(process(node, 1001), create("b")).expect("it has inherited nothing");
+        assert_eq!(rig.call(process(node, 1002), Op::GetAttr), Err(Errno::EIO));
+        rig.call(process(node, 1000), create("a")).expect("it has been told");
+    }
+}

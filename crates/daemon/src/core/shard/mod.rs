@@ -12,6 +12,7 @@
 //! Each source of input is limited per turn, so a flood from one source cannot starve the others.
 
 mod calls;
+mod inspector;
 mod volume_admin;
 
 use std::mem::MaybeUninit;
@@ -39,6 +40,7 @@ use super::wire::{Control, Wire};
 use super::{Common, Engine};
 use crate::activity::Activity;
 use crate::{Config, ConfigError, Error};
+use inspector::Inspector;
 use volume_admin::VolumeAdmin;
 
 /// What a shard's epoll set reports. The network has all tokens from [`token::NET`] up.
@@ -91,6 +93,7 @@ pub struct Shard {
     library: Server,
     handles: Handles,
     volume_admin: VolumeAdmin,
+    inspector: Inspector,
     activity: Activity,
 
     /// What has been gathered and not yet handed in.
@@ -169,6 +172,7 @@ impl Shard {
             library,
             handles: common.mount.handles(),
             volume_admin: VolumeAdmin::default(),
+            inspector: Inspector::new(config.mount.clone()),
             activity: Activity::default(),
             inputs,
             messages: Vec::new(),
@@ -367,6 +371,7 @@ impl Shard {
                     Output::Forward(id, call, role) => was_called |= self.forward(id, *call, role),
                     Output::Invalidation(invalidation) => self.invalidate(invalidation, poller),
                     Output::Drain(drain) => self.drain(drain),
+                    Output::Inspect(inspection) => self.inspect(inspection)?,
                     Output::LockPassed => poller.note_handoff(self.now),
                     Output::Send(to, message) => self.send(to, message),
                     Output::Store(job) => self.jobs.push(job),

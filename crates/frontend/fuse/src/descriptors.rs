@@ -1,0 +1,79 @@
+//! Finds out whether a process has inherited an open file, which the kernel never tells the daemon.
+//!
+//! Nothing here makes a request to the mount. But it can wait for a process that is in `execve`, which
+//! may be waiting for the mount, so no engine thread may call it.
+
+use std::path::Path;
+use std::{fs, io};
+
+use emberfs_types::FileId;
+use rustix::fs::{AtFlags, CWD, Statx, StatxFlags, statx};
+
+use crate::sys;
+
+/// A process's descriptors for the files of one mount.
+#[derive(Debug)]
+pub struct Descriptors {
+    pid: u32,
+    /// `None` if they cannot be seen.
+    open: Option<Vec<(u32, FileId)>>,
+}
+
+impl Descriptors {
+    /// Reads the descriptors that a process has now.
+    pub fn of(pid: u32, mount: &Path) -> Self {
+        let open = match list(pid, mount) {
+            Err(error) if pid != 0 && error.kind() == io::ErrorKind::NotFound => Some(Vec::new()),
+            listed => listed.ok(),
+        };
+        Self { pid, open }
+    }
+
+    fn on(&self, file: FileId) -> impl Iterator<Item = (u32, u32)> {
+        self.open.iter().flatten().filter(move |it| it.1 == file).map(|&(fd, _)| (self.pid, fd))
+    }
+
+    /// Whether the process may share an open file through which `taker`, unless it has exited, once
+    /// locked `file`. If the taker no longer has the file open, any descriptor for it may be that one.
+    pub fn may_share(&self, file: FileId, taker: Option<&Self>) -> bool {
+        let takers: Vec<_> = taker.iter().flat_map(|taker| taker.on(file)).collect();
+        if self.open.is_none() {
+            return taker.is_none_or(|taker| taker.open.is_some() && takers.is_empty());
+        }
+        self.on(file).any(|own| {
+            takers.is_empty()
+                || takers.iter().any(|&other| sys::is_same_open_file(own, other).unwrap_or(true))
+        })
+    }
+}
+
+fn list(pid: u32, mount: &Path) -> io::Result<Vec<(u32, FileId)>> {
+    let cached = |path: &Path, flags| {
+        statx(CWD, path, flags | AtFlags::STATX_DONT_SYNC, StatxFlags::INO | StatxFlags::MODE)
+    };
+    let device = |stat: &Statx| (stat.stx_dev_major, stat.stx_dev_minor);
+    let ours = device(&cached(mount, AtFlags::empty()).map_err(io::Error::other)?);
+    let mut open = Vec::new();
+    for entry in fs::read_dir(format!("/proc/{pid}/fd"))? {
+        let entry = entry?;
+        let Some(fd) = entry.file_name().to_str().and_then(|it| it.parse().ok()) else { continue };
+        match cached(&entry.path(), AtFlags::empty()) {
+            // The link of an `O_PATH` descriptor, which can have no lock, gives no access.
+            Ok(file) if device(&file) == ours => {
+                let link = cached(&entry.path(), AtFlags::SYMLINK_NOFOLLOW);
+                let has_access = link.is_ok_and(|link| link.stx_mode & 0o600 != 0);
+                open.extend(has_access.then_some((fd, FileId::from_number(file.stx_ino))));
+            }
+            // Another user's FUSE mount refuses `statx` too, but then the link itself can be read.
+            Err(rustix::io::Errno::ACCESS) => {
+                if let Err(error) = fs::read_link(entry.path())
+                    && error.kind() == io::ErrorKind::PermissionDenied
+                {
+                    return Err(error);
+                }
+            }
+            _ => {}
+        }
+    }
+    Ok(open)
+}

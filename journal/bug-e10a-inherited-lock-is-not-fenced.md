@@ -1,0 +1,34 @@
+# E10a. A process that had inherited a `flock` lost it without being fenced
+
+## How it showed
+
+In the shell's `( flock 9; ... ) 9>lock`, the node was cut off for 5 s and another machine took the lock. The old
+holder's write and `fsync` then succeeded.
+
+## Cause
+
+A lost lock fenced only the process that took it, which here had exited, and the lock's own descriptor, which the others
+never use.
+
+## Fix
+
+For as long as an open file that has lost a lock stays open, each process's first call on that volume waits until the
+daemon has looked at its descriptors in `/proc` (`engine/src/writers/heirs.rs`, `fuse/src/descriptors.rs`). A process
+that shares the open file is fenced. One search at the time of the loss would have missed the commands that the shell
+forks later.
+
+`kcmp` tells the taker's open file from other opens of the same file. If the taker has exited or closed it, every
+process that has the file open is fenced.
+
+## Test
+
+`whoever_has_inherited_a_lost_lock_is_fenced_even_if_forked_after_the_loss` in the engine's `directed/fences.rs`, and on
+real nodes `a_lost_flock_fences_those_who_inherited_it_and_not_those_who_opened_the_file_themselves` in
+`promises/leases.rs`. The review's case now passes.
+
+## Cost
+
+While such a file is open, a process's first call on the volume takes one reading of `/proc/PID/fd` longer. If the taker
+is gone, a process that opened the file for itself is fenced needlessly, and so is one whose descriptors the daemon may
+not see. While the taker lives, the latter kind is not fenced. A command that was started with the descriptor closed, as
+by `flock -o`, shares no lock and is not fenced. The taker is kept in a new entry of the recovery table, at version 2.
