@@ -79,6 +79,13 @@ pub(crate) enum Request {
     /// Looks for the primary. Like any request, it is answered by a node that knows of a later
     /// epoch.
     Search,
+    /// As [`Self::Open`], by a node that has lost leased writes with the session that it replaces.
+    /// Since version 2.
+    OpenAfterLoss {
+        attempt: Attempt,
+        replaces: SessionId,
+        sent: Instant,
+    },
 }
 
 /// A request within a session.

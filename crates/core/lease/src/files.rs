@@ -91,6 +91,11 @@ impl LeaseTable {
         !self.written.is_empty()
     }
 
+    /// The files whose write lease a session holds.
+    pub fn written_by(&self, session: SessionId) -> impl Iterator<Item = InodeId> {
+        self.written.iter().copied().filter(move |inode| self.leases[inode].contains_key(&session))
+    }
+
     /// Whether a recall is waiting for its holder.
     pub fn is_recalling(&self) -> bool {
         !self.recalled.is_empty()

@@ -152,6 +152,13 @@ impl Primary {
                 self.open(node, attempt, replaces, env);
                 return self.report_opening(node, sent, env);
             }
+            Request::OpenAfterLoss { attempt, replaces, sent } => {
+                if self.sessions.get(&node).is_some_and(|session| session.id == replaces) {
+                    self.lose_write_leases(node, replaces, now);
+                }
+                self.open(node, attempt, Some(replaces), env);
+                return self.report_opening(node, sent, env);
+            }
             Request::In(id, request) => (id, request),
             Request::Search => return,
         };
@@ -384,12 +391,13 @@ impl Primary {
         let mut expired = Vec::new();
         for (&node, session) in &self.sessions {
             if session.expires <= env.shared.now {
-                expired.push(node);
+                expired.push((node, session.id));
             } else {
                 env.shared.wake_at(session.expires);
             }
         }
-        for node in expired {
+        for (node, id) in expired {
+            self.lose_write_leases(node, id, env.shared.now);
             if !self.end_session(node, env) {
                 env.shared.wake_soon();
             }

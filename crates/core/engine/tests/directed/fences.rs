@@ -190,3 +190,64 @@ fn whoever_has_inherited_a_lost_lock_is_fenced_even_if_forked_after_the_loss() {
         rig.call(process(node, 1000), create("a")).expect("it has been told");
     }
 }
+
+/// A writer on `D` that has earned the write lease, and another process with its file open on `B`.
+fn lease_holder(rig: &mut Rig) -> (Open, Open) {
+    let writer = rig.create(D);
+    let syncer = rig.open(B, writer.file);
+    rig.run(LONG);
+    for _ in 0..4 {
+        rig.call(writer, write("old")).unwrap();
+        rig.run(SHORT);
+    }
+    assert!(rig.status(D).counters.leased_writes > 0);
+    (writer, syncer)
+}
+
+#[test]
+fn an_fsync_on_another_node_fails_if_a_leased_write_is_lost_with_its_holder() {
+    for has_waited in [true, false] {
+        let mut rig = Rig::new();
+        let (writer, syncer) = lease_holder(&mut rig);
+        isolate(&mut rig, D);
+        rig.call(writer, write("new")).unwrap();
+        if !has_waited {
+            rig.run(LONG);
+        }
+        // The first reply is lost, too.
+        let is_first = std::cell::Cell::new(true);
+        rig.lose(move |from, to, message| {
+            from == D || to == D || (message.contains("answer: Err") && is_first.take())
+        });
+        assert_eq!(rig.call(syncer, Op::Sync), Err(Errno::EIO));
+        assert_eq!(rig.call(syncer, READ), Ok(Reply::Data("old".into())));
+        rig.call(syncer, Op::Sync).expect("the loss has been reported");
+    }
+}
+
+#[test]
+fn an_fsync_on_another_node_fails_if_the_holder_gives_up_its_session_and_a_leased_write() {
+    let mut rig = Rig::new();
+    let (writer, syncer) = lease_holder(&mut rig);
+    let other = Open { file: FileId::ROOT, ..rig.open(D, writer.file) };
+    rig.lose(|from, _, message| from == D && message.contains("Call("));
+    rig.call(writer, write("new")).unwrap();
+    assert_eq!(rig.call(other, create("late")), Err(Errno::EIO), "this ends the session");
+    rig.heal();
+    rig.run(SHORT);
+    assert_eq!(rig.call(syncer, Op::Sync), Err(Errno::EIO));
+}
+
+#[test]
+#[should_panic(expected = "the fsync has succeeded over a lost write")]
+fn known_bug_an_fsync_on_another_node_misses_a_write_that_is_lost_with_the_primary() {
+    let mut rig = Rig::new();
+    let writer = rig.create(A);
+    let syncer = rig.open(B, writer.file);
+    rig.run(LONG);
+    isolate(&mut rig, A);
+    rig.call(writer, write("lost")).unwrap();
+    let answer = rig.call(syncer, Op::Sync);
+    assert_eq!(rig.call(syncer, READ), Ok(Reply::Data("".into())));
+    assert!(answer.is_err(), "the fsync has succeeded over a lost write");
+}
