@@ -17,7 +17,7 @@ use super::Common;
 use super::coordinator::Notice;
 use super::mount::{self, token};
 use super::shard::Input;
-use super::shard::Shard;
+use super::shard::{NodeSync, Shard};
 use crate::Error;
 
 const STORE_EVENTS: u64 = token::OTHER;
@@ -61,6 +61,7 @@ impl Dispatcher {
                 None => {}
                 Some(Request::Call(id, call)) => self.post_call(id, call),
                 Some(Request::Interrupt(id)) => mailboxes.broadcast(|| Input::Interrupt(id)),
+                Some(Request::Sync(id, process)) => NodeSync::begin(id, process, mailboxes),
                 Some(Request::StatFs(id, volume)) => {
                     let emberfs_rocks::Space { total, available, .. } = store.space();
                     let (disk, common) = (Space { total, available }, self.common.clone());

@@ -40,6 +40,7 @@ mod process;
 mod settings;
 mod shard_hints;
 mod streams;
+mod syncing;
 mod sys;
 mod table;
 mod upgrade;
@@ -71,6 +72,7 @@ pub mod calls {
         use_real_descriptors,
     };
     pub use crate::streams::{stream_closing, stream_opened};
+    pub use crate::syncing::{sync_mount, sync_mounts};
     pub use crate::upgrade::{
         before_exit, before_thread, before_vfork, has_lazy_files, placeholders_end, upgrade,
         upgrade_all, upgrade_directories, upgrade_path,

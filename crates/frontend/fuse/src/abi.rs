@@ -58,6 +58,7 @@ pub mod opcode {
     pub const FALLOCATE: u32 = 43;
     pub const RENAME2: u32 = 45;
     pub const LSEEK: u32 = 46;
+    pub const SYNCFS: u32 = 50;
     pub const TMPFILE: u32 = 51;
 }
 
@@ -71,6 +72,8 @@ pub mod feature {
     pub const MAX_PAGES: u64 = 1 << 22;
     pub const HANDLE_KILLPRIV_V2: u64 = 1 << 28;
     pub const INIT_EXT: u64 = 1 << 30;
+    /// Offered to root's mounts, since protocol 7.47.
+    pub const HAS_SYNCFS: u64 = 1 << 44;
 }
 
 /// Which fields of a [`SetAttrIn`] count.

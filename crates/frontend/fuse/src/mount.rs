@@ -25,6 +25,7 @@ const FEATURES: u64 = feature::POSIX_LOCKS
     | feature::MAX_PAGES
     | feature::PARALLEL_DIROPS
     | feature::HANDLE_KILLPRIV_V2
+    | feature::HAS_SYNCFS
     // This concerns the pages behind mappings, which are all that the kernel caches. They are not
     // read in the background, so that killing their reader unlocks them for the invalidator.
     | feature::AUTO_INVAL_DATA;

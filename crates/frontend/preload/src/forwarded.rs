@@ -43,7 +43,7 @@ fn everything(_: &Arguments) {
 
 forward!(try descriptor::<0>;
     dprintf vdprintf __dprintf_chk __vdprintf_chk fstatfs fstatfs64 fstatvfs fstatvfs64
-    fgetxattr fsetxattr flistxattr fremovexattr syncfs sync_file_range readahead getdirentries
+    fgetxattr fsetxattr flistxattr fremovexattr sync_file_range readahead getdirentries
     getdirentries64);
 // These fail on a file in any case, but programs tell files from sockets and terminals by the error.
 forward!(try descriptor::<0>; send recv getsockopt getsockname getpeername tcgetattr);

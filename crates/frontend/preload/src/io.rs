@@ -104,6 +104,16 @@ hook!(pwritev2 | pwritev64v2(fd: c_int, vector: *const iovec, len: c_int, offset
     |next| count(|| write_pieces(fd, vector, len, optional(offset), flags), next));
 
 hook!(fsync | fdatasync(fd: c_int) -> c_int, needs [fd], |next| status(|| calls::sync(descriptor(fd)?), next));
+hook!(syncfs(fd: c_int) -> c_int, needs [fd], |next| match next() {
+    0 => status(|| Some(calls::sync_mount(descriptor(fd)?)), || 0),
+    failed => failed,
+});
+// It returns nothing, so the caller ignores the result.
+hook!(sync() -> c_int, |next| {
+    next();
+    calls::sync_mounts();
+    0
+});
 hook!(ftruncate | ftruncate64(fd: c_int, size: off_t) -> c_int, needs [fd],
     |next| status(|| calls::truncate(descriptor(fd)?, size.try_into().ok()?), next));
 

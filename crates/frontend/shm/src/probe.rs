@@ -5,6 +5,7 @@
 //! the node recognises. The names appear in no listing, and the ranges are never locked. A probe is
 //! accepted only from the process that owns the channel or the open file that it names.
 
+use std::ffi::CStr;
 use std::io::Write;
 
 use emberfs_types::FileId;
@@ -92,6 +93,27 @@ impl LockProbe {
     pub fn from_range(start: u64, end: u64) -> Option<Self> {
         let channel = u32::try_from(start.checked_sub(RANGE)?).ok()?;
         Some(Self { channel, number: end.checked_sub(start)?.try_into().ok()? })
+    }
+}
+
+/// A reserved extended attribute, which stands for a call that the kernel does not pass on. Reading it
+/// from any file waits until every change that has returned on this machine is committed. That gives
+/// `ENODATA` if they are, and `EIO` if not. Anyone may read it, and release 0.2 gives `EOPNOTSUPP`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum SyncProbe {
+    /// `sync`, which cannot fail, and so must not use up the report of a loss.
+    Sync,
+    /// `syncfs`, which also fails for a change that was lost earlier.
+    Syncfs,
+}
+
+impl SyncProbe {
+    /// The attribute's name.
+    pub const fn name(self) -> &'static CStr {
+        match self {
+            Self::Sync => c"system.emberfs.sync",
+            Self::Syncfs => c"system.emberfs.syncfs",
+        }
     }
 }
 

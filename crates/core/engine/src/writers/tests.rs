@@ -77,5 +77,6 @@ fn a_file_that_was_never_made_leaves_no_fence() {
     let mut writers = start(writers.recovery_table, Version::V2);
     assert_eq!(writers.settle(VolumeId::ROOT, &[(Epoch(1), Index(1)), (Epoch(2), Index(10))]), 2);
     writers.forget(WRITER);
+    assert!(writers.report_losses(OTHER));
     assert_eq!(writers.fences.into_keys().collect::<Vec<_>>(), [Scope::File(FileId::ROOT)]);
 }

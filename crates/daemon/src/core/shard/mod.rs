@@ -13,13 +13,14 @@
 
 mod calls;
 mod inspector;
+mod syncs;
 mod volume_admin;
 
 use std::mem::MaybeUninit;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::sync::Arc;
 
-use emberfs_engine::{Admission, Message, Output};
+use emberfs_engine::{Admission, Message, Output, SyncPoint};
 use emberfs_fuse::Handles;
 use emberfs_net::{Accepted, Lane, Net, Settings, Tls};
 use emberfs_shm::now;
@@ -41,6 +42,7 @@ use super::{Common, Engine};
 use crate::activity::Activity;
 use crate::{Config, ConfigError, Error};
 use inspector::Inspector;
+pub use syncs::NodeSync;
 use volume_admin::VolumeAdmin;
 
 /// What a shard's epoll set reports. The network has all tokens from [`token::NET`] up.
@@ -94,6 +96,8 @@ pub struct Shard {
     handles: Handles,
     volume_admin: VolumeAdmin,
     inspector: Inspector,
+    /// Bounded by the threads that wait in the kernel.
+    syncs: Vec<(SyncPoint, Arc<NodeSync>)>,
     activity: Activity,
 
     /// What has been gathered and not yet handed in.
@@ -172,6 +176,7 @@ impl Shard {
             library,
             handles: common.mount.handles(),
             volume_admin: VolumeAdmin::default(),
+            syncs: Vec::new(),
             inspector: Inspector::new(config.mount.clone()),
             activity: Activity::default(),
             inputs,
@@ -342,6 +347,7 @@ impl Shard {
             self.deliver_replies(poller);
         }
         self.admission.look_ahead(|| self.engine.uncommitted());
+        self.finish_syncs();
         self.tend_mount();
         self.deadline = self.deadline.min(self.admission.deadline()).min(self.tend_at);
         self.library.turn(|volume| self.engine.permit(volume));

@@ -1,0 +1,76 @@
+//! `sync` and `syncfs`: waits for the changes that have returned to this node's processes.
+//!
+//! Those changes are on their way to a commit already, and the node tracks each until it is committed
+//! or lost (R6). So a sync sends nothing, and only watches those that it found.
+
+use emberfs_types::{
+    CALL_DEADLINE, CallId, Instant, Journal, Position, ProcessId, RecoveryTable, SharedArea,
+    VolumeId,
+};
+
+use crate::Engine;
+use crate::message::RequestId;
+use crate::route::Route;
+
+/// What a sync still waits for in one engine.
+#[derive(Debug)]
+pub struct SyncPoint {
+    deadline: Instant,
+    /// How many changes had been lost when it began.
+    losses: u64,
+    /// The logged writes that had yet to be made. They come first, since they join the rest.
+    logged: Vec<CallId>,
+    last: Option<Last>,
+}
+
+/// The last change of each kind in each volume.
+#[derive(Debug)]
+struct Last {
+    appended: Vec<(VolumeId, Position)>,
+    leased: Vec<(VolumeId, RequestId)>,
+}
+
+impl SyncPoint {
+    /// When it fails, if it is still waiting.
+    pub const fn deadline(&self) -> Instant {
+        self.deadline
+    }
+}
+
+impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
+    /// Begins to wait for every change that has returned so far.
+    pub fn begin_sync(&self) -> SyncPoint {
+        let logged = self.routes.values().flat_map(Route::logged_writes).collect();
+        let deadline = self.shared.now + CALL_DEADLINE;
+        SyncPoint { deadline, losses: self.writers.losses(), logged, last: None }
+    }
+
+    /// Whether those changes are committed, or `None` while that is not known.
+    pub fn poll_sync(&self, point: &mut SyncPoint) -> Option<bool> {
+        if self.writers.losses() != point.losses || self.shared.now >= point.deadline {
+            return Some(false);
+        }
+        let mut logged = self.routes.values().flat_map(Route::logged_writes);
+        if point.last.is_none() && logged.any(|id| point.logged.contains(&id)) {
+            return None;
+        }
+        let last_leased =
+            |(&volume, route): (_, &Route)| Some((volume, route.leased_writes().last()?));
+        let Last { appended, leased } = point.last.get_or_insert_with(|| Last {
+            appended: self.writers.last_appended().collect(),
+            leased: self.routes.iter().filter_map(last_leased).collect(),
+        });
+        appended.retain(|&(volume, last)| self.writers.has_appended_upto(volume, last));
+        leased.retain(|(volume, last)| {
+            let first = self.routes.get(volume).and_then(|route| route.leased_writes().next());
+            first.is_some_and(|first| first <= *last)
+        });
+        (appended.is_empty() && leased.is_empty()).then_some(true)
+    }
+
+    /// Whether a `syncfs` by this process must fail for an earlier loss. As on Linux, each loss is
+    /// reported to one caller, who need not be its writer.
+    pub fn report_losses(&mut self, process: ProcessId) -> bool {
+        self.writers.report_losses(process)
+    }
+}

@@ -1,0 +1,42 @@
+//! `sync` and `syncfs`, which most kernels do not pass on to a FUSE mount.
+
+use std::ffi::CStr;
+use std::ops::ControlFlow;
+use std::os::fd::{AsFd, BorrowedFd};
+
+use emberfs_shm::{SyncProbe, mount_table};
+use emberfs_types::Errno;
+use rustix::fs::{Mode, OFlags, fgetxattr, getxattr, open};
+use rustix::io::Errno as Raw;
+
+use crate::io::is_on_mount;
+use crate::mounts::ShortPath;
+use crate::sys::NoCancellation;
+
+/// What follows the kernel's `syncfs` of a real descriptor.
+pub fn sync_mount(fd: BorrowedFd) -> Result<(), Errno> {
+    if !is_on_mount(fd) {
+        return Ok(());
+    }
+    match fgetxattr(fd, SyncProbe::Syncfs.name(), &mut [0u8; 0]) {
+        Ok(_) | Err(Raw::NODATA) => Ok(()),
+        Err(errno) => Err(Errno(errno.raw_os_error())),
+    }
+}
+
+/// What follows the kernel's `sync`. The mounts of other users are left out, since they could stall it.
+pub fn sync_mounts() {
+    let _cancellation = NoCancellation::new();
+    let Ok(table) = open(c"/proc/self/mountinfo", OFlags::CLOEXEC, Mode::empty()) else { return };
+    let owners = [Some(0), Some(rustix::process::geteuid().as_raw())];
+    let _ = mount_table::read(table.as_fd(), |line| {
+        if line.node.is_some()
+            && owners.contains(&line.owner)
+            && let Some(point) = ShortPath::<2048>::collect(line.point.bytes().chain([0]))
+            && let Ok(point) = CStr::from_bytes_with_nul(point.as_bytes())
+        {
+            let _ = getxattr(point, SyncProbe::Sync.name(), &mut [0u8; 0]);
+        }
+        ControlFlow::Continue(())
+    });
+}
