@@ -11,8 +11,9 @@ A fence stopped only changes, and calls through descriptors that were open at th
 
 ## Fix
 
-Until a fenced process has seen any call fail, all its calls on the volume fail, and its cache gets no entries. Such a
-failure does not count as the fence's report, so a program that ignores a failed `stat` still has its next change
+Until a process that has lost a lock or a change of names has seen any call fail, all its calls on the volume fail, and
+its cache gets no entries. One that has lost only writes may still read, since it was never shown them (R5). A refused
+read does not count as the fence's report, so a program that ignores a failed `stat` still has its next change
 refused. A lookup by the kernel counts only the second time, because the kernel hides the failure of one that
 revalidates a name.
 
@@ -25,5 +26,5 @@ An unlock still succeeds. The reads before it were either made under the lock or
 
 ## Cost
 
-A fenced process whose first call names a path usually gets two errors in place of one: one for the path, and one for
+Such a process whose first call names a path usually gets two errors in place of one: one for the path, and one for
 its next change. No format changed.
