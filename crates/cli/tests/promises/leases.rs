@@ -113,3 +113,24 @@ fn a_lost_flock_fences_those_who_inherited_it_and_not_those_who_opened_the_file_
 
     assert_eq!([bystander(), taker_has_exited(), taker_waits()], [0, 2, 2]);
 }
+
+#[test]
+fn a_lock_holder_cannot_write_to_another_volume_once_its_lock_may_have_passed_on() {
+    let cluster = cluster(4);
+    let volume = cluster.mount(1).join("volume");
+    cluster.emberfs(&[&"volume", &"create", &volume, &"--primary=2"]).unwrap();
+    cluster.wait_until_healthy().unwrap();
+    let path = cluster.mount(4).join("volume/data");
+    let data = wait_for("the volume", || fs::File::create(&path).ok()).unwrap();
+    let [holder, other] = [4, 3].map(|node| inbox(&cluster, node).unwrap());
+    holder.lock().unwrap();
+
+    // Node 4 loses the primary of the lock's volume, and keeps that of the file's.
+    cluster.cut(4, Some(1), Direction::Both).unwrap();
+    other.lock().unwrap();
+    assert_eio(save(&data, "in doubt"));
+    cluster.heal(4).unwrap();
+    wait_for("the fence", || (counter(&cluster, 4, "fences") > 0).then_some(())).unwrap();
+    assert_eio(save(&data, "lost"));
+    assert_eq!(fs::read(volume.join("data")).unwrap(), b"");
+}

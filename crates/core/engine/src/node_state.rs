@@ -13,12 +13,13 @@ use emberfs_types::{Instant, RecoveryTable};
 use crate::pending_changes::PendingChanges;
 use crate::primary::pacing::Pacer;
 use crate::stalls::Stalls;
-use crate::writers::FreeSlots;
+use crate::writers::{FreeSlots, LockHolders};
 
 /// The state that a node's [`Engine`](crate::Engine)s share.
 pub struct NodeState {
     pub(crate) cache: Cache,
     pub(crate) free_slots: FreeSlots,
+    pub(crate) lock_holders: LockHolders,
     pub(crate) pacer: Pacer,
     pub(crate) pending_changes: PendingChanges,
     pub(crate) stalls: Stalls,
@@ -32,6 +33,7 @@ impl NodeState {
         Self {
             cache: Cache::new(cache_bytes / 2),
             free_slots: FreeSlots::of(recovery_table),
+            lock_holders: LockHolders::default(),
             pacer: Pacer::default(),
             pending_changes: PendingChanges::default(),
             stalls: Stalls::default(),

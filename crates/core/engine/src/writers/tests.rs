@@ -11,7 +11,8 @@ const OTHER: ProcessId = ProcessId { pid: 2, started: 2 };
 
 fn start(table: MemoryRecoveryTable, version: Version) -> Writers<MemoryRecoveryTable> {
     let free = FreeSlots::of(&table);
-    let mut writers = Writers::recover(table, ShardId::FIRST, free).unwrap();
+    let mut writers =
+        Writers::recover(table, ShardId::FIRST, free, LockHolders::default()).unwrap();
     writers.set_version(version);
     writers
 }

@@ -251,3 +251,22 @@ fn known_bug_an_fsync_on_another_node_misses_a_write_that_is_lost_with_the_prima
     assert_eq!(rig.call(syncer, READ), Ok(Reply::Data("".into())));
     assert!(answer.is_err(), "the fsync has succeeded over a lost write");
 }
+
+#[test]
+fn a_lock_holders_change_to_another_volume_waits_for_the_fate_of_its_lock() {
+    for is_lost in [false, true] {
+        let mut locks = Rig::new();
+        let mut data = locks.second_shard();
+        let holder = locks.create(D);
+        let (writer, stranger) = (Open { pid: holder.pid, ..data.create(D) }, data.create(D));
+        locks.call(holder, lock(LockOwner::Range(1), LockMode::Exclusive)).unwrap();
+        isolate(&mut locks, if is_lost { D } else { A });
+        data.run(Duration::from_secs(3));
+        let change = data.begin(writer, write("new"));
+        data.call(stranger, write("fine")).unwrap();
+        data.run(SHORT);
+        assert_eq!(data.answer(change), None);
+        rejoin(&mut locks);
+        assert_eq!(data.finish(change).is_err(), is_lost);
+    }
+}
