@@ -81,3 +81,32 @@ fn a_file_that_was_never_made_leaves_no_fence() {
     assert!(writers.report_losses(OTHER));
     assert_eq!(writers.fences.into_keys().collect::<Vec<_>>(), [Scope::File(FileId::ROOT)]);
 }
+
+#[test]
+fn neither_open_files_nor_one_users_locks_keep_another_user_from_locking() {
+    let mut writers = start(MemoryRecoveryTable::new(SLOTS), Version::V2);
+    for handle in 1..u64::from(SLOTS) {
+        writers.opened(Handle(handle), FileId::ROOT);
+    }
+    let hoard: Vec<_> = std::iter::from_fn(|| writers.reserve_for_lock(1001)).collect();
+    assert!(writers.reserve_for_lock(1002).is_some());
+    writers.free(hoard);
+    assert!(writers.reserve_for_lock(1001).is_some());
+}
+
+#[test]
+fn a_restart_fences_the_handles_that_the_table_had_no_room_for() {
+    let mut writers = start(MemoryRecoveryTable::new(SLOTS), Version::V2);
+    let [locked, other] = [u64::from(SLOTS) - 1, SLOTS.into()].map(Handle);
+    for handle in 1..=other.0 {
+        writers.opened(Handle(handle), FileId::ROOT);
+    }
+    let through = |handle, process| Call { handle: Some(handle), ..call(process, 1, write()) };
+    let slot = writers.reserve_for_lock(0).unwrap();
+    writers.locked(slot, &through(locked, WRITER), LockOwner::Flock(locked));
+
+    let mut writers = start(writers.recovery_table, Version::V2);
+    for call in [through(other, WRITER), through(other, WRITER), through(locked, OTHER)] {
+        assert_eq!(writers.admit(&call), Err(EioCause::Fenced));
+    }
+}
