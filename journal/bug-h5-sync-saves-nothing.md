@@ -20,6 +20,7 @@ for the wait by reading a reserved extended attribute. So can a script: `getfatt
 now accepts. We had no such kernel, so that path has never run. On Linux 7.3 (FUSE 7.46) we tried this:
 
 - An ordinary FUSE mount gets no request at all for `syncfs`, whichever of the unassigned feature bits 43 to 46 it sets.
+- A page that is kept dirty does make `syncfs` send a write. But `syncfs` returned success at once, without waiting for the reply.
 - A `fuseblk` mount does get `FUSE_SYNCFS`, and its error reaches the caller. But its source must be a block device, and its
   type is `fuseblk`. The library, the commands and operators' scripts find a node by the type `fuse.emberfs` and by the runtime
   directory in the source, so running processes with the library of 0.2 would lose their node. We did not take that step.
@@ -28,6 +29,7 @@ The only other cure is to commit every change through the mount before it return
 
 ## Test
 
+`a_sync_succeeds_only_once_every_kind_of_write_that_has_returned_is_committed` in the engine's `directed/fences.rs`, and
 `syncfs_succeeds_only_once_every_change_on_the_node_is_committed` in `library/faults.rs`. In the review's case the
 library's `syncfs` now fails as it should. The bare mount's still succeeds, so that case stays an expected failure.
 

@@ -24,7 +24,8 @@ process that only inherited the lock is fenced only in the lock's volume.
 
 `a_lock_holders_change_to_another_volume_waits_for_the_fate_of_its_lock` in the engine's `directed/fences.rs`, and
 `a_lock_holder_cannot_write_to_another_volume_once_its_lock_may_have_passed_on` in `promises/leases.rs`.
-`known_bug_a_lock_that_is_taken_away_does_not_wait_for_a_change_to_another_volume` shows a change that was sent already.
+`known_bug_a_lock_that_is_taken_away_does_not_wait_for_a_change_to_another_volume` shows a change that was sent already, and
+`known_bug_a_process_that_inherited_a_lost_lock_is_not_fenced_in_other_volumes` an inherited lock.
 
 ## Cost
 

@@ -270,3 +270,46 @@ fn a_lock_holders_change_to_another_volume_waits_for_the_fate_of_its_lock() {
         assert_eq!(data.finish(change).is_err(), is_lost);
     }
 }
+
+#[test]
+fn a_sync_succeeds_only_once_every_kind_of_write_that_has_returned_is_committed() {
+    for (kind, is_cut) in
+        ["unstable", "logged", "leased"].into_iter().flat_map(|it| [(it, false), (it, true)])
+    {
+        let mut rig = Rig::new();
+        let writer = if kind == "leased" { lease_holder(&mut rig).0 } else { rig.create(A) };
+        rig.run(LONG / 7);
+        if kind == "logged" {
+            // The write is parked until this lease has been recalled.
+            rig.open(D, writer.file);
+        }
+        if is_cut {
+            isolate(&mut rig, writer.node);
+        }
+        if kind == "logged" {
+            rig.log(writer, write("new"));
+        } else {
+            rig.call(writer, write("new")).unwrap();
+        }
+        assert_eq!(rig.sync(writer.node), !is_cut, "{kind}");
+        isolate(&mut rig, writer.node);
+        rig.run(LONG);
+        let reader = rig.open(B, writer.file);
+        assert_eq!(rig.call(reader, READ) == Ok(Reply::Data("new".into())), !is_cut, "{kind}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "the heir has written without its lock")]
+fn known_bug_a_process_that_inherited_a_lost_lock_is_not_fenced_in_other_volumes() {
+    let mut locks = Rig::new();
+    let mut data = locks.second_shard();
+    let taker = locks.create(D);
+    locks.call(taker, lock(LockOwner::Flock(taker.handle), LockMode::Exclusive)).unwrap();
+    locks.exit(taker);
+    let heir = Open { pid: 1000, ..data.create(D) };
+    isolate(&mut locks, D);
+    rejoin(&mut locks);
+    data.inherited = vec![(heir.pid, taker.handle)];
+    assert!(data.call(heir, write("x")).is_err(), "the heir has written without its lock");
+}
