@@ -10,7 +10,7 @@ The truncation was committed, so a read of a page was answered short. The kernel
 
 ## Fix
 
-Such an answer is held until 5 ms after the truncation's reply, and the page is then read again. If the node is invalidating the file meanwhile, the read fails with `EAGAIN`, because the
+Since [M5](bug-m5-stale-page-cache.md), only a file that has been mapped is affected. Such an answer is held until 5 ms after the truncation's reply, and the page is then read again. If the node is invalidating the file meanwhile, the read fails with `EAGAIN`, because the
 truncation may be waiting for that invalidation, and the invalidation for the page.
 
 We cannot see when the kernel has taken the reply. If the truncating thread gets no processor for 5 ms, zeros are still possible. That belongs to the races of [M5](bug-m5-stale-page-cache.md).

@@ -14,7 +14,7 @@ Once the daemon has ended, the supervisor reads the open files from the recovery
 
 ## Test
 
-`no_page_or_end_of_file_outlasts_an_invalidator_that_is_killed` in `node`. The review's case passes.
+`no_page_or_end_of_file_outlasts_an_invalidator_that_is_killed` in `node`. The review's case passed with this fix. Since M5's it cannot be set up, because its first `sendfile` is refused.
 
 ## Cost
 

@@ -12,17 +12,17 @@ offset from that size before it sends any request.
 
 ## Fix
 
-The daemon tells the invalidator which files have a descriptor with `O_APPEND`, and those are not poisoned at a deadline. A file of which the kernel has read pages is still
-poisoned, because somebody is reading it through the cache, and an error is better than a wrong answer. Every file is still poisoned when the mount ends.
+The daemon tells the invalidator which files have a descriptor with `O_APPEND`, and those are not poisoned at a deadline. A file that has been read through a mapping is still
+poisoned, because `sendfile` is served from its pages, and an error is better than a wrong answer. Every file is still poisoned when the mount ends.
 
 **This is the narrow fix, and two things remain.** An append still fails in a takeover if its file has such pages, if it uses `RWF_APPEND` on another descriptor, or if it is the first since
-`F_SETFL` set the flag. And in an outage, a spared file can give its old end to a program's first `sendfile`, or to `io_submit`. One field holds the size for both uses, so only a hook before
+`F_SETFL` set the flag. And in an outage, a spared file can give its old end to `io_submit`, or to a `sendfile` that begins exactly there. One field holds the size for both uses, so only a hook before
 the read can end both ([M5](bug-m5-stale-page-cache.md)).
 
 ## Test
 
 `an_append_that_begins_as_its_nodes_lease_runs_out_is_made` in `promises`. Both of the review's cases pass.
-`known_bug_a_file_that_is_open_for_appending_keeps_its_old_end_in_an_outage` shows what remains.
+`known_bug_a_file_that_is_open_for_appending_keeps_its_old_end_in_an_outage` and `known_bug_an_append_by_flag_fails_as_its_nodes_lease_runs_out` show what remains.
 
 ## Cost
 

@@ -458,3 +458,12 @@ the refusal of the mapping and of the setting. The test of the library's refusal
 
 `no_changed_hello_passes_for_the_original` demanded that a change to any byte of a hello changes the verdict. With a second protocol version, the same peer may rightly
 name either. The test now demands that exactly those values of that one byte pass, and that every other change is refused or names another peer, as before.
+
+# Only a mapping brings a file into the page cache
+
+On the bare mount, `sendfile` now gives `EINVAL` until the file has been read through a mapping ([M5](bug-m5-stale-page-cache.md)).
+
+- The tests in `promises/kernel.rs`, `node/invalidator.rs`, `library/kernel.rs` and `an_open_never_takes_the_kernel_back_to_an_older_size` use `sendfile` to see what the kernel has cached.
+  They now call `emberfs_harness::sendfile`, which answers that refusal by mapping the file and calling again. Their assertions, workloads and timing are the same, so they still require the right bytes.
+- fsx cannot accept a refusal, so on the bare mount it makes no `sendfile` or `copy_file_range`. That is looser, and changes what its seeds produce there. Under the library it runs as before.
+  `only_a_mapping_brings_a_file_into_the_page_cache` requires the refusal.

@@ -85,3 +85,25 @@ pub fn tool(name: &str) -> Result<PathBuf> {
         None => bail!("{name} is not installed; `make tools` installs it"),
     }
 }
+
+/// Reads with the system call `sendfile`, by way of the kernel's pages. A mount refuses that until the
+/// file has been read through a mapping, so this does that if it must.
+pub fn sendfile(file: &File, offset: u64, len: usize) -> io::Result<String> {
+    let (reader, writer) = io::pipe()?;
+    let send = || rustix::fs::sendfile(&writer, file, Some(&mut { offset }), len);
+    match send() {
+        Err(rustix::io::Errno::INVAL) => read_through_mapping(file).and_then(|()| Ok(send()?))?,
+        result => result?,
+    };
+    drop(writer);
+    io::read_to_string(reader)
+}
+
+/// Has the kernel read a file's first page. If that fails, so will the caller's next read.
+#[expect(unsafe_code, reason = "mapping a file is unsafe")]
+fn read_through_mapping(file: &File) -> io::Result<()> {
+    use rustix::mm::{MapFlags, ProtFlags, mmap, munmap};
+    let flags = MapFlags::PRIVATE | MapFlags::POPULATE;
+    // SAFETY: the mapping is new, and is removed without having been used.
+    Ok(unsafe { munmap(mmap(std::ptr::null_mut(), 1, ProtFlags::READ, flags, file, 0)?, 1) }?)
+}

@@ -435,12 +435,13 @@ fn an_open_never_takes_the_kernel_back_to_an_older_size() {
     check(|dir, _| {
         let path = dir.join("file");
         let (ours, null) = (create(&path), File::create("/dev/null").unwrap());
-        let kernels = raw_open(&path, OFlags::RDWR | OFlags::APPEND);
+        let kernels = File::from(raw_open(&path, OFlags::RDWR | OFlags::APPEND));
         // Each way in appends a byte, and at once sends it.
         let sends = |end: i64| {
             if end % 2 == 0 {
                 assert_eq!(rustix::io::write(&kernels, b"x"), Ok(1));
-                rustix::fs::sendfile(&null, &kernels, Some(&mut end.cast_unsigned()), 1) == Ok(1)
+                emberfs_harness::sendfile(&kernels, end.cast_unsigned(), 1)
+                    .is_ok_and(|it| it == "x")
             } else {
                 ours.write_all_at(b"x", end.cast_unsigned()).unwrap();
                 unsafe { libc::sendfile(null.as_raw_fd(), ours.as_raw_fd(), &mut { end }, 1) == 1 }

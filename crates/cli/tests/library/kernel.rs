@@ -1,7 +1,7 @@
 //! Raw calls that go by the kernel's memory, on files that the library has opened (R15).
 
 use std::fs::{self, File};
-use std::io::{self, IoSlice, Write};
+use std::io::{IoSlice, Write};
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::FileExt;
 
@@ -11,10 +11,8 @@ use crate::{check_raw as check, raw_contents, wait_until_served};
 
 const OPENS: usize = 40;
 
-fn raw_sendfile(file: &File, mut offset: u64) -> String {
-    let (reader, writer) = io::pipe().unwrap();
-    rustix::fs::sendfile(writer, file, Some(&mut offset), 1 << 14).unwrap();
-    io::read_to_string(reader).unwrap()
+fn raw_sendfile(file: &File, offset: u64) -> String {
+    emberfs_harness::sendfile(file, offset, 1 << 14).unwrap()
 }
 
 #[test]

@@ -22,10 +22,8 @@ use crate::small_cluster;
 const FAR: u64 = 8 << 20;
 
 /// Reads a byte by way of the kernel's pages.
-fn page_in(file: &File, mut offset: u64) -> io::Result<String> {
-    let (reader, writer) = io::pipe()?;
-    rustix::fs::sendfile(writer, file, Some(&mut offset), 1)?;
-    io::read_to_string(reader)
+fn page_in(file: &File, offset: u64) -> io::Result<String> {
+    emberfs_harness::sendfile(file, offset, 1)
 }
 
 /// A cluster, and a file of which node 2 has the first page.
@@ -223,4 +221,32 @@ fn a_node_ends_if_its_daemon_is_killed_with_an_invalidator_that_waits_for_it() {
         _ = emberfs_fuse::unmount(&cluster.mount(2));
         held.and(ended).unwrap();
     });
+}
+
+#[test]
+#[should_panic(expected = "an old byte")]
+fn known_bug_a_private_mapping_is_stale_while_the_whole_node_is_paused() {
+    let (cluster, file) = paged();
+    // SAFETY: one byte is read, and any value is valid.
+    let mapping = unsafe { memmap2::MmapOptions::new().map_copy_read_only(&file) }.unwrap();
+    assert_eq!(mapping[0], b'a');
+    let other = File::options().write(true).open(cluster.mount(3).join("inbox")).unwrap();
+    let all = [vec![cluster.pid(2).unwrap()], helper_processes(&cluster, 2)].concat();
+    for &pid in &all {
+        send_signal(pid, Signal::STOP).unwrap();
+        // A daemon that is still running would wake the invalidator.
+        wait_for("a pause", || states(pid).chars().all(|it| it == 'T').then_some(())).unwrap();
+    }
+    let written = other.write_all_at(b"b", 0).and_then(|()| other.sync_all());
+    let seen = thread::scope(|scope| {
+        // SAFETY: the byte is within the mapping.
+        let reading = scope.spawn(|| unsafe { mapping.as_ptr().read_volatile() });
+        _ = wait_for("the read", || reading.is_finished().then_some(()));
+        for &pid in &all {
+            send_signal(pid, Signal::CONT).unwrap();
+        }
+        reading.join().unwrap()
+    });
+    written.unwrap();
+    assert_eq!(seen, b'b', "an old byte");
 }

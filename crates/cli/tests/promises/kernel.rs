@@ -36,10 +36,8 @@ pub fn overwrite(file: &File, offset: u64, text: &str) {
     file.sync_all().unwrap();
 }
 
-pub fn sendfile(file: &File, mut offset: u64) -> io::Result<String> {
-    let (reader, writer) = io::pipe()?;
-    rustix::fs::sendfile(writer, file, Some(&mut offset), 1 << 14)?;
-    io::read_to_string(reader)
+pub fn sendfile(file: &File, offset: u64) -> io::Result<String> {
+    emberfs_harness::sendfile(file, offset, 1 << 14)
 }
 
 fn copy_file_range(file: &File, mut offset: u64, to: &Path) -> String {
@@ -380,6 +378,28 @@ fn known_bug_a_file_that_is_open_for_appending_keeps_its_old_end_in_an_outage() 
 }
 
 #[test]
+#[should_panic(expected = "the append failed")]
+fn known_bug_an_append_by_flag_fails_as_its_nodes_lease_runs_out() {
+    let cluster = cluster(3);
+    let file = open(&cluster, 2);
+    poison_on_paused_node(&cluster, &file);
+    let append = || pwritev2(&file, &[IoSlice::new(b" more")], 0, ReadWriteFlags::APPEND);
+    across_resume(&cluster, append).expect("the append failed");
+}
+
+#[test]
+#[should_panic(expected = "a false size")]
+fn known_bug_fionread_gives_the_poisoned_size() {
+    let cluster = cluster(3);
+    let file = open(&cluster, 2);
+    cluster.pause(2).unwrap();
+    let unread = || rustix::io::ioctl_fionread(&file).ok().filter(|&unread| unread != 5);
+    let wrong = wait_for("a wrong answer", unread);
+    cluster.resume(2).unwrap();
+    assert!(wrong.is_err(), "a false size");
+}
+
+#[test]
 fn a_lock_is_not_counted_from_the_end_of_a_poisoned_file() {
     let cluster = cluster(3);
     let [file, rival] = [2, 3].map(|node| open(&cluster, node));
@@ -568,4 +588,22 @@ fn sendfile_gives_no_zeros_for_what_a_waiting_truncation_has_cut_off() {
         sending.join().unwrap()
     });
     assert_eq!(sent.unwrap(), "xx");
+}
+
+#[test]
+fn only_a_mapping_brings_a_file_into_the_page_cache() {
+    let cluster = cluster(3);
+    let (file, (reader, writer)) = (open(&cluster, 2), io::pipe().unwrap());
+    let copy = File::create(cluster.mount(2).join("copy")).unwrap();
+    let send = || rustix::fs::sendfile(&writer, &file, Some(&mut 0), 100);
+    rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::WillNeed).unwrap();
+    assert_eq!(send(), Err(rustix::io::Errno::INVAL));
+    let copied = rustix::fs::copy_file_range(&file, Some(&mut 0), &copy, None, 100);
+    assert_eq!(copied, Err(rustix::io::Errno::INVAL));
+    assert_eq!(io::copy(&mut &file, &mut &copy).unwrap(), 5);
+
+    rustix::fs::fcntl_setfl(&file, rustix::fs::OFlags::DIRECT).unwrap();
+    assert_eq!(send(), Ok(5));
+    drop(writer);
+    assert_eq!(io::read_to_string(reader).unwrap(), "saved");
 }

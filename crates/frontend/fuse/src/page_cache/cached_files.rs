@@ -20,7 +20,7 @@ pub struct CachedFiles {
     pub deadlines: BTreeMap<VolumeId, Instant>,
     /// The files that have a descriptor with `O_APPEND`. An append to a poisoned file fails, or kills
     /// its program with `SIGXFSZ`. So at a deadline these are poisoned only if they have pages, which
-    /// shows that somebody reads them through the cache.
+    /// shows that somebody has mapped them.
     pub appended: BTreeSet<FileId>,
 }
 

@@ -19,6 +19,8 @@ pub enum Syscall {
     Append,
     /// It writes with `RWF_NOAPPEND`.
     NoAppend,
+    /// It reads a file through the page cache, but not for a mapping. Its writes mean what they say.
+    Splice,
     /// `io_submit`, whose flags are in the caller's memory.
     Submit,
     /// A call of `io_uring`. The kernel does not advance the position of such a call on this mount, so
@@ -33,9 +35,6 @@ const PLAIN: &[libc::c_long] = &[
     libc::SYS_writev,
     libc::SYS_pwrite64,
     libc::SYS_pwritev,
-    libc::SYS_sendfile,
-    libc::SYS_splice,
-    libc::SYS_copy_file_range,
     libc::SYS_ftruncate,
     libc::SYS_openat,
     libc::SYS_openat2,
@@ -43,6 +42,14 @@ const PLAIN: &[libc::c_long] = &[
     libc::SYS_open,
     #[cfg(target_arch = "x86_64")]
     libc::SYS_creat,
+];
+
+const SPLICES: &[libc::c_long] = &[
+    libc::SYS_sendfile,
+    libc::SYS_splice,
+    libc::SYS_copy_file_range,
+    libc::SYS_readahead,
+    libc::SYS_fadvise64,
 ];
 
 /// Inspects a thread that has sent a request. Gives `None` if the thread is not asleep yet.
@@ -65,6 +72,7 @@ pub fn inspect(tid: u32) -> Option<Syscall> {
             _ => Syscall::Plain,
         },
         (Some(number), _) if PLAIN.contains(&number) => Syscall::Plain,
+        (Some(number), _) if SPLICES.contains(&number) => Syscall::Splice,
         _ => Syscall::Unknown,
     })
 }
