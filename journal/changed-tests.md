@@ -467,3 +467,9 @@ On the bare mount, `sendfile` now gives `EINVAL` until the file has been read th
   They now call `emberfs_harness::sendfile`, which answers that refusal by mapping the file and calling again. Their assertions, workloads and timing are the same, so they still require the right bytes.
 - fsx cannot accept a refusal, so on the bare mount it makes no `sendfile` or `copy_file_range`. That is looser, and changes what its seeds produce there. Under the library it runs as before.
   `only_a_mapping_brings_a_file_into_the_page_cache` requires the refusal.
+## The cluster's id, and the spare identity
+
+| test | change | why |
+| --- | --- | --- |
+| The test in `upgrade` of an old build on a finalized disk | It deletes `identity.spare.toml` as well as `identity.toml`. | It means to get past the refusal, which the spare now upholds. Its assertions are the same. |
+| `operating/keys` | The thief opens the map, and greets nodes, with the cluster's id from the stolen configuration. | Without the id it would be refused for the wrong reason. |

@@ -76,7 +76,7 @@ impl Cluster {
             "only root or the node's own user may use the map: try sudo"
         );
         let config = Config::load(file)?;
-        Ok(Self { map: config.map.open()?, config })
+        Ok(Self { map: config.open_map()?, config })
     }
 
     pub fn members(&self) -> Result<Vec<Member>> {

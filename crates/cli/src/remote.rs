@@ -28,7 +28,7 @@ pub fn run(dir: &Path, forgets: Option<NodeId>) -> Result<ExitCode> {
         "{} holds no cluster; give --remote the directory that `emberfs init` made",
         dir.display()
     );
-    let map = ClusterSpec::load(dir)?.map.open()?;
+    let map = ClusterSpec::load(dir)?.open_map()?;
     let mut members = with_retries(|| map.members())
         .context("the nodes cannot be listed; check etcd, or run the command on a server")?;
     // A revoked node may be in a thief's hands. The directory need not have the authority's files.

@@ -29,7 +29,7 @@ pub struct Survey(BTreeMap<NodeId, Result<Summary, String>>);
 impl Survey {
     /// Asks with the credentials of this server's node.
     pub fn take(config: &Config, members: &[Member]) -> Result<Self> {
-        let (cluster, node) = (config.cluster.clone(), config.node);
+        let (cluster, node) = (config.qualified_name(), config.node);
         Self::take_as(Querier { cluster, node, tls: load_tls(config)? }, members)
     }
 

@@ -142,7 +142,7 @@ fn open(config: &Config) -> Result<Parts, Error> {
     let held = metadata_entries.map(|metadata| metadata.placement.clone());
     let memory = emberfs_map::KnownEntries::open(held, config.data_dir.join("nodes.json"));
     let wake = mailboxes.map_waker();
-    let map = emberfs_map::Service::start(config.map.open()?, config.node, memory, wake)?;
+    let map = emberfs_map::Service::start(config.open_map()?, config.node, memory, wake)?;
     let recovery_table = MappedRecoveryTable::open(&config.runtime_dir())
         .map_err(|error| Error::Log("recovery table", error))?;
 

@@ -19,14 +19,14 @@ pub enum Error {
     #[error("cannot use {}: {error}", dir.display())]
     UnknownVersion { dir: PathBuf, error: emberfs_net::VersionError },
     #[error(
-        "{} belongs to node {node} of the cluster {cluster:?}: correct `node` and `cluster`, or \
-         choose another directory",
+        "{} belongs to node {node} of the cluster {cluster:?}: correct `node`, `cluster` and \
+         `cluster_id`, or choose another directory. If that cluster is gone, empty the directory",
         dir.display()
     )]
     Foreign { dir: PathBuf, cluster: String, node: NodeId },
     #[error(
-        "{} is damaged: if the directory is this node's, copy the file from another node, correct \
-         `node` in it, and start again",
+        "{} is damaged or missing. If you are sure that the directory is this node's, in this cluster, \
+         copy the file from another node, and correct `node` in it. Otherwise empty the directory",
         .0.display()
     )]
     Unidentified(PathBuf),

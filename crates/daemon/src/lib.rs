@@ -40,8 +40,8 @@ use std::path::Path;
 
 pub use certificate::load_tls;
 pub use config::{Config, ConfigError, LogFormat, Polling, TlsFiles};
+pub use dirs::check_identities;
 pub use dirs::remove_runtime;
-pub use dirs::stored_version;
 pub use emberfs_journal::FlushMethod;
 pub use error::Error;
 

@@ -215,7 +215,7 @@ impl Issuer {
     /// Revokes these certificates, and tells etcd and the nodes of all that have ever been revoked.
     /// It can be repeated, as it must be after etcd has been restored.
     pub fn revoke(&mut self, certificates: &[Issued]) -> Result<()> {
-        let map = self.spec.map.open()?;
+        let map = self.spec.open_map()?;
         // This directory may have been restored from a backup.
         let read = with_retries(|| map.revocations());
         let in_map = self.authority.verify_revocations(read.as_deref().unwrap_or_default());

@@ -259,7 +259,7 @@ pub fn expect_new_key_trusted(issuer: &Issuer, by_peers_of: NodeId) -> Result<()
 /// The authority's records say who must answer, since a thief may have edited the map. Other nodes
 /// count if they do answer, since the records may be an old backup.
 fn survey(issuer: &Issuer) -> Result<Reports> {
-    let map = issuer.spec.map.open()?;
+    let map = issuer.spec.open_map()?;
     let members = with_retries(|| map.members()).with_context(|| {
         format!(
             "the nodes cannot be listed, so check etcd. Meanwhile `emberfs keys reload` on a server shows \
@@ -267,7 +267,10 @@ fn survey(issuer: &Issuer) -> Result<Reports> {
             issuer.revocations.number
         )
     })?;
-    let mut querier = issuer.authority.querier(&issuer.spec.cluster)?;
+    let mut querier = issuer.authority.querier(&emberfs_types::ClusterId::qualify(
+        &issuer.spec.cluster,
+        issuer.spec.cluster_id,
+    ))?;
     querier.tls.iter_mut().for_each(|tls| _ = tls.offer_revocations(&issuer.revocations.pem));
     let survey = Survey::take_as(querier, &members)?;
     let report = |node| match survey.of(node) {

@@ -41,7 +41,7 @@ impl Thief {
             certificate: read(&self.config.tls.certificate),
             key: read(&self.config.tls.key),
         };
-        let (cluster, tls) = (self.config.cluster.clone(), Some(Tls::new(&credentials).unwrap()));
+        let (cluster, tls) = (self.config.qualified_name(), Some(Tls::new(&credentials).unwrap()));
         let querier = Querier { cluster, node: self.config.node, tls };
         match querier.ask(NodeId(node), address, Duration::from_mins(1)) {
             Ok(answer) => !answer.is_empty(),
@@ -346,7 +346,7 @@ fn a_thief_who_can_still_write_the_map_cannot_undo_a_revocation() {
         );
     };
     let thief = Thief::rob(&cluster.node_dir(4));
-    let map = thief.config.map.open().unwrap();
+    let map = thief.config.open_map().unwrap();
     let members = map.members().unwrap();
     let is_answered_by =
         |node: u32| thief.is_answered_by(node, &members[node as usize - 1].address, cluster.dir());
@@ -579,7 +579,7 @@ fn a_stolen_authority_cannot_disable_revocation_beyond_its_rotation() {
     let read = |name| fs::read_to_string(site.path(name)).unwrap();
     let stolen = Authority::load(&read("admin/ca.pem"), &read("admin/ca.key")).unwrap();
     let last = stolen.sign_revocations("mail", u64::MAX, &[].into()).unwrap();
-    let map = Config::load(&site.path("etc1/config.toml")).unwrap().map.open().unwrap();
+    let map = Config::load(&site.path("etc1/config.toml")).unwrap().open_map().unwrap();
     map.set_revocations(None, last.as_bytes()).unwrap();
     for node in 1..=3 {
         let status = || outcome(&mut site.emberfs(&format!("status --json mnt{node}"))).1;
@@ -653,4 +653,18 @@ fn a_revocation_succeeds_only_once_every_member_of_etcd_has_it() {
     // A member that is down may come back with any list.
     site.etcd.kill(2).unwrap();
     site.revoke_on_nodes("--dir admin", &site.etcd.endpoints()[2]);
+}
+
+#[test]
+fn two_clusters_that_are_founded_with_one_name_are_told_apart() {
+    let [one, two] = [(); 2].map(|()| {
+        let site = Site::found(3, " --share-etcd-credentials");
+        site.run("enroll 1 --dir admin", 0, "Copy");
+        (Config::load(&site.path("admin/node/1/config.toml")).unwrap(), site)
+    });
+    assert_eq!(one.0.cluster, two.0.cluster);
+    assert_ne!(one.0.qualified_name(), two.0.qualified_name());
+    let stranger = Config { map: two.0.map.clone(), ..one.0.clone() }.open_map().unwrap();
+    let is_refused = || matches!(stranger.members(), Err(emberfs_map::Error::Foreign));
+    wait_for("a refusal", || is_refused().then_some(())).unwrap();
 }

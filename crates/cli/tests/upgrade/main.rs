@@ -98,7 +98,9 @@ fn after_finalizing_the_old_build_is_refused_by_peers_and_by_its_own_disk() {
     wait_for_log(&cluster, 2, &unsupported);
 
     // The refusal is needed: behind it lie records that the old build cannot decode.
-    fs::remove_file(cluster.node_dir(2).join("data/identity.toml")).unwrap();
+    for name in ["identity.toml", "identity.spare.toml"] {
+        fs::remove_file(cluster.node_dir(2).join("data").join(name)).unwrap();
+    }
     _ = cluster.start(2);
     wait_for_log(&cluster, 2, "cannot decode");
     builds.install_other().unwrap();

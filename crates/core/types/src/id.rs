@@ -210,3 +210,36 @@ pub struct ProcessId {
     /// Tells apart the processes that have had this pid.
     pub started: u64,
 }
+
+/// Tells a cluster from others of the same name. `emberfs init` draws it at random. A cluster that
+/// release 0.2 founded has none.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(into = "String", try_from = "String")]
+pub struct ClusterId(pub u64);
+
+impl ClusterId {
+    /// A cluster's *qualified name*: its name, followed by `@` and its id if it has one. Disks,
+    /// connections and backups carry it where release 0.2 put the name.
+    pub fn qualify(name: &str, id: Option<Self>) -> String {
+        id.map_or_else(|| name.into(), |id| format!("{name}@{}", String::from(id)))
+    }
+
+    /// The name in a qualified name.
+    pub fn unqualified(qualified: &str) -> &str {
+        qualified.split_once('@').map_or(qualified, |(name, _)| name)
+    }
+}
+
+impl From<ClusterId> for String {
+    fn from(id: ClusterId) -> Self {
+        format!("{:016x}", id.0)
+    }
+}
+
+impl TryFrom<String> for ClusterId {
+    type Error = std::num::ParseIntError;
+
+    fn try_from(text: String) -> Result<Self, Self::Error> {
+        u64::from_str_radix(&text, 16).map(Self)
+    }
+}

@@ -69,7 +69,7 @@ pub struct Object {
 /// Which volume a backup is of, and who took it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Origin {
-    /// The cluster's name.
+    /// The cluster's qualified name, which includes its id if it has one.
     pub cluster: String,
     /// The node whose copy was read.
     pub node: NodeId,
@@ -82,7 +82,7 @@ pub struct Origin {
 }
 
 impl Origin {
-    /// Whether both have the same cluster name and volume number.
+    /// Whether both have the same cluster and volume number.
     pub(crate) fn is_like(&self, other: &Self) -> bool {
         self.cluster == other.cluster && self.volume == other.volume
     }

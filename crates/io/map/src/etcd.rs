@@ -31,7 +31,7 @@ use std::sync::{Arc, Mutex, mpsc};
 use std::thread;
 use std::time::Duration;
 
-use emberfs_types::{NodeId, Placement, VolumeId};
+use emberfs_types::{ClusterId, NodeId, Placement, VolumeId};
 use etcd_client::{
     Certificate, Client, Compare, CompareOp, ConnectOptions, GetOptions, GetResponse, Identity,
     KeyValue, TlsOptions, Txn, TxnOp,
@@ -70,6 +70,7 @@ pub struct Etcd {
     members: Arc<[Arc<Member>]>,
     answered_last: Arc<AtomicUsize>,
     prefix: String,
+    cluster: Option<ClusterId>,
     /// What the last look for a restore found, and when that began.
     era: Arc<Mutex<Option<(Era, std::time::Instant)>>>,
 }
@@ -149,8 +150,13 @@ impl Etcd {
             members: settings.endpoints.iter().map(member).collect(),
             answered_last: Arc::default(),
             prefix: settings.prefix.trim_end_matches('/').into(),
+            cluster: None,
             era: Arc::default(),
         })
+    }
+
+    pub(crate) fn for_cluster(self, cluster: Option<ClusterId>) -> Self {
+        Self { cluster, ..self }
     }
 
     fn table(&self, table: &str) -> String {
@@ -229,7 +235,10 @@ impl Etcd {
         let Some(bytes) = reply.kvs().first().map(KeyValue::value) else {
             return Ok(None);
         };
-        Ok(Some((format::decode_as(bytes, self.present_era()?, Entry::placement)?, bytes.into())))
+        Ok(Some((
+            format::decode_as(bytes, self.present_era()?, self.cluster, Entry::placement)?,
+            bytes.into(),
+        )))
     }
 
     /// Stores `new`, with its news, if the volume's entry is `old`.
@@ -240,8 +249,9 @@ impl Etcd {
             None => vec![self.news_for_all()],
         };
         let era = self.known_era()?;
-        let puts = puts([key.clone()].into_iter().chain(news), &format::encode(new, era));
-        let mut expected = old.map(|old| format::encode(old, era));
+        let puts =
+            puts([key.clone()].into_iter().chain(news), &format::encode(new, era, self.cluster));
+        let mut expected = old.map(|old| format::encode(old, era, self.cluster));
         let (sender, answers) = mpsc::channel();
         // How many sendings may have taken effect.
         let mut in_doubt = 0;
@@ -311,7 +321,7 @@ impl Etcd {
             }
             let era = self.present_era()?;
             for entry in page.kvs() {
-                entries.push(format::decode(entry.value(), era)?);
+                entries.push(format::decode(entry.value(), era, self.cluster)?);
             }
             match page.kvs().last() {
                 Some(last) if page.more() => from = [last.key(), &[0]].concat(),
@@ -340,13 +350,16 @@ impl Map for Etcd {
 
     fn set_member(&self, node: &emberfs_types::Member) -> Result<(), Error> {
         let key = self.key(NODES, node.node.0);
-        let puts =
-            puts([key.clone(), self.news_for_all()], &format::encode(node, self.known_era()?));
+        let puts = puts(
+            [key.clone(), self.news_for_all()],
+            &format::encode(node, self.known_era()?, self.cluster),
+        );
         // Each further round means that somebody else has written the entry.
         loop {
             let reply = self.get(key.as_bytes(), &GetOptions::new())?;
             let stored = reply.kvs().first();
-            let decode = |it: &KeyValue| format::decode_as(it.value(), Era(0), Entry::member);
+            let decode =
+                |it: &KeyValue| format::decode_as(it.value(), Era(0), self.cluster, Entry::member);
             let found = stored.map(decode).transpose()?;
             if found.is_some_and(|found| found.version > node.version || found == *node) {
                 return Ok(());

@@ -18,7 +18,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use emberfs_types::{Member, NodeId, Placement, VolumeId};
+use emberfs_types::{ClusterId, Member, NodeId, Placement, VolumeId};
 use serde::{Deserialize, Serialize};
 
 pub use embedded::Embedded;
@@ -47,6 +47,12 @@ pub enum Error {
     /// An entry was written by another version.
     #[error("the map has an entry in format {0}, which this emberfs does not know; upgrade it")]
     Version(u32),
+    /// An entry has the id of another cluster, or lacks this one's.
+    #[error(
+        "the map belongs to another cluster of the same name: correct `map`, or enroll this server \
+         in that cluster with an empty `data_dir`"
+    )]
+    Foreign,
     /// A swap named a volume that was never created.
     #[error("the map has no volume {0}")]
     NoVolume(VolumeId),
@@ -190,11 +196,16 @@ pub struct EtcdSettings {
 }
 
 impl Location {
-    /// Prepares to use the map. This succeeds even while the map is down.
+    /// As [`Self::open_for`], for a cluster that has no id.
     pub fn open(&self) -> Result<Arc<dyn Map>, Error> {
+        self.open_for(None)
+    }
+
+    /// Prepares to use the map of the cluster with this id. This succeeds even while the map is down.
+    pub fn open_for(&self, cluster: Option<ClusterId>) -> Result<Arc<dyn Map>, Error> {
         match self {
-            Self::Embedded(dir) => Ok(Arc::new(Embedded::open(dir)?)),
-            Self::Etcd(settings) => Ok(Arc::new(Etcd::open(settings)?)),
+            Self::Embedded(dir) => Ok(Arc::new(Embedded::open(dir)?.for_cluster(cluster))),
+            Self::Etcd(settings) => Ok(Arc::new(Etcd::open(settings)?.for_cluster(cluster))),
         }
     }
 }

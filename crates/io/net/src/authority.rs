@@ -209,13 +209,14 @@ fn random_serial() -> Serial {
 
 /// The name that a node's certificate must bear.
 pub fn certified_name(cluster: &str, node: NodeId) -> String {
-    format!("node-{node}.{cluster}.emberfs")
+    format!("node-{node}.{}.emberfs", emberfs_types::ClusterId::unqualified(cluster))
 }
 
 fn authority_params(cluster: &str) -> CertificateParams {
     let now = OffsetDateTime::now_utc();
     let mut params = CertificateParams::default();
-    params.distinguished_name.push(DnType::CommonName, format!("{cluster}.emberfs"));
+    let name = emberfs_types::ClusterId::unqualified(cluster);
+    params.distinguished_name.push(DnType::CommonName, format!("{name}.emberfs"));
     params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
     params.key_usages = vec![KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::CrlSign];
     params.serial_number = Some(random_serial().0.into());

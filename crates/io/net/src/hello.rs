@@ -6,6 +6,7 @@
 //! └───────────┴─────────────┴──────────┴────────┴──────────┴─────────────────────────┘
 //! ```
 //!
+//! The cluster is given by its [qualified name](emberfs_types::ClusterId::qualify).
 //! The link field is twice the shard's number, plus the lane's, or 255 for a query. The version is
 //! the sender's cluster version, which the receiver must support. It is checked before the rest has
 //! arrived. A query's version is not checked, so that any release can ask any other for its status.
@@ -123,7 +124,9 @@ impl Identity {
 
     fn padded_cluster(&self) -> [u8; CLUSTER_MAX] {
         let mut padded = [0; CLUSTER_MAX];
-        padded[..self.cluster.len()].copy_from_slice(self.cluster.as_bytes());
+        // If the qualified name is too long, the id at its end is the part to keep.
+        let name = &self.cluster.as_bytes()[self.cluster.len().saturating_sub(CLUSTER_MAX)..];
+        padded[..name.len()].copy_from_slice(name);
         padded
     }
 }
@@ -157,6 +160,21 @@ mod tests {
     fn an_unknown_version_is_refused_before_the_rest_arrives() {
         let unsupported = VersionError::Unsupported(Version(99), Version::SUPPORTED);
         assert_eq!(node("a", 1).check_hello(b"emberfs\0\x63"), Err(unsupported.into()));
+    }
+
+    #[test]
+    fn a_peer_of_another_cluster_is_refused_even_if_the_names_are_the_same_and_long() {
+        use emberfs_types::ClusterId;
+        for name in ["mail".into(), "m".repeat(CLUSTER_MAX)] {
+            let of = |id: Option<u64>, number| {
+                node(&ClusterId::qualify(&name, id.map(ClusterId)), number)
+            };
+            let check = |id| of(Some(1), 1).check_hello(&of(id, 2).hello(NodeId(1), Lane::Data));
+            assert!(check(Some(1)).is_ok());
+            assert!(
+                [None, Some(2)].map(check).iter().all(|it| matches!(it, Err(Refusal::Cluster(_))))
+            );
+        }
     }
 
     #[test]

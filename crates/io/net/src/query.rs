@@ -21,7 +21,7 @@ const WRITE_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// The identity under which a command sends queries.
 pub struct Querier {
-    /// The cluster's name.
+    /// The cluster's qualified name.
     pub cluster: String,
     /// The node whose credentials are used.
     pub node: NodeId,

@@ -149,7 +149,8 @@ impl Shard {
             epoll::add(&epoll, waker, EventData::new_u64(token::WAKE), on_each_write)?;
         }
 
-        let Config { cluster, node, listen, peers, .. } = config.clone();
+        let cluster = config.qualified_name();
+        let Config { node, listen, peers, .. } = config.clone();
         let send_workers = polling::helpers_may_poll(config.polling);
         let version = common.version.clone();
         let settings =

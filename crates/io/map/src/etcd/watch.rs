@@ -107,7 +107,8 @@ impl Watcher {
     }
 
     fn unless_overtaken(&mut self, news: &KeyValue) -> Result<Option<Entry>, Error> {
-        let (entry, revision) = (format::decode(news.value(), self.era)?, news.mod_revision());
+        let (entry, revision) =
+            (format::decode(news.value(), self.era, self.map.cluster)?, news.mod_revision());
         if let Some(mark) = self.bookmarks.iter_mut().find(|it| it.key.as_bytes() == news.key()) {
             (mark.revision, mark.last) = (revision, Some((revision, news.value().into())));
         }
