@@ -106,3 +106,22 @@ fn a_new_cluster_with_the_name_of_the_old_one_does_not_bury_its_backups() {
     repo.run(&mount);
     wait_for("the schedule", || (repo.objects("manifests").len() > 2).then_some(())).unwrap();
 }
+
+#[test]
+fn the_schedule_of_a_new_cluster_does_not_bury_a_backup_whose_newest_manifest_is_damaged() {
+    let (old, repo) = (healthy(builder()), Repo::in_directory());
+    deliver(&old.mount(1).join("inbox"), b"mail").unwrap();
+    repo.run(&old.mount(1));
+    repo.run(&old.mount(1));
+    drop(old);
+    let manifests = repo.objects("manifests");
+    fs::write(manifests.iter().max().unwrap(), b"damage").unwrap();
+
+    let mut new = healthy(builder());
+    repo.configure(&mut new, "interval_s = 1");
+    let error = |node| new.status(node).unwrap()["backup"]["volumes"][0]["error"].clone();
+    let is_refused = || new.nodes().any(|node| error(node).to_string().contains("another cluster"));
+    let is_buried = || repo.objects("manifests") != manifests;
+    wait_for("the schedule", || (is_refused() || is_buried()).then_some(())).unwrap();
+    assert!(!is_buried());
+}
