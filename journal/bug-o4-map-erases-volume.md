@@ -19,10 +19,13 @@ repeats the order until every node has confirmed it.
 A removal that only the map shows is logged and reported by `status`. The copies elect a primary, whose claim corrects the entry,
 and the other nodes take the volume back. A node with an empty disk no longer takes a removal from the map and passes it on.
 
-Three other forged entries were considered:
+Other forged entries were considered:
 
 - **Another path.** The copies remember the path that they first learned, and correct the entry.
-- **One copy instead of three.** The other two erased themselves at that copy's word. A primary now permits an erasure only if it has two replicas.
+- **Other copies.** With one copy named, the other two erased themselves at its word. With strangers named, the volume stopped for good. An entry that
+  does not name three nodes is now never believed. One that replaces a majority is not believed by a copy that has been up and hears another member,
+  since a true change would come from the members. The next claim corrects it.
+- **A known volume that is new again**, on other nodes. A running node refuses to found a volume that it knows to be held by others.
 - **A new volume over a directory that holds mail.** It was founded empty, and gave `ENOENT` for that mail. A volume's top is now closed
   until it is started, which `volume create` or the parent's primary does. The forged volume gives `EIO`, `status` names it, and
   `volume remove` uncovers the mail.
@@ -31,7 +34,7 @@ A deleted key erases nothing. Takeovers wait until a node that holds the volume 
 
 ## Test
 
-`scenarios::removal` in the replication tests has seven cases. In `fleet`:
+`scenarios::removal` in the replication tests has the forged entries and the orders. In `fleet`:
 `a_removal_that_is_written_only_to_the_map_is_corrected_and_erases_nothing` and
 `a_volume_that_is_written_only_to_the_map_does_not_pass_for_the_directory_that_it_covers`. The review's cases O4a and O4b pass.
 
@@ -41,6 +44,8 @@ A forged removal still fails calls for about three seconds. `volume remove` cont
 frozen. `--destroy-files` is refused while two of the copies are on nodes that are down and not forgotten. A cluster that is still at
 version 1 obeys the map as before, since the commands of 0.2 send no order. The additions are in version 2.
 
-**What remains.** A writer to etcd can still stop a volume, by naming other nodes as its copies under a later membership. The old copies
-are kept, but only another write to the map brings them back into use. The writer can also give a new entry false directories above it, and nodes then
-follow that path into the wrong directory until the entry is removed. Neither erases anything.
+**What remains.** A forged membership of three nodes is still believed by a copy that has just started, or that hears it from a node which the entry names.
+That stops the volume until the entry is written again by hand (`known_bug_copies_that_are_forged_while_the_nodes_are_down_stop_the_volume`). By reading, a writer who
+can also choose the moment could do worse: two nodes that start while the entry says that the volume is new would found it empty, and further entries could
+have the true copies follow them. Closing that needs an identity for each stream. A new entry can also name false directories above it, and nodes then
+follow that path into the wrong directory until the entry is removed.

@@ -73,3 +73,13 @@ fn a_node_that_has_seen_a_claim_which_a_restored_map_has_forgotten_is_served_aga
     };
     assert!((0..10).any(|_| is_served()), "the primary ignores the node");
 }
+
+#[test]
+fn a_node_does_not_found_a_volume_that_it_knows_to_be_held_by_others() {
+    let mut rig = Rig::new();
+    let copies = vec![D, GONE[0], GONE[1]];
+    rig.tell(D, Placement { epoch: Epoch(0), primary: D, copies, ..rig.entry() });
+    rig.map_is_up = false;
+    rig.run(Duration::from_millis(100));
+    assert_eq!(rig.status(D).replication.volumes, []);
+}

@@ -3,7 +3,7 @@
 use emberfs_types::{Epoch, Journal, LEASE_TERM, MembershipVersion, NodeId, Placement, Version};
 
 use super::{V, expect_identical_copies, expect_primary};
-use crate::world::{A, B, C, FOUNDERS, Setup, World, ms};
+use crate::world::{A, B, C, D, E, FOUNDERS, Setup, World, ms};
 
 fn running() -> World {
     let mut world = World::unstarted(1, Setup::default());
@@ -96,15 +96,49 @@ fn a_path_that_is_changed_in_the_map_is_corrected() {
     expect_corrected(&mut world, &entry);
 }
 
+/// Writes a later membership to the map alone.
+fn forge_copies(world: &mut World, copies: &[NodeId]) {
+    let (epoch, copies) = (Epoch(5), copies.to_vec());
+    let version = MembershipVersion { epoch, step: 0 };
+    let had_lost_a_disk = std::mem::replace(&mut world.has_lost_a_disk, true);
+    world.store_in_map(Placement { epoch, version, copies, ..world.map[&V].clone() });
+    world.has_lost_a_disk = had_lost_a_disk;
+}
+
 #[test]
-fn an_entry_that_names_one_copy_does_not_have_the_others_erased() {
+fn copies_that_only_the_map_names_are_corrected() {
+    for copies in [&[A][..], &[D], &[A, A, A], &[A, B, C, D], &[A, D, E]] {
+        let mut world = running();
+        let entry = world.map[&V].clone();
+        // A node that the entry names would pass a membership of three on to `A`.
+        world.crash(E);
+        if copies.contains(&E) {
+            world.crash(D);
+        }
+        forge_copies(&mut world, copies);
+        world.run(ms(100));
+        expect_corrected(&mut world, &entry);
+    }
+}
+
+#[test]
+#[should_panic(expected = "a primary in time")]
+fn known_bug_copies_that_are_forged_while_the_nodes_are_down_stop_the_volume() {
     let mut world = running();
+    world.each(World::crash);
+    forge_copies(&mut world, &[A, D, E]);
+    world.has_lost_a_disk = true;
+    world.each(World::start);
+    expect_primary(&mut world, &FOUNDERS, ms(20_000));
+}
+
+#[test]
+fn at_version_1_an_entry_that_names_one_copy_does_not_have_the_others_erased() {
+    let mut world = super::running();
     world.write_interval = None;
     world.run(ms(2000));
     world.has_lost_a_disk = true;
-    let version = MembershipVersion { epoch: Epoch(2), step: 0 };
-    let entry = Placement { epoch: Epoch(2), version, copies: vec![A], ..world.map[&V].clone() };
-    world.store_in_map(entry);
+    forge_copies(&mut world, &[A]);
     world.run(ms(20_000));
     for node in [B, C] {
         assert!(!world.node(node).disk.store.now[&V].prints.is_empty());
