@@ -58,6 +58,9 @@ pub(crate) struct VolumeCopy {
     pub last_primary: Option<(Epoch, NodeId)>,
     pub role: Role,
     pub recovery: RecoveryState,
+    /// The volume was made while this daemon ran, and the copy has been a member ever since. It has
+    /// then lost nothing, even if it has never heard from a primary. Cleared once it has caught up.
+    pub saw_creation: bool,
     pub map: MapView,
     pub promise: Promise,
     pub log: Log,
@@ -107,6 +110,7 @@ impl VolumeCopy {
             } else {
                 RecoveryState::Recovering
             },
+            saw_creation: false,
             map: MapView::new(placement, now),
             promise: Promise::new(epoch, started + LEASE_TERM),
             log,
@@ -177,6 +181,10 @@ impl VolumeCopy {
     pub fn advance(&mut self, cx: &mut Cx<'_>) {
         self.credit_checkpoint(cx);
         self.drop_unwritten(cx);
+        self.saw_creation = self.saw_creation
+            && self.recovery != RecoveryState::CaughtUp
+            && self.is_member(cx)
+            && !self.has_diverged();
         let mut deadline = self.advance_group_commit(cx);
         if self.map.has_read() && !self.has_diverged() {
             deadline = deadline.min(self.vote(cx)).min(self.take_over(cx)).min(self.campaign(cx));

@@ -183,6 +183,10 @@ impl Coordinator {
                 self.move_feed.note(&event);
                 self.lookups.handle_map(&event);
                 self.common.mailboxes.broadcast(|| Input::Event(Event::Map(event.clone())));
+                if let Some(volume) = self.volumes.created_by(&event) {
+                    let note = move |shard: &mut Shard| shard.engine().note_creation(volume);
+                    self.common.mailboxes.tell(ShardId::of(volume), note);
+                }
             } else {
                 return;
             }

@@ -10,7 +10,9 @@ use std::sync::mpsc::{self, Receiver, TryRecvError};
 use std::time::Duration;
 
 use emberfs_shm::now;
-use emberfs_types::{AdminOp, FileId, Instant, JunctionStage, NodeId, ShardId, VolumeId};
+use emberfs_types::{
+    AdminOp, Epoch, FileId, Instant, JunctionStage, MapEvent, NodeId, ShardId, VolumeId,
+};
 
 use super::Coordinator;
 use crate::admin::{Outcome, Response};
@@ -31,9 +33,24 @@ pub struct Volumes {
     /// For each volume that is being started, its parent and where the answer will come.
     starting: BTreeMap<VolumeId, (VolumeId, Receiver<Outcome>)>,
     look_at: Instant,
+    /// The greatest volume in this daemon's first listing of the map, and whether that has ended.
+    greatest_listed: VolumeId,
+    has_listed: bool,
 }
 
 impl Volumes {
+    /// The volume whose creation this event shows, if it is certainly later than the daemon's start.
+    /// A listing ends with the root volume, and numbers are never used again.
+    pub fn created_by(&mut self, event: &MapEvent) -> Option<VolumeId> {
+        let MapEvent::Seen(entry) = event else { return None };
+        if !self.has_listed {
+            self.greatest_listed = self.greatest_listed.max(entry.volume);
+            self.has_listed = entry.volume == VolumeId::ROOT;
+        }
+        let is_new = entry.volume > self.greatest_listed && entry.epoch == Epoch(0);
+        (is_new && !entry.is_restored).then_some(entry.volume)
+    }
+
     pub fn handle_confirmation(&mut self, from: NodeId, volume: VolumeId) {
         if let Some((_, confirmed)) = self.orders.get_mut(&volume) {
             confirmed.insert(from);

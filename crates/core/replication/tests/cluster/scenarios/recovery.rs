@@ -343,3 +343,21 @@ fn a_log_that_has_lost_the_first_two_records_of_an_epoch_refuses_a_deposed_prima
     world.run(ms(1000));
     expect_identical_copies(&mut world);
 }
+
+#[test]
+fn a_copy_that_saw_its_volume_made_takes_part_in_a_takeover_without_having_followed() {
+    for saw_creation in [true, false] {
+        let mut world = World::unstarted(1, Setup::default());
+        world.cuts.extend([(A, C), (C, A)]);
+        world.each(World::start);
+        if saw_creation {
+            world.act(C, |core, _| core.note_creation(V));
+        }
+        world.run(ms(1000));
+        assert_eq!(world.primary(V), Some(A));
+        world.crash(A);
+        world.run(LEASE_TERM + ms(1000));
+        // A copy that may have had an earlier life cannot stand in for the dead one.
+        assert_eq!(world.primary(V), saw_creation.then_some(B));
+    }
+}
