@@ -267,7 +267,17 @@ fn unstarted(
     }
     let placement = cluster.placement(volume)?;
     let Some((parent, _)) = placement.junction else { return Ok(None) };
-    Ok(cluster.junction(parent.volume, volume)?.map(|junction| (junction.ownership, placement)))
+    let junction = cluster.junction(parent.volume, volume)?;
+    if let Some(begun) = junction.filter(|it| it.stage == JunctionStage::Creating) {
+        return Ok(Some((begun.ownership, placement)));
+    }
+    // Nothing shows that the directory under it is empty, unless the nodes have just started it.
+    let top = || fs::metadata(path).ok().filter(|it| it.ino() == FileId::root_of(volume).number());
+    ensure!(
+        is_started(wait_for("the volume to answer", top)?),
+        "the map has a volume there that was never started; run `emberfs volume remove` on it first"
+    );
+    Ok(None)
 }
 
 /// The directories above a path, from `/` down.
