@@ -378,3 +378,23 @@ fn a_node_that_was_given_up_and_returns_with_records_of_its_own_is_kept_apart() 
     expect_identical_copies(&mut world);
     assert_eq!(prints(&mut world), abandoned);
 }
+
+#[test]
+fn the_latest_owner_and_mode_of_the_top_directory_outlast_a_restore() {
+    let setting = |mode, seconds| {
+        let (dir, time) =
+            (emberfs_types::FileId::ROOT, emberfs_types::Timestamp { seconds, nanos: 0 });
+        vec![emberfs_types::Ancestor { dir, mode, uid: 0, gid: 0, time }]
+    };
+    let mut world = running();
+    world.store_in_map(Placement { way: setting(0o777, 1), ..world.map[&V].clone() });
+    world.run(ms(100));
+    let backup = world.map[&V].clone();
+    world.store_in_map(Placement { way: setting(0o755, 2), ..backup.clone() });
+    world.run(ms(100));
+    world.each(World::crash);
+    world.restore(backup);
+    world.each(World::start);
+    world.run(LEASE_TERM + ms(3000));
+    assert_eq!(world.map[&V].way, setting(0o755, 2));
+}
