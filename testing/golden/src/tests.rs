@@ -20,6 +20,8 @@ const EXEMPT: &[&str] = &[
     // These wrap a version, and the kept data directory has both.
     "daemon::Versioned",
     "map::Stored",
+    // The bytes of the map's envelope have one.
+    "types::ClusterId",
 ];
 
 fn rust_files(dir: &Path) -> Vec<PathBuf> {
