@@ -48,4 +48,5 @@ version 1 obeys the map as before, since the commands of 0.2 send no order. The 
 That stops the volume until the entry is written again by hand (`known_bug_copies_that_are_forged_while_the_nodes_are_down_stop_the_volume`). By reading, a writer who
 can also choose the moment could do worse: two nodes that start while the entry says that the volume is new would found it empty, and further entries could
 have the true copies follow them. Closing that needs an identity for each stream. A new entry can also name false directories above it, and nodes then
-follow that path into the wrong directory until the entry is removed.
+follow that path into the wrong directory until the entry is removed, unless they already know a volume below it
+(`known_bug_a_forged_entry_redirects_a_directory_that_has_no_volume_below_it`).

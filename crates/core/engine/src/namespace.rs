@@ -34,6 +34,9 @@ pub(crate) struct Namespace {
     fixed: BTreeMap<FileId, Fixed>,
     /// The volumes whose removal has been ordered. Like the rows, they are never forgotten.
     destroyed: BTreeSet<VolumeId>,
+    /// From version 2 on, a fixed name cannot change before this node has heard why it is free. So an
+    /// entry that gives it another target is false.
+    pub hears_every_removal: bool,
     /// When an operator last set the top directory's owner or mode.
     top_set_at: Option<Timestamp>,
 }
@@ -109,7 +112,10 @@ impl Namespace {
             above = Some(ancestor.dir);
         }
         for (dir, name, target) in steps(placement) {
-            self.names.entry(dir).or_default().insert(name, target);
+            let known = self.names.entry(dir).or_default().entry(name).or_insert(target);
+            if !self.hears_every_removal {
+                *known = target;
+            }
         }
     }
 

@@ -125,3 +125,29 @@ fn a_node_takes_back_a_volume_whose_removal_is_corrected_in_a_later_epoch() {
     assert!(!is_fixed_after(live.clone()), "a late notification counts for nothing");
     assert!(is_fixed_after(Placement { epoch: Epoch(8), ..live }));
 }
+
+/// Where `D` finds `/mail` after an entry has claimed that it is another directory.
+fn look_up_after_false_way(rig: &mut Rig) -> FileId {
+    let other = make_dir(rig, FileId::ROOT, "other");
+    rig.tell(D, Placement { volume: VolumeId(9), ..entry(rig, other) });
+    rig.run(Duration::from_millis(10));
+    let found = call(rig, FileId::ROOT, Op::Lookup(name("mail")));
+    let Ok(Reply::Found(dir, _)) = found else { panic!("{found:?}") };
+    dir
+}
+
+#[test]
+fn a_forged_entry_does_not_redirect_the_way_to_a_known_volume() {
+    let mut rig = Rig::new();
+    let [mail, _] = make_way(&mut rig);
+    rig.tell(D, entry(&rig, mail));
+    assert_eq!(look_up_after_false_way(&mut rig), mail);
+}
+
+#[test]
+#[should_panic(expected = "the path leads elsewhere")]
+fn known_bug_a_forged_entry_redirects_a_directory_that_has_no_volume_below_it() {
+    let mut rig = Rig::new();
+    let [mail, _] = make_way(&mut rig);
+    assert_eq!(look_up_after_false_way(&mut rig), mail, "the path leads elsewhere");
+}
