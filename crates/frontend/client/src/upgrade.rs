@@ -60,7 +60,7 @@ pub fn upgrade_path(At(dir, path): At) -> Result<(), Errno> {
 }
 
 /// Upgrades every descriptor. Those that fail stay lazy, and a child that
-/// inherits them gets `EBADF`. Afterwards, none of the others is [private](crate::offsets).
+/// inherits them gets `EBADF`. Afterwards, none of the others is private (see `offsets`).
 pub fn upgrade_all() {
     upgrade_those(|_| true);
     crate::offsets::share_all();
