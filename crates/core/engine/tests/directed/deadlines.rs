@@ -268,6 +268,25 @@ fn the_pieces_of_a_large_read_have_five_seconds_together() {
 }
 
 #[test]
+fn the_pieces_of_a_large_read_through_the_library_have_five_seconds_together() {
+    let mut rig = Rig::new();
+    let open = rig.create(D);
+    rig.call(open, durable()).unwrap();
+    let reader = rig.open(C, open.file);
+    let (began, read) = (rig.now(), |offset| Op::Read { offset, len: 1 << 20 });
+    rig.lose(|_, _, message| message.contains("CallRequest"));
+    let first = rig.begin(reader, read(0));
+    rig.run(Duration::from_secs(3));
+    rig.heal();
+    assert!(rig.finish(first).is_ok());
+    // This recalls the reader's lease, under which the next piece would be answered at once.
+    rig.call(open, durable()).unwrap();
+    rig.lose(|from, to, _| from == C || to == C);
+    assert_eq!(rig.call(reader, read(1 << 20)), Err(Errno::EIO));
+    assert_in_time(&rig, began);
+}
+
+#[test]
 fn prompt_calls_do_not_keep_an_ended_stall_on_record_for_the_next_daemon() {
     let mut rig = Rig::new();
     let open = rig.create(D);
