@@ -9,6 +9,7 @@
 mod cache;
 mod corners;
 mod descriptors;
+mod differences;
 mod directories;
 mod exits;
 mod faults;

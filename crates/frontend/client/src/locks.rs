@@ -4,17 +4,20 @@
 //! this for a real descriptor, and the library does it for a lazy one. The library remembers which
 //! files may be locked, so that closing any other file need not wait for the node.
 
+use std::mem::MaybeUninit;
 use std::os::fd::BorrowedFd;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use emberfs_shm::{FileCall, Outcome, Request};
 use emberfs_types::{Errno, FileId, Lock, LockMode};
+use rustix::fs::{AtFlags, Mode, OFlags, RawDir, StatxFlags, makedev, open, statx};
 
-use crate::Served;
 use crate::connection::{Retry, conclude, done};
 use crate::open_file::{Backing, OpenFile, kernel_stat, serve};
+use crate::process::Process;
 use crate::table::{Entry, Lazy};
+use crate::{Served, sys};
 
 const LOCKED_MAX: usize = 64;
 
@@ -106,6 +109,29 @@ pub fn drop_at_close(lazy: &Lazy) -> Option<()> {
 pub fn note_kernel_lock(fd: BorrowedFd) {
     if let Some((process, mount, cached)) = kernel_stat(fd) {
         process.locked.insert(FileId::from_number(cached.stx_ino), mount.device);
+    }
+}
+
+/// Runs as the library is loaded. An `fcntl` lock outlives an `exec` if a descriptor of its file does.
+pub fn note_inherited_files() {
+    let flags = OFlags::DIRECTORY | OFlags::CLOEXEC;
+    let Ok(dir) = open(c"/proc/self/fd", flags, Mode::empty()) else { return };
+    let mut buffer = [MaybeUninit::uninit(); 1024];
+    let mut entries = RawDir::new(&dir, &mut buffer);
+    while let Some(Ok(entry)) = entries.next() {
+        let Some(fd) = entry.file_name().to_str().ok().and_then(|it| it.parse().ok()) else {
+            continue;
+        };
+        let flags = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;
+        // This does not read the table of mounts. A file of another file system only wastes a place.
+        if let Ok(found) = statx(sys::borrow(fd), c"", flags, StatxFlags::TYPE | StatxFlags::INO)
+            && found.stx_dev_major == 0
+            && u32::from(found.stx_mode) & libc::S_IFMT == libc::S_IFREG
+            && let Some(process) = Process::get()
+        {
+            let device = makedev(0, found.stx_dev_minor);
+            process.locked.insert(FileId::from_number(found.stx_ino), device);
+        }
     }
 }
 

@@ -17,7 +17,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use emberfs_shm::{Probe, SOCKET, mount_table};
 use emberfs_types::ShardId;
 use rustc_hash::FxBuildHasher;
-use rustix::fs::{Mode, OFlags, open};
+use rustix::fs::{AtFlags, CWD, Mode, OFlags, StatxFlags, open, statx};
 use rustix::io::Errno;
 use rustix::time::{ClockId, clock_gettime};
 
@@ -181,6 +181,17 @@ impl Mounts {
         self.read(id, |mount| mount.point)
     }
 
+    /// Whether every user may search the top of a mount, and each directory above it.
+    pub fn is_open_to_all(&self, id: MountId) -> bool {
+        let Some(point) = self.point(id) else { return false };
+        let point = point.as_bytes();
+        let is_open = |end: usize| {
+            let found = statx(CWD, &point[..end], AtFlags::STATX_DONT_SYNC, StatxFlags::MODE);
+            found.is_ok_and(|found| found.stx_mode & 0o111 == 0o111)
+        };
+        (1..=point.len()).filter(|&end| point.get(end).is_none_or(|&it| it == b'/')).all(is_open)
+    }
+
     /// Opens the path that these reserved names make, from the top of a mount.
     pub fn open_probe(
         &self,
@@ -237,7 +248,9 @@ impl Mounts {
     fn scan_for(&self, wanted: MountKey) -> bool {
         let _cancellation = NoCancellation::new();
         let Ok(mut table) = self.table.try_write() else { return false };
-        let file = open(c"/proc/self/mountinfo", OFlags::CLOEXEC, Mode::empty());
+        // The first is of the main thread, which may have exited.
+        let open = |path| open(path, OFlags::CLOEXEC, Mode::empty());
+        let file = open(c"/proc/self/mountinfo").or_else(|_| open(c"/proc/thread-self/mountinfo"));
         self.fresh_until.store(seconds() + FRESH_FOR, Relaxed);
         // A shortage of descriptors says nothing about the mounts, which lazy files still need.
         if matches!(file, Err(Errno::MFILE | Errno::NFILE)) {

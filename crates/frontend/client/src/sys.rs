@@ -59,6 +59,12 @@ pub fn dup3(from: BorrowedFd, to: RawFd, close_on_exec: bool) {
     let _ = rustix::io::dup3(from, &mut to, flags);
 }
 
+/// Closes one of the library's own descriptors.
+pub fn close(fd: RawFd) {
+    // SAFETY: the caller has checked that the number is the library's, and does not use it again.
+    unsafe { rustix::io::close(fd) };
+}
+
 /// Moves a descriptor to a high number.
 #[expect(clippy::needless_pass_by_value, reason = "the low number is to be closed")]
 pub fn move_to_high_number(fd: OwnedFd) -> Option<OwnedFd> {
@@ -144,6 +150,7 @@ static ON_LOAD: extern "C" fn() = {
     }
     extern "C" fn on_load() {
         crate::settings::read_environment();
+        preserving_errno(crate::locks::note_inherited_files);
         let in_child = crate::connection::close_sockets;
         // SAFETY: the handlers make only system calls, as is allowed around a fork.
         unsafe { libc::pthread_atfork(Some(before_fork), None, Some(in_child)) };

@@ -16,7 +16,7 @@ use rustix::fs::{fcntl_setfl, fstat, open, seek, statx};
 use rustix::io::Errno as Raw;
 
 use crate::connection::{Retry, conclude};
-use crate::descriptors::{is_placeholder, lazy, replace};
+use crate::descriptors::{self, is_placeholder, lazy, replace};
 use crate::paths::At;
 use crate::process::Process;
 use crate::sys::{self, BlockedSignals, NoCancellation};
@@ -66,9 +66,16 @@ pub fn upgrade_all() {
     crate::offsets::share_all();
 }
 
-/// Upgrades the directories, which need a path, before the process loses the right to follow it.
-pub fn upgrade_directories() {
-    upgrade_those(LazyFile::is_directory);
+/// Upgrades what the process may be unable to upgrade with other credentials: the directories, which
+/// need their whole path, and the files of a mount that not every user can reach.
+pub fn before_credentials_change() {
+    let mut last = None;
+    upgrade_those(|lazy| {
+        let mount = lazy.key().mount;
+        let known = last.filter(|&(known, _)| known == mount);
+        let judge = || (mount, lazy.process.mounts.is_open_to_all(mount));
+        lazy.is_directory() || !last.insert(known.unwrap_or_else(judge)).1
+    });
 }
 
 /// Upgrades the files on which an exiting process holds `fcntl` locks. The kernel then releases those
@@ -79,7 +86,7 @@ pub fn before_exit() {
     upgrade_those(|lazy| process.locked.contains(lazy.file(), lazy.key().mount.device));
 }
 
-fn upgrade_those(is_wanted: impl Fn(&LazyFile) -> bool) {
+fn upgrade_those(mut is_wanted: impl FnMut(&Lazy) -> bool) {
     let Some(process) = Process::get().filter(|it| it.table.has_lazy_files()) else { return };
     for lazy in process.table.candidates().filter_map(lazy).filter(|lazy| is_wanted(lazy)) {
         let _ = upgrade_file(&lazy);
@@ -92,11 +99,16 @@ pub fn upgrade_file(lazy: &Lazy) -> Result<(), Errno> {
     if !lazy.begin_upgrade() {
         return Ok(());
     }
-    let real = if lazy.is_directory() {
-        let flags = OFlags::DIRECTORY | status_flags(lazy);
-        open_directory(lazy, flags)
-    } else {
-        open_real_file(lazy.process, lazy)
+    let open = || {
+        if lazy.is_directory() {
+            open_directory(lazy, OFlags::DIRECTORY | status_flags(lazy))
+        } else {
+            open_real_file(lazy.process, lazy)
+        }
+    };
+    let real = match open() {
+        Err(Errno(libc::EMFILE)) if descriptors::close_spare(lazy.process) => open(),
+        real => real,
     };
     // The node knows that closing this first descriptor must not drop the process's locks.
     let result = real.map(|real| {
@@ -109,6 +121,7 @@ pub fn upgrade_file(lazy: &Lazy) -> Result<(), Errno> {
         });
     });
     lazy.end_upgrade(result.is_ok());
+    descriptors::keep_spare();
     result
 }
 

@@ -21,6 +21,10 @@ fn set_on(fd: c_int, new: Option<Attributes>) -> Served<()> {
 }
 
 fn mode(mode: mode_t) -> Attributes {
+    // A write through a lazy descriptor clears set-id bits, even for a writer who may keep them.
+    if mode & (libc::S_ISUID | libc::S_ISGID) != 0 {
+        calls::upgrade_all();
+    }
     Attributes { mode: Some(mode as u16 & 0o7777), ..Attributes::default() }
 }
 

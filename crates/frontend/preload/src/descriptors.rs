@@ -6,10 +6,13 @@ use std::os::fd::IntoRawFd;
 use emberfs_client::calls;
 use libc::{AT_FDCWD, FILE, mode_t};
 
-use crate::hook::{at, descriptor, fail, hook, status};
+use crate::hook::{at, descriptor, fail, hook, is_plausible, status};
 use crate::locks::{lock_range, lock_through_kernel};
 
 const F_CREATED_QUERY: c_int = 1028;
+/// The types of the `ioctl` requests for loop devices, and for cloning and deduplicating.
+const LOOP_REQUESTS: c_ulong = 0x4c;
+const CLONE_REQUESTS: c_ulong = 0x94;
 
 unsafe fn open_at(
     dir: c_int,
@@ -97,6 +100,22 @@ fn upgraded(fd: c_int, next: impl FnOnce() -> c_int) -> c_int {
     calls::upgrade(fd.max(-1)).map_or_else(|errno| fail(errno.0).into(), |()| next())
 }
 
+/// The same for a call that goes by the kernel's size, which knows nothing of logged writes.
+fn upgraded_and_refreshed(fd: c_int, next: impl FnOnce() -> c_int) -> c_int {
+    upgraded(fd, || {
+        descriptor(fd).map(calls::refresh);
+        next()
+    })
+}
+
+/// Leaves a lock to the kernel.
+unsafe fn kernel_lock(fd: c_int, lock: *const libc::flock, next: impl FnOnce() -> c_int) -> c_int {
+    let is_from_end = descriptor(fd).is_some_and(calls::is_on_mount)
+        && is_plausible(lock, size_of::<libc::flock>())
+        && c_int::from(unsafe { (*lock).l_whence }) == libc::SEEK_END;
+    if is_from_end { upgraded_and_refreshed(fd, next) } else { upgraded(fd, next) }
+}
+
 fn set_flags(fd: c_int, flags: c_int, next: impl FnOnce() -> c_int) -> c_int {
     status(
         || calls::set_flags(descriptor(fd)?, flags),
@@ -118,8 +137,9 @@ hook!(fcntl | fcntl64(fd: c_int, command: c_int, argument: *mut libc::flock) -> 
         F_CREATED_QUERY => calls::was_created(fd.max(-1)).map_or_else(next, c_int::from),
         libc::F_SETFL => set_flags(fd, argument.addr().cast_signed() as c_int, next),
         libc::F_SETLK | libc::F_SETLKW | libc::F_GETLK => {
-            status(|| lock_range(fd, command, argument), || lock_through_kernel(fd, || upgraded(fd, next)))
+            status(|| lock_range(fd, command, argument), || lock_through_kernel(fd, || kernel_lock(fd, argument, next)))
         }
+        libc::F_OFD_SETLK | libc::F_OFD_SETLKW | libc::F_OFD_GETLK => kernel_lock(fd, argument, next),
         // Whoever holds a lease must see every access.
         libc::F_SETLEASE => upgraded(fd, || {
             calls::leave_to_kernel(fd);
@@ -142,6 +162,12 @@ hook!(ioctl(fd: c_int, request: c_ulong, argument: usize) -> c_int, |next| {
         // `cp` tries this first. The mount has no reflinks.
         libc::FICLONE if is_lazy(fd) || is_lazy(argument.cast_signed() as c_int) => {
             fail(libc::EOPNOTSUPP).into()
+        }
+        libc::FIONREAD => upgraded_and_refreshed(fd, next),
+        // These name other descriptors in their argument.
+        _ if [LOOP_REQUESTS, CLONE_REQUESTS].contains(&(request >> 8 & 0xff)) => {
+            calls::upgrade_all();
+            upgraded(fd, next)
         }
         _ => upgraded(fd, next),
     }

@@ -47,6 +47,8 @@ forward!(try descriptor::<0>;
     getdirentries64);
 // These fail on a file in any case, but programs tell files from sockets and terminals by the error.
 forward!(try descriptor::<0>; send recv getsockopt getsockname getpeername tcgetattr);
+forward!(try |arguments| descriptor::<0>(arguments).and_then(|()| descriptor::<1>(arguments)); tee);
+forward!(try descriptor::<0>; vmsplice);
 forward!(try descriptor::<1>; backtrace_symbols_fd);
 forward!(try descriptor::<2>; epoll_ctl);
 

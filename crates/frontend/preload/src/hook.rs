@@ -25,6 +25,7 @@ macro_rules! hook {
         unsafe extern "C-unwind" fn $name($($argument: $kind),*) -> $result {
             type Function = unsafe extern "C-unwind" fn($($kind),*) -> $result;
             static NEXT: $crate::hook::Next = $crate::hook::Next::new(concat!(stringify!($name), "\0"));
+            $crate::hook::look_up_at_load!(NEXT);
             unsafe {
                 let $next = || {
                     let upgraded = Ok(())$($(.and_then(|()| $crate::hook::Need::upgrade($need)))+)?;
@@ -40,6 +41,24 @@ macro_rules! hook {
     };
 }
 pub(crate) use hook;
+
+/// Looks a [`Next`] up as the library is loaded. Later, `dlsym` could wait for a `dlopen` that waits
+/// for the caller, and would clear the program's `dlerror`.
+macro_rules! look_up_at_load {
+    ($next:expr) => {
+        #[used]
+        #[unsafe(link_section = ".init_array")]
+        static ON_LOAD: extern "C" fn() = {
+            extern "C" fn on_load() {
+                if $next.get().is_null() {
+                    unsafe { libc::dlerror() };
+                }
+            }
+            on_load
+        };
+    };
+}
+pub(crate) use look_up_at_load;
 
 /// Something that the kernel must know for real before it is given a call.
 pub trait Need {

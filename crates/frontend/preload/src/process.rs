@@ -24,21 +24,21 @@ macro_rules! changes_credentials {
     };
 }
 
-changes_credentials!(calls::upgrade_directories; setuid | setreuid | setresuid | setgroups | initgroups);
+changes_credentials!(calls::before_credentials_change; setuid | setreuid | setresuid | setgroups | initgroups);
 // The node reads user and group ids for every call, so it need not be told of these.
-forward!(|_| calls::upgrade_directories(); seteuid setegid setgid setregid setresgid);
+forward!(|_| calls::before_credentials_change(); seteuid setegid setgid setregid setresgid);
 // After these the mount may be out of reach, and an upgrade with it.
 changes_credentials!(calls::upgrade_all;
     chroot | pivot_root | mount | umount | umount2 | move_mount | mount_setattr);
 
 // These change one thread alone.
-changes_credentials!(|| { calls::before_thread_changes(); calls::upgrade_directories(); }; capset);
+changes_credentials!(|| { calls::before_thread_changes(); calls::before_credentials_change(); }; capset);
 changes_credentials!(|| { calls::before_thread_changes(); calls::upgrade_all(); }; setns);
 // Threads may then differ in their umask and working directory, or even in their descriptors.
 changes_credentials!(|| { calls::before_thread_changes(); calls::use_real_descriptors(); }; unshare);
 hook!(setfsuid | setfsgid(id: c_uint) -> c_int, |next| {
     calls::leave_paths_to_kernel();
-    calls::upgrade_directories();
+    calls::before_credentials_change();
     next()
 });
 

@@ -36,6 +36,7 @@ macro_rules! forward {
                 next: $crate::hook::Next::new(concat!(stringify!($name), "\0")),
                 prepare: $prepare,
             };
+            $crate::hook::look_up_at_load!(FORWARD.next);
             #[unsafe(naked)]
             #[unsafe(no_mangle)]
             unsafe extern "C" fn $name() {

@@ -30,12 +30,6 @@ struct State {
     shown_to_kernel: Vec<u64>,
 }
 
-impl Default for Directories {
-    fn default() -> Self {
-        Self(State { names: FxHashMap::default(), shown_to_kernel: vec![0; FILTER_WORDS] }.into())
-    }
-}
-
 /// The word and the bit that stand for a directory in the filter.
 fn filter_bit(dir: FileId) -> (usize, u64) {
     let hash = FxBuildHasher.hash_one(dir.number()) as usize;
@@ -43,6 +37,12 @@ fn filter_bit(dir: FileId) -> (usize, u64) {
 }
 
 impl Directories {
+    /// If an earlier daemon has served the mount, the kernel may know any directory.
+    pub fn new(has_predecessor: bool) -> Self {
+        let shown_to_kernel = vec![if has_predecessor { u64::MAX } else { 0 }; FILTER_WORDS];
+        Self(State { names: FxHashMap::default(), shown_to_kernel }.into())
+    }
+
     fn state(&self) -> MutexGuard<'_, State> {
         self.0.lock().expect("a panic ends the daemon")
     }

@@ -1,0 +1,24 @@
+# T4. Differences that LTP and xfstests found under the library
+
+## How it showed
+
+`LOOP_SET_FD` and `tee` gave `EBADF` for a lazy file. Some calls on a removed directory, `splice` with a directory, and `copy_file_range` beyond the largest offset gave
+other error numbers than the mount does.
+
+## Cause
+
+`tee` was not forwarded, and a descriptor in the argument of an `ioctl` was not upgraded. A removed directory cannot be upgraded (L6).
+
+## Fix
+
+`tee` and `vmsplice` upgrade their descriptors. The `ioctl` requests for loop devices, cloning and deduplicating upgrade all of them. `syscall()` gives the error of a failed upgrade (F9).
+
+The other error numbers are **not fixed**. Each of those calls fails on the mount too. Nor are the documented limits: a wild pointer faults, and inotify and `F_SETLEASE` do not see the library's calls.
+
+## Test
+
+`descriptors_in_the_arguments_of_tee_and_of_a_loop_device_s_ioctl_are_upgraded`, in `crates/cli/tests/library/differences.rs`. We did not run the suites again.
+
+## Cost
+
+None.
