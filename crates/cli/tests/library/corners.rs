@@ -3,7 +3,7 @@
 use std::ffi::{CString, c_char, c_int, c_void};
 use std::fs::{self, File};
 use std::io::{self, Write};
-use std::os::fd::{AsRawFd, OwnedFd};
+use std::os::fd::{AsFd, AsRawFd, OwnedFd};
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::net::UnixDatagram;
 use std::path::{Path, PathBuf};
@@ -12,6 +12,7 @@ use std::sync::atomic::{AtomicBool, AtomicI32, AtomicUsize, Ordering::SeqCst};
 use std::{env, mem, ptr, thread};
 
 use emberfs_harness::wait_for;
+use emberfs_types::{Lock, LockMode};
 use rustix::fs::{FlockOperation, OFlags, fcntl_lock};
 use rustix::process::{Resource, Rlimit, setrlimit};
 
@@ -212,18 +213,20 @@ fn a_close_drops_a_lock_that_was_left_to_the_kernel() {
 fn a_close_drops_a_lock_while_waiting_threads_fill_the_ring() {
     check_with(LAZY, |dir, other| {
         connect(dir);
-        let (file, gate) = (create(&dir.join("file")), create(&dir.join("gate")));
-        let second = File::open(dir.join("file")).unwrap();
-        assert_eq!(unsafe { libc::lockf(file.as_raw_fd(), libc::F_TLOCK, 0) }, 0);
+        // Only the linked library lets threads wait on the ring.
+        let open = |name| emberfs_client::File::create(dir.join(name)).unwrap();
+        let (file, second, gate) = (open("file"), open("file"), open("gate"));
+        let (mode, whole) = (LockMode::Exclusive, (0, Lock::END));
+        assert_eq!(emberfs_client::calls::lock(file.as_fd(), mode, whole, false), Some(Ok(())));
         gate.lock().unwrap();
-        let waiters = [(); emberfs_shm::SLOTS].map(|()| File::open(dir.join("gate")).unwrap());
+        let waiters = [(); emberfs_shm::SLOTS].map(|()| open("gate"));
         let is_waiting = |task: &io::Result<fs::DirEntry>| {
             let call = fs::read_to_string(task.as_ref().unwrap().path().join("syscall")).unwrap();
             call.starts_with(&format!("{} ", libc::SYS_futex_waitv))
         };
         let was_kept = thread::scope(|scope| {
             for (before, waiter) in waiters.iter().enumerate() {
-                scope.spawn(|| waiter.lock_shared().unwrap());
+                scope.spawn(|| waiter.lock().and_then(|()| waiter.unlock()).unwrap());
                 let waiting =
                     || fs::read_dir("/proc/self/task").unwrap().filter(is_waiting).count();
                 let _ = wait_for("a waiter", || (waiting() > before).then_some(()));

@@ -234,7 +234,7 @@ fn closing_any_descriptor_of_a_file_drops_the_process_s_lock() {
 }
 
 #[test]
-fn a_wait_for_a_lock_needs_no_kernel_and_obeys_sa_restart() {
+fn a_thread_s_wait_for_a_lock_obeys_sa_restart() {
     static HANDLED: AtomicUsize = AtomicUsize::new(0);
     extern "C" fn handle(_: i32) {
         HANDLED.fetch_add(1, SeqCst);
@@ -259,7 +259,7 @@ fn a_wait_for_a_lock_needs_no_kernel_and_obeys_sa_restart() {
                         fcntl_lock(&holder, FlockOperation::Unlock).unwrap();
                     }
                 });
-                let result = served(dir, || lockf(&file, libc::F_LOCK));
+                let result = lockf(&file, libc::F_LOCK);
                 ended.store(true, SeqCst);
                 assert_eq!(result.err().and_then(|error| error.raw_os_error()), expected);
             });

@@ -17,6 +17,7 @@ mod greedy;
 mod hostile;
 mod kernel;
 mod lazy;
+mod lock_waits;
 mod offsets;
 mod paths;
 mod privileges;

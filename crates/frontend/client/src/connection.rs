@@ -35,6 +35,8 @@ use crate::sys::{self, LibrarySocket, move_to_high_number};
 const NODE_TIMEOUT: Duration = WAIT_MAX;
 /// How often a sleeping waiter makes sure that its node is still there.
 const CHECK_EVERY: Duration = Duration::from_millis(50);
+/// How often a wait for a lock looks for signals.
+const SIGNALS_EVERY: Duration = Duration::from_millis(20);
 /// A waiter that yields its core may not get it back for milliseconds. So a process may busy-poll
 /// for up to `1 / BUSY_POLL_SHARE` of its time, and can save up at most [`BUSY_POLL_MAX`]. That
 /// covers every wait of a process that delivers mail, but few waits of one that runs at full speed.
@@ -382,20 +384,22 @@ impl Connection {
         }
     }
 
-    /// Waits for another process's lock, for as long as that takes or until a signal says to stop.
+    /// Waits for another process's lock, for as long as that takes or until a signal is waiting
+    /// to be delivered. The caller has [held signals back](sys::HeldSignals).
     fn sleep_for_lock(&self, waiter: &Waiter, request: &Request) -> Outcome {
-        let woken = loop {
-            let woken = waiter.sleep_interruptibly(&self.control);
+        let is_interrupted = loop {
+            let woken = waiter.sleep_while_alive(&self.control, SIGNALS_EVERY);
             match waiter.outcome() {
                 Some(outcome) => return outcome,
-                None if woken == Woken::Normally => {}
-                None => break woken,
+                None if woken == Woken::Abandoned => break false,
+                None if sys::held_signals().next().is_some() => break true,
+                None => {}
             }
         };
         while self.tell(&Request::Cancel { slot: waiter.slot() }).is_none() && self.is_usable() {}
         // The lock may have been granted meanwhile.
         match self.sleep(waiter, request) {
-            Outcome::Declined if woken == Woken::Interrupted => Outcome::Failed(Errno::EINTR),
+            Outcome::Declined if is_interrupted => Outcome::Failed(Errno::EINTR),
             outcome => outcome,
         }
     }

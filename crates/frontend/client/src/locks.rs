@@ -5,7 +5,7 @@
 //! files may be locked, so that closing any other file need not wait for the node.
 
 use std::mem::MaybeUninit;
-use std::os::fd::BorrowedFd;
+use std::os::fd::{AsRawFd, BorrowedFd};
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 
@@ -14,10 +14,12 @@ use emberfs_types::{Errno, FileId, Lock, LockMode};
 use rustix::fs::{AtFlags, Mode, OFlags, RawDir, StatxFlags, makedev, open, statx};
 
 use crate::connection::{Retry, conclude, done};
+use crate::io::is_on_mount;
 use crate::open_file::{Backing, OpenFile, kernel_stat, serve};
 use crate::process::Process;
+use crate::sys::{self, HeldSignals};
 use crate::table::{Entry, Lazy};
-use crate::{Served, sys};
+use crate::{Served, upgrade};
 
 const LOCKED_MAX: usize = 64;
 
@@ -150,16 +152,43 @@ impl OpenFile<'_> {
     }
 }
 
+/// Makes a call on a lock, which is told whether to wait. Signals end a wait as they would in the kernel.
+fn serve_lock(
+    fd: BorrowedFd,
+    waits: bool,
+    call: impl Fn(&OpenFile, bool) -> Served<()>,
+) -> Served<()> {
+    if !waits {
+        return serve(fd, |open| call(open, false));
+    }
+    // Another thread would be given the signals that this one holds back, and could cancel this one.
+    // Only a wait in the kernel ends for those.
+    let waits_here = !Process::get().filter(|_| is_on_mount(fd))?.has_threads.load(SeqCst);
+    loop {
+        let _signals = HeldSignals::new();
+        let served =
+            serve(fd, |open| call(open, waits_here).filter(|&it| it != Err(Errno::EAGAIN)));
+        // The upgrade can take a while, and a signal that comes meanwhile must still end the wait.
+        let served = served.or_else(|| upgrade::upgrade(fd.as_raw_fd()).err().map(Err));
+        match served {
+            None | Some(Err(Errno::EINTR)) if sys::held_signals().any(sys::interrupts) => {
+                return Some(Err(Errno::EINTR));
+            }
+            Some(Err(Errno::EINTR)) => {}
+            served => return served,
+        }
+    }
+}
+
 /// `F_SETLK`, or `F_SETLKW` if `wait`, from `start` to `end` inclusive.
 pub fn lock(fd: BorrowedFd, mode: LockMode, (start, end): (u64, u64), wait: bool) -> Served<()> {
-    serve(fd, |open| {
+    let unlocks = mode == LockMode::Unlocked;
+    serve_lock(fd, wait && !unlocks, |open, wait| {
         let (locked, device) = (&open.process.locked, open.connection.key.mount.device);
-        let unlocks = mode == LockMode::Unlocked;
         if unlocks && (start, end) == (0, Lock::END) {
             locked.remove(open.file, device);
         }
-        let outcome =
-            open.ask_for_lock(FileCall::Lock { mode, start, end, wait: wait && !unlocks });
+        let outcome = open.ask_for_lock(FileCall::Lock { mode, start, end, wait });
         if !unlocks {
             locked.insert(open.file, device);
         }
@@ -193,9 +222,9 @@ pub fn test_lock(
 
 /// `flock`.
 pub fn flock(fd: BorrowedFd, mode: LockMode, wait: bool) -> Served<()> {
-    serve(fd, |open| {
-        let unlocks = mode == LockMode::Unlocked;
-        let outcome = open.ask_for_lock(FileCall::Flock { mode, wait: wait && !unlocks })?;
+    let unlocks = mode == LockMode::Unlocked;
+    serve_lock(fd, wait && !unlocks, |open, wait| {
+        let outcome = open.ask_for_lock(FileCall::Flock { mode, wait })?;
         if let (Backing::Lazy(lazy), Outcome::Done) = (open.backing, outcome) {
             lazy.may_hold_flock.store(!unlocks, SeqCst);
         }

@@ -3,6 +3,7 @@
 
 #![allow(unsafe_code)]
 
+use std::cell::Cell;
 use std::ffi::{c_int, c_long};
 use std::mem::{self, ManuallyDrop};
 use std::ops::{Deref, DerefMut};
@@ -124,6 +125,52 @@ impl Drop for BlockedSignals {
             *libc::__errno_location() = self.1;
         }
     }
+}
+
+thread_local! {
+    /// The signals that the program itself has blocked, during a [`HeldSignals`].
+    static PROGRAM_MASK: Cell<Option<libc::sigset_t>> = const { Cell::new(None) };
+}
+
+/// Blocks signals for a wait that must end when one comes. Its handler runs only after the drop, when
+/// the wait has been withdrawn, and so may leave by `longjmp`.
+pub struct HeldSignals {
+    _blocked: BlockedSignals,
+}
+
+impl HeldSignals {
+    pub fn new() -> Self {
+        let blocked = BlockedSignals::new();
+        PROGRAM_MASK.set(Some(blocked.0));
+        Self { _blocked: blocked }
+    }
+}
+
+/// The signals that dropping this thread's [`HeldSignals`] would deliver.
+pub fn held_signals() -> impl Iterator<Item = c_int> {
+    // SAFETY: zeros are a valid set of signals, and the call gets a pointer to this local.
+    let pending = unsafe {
+        let mut pending = mem::zeroed();
+        libc::sigpending(&raw mut pending);
+        pending
+    };
+    // SAFETY: the set is a valid one.
+    let has = |set: &libc::sigset_t, signal| unsafe { libc::sigismember(set, signal) } == 1;
+    let mask = PROGRAM_MASK.get();
+    (1..=libc::SIGRTMAX())
+        .filter(move |&it| has(&pending, it) && mask.is_some_and(|mask| !has(&mask, it)))
+}
+
+/// Whether a signal makes a wait for a lock fail with `EINTR`. After any other, the wait begins again.
+pub fn interrupts(signal: c_int) -> bool {
+    // SAFETY: zeros are a valid action, and the call only writes to this local.
+    let action = unsafe {
+        let mut action: libc::sigaction = mem::zeroed();
+        libc::sigaction(signal, ptr::null(), &raw mut action);
+        action
+    };
+    ![libc::SIG_DFL, libc::SIG_IGN].contains(&action.sa_sigaction)
+        && action.sa_flags & libc::SA_RESTART == 0
 }
 
 /// `F_SETLK`, from the first to the last byte of `range`.

@@ -10,11 +10,13 @@ use std::io;
 use std::mem::{self, MaybeUninit};
 use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::SeqCst;
+use std::time::Duration;
 
 use rustix::io::Errno;
 use rustix::thread::futex::{
     self, ClockId, OWNER_DIED, WAITERS, Wait, WaitFlags, WaitPtr, WaitvFlags,
 };
+use rustix::time::{Timespec, clock_gettime};
 
 use crate::Woken;
 use crate::memory::Memory;
@@ -42,8 +44,9 @@ pub fn hold(memory: Memory, offset: usize) -> io::Result<()> {
     if error == 0 { Ok(()) } else { Err(io::Error::from_raw_os_error(error)) }
 }
 
-/// Sleeps while `state` holds `expected` and the daemon lives. Needs Linux 5.16.
-pub fn wait(state: &AtomicU32, expected: u32, liveness: &AtomicU32) -> Woken {
+/// Sleeps while `state` holds `expected` and the daemon lives, for at most `limit`. Needs Linux 5.16.
+pub fn wait(state: &AtomicU32, expected: u32, liveness: &AtomicU32, limit: Duration) -> Woken {
+    let until = Timespec::try_from(limit).ok().map(|it| clock_gettime(ClockId::Monotonic) + it);
     let owner = liveness.load(SeqCst);
     let waits = [(state, expected), (liveness, owner)].map(|(word, value)| {
         let mut wait = Wait::new();
@@ -53,14 +56,13 @@ pub fn wait(state: &AtomicU32, expected: u32, liveness: &AtomicU32) -> Woken {
         wait
     });
     let result = (owner & OWNER_DIED == 0)
-        .then(|| futex::waitv(&waits, WaitvFlags::empty(), None, ClockId::Monotonic));
+        .then(|| futex::waitv(&waits, WaitvFlags::empty(), until.as_ref(), ClockId::Monotonic));
     if liveness.load(SeqCst) & OWNER_DIED != 0 {
         let _ = futex::wake(liveness, futex::Flags::empty(), i32::MAX as u32);
         return Woken::Abandoned;
     }
     match result {
-        Some(Ok(_) | Err(Errno::AGAIN)) => Woken::Normally,
-        Some(Err(Errno::INTR)) => Woken::Interrupted,
+        Some(Ok(_) | Err(Errno::AGAIN | Errno::INTR | Errno::TIMEDOUT)) => Woken::Normally,
         Some(Err(_)) | None => Woken::Abandoned,
     }
 }

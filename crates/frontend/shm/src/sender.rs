@@ -210,13 +210,11 @@ pub struct Waiter<'a> {
     pub published: Published,
 }
 
-/// Why a sleep without a time limit ended.
+/// Why [`Waiter::sleep_while_alive`] ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Woken {
     /// The answer may have come.
     Normally,
-    /// A signal handler ran that was installed without `SA_RESTART`.
-    Interrupted,
     /// The daemon is dead, or this kernel cannot wait for its death.
     Abandoned,
 }
@@ -234,12 +232,11 @@ impl Waiter<'_> {
         Ok(())
     }
 
-    /// Sleeps without a time limit, so that signals end the sleep exactly as they would end a wait
-    /// for a lock in the kernel. With a limit, a signal that came just as it ran out would be lost.
-    pub fn sleep_interruptibly(&self, control: &ControlView) -> Woken {
+    /// Sleeps until the answer comes, the daemon dies, or `limit` has passed.
+    pub fn sleep_while_alive(&self, control: &ControlView, limit: Duration) -> Woken {
         let state = self.claim.state();
         let _ = state.compare_exchange(Slot::WAITING, Slot::ASLEEP, AcqRel, Acquire);
-        liveness::wait(state, Slot::ASLEEP, control.liveness())
+        liveness::wait(state, Slot::ASLEEP, control.liveness(), limit)
     }
 
     /// The answer, if it has come.
