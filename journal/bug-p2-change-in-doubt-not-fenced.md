@@ -21,15 +21,17 @@ R6 was enforced only for a request that the kernel resent to the next daemon. Th
   not begun it. If the daemon is killed instead, the supervisor marks it. This works with 0.2's library too.
 - **The mount.** Before the supervisor, or a daemon that is slow to start, fails a resent change, it leaves an intent file for
   that process and volume. If it cannot, the change waits for the next daemon.
+- **A kernel before 6.9** fails the mount's calls in flight by itself, and shows them to no daemon. There the daemon leaves such a
+  file before it begins a change, and removes it 50 ms after the process's last change was answered.
 
 ## Test
 
-The five tests in `library/restarts.rs` whose names begin with `a_change_` fail without the fix. The review's case passes.
+The five tests in `library/restarts.rs` whose names begin with `a_change_` fail without the fix. So does
+`a_change_that_an_old_kernel_fails_when_the_daemon_dies_fences_its_process` (`node`), which makes a new kernel behave as an old one. The review's case passes.
 
 ## Cost
 
 A change that waits for its answer costs the daemon two writes of eight bytes to tmpfs. A crash just after an answer can fence a
 process needlessly. So can an outage that fails a change which a stopping daemon had only postponed.
 
-Not covered: before Linux 6.9 the kernel itself fails the mount's calls in flight, with `ECONNABORTED`, and tells no daemon. And a
-supervisor of 0.2 leaves no record until it is restarted.
+A supervisor of 0.2 leaves no record until it is restarted.

@@ -29,6 +29,8 @@ pub const SUPERVISOR_VARIABLE: &str = "EMBERFS_SUPERVISOR";
 /// Is set in the environment of a daemon whose standard output is a socket to the supervisor's keeper
 /// of process logs. A supervisor of release 0.2 has none.
 pub const KEEPER_VARIABLE: &str = "EMBERFS_LOG_KEEPER";
+/// Has a node that allows faults use its mount as it must before Linux 6.9.
+const OLD_KERNEL_VARIABLE: &str = "EMBERFS_OLD_KERNEL";
 /// Names a [`Bug`] to plant, in a build that can have them.
 const PLANT_VARIABLE: &str = "EMBERFS_PLANT";
 /// The engine's part of the caches is one in this many. The shared area has the rest.
@@ -99,7 +101,12 @@ fn start(config: &Config, path: &Path, since: Instant) -> Result<Core, Error> {
     let device = io::stdin().as_fd().try_clone_to_owned()?;
     let prepare = || Ok((open(config)?, InvalidatorLink::connect(&config.runtime_dir())));
     let (parts, link) = restart::refusing_late_calls(config, device.as_fd(), since, prepare)?;
-    let mut session = Session::resume(device)?.with_fail_stop(config.fail_stop());
+    let session = if config.faults && env::var_os(OLD_KERNEL_VARIABLE).is_some() {
+        Session::resume_without_resending(device.as_fd())
+    } else {
+        Session::resume(device)
+    };
+    let mut session = session?.with_fail_stop(config.fail_stop());
     match link {
         Ok(link) => session.page_cache().attach(link),
         // Nothing may be served without it (R10). The supervisor stops the node once it has died.

@@ -33,7 +33,7 @@ impl Shard {
         else {
             return self.replies.extend(session.take_replies().map(Reply::Mount));
         };
-        let origin = session.origin(id);
+        let (origin, can_resend) = (session.origin(id), session.can_resend());
         drop(session);
         match self.library.intercept(id, &mut call, origin) {
             Intercepted::Answered(answer) => _ = self.answer_mount(id, answer),
@@ -43,7 +43,13 @@ impl Shard {
             }
             Intercepted::Passed
                 if self.must_postpone(&call) && self.common.mount.session().postpone(id) => {}
-            Intercepted::Passed => self.admit(id, call),
+            Intercepted::Passed if can_resend => self.admit(id, call),
+            Intercepted::Passed => {
+                match self.doubts.note(&self.common.runtime_dir, id, &call, self.now) {
+                    Ok(()) => self.admit(id, call),
+                    Err(_) => _ = self.answer_mount(id, Err(Errno::ENOSPC)),
+                }
+            }
         }
     }
 
@@ -206,8 +212,8 @@ impl Shard {
         let mut session = self.common.mount.session();
         let (next, again) = session.tick(self.now, &EngineCallbacks(&self.engine, self.id));
         mount::report_invalidations(&mut session, &self.common.mailboxes);
+        self.tend_at = next.min(self.doubts.tidy(self.now, |id| session.owes_answer(id)));
         drop(session);
-        self.tend_at = next;
         for (id, call) in again {
             self.hand_in_from_mount(id, call);
         }

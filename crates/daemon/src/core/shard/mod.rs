@@ -12,6 +12,7 @@
 //! Each source of input is limited per turn, so a flood from one source cannot starve the others.
 
 mod calls;
+mod doubts;
 mod inspector;
 mod syncs;
 mod volume_admin;
@@ -41,6 +42,7 @@ use super::wire::{Control, Wire};
 use super::{Common, Engine};
 use crate::activity::Activity;
 use crate::{Config, ConfigError, Error};
+use doubts::Doubts;
 use inspector::Inspector;
 pub use syncs::NodeSync;
 use volume_admin::VolumeAdmin;
@@ -94,6 +96,7 @@ pub struct Shard {
     net: Net<Wire>,
     library: Server,
     handles: Handles,
+    doubts: Doubts,
     volume_admin: VolumeAdmin,
     inspector: Inspector,
     /// Bounded by the threads that wait in the kernel.
@@ -176,6 +179,7 @@ impl Shard {
             net,
             library,
             handles: common.mount.handles(),
+            doubts: Doubts::default(),
             volume_admin: VolumeAdmin::default(),
             syncs: Vec::new(),
             inspector: Inspector::new(config.mount.clone()),
