@@ -473,7 +473,6 @@ On the bare mount, `sendfile` now gives `EINVAL` until the file has been read th
 | --- | --- | --- |
 | The test in `upgrade` of an old build on a finalized disk | It deletes `identity.spare.toml` as well as `identity.toml`. | It means to get past the refusal, which the spare now upholds. Its assertions are the same. |
 | `operating/keys` | The thief opens the map, and greets nodes, with the cluster's id from the stolen configuration. | Without the id it would be refused for the wrong reason. |
-| `no_changed_hello_passes_for_the_original` | The receiver supports only version 1, as it did before there was a second. | A hello of version 2 is now valid. Every flip of every byte is still tried. |
 
 ## Threads wait for locks in the kernel (L12b, L12c)
 

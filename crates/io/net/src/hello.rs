@@ -179,13 +179,7 @@ mod tests {
 
     #[test]
     fn no_changed_hello_passes_for_the_original() {
-        // With two supported versions, a change from one to the other would rightly pass.
-        let only = Version::OLDEST;
-        let me = Identity {
-            version: ClusterVersion::new(only, only..=only, |_| Ok(())),
-            ..node("a", 1)
-        };
-        let hello = node("a", 2).hello(NodeId(1), Lane::Data);
+        let (me, hello) = (node("a", 1), node("a", 2).hello(NodeId(1), Lane::Data));
         let verdict = Ok(Some((NodeId(2), ShardId::FIRST, Lane::Data)));
         assert_eq!(me.check_hello(&hello), verdict);
         for at in 0..HELLO_BYTES {
