@@ -97,6 +97,12 @@ impl Storage {
         Ok(bytes)
     }
 
+    /// When an object was stored, by the store's clock.
+    pub fn modified(&self, name: &str) -> Result<DateTime<Utc>> {
+        let found = self.wait(self.store.head(&name.into()))?;
+        found.map(|it| it.last_modified).map_err(|error| self.failed(&error))
+    }
+
     /// Reads parts of objects, and returns them in order.
     pub fn get_ranges(&self, ranges: &[(String, Range<u64>)]) -> Result<Vec<Bytes>> {
         let reads = stream::iter(ranges).map(|(name, range)| self.get_range(name, range.clone()));

@@ -14,6 +14,8 @@ use crate::repository::VolumeStore;
 use crate::{Error, Result, parallel};
 
 const ABANDONED_AFTER: TimeDelta = TimeDelta::hours(6);
+/// How far a node's clock may be ahead of the store's. S3 refuses requests at about this skew.
+const SKEW_MAX: TimeDelta = TimeDelta::minutes(15);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub struct Lock {
@@ -22,8 +24,20 @@ pub struct Lock {
 }
 
 impl Lock {
-    /// Starts a backup whose parent is the volume's newest.
+    /// Starts a backup whose parent is the volume's newest. Each later backup has a later id, so a
+    /// date far in the future would pass to them all. The store's time is then taken instead.
     pub fn take(volume: &VolumeStore<'_>, time: DateTime<Utc>) -> Result<Self> {
+        let lock = Self::take_at(volume, time)?;
+        let stored = volume.storage().modified(&lock.name(volume))?;
+        if time - stored <= SKEW_MAX {
+            return Ok(lock);
+        }
+        tracing::warn!("this node's clock says {time}, but the backup store's says {stored}");
+        lock.release(volume)?;
+        Self::take_at(volume, stored)
+    }
+
+    fn take_at(volume: &VolumeStore<'_>, time: DateTime<Utc>) -> Result<Self> {
         let mut parent = volume.backups()?.pop();
         loop {
             let lock = Self { backup: BackupId::new(time, parent), parent };
@@ -82,5 +96,21 @@ impl Lock {
     fn parse(name: &str) -> Option<Self> {
         let (backup, parent) = name.rsplit('/').next()?.split_once('_')?;
         Some(Self { backup: backup.parse().ok()?, parent: parent.parse().ok() })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Access, Repository, Secret};
+
+    #[test]
+    fn a_clock_that_is_far_ahead_does_not_date_a_backup() {
+        let dir = tempfile::tempdir().unwrap();
+        let access = Access::from_env(dir.path().to_str().unwrap().into(), Secret::generate());
+        Repository::init(&access, || Ok(())).unwrap();
+        let repository = Repository::open(&access).unwrap();
+        let lock = Lock::take(&repository.volume(b"/"), Utc::now() + TimeDelta::days(30)).unwrap();
+        assert!(lock.backup.time() < Utc::now() + SKEW_MAX);
     }
 }

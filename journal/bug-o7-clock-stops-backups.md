@@ -1,0 +1,26 @@
+# O7. One backup by a node whose clock is ahead stops all later ones
+
+## How it showed
+
+A node's clock was 30 days ahead for one backup. No backup followed, even after restarts with the right clock, and
+`status` said healthy and "0:00:00 old".
+
+## Cause
+
+A backup's id holds its time. One from the future had an age of zero, so no other was due, and none was overdue.
+
+## Fix
+
+A node that is over 15 minutes ahead of the time that the store puts on its lock dates the backup by the store's time.
+For a repository that already has such a backup, or a store with the same wrong clock, a backup counts as at least as
+old as the news of it. So the schedule goes on, though the later ids follow the wrong date until it has passed.
+
+## Test
+
+`a_clock_that_is_far_ahead_does_not_date_a_backup` and `a_backup_that_is_dated_in_the_future_grows_old` each fail
+without their half. The case O7 passes.
+
+## Cost
+
+One more request to the store for each backup. If the store's clock is far behind, backups get its dates, and `status`
+calls them overdue.
