@@ -1,0 +1,23 @@
+# O8. `restore --keep-going` loses files that it does not name
+
+## How it showed
+
+The restoring node lost its volume in a takeover. The command named 16 files, and said that the rest had been restored.
+448 more were missing or empty.
+
+## Cause
+
+The fence's `EIO` was taken for a fault of one file. But it reports the loss of any writes that were not yet committed.
+
+## Fix
+
+`EIO`, `ENOTCONN` and `ECONNABORTED` from the target end the restore, even with `--keep-going`. The marker stays, and
+the restore can be repeated with `--overwrite`.
+
+## Test
+
+`a_restore_does_not_keep_going_after_a_fence` fails without the fix. The case O8 passes.
+
+## Cost
+
+One such error on a local disk now ends the restore too.
