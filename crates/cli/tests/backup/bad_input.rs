@@ -165,3 +165,25 @@ fn prune_spares_a_running_backup_and_one_that_it_takes_for_dead_does_not_count()
         assert_eq!(repo.ok(&[&"verify"]).as_array().unwrap().len(), 1);
     }
 }
+
+#[test]
+fn a_backup_does_not_go_on_using_a_damaged_pack() {
+    // A small pack is read by every backup. A large one waits for its turn, unless `verify` reports it.
+    for (bytes, is_verified) in [(100_000, false), (4 << 20, true)] {
+        let (cluster, repo) = (healthy(builder()), Repo::in_directory());
+        let mount = cluster.mount(1);
+        fs::write(mount.join("inbox"), noise(1, bytes)).unwrap();
+        repo.run(&mount);
+        let pack = &repo.objects("data")[0];
+        let mut contents = fs::read(pack).unwrap();
+        contents[99] ^= 1;
+        fs::write(pack, contents).unwrap();
+        if is_verified {
+            repo.fails(&[&"verify"], "damaged");
+        }
+        assert_eq!(repo.run(&mount)["full"], false);
+        assert_same(&repo.restore("/", &[]), &describe(&mount));
+        repo.run(&mount);
+        assert_eq!(repo.objects("damaged").len(), 0);
+    }
+}

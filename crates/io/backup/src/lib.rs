@@ -7,6 +7,7 @@
 //! manifests/VOLUME/BACKUP      names every object that the backup needs; written last
 //! data/VOLUME/BACKUP_N         a pack of file contents, or a sorted table of the index
 //! locks/VOLUME/BACKUP_PARENT   a backup that is running
+//! damaged/VOLUME/BACKUP_N      an object that has been found damaged
 //! ```
 //!
 //! The index is a log-structured merge tree of attributes, directory entries and extents. A backup

@@ -1,6 +1,6 @@
 //! Creating and opening a repository, and finding the backups in it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::{env, fmt, fs};
 
 use serde::{Deserialize, Serialize};
@@ -288,14 +288,25 @@ impl VolumeStore<'_> {
     /// The packs and tables that exist, with their sizes.
     pub fn objects(&self) -> Result<BTreeMap<ObjectId, u64>> {
         let listed = self.storage().list(&format!("data{}", self.prefix))?;
-        let objects = listed.iter().filter_map(|listed| {
-            let (backup, number) = listed.name.rsplit('/').next()?.split_once('_')?;
-            Some((
-                ObjectId { backup: backup.parse().ok()?, number: number.parse().ok()? },
-                listed.size,
-            ))
-        });
-        Ok(objects.collect())
+        Ok(listed.iter().filter_map(|it| Some((object_id(&it.name)?, it.size))).collect())
+    }
+
+    /// The objects that have been found damaged, and that the next backup must read before it uses them.
+    pub fn reported_objects(&self) -> Result<BTreeSet<ObjectId>> {
+        let listed = self.storage().list(&format!("damaged{}", self.prefix))?;
+        Ok(listed.iter().filter_map(|it| object_id(&it.name)).collect())
+    }
+
+    pub fn report_object(&self, id: ObjectId) -> Result<()> {
+        self.storage().put(&self.report_name(id), Vec::new())
+    }
+
+    pub fn withdraw_report(&self, id: ObjectId) -> Result<()> {
+        self.storage().delete(&self.report_name(id))
+    }
+
+    fn report_name(&self, id: ObjectId) -> String {
+        format!("damaged{}/{}_{}", self.prefix, id.backup, id.number)
     }
 
     /// Reads a whole object, and fails unless it is as a manifest records it.
@@ -304,6 +315,11 @@ impl VolumeStore<'_> {
         let is_sound = crypto::hash(&self.storage().get(&name)?) == expected.hash;
         if is_sound { Ok(()) } else { Err(Error::Damaged(name)) }
     }
+}
+
+fn object_id(name: &str) -> Option<ObjectId> {
+    let (backup, number) = name.rsplit('/').next()?.split_once('_')?;
+    Some(ObjectId { backup: backup.parse().ok()?, number: number.parse().ok()? })
 }
 
 #[test]
