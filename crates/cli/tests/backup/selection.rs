@@ -29,3 +29,18 @@ fn a_path_that_is_in_no_backup_does_not_stand_for_the_volume_above() {
     assert_eq!(volumes("prune", "/unsaved"), ["/unsaved/saved"]);
     assert_eq!(volumes("list", "/deleted"), ["/", "/"]);
 }
+
+#[test]
+fn a_volume_that_was_made_again_is_not_restored_from_the_backup_of_the_removed_one() {
+    let (cluster, repo) = (healthy(builder()), Repo::in_directory());
+    let (mount, volume) = (cluster.mount(1), cluster.mount(1).join("mail"));
+    cluster.emberfs(&[&"volume", &"create", &volume]).unwrap();
+    fs::write(volume.join("deleted"), "mail").unwrap();
+    repo.run(&volume);
+    cluster.emberfs(&[&"volume", &"remove", &"--destroy-files", &volume]).unwrap();
+    cluster.emberfs(&[&"volume", &"create", &volume]).unwrap();
+    repo.run(&mount);
+    for path in ["/", "/mail"] {
+        repo.fails(&[&"restore", &path, &"--into", &repo.path("into")], "has no backup");
+    }
+}
