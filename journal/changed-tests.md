@@ -480,3 +480,9 @@ On the bare mount, `sendfile` now gives `EINVAL` until the file has been read th
 | --- | --- | --- |
 | `a_wait_for_a_lock_needs_no_kernel_and_obeys_sa_restart` | It makes the same demands of a process without threads, and uses a timer for its signals. The old body is kept as `a_thread_s_wait_for_a_lock_obeys_sa_restart`, without the demand that the kernel is not asked. | A process with threads now waits in the kernel. |
 | `a_close_drops_a_lock_while_waiting_threads_fill_the_ring` | It uses the linked library instead of the preloaded one. The assertion is the same. | Only there can waiting threads still fill the ring. |
+
+## Backups leave a receipt (O13c)
+
+| test | change | why |
+| --- | --- | --- |
+| `damage_to_any_object_fails_the_restore…` | It leaves the receipt out of the objects that it damages. The same six remain. | The receipt is new, and empty. |

@@ -48,7 +48,9 @@ fn damage_to_any_object_fails_the_restore_and_the_verification() {
     repo.ok(&[&"prune", &"--keep-last=1"]);
 
     let flip = |bytes: &[u8]| [&bytes[..30], &[!bytes[30]], &bytes[31..]].concat();
-    let objects = repo.objects("");
+    let mut objects = repo.objects("");
+    // A receipt is empty, so it cannot be damaged.
+    objects.retain(|it| !repo.objects("newest").contains(it));
     assert_eq!(objects.len(), 6, "the config, a manifest, two packs and two tables");
     for (object, other) in objects.iter().zip(objects.iter().cycle().skip(1)) {
         let sound = fs::read(object).unwrap();

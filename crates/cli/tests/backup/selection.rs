@@ -44,3 +44,22 @@ fn a_volume_that_was_made_again_is_not_restored_from_the_backup_of_the_removed_o
         repo.fails(&[&"restore", &path, &"--into", &repo.path("into")], "has no backup");
     }
 }
+
+#[test]
+fn the_loss_of_the_newest_manifest_fails_the_restore_and_the_verification() {
+    let (cluster, repo) = (healthy(builder()), Repo::in_directory());
+    let (mount, into) = (cluster.mount(1), repo.path("into"));
+    fs::create_dir(mount.join("ada")).unwrap();
+    let earlier = repo.run(&mount);
+    fs::write(mount.join("ada/newest"), "mail").unwrap();
+    repo.run(&mount);
+    fs::remove_file(repo.objects("manifests").last().unwrap()).unwrap();
+    for path in ["/", "/ada"] {
+        repo.fails(&[&"verify", &path], "damaged");
+        repo.fails(&[&"restore", &path, &"--into", &into], "has lost its manifest");
+    }
+    repo.restore("/", &[&"--at", &text(&earlier["id"])]);
+    repo.run(&mount);
+    repo.ok(&[&"verify"]);
+    assert_eq!(repo.objects("newest").len(), 1);
+}

@@ -5,6 +5,7 @@
 //! ```text
 //! config                       the format, and what is needed to check a key
 //! manifests/VOLUME/BACKUP      names every object that the backup needs; written last
+//! newest/VOLUME/BACKUP         a receipt, which shows if the newest manifest is lost
 //! data/VOLUME/BACKUP_N         a pack of file contents, or a sorted table of the index
 //! locks/VOLUME/BACKUP_PARENT   a backup that is running
 //! damaged/VOLUME/BACKUP_N      an object that has been found damaged

@@ -223,6 +223,32 @@ impl Repository {
         Ok(volumes)
     }
 
+    /// The volumes at or below `path`, and those above it, whose newest backup has lost its manifest.
+    pub(crate) fn lost_backups(&self, path: &[u8]) -> Result<Vec<(VolumeStore<'_>, BackupId)>> {
+        let mut receipts = self.volumes_with("newest", path)?;
+        let names: Vec<_> = components(path).collect();
+        for depth in 0..names.len() {
+            let prefix = self.volume(&names[..depth].join(&b'/')).prefix;
+            let listed = self.storage.list(&format!("newest{prefix}"))?;
+            let ids = listed.iter().filter_map(|it| it.name.rsplit('/').next().map(Into::into));
+            receipts.insert(prefix, ids.collect());
+        }
+        // A manifest is written before its receipt, so it must be listed after it.
+        let volumes = self.volumes_above(path)?.into_iter().chain(self.volumes_below(path)?);
+        let newest: BTreeMap<_, _> =
+            volumes.map(|(it, ids)| (it.prefix, ids.last().copied())).collect();
+        let lost = receipts.into_iter().filter_map(|(prefix, ids)| {
+            let id = ids.iter().filter_map(|id| id.parse().ok()).max()?;
+            let is_lost = newest.get(&prefix).copied().flatten() < Some(id);
+            is_lost.then_some((VolumeStore { repository: self, prefix }, id))
+        });
+        Ok(lost.collect())
+    }
+
+    pub(crate) fn is_above(&self, volume: &VolumeStore<'_>, path: &[u8]) -> bool {
+        !volume.prefix.starts_with(&self.prefix(path))
+    }
+
     /// Each name is hashed by itself, so that a listing finds the volumes below a path.
     fn prefix(&self, path: &[u8]) -> String {
         components(path).flat_map(|name| ["/".into(), self.key.pseudonym(name)]).collect()
@@ -268,6 +294,16 @@ impl VolumeStore<'_> {
         let mut object = Vec::new();
         cipher.append_value(&mut object, manifest);
         self.storage().put(&cipher.object, object)
+    }
+
+    /// Records that a backup is complete, so that the loss of its manifest will show. Only the newest
+    /// has a receipt, because `prune` may remove any other.
+    pub fn put_receipt(&self, id: BackupId) -> Result<()> {
+        let name = format!("newest{}/{id}", self.prefix);
+        self.storage().put(&name, Vec::new())?;
+        let listed = self.storage().list(&format!("newest{}", self.prefix))?;
+        let mut earlier = listed.iter().filter(|it| it.name < name);
+        earlier.try_for_each(|it| self.storage().delete(&it.name))
     }
 
     pub fn object_name(&self, id: ObjectId) -> String {
