@@ -136,7 +136,7 @@ impl Status {
             (
                 self.map_down && !self.placements.is_empty(),
                 Health::Degraded,
-                "The map does not answer, so a failed primary cannot be replaced. Check etcd.",
+                "The map does not answer, or is full, so a failed primary cannot be replaced. Check etcd.",
             ),
             (
                 self.engine.replication.stalled,

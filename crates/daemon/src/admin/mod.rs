@@ -181,7 +181,7 @@ pub struct Status {
     pub uptime: Duration,
     /// The share of the journal that is in use, from 0 to 1.
     pub journal_fill: f64,
-    /// Whether the map has stopped answering.
+    /// Whether the map has stopped answering, or refuses writes.
     pub map_down: bool,
     /// The seconds until the certificate in use expires, negative once it has. `None` without TLS.
     #[serde(default)]

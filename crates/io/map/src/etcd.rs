@@ -172,6 +172,10 @@ impl Etcd {
         format!("{}/{NEWS}/{EVERYONE}", self.prefix)
     }
 
+    fn era_key(&self) -> String {
+        format!("{}/era", self.prefix)
+    }
+
     fn revoked_key(&self) -> String {
         format!("{}/revoked", self.prefix)
     }
@@ -375,6 +379,13 @@ impl Map for Etcd {
 
     fn members(&self) -> Result<Vec<emberfs_types::Member>, Error> {
         Ok(self.scan(NODES, 0, None, 0)?.into_iter().filter_map(Entry::member).collect())
+    }
+
+    fn alarm(&self) -> Result<Option<String>, Error> {
+        // A read finds a member that is up. Alarms are replicated, so any member knows of them.
+        self.get(self.era_key().as_bytes(), &GetOptions::new())?;
+        let status = self.call(async |mut client| client.status().await)?;
+        Ok(status.errors().iter().find(|error| error.contains("alarm")).cloned())
     }
 
     fn revocations(&self) -> Result<Vec<u8>, Error> {

@@ -127,6 +127,11 @@ pub trait Map: Send + Sync {
     /// Stores the list of revoked certificates. If `old` is given, does so only in place of that.
     fn set_revocations(&self, old: Option<&[u8]>, new: &[u8]) -> Result<(), Error>;
 
+    /// Why the map refuses writes although it answers reads, if it does.
+    fn alarm(&self) -> Result<Option<String>, Error> {
+        Ok(None)
+    }
+
     /// Notes that a node has put back all that it knew better than the map.
     fn check_in(&self, _: NodeId) -> Result<(), Error> {
         Ok(())

@@ -68,6 +68,7 @@ struct Shared {
     known: KnownEntries,
     scope: WatchScope,
     is_down: AtomicBool,
+    refuses_writes: AtomicBool,
     requests: Mutex<Requests>,
     submitted: Condvar,
     first_pending: Condvar,
@@ -123,6 +124,7 @@ impl Service {
             known,
             scope: WatchScope::default(),
             is_down: AtomicBool::new(false),
+            refuses_writes: AtomicBool::new(false),
             requests: Mutex::default(),
             submitted: Condvar::new(),
             first_pending: Condvar::new(),
@@ -133,6 +135,7 @@ impl Service {
         });
         let service = Self { shared, events, members, revocations };
         service.spawn("map-watch", Shared::follow)?;
+        service.spawn("map-alarm", Shared::watch_alarms)?;
         service.spawn("map-timer", Shared::expire)?;
         for _ in 0..WORKERS {
             service.spawn("map-request", Shared::serve)?;
@@ -153,6 +156,11 @@ impl Service {
     /// Whether the watch has failed, and no other has been made since.
     pub fn is_down(&self) -> bool {
         self.shared.is_down.load(Relaxed)
+    }
+
+    /// Whether the map had raised an alarm at the last look, as etcd does when it is full.
+    pub fn refuses_writes(&self) -> bool {
+        self.shared.refuses_writes.load(Relaxed)
     }
 
     /// Hands in a request, without waiting.
@@ -290,6 +298,22 @@ impl Shared {
             drop(requests);
             self.emit(MapEvent::Failed(volume));
             requests = self.lock();
+        }
+    }
+
+    /// A healthy cluster writes nothing to the map, so only a takeover would find that it cannot.
+    fn watch_alarms(&self) {
+        const LOOK_EVERY: Duration = Duration::from_secs(10);
+        loop {
+            thread::sleep(LOOK_EVERY);
+            if self.lock().stopped {
+                return;
+            }
+            let Ok(alarm) = self.map.alarm() else { continue };
+            let had_alarm = self.refuses_writes.swap(alarm.is_some(), Relaxed);
+            if let Some(alarm) = alarm.filter(|_| !had_alarm) {
+                warn!("the map refuses writes, so no primary can be replaced: {alarm}");
+            }
         }
     }
 

@@ -163,7 +163,7 @@ impl Coordinator {
             protocol: Protocol { in_use: self.common.version.get(), newest: Version::NEWEST },
             pid: std::process::id(),
             uptime: now() - self.about.started,
-            map_down: self.map.is_down(),
+            map_down: self.map.is_down() || self.map.refuses_writes(),
             certificate_seconds_left: tls.map(|tls| seconds_until(tls.expiry())),
             keys: tls.map(Tls::status),
             eio: crate::eio_log::counts(),

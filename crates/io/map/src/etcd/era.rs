@@ -51,7 +51,7 @@ impl Etcd {
     }
 
     pub(super) fn look_for_restore(&self) -> Result<Era, Error> {
-        let key = format!("{}/era", self.prefix);
+        let key = self.era_key();
         for _ in 0..LOOKS_MAX {
             let began = Instant::now();
             let found = self.get(key.as_bytes(), &GetOptions::new())?;
