@@ -157,3 +157,14 @@ fn a_failed_restore_removes_only_the_directory_that_it_made() {
     assert!(victim.join("message").exists());
     assert_eq!(fs::read_dir(repo.path("aside")).unwrap().count(), 0);
 }
+
+#[test]
+fn a_restore_can_overwrite_a_file_in_the_top_directory_of_a_mount() {
+    let (cluster, repo) = (healthy(builder()), Repo::in_directory());
+    let mount = cluster.mount(1);
+    fs::write(mount.join("inbox"), "mail").unwrap();
+    repo.run(&mount);
+    fs::write(mount.join("inbox"), "spoiled").unwrap();
+    repo.ok(&[&"restore", &"/", &"--into", &mount, &"--overwrite"]);
+    assert_eq!(fs::read(mount.join("inbox")).unwrap(), b"mail");
+}

@@ -33,3 +33,35 @@ fn a_full_etcd_degrades_the_status_and_fails_the_doctor() {
     assert_eq!(code, 1);
     expect(&mut doctor(&cluster, 2), 1, &["NOSPACE"]);
 }
+
+#[test]
+fn the_doctor_refuses_a_reload_with_a_damaged_identity() {
+    let cluster = crate::healthy_cluster();
+    std::fs::write(cluster.node_dir(3).join("data/identity.toml"), "damaged").unwrap();
+    expect(&mut doctor(&cluster, 3), 1, &["identity.toml"]);
+}
+
+#[test]
+fn fsck_does_not_pass_on_a_node_that_has_no_map() {
+    let etcd = EtcdCluster::start(&[]).unwrap();
+    let cluster = on_etcd(&etcd);
+    cluster.kill(3).unwrap();
+    drop(etcd);
+    cluster.start(3).unwrap();
+    wait_for("node 3", || cluster.status(3).ok()).unwrap();
+    let (code, said) = outcome(cluster.command().args(["fsck", "--all"]).arg(cluster.mount(3)));
+    assert!(code != 0 && said.contains("has not loaded the map"), "{code}: {said}");
+}
+
+#[test]
+fn a_nodes_entry_can_be_changed_whatever_its_version() {
+    use emberfs_types::{Member, MemberState};
+
+    let cluster = crate::healthy_cluster();
+    let config = emberfs_daemon::Config::load(&cluster.node_dir(1).join("config.toml")).unwrap();
+    let map = config.map.open().unwrap();
+    let third = || map.members().unwrap().remove(2);
+    map.set_member(&Member { state: MemberState::Draining, version: u32::MAX, ..third() }).unwrap();
+    cluster.emberfs(&[&"node", &"drain", &"--undo", &"3", &cluster.mount(1)]).unwrap();
+    assert_eq!(third().state, MemberState::Active);
+}
