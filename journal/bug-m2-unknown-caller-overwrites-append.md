@@ -17,12 +17,13 @@ Only a list of known system calls is trusted. For each open file the daemon reme
 gives `EAGAIN`. io_uring is refused ([M1](bug-m1-io-uring-position.md)). A write with `O_APPEND` is inspected for `RWF_NOAPPEND` unless its offset is the kernel's latest size.
 
 What remains: `RWF_NOAPPEND` at exactly the end that the kernel knows still appends, which differs only if another machine appends at that moment, and loses nothing.
-At protocol version 1 a primary cannot be asked for the new check. Writes to a file with a callback are then protected, but an unknown caller's truncation is not.
+At protocol version 1 a primary cannot be asked for the new check. Such a truncation then only compares the size, and does not update the file's times. A write is then protected only on a file with a callback, which
+one that the library has opened may lack.
 
 ## Test
 
 In `promises/callers.rs`: `a_caller_that_cannot_be_traced_neither_overwrites_a_racing_append_nor_cuts_it_off`, `io_uring_neither_overwrites_a_racing_append_nor_cuts_it_off`
-and `rwf_noappend_writes_at_its_offset`. In the engine: `a_call_that_is_only_for_the_end_of_the_file_is_refused_anywhere_else`.
+and `rwf_noappend_writes_at_its_offset`. In the engine: `a_call_that_is_only_for_the_end_of_the_file_is_refused_anywhere_else` and `at_version_1_a_truncation_that_is_only_for_the_end_cuts_nothing_off`.
 The review's six cases and four controls pass. CI runs its case for 32-bit programs.
 
 ## Cost
