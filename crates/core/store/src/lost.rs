@@ -139,6 +139,15 @@ impl<V: View> Checked<V> {
         Self { view, volume, lost }
     }
 
+    pub fn lost(&self) -> Option<&LostRanges> {
+        self.lost.as_deref()
+    }
+
+    /// Ends the checks. The caller must then allow for the ranges that this returns.
+    pub fn take_lost(&mut self) -> Option<Arc<LostRanges>> {
+        self.lost.take()
+    }
+
     /// Takes a view that never changes, and also returns what it holds of the volume.
     pub fn of_snapshot(snapshot: V, volume: VolumeId) -> Result<(Self, StoredCopy), Damage> {
         let CopyRow { stored, lost, .. } = CopyRow::read(&snapshot, volume)?;

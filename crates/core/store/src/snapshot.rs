@@ -1,12 +1,13 @@
 //! Reads one volume from a snapshot, in order of inode and a page at a time. Backups use this.
 
 use std::ops::Range;
+use std::sync::Arc;
 
-use emberfs_types::{Block, Damage, Entry, Index, Inode, InodeId, Name, Position, VolumeId};
+use emberfs_types::{Block, Damage, Entry, Index, Inode, InodeId, Kind, Name, Position, VolumeId};
 
 use crate::extent::Extent;
-use crate::key::{self, Versioned};
-use crate::lost::Checked;
+use crate::key::{self, Table, Versioned};
+use crate::lost::{Checked, LostRanges};
 use crate::{Rows, View};
 
 /// The most rows that one call returns.
@@ -17,6 +18,8 @@ pub struct VolumeSnapshot<V> {
     view: Checked<V>,
     volume: VolumeId,
     position: Position,
+    /// The lost rows that reads pass over.
+    passed_over: Option<Arc<LostRanges>>,
 }
 
 /// A range of a file that holds data. [`VolumeSnapshot::read`] gives its bytes.
@@ -32,7 +35,41 @@ impl<V: View> VolumeSnapshot<V> {
     /// Opens a volume in a view that never changes, unless the copy is incomplete.
     pub fn open(view: V, volume: VolumeId) -> Result<Option<Self>, Damage> {
         let (view, copy) = Checked::of_snapshot(view, volume)?;
-        Ok(copy.is_readable().then_some(Self { view, volume, position: copy.digested }))
+        Ok(copy.is_readable().then_some(Self {
+            view,
+            volume,
+            position: copy.digested,
+            passed_over: None,
+        }))
+    }
+
+    /// If rows have been lost and `agrees` says so, has reads pass over them instead of failing.
+    /// [`Self::may_lack_inodes`] and [`Self::may_lack_contents`] then say what is incomplete.
+    pub fn pass_over_lost_rows(&mut self, agrees: impl FnOnce(Damage) -> bool) {
+        // Without its top directory, a volume would look empty.
+        let top = key::inode(self.volume, InodeId::ROOT);
+        if self.view.lost().is_some()
+            && self.view.get(&top, |_| ()).is_ok()
+            && agrees(Damage::Rows(self.volume))
+        {
+            self.passed_over = self.view.take_lost();
+        }
+    }
+
+    /// Whether [`Self::inodes`] may pass over some.
+    pub fn may_lack_inodes(&self) -> bool {
+        self.passes_over(Table::Inodes, &(InodeId(0)..InodeId(u64::MAX)))
+    }
+
+    /// Whether reads may pass over some of an inode's entries or extents.
+    pub fn may_lack_contents(&self, inode: InodeId, kind: Kind) -> bool {
+        let table = if kind == Kind::Directory { Table::Entries } else { Table::Extents };
+        self.passes_over(table, &(inode..inode.next()))
+    }
+
+    fn passes_over(&self, table: Table, inodes: &Range<InodeId>) -> bool {
+        let overlaps = |lost: &LostRanges| lost.overlaps(&key::groups(self.volume, table, inodes));
+        self.passed_over.as_deref().is_some_and(overlaps)
     }
 
     /// The last record that the snapshot includes.

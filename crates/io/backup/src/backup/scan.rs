@@ -18,6 +18,8 @@ use crate::{Error, Result, crypto};
 /// Small extents are joined up to this size. Larger ones would compress a little better, but an
 /// overwrite of one byte uploads its whole extent again.
 const JOINED_MAX: u64 = 16 << 10;
+/// How many unreadable bytes stand for lost rows, whose true extent nobody knows.
+const LOST_ROWS_BYTES: u64 = 4096;
 
 pub struct Scan<'a, 'u, 'scope, V> {
     pub snapshot: &'a VolumeSnapshot<V>,
@@ -27,6 +29,8 @@ pub struct Scan<'a, 'u, 'scope, V> {
     /// The parent's last index, if the volume's history must include the parent. The parent then has
     /// every inode that has not changed since.
     pub shared_up_to: Option<Index>,
+    /// False if the parent may lack inodes all the same, because their rows were lost.
+    pub is_parent_whole: bool,
     pub uploader: &'u mut Uploader<'scope, 'a, V>,
 }
 
@@ -34,6 +38,9 @@ impl<V: View + Sync> Scan<'_, '_, '_, V> {
     /// Returns the time of the last change to any inode.
     pub fn run(mut self) -> Result<Timestamp> {
         let (mut first, mut last_change) = (InodeId(0), Timestamp::default());
+        if self.snapshot.may_lack_inodes() {
+            self.uploader.count_unreadable(LOST_ROWS_BYTES);
+        }
         loop {
             let inodes = self.snapshot.inodes(first)?;
             let Some((last, ..)) = inodes.last() else { return Ok(last_change) };
@@ -53,12 +60,17 @@ impl<V: View + Sync> Scan<'_, '_, '_, V> {
         let old = self.parent.next_if(|old| *old == key)?.map(|(_, old)| old);
         if Some(attributes.version) <= self.shared_up_to
             && !matches!(old, Some(Value::Attributes(old)) if old.ctime == attributes.ctime)
+            && (old.is_some() || self.is_parent_whole)
         {
             return Err(Error::OtherHistory);
         }
         let is_unchanged = old == Some(value);
+        let kind = if attributes.is(Kind::Directory) { Kind::Directory } else { Kind::File };
+        if self.snapshot.may_lack_contents(id, kind) && !(is_unchanged && kind == Kind::Directory) {
+            return self.incomplete(id, attributes);
+        }
         self.uploader.put(key, value)?;
-        if !attributes.is(Kind::Directory) {
+        if kind == Kind::File {
             return self.file(id, attributes.size, is_unchanged);
         }
         if is_unchanged {
@@ -68,6 +80,18 @@ impl<V: View + Sync> Scan<'_, '_, '_, V> {
             return Ok(());
         }
         self.directory(id)
+    }
+
+    /// Marks an inode some of whose rows are lost. A directory keeps the entries that are left.
+    fn incomplete(&mut self, id: InodeId, attributes: &Attributes) -> Result<()> {
+        // With this version, the next backup does not take the inode for unchanged.
+        let marked = Attributes { version: Index(u64::MAX), ..*attributes };
+        self.uploader.put(Key::attributes(id), Value::Attributes(marked))?;
+        if attributes.is(Kind::Directory) {
+            self.directory(id)?;
+        }
+        self.uploader.count_unreadable(attributes.size.max(LOST_ROWS_BYTES));
+        self.uploader.put(Key::extent(id, 0), Value::Unreadable)
     }
 
     fn directory(&mut self, dir: InodeId) -> Result<()> {

@@ -111,6 +111,10 @@ impl<'scope, 'a, V: View + Sync> Uploader<'scope, 'a, V> {
         self.throttle(len)
     }
 
+    pub fn count_unreadable(&self, bytes: u64) {
+        self.job.unreadable_bytes.fetch_add(bytes, Relaxed);
+    }
+
     /// Accounts for bytes read from the snapshot. Fails if the backup has been cancelled.
     pub fn throttle(&mut self, bytes: u64) -> Result<()> {
         let now = Instant::now();

@@ -71,7 +71,8 @@ pub enum Value {
         is_directory: bool,
     },
     Extent(Extent),
-    /// Stands for an extent that could not be read from any copy of the volume.
+    /// Stands for an extent that could not be read from any copy of the volume. After a directory's
+    /// entries, it says that some of those are missing.
     Unreadable,
 }
 

@@ -5,13 +5,13 @@ use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 use std::{io, mem};
 
-use emberfs_types::Name;
+use emberfs_types::{InodeId, Name};
 
 use super::contents::download_xattrs;
 use super::files::{Files, Link};
 use super::target::Target;
 use crate::index::{Attributes, Index, Part, Value};
-use crate::{Progress, Result, parallel};
+use crate::{Error, Progress, Result, parallel};
 
 /// How many directories are listed side by side.
 const DIRECTORIES_AT_ONCE: usize = 1024;
@@ -29,6 +29,16 @@ pub struct Listing {
     pub attributes: Option<Attributes>,
     pub directories: Vec<Link>,
     pub files: Vec<Link>,
+    /// The directory, if the volume had lost it or some of its entries.
+    pub incomplete: Option<InodeId>,
+}
+
+impl Listing {
+    /// Fails if names are missing, unless the restore is to keep going with the others.
+    pub fn expect_whole(&self, target: &Target, path: &Path) -> Result<()> {
+        let outcome = self.incomplete.map_or(Ok(()), |dir| Err(Error::Unreadable(dir)));
+        target.or_skip(path, outcome).map(drop)
+    }
 }
 
 pub fn list(index: &Index<'_>, (inode, path): &Link) -> Result<Listing> {
@@ -41,8 +51,12 @@ pub fn list(index: &Index<'_>, (inode, path): &Link) -> Result<Listing> {
                 let list = if is_directory { &mut listing.directories } else { &mut listing.files };
                 list.push((inode, path));
             }
+            (_, Value::Unreadable) => listing.incomplete = Some(*inode),
             _ => {}
         }
+    }
+    if listing.attributes.is_none() && *inode != InodeId::ROOT {
+        listing.incomplete = Some(*inode);
     }
     Ok(listing)
 }
@@ -92,6 +106,7 @@ impl<'a> Tree<'a> {
                     ))));
                 }
                 let listing = list(index, directory)?;
+                listing.expect_whole(target, path)?;
                 target.make_directory(path).map(|()| listing)
             };
             let listings = parallel::map(group, |it| target.or_skip(&it.1, enter(it)))?;
