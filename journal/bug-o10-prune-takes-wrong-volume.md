@@ -13,7 +13,8 @@ the path.
 ## Fix
 
 The volume above is selected only if one of its backups has the path, and not as the mount point of another volume. A
-path that selects nothing is refused. That applies to `list` too. `verify` also names the volumes that it has read.
+path that selects nothing is refused. That applies to `list` too. `verify` also names the volumes that it has read. It does not fail for a volume that has no backup at all. `status` reports that, and so
+does a restore.
 
 ## Test
 
