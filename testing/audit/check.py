@@ -198,7 +198,7 @@ class Volume:
         if head[2] in ("reader", "sender", "claimer", "lister", "tenant", "intruder", "hoarder"):
             return
         if head[2] == "spanner":
-            self.after_error(me, who, changes)
+            self.after_error(me, node, who, changes)
         self.synced[me], self.issued[me] = Floor(synced), [change.began for change in changes]
         needed = synced[-1][1] if synced else 0
         survived = (self.appends if head[2] in ("appender", "locker", "ranger", "crowder", "dotter", "drifter", "straddler") else self.replay)(me, who, changes, synced)
@@ -273,14 +273,16 @@ class Volume:
                     self.breach("far-fence" if lost else "far-lock", f"+{(write.began - self.machines.start) / 1e6:06.2f} beside {self.machines.faults.during(lock.ended, late[4].ended)}, "
                                 f"{who}: {write.line} ends at {end}, but {late[3]} had the lock at {late[4].ended} and saw {late[5].answer[0]} bytes")
 
-    def after_error(self, me, who, changes):
-        """A write that failed and was not made must be the writer's last to land. If it is not, the replay leaves it out."""
+    def after_error(self, me, node, who, changes):
+        """A write that was in flight when its daemon died fences its writer, so no later one may land without it.
+        The node may refuse other writes without a fence, if it knows that they were not made. The replay leaves out both kinds."""
         k = next((k for k, change in enumerate(changes[:-1], 1) if change.outcome != "ok"), None)
         if k:
             self.count["writes after an error"] += 1
             final = self.final.get(changes[k - 1].args[0], "").split(",")
             if f"{me}.{k + 1}*8" in final and f"{me}.{k}*8" not in final:
-                if changes[k - 1].outcome in UNSURE:
+                failed = changes[k - 1]
+                if any((name, kind) == (str(node), "restart") and failed.began < a + 10_000 and a < failed.ended for name, kind, a, _ in self.machines.faults.spells):
                     self.breach("gap", f"+{(changes[k].began - self.machines.start) / 1e6:06.2f} beside {self.machines.faults.during(changes[k - 1].began, changes[k].began)}, "
                                 f"{who}: {changes[k].line} landed, but not {changes[k - 1].line}")
                 changes[k - 1] = changes[k - 1]._replace(verb="mkdir")  # which the replay ignores

@@ -101,6 +101,8 @@ def span_on(first):
         path, me, k, t = last_spans(run)
         with open(path, "a") as f:
             f.write(f"{t} put v1/cell/{me}.0 0 8 | {t} {first} - \n{t} put v1/cell/{me}.0 1 8 | {t} ok - \n{t} fsync | {t} ok - \n")
+        if first != "ok":
+            noted(f"{open(path).read(1)} signal KILL daemon", t - 1)(run)
         scans(rf"^(v1/cell/{me}\.0 0 {RECORD},){RECORD}", rf"\g<1>{me}.{k + 2}*8")(run)
     return mutate
 
@@ -128,8 +130,8 @@ def mail(verb, change, every=False):
     return mutate
 
 
-def noted(text):
-    return lambda run: open(run + "/1.notes", "a").write(f"{check.Machines(run).end} {text}\n")
+def noted(text, t=None):
+    return lambda run: open(run + "/1.notes", "a").write(f"{t or check.Machines(run).end} {text}\n")
 
 
 MORE_MUTATIONS = [
