@@ -233,6 +233,8 @@ class Volume:
         full = any(fault.endswith("full") for fault in faults)
         if call.outcome == "ESTALE" and head[3] == "mount" and call.verb == "read" and call.args[0].endswith(".f"):
             self.breach("moved", f"+{(call.began - self.machines.start) / 1e6:.2f} {who}: {call.line}")
+        elif call.outcome == "EINVAL" and head[3] == "mount" and call.verb == "read" and call.args[3:]:
+            self.failed["refused", node, call.outcome, "any fault or none"].append((call.ended, who, call))
         elif call.outcome == "ENOENT" and (head[2], call.verb) == ("dotter", "unlock") and (own or down):
             pass  # The lock file ended with its session.
         elif call.outcome == "UNMOUNTED":

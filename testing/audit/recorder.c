@@ -546,6 +546,12 @@ static void look(Known *k) {
     off_t size = !log ? 0 : how && k->end >= 0 ? k->end : st.st_size, offset = size > 8192 ? (size - 8192) / SECTOR * SECTOR : 0;
     if (ready && mark) n = CALL(fgetxattr, k->fd, "user.mark", text + sprintf(text, "0 0 0 "), 64), errno = errno == ENODATA ? ENOENT : errno;
     else if (ready) n = how ? send_from(k->fd, offset, want, how == 2) : CALL(pread, k->fd, seen, want, offset);
+    if (n < 0 && how && errno == EINVAL && lasting) {  // The bare mount sends only files that a mapping has read, so map this one for the next look.
+        end(errno, "");
+        void *mapped = mmap(NULL, want, PROT_READ, MAP_PRIVATE, k->fd, offset & -4096);
+        if (mapped != MAP_FAILED) madvise(mapped, want, MADV_POPULATE_READ), munmap(mapped, want);
+        return;
+    }
     if (n < 0) end(errno, ""), usleep(20000);
     else if (mark) end(0, text);
     else {  // The size is -1 if the end was not reached.
