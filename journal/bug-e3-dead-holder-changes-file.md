@@ -48,5 +48,20 @@ Each change that waits for its answer takes a node-wide mutex twice. A process u
 a lock, costs each shard one turn. Neither was measured.
 
 A lock passes later if a change is in doubt: by up to 10 s if that change's primary cannot be reached. The same delay meets any other lock of the
-node that was held from before an abandoned change began. Meanwhile a lock request of the same owner that does not wait gets `EAGAIN`.
+node that was held from before an abandoned change began. Meanwhile a lock request of the same owner that does not wait gets `EAGAIN`, and a downgrade `ENOLCK`.
 No format has changed.
+
+## Attack
+
+A second engineer killed about 7,000 lock holders on real nodes with no fault, and found nothing. Directed tests found four things.
+
+- A held disowning did not keep an idle session alive, so a lock file that had been held for 30 s passed on. Now any queued call keeps it:
+  `a_lock_file_that_was_held_for_long_keeps_its_session_while_its_release_is_held`.
+- A process whose held unlock had returned was fenced when the session ended. It is now forgotten as a holder when it is answered:
+  `a_process_whose_unlock_has_returned_is_not_fenced_although_the_release_was_held`.
+- A held downgrade gave `EAGAIN`. It now gives `ENOLCK`.
+- A holder's removal of its own lock file waits for a killed stranger's change to the same volume, if that began while the lock file was held.
+  If that change times out, the removal fails with the session. We kept this, because the node cannot tell a stranger from the holder's child.
+
+Our own run killed workers for 40 s while a link failed every second and a half, with the lock and the data in different volumes. In 2,033 critical
+sections no file changed under its holder, and no call failed. Release 0.2 had three such changes.

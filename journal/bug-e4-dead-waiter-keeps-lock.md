@@ -26,3 +26,11 @@ The trial patch unlocked at the exit instead. By then the kernel may have given 
 ## Cost
 
 A thread that waits for a lock loses its place in the queue if another thread closes a descriptor of the same file through the kernel.
+
+## Attack
+
+A second engineer read the fix, and killed about 7,000 workers on real nodes. No lock was stuck.
+
+The fix did make `a_signal_ends_a_wait_and_leaves_no_lock_behind` hang under the library. Another thread's close moved the wait to the mount, and the
+signal's handler ran between the two waits. Since the fix of L12 a process with threads waits in the kernel from the start, and the test passes. A
+process with threads that still runs the library of 0.2 can miss a signal in that moment, as if the signal had come just before its call.

@@ -22,3 +22,7 @@ which is what a close or an exit makes, never splits a lock.
 ## Cost
 
 None.
+
+## Attack
+
+A second engineer read the fix, and found nothing.

@@ -12,7 +12,7 @@ Each wait holds one of the session's 4,096 slots in the reply cache, for any len
 ## Fix
 
 Waits may have three quarters of the slots, and each user half of what the others' waits leave of those. A further wait gets `ENOLCK`.
-The library's calls on open files name no user, so together they have one share. Beyond it they wait through the mount.
+The library first repeats such a wait through the mount.
 
 ## Test
 
@@ -20,5 +20,9 @@ The library's calls on open files name no user, so together they have one share.
 
 ## Cost
 
-One user can have 1,536 waits through the mount in one volume on one node, and fewer beside others. Somebody with a dozen user ids can
+One user can have 1,536 waits in one volume on one node, and fewer beside others. Somebody with a dozen user ids can
 still deny waits to the rest, but not changes, unlocks or locks that do not wait.
+
+## Attack
+
+A second engineer read the fix, and found nothing.

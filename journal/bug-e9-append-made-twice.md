@@ -22,3 +22,7 @@ A route whose node leads the volume ignores `Moved` from other nodes. It follows
 ## Cost
 
 None.
+
+## Attack
+
+A second engineer read the fix, and found nothing.

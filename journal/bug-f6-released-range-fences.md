@@ -21,3 +21,7 @@ still locked does fence. The review's case F6 passes.
 ## Cost
 
 None.
+
+## Attack
+
+A second engineer read the fix, and found nothing.

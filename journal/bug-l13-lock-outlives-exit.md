@@ -28,3 +28,7 @@ In the library's tests, `exits::a_lock_is_free_on_every_node_once_its_holder_has
 ## Cost
 
 A process that exits with a lock pays for one upgrade, and waits for its daemon as it would under the mount.
+
+## Attack
+
+A second engineer read the fix, and found nothing.

@@ -28,3 +28,7 @@ fix. The review's case N1 passes.
 
 Live processes that share a table of descriptors (`CLONE_FILES` without `CLONE_THREAD`) cannot wait for locks on one file at the same time
 through the library. The second gets `EIO` if the first waits for over 3.8 s.
+
+## Attack
+
+A second engineer read the fix, with a request that is queued, requeued or cancelled in a takeover, and with a late release. Nothing was found.

@@ -21,3 +21,7 @@ The pidfd stays in the set, under a reserved key, until the exit has been report
 ## Cost
 
 None.
+
+## Attack
+
+A second engineer read the fix, and found nothing.

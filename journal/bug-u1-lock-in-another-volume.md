@@ -22,3 +22,7 @@ On real nodes, the two tests in `exits` of the library's tests. All fail without
 ## Cost
 
 As for E3.
+
+## Attack
+
+See E3.

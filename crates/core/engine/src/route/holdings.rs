@@ -61,6 +61,13 @@ impl Holdings {
         holding.ranges.iter().any(|it| it.0 <= end && start <= it.1).then_some(holding.tenure)
     }
 
+    /// Whether all of the owner's locks on a file lie within `lock`.
+    pub fn is_within(&self, inode: InodeId, lock: Lock) -> bool {
+        let (start, end) = range(lock);
+        let mut ranges = self.locks.get(&(inode, lock.owner)).into_iter().flat_map(|it| &it.ranges);
+        ranges.all(|it| start <= it.0 && it.1 <= end)
+    }
+
     /// Whether any lock on a file was taken through a handle.
     pub fn has_lock_through(&self, inode: InodeId, handle: Handle) -> bool {
         (self.locks.range((inode, LockOwner::Range(0))..))

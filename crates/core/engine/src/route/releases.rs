@@ -173,16 +173,33 @@ impl Route {
             }
             if is_concerned && is_late && pending.id.is_some() && !pending.waits_for_lock() {
                 if !is_unlock(&pending.call) {
-                    self.finish(pending, Err(Errno::EAGAIN), writers, shared);
+                    // A downgrade conflicts with nothing, so its caller does not expect `EAGAIN`.
+                    let errno = if is_held { Errno::ENOLCK } else { Errno::EAGAIN };
+                    self.finish(pending, Err(errno), writers, shared);
                     continue;
                 }
                 let id = pending.id.take().expect("it has just been checked");
                 shared.answer(id, Ok(Reply::Done));
+                self.forget_holder(&pending, writers);
             }
             self.queued.push_back(pending);
         }
         self.send_queued(writers, shared);
         shared.wake_soon();
+    }
+
+    /// Forgets a holder that has been told of the end of all its locks on a file, so that it is not
+    /// fenced if the session ends before the unlock is sent. An unlock that is still being drained
+    /// needs the record, to know that it has something to release.
+    fn forget_holder<L: RecoveryTable>(&mut self, unlock: &Pending, writers: &mut Writers<L>) {
+        let Call { file, op: Op::Lock { lock, .. }, ref caller, .. } = unlock.call else { return };
+        if !matches!(unlock.hold, Some(Hold::Draining(..)))
+            && writers.locker(file, lock.owner) == Some(caller.process)
+            && self.holdings.is_within(file.inode, lock)
+        {
+            self.holdings.unlocked(file.inode, lock);
+            writers.unlocked(file, lock.owner);
+        }
     }
 
     /// Keeps a change pending although its caller is about to get `EIO`. The session in which it

@@ -341,3 +341,65 @@ fn known_bug_a_lock_that_is_taken_away_does_not_wait_for_a_change_to_another_vol
     data.run(2 * SECOND);
     assert_still_waiting(&mut locks, next, 2 * SECOND);
 }
+
+#[test]
+fn a_lock_file_that_was_held_for_long_keeps_its_session_while_its_release_is_held() {
+    let mut locks = Rig::new();
+    let mut data = locks.second_shard();
+    let holder = process(D, 1000);
+    let Ok(Reply::Found(file, _)) = locks.call(holder, create(LOCK_FILE)) else { panic!() };
+    locks.call(Open { file, ..holder }, Op::Release).unwrap();
+    locks.run(35 * SECOND);
+    begin_delayed_append(&mut data, holder);
+    locks.exit(holder);
+    locks.run(4 * SECOND);
+    locks.call(process(B, 999), Op::Lookup(name(LOCK_FILE))).expect("the lock file is still there");
+}
+
+#[test]
+fn a_process_whose_unlock_has_returned_is_not_fenced_although_the_release_was_held() {
+    for keeps_a_range in [false, true] {
+        let mut rig = Rig::new();
+        let holder = rig.create(D);
+        rig.call(holder, lock(1, false)).unwrap();
+        let (stranger, _) = begin_delayed_append(&mut rig, process(D, 1000));
+        rig.exit(stranger);
+        let Op::Lock { lock, wait } = unlock(1) else { unreachable!() };
+        let lock = Lock { start: keeps_a_range.into(), ..lock };
+        rig.call(holder, Op::Lock { lock, wait }).unwrap();
+        rig.run(5 * SECOND);
+        rig.heal();
+        rig.run(SECOND);
+        assert_eq!(rig.call(holder, append("x")).is_err(), keeps_a_range);
+    }
+}
+
+#[test]
+fn a_downgrade_that_is_held_is_refused_and_leaves_the_lock_as_it_was() {
+    let mut locks = Rig::new();
+    let mut data = locks.second_shard();
+    let holder = locks.create(D);
+    let reader = locks.open(B, holder.file);
+    let shared = |owner| set(LockOwner::Range(owner), LockMode::Shared, false);
+    locks.call(holder, lock(1, false)).unwrap();
+    begin_delayed_append(&mut data, holder);
+    assert_eq!(locks.call(holder, shared(1)), Err(Errno::ENOLCK));
+    assert_eq!(locks.call(reader, shared(2)), Err(Errno::EAGAIN));
+}
+
+#[test]
+fn a_logged_write_that_fails_after_its_process_has_exited_leaves_no_process_fenced() {
+    let mut rig = Rig::new();
+    let writer = rig.create(A);
+    rig.call(writer, Op::Sync).unwrap();
+    rig.open(B, writer.file);
+    rig.lose(|from, _, message| from == B && message.contains("Return("));
+    rig.log(writer, append("one "));
+    rig.log(writer, append("two "));
+    rig.exit(writer);
+    rig.run(8 * SECOND);
+    rig.heal();
+    let reader = rig.open(C, writer.file);
+    assert_eq!(contents(&mut rig, reader), "");
+    assert_eq!(rig.status(A).fenced_processes, 0);
+}
