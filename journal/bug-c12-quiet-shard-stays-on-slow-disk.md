@@ -20,3 +20,7 @@ and passed just after it.
 ## Cost
 
 All of a node's volumes leave a slow disk together.
+
+## Attack
+
+A second engineer found by reading that the shards cannot prolong the verdict for each other.

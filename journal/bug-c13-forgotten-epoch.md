@@ -20,3 +20,7 @@ A primary that gets a request from a later epoch learns that epoch and steps dow
 ## Cost
 
 In that case the volume has no primary for one lease term.
+
+## Attack
+
+A second engineer made 40 handovers on four nodes, with appends from all of them, to see whether an ordinary request could depose a primary. No call failed, and the epoch rose by exactly 40.

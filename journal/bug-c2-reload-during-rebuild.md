@@ -21,3 +21,7 @@ replacement the handover is still refused, so a stopping node now waits, and ord
 ## Cost
 
 `emberfs volume move` to a replica also interrupts a rebuild, where it used to be refused.
+
+## Attack
+
+A second engineer ran the case again, and read the change. Nothing broke. A handover that is later abandoned still costs the rebuild its progress.

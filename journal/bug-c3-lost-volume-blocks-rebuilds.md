@@ -19,3 +19,7 @@ The planner passes over a volume that has no working primary, and does not wait 
 ## Cost
 
 A node can run a second rebuild beside one that is stuck.
+
+## Attack
+
+A second engineer ran the case again, and tried no variant.

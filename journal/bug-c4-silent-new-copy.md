@@ -19,3 +19,7 @@ The timeout is renewed only while the new copy also answers the records and prob
 ## Cost
 
 None.
+
+## Attack
+
+A second engineer found by reading that a new copy which is slow, but answers, is kept.

@@ -22,3 +22,7 @@ The exemption is deleted. Without the third copy, old records are committed only
 ## Cost
 
 None that a test shows. Two full journals now rely on the room that is kept for no-op records ([full-journals.md](full-journals.md)).
+
+## Attack
+
+A second engineer read the change, and found that the new rule is only stricter. Nobody has searched for full journals beside a given-up node that now wait.

@@ -23,3 +23,7 @@ The review's case, which makes real writes fail, passes.
 ## Cost
 
 With `msync`, a restart reads the whole journal from the disk, as `direct` always did.
+
+## Attack
+
+A second engineer ran the case again, and found by reading that the file's lock outlasts a dead daemon's mapping, so no page is left mapped. Segment files do not have the fault: a failed write of one stops the daemon before any durable row points to it, and the next start trims the file.
