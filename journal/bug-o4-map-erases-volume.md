@@ -28,7 +28,8 @@ Other forged entries were considered:
 - **A known volume that is new again**, on other nodes. A running node refuses to found a volume that it knows to be held by others.
 - **A new volume over a directory that holds mail.** It was founded empty, and gave `ENOENT` for that mail. A volume's top is now closed
   until it is started, which `volume create` or the parent's primary does. The forged volume gives `EIO`, `status` names it, and
-  `volume remove` uncovers the mail.
+  `volume remove` uncovers the mail. That rule at first kept a volume closed after `accept-loss` had restarted it empty. The node that takes that
+  command now starts it (`a_volume_that_restarts_empty_after_an_accepted_loss_can_be_used`).
 
 A deleted key erases nothing. Takeovers wait until a node that holds the volume lists the map again, and puts the entry back.
 

@@ -553,3 +553,16 @@ fn a_node_whose_map_is_frozen_neither_moves_the_way_to_a_volume_nor_keeps_that_o
     };
     assert_eq!(wait_for("an answer", read).unwrap().unwrap(), b"hello");
 }
+
+#[test]
+fn a_volume_that_restarts_empty_after_an_accepted_loss_can_be_used() {
+    let cluster = racked(6).start().unwrap();
+    populate(&cluster, 1, "--primary=4 --replicas=5,6");
+    cluster.kill_together(&[4, 5, 6]).unwrap();
+    for node in 4..=6 {
+        cluster.wipe_disk(node).unwrap();
+        cluster.start(node).unwrap();
+    }
+    wait_for("the loss", || run(&cluster, "accept-loss @4/0 --yes").ok()).unwrap();
+    wait_for("the volume", || deliver(&cluster.mount(1).join("0/new"), b"hello").ok()).unwrap();
+}

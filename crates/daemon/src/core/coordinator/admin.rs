@@ -80,6 +80,9 @@ impl Coordinator {
                 let accept = move |shard: &mut Shard| shard.engine().accept_loss(volume, best);
                 if mailboxes.ask(ShardId::of(volume), accept) {
                     warn!(%volume, %best, "the operator accepts the loss of every later write");
+                    if version >= Version::V2 && volume != VolumeId::ROOT {
+                        self.volumes.restart(volume, now());
+                    }
                     Ok(Response::Done)
                 } else {
                     Err("the volume's copies have changed meanwhile; check them and try again"

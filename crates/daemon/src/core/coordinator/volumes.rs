@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use emberfs_shm::now;
 use emberfs_types::{
-    AdminOp, Epoch, FileId, Instant, JunctionStage, MapEvent, NodeId, ShardId, VolumeId,
+    AdminOp, Epoch, FileId, Instant, JunctionStage, MapEvent, NodeId, Ownership, ShardId, VolumeId,
 };
 
 use super::Coordinator;
@@ -23,6 +23,8 @@ use crate::core::wire::Control;
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 /// How long the confirmations of an order are kept after it was last sent.
 const KEEP_CONFIRMATIONS: Duration = Duration::from_mins(1);
+/// How long a volume may take to recover from an accepted loss, and still be started.
+const RESTART_TIMEOUT: Duration = Duration::from_mins(10);
 /// How many volumes are being started at once.
 const STARTING_MAX: usize = 256;
 
@@ -32,6 +34,9 @@ pub struct Volumes {
     orders: BTreeMap<VolumeId, (Instant, BTreeSet<NodeId>)>,
     /// For each volume that is being started, its parent and where the answer will come.
     starting: BTreeMap<VolumeId, (VolumeId, Receiver<Outcome>)>,
+    /// For each volume whose loss has been accepted, until when it is tried to start it, and where the
+    /// answer to the last attempt will come.
+    restarting: BTreeMap<VolumeId, (Instant, Option<Receiver<Outcome>>)>,
     look_at: Instant,
     /// The greatest volume in this daemon's first listing of the map, and whether that has ended.
     greatest_listed: VolumeId,
@@ -49,6 +54,11 @@ impl Volumes {
         }
         let is_new = entry.volume > self.greatest_listed && entry.epoch == Epoch(0);
         (is_new && !entry.is_restored).then_some(entry.volume)
+    }
+
+    /// Has a volume started as soon as it answers, since the loss may include its first start.
+    pub fn restart(&mut self, volume: VolumeId, now: Instant) {
+        self.restarting.insert(volume, (now + RESTART_TIMEOUT, None));
     }
 
     pub fn handle_confirmation(&mut self, from: NodeId, volume: VolumeId) {
@@ -94,6 +104,15 @@ impl Coordinator {
                 }
                 _ => {}
             }
+        }
+        for (volume, (until, attempt)) in std::mem::take(&mut self.volumes.restarting) {
+            let attempt = match attempt.as_ref().map(Receiver::try_recv) {
+                Some(Err(TryRecvError::Empty)) => attempt,
+                Some(Ok(Ok(Response::VolumeAdmin(Ok(_))))) => continue,
+                _ if now > until => continue,
+                _ => Some(self.call_top(volume, AdminOp::Start(Ownership::ROOT))),
+            };
+            self.volumes.restarting.insert(volume, (until, attempt));
         }
         if now < self.volumes.look_at {
             return;
