@@ -16,13 +16,13 @@ Linux keeps credentials for each thread, but the node reads those of the main th
 A process with threads leaves all calls on paths to the kernel once it calls `capset`, `unshare` or `setns`, or sets ids, groups or
 capabilities through `syscall()`. The kernel then judges each thread by itself.
 
-The library cannot see a system call that is made without libc. A thread that changes its own effective user in that way is still noticed.
-One that changes only its group, file system user or capabilities in that way, and then uses libc for paths, is not.
+The library cannot see a system call that is made without libc. So any thread but the main one also compares its ids, groups, capabilities,
+umask and root directory with the main thread's, at least every 10 ms (R16), and uses the kernel while they differ (`client/src/threads.rs`).
 
 ## Test
 
-The four tests of `crates/cli/tests/library/threads.rs`. The script's three cases pass.
+The five tests of `crates/cli/tests/library/threads.rs`. The script's three cases pass.
 
 ## Cost
 
-Such a process opens files at the mount's speed from then on.
+Such a process opens files at the mount's speed from then on. Every call on a path costs a `gettid`. Other threads read `/proc` every 10 ms, or for each such call with real descriptors.

@@ -38,7 +38,8 @@ The two items that were found by reading, a descriptor that leaks in a restart a
 
 ## Test
 
-`crates/cli/tests/library/differences.rs` has a test for each row. That of the last is `known_bug_the_path_of_an_upgraded_descriptor_can_be_resolved`.
+`crates/cli/tests/library/differences.rs` has a test for each row. That of the last is `known_bug_the_path_of_an_upgraded_descriptor_can_be_resolved`, and
+`known_bug_root_s_write_keeps_a_set_id_bit_that_another_process_has_set` shows what is left of the sixth.
 L16a and L16b pass. Of L16c, only `own_path` still differs.
 
 ## Cost

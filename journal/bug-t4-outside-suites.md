@@ -17,7 +17,7 @@ The other error numbers are **not fixed**. Each of those calls fails on the moun
 
 ## Test
 
-`descriptors_in_the_arguments_of_tee_and_of_a_loop_device_s_ioctl_are_upgraded`, in `crates/cli/tests/library/differences.rs`. We did not run the suites again.
+`descriptors_in_the_arguments_of_tee_and_of_a_loop_device_s_ioctl_are_upgraded`, in `crates/cli/tests/library/differences.rs`. `known_bug_a_copy_beyond_the_largest_offset_fails_as_on_the_mount` shows one of the other error numbers. We did not run the suites again.
 
 ## Cost
 

@@ -221,3 +221,36 @@ fn known_bug_the_path_of_an_upgraded_descriptor_can_be_resolved() {
         assert!(!path.is_null(), "the descriptor has no path");
     });
 }
+
+#[test]
+#[should_panic(expected = "the write has cleared the bit")]
+fn known_bug_root_s_write_keeps_a_set_id_bit_that_another_process_has_set() {
+    check(|dir, _| {
+        let mut file = create(&dir.join("file"));
+        rustix::fs::chmod(dir.join("file"), rustix::fs::Mode::from_raw_mode(0o4755)).unwrap();
+        file.write_all(b"x").unwrap();
+        assert_eq!(
+            file.metadata().unwrap().mode() & 0o7777,
+            0o4755,
+            "the write has cleared the bit"
+        );
+    });
+}
+
+#[test]
+#[should_panic(expected = "the two errors differ")]
+fn known_bug_a_copy_beyond_the_largest_offset_fails_as_on_the_mount() {
+    check(|dir, _| {
+        let [mut from, to] = ["from", "to"].map(|name| create(&dir.join(name)));
+        from.write_all(b"data").unwrap();
+        let (source, target) = (from.as_raw_fd(), to.as_raw_fd());
+        let failure = |result: i64| (result, io::Error::last_os_error().raw_os_error());
+        let (start, end) = (&mut 0, &mut { i64::MAX });
+        let served =
+            failure(unsafe { libc::copy_file_range(source, start, target, end, 4, 0) } as i64);
+        let call = libc::SYS_copy_file_range;
+        let kernels =
+            failure(unsafe { libc::syscall(call, source, start, target, end, 4_usize, 0) });
+        assert_eq!(served, kernels, "the two errors differ");
+    });
+}

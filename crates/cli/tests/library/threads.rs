@@ -52,6 +52,19 @@ fn a_thread_that_sets_its_group_is_in_that_group() {
 }
 
 #[test]
+fn a_thread_that_sets_its_group_without_libc_is_in_that_group_within_ten_milliseconds() {
+    check_thread(
+        |_| {},
+        |dir| {
+            fs::metadata(dir).unwrap();
+            rustix::thread::set_thread_res_gid(None, rustix::fs::Gid::from_raw(77), None).unwrap();
+            thread::sleep(std::time::Duration::from_millis(10));
+            assert_eq!(create(&dir.join("made")).metadata().unwrap().gid(), 77);
+        },
+    );
+}
+
+#[test]
 fn a_thread_that_drops_its_capabilities_is_not_root() {
     const VERSION_3: u32 = 0x2008_0522;
     unsafe extern "C" {

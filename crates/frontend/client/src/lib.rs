@@ -43,6 +43,7 @@ mod streams;
 mod syncing;
 mod sys;
 mod table;
+mod threads;
 mod upgrade;
 
 pub use file::{File, Metadata, hard_link, metadata, remove_file, rename};

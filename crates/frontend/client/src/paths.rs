@@ -17,6 +17,7 @@ use crate::shard_hints::HintKey;
 use crate::streams::has_stream;
 use crate::sys::NoCancellation;
 use crate::table::{Lazy, Opened};
+use crate::threads::is_like_main_thread;
 use crate::{Served, Stat, descriptors, settings, upgrade};
 
 /// The flags of `open` that an open file keeps.
@@ -59,7 +60,11 @@ struct MountPath<'a> {
 
 impl<'a> MountPath<'a> {
     /// An empty path is allowed only if `may_be_empty`, and then only at a lazy descriptor.
-    fn of(At(dir, path): At<'a>, may_be_empty: bool) -> Option<Self> {
+    fn of(at: At<'a>, may_be_empty: bool) -> Option<Self> {
+        Self::find(at, may_be_empty).filter(|place| is_like_main_thread(place.process))
+    }
+
+    fn find(At(dir, path): At<'a>, may_be_empty: bool) -> Option<Self> {
         let fits = path.len() < libc::PATH_MAX as usize && (may_be_empty || !path.is_empty());
         let process = Process::get().filter(|_| fits && !settings::leaves_paths_to_kernel())?;
         if path.starts_with(b"/") {
