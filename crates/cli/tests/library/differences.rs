@@ -248,9 +248,11 @@ fn known_bug_a_copy_beyond_the_largest_offset_fails_as_on_the_mount() {
         let (start, end) = (&mut 0, &mut { i64::MAX });
         let served =
             failure(unsafe { libc::copy_file_range(source, start, target, end, 4, 0) } as i64);
-        let call = libc::SYS_copy_file_range;
-        let kernels =
-            failure(unsafe { libc::syscall(call, source, start, target, end, 4_usize, 0) });
+        // The fork makes the descriptors real.
+        in_child(|| {});
+        let (start, end) = (Some(&mut 0), Some(&mut i64::MAX.cast_unsigned()));
+        let kernels = rustix::fs::copy_file_range(&from, start, &to, end, 4).unwrap_err();
+        let kernels = (-1, Some(kernels.raw_os_error()));
         assert_eq!(served, kernels, "the two errors differ");
     });
 }

@@ -295,6 +295,28 @@ fn transfers_are_served_like_reads_and_writes() {
 }
 
 #[test]
+fn transfers_are_served_through_syscall_too() {
+    check(|dir, _| {
+        let (mut source, target) = (create(&dir.join("source")), create(&dir.join("target")));
+        source.write_all(b"abcdef").unwrap();
+        let (reader, writer) = io::pipe().unwrap();
+        let [from, to, out] = [&source as &dyn AsRawFd, &target, &writer].map(AsRawFd::as_raw_fd);
+        let (at, here, len) = (&mut 0_i64, std::ptr::null_mut::<i64>(), 2_usize);
+        served(dir, || unsafe {
+            assert_eq!(
+                libc::syscall(libc::SYS_copy_file_range, from, &raw mut *at, to, here, len, 0),
+                2
+            );
+            assert_eq!(libc::syscall(libc::SYS_sendfile, to, from, &raw mut *at, len), 2);
+            assert_eq!(libc::syscall(libc::SYS_splice, from, &raw mut *at, out, here, len, 0), 2);
+        });
+        drop(writer);
+        assert_eq!(io::read_to_string(reader).unwrap(), "ef");
+        assert_eq!(raw_contents(&dir.join("target")), b"abcd");
+    });
+}
+
+#[test]
 fn a_transfer_never_gives_parts_of_two_writes() {
     const LEN: usize = 256 << 10;
     check(|dir, _| {

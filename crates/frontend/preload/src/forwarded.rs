@@ -4,7 +4,7 @@
 //! If the upgrade of a descriptor that it names fails, the function fails with that error. A function
 //! that is missing from this list gets the placeholder, and fails too.
 
-use std::ffi::{c_char, c_int};
+use std::ffi::{c_char, c_int, c_void};
 use std::{ptr, slice};
 
 use emberfs_client::calls;
@@ -12,7 +12,7 @@ use emberfs_types::Errno;
 use libc::AT_FDCWD;
 
 use crate::hook::{is_plausible, upgrade_at};
-use crate::trampoline::{Arguments, forward};
+use crate::trampoline::{Arguments, Prepare, forward};
 
 const fn integer(argument: usize) -> c_int {
     argument.cast_signed() as c_int
@@ -197,4 +197,14 @@ fn system_call(arguments: &Arguments) -> Result<(), Errno> {
     Ok(())
 }
 
-forward!(try system_call; syscall);
+/// The mount refuses transfers, so the library makes them even for `syscall()`.
+fn system_call_or_transfer(arguments: &Arguments) -> Result<Option<*const c_void>, Errno> {
+    match arguments[0].cast_signed() as libc::c_long {
+        libc::SYS_sendfile | libc::SYS_splice | libc::SYS_copy_file_range => {
+            Ok(Some(crate::transfer::by_number as *const c_void))
+        }
+        _ => system_call(arguments).map(|()| None),
+    }
+}
+
+forward!(@ Prepare::Replaceable(system_call_or_transfer); syscall);

@@ -22,6 +22,8 @@ pub enum Prepare {
     Infallible(unsafe fn(&Arguments)),
     /// After an error the function is not called, and gives -1.
     Fallible(unsafe fn(&Arguments) -> Result<(), Errno>),
+    /// The same, but it may give a function of ours to jump to instead.
+    Replaceable(unsafe fn(&Arguments) -> Result<Option<*const c_void>, Errno>),
 }
 
 /// Defines C functions that call `$prepare` with their arguments, and go on in the C library. With
@@ -66,11 +68,12 @@ unsafe extern "C" fn prepare(forward: &Forward, arguments: &Arguments) -> *const
     let prepared = match forward.prepare {
         Prepare::Infallible(prepare) => {
             unsafe { prepare(arguments) };
-            Ok(())
+            Ok(None)
         }
-        Prepare::Fallible(prepare) => unsafe { prepare(arguments) },
+        Prepare::Fallible(prepare) => unsafe { prepare(arguments) }.map(|()| None),
+        Prepare::Replaceable(prepare) => unsafe { prepare(arguments) },
     };
-    match prepared.map(|()| forward.next.get()) {
+    match prepared.map(|ours| ours.unwrap_or_else(|| forward.next.get())) {
         Ok(next) if !next.is_null() => return next,
         Ok(_) => fail(libc::ENOSYS),
         Err(errno) => fail(errno.0),

@@ -208,3 +208,26 @@ hook!(copy_file_range(
     from: c_int, from_offset: *mut off_t, to: c_int, to_offset: *mut off_t, len: usize, flags: c_uint
 ) -> isize, needs [from, to], |next| count(
     || copy_range(ends((from, from_offset), (to, to_offset)).filter(|_| flags == 0)?, len), next));
+
+/// `syscall()`, with the number of one of the three transfers.
+pub unsafe extern "C-unwind" fn by_number(
+    number: libc::c_long,
+    first: c_int,
+    second: usize,
+    third: usize,
+    fourth: usize,
+    len: usize,
+    flags: c_uint,
+) -> isize {
+    let fd = |argument: usize| argument.cast_signed() as c_int;
+    let offset = std::ptr::with_exposed_provenance_mut;
+    unsafe {
+        match number {
+            libc::SYS_sendfile => sendfile(first, fd(second), offset(third), fourth),
+            libc::SYS_splice => {
+                splice(first, offset(second), fd(third), offset(fourth), len, flags)
+            }
+            _ => copy_file_range(first, offset(second), fd(third), offset(fourth), len, flags),
+        }
+    }
+}
