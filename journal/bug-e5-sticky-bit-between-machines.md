@@ -33,3 +33,12 @@ Each such call through the mount reads `/proc/TID/status`, unless it is root's. 
 are an addition of version 2. Until the cluster is finalized, a caller with a file capability over other users is still
 judged by its kernel alone, and one whose namespace has a single user is treated as having none. A caller outside the
 daemon's pid namespace has no capability over ownership, and cannot give a file to a supplementary group.
+
+## Attack
+
+A second engineer broke the first version with root that has no capabilities, as in a container that drops them all.
+User 0 was still exempt, and destroyed 56 of 136 files. Root is now exempt only if it has every file capability over
+every id, or if its thread cannot be inspected. The attack then destroyed none of 139, and
+`root_without_capabilities_cannot_change_a_directory_that_it_has_ceased_to_own` keeps it so. Each such call of root's
+now reads `/proc/TID/uid_map`. A plain user under the library destroyed nothing. With 65,536 groups a call took 30 to 40
+ms on a busy machine.

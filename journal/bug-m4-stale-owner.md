@@ -27,3 +27,8 @@ M4a and M4b pass. `known_bug_a_new_owner_cannot_change_an_open_directory` shows 
 
 A `chown` of a file that is open through another mount waits for that node, as a write does. The former owner's half
 needs version 2, as in E5.
+
+## Attack
+
+Root without capabilities could still change a directory that it had ceased to own. That is mended with
+[E5](bug-e5-sticky-bit-between-machines.md).

@@ -180,3 +180,20 @@ fn known_bug_a_new_owner_cannot_change_an_open_directory() {
     fs::create_dir(cluster.mount(1).join("box")).unwrap();
     assert_eq!(change_as_new_owner(&cluster), 0, "the new owner is refused");
 }
+
+#[test]
+fn root_without_capabilities_cannot_change_a_directory_that_it_has_ceased_to_own() {
+    const LINE: &str = "import os, sys; fd = os.open('dir', os.O_RDONLY); print(flush=True); \
+        sys.stdin.readline(); os.fchmod(fd, 0o777)";
+    let cluster = small_cluster().start().unwrap();
+    let dir = cluster.mount(1).join("dir");
+    fs::create_dir(&dir).unwrap();
+    let mut root = Command::new("setpriv");
+    root.args(["--bounding-set=-all", "--inh-caps=-all", "/usr/bin/python3", "-I", "-c", LINE]);
+    root.current_dir(cluster.mount(2)).stdin(Stdio::piped()).stdout(Stdio::piped());
+    let mut root = root.stderr(Stdio::piped()).spawn().unwrap();
+    BufReader::new(root.stdout.as_mut().unwrap()).lines().next().unwrap().unwrap();
+    chown(&dir, Some(ADA), Some(ADA)).unwrap();
+    let said = String::from_utf8(root.wait_with_output().unwrap().stderr).unwrap();
+    assert!(said.contains("not permitted"), "{said}");
+}

@@ -1,4 +1,4 @@
-//! The capabilities of a caller who is not root, for the calls that the primary checks again.
+//! The capabilities of a caller, for the calls that the primary checks again.
 //!
 //! A capability reaches only the files whose owner and group exist in the caller's user namespace.
 //! Only the primary knows a file's owner at the moment of a call, so the call carries those ids.
@@ -43,6 +43,11 @@ impl Caller {
         let list = self.groups.get_or_insert_default();
         list.extend([END_OF_GROUPS, bits, users.len() as u32]);
         list.extend(users.iter().chain(groups).flatten());
+    }
+
+    /// Whether the call says which capabilities the caller has, even if those are none.
+    pub fn lists_capabilities(&self) -> bool {
+        self.capabilities().is_some()
     }
 
     /// Whether this is the caller's group, or one of its supplementary groups.
