@@ -32,3 +32,11 @@ not be set.
 
 Removing a real node's mount point takes `chattr -i` first. A node that does not run as root, or has `faults = true`,
 leaves a disconnected mount when it stops.
+
+## Attack
+
+The check of the promises found a gap of about 2 ms, while a new supervisor had removed a dead mount and not yet made
+its own. Root then got `ENOENT` for fsynced files. The new mount now goes beneath the dead one, which is then removed.
+That needs root and Linux 6.5, and otherwise the gap remains.
+`no_file_is_missing_while_a_new_supervisor_replaces_a_dead_mount` fails at 3d6dfa5. A second engineer read the fix, and
+found nothing else.

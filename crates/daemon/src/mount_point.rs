@@ -7,15 +7,17 @@
 
 use std::fs::{self, File};
 use std::io;
+use std::os::fd::{AsRawFd, OwnedFd};
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
 use emberfs_fuse::Options;
-use rustix::fs::{IFlags, ioctl_getflags, ioctl_setflags};
+use rustix::fs::{CWD, IFlags, ioctl_getflags, ioctl_setflags};
 use rustix::io::Errno;
+use rustix::mount::{OpenTreeFlags, open_tree};
 use rustix::process::{Pid, getppid};
 
-use crate::{Config, mounts};
+use crate::{Config, Error, mounts};
 
 /// The directory that a node's mount covers.
 pub(crate) enum Covered {
@@ -28,16 +30,11 @@ pub(crate) enum Covered {
 }
 
 impl Covered {
-    /// Clears away dead mounts, and prepares the directory for a new one.
-    pub fn prepare(config: &Config) -> Self {
-        let point = &*config.mount;
-        while rustix::fs::statfs(point).is_err_and(|error| error == Errno::NOTCONN)
-            && emberfs_fuse::unmount(point).is_ok()
-        {}
-        deny_access(point);
+    /// Seals `dir`, which is the node's mount point or a way below its mount.
+    fn seal(config: &Config, dir: &Path) -> Self {
         if config.faults {
             Self::Disposable(getppid())
-        } else if is_bare_and_empty(point) && set_immutable(point, true).is_ok() {
+        } else if is_empty(dir) && set_immutable(dir, true).is_ok() {
             Self::Sealed
         } else {
             Self::Unsealed
@@ -53,6 +50,32 @@ impl Covered {
             Self::Disposable(parent) => getppid() != parent,
         }
     }
+}
+
+/// Mounts the node's file system, in place of any dead mount.
+pub(crate) fn mount(config: &Config, options: &Options) -> Result<(OwnedFd, Covered), Error> {
+    let (point, mounts) = (&*config.mount, mounts::all()?);
+    let is_dead = || rustix::fs::statfs(point).is_err_and(|error| error == Errno::NOTCONN);
+    // A mount that an earlier supervisor has left must not be touched. If its invalidator was killed
+    // while blocked, that would hang.
+    let own = mounts.iter().find(|it| it.runtime_dir == config.runtime_dir());
+    if mounts.iter().filter(|it| it.point == point).count() == 1
+        && own.map_or_else(is_dead, |own| own.point == point)
+        && let Some((parent, name)) = point.parent().zip(point.file_name())
+        // A copy of the parent's mount has nothing mounted on it.
+        && let Ok(parent) = open_tree(CWD, parent, OpenTreeFlags::OPEN_TREE_CLONE | OpenTreeFlags::OPEN_TREE_CLOEXEC)
+        && let Ok(device) = emberfs_fuse::replace_mount(point, options)
+    {
+        let below = Path::new("/proc/self/fd").join(parent.as_raw_fd().to_string()).join(name);
+        return Ok((device, Covered::seal(config, &below)));
+    }
+    if let Some(own) = own {
+        _ = emberfs_fuse::unmount(&own.point);
+    }
+    while is_dead() && emberfs_fuse::unmount(point).is_ok() {}
+    deny_access(point);
+    let covered = if is_bare(point) { Covered::seal(config, point) } else { Covered::Unsealed };
+    Ok((emberfs_fuse::mount(point, options)?, covered))
 }
 
 /// Lets a bare mount point be removed, as `chattr -i` does.
@@ -109,5 +132,9 @@ fn is_bare(point: &Path) -> bool {
 }
 
 fn is_bare_and_empty(point: &Path) -> bool {
-    is_bare(point) && fs::read_dir(point).is_ok_and(|mut names| names.next().is_none())
+    is_bare(point) && is_empty(point)
+}
+
+fn is_empty(dir: &Path) -> bool {
+    fs::read_dir(dir).is_ok_and(|mut names| names.next().is_none())
 }

@@ -1,11 +1,13 @@
 //! Nothing can be written to the directory below a node's mount, even by root.
 
 use std::fs;
+use std::io::ErrorKind;
 use std::path::Path;
 use std::process::{Child, Stdio};
+use std::time::Instant;
 
 use emberfs_daemon::{Config, mounts};
-use emberfs_harness::{Cluster, Signal, deliver, send_signal, wait_for};
+use emberfs_harness::{Cluster, HANG_TIMEOUT, Signal, deliver, send_signal, wait_for};
 
 use crate::{config, small_cluster};
 
@@ -85,4 +87,39 @@ fn the_directory_of_a_development_cluster_can_be_removed_however_it_ends() {
             fs::remove_dir(point).unwrap();
         }
     }
+}
+
+#[test]
+fn no_file_is_missing_while_a_new_supervisor_replaces_a_dead_mount() {
+    let cluster = small_cluster().start().unwrap();
+    let (point, inbox) = (cluster.mount(2), cluster.mount(2).join("inbox"));
+    deliver(&inbox, b"mail").unwrap();
+    let options = || {
+        let table = fs::read_to_string("/proc/self/mountinfo").unwrap();
+        let ours = table.lines().filter(|line| line.contains(&format!(" {} ", point.display())));
+        let describe = |line: &str| {
+            (line.split(' ').nth(5).map(String::from), line.split(" - ").nth(1).map(String::from))
+        };
+        ours.map(describe).collect::<Vec<_>>()
+    };
+    let before = options();
+    let mut supervisor = None::<Child>;
+    for _ in 0..3 {
+        send_signal(cluster.supervisor(2).unwrap(), Signal::KILL).unwrap();
+        let is_dead =
+            || fs::metadata(&inbox).err().filter(|it| it.kind() == ErrorKind::NotConnected);
+        wait_for("the mount to die", is_dead).unwrap();
+        let began = Instant::now();
+        while let Err(error) = fs::metadata(&inbox) {
+            assert_ne!(error.kind(), ErrorKind::NotFound);
+            assert!(began.elapsed() < HANG_TIMEOUT, "{error}");
+            // A start fails for as long as the old daemon holds the data directory.
+            if supervisor.as_mut().is_none_or(|it| it.try_wait().unwrap().is_some()) {
+                let mut node = cluster.command();
+                node.args(["node", "--config"]).arg(cluster.node_dir(2).join("config.toml"));
+                supervisor = Some(node.stderr(Stdio::null()).spawn().unwrap());
+            }
+        }
+    }
+    assert_eq!(options(), before);
 }

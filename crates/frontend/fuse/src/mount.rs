@@ -11,7 +11,10 @@ use std::process::Command;
 use emberfs_shm::fd_passing;
 use emberfs_types::IO_MAX;
 use rustix::event::{PollFd, PollFlags, poll};
-use rustix::mount::{MountFlags, UnmountFlags};
+use rustix::mount::{
+    FsMountFlags, FsOpenFlags, MountAttrFlags, MountFlags, MoveMountFlags, UnmountFlags,
+    fsconfig_create, fsconfig_set_flag, fsconfig_set_string, fsmount, fsopen, move_mount,
+};
 use rustix::net::RecvFlags;
 use rustix::process::{getegid, geteuid};
 use zerocopy::IntoBytes;
@@ -84,6 +87,32 @@ pub fn mount(path: &Path, options: &Options) -> Result<OwnedFd, MountError> {
     agreed.map(|()| device)
 }
 
+/// As [`mount()`], for a path on which a mount of ours has died. The new mount goes beneath that
+/// before it is removed, so no call finds the bare directory. This needs root, and Linux 6.5.
+pub fn replace_mount(path: &Path, options: &Options) -> io::Result<OwnedFd> {
+    let device = Device::open()?;
+    let context = fsopen("fuse", FsOpenFlags::FSOPEN_CLOEXEC)?;
+    let settings = format!("subtype=emberfs,{}", root_settings(&device));
+    for setting in settings.split(',') {
+        match setting.split_once('=') {
+            Some((key, value)) => fsconfig_set_string(&context, key, value)?,
+            None => fsconfig_set_flag(&context, setting)?,
+        }
+    }
+    fsconfig_set_string(&context, "source", &options.source)?;
+    fsconfig_create(&context)?;
+    let attributes = MountAttrFlags::MOUNT_ATTR_NOSUID
+        | MountAttrFlags::MOUNT_ATTR_NODEV
+        | MountAttrFlags::MOUNT_ATTR_NOATIME;
+    let detached = fsmount(&context, FsMountFlags::FSMOUNT_CLOEXEC, attributes)?;
+    handshake(&device)?.map_err(io::Error::other)?;
+    let flags = MoveMountFlags::MOVE_MOUNT_F_EMPTY_PATH
+        | MoveMountFlags::MOVE_MOUNT_T_SYMLINKS
+        | MoveMountFlags::MOVE_MOUNT_BENEATH;
+    move_mount(&detached, "", rustix::fs::CWD, path, flags)?;
+    unmount(path).map(|()| device)
+}
+
 /// Removes the mount at once, even if it is in use or nothing serves it. Files that are still open
 /// give `ENOTCONN`, at the latest when the descriptor that [`mount()`] gave is closed.
 pub fn unmount(path: &Path) -> io::Result<()> {
@@ -101,13 +130,15 @@ fn is_fuse_root(path: &Path) -> io::Result<bool> {
 
 fn mount_directly(path: &Path, source: &str) -> io::Result<OwnedFd> {
     let device = Device::open()?;
-    let (fd, gid) = (device.as_raw_fd(), getegid().as_raw());
-    let data = std::ffi::CString::new(format!(
-        "fd={fd},rootmode=40000,user_id=0,group_id={gid},default_permissions,allow_other"
-    ))?;
+    let data = std::ffi::CString::new(root_settings(&device))?;
     let flags = MountFlags::NOSUID | MountFlags::NODEV | MountFlags::NOATIME;
     rustix::mount::mount(source, path, "fuse.emberfs", flags, &*data)?;
     Ok(device)
+}
+
+fn root_settings(device: &OwnedFd) -> String {
+    let (fd, gid) = (device.as_raw_fd(), getegid().as_raw());
+    format!("fd={fd},rootmode=40000,user_id=0,group_id={gid},default_permissions,allow_other")
 }
 
 fn mount_through_helper(path: &Path, source: &str) -> io::Result<OwnedFd> {
