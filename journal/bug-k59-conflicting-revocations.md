@@ -28,3 +28,9 @@ what a thief can do.
 
 The list in the map and on a node's disk can now hold several CRLs. Release 0.2 reads such a text, and takes the latest
 CRL in it.
+
+## Attack
+
+A second engineer found by reading that a node keeps the unsigned blocks of a text whose list is genuine. So whoever
+first delivers a list can pad it, up to etcd's limit. That is left as it is, because during a rotation a block may be
+signed by a key that the node does not trust yet. It revokes nothing, and the authority's next list replaces it.

@@ -23,3 +23,7 @@ does a restore.
 ## Cost
 
 A path inside a volume costs a lookup in that volume's backups, from the newest back to the first that has it.
+
+## Attack
+
+A second engineer reran the case and read the change, and found nothing.

@@ -23,3 +23,7 @@ learns within about a second unless that replica has not heard either.
 
 Three new messages, which are sent only in version 2. After a cluster's first revocation, each node sends each connected
 peer one small message a second.
+
+## Attack
+
+A second engineer reran the case and read the change, and found nothing.

@@ -23,3 +23,7 @@ case O15 passes.
 ## Cost
 
 None.
+
+## Attack
+
+A second engineer reran the case and read the change, and found nothing.

@@ -20,3 +20,7 @@ The case O16b in `testing/reproductions` runs the guide's own lines. It fails at
 ## Cost
 
 None.
+
+## Attack
+
+A second engineer reran the case and read the change, and found nothing.

@@ -25,3 +25,8 @@ another spelling does not pass. `backup run` makes the same check before it send
 
 `backup run --repo s3://...` needs an access key. A site that uses roles configures `[backup]` on its nodes, and leaves
 out `--repo`.
+
+## Attack
+
+A second engineer reran the case, and found by reading no other spelling that passes the list, and no way to read a
+file. An order can still name any directory as its repository, or any URL. `SECURITY.md` says so.

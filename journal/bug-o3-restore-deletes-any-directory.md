@@ -24,3 +24,7 @@ symbolic link itself, so a link of root's no longer leads through another user's
 ## Cost
 
 None.
+
+## Attack
+
+A second engineer reran the case and read the change, and found nothing.

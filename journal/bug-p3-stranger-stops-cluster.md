@@ -22,3 +22,8 @@ connections, for dialled ones, and for a command's queries, which share one conf
 ## Cost
 
 None. A node already refused a certificate that needed an intermediate, after the handshake.
+
+## Attack
+
+A second engineer reran the case and read the change, and found nothing. A flood of about 1,100 plain handshakes a
+second at each of two nodes failed no call. Nothing limits their rate.

@@ -141,6 +141,12 @@ pub fn ask(path: &Path) -> Result<admin::Status> {
 /// any file to any server, so this fails if another user has put a file or a link in its place.
 pub fn config_file(path: &Path) -> Result<PathBuf> {
     let file = ask(path)?.config;
+    // Another user could make it before it is read.
+    ensure!(
+        file.try_exists().unwrap_or(true),
+        "the node's configuration, {}, is gone",
+        file.display()
+    );
     for found in [file.symlink_metadata(), file.metadata()].into_iter().flatten() {
         let (file, user) = (file.display(), found.uid());
         ensure!(
