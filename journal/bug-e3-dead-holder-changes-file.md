@@ -33,7 +33,10 @@ volume's locks, so we did not.
 
 **What remains.** A lock that is *taken away*, because its node is unreachable or its daemon has restarted, passes on without a release.
 A change to the same volume ends with the same session. A change that is already on its way to another volume does not, and can land
-until that volume's session ends too. `exits::known_bug_a_lock_that_is_taken_away_does_not_wait_for_a_change_to_another_volume` shows it.
+until that volume's session ends too. A restarted daemon therefore opens a new session at once in every volume that has a change in doubt
+(`exits::a_rename_that_a_crashed_daemon_left_parked_is_not_made_under_the_next_holder`, in the library's tests). That narrows the gap from 3 s to the time
+between the ends of the two sessions, but does not order them.
+`exits::known_bug_a_lock_that_is_taken_away_does_not_wait_for_a_change_to_another_volume` shows it.
 
 ## Test
 

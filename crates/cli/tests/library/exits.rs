@@ -7,7 +7,7 @@ use std::path::Path;
 use std::thread::sleep;
 use std::time::Duration;
 
-use emberfs_harness::{Cluster, Signal, deliver, send_signal};
+use emberfs_harness::{Cluster, Signal, deliver, send_signal, wait_for};
 use nix::sys::wait::waitpid;
 use rustix::fs::{FlockOperation, OFlags, fcntl_lock};
 
@@ -117,4 +117,47 @@ fn known_bug_a_lock_is_free_on_every_node_once_its_holder_has_been_killed() {
     });
     // Only the outer run comes here, and only if the run under the library has failed as expected.
     assert!(std::env::var_os(crate::MOUNTS).is_some(), "the lock has outlived its holder");
+}
+
+/// No file is open in the rename's volume, so only the doubt makes the new daemon open a session there.
+#[test]
+fn a_rename_that_a_crashed_daemon_left_parked_is_not_made_under_the_next_holder() {
+    check_alone_with(LAZY, builder(), |cluster| {
+        let (top, far) = (cluster.mount(1), cluster.mount(2));
+        for volume in ["locks", "data"] {
+            cluster.emberfs(&[&"volume", &"create", &"--primary=1", &top.join(volume)]).unwrap();
+        }
+        cluster.wait_until_healthy().unwrap();
+        deliver(&top.join("data/list"), b"old").unwrap();
+        deliver(&top.join("data/new"), b"renamed").unwrap();
+        let frozen = cluster.pid(3).unwrap();
+        let (mut hear, mut tell) = std::io::pipe().unwrap();
+        let holder = Child::fork(|| {
+            let guard = File::create(far.join("locks/guard")).unwrap();
+            guard.lock().unwrap();
+            fs::metadata(far.join("data/new")).unwrap();
+            fs::metadata(cluster.mount(3).join("data/list")).unwrap();
+            signal(frozen, Signal::STOP);
+            tell.write_all(&[0]).unwrap();
+            _ = fs::rename(far.join("data/new"), far.join("data/list"));
+            sleep(Duration::MAX);
+        });
+        drop(tell);
+        hear.read_exact(&mut [0]).unwrap();
+        sleep(Duration::from_millis(200));
+        cluster.kill(2).and_then(|()| cluster.start(2)).unwrap();
+
+        // A slow restart leaves the volumes without two copies for a while.
+        let read = || fs::read(top.join("data/list")).ok();
+        let take = || File::open(top.join("locks/guard")).ok().filter(|it| it.lock().is_ok());
+        let _guard = wait_for("the lock", take).unwrap();
+        // The two sessions are replaced at about the same time, in no fixed order.
+        sleep(Duration::from_millis(500));
+        let seen = wait_for("the file", read).unwrap();
+        signal(frozen, Signal::CONT);
+        sleep(Duration::from_secs(1));
+        let later = wait_for("the file", read).unwrap();
+        signal(holder.0.as_raw().cast_unsigned(), Signal::KILL);
+        assert_eq!(later, seen, "the file changed under the next holder");
+    });
 }
