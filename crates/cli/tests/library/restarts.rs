@@ -12,7 +12,10 @@ use emberfs_daemon::admin::{self, Request, Response};
 use emberfs_harness::{Cluster, Direction, Signal, wait_for};
 use emberfs_shm::LOG_BYTES;
 use emberfs_types::{FileId, ShardId};
+use rustix::event::{PollFd, PollFlags, poll};
 use rustix::fs::OFlags;
+use rustix::io::retry_on_intr;
+use rustix::process::{Pid, PidfdFlags, pidfd_open};
 
 use crate::faults::{primed, restart, signal, wait_for_permit};
 use crate::{
@@ -225,10 +228,14 @@ fn a_change_that_the_library_gave_up_on_fences_its_process_if_the_frozen_daemon_
 
 /// Sends the supervisor of node 1 a signal that ends the node, and starts the node again.
 fn restart_node(cluster: &Cluster, supervisor: u32, how: Signal) {
+    // A process has let go of the data directory only once its pidfd is readable.
+    let pids = [Ok(supervisor), cluster.pid(1)].into_iter().flatten();
+    let open = |pid: u32| pidfd_open(Pid::from_raw(pid.cast_signed())?, PidfdFlags::empty()).ok();
+    let processes: Vec<_> = pids.filter_map(open).collect();
     signal(supervisor, how);
-    let has_ended =
-        || fs::read(format!("/proc/{supervisor}/cmdline")).unwrap_or_default().is_empty();
-    wait_for("the supervisor to end", || has_ended().then_some(())).unwrap();
+    for process in processes {
+        retry_on_intr(|| poll(&mut [PollFd::new(&process, PollFlags::IN)], None)).unwrap();
+    }
     cluster.start(1).and_then(|()| cluster.wait_until_healthy()).unwrap();
 }
 
