@@ -27,3 +27,7 @@ the same rule (`restart::time_left`).
 
 None. A daemon that stays down for long, right after a call has waited over 1.6 s, still fails calls before its 3 s are over.
 That is needed for promise 5, since the slow call may be one step of a system call that is still under way.
+
+## Attack
+
+A second engineer ran 22 reloads under load, also with 0.2's supervisor and with a rollback at every other one. No call failed.

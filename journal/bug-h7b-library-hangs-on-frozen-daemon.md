@@ -12,7 +12,7 @@ went to the kernel, which waits without limit.
 ## Fix
 
 The library remembers the daemon's heartbeat at the moment when it gave up. While that stands still and the daemon lives, each later
-call waits 4.6 s for it to change, and then fails with `EIO` without having been published.
+call that changes nothing waits 4.6 s for the heartbeat to move, and then fails with `EIO` without having been published.
 
 ## Test
 
@@ -20,5 +20,11 @@ call waits 4.6 s for it to change, and then fails with `EIO` without having been
 
 ## Cost
 
-Those calls fail where they used to wait. What remains is every call that must go through the kernel: one that the library does not
+Those calls fail where they used to wait. What remains is every call that must go through the kernel: a change after the library
+has given up (`known_bug_a_write_after_the_library_has_given_up_on_a_frozen_daemon_ends_in_five_seconds`), one that the library does not
 serve, a `close` after the library has given up, and the first call on a shard to which the process has no channel yet.
+
+## Attack
+
+The first fix failed changes too. A second engineer showed that such a write got `EIO` with no fence, so that a later `fsync` confirmed
+a hole, as in P2. Changes now wait, and `a_write_beside_a_frozen_daemon_does_not_fail_without_a_fence` guards that.

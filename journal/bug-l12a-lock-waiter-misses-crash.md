@@ -19,4 +19,9 @@ dead, and goes on waiting through the mount.
 
 ## Cost
 
-None. If the supervisor is killed as well, or is of release 0.2, nobody has the logs, and a hostile user can still keep a waiter asleep.
+None. If the supervisor is killed as well, or is of release 0.2, nobody has the logs, and a hostile user can still keep asleep a waiter
+that has 0.2's library. The present library looks at its daemon every 20 ms by itself (L12b).
+
+## Attack
+
+A second engineer reran the review's case, which passed.

@@ -23,3 +23,8 @@ fail without the fix. The review's case passes.
 ## Cost
 
 Process logs can now reach the documented 5.7 GiB. A user who fills a shard's buffers makes others' reads over 32 KiB and writes over 64 KiB slower.
+
+## Attack
+
+A second engineer found, by reading, that the limit does not count a staged write once it has been handed to the engine. A forger can have
+eight of those on each channel, until they are answered or time out. That is a burst of memory, and it is not bounded here.

@@ -42,3 +42,9 @@ daemon and library in turn, across an upgrade and a rollback, and each fenced it
 - The first write to each open file costs the daemon two small writes to tmpfs. Each channel takes one more descriptor in the
   daemon, and one in the supervisor. A process can log writes to 1,024 files at a time, and its other writes wait for their answers.
 - A log that 0.2 left is still a named file, which the first new daemon unlinks once. A user who holds its lock just then can still hang that daemon.
+
+## Attack
+
+A second engineer ran six writers under the library, which went on after errors, through kills and freezes of the daemon, also with 0.2's supervisor
+and library. None of 105 files was wrong. An empty intent file did not stop a start. Reading for punched holes, seals, leases and forged marks found nothing.
+One new test was flaky, because it started the node before the killed one had released its directory. It now waits for that.

@@ -22,3 +22,7 @@ write is lost, and fences its process.
 ## Cost
 
 None. As before, each process can pass a quota by what its log holds when the permit is withdrawn, which is at most 256 KiB.
+
+## Attack
+
+A second engineer read the fix, and confirmed that no honest write can follow a revocation.

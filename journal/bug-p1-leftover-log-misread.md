@@ -24,3 +24,8 @@ process and files before it takes any call. It changes neither the slots nor the
 ## Cost
 
 None.
+
+## Attack
+
+A second engineer ran six writers under the library, which went on after errors, through kills and freezes of the daemon, also with 0.2's supervisor
+and library. None of 105 files was wrong.

@@ -35,3 +35,8 @@ A change that waits for its answer costs the daemon two writes of eight bytes to
 process needlessly. So can an outage that fails a change which a stopping daemon had only postponed.
 
 A supervisor of 0.2 leaves no record until it is restarted.
+
+## Attack
+
+A second engineer ran six writers under the library, which went on after errors, through kills and freezes of the daemon, also with 0.2's supervisor
+and library. None of 105 files was wrong. The first fix of H7b opened the hole again, and [was mended](bug-h7b-library-hangs-on-frozen-daemon.md).

@@ -25,3 +25,8 @@ fix. The review's case passes.
 ## Cost
 
 None. The supervisor is not replaced by a reload, so the fix takes effect when the node is next restarted.
+
+## Attack
+
+A second engineer ran six writers under the library, which went on after errors, through kills and freezes of the daemon, also with 0.2's supervisor
+and library. None of 105 files was wrong.

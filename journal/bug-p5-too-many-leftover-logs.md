@@ -19,3 +19,7 @@ Left-over logs are mapped one at a time, only while they are read ([P1](bug-p1-l
 ## Cost
 
 None.
+
+## Attack
+
+A second engineer read the fix, and found nothing.

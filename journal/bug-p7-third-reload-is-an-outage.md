@@ -19,3 +19,7 @@ A daemon that stops because it was told to is started again at once, and resets 
 ## Cost
 
 None.
+
+## Attack
+
+A second engineer ran 22 reloads under load, also with 0.2's supervisor and with a rollback at every other one. No call failed.

@@ -23,4 +23,8 @@ The case U10 in `testing/reproductions` fails without the fix, and passes with i
 ## Cost
 
 The fix is partial. A user who fills `/dev/shm` in the moments after the check, or takes all its inodes, still makes that start fail.
-Setting `runtime_dir` remains the complete remedy.
+`known_bug_a_node_starts_although_users_have_taken_every_inode_of_dev_shm` shows that. Setting `runtime_dir` remains the complete remedy.
+
+## Attack
+
+A second engineer read the fix, and found nothing.

@@ -445,7 +445,7 @@ the refusal of the mapping and of the setting. The test of the library's refusal
 ## A left-over log is read once, and not served (P1)
 
 `the_next_daemon_finds_exactly_the_writes_that_had_no_answer` mapped the log with a second receiver, which no daemon does any more. It now asks
-`Leftover::close`, which gives files and not offsets, so its three writes go to three files. It demands the same two writes, in the same order.
+`Leftover::close`, which gives files and not offsets, so its three writes go to three files. It demands the same two writes, in the same order. A second engineer found it as strict.
 
 ## `keys revoke` fails until etcd has the list (O4b)
 

@@ -172,6 +172,44 @@ fn a_second_call_beside_a_frozen_daemon_fails_in_the_end_too() {
     });
 }
 
+/// Writes to a file after a call has given up on its frozen daemon, and lets the daemon go on 5.5 s
+/// later. Returns whether the write had ended by then, and its result.
+fn write_after_giving_up(cluster: &Cluster, file: &File) -> (bool, std::io::Result<()>) {
+    let daemon = cluster.pid(2).unwrap();
+    signal(daemon, Signal::STOP);
+    let first = fs::metadata(cluster.mount(2).join("uncached"));
+    let outcome = thread::scope(|scope| {
+        let writer = scope.spawn(|| file.write_all_at(b" second", 6));
+        thread::sleep(Duration::from_millis(5500));
+        let has_ended = writer.is_finished();
+        signal(daemon, Signal::CONT);
+        (has_ended, writer.join().unwrap())
+    });
+    assert_eq!(errno(first), libc::EIO);
+    outcome
+}
+
+#[test]
+fn a_write_beside_a_frozen_daemon_does_not_fail_without_a_fence() {
+    check_alone_with(LAZY, builder(), |cluster| {
+        let file = primed(&cluster.mount(2).join("file"));
+        let (_, written) = write_after_giving_up(cluster, &file);
+        cluster.wait_until_healthy().unwrap();
+        assert!(written.is_ok() || file.write_all_at(b" third", 13).is_err());
+    });
+}
+
+#[test]
+#[should_panic(expected = "the write is still waiting")]
+fn known_bug_a_write_after_the_library_has_given_up_on_a_frozen_daemon_ends_in_five_seconds() {
+    check_alone_with(LAZY, builder(), |cluster| {
+        in_child(|| {
+            let file = primed(&cluster.mount(2).join("file"));
+            assert!(write_after_giving_up(cluster, &file).0, "the write is still waiting");
+        });
+    });
+}
+
 #[test]
 fn a_fail_stop_program_is_killed_whether_the_library_the_supervisor_or_the_daemon_fails_its_call() {
     let option = format!("--fail-stop={}", std::env::current_exe().unwrap().display());

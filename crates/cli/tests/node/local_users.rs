@@ -57,6 +57,21 @@ fn a_node_starts_although_a_user_has_taken_the_name_of_its_runtime_directory() {
 }
 
 #[test]
+#[should_panic(expected = "No space left on device")]
+fn known_bug_a_node_starts_although_users_have_taken_every_inode_of_dev_shm() {
+    let mut cluster = small_cluster().start().unwrap();
+    cluster.stop(Signal::INT).unwrap();
+    let script =
+        r#"mount -t tmpfs -o nr_inodes=1 full /dev/shm && exec timeout 10 "$0" node --config "$1""#;
+    let output = std::process::Command::new("unshare")
+        .args(["--mount", "sh", "-c", script, env!("CARGO_BIN_EXE_emberfs")])
+        .arg(cluster.node_dir(1).join("config.toml"))
+        .output()
+        .unwrap();
+    assert_eq!(output.status.code(), Some(124), "{}", String::from_utf8_lossy(&output.stderr));
+}
+
+#[test]
 fn root_can_close_the_top_directory_even_when_there_are_volumes_below_it() {
     let mut cluster = small_cluster().nodes(4).start().unwrap();
     cluster.emberfs(&[&"volume", &"create", &cluster.mount(1).join("mail")]).unwrap();

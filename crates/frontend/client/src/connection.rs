@@ -297,7 +297,10 @@ impl Connection {
     /// kernel, where it would wait without limit (R11).
     #[cold]
     fn wait_for_thaw(&self, request: &Request) -> Option<Reply<'_>> {
-        if matches!(request, Request::File { call, .. } if call.waits()) {
+        // A change must wait, because no daemon would learn that it had failed, and fence the process.
+        if request.mutates()
+            || matches!(request, Request::File { call, .. } if call.waits() || matches!(call, FileCall::Stage { .. }))
+        {
             return None;
         }
         let step = Timespec::try_from(CHECK_EVERY).ok()?;
