@@ -22,6 +22,7 @@ pub struct Descriptors {
 impl Descriptors {
     /// Reads the descriptors that a process has now.
     pub fn of(pid: u32, mount: &Path) -> Self {
+        let pid = live_thread(pid);
         let open = match list(pid, mount) {
             Err(error) if pid != 0 && error.kind() == io::ErrorKind::NotFound => Some(Vec::new()),
             listed => listed.ok(),
@@ -45,6 +46,18 @@ impl Descriptors {
                 || takers.iter().any(|&other| sys::is_same_open_file(own, other).unwrap_or(true))
         })
     }
+}
+
+/// A thread that shows the process's descriptors. The main thread shows none once it has ended.
+fn live_thread(pid: u32) -> u32 {
+    let has_descriptors = |tid: &u32| {
+        fs::read_dir(format!("/proc/{pid}/task/{tid}/fd")).is_ok_and(|mut all| all.next().is_some())
+    };
+    let threads = fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten();
+    threads
+        .filter_map(|it| it.file_name().to_str()?.parse().ok())
+        .find(has_descriptors)
+        .unwrap_or(pid)
 }
 
 fn list(pid: u32, mount: &Path) -> io::Result<Vec<(u32, FileId)>> {

@@ -8,7 +8,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use emberfs_types::{Call, FileId, Handle, ProcessId, RecoveryTable, Version, VolumeId};
+use emberfs_types::{Call, FileId, Handle, LockOwner, ProcessId, RecoveryTable, Version, VolumeId};
 
 use super::{Locker, RecoveryEntry, Scope, Slot, Writers};
 
@@ -19,7 +19,8 @@ pub struct LostLock {
     pub handle: Handle,
     /// What it is open on.
     pub file: FileId,
-    /// The process that took the lock, if that is known. It may have exited since.
+    /// The process that took the lock, unless it is known to have exited, or may have closed this open
+    /// file. Its descriptors for the file could then be of a later one.
     pub taker: Option<ProcessId>,
 }
 
@@ -40,6 +41,8 @@ pub(super) struct Heirs {
     /// Each with the number of its loss.
     lost: BTreeMap<(VolumeId, Handle), (LostLock, u64, Option<Slot>)>,
     losses: u64,
+    /// The open files with a lock, held or lost, whose taker has closed a descriptor for them.
+    pub left: BTreeMap<Handle, Option<Slot>>,
     /// The latest loss for which each process has been inspected, and whether it is being so now.
     inspected: BTreeMap<(ProcessId, VolumeId), (u64, bool)>,
     wanted: VecDeque<Inspection>,
@@ -51,7 +54,10 @@ impl Heirs {
         let done = self.inspected.get(&(process, volume)).map_or(0, |&(done, _)| done);
         (self.lost.range((volume, Handle(0))..=(volume, Handle(u64::MAX))))
             .filter(move |(_, (lock, number, _))| *number > done && lock.taker != Some(process))
-            .map(|(_, &(lock, ..))| lock)
+            .map(|(_, &(lock, ..))| LostLock {
+                taker: lock.taker.filter(|_| !self.left.contains_key(&lock.handle)),
+                ..lock
+            })
     }
 
     pub fn forget(&mut self, process: ProcessId) {
@@ -69,8 +75,7 @@ impl<L: RecoveryTable> Writers<L> {
         slot: Option<Slot>,
     ) {
         let Some(&(file, _)) = self.handles.get(&handle) else { return self.free(slot) };
-        let entry =
-            RecoveryEntry::LostLock(file.volume, Locker { process: taker, handle: Some(handle) });
+        let entry = RecoveryEntry::LostLock(file.volume, Locker::new(taker, Some(handle)));
         let slot = slot.or_else(|| self.store(&entry, Version::V2));
         self.heirs.losses += 1;
         let lost = (LostLock { handle, file, taker }, self.heirs.losses, slot);
@@ -81,16 +86,37 @@ impl<L: RecoveryTable> Writers<L> {
     pub(super) fn store_lost_locks(&mut self) {
         let unstored = self.heirs.lost.values().filter(|(.., slot)| slot.is_none());
         for LostLock { handle, file, taker } in unstored.map(|it| it.0).collect::<Vec<_>>() {
-            let entry = RecoveryEntry::LostLock(
-                file.volume,
-                Locker { process: taker, handle: Some(handle) },
-            );
+            let entry = RecoveryEntry::LostLock(file.volume, Locker::new(taker, Some(handle)));
             let slot = self.store(&entry, Version::V2);
             self.heirs.lost.entry((file.volume, handle)).and_modify(|lost| lost.2 = slot);
         }
     }
 
+    /// Notes that a process has closed a descriptor, which ends the locks of `closing`.
+    pub fn note_close(&mut self, call: &Call, closing: LockOwner) {
+        let Some(handle) = call.handle.filter(|it| !self.heirs.left.contains_key(it)) else {
+            return;
+        };
+        let (process, volume) = (Some(call.caller.process), call.file.volume);
+        let is_taker =
+            self.heirs.lost.get(&(volume, handle)).is_some_and(|it| it.0.taker == process)
+                || (self.lock_owners(call.file, handle).into_iter())
+                    .any(|owner| owner != closing && self.locker(call.file, owner) == process);
+        if is_taker && self.handles.contains_key(&handle) {
+            let entry = RecoveryEntry::Left(volume, handle);
+            let slot = (self.version >= Version::V2)
+                .then(|| self.reserve_for_lock(call.caller.uid))
+                .flatten();
+            if let Some(slot) = &slot {
+                self.put(slot, &entry);
+            }
+            self.heirs.left.insert(handle, slot);
+        }
+    }
+
     pub(super) fn close_lost_lock(&mut self, volume: VolumeId, handle: Handle) {
+        let left = self.heirs.left.remove(&handle);
+        self.free(left.flatten());
         let Some((.., slot)) = self.heirs.lost.remove(&(volume, handle)) else { return };
         self.free(slot);
         if self.heirs.lost.is_empty() {

@@ -103,10 +103,41 @@ fn a_restart_fences_the_handles_that_the_table_had_no_room_for() {
     }
     let through = |handle, process| Call { handle: Some(handle), ..call(process, 1, write()) };
     let slot = writers.reserve_for_lock(0).unwrap();
-    writers.locked(slot, &through(locked, WRITER), LockOwner::Flock(locked));
+    writers.locked(
+        slot,
+        &through(locked, WRITER),
+        LockOwner::Flock(locked),
+        PageCacheRole::Uncached,
+    );
 
     let mut writers = start(writers.recovery_table, Version::V2);
     for call in [through(other, WRITER), through(other, WRITER), through(locked, OTHER)] {
         assert_eq!(writers.admit(&call), Err(EioCause::Fenced));
+    }
+}
+
+#[test]
+fn an_inspection_leaves_out_a_process_lock_and_distrusts_a_taker_that_has_closed_its_file() {
+    for restarts in [false, true] {
+        let mut writers = start(MemoryRecoveryTable::new(SLOTS), Version::V2);
+        let through =
+            |handle| Call { handle: Some(Handle(handle)), ..call(WRITER, handle, write()) };
+        let owners =
+            [LockOwner::Flock(Handle(1)), LockOwner::Flock(Handle(2)), LockOwner::Range(7)];
+        for (handle, owner) in (1..).zip(owners) {
+            writers.opened(Handle(handle), FileId::from_number(handle));
+            let slot = writers.reserve_for_lock(0).unwrap();
+            writers.locked(slot, &through(handle), owner, PageCacheRole::Bypassed);
+        }
+        writers.note_close(&through(2), LockOwner::Range(7));
+        if restarts {
+            writers = start(start(writers.recovery_table, Version::V2).recovery_table, Version::V2);
+        } else {
+            writers.end_session(VolumeId::ROOT);
+        }
+        assert!(writers.awaits_inspection(&call(OTHER, 1, Op::GetAttr)));
+        let locks = writers.pop_inspection().unwrap().locks;
+        let takers: Vec<_> = locks.iter().map(|lock| (lock.handle.0, lock.taker)).collect();
+        assert_eq!(takers, [(1, Some(WRITER)), (2, None)]);
     }
 }
