@@ -313,3 +313,16 @@ fn known_bug_a_process_that_inherited_a_lost_lock_is_not_fenced_in_other_volumes
     data.inherited = vec![(heir.pid, taker.handle)];
     assert!(data.call(heir, write("x")).is_err(), "the heir has written without its lock");
 }
+
+#[test]
+fn a_failed_upgrade_before_a_fork_does_not_use_up_the_error_of_a_reader_under_the_library() {
+    let mut rig = Rig::new();
+    let reader = rig.create(D);
+    rig.call(reader, lock(LockOwner::Range(1), LockMode::Shared)).unwrap();
+    isolate(&mut rig, D);
+    rejoin(&mut rig);
+    let reader = Open { handle: Handle(2000), ..reader };
+    assert_eq!(rig.call_as(PageCacheRole::Uncached, reader, Op::GetAttr), Err(Errno::EIO));
+    assert_eq!(rig.call(reader, Op::GetAttr), Err(Errno::EIO));
+    rig.call(reader, Op::GetAttr).expect("it has been told");
+}
