@@ -141,3 +141,12 @@ fn an_inspection_leaves_out_a_process_lock_and_distrusts_a_taker_that_has_closed
         assert_eq!(takers, [(1, Some(WRITER)), (2, None)]);
     }
 }
+
+#[test]
+fn a_new_mount_reports_the_leased_writes_that_were_lost_with_the_old_one() {
+    let mut writers = start(MemoryRecoveryTable::new(SLOTS), Version::V2);
+    let slot = writers.reserve().unwrap();
+    writers.leased(slot, Unconfirmed::of(&call(WRITER, 2, write())));
+    assert!(end_mount(&mut writers.recovery_table, |_| false));
+    assert!(start(writers.recovery_table, Version::V2).has_lost_leased(VolumeId::ROOT));
+}
