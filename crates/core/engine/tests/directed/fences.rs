@@ -326,3 +326,29 @@ fn a_failed_upgrade_before_a_fork_does_not_use_up_the_error_of_a_reader_under_th
     assert_eq!(rig.call(reader, Op::GetAttr), Err(Errno::EIO));
     rig.call(reader, Op::GetAttr).expect("it has been told");
 }
+
+#[test]
+fn the_logged_write_of_a_holder_that_exits_is_not_made_after_its_lock_has_passed() {
+    for exits_first in [false, true] {
+        let mut locks = Rig::new();
+        let mut data = locks.second_shard();
+        locks.hand_over(A, B);
+        let holder = locks.create(A);
+        locks.call(holder, lock(LockOwner::Range(1), LockMode::Exclusive)).unwrap();
+        let writer = Open { pid: holder.pid, ..data.create(A) };
+        data.use_library(writer);
+        isolate(&mut locks, A);
+        locks.run(LONG);
+        data.run(locks.now() - data.now());
+        data.log(writer, write("late"));
+        if !exits_first {
+            rejoin(&mut locks);
+        }
+        locks.exit(holder);
+        data.exit(writer);
+        rejoin(&mut locks);
+        data.run(SHORT);
+        let reader = data.open(B, writer.file);
+        assert_eq!(data.call(reader, READ), Ok(Reply::Data("".into())), "{exits_first}");
+    }
+}
