@@ -212,3 +212,21 @@ fn a_lock_file_goes_even_if_its_holder_exits_while_no_primary_answers() {
     rig.run(LONG);
     assert_eq!(look_up(&mut rig, process(B, 999), LOCK), Err(Errno::ENOENT));
 }
+
+#[test]
+fn a_hard_link_to_a_lock_file_does_not_take_it_from_its_holder() {
+    let mut rig = Rig::new();
+    let (holder, copier) = (process(D, 1000), process(B, 1001));
+    let Ok(Reply::Found(lock, _)) = rig.call(holder, create(LOCK)) else { panic!("no file") };
+    let Op::Create(file) = create("snapshot") else { unreachable!() };
+    let mkdir = Op::Create(Create { kind: Kind::Directory, ..file });
+    let Ok(Reply::Found(dir, _)) = rig.call(copier, mkdir) else { panic!("no directory") };
+    let link = Op::Link { name: name(LOCK), target: lock.inode };
+    rig.call(Open { file: dir, ..copier }, link).unwrap();
+    rig.exit(copier);
+    lose_session(&mut rig, B);
+    look_up(&mut rig, process(A, 999), LOCK).expect("its holder is well");
+    rig.exit(holder);
+    rig.run(SHORT);
+    assert_eq!(look_up(&mut rig, process(A, 999), LOCK), Err(Errno::ENOENT));
+}
