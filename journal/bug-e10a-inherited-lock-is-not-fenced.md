@@ -32,3 +32,18 @@ While such a file is open, a process's first call on the volume takes one readin
 is gone, a process that opened the file for itself is fenced needlessly, and so is one whose descriptors the daemon may
 not see. While the taker lives, the latter kind is not fenced. A command that was started with the descriptor closed, as
 by `flock -o`, shares no lock and is not fenced. The taker is kept in a new entry of the recovery table, at version 2.
+
+## Attack
+
+A second engineer found three faults on real nodes.
+
+- An heir was missed if the taker had closed the lock's file and opened it again. A taker that has closed a descriptor of that
+  open file now counts as gone.
+- An heir was missed if its main thread had ended. The daemon now reads the descriptors of a live thread.
+- The children of a process that had lost an `fcntl` lock were fenced, although they never had it. That is fixed for locks taken
+  through the library. **Through the mount it remains**, since FUSE does not tell such a lock from an open-file-description lock: each
+  child that inherits the descriptor gets one error for its first call and one for its first change, until the parent closes it.
+
+`an_inspection_leaves_out_a_process_lock_and_distrusts_a_taker_that_has_closed_its_file` in `writers/tests.rs` tests the
+first and the last. At version 1, a daemon that restarts after the loss no longer looks for heirs. By reading, a process
+with very many descriptors delays the inspection of others in its shard.

@@ -26,3 +26,7 @@ until the process exits, because a long-lived program could then never repair it
 
 A process that lost changes in several files gets one error for each. The fence is a new entry of the recovery table,
 so in a cluster at version 1 it is kept only in memory, and a restart of the daemon forgets it.
+
+## Attack
+
+A second engineer read the fix, and found nothing.

@@ -32,3 +32,10 @@ the writer's machine, always get the error.
 
 An `fsync` on a healthy node can fail once because another node died holding the file's write lease, even if that node
 had lost nothing. `Request::OpenAfterLoss` is a new message of version 2.
+
+## Attack
+
+A second engineer killed all three of the holder's processes, after the writer had exited, and had the node back within
+the lease term. The recovery table had been discarded, so the waiting `fsync` succeeded. The table is now kept while it
+has a leased write (`a_new_mount_reports_the_leased_writes_that_were_lost_with_the_old_one`). A machine that reboots
+within 3 s would still say nothing.

@@ -23,3 +23,7 @@ The first is the review's test, with three more kinds of change.
 ## Cost
 
 A rename holds two slots of the recovery table until it is committed.
+
+## Attack
+
+A second engineer read the fix, and found nothing.

@@ -26,3 +26,7 @@ passes.
 Beyond 65,536 open files on a node, where it was 98,304, a restarted daemon does not know that the rest are open, so one
 that has been removed can be reclaimed. Someone who commands many user ids can still use up the slots for locks. The
 greatest handle is a new entry, at version 2.
+
+## Attack
+
+A second engineer read the fix, and found nothing.

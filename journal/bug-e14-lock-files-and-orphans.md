@@ -25,3 +25,9 @@ The review's three tests: `a_late_reply_to_the_last_holder_does_not_unfence_the_
 ## Cost
 
 A removed file that is still open keeps a lease for at most 200 ms, so most calls on it go to the primary.
+
+## Attack
+
+A second engineer noted a cost. If another process removes a lock file, its maker counts as a holder until it exits, and
+is fenced if the session ends first. We kept that, because a maker whose lock was overridden still believes that it
+holds it.

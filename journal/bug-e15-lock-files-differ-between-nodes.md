@@ -22,3 +22,7 @@ review's case now passes.
 ## Cost
 
 It needs version 2. Where the lists differ, a dead holder's lock file stays until its program overrides it.
+
+## Attack
+
+A second engineer read the fix, and found nothing.

@@ -25,3 +25,7 @@ test. `writers/tests.rs` covers restarts, open files, version 1, and files that 
 Once a node has evicted fences, a file that lost nothing can fail one `fsync` or write, and one more after each restart
 of the daemon. By calculation that is about one file in a hundred after 30,000 evictions in one shard. The filter is
 emptied only with the table. In a cluster at version 1 it is kept only in memory.
+
+## Attack
+
+A second engineer read the fix, and found nothing.

@@ -28,3 +28,11 @@ An unlock still succeeds. The reads before it were either made under the lock or
 
 Such a process whose first call names a path usually gets two errors in place of one: one for the path, and one for
 its next change. No format changed.
+
+## Attack
+
+A second engineer found that under the library a `fork` used up the error, because the library ignores a failed upgrade.
+A failure through the kernel therefore no longer spares the process's next call through the library
+(`a_failed_upgrade_before_a_fork_does_not_use_up_the_error_of_a_reader_under_the_library`). Two gaps remain, both found
+by reading: after such a `fork` a read through the kernel succeeds, and two threads whose revalidations fail at the same
+moment can use up the error unseen. The next change fails in either case.

@@ -24,3 +24,10 @@ now passes.
 It needs version 2, and a cluster at version 1 behaves as before. The holder is kept in a field that only directories
 used, so no encoding changed. A lock file that was made before `emberfs finalize`, or renamed into place, is not removed
 when a session ends, and is left to its program's own timeout.
+
+## Attack
+
+A second engineer found that `cp -al` of a Maildir made the copier the holder of its lock file, so that the copier's
+exit removed the lock. A link to a file that has a holder is now no lock
+(`a_hard_link_to_a_lock_file_does_not_take_it_from_its_holder`). Such a file still goes when its holder exits, but no
+longer when its holder's session ends.

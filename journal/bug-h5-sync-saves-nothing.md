@@ -38,3 +38,7 @@ library's `syncfs` now fails as it should. The bare mount's still succeeds, so t
 Under the library, `sync` waits for every mount of emberfs, and without limit for one whose daemon is frozen. On a
 kernel with `FUSE_HAS_SYNCFS`, so does every `sync` on the machine. Beside a daemon of 0.2, the library's `syncfs` gives
 `EOPNOTSUPP`. A loss that `syncfs` has yet to report is a new entry of the recovery table, at version 2.
+
+## Attack
+
+A second engineer read the fix, and found nothing.

@@ -30,3 +30,10 @@ process that only inherited the lock is fenced only in the lock's volume.
 ## Cost
 
 While a volume is unreachable, the processes that hold locks in it can change no other volume.
+
+## Attack
+
+A second engineer found that a holder's exit let its waiting logged write through, after the lock had passed. The exit
+now refuses such a write (`the_logged_write_of_a_holder_that_exits_is_not_made_after_its_lock_has_passed`). By reading,
+one refused change in any volume counts as the report for all the others, so a holder that ignores it can go on writing
+there.

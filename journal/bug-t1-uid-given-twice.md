@@ -30,3 +30,8 @@ The failover drill now also checks that no UID which a fetch has shown ever name
 `InSession::CallByHolder` is a new message of version 2. At version 1, a process that overrides the lock file of another
 process on its own node is not noticed unless that node is the primary. A lock file that is not in `lock_files` gets
 none of this.
+
+## Attack
+
+A second engineer noted, by reading, that whoever may make and remove `NAME.lock` can now change the modification time
+of another user's `NAME`, even in a sticky directory. That holds only for the names in `lock_files`.

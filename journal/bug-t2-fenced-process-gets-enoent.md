@@ -22,3 +22,7 @@ review's case now passes.
 ## Cost
 
 As for F1.
+
+## Attack
+
+A second engineer read the fix, and found nothing.

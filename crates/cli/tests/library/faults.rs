@@ -339,9 +339,8 @@ fn a_fail_stop_program_is_killed_when_an_upgrade_fails_in_an_outage() {
 
 #[test]
 fn syncfs_succeeds_only_once_every_change_on_the_node_is_committed() {
-    let syncfs = |dir: &Path| {
-        let dir = File::open(dir).unwrap();
-        let result = unsafe { libc::syncfs(std::os::fd::AsRawFd::as_raw_fd(&dir)) };
+    let syncfs = |dir: &File| {
+        let result = unsafe { libc::syncfs(std::os::fd::AsRawFd::as_raw_fd(dir)) };
         if result == 0 { Ok(()) } else { Err(std::io::Error::last_os_error()) }
     };
     check_alone_with(LAZY, builder(), |cluster| {
@@ -352,23 +351,24 @@ fn syncfs_succeeds_only_once_every_change_on_the_node_is_committed() {
             let file = File::options().write(true).open(volume.join("file")).unwrap();
             file.write_all_at(text.as_bytes(), 0)
         };
+        let top = File::open(cluster.mount(1)).unwrap();
         primed(&volume.join("file"));
         in_child(|| write("kept  ").unwrap());
-        syncfs(&cluster.mount(1)).unwrap();
+        syncfs(&top).unwrap();
 
         cluster.cut(1, None, emberfs_harness::Direction::Both).unwrap();
         // On a starved machine the lease may have run out already, and then there is nothing to lose.
         let flag = cluster.dir().join("written");
         in_child(|| drop(write("lost  ").and_then(|()| fs::write(&flag, ""))));
         if flag.exists() {
-            assert_eq!(errno(syncfs(&cluster.mount(1))), libc::EIO, "it cannot be committed");
+            assert_eq!(errno(syncfs(&top)), libc::EIO, "it cannot be committed");
             let read = || fs::read(elsewhere.join("file")).ok();
             assert_eq!(wait_for("a takeover", read).unwrap(), b"kept  ");
             cluster.heal(1).unwrap();
             let read = || fs::read(volume.join("file")).ok();
             wait_for("the node to rejoin", read).unwrap();
-            assert_eq!(errno(syncfs(&cluster.mount(1))), libc::EIO, "its writer has exited");
-            syncfs(&cluster.mount(1)).expect("the loss has been reported");
+            assert_eq!(errno(syncfs(&top)), libc::EIO, "its writer has exited");
+            syncfs(&top).expect("the loss has been reported");
         }
     });
 }
