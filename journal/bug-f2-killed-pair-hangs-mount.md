@@ -21,3 +21,7 @@ whose invalidator has died no longer starts serving without it.
 ## Cost
 
 None.
+
+## Attack
+
+A second engineer ran the review's case and read the change, and found nothing.

@@ -22,3 +22,7 @@ We cannot see when the kernel has taken the reply. If the truncating thread gets
 ## Cost
 
 Such a `sendfile`, or a fault on a mapping's last page, waits as long as the truncation does. It can fail if another machine changes the file just then.
+
+## Attack
+
+A second engineer still got zeros from a mapped file, beside a loop of `ftruncate` and `pwrite`. [M5](bug-m5-stale-page-cache.md) has the figures.

@@ -19,3 +19,7 @@ Once the daemon has ended, the supervisor reads the open files from the recovery
 ## Cost
 
 None. If the supervisor is killed too, the bytes still go stale ([M5](bug-m5-stale-page-cache.md)).
+
+## Attack
+
+A second engineer read the change, and found nothing.

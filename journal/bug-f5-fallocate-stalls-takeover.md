@@ -19,3 +19,7 @@ The unit test `a_lookup_during_an_fallocate_is_refused_and_made_afterwards`. The
 ## Cost
 
 None.
+
+## Attack
+
+A second engineer ran the review's case and read the change, and found nothing.

@@ -16,7 +16,7 @@ The daemon tells the invalidator which files have a descriptor with `O_APPEND`, 
 poisoned, because `sendfile` is served from its pages, and an error is better than a wrong answer. Every file is still poisoned when the mount ends.
 
 **This is the narrow fix, and two things remain.** An append still fails in a takeover if its file has such pages, if it uses `RWF_APPEND` on another descriptor, or if it is the first since
-`F_SETFL` set the flag. And in an outage, a spared file can give its old end to `io_submit`, or to a `sendfile` that begins exactly there. One field holds the size for both uses, so only a hook before
+`F_SETFL` set the flag or the daemon restarted. And in an outage, a spared file can give its old end to `io_submit`, or to a `sendfile` that begins exactly there. One field holds the size for both uses, so only a hook before
 the read can end both ([M5](bug-m5-stale-page-cache.md)).
 
 ## Test
@@ -28,3 +28,9 @@ the read can end both ([M5](bug-m5-stale-page-cache.md)).
 
 The old end of file described above, which a spared file did not give before. The invalidator's protocol has a new command, which is sent only to an invalidator that asks for it. So
 a node that ran 0.2 gets this fix at its next restart, and not at a reload.
+
+## Attack
+
+A second engineer broke the fix twice. A lock from `SEEK_END` on a spared file was counted from its old size, which reopened [M6](bug-m6-lock-from-poisoned-end.md). And after a restart of the daemon a file stayed spared
+when its appender had gone. The invalidator now forgets the appenders when a daemon connects, and the daemon learns of each again from its next write
+(`a_file_is_poisoned_again_once_an_appender_from_before_a_restart_has_closed_it`).

@@ -29,3 +29,7 @@ outside the node's pid namespace; and a mount on which a daemon of 0.2 has decli
 
 io_uring cannot read or write the mount, even on a kernel without the fault. `poll` of a file now waits for the daemon. Each read or write by a thread other than the main one costs a read
 of its name in `/proc`, and each with `O_NONBLOCK` an inspection.
+
+## Attack
+
+A second engineer found that `select` and `poll` still work, and confirmed their cost: beside a paused daemon, a `select` outlasts its timeout. What remains has no expected-failure test, because Linux 7.3 does not have the fault.

@@ -20,3 +20,7 @@ every configuration, is still accepted.
 ## Cost
 
 Cyrus needs shared mappings, and is no longer supported. A node of 0.2 that has the setting must be restarted without it, and cannot be upgraded by a reload.
+
+## Attack
+
+A second engineer read the change, and found nothing.

@@ -30,3 +30,8 @@ The review's six cases and four controls pass. CI runs its case for 32-bit progr
 
 An unknown caller's racing `RWF_APPEND` gives `EAGAIN`, and beside a steady appender on another machine it rarely succeeds. Its plain write or truncation at a former end of the file can get a needless `EAGAIN`,
 and so can its first ones after a restart of the daemon. `OnlyAtEnd` is an addition to version 2.
+
+## Attack
+
+A second engineer found no way to lose an append, beside 0.2's invalidator too, and before and after finalizing. But a loop device lost a write at a former end of its file, with no race. The writes of the kernel's own threads, and the plain calls of
+32-bit x86 programs, are now trusted (`a_loop_device_writes_at_a_former_end_of_its_file`). No test makes those 32-bit calls. None shows the remainder at version 1 either, which we found by reading.

@@ -20,3 +20,7 @@ a user could have prolonged. The daemon keeps such a call in a list, and looks a
 ## Cost
 
 An `io_submit` with `RWF_APPEND` that races with another machine's append gives `EAGAIN`. It used to succeed.
+
+## Attack
+
+A second engineer ran the review's case and read the change, and found nothing.

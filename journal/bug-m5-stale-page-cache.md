@@ -52,3 +52,8 @@ M12, `known_bug_fionread_gives_the_poisoned_size` and `known_bug_a_private_mappi
 
 `sendfile`, `splice` and `copy_file_range` from a file on the bare mount give `EINVAL`. `cp`, `cat`, Python's `shutil` and Rust's `fs::copy` fall back to `read`, and Dovecot and Postfix work. A program that does not fall back
 needs the library, or `O_DIRECT`.
+
+## Attack
+
+A second engineer could not fill the cache with `fadvise`, `readahead` or `finit_module`, and found that `tar`, `install`, `dd`, a core dump and a loop device work. On a file that had been mapped, `sendfile` beside `ftruncate` and `pwrite`
+gave zeros in 62 of 299,545 calls, and in 68,813 of 982,072. That remainder is a race, and has no expected-failure test, because none would fail reliably on every machine.

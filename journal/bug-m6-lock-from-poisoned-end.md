@@ -19,3 +19,9 @@ A lock, an unlock or a test of a lock that starts within 2^48 bytes of the poiso
 ## Cost
 
 Such a call fails, and does not wait for the takeover. Nobody is fenced, but a `fail_stop` program is killed.
+
+## Attack
+
+A second engineer got two holders again, on a file that [H2](bug-h2-append-fails-in-takeover.md)'s fix spares from poisoning. A request does not say that its range was counted from the end. So when such a file's lease is running out,
+the daemon asks for the true size before any lock on part of it, and gives `EIO` unless that is the kernel's size
+(`a_lock_is_not_counted_from_the_old_end_of_a_file_that_is_open_for_appending`). A lock that was counted from the start can get that error needlessly.

@@ -21,3 +21,7 @@ it has work. We do not hold the directory open, because that would keep the moun
 ## Cost
 
 The invalidator's protocol has a new command. A node that ran 0.2 gets this fix at its next restart, and not at a reload.
+
+## Attack
+
+A second engineer brought the deadlock back with a loop of `mkdir` on the directory's name, whose `ENOENT` made the kernel forget it. Every caller now finds the name, and cannot remove or rename it. The test tries all three.

@@ -19,3 +19,7 @@ Only a mapping now brings a file into the kernel's cache, and `sendfile` is refu
 ## Cost
 
 That of M5.
+
+## Attack
+
+See [M5](bug-m5-stale-page-cache.md#attack).

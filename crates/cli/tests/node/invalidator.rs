@@ -144,6 +144,11 @@ fn a_caller_who_holds_the_top_directorys_lock_does_not_block_the_invalidator() {
     let (cluster, file) = paged();
     let other = File::options().write(true).open(cluster.mount(3).join("inbox")).unwrap();
     other.set_len(2).unwrap();
+    // None of these may make the kernel forget the invalidator's own directory.
+    let own = cluster.mount(2).join(".emberfs-look");
+    fs::create_dir(&own).unwrap_err();
+    fs::remove_dir(&own).unwrap_err();
+    fs::rename(&own, cluster.mount(2).join("other")).unwrap_err();
     // A link of a locked file holds the directory's lock. Here a write to the file holds its lock,
     // because the write's buffer is a page that is never read.
     let silent = small_cluster().start().unwrap();

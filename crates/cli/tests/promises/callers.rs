@@ -6,6 +6,7 @@ use std::fs::{self, File};
 use std::io::{self, IoSlice};
 use std::os::fd::{AsRawFd, FromRawFd};
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::process::Command;
 use std::time::Duration;
 use std::{ptr, thread};
 
@@ -211,4 +212,20 @@ fn callers_whose_memory_cannot_be_read_delay_no_other_machine() {
         appended
     });
     appended.unwrap();
+}
+
+#[test]
+fn a_loop_device_writes_at_a_former_end_of_its_file() {
+    let cluster = cluster(3);
+    let image = cluster.mount(2).join("image");
+    let _opened_empty = File::create_new(&image).unwrap();
+    File::create(cluster.mount(1).join("image")).unwrap().set_len(1 << 20).unwrap();
+    let attach = Command::new("losetup").args(["--find", "--show"]).arg(&image).output();
+    // It takes root, and a kernel with loop devices.
+    let Some(attached) = attach.ok().filter(|it| it.status.success()) else { return };
+    let path = String::from_utf8(attached.stdout).unwrap();
+    let device = File::options().write(true).open(path.trim());
+    // The device goes away once it is closed.
+    Command::new("losetup").args(["--detach", path.trim()]).status().unwrap();
+    save(&device.unwrap(), "first").unwrap();
 }

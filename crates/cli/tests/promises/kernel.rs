@@ -332,7 +332,8 @@ fn poison_on_paused_node(cluster: &Cluster, file: &File) {
     cluster.pause(2).unwrap();
     // This asks the kernel alone.
     let is_poisoned = || (rustix::io::ioctl_fionread(file).unwrap() > 100).then_some(());
-    wait_for("poisoning", is_poisoned).unwrap();
+    // A panic would close the file, and that waits for the paused node.
+    wait_for("poisoning", is_poisoned).inspect_err(|_| _ = cluster.resume(2)).unwrap();
 }
 
 /// Begins a call on paused node 2, and then lets the node go on.
@@ -411,6 +412,31 @@ fn a_lock_is_not_counted_from_the_end_of_a_poisoned_file() {
     lock(&rival).unwrap();
     wait_for("the node to be back", || read(&file).ok()).unwrap();
     assert_eq!(lock(&file), Err(nix::Error::EAGAIN));
+}
+
+#[test]
+fn a_lock_is_not_counted_from_the_old_end_of_a_file_that_is_open_for_appending() {
+    let (l_type, l_whence) = (libc::F_WRLCK as _, libc::SEEK_END as _);
+    let range = libc::flock { l_type, l_whence, l_start: 0, l_len: 1, l_pid: 0 };
+    let lock = |file: &File| fcntl(file, FcntlArg::F_OFD_SETLK(&range));
+    for (more, expected) in [(" more", nix::Error::EIO), ("", nix::Error::EAGAIN)] {
+        let (cluster, file, _other) = appender_on_expired_node();
+        let rival = inbox(&cluster, 1).unwrap();
+        save(&rival, more).unwrap();
+        lock(&rival).unwrap();
+        assert_eq!(across_resume(&cluster, || lock(&file)), Err(expected));
+    }
+}
+
+#[test]
+fn a_file_is_poisoned_again_once_an_appender_from_before_a_restart_has_closed_it() {
+    let cluster = cluster(3);
+    let (file, appender) = (open(&cluster, 2), inbox(&cluster, 2).unwrap());
+    cluster.reload(2).unwrap();
+    drop(appender);
+    wait_for("the node to be back", || read(&file).ok()).unwrap();
+    poison_on_paused_node(&cluster, &file);
+    cluster.resume(2).unwrap();
 }
 
 #[test]

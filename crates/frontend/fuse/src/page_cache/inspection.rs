@@ -26,7 +26,10 @@ pub enum Syscall {
     /// A call of `io_uring`. The kernel does not advance the position of such a call on this mount, so
     /// it would repeat the bytes of a short read, and put one write on top of the last.
     Uring,
-    /// Any other call, a call of a 32-bit program, or a thread that we may not inspect.
+    /// A thread of the kernel, such as a loop device's. Its writes mean what they say, but they may be
+    /// asynchronous.
+    Kernel,
+    /// Any other call, or a thread that we may not inspect.
     Unknown,
 }
 
@@ -43,6 +46,11 @@ const PLAIN: &[libc::c_long] = &[
     #[cfg(target_arch = "x86_64")]
     libc::SYS_creat,
 ];
+
+/// The writes, truncations and opens of a 32-bit x86 program. `/proc` does not say which table a number
+/// is from, but the 64-bit calls with these numbers neither write nor truncate.
+const PLAIN_32: &[libc::c_long] =
+    if cfg!(target_arch = "x86_64") { &[4, 146, 181, 334, 93, 194, 5, 8, 295] } else { &[] };
 
 const SPLICES: &[libc::c_long] = &[
     libc::SYS_sendfile,
@@ -63,7 +71,8 @@ pub fn inspect(tid: u32) -> Option<Syscall> {
     Some(match (number, &registers[..]) {
         _ if call.starts_with("running") => return None,
         // A thread of the kernel has no stack or program, and shows the call that started it.
-        (_, [.., 0, 0]) => Syscall::Unknown,
+        (_, [.., 0, 0]) if name_of(tid).starts_with(b"io") => Syscall::Unknown,
+        (_, [.., 0, 0]) => Syscall::Kernel,
         (Some(libc::SYS_io_uring_enter), _) => Syscall::Uring,
         (Some(libc::SYS_io_submit), _) => Syscall::Submit,
         (Some(libc::SYS_pwritev2), &[.., flags, _, _]) => match flags as i32 {
@@ -71,15 +80,21 @@ pub fn inspect(tid: u32) -> Option<Syscall> {
             flags if flags & libc::RWF_NOAPPEND != 0 => Syscall::NoAppend,
             _ => Syscall::Plain,
         },
-        (Some(number), _) if PLAIN.contains(&number) => Syscall::Plain,
+        (Some(number), _) if PLAIN.contains(&number) || PLAIN_32.contains(&number) => {
+            Syscall::Plain
+        }
         (Some(number), _) if SPLICES.contains(&number) => Syscall::Splice,
         _ => Syscall::Unknown,
     })
 }
 
+fn name_of(tid: u32) -> Vec<u8> {
+    fs::read(format!("/proc/{tid}/comm")).unwrap_or_default()
+}
+
 /// Whether `io_uring` has started a thread to make its calls. That needs no right to trace the thread.
 pub fn is_uring_thread(tid: u32) -> bool {
-    let name = fs::read(format!("/proc/{tid}/comm")).unwrap_or_default();
+    let name = name_of(tid);
     name.starts_with(b"iou-wrk-") || name.starts_with(b"iou-sqp-")
 }
 

@@ -81,6 +81,8 @@ pub enum Report {
     },
     /// It follows the list of files, if the invalidator knows the commands that 0.2 lacked.
     Extended,
+    /// Before that, each file that was spared at a deadline while there was no daemon.
+    Spared(FileId),
 }
 
 /// What a daemon of 0.2 is told of a system call.
