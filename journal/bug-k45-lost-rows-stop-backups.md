@@ -23,6 +23,7 @@ from a partial backup.
 
 `a_lost_row_costs_a_backup_only_its_neighbours_and_no_restore_hides_the_loss` loses each row of a small volume in turn,
 and fails without the fix. We have not run the case on real nodes.
+`known_bug_the_loss_of_the_top_directorys_inode_stops_the_backups` shows what remains.
 
 ## Cost
 

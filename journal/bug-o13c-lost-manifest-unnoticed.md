@@ -20,6 +20,7 @@ The loss of an older manifest still looks like the work of `prune`.
 ## Test
 
 `the_loss_of_the_newest_manifest_fails_the_restore_and_the_verification` fails at 3d6dfa5. The case O13c passes.
+`known_bug_the_loss_of_an_older_manifest_passes_the_verification` shows what remains.
 
 ## Cost
 

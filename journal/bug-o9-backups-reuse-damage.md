@@ -22,6 +22,7 @@ everything at every backup would end that.
 
 `a_backup_does_not_go_on_using_a_damaged_pack` fails at 3d6dfa5.
 `daily_backups_read_each_object_once_in_a_cycle_and_share_the_work` checks the turns. The case O9 passes.
+`known_bug_a_large_damaged_pack_is_used_again_until_its_turn_to_be_read` shows what remains.
 
 ## Cost
 

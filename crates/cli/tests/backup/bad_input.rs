@@ -189,3 +189,18 @@ fn a_backup_does_not_go_on_using_a_damaged_pack() {
         assert_eq!(repo.objects("damaged").len(), 0);
     }
 }
+
+#[test]
+#[should_panic(expected = "the new backup needs the damaged pack")]
+fn known_bug_a_large_damaged_pack_is_used_again_until_its_turn_to_be_read() {
+    let (cluster, repo) = (healthy(builder()), Repo::in_directory());
+    fs::write(cluster.mount(1).join("inbox"), noise(1, 4 << 20)).unwrap();
+    repo.run(&cluster.mount(1));
+    let pack = &repo.objects("data")[0];
+    let mut contents = fs::read(pack).unwrap();
+    contents[99] ^= 1;
+    fs::write(pack, contents).unwrap();
+    repo.run(&cluster.mount(1));
+    let restored = repo.command(&[&"restore", &"/", &"--into", &repo.path("into")]).output();
+    assert!(restored.unwrap().status.success(), "the new backup needs the damaged pack");
+}

@@ -63,3 +63,15 @@ fn the_loss_of_the_newest_manifest_fails_the_restore_and_the_verification() {
     repo.ok(&[&"verify"]);
     assert_eq!(repo.objects("newest").len(), 1);
 }
+
+#[test]
+#[should_panic(expected = "the loss goes unnoticed")]
+fn known_bug_the_loss_of_an_older_manifest_passes_the_verification() {
+    let (cluster, repo) = (healthy(builder()), Repo::in_directory());
+    (0..2).for_each(|_| drop(repo.run(&cluster.mount(1))));
+    fs::remove_file(&repo.objects("manifests")[0]).unwrap();
+    assert!(
+        !repo.command(&[&"verify"]).output().unwrap().status.success(),
+        "the loss goes unnoticed"
+    );
+}

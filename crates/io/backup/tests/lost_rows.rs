@@ -94,3 +94,17 @@ fn a_lost_row_costs_a_backup_only_its_neighbours_and_no_restore_hides_the_loss()
     }
     assert_eq!(partial, keys.len() - 3, "lost rows have stopped the backups");
 }
+
+#[test]
+#[should_panic(expected = "no backup can read the volume")]
+fn known_bug_the_loss_of_the_top_directorys_inode_stops_the_backups() {
+    let disk = volume();
+    let keys = disk.keys();
+    // A key has a `v`, the volume's four bytes, and then its table.
+    let top = keys.iter().position(|key| key[0] == b'v' && key[5] == b'i').unwrap();
+    let (after, before) = (Some(keys[top - 1].clone()), Some(keys[top + 1].clone()));
+    disk.lose_rows(&Gap { after, before }).unwrap();
+    let mut snapshot = VolumeSnapshot::open(disk.snapshot(), VOLUME).unwrap().unwrap();
+    snapshot.pass_over_lost_rows(|_| true);
+    assert!(snapshot.inodes(InodeId(0)).is_ok(), "no backup can read the volume");
+}
