@@ -40,9 +40,10 @@ A second engineer found three faults on real nodes.
 - An heir was missed if the taker had closed the lock's file and opened it again. A taker that has closed a descriptor of that
   open file now counts as gone.
 - An heir was missed if its main thread had ended. The daemon now reads the descriptors of a live thread.
-- The children of a process that had lost an `fcntl` lock were fenced, although they never had it. That is fixed for locks taken
-  through the library. **Through the mount it remains**, since FUSE does not tell such a lock from an open-file-description lock: each
-  child that inherits the descriptor gets one error for its first call and one for its first change, until the parent closes it.
+- The children of a process that had lost an `fcntl` lock were fenced, although they never had it. FUSE does not tell
+  such a lock from an open-file-description lock, so the node now goes by the owner that the kernel names in the process's reads, writes and closes
+  (`a_lost_fcntl_lock_does_not_fence_the_children_of_a_holder_that_has_written` in `promises/leases.rs`). **It remains** for a holder on the bare mount that has
+  made none of those in the volume, and at version 1 after a restart: each child that inherits the descriptor gets an error for its first call and for its first change.
 
 `an_inspection_leaves_out_a_process_lock_and_distrusts_a_taker_that_has_closed_its_file` in `writers/tests.rs` tests the
 first and the last. At version 1, a daemon that restarts after the loss no longer looks for heirs. By reading, a process

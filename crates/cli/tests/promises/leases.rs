@@ -134,3 +134,19 @@ fn a_lock_holder_cannot_write_to_another_volume_once_its_lock_may_have_passed_on
     assert_eio(save(&data, "lost"));
     assert_eq!(fs::read(volume.join("data")).unwrap(), b"");
 }
+
+#[test]
+fn a_lost_fcntl_lock_does_not_fence_the_children_of_a_holder_that_has_written() {
+    let cluster = cluster(3);
+    let holder = inbox(&cluster, 2).unwrap();
+    rustix::fs::fcntl_lock(&holder, rustix::fs::FlockOperation::LockExclusive).unwrap();
+    save(&holder, " locked").unwrap();
+    cluster.kill(2).unwrap();
+    cluster.start(2).unwrap();
+    cluster.wait_until_healthy().unwrap();
+
+    let mut child = Command::new("touch");
+    child.arg(cluster.mount(2).join("new")).stdin(holder.try_clone().unwrap());
+    assert!(child.status().unwrap().success());
+    assert_eio(holder.sync_all());
+}

@@ -41,6 +41,8 @@ pub(super) struct Heirs {
     /// Each with the number of its loss.
     lost: BTreeMap<(VolumeId, Handle), (LostLock, u64, Option<Slot>)>,
     losses: u64,
+    /// Each process's own name as an owner of `fcntl` locks, once the kernel has shown it.
+    pub owners: BTreeMap<ProcessId, LockOwner>,
     /// The open files with a lock, held or lost, whose taker has closed a descriptor for them.
     pub left: BTreeMap<Handle, Option<Slot>>,
     /// The latest loss for which each process has been inspected, and whether it is being so now.
@@ -61,6 +63,7 @@ impl Heirs {
     }
 
     pub fn forget(&mut self, process: ProcessId) {
+        self.owners.remove(&process);
         let all = (process, VolumeId(0))..=(process, VolumeId(u32::MAX));
         self.inspected.extract_if(all, |_, _| true).for_each(drop);
     }
@@ -89,6 +92,34 @@ impl<L: RecoveryTable> Writers<L> {
             let entry = RecoveryEntry::LostLock(file.volume, Locker::new(taker, Some(handle)));
             let slot = self.store(&entry, Version::V2);
             self.heirs.lost.entry((file.volume, handle)).and_modify(|lost| lost.2 = slot);
+        }
+    }
+
+    /// Learns that the locks of `owner` are a process's own. Nothing in a request for a lock tells
+    /// those from the locks of an open file description.
+    pub fn note_owner(&mut self, process: ProcessId, owner: LockOwner) {
+        if self.heirs.owners.insert(process, owner) == Some(owner) {
+            return;
+        }
+        let is_its = |locker: &Locker| locker.process == Some(process) && !locker.is_own;
+        let own = self.locks.iter().filter(|(key, (locker, _))| key.1 == owner && is_its(locker));
+        for (key, locker) in own.map(|(&key, it)| (key, it.0)).collect::<Vec<_>>() {
+            let locker = Locker { is_own: true, ..locker };
+            let newer = self.store(&RecoveryEntry::OwnLock(key.0.volume, locker), Version::V2);
+            let lock = self.locks.get_mut(&key).expect("it was just found");
+            lock.0 = locker;
+            if let Some(newer) = newer {
+                // The new slot takes over what is counted by the old one.
+                let older = std::mem::replace(&mut lock.1, newer);
+                let number = lock.1.0;
+                if let Some(holder) = self.held.remove(&older.0) {
+                    self.held.insert(number, holder);
+                }
+                if let Some(user) = self.lock_users.remove(&older.0) {
+                    self.lock_users.insert(number, user);
+                }
+                self.free(Some(older));
+            }
         }
     }
 

@@ -150,3 +150,15 @@ fn a_new_mount_reports_the_leased_writes_that_were_lost_with_the_old_one() {
     assert!(end_mount(&mut writers.recovery_table, |_| false));
     assert!(start(writers.recovery_table, Version::V2).has_lost_leased(VolumeId::ROOT));
 }
+
+#[test]
+#[should_panic(expected = "its children are suspected")]
+fn known_bug_the_children_of_an_idle_holder_of_an_fcntl_lock_on_the_mount_are_taken_for_heirs() {
+    let mut writers = start(MemoryRecoveryTable::new(SLOTS), Version::V2);
+    writers.opened(Handle(1), FileId::ROOT);
+    let slot = writers.reserve_for_lock(0).unwrap();
+    let locking = Call { handle: Some(Handle(1)), ..call(WRITER, 1, write()) };
+    writers.locked(slot, &locking, LockOwner::Range(7), PageCacheRole::Uncached);
+    writers.end_session(VolumeId::ROOT);
+    assert!(!writers.may_be_heir(OTHER, VolumeId::ROOT), "its children are suspected");
+}

@@ -35,6 +35,9 @@ impl Shard {
         };
         let (origin, can_resend) = (session.origin(id), session.can_resend());
         drop(session);
+        if let Some(owner) = origin.lock_owner {
+            self.engine.note_lock_owner(call.caller.process, owner);
+        }
         match self.library.intercept(id, &mut call, origin) {
             Intercepted::Answered(answer) => _ = self.answer_mount(id, answer),
             Intercepted::Upgrade(handle) => {
