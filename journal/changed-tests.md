@@ -486,3 +486,8 @@ On the bare mount, `sendfile` now gives `EINVAL` until the file has been read th
 | test | change | why |
 | --- | --- | --- |
 | `damage_to_any_object_fails_the_restore…` | It leaves the receipt out of the objects that it damages. The same six remain. | The receipt is new, and empty. |
+
+## The first call after a lost lock fails (F1)
+
+`every_eio_is_counted_by_its_cause_and_a_flood_of_them_is_logged_once_a_second` expected one fenced call after its lock was lost. The `stat` with which it waits for the
+node now fails once too. It demands exactly one after that wait, and exactly one more after its `fsync`.

@@ -101,8 +101,9 @@ fn every_eio_is_counted_by_its_cause_and_a_flood_of_them_is_logged_once_a_second
 
     cluster.heal(3).unwrap();
     wait_for("the node to rejoin", || fs::metadata(cluster.mount(3).join("inbox")).ok()).unwrap();
+    assert_eq!(count("fenced"), 1, "the first stat after the loss of the lock fails");
     file.sync_all().unwrap_err();
-    assert_eq!(count("fenced"), 1);
+    assert_eq!(count("fenced"), 2);
 
     cluster.kill(3).unwrap();
     fs::metadata(cluster.mount(3).join("inbox")).unwrap_err();
