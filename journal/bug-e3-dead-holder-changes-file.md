@@ -65,6 +65,9 @@ A second engineer killed about 7,000 lock holders on real nodes with no fault, a
 - A held downgrade gave `EAGAIN`. It now gives `ENOLCK`.
 - A holder's removal of its own lock file waits for a killed stranger's change to the same volume, if that began while the lock file was held.
   If that change times out, the removal fails with the session. We kept this, because the node cannot tell a stranger from the holder's child.
+  `known_bug_a_killed_strangers_stalled_change_does_not_fail_the_removal_of_a_lock_file` shows it.
+
+The same engineer then tried the mended code, and found nothing more.
 
 Our own run killed workers for 40 s while a link failed every second and a half, with the lock and the data in different volumes. In 2,033 critical
 sections no file changed under its holder, and no call failed. Release 0.2 had three such changes.

@@ -403,3 +403,16 @@ fn a_logged_write_that_fails_after_its_process_has_exited_leaves_no_process_fenc
     assert_eq!(contents(&mut rig, reader), "");
     assert_eq!(rig.status(A).fenced_processes, 0);
 }
+
+/// The node cannot tell a stranger from a child of the holder, whose change the lock file does guard.
+#[test]
+#[should_panic(expected = "a stranger has failed the removal")]
+fn known_bug_a_killed_strangers_stalled_change_does_not_fail_the_removal_of_a_lock_file() {
+    let mut rig = Rig::new();
+    let holder = process(D, 1001);
+    rig.call(holder, create(LOCK_FILE)).unwrap();
+    let (stranger, _) = begin_delayed_append(&mut rig, process(D, 1000));
+    rig.exit(stranger);
+    let removal = Op::Remove { name: name(LOCK_FILE), directory: false };
+    rig.call(holder, removal).expect("a stranger has failed the removal");
+}
