@@ -19,3 +19,7 @@ Each step is now up to 1 MiB, which is the longest atomic read. So a transfer is
 ## Cost
 
 A transfer of over 32 KiB maps and unmaps a buffer. One to a socket that takes only part of it has read the rest in vain.
+
+## Attack
+
+A second engineer read the fix, and found nothing. No attack was run.

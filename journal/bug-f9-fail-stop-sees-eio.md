@@ -23,3 +23,7 @@ with the error of the upgrade.
 ## Cost
 
 None.
+
+## Attack
+
+The fix made a whole `poll` fail if one of its descriptors was a removed lazy directory. `poll` now goes on, and only that entry gets `POLLNVAL` (`a_removed_directory_does_not_fail_a_poll_of_other_descriptors`).

@@ -22,3 +22,7 @@ A `writev` of over 1 MiB is also cut at the end of each of its buffers, so a pie
 ## Cost
 
 A separate call that follows such a piece within 750 ms is taken for the next piece, and can fail if a second outage begins just then.
+
+## Attack
+
+A second engineer read the fix, and found nothing. No attack was run.

@@ -31,3 +31,7 @@ Both scripts pass.
 ## Cost
 
 None. inotify still shows when an upgraded file is used.
+
+## Attack
+
+A second engineer read the fix, and found nothing. No attack was run.

@@ -24,3 +24,9 @@ that descriptor, as `dup2` did.
 
 Two more system calls for each read and write on a mount, cached reads included. Only `SIGKILL` ends a process early while such a call waits for a
 frozen daemon.
+
+## Attack
+
+In 6,000 rotations of several kinds, a second engineer saw no record lost or misplaced. But a call that needed an upgrade gave `EBADF` in 179 of 1,200 rotations, as it did before
+the fix: the handler ran just after the upgrade, and opened a lazy file under the same number. An upgrade now checks the number again. A handler that runs between that check and the
+system call can still cause `EBADF`, which changes nothing. The test is `a_call_that_is_upgraded_never_finds_the_placeholder…`.

@@ -26,3 +26,7 @@ The `emberfs` command's side of this is under O12.
 ## Cost
 
 The control page gains a word in space that was zero, which older libraries never read.
+
+## Attack
+
+A second engineer read the fix, and found nothing. No attack was run.

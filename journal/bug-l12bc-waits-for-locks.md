@@ -22,3 +22,7 @@ The three tests of `crates/cli/tests/library/lock_waits.rs`. Both of the review'
 ## Cost
 
 A signal takes up to 20 ms longer to end a wait, and each waiter wakes 50 times a second. In a process with threads, a lock that is not free costs an upgrade and a request through the mount.
+
+## Attack
+
+In 600 jumps out of `flock`, with and without threads, the lock was never kept. The second engineer found a relative: a thread that only wrote to a mount could not be cancelled. Reads and writes are now cancellation points (`a_thread_that_keeps_writing_can_be_cancelled`).

@@ -26,3 +26,7 @@ The five tests of `crates/cli/tests/library/threads.rs`. The script's three case
 ## Cost
 
 Such a process opens files at the mount's speed from then on. Every call on a path costs a `gettid`. Other threads read `/proc` every 10 ms, or for each such call with real descriptors.
+
+## Attack
+
+A thread that the C library started by itself, for a timer, changed its group through `syscall()`, and got the right group. The check for changes without libc was added after this attack.

@@ -46,3 +46,7 @@ L16a and L16b pass. Of L16c, only `own_path` still differs.
 
 Each program starts with about 300 lookups and a listing of its descriptors, and holds one more descriptor. An append through the library to a real descriptor needs an invalidation.
 From a daemon's first restart until the node is mounted again, directories are renamed and removed through the mount.
+
+## Attack
+
+A second engineer read the fix, and found nothing. No attack was run.

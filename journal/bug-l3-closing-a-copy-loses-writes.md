@@ -30,3 +30,7 @@ A process that still has 0.2's library keeps the second race until it is restart
 ## Cost
 
 None.
+
+## Attack
+
+A second engineer ran three writers beside `fclose` of a copy, `dup2` over a copy and from one, `system`, and `syscall(SYS_close)`. Nothing was lost.

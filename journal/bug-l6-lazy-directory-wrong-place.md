@@ -28,3 +28,7 @@ The three tests of `crates/cli/tests/library/directories.rs`. The review's case 
 
 `chdir` goes through the mount. So do the opening and listing of directories in a walk that starts at a relative path, such as `find .`, though its files are still served.
 Dovecot's and Postfix's deliveries still make no FUSE request with the example settings. We did not measure the walks.
+
+## Attack
+
+A second engineer followed `..` from a removed lazy directory by `fstatat`, `fchdir` and `/proc/self/fd`. Those gave errors, and no call reached another file.

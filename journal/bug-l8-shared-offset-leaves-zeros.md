@@ -27,3 +27,11 @@ The three tests of `crates/cli/tests/library/offsets.rs` kill a writer exactly b
 
 A plain `write` goes through the mount for redirected output, and for any descriptor that was open at a `fork` or a spawn. `pwrite` and appends are served as before.
 Threads that `write` to one file take turns. A reproduction that relies on a *logged* `write` after a `fork` no longer gets one.
+
+## Attack
+
+A second engineer killed eight writers 250 times in each of several mixes. `write` beside `writev` and `pwritev2` held. Two things broke, and both are mended, with tests in the same file.
+
+- `dprintf` and `syscall(SYS_write)` passed the lock, and left zeros in 3 of 500 files. Every call that has the kernel write at the offset now makes the file shared first.
+- A write whose buffer faulted, and whose handler left by `siglongjmp`, kept the lock, and other threads hung. The library now touches each page of the buffer before it takes the lock.
+  A buffer that becomes unreadable *during* the write, with such a handler, can still leave the lock held.

@@ -22,3 +22,7 @@ The three tests of `crates/cli/tests/library/streams.rs`. The script's case pass
 ## Cost
 
 One upgrade for each such `dup2`.
+
+## Attack
+
+`freopen`, `close` and `open`, and `F_DUPFD` onto a stream's number held. A stream of `tmpfile` was not noted, which is mended and tested. Those of `popen` and `setmntent` are still not noted, so only `dup2` is safe under them.

@@ -22,3 +22,7 @@ The other error numbers are **not fixed**. Each of those calls fails on the moun
 ## Cost
 
 None.
+
+## Attack
+
+A second engineer read the fix, and found nothing. No attack was run.

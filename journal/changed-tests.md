@@ -491,3 +491,5 @@ On the bare mount, `sendfile` now gives `EINVAL` until the file has been read th
 
 `every_eio_is_counted_by_its_cause_and_a_flood_of_them_is_logged_once_a_second` expected one fenced call after its lock was lost. The `stat` with which it waits for the
 node now fails once too. It demands exactly one after that wait, and exactly one more after its `fsync`.
+
+A second engineer read the five tests that were changed for L6, L8 and L12. Each keeps its workload and its demands on results, and drops only a demand that the kernel is not asked.

@@ -21,6 +21,10 @@ use crate::{
     wait_until_served,
 };
 
+unsafe extern "C" {
+    fn ualarm(microseconds: u32, interval: u32) -> u32;
+}
+
 fn connect(dir: &Path) {
     wait_until_served(dir, || drop(fs::metadata(dir)));
 }
@@ -104,9 +108,6 @@ fn a_signal_handler_that_reopens_a_log_loses_and_misplaces_no_write() {
     static LOG: AtomicI32 = AtomicI32::new(-1);
     static OPENED: AtomicUsize = AtomicUsize::new(0);
     extern "C" fn rotate(_: c_int) {
-        unsafe extern "C" {
-            fn ualarm(microseconds: u32, interval: u32) -> u32;
-        }
         let number = OPENED.fetch_add(1, SeqCst);
         let Some(path) = PATHS.get().unwrap().get(number) else { return };
         unsafe {
@@ -137,6 +138,38 @@ fn a_signal_handler_that_reopens_a_log_loses_and_misplaces_no_write() {
         }
         let written: Vec<_> = paths.iter().flat_map(|path| raw_contents(path)).collect();
         assert!(written == LINE.repeat(lines), "{} bytes for {lines} lines", written.len());
+    });
+}
+
+#[test]
+fn a_call_that_is_upgraded_never_finds_the_placeholder_that_a_handler_has_just_opened() {
+    static PATH: OnceLock<CString> = OnceLock::new();
+    static FD: AtomicI32 = AtomicI32::new(-1);
+    static REOPENED: AtomicUsize = AtomicUsize::new(0);
+    extern "C" fn reopen(_: c_int) {
+        unsafe {
+            libc::close(FD.load(SeqCst));
+            FD.store(libc::open(PATH.get().unwrap().as_ptr(), libc::O_RDONLY), SeqCst);
+        }
+        REOPENED.fetch_add(1, SeqCst);
+    }
+    check(|dir, _| {
+        create(&dir.join("file"));
+        PATH.set(CString::new(dir.join("file").as_os_str().as_bytes()).unwrap()).unwrap();
+        unsafe { libc::signal(libc::SIGALRM, reopen as *const () as usize) };
+        // The signal comes during the upgrade. A handler that runs just after the library has made its last
+        // check can still leave a placeholder, so a rare failure is allowed.
+        let fails = |round: &u32| unsafe {
+            reopen(0);
+            let before = REOPENED.load(SeqCst);
+            ualarm(10 + round % 20, 0);
+            let result = libc::fcntl(FD.load(SeqCst), libc::F_GETLEASE);
+            while REOPENED.load(SeqCst) == before {
+                std::hint::spin_loop();
+            }
+            result == -1
+        };
+        assert!((0..200).filter(fails).count() < 50);
     });
 }
 

@@ -73,6 +73,20 @@ fn directories_that_were_entered_or_opened_stay_usable_beneath_one_that_is_close
 }
 
 #[test]
+fn a_removed_directory_does_not_fail_a_poll_of_other_descriptors() {
+    check(|dir, other| {
+        fs::create_dir(dir.join("gone")).unwrap();
+        let files = [File::open(dir.join("gone")).unwrap(), create(&dir.join("file"))];
+        rustix::fs::rmdir(other.join("gone")).unwrap();
+        let entry =
+            |it: &File| libc::pollfd { fd: it.as_raw_fd(), events: libc::POLLIN, revents: 0 };
+        let mut polled = files.each_ref().map(entry);
+        assert_eq!(unsafe { libc::poll(polled.as_mut_ptr(), 2, 0) }, 2);
+        assert_eq!(polled[1].revents, libc::POLLIN);
+    });
+}
+
+#[test]
 #[should_panic(expected = "the child has lost its directory")]
 fn known_bug_a_removed_directory_can_be_passed_to_a_child() {
     check(|dir, other| {

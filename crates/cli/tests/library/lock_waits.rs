@@ -74,6 +74,7 @@ const PROGRAM: &str = r"
 static sigjmp_buf timeout;
 static void leave(int signal) { siglongjmp(timeout, 1); }
 static void *wait_for_lock(void *path) { lockf(open(path, O_RDWR), F_LOCK, 0); return 0; }
+static void *write_for_ever(void *fd) { for (;;) pwrite(*(int *)fd, &fd, 1, 0); }
 int main(int count, char **arguments) {
     char *near = arguments[2], *far = arguments[3];
     int waiter = open(near, O_RDWR), holder = open(far, O_RDWR);
@@ -86,7 +87,8 @@ int main(int count, char **arguments) {
         return flock(holder, LOCK_UN) || flock(holder, LOCK_EX | LOCK_NB);
     }
     pthread_t thread;
-    if (lockf(holder, F_LOCK, 0) || pthread_create(&thread, 0, wait_for_lock, near)) return 2;
+    if (arguments[1][0] == 'w') pthread_create(&thread, 0, write_for_ever, &waiter);
+    else if (lockf(holder, F_LOCK, 0) || pthread_create(&thread, 0, wait_for_lock, near)) return 2;
     usleep(200000);
     alarm(30);
     return pthread_cancel(thread) || pthread_join(thread, 0);
@@ -115,4 +117,9 @@ fn a_handler_that_leaves_a_wait_by_longjmp_ends_the_wait() {
 #[test]
 fn a_thread_that_waits_for_a_lock_can_be_cancelled() {
     check_program("cancel");
+}
+
+#[test]
+fn a_thread_that_keeps_writing_can_be_cancelled() {
+    check_program("write");
 }

@@ -39,6 +39,18 @@ fn a_stream_writes_to_the_file_that_is_opened_with_its_number() {
 }
 
 #[test]
+fn a_temporary_stream_writes_to_the_file_that_is_opened_with_its_number() {
+    check_with(LAZY, |dir, _| unsafe {
+        wait_until_served(dir, || drop(fs::metadata(dir)));
+        let stream = libc::tmpfile();
+        libc::close(libc::fileno(stream));
+        assert_eq!(create(&dir.join("new")).into_raw_fd(), libc::fileno(stream));
+        libc::fputs(c"line".as_ptr(), stream);
+        assert_eq!(libc::fclose(stream), 0);
+    });
+}
+
+#[test]
 fn a_stream_writes_to_the_file_that_dup_gives_its_number() {
     check_reopening(|number, path| {
         let new: File = create(path);

@@ -265,6 +265,15 @@ impl OpenFile<'_> {
     }
 }
 
+/// Reads a byte of each page. The handler of a fault may never return, so no lock must be held then.
+fn touch(data: &[IoSlice]) {
+    for buffer in data {
+        for byte in buffer.iter().step_by(4096).chain(buffer.last()) {
+            std::hint::black_box(*byte);
+        }
+    }
+}
+
 fn total(buffers: &[impl std::ops::Deref<Target = [u8]>]) -> Option<usize> {
     buffers.iter().try_fold(0_usize, |len, buffer| len.checked_add(buffer.len()))
 }
@@ -321,6 +330,7 @@ pub fn write_as(
             _ => Some(open.write_in_pieces(data, target)),
         };
         if offset.is_none() && !appends {
+            touch(data);
             let _offset = descriptor.process.table.offset_lock(descriptor.file).take();
             // Even a write that the kernel makes must not pass one that has moved the offset.
             let through_kernel = || descriptor.write_through_kernel(data, target);

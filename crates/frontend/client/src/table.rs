@@ -179,8 +179,13 @@ impl Entry {
     pub fn transferring<T>(&self, call: impl FnOnce() -> T) -> T {
         self.transfers.fetch_add(1, SeqCst);
         let result = call();
-        self.transfers.fetch_sub(1, SeqCst);
+        let _ = self.transfers.fetch_update(SeqCst, SeqCst, |count| count.checked_sub(1));
         result
+    }
+
+    /// Stops counting the reads and writes that are under way. A fault's handler may have left one for good.
+    pub fn abandon_transfers(&self) {
+        self.transfers.store(0, SeqCst);
     }
 
     /// Waits until no read or write is under way. Returns false if one still is after `timeout`.

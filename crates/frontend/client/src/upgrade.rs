@@ -34,7 +34,11 @@ pub fn placeholders_end() -> RawFd {
 
 /// Makes a descriptor real if it is lazy. If that fails, so must the program's call.
 pub fn upgrade(fd: RawFd) -> Result<(), Errno> {
-    lazy(fd).map_or(Ok(()), |lazy| upgrade_file(&lazy).map_err(|errno| report(&lazy, errno)))
+    /// A signal that comes during an upgrade is handled just after it, and its handler may open another
+    /// file under the same number.
+    const TRIES: usize = 16;
+    let lazy_files = std::iter::from_fn(|| lazy(fd));
+    lazy_files.take(TRIES).try_for_each(|it| upgrade_file(&it).map_err(|errno| report(&it, errno)))
 }
 
 /// Applies `fail_stop` to the error of an upgrade, which the program is about to get.

@@ -72,6 +72,7 @@ unsafe fn new_stream(stream: *mut FILE) -> *mut FILE {
 hook!(fopen | fopen64(path: *const c_char, mode: *const c_char) -> *mut FILE, needs [(AT_FDCWD, path)],
     |next| new_stream(next()));
 hook!(fdopen(fd: c_int, mode: *const c_char) -> *mut FILE, needs [fd], |next| new_stream(next()));
+hook!(tmpfile | tmpfile64() -> *mut FILE, |next| new_stream(next()));
 hook!(fclose(stream: *mut FILE) -> c_int, |next| {
     calls::stream_closing(number_of(stream));
     next()

@@ -27,6 +27,11 @@ fn descriptor<const N: usize>(arguments: &Arguments) -> Result<(), Errno> {
     calls::upgrade(integer(arguments[N]).max(-1))
 }
 
+/// Argument `N` is a descriptor that the kernel will write at its offset, without the library's lock.
+fn written<const N: usize>(arguments: &Arguments) -> Result<(), Errno> {
+    descriptor::<N>(arguments).map(|()| calls::share(integer(arguments[N])))
+}
+
 /// Argument `N` is a path.
 unsafe fn path<const N: usize>(arguments: &Arguments) {
     let _ = unsafe { upgrade_at(AT_FDCWD, pointer::<c_char>(arguments[N])) };
@@ -42,14 +47,15 @@ fn everything(_: &Arguments) {
 }
 
 forward!(try descriptor::<0>;
-    dprintf vdprintf __dprintf_chk __vdprintf_chk fstatfs fstatfs64 fstatvfs fstatvfs64
+    fstatfs fstatfs64 fstatvfs fstatvfs64
     fgetxattr fsetxattr flistxattr fremovexattr sync_file_range readahead getdirentries
     getdirentries64);
 // These fail on a file in any case, but programs tell files from sockets and terminals by the error.
 forward!(try descriptor::<0>; send recv getsockopt getsockname getpeername tcgetattr);
 forward!(try |arguments| descriptor::<0>(arguments).and_then(|()| descriptor::<1>(arguments)); tee);
 forward!(try descriptor::<0>; vmsplice);
-forward!(try descriptor::<1>; backtrace_symbols_fd);
+forward!(try written::<0>; dprintf vdprintf __dprintf_chk __vdprintf_chk);
+forward!(try written::<1>; backtrace_symbols_fd);
 forward!(try descriptor::<2>; epoll_ctl);
 
 forward!(path::<0>;
@@ -102,17 +108,17 @@ unsafe fn passed_descriptors(arguments: &Arguments) -> Result<(), Errno> {
 
 forward!(try passed_descriptors; sendmsg);
 
-unsafe fn polled_descriptors(arguments: &Arguments) -> Result<(), Errno> {
+/// A descriptor that cannot be upgraded gets `POLLNVAL`, and the others are still polled.
+unsafe fn polled_descriptors(arguments: &Arguments) {
     let (polled, len) = (pointer::<libc::pollfd>(arguments[0]), arguments[1]);
     if calls::has_lazy_files() && len < 1 << 20 && is_plausible(polled, len) {
         for polled in unsafe { slice::from_raw_parts(polled, len) } {
-            calls::upgrade(polled.fd.max(-1))?;
+            let _ = calls::upgrade(polled.fd.max(-1));
         }
     }
-    Ok(())
 }
 
-forward!(try polled_descriptors; poll ppoll __poll_chk __ppoll_chk);
+forward!(polled_descriptors; poll ppoll __poll_chk __ppoll_chk);
 
 unsafe fn selected_descriptors(arguments: &Arguments) -> Result<(), Errno> {
     let sets = arguments[1..4].iter().map(|&set| pointer::<u64>(set));
@@ -158,8 +164,8 @@ fn system_call(arguments: &Arguments) -> Result<(), Errno> {
         | libc::SYS_fstat
         | libc::SYS_getdents64
         | libc::SYS_lseek
-        | libc::SYS_read
-        | libc::SYS_write => calls::upgrade(fd)?,
+        | libc::SYS_read => calls::upgrade(fd)?,
+        libc::SYS_write => written::<1>(arguments)?,
         libc::SYS_clone | libc::SYS_clone3 => {
             calls::before_thread();
             calls::before_vfork();

@@ -71,6 +71,17 @@ impl Need for c_int {
     }
 }
 
+/// A descriptor that the kernel will write, at its own offset if the flag is set.
+pub struct Written(pub c_int, pub bool);
+
+impl Need for Written {
+    unsafe fn upgrade(self) -> Result<(), Errno> {
+        calls::upgrade(self.0.max(-1))?;
+        self.1.then(|| calls::share(self.0));
+        Ok(())
+    }
+}
+
 impl Need for (c_int, *const c_char) {
     unsafe fn upgrade(self) -> Result<(), Errno> {
         unsafe { upgrade_at(self.0, self.1) }

@@ -9,10 +9,18 @@ use emberfs_types::Errno;
 use libc::{iovec, off_t};
 use rustix::mm::{MapFlags, ProtFlags};
 
-use crate::hook::{buffer, count, descriptor, fail, hook, is_plausible, status};
+use crate::hook::{Written, buffer, count, descriptor, fail, hook, is_plausible, status};
 
 /// The offset of `read` and `write`: wherever the descriptor is.
 const HERE: Option<off_t> = None;
+
+/// The C library's reads and writes are cancellation points, so a thread that only makes those can be cancelled.
+fn cancellation_point() {
+    unsafe extern "C-unwind" {
+        fn pthread_testcancel();
+    }
+    unsafe { pthread_testcancel() };
+}
 
 unsafe fn read_into(
     fd: c_int,
@@ -21,6 +29,7 @@ unsafe fn read_into(
     offset: Option<off_t>,
 ) -> Served<usize> {
     let offset = offset.map(u64::try_from).transpose().ok()?;
+    cancellation_point();
     calls::read(descriptor(fd)?, &mut [IoSliceMut::new(unsafe { buffer(into, len) }?)], offset)
 }
 
@@ -51,6 +60,7 @@ unsafe fn read_pieces(
     let len = unsafe { pieces(vector, len) }?.len();
     // An `IoSliceMut` is laid out as an `iovec`, and only the buffers that these point to are written.
     let buffers = unsafe { slice::from_raw_parts_mut(vector.cast_mut().cast::<IoSliceMut>(), len) };
+    cancellation_point();
     calls::read(descriptor(fd)?, buffers, offset)
 }
 
@@ -69,6 +79,7 @@ unsafe fn write_pieces(
     let pieces = unsafe { pieces(vector, len) }?;
     // An `IoSlice` is guaranteed to be laid out as an `iovec`.
     let data = unsafe { slice::from_raw_parts(pieces.as_ptr().cast::<IoSlice>(), pieces.len()) };
+    cancellation_point();
     calls::write_as(descriptor(fd)?, data, offset, extra)
 }
 
@@ -100,7 +111,7 @@ hook!(writev(fd: c_int, vector: *const iovec, len: c_int) -> isize, needs [fd],
     |next| count(|| write_pieces(fd, vector, len, HERE, 0), next));
 hook!(pwritev | pwritev64(fd: c_int, vector: *const iovec, len: c_int, offset: off_t) -> isize, needs [fd],
     |next| count(|| write_pieces(fd, vector, len, Some(offset), 0), next));
-hook!(pwritev2 | pwritev64v2(fd: c_int, vector: *const iovec, len: c_int, offset: off_t, flags: c_int) -> isize, needs [fd],
+hook!(pwritev2 | pwritev64v2(fd: c_int, vector: *const iovec, len: c_int, offset: off_t, flags: c_int) -> isize, needs [Written(fd, offset == -1)],
     |next| count(|| write_pieces(fd, vector, len, optional(offset), flags), next));
 
 hook!(fsync | fdatasync(fd: c_int) -> c_int, needs [fd], |next| status(|| calls::sync(descriptor(fd)?), next));
