@@ -23,8 +23,8 @@ Other forged entries were considered:
 
 - **Another path.** The copies remember the path that they first learned, and correct the entry.
 - **Other copies.** With one copy named, the other two erased themselves at its word. With strangers named, the volume stopped for good. An entry that
-  does not name three nodes is now never believed. One that replaces a majority is not believed by a copy that has been up and hears another member,
-  since a true change would come from the members. The next claim corrects it.
+  does not name three nodes is now never believed. A copy that has been up and hears another member believes no other change either, from the map or from a node
+  that is no member, since a true change would come from the members. The next primary corrects the entry.
 - **A known volume that is new again**, on other nodes. A running node refuses to found a volume that it knows to be held by others.
 - **A new volume over a directory that holds mail.** It was founded empty, and gave `ENOENT` for that mail. A volume's top is now closed
   until it is started, which `volume create` or the parent's primary does. The forged volume gives `EIO`, `status` names it, and
@@ -45,9 +45,22 @@ A forged removal still fails calls for about three seconds. `volume remove` cont
 frozen. `--destroy-files` is refused while two of the copies are on nodes that are down and not forgotten. A cluster that is still at
 version 1 obeys the map as before, since the commands of 0.2 send no order. The additions are in version 2.
 
-**What remains.** A forged membership of three nodes is still believed by a copy that has just started, or that hears it from a node which the entry names.
+**What remains.** A forged membership of three nodes is still believed by a copy that has just started, hears no other member, or is in the middle of a change of copies.
 That stops the volume until the entry is written again by hand (`known_bug_copies_that_are_forged_while_the_nodes_are_down_stop_the_volume`). By reading, a writer who
 can also choose the moment could do worse: two nodes that start while the entry says that the volume is new would found it empty, and further entries could
 have the true copies follow them. Closing that needs an identity for each stream. A new entry can also name false directories above it, and nodes then
 follow that path into the wrong directory until the entry is removed, unless they already know a volume below it
 (`known_bug_a_forged_entry_redirects_a_directory_that_has_no_volume_below_it`).
+
+## Attack
+
+A second engineer broke the first fix in three ways, on real nodes.
+
+1. An epoch of 2^64 - 2 was believed, and the election after the next had no epoch left. An entry is now refused as damaged if its epoch exceeds a limit that grows with the
+   clock (`an_entry_that_would_use_up_the_epochs_is_refused`). Like any damaged entry, it stops takeovers until it is written again.
+2. Three entries that each replaced one copy stopped the volume with every node up, since only the loss of a majority was disputed. Any change now is
+   (`copies_that_are_forged_one_at_a_time_within_an_epoch_are_corrected`).
+3. After a removal that was forged while the nodes were down, and a lost disk, `status --cluster` said that all mail could be read. It now says that some cannot.
+   The outage stays until the entry is put back, because the empty node takes no copy from a removed entry.
+
+Forged removals with all nodes down, swapped paths, and nodes forged as forgotten lost nothing.

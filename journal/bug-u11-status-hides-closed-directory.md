@@ -11,7 +11,7 @@ Nothing looked at closed directories.
 ## Fix
 
 A primary reports its own top directory if that is closed. It also reports each mount point whose creation or removal has not moved for two
-seconds, or whose volume the map lacks. `status` then says that the node is degraded, and which command to run.
+seconds, or whose volume the map lacks. `status` then says that the cluster is degraded, or unavailable if files may lie behind the directory, and which command to run.
 
 ## Test
 

@@ -90,7 +90,14 @@ impl Report {
         volumes.sort_by_key(|volume| Reverse(volume.health));
 
         let has_bad_node = nodes.iter().any(|node| !node.up || !node.problems.is_empty());
-        let of_nodes = if has_bad_node { Health::Degraded } else { Health::Healthy };
+        let mut problems = survey.answers().flat_map(|(_, summary)| &summary.problems);
+        let of_nodes = if problems.any(|problem| problem.hides_files) {
+            Health::Unavailable
+        } else if has_bad_node {
+            Health::Degraded
+        } else {
+            Health::Healthy
+        };
         let health = volumes.iter().map(|volume| volume.health).fold(of_nodes, Health::max);
         Ok(Self { health, cluster: cluster.config.cluster.clone(), nodes, volumes })
     }

@@ -468,6 +468,7 @@ fn a_volume_that_is_written_only_to_the_map_does_not_pass_for_the_directory_that
     assert_eq!(fs::read(dir.join("mail")).unwrap_err().raw_os_error(), Some(libc::EIO));
     assert!(deliver(&dir.join("more"), b"misplaced").is_err());
     expect_problem(&cluster, "volume 9 (/plain) gives EIO");
+    expect_problem(&cluster, "some mail cannot be reached");
     assert!(
         run(&cluster, "volume create --resume @2/plain").unwrap_err().contains("never started")
     );

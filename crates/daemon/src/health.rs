@@ -44,6 +44,9 @@ pub struct Problem {
     pub what: String,
     /// The volumes that have it. Empty if it concerns the node as a whole.
     pub volumes: Vec<VolumeId>,
+    /// Whether it may keep some files from every node, although it names no volume.
+    #[serde(default)]
+    pub hides_files: bool,
 }
 
 impl Status {
@@ -69,6 +72,7 @@ impl Status {
             }
         }
         // The map may not list these volumes, so the problems are given as the node's own.
+        let mut hiding = BTreeSet::new();
         for copy in self.engine.replication.volumes.iter().filter(|copy| copy.falsely_removed) {
             let what = format!(
                 "The map says that volume {} ({}) is removed, but this node has had no order to \
@@ -77,11 +81,17 @@ impl Status {
                 copy.volume,
                 self.path_of(copy.volume)
             );
-            found.insert((Health::Degraded, what), Vec::new());
+            hiding.insert(what);
         }
         for closed in self.engine.unfinished.iter().take(UNFINISHED_MAX) {
-            found.insert((Health::Degraded, unfinished(closed)), Vec::new());
+            // A directory is empty while a command works on it.
+            if matches!(closed.stage, Some(JunctionStage::Creating | JunctionStage::Removing)) {
+                found.insert((Health::Degraded, unfinished(closed)), Vec::new());
+            } else {
+                hiding.insert(unfinished(closed));
+            }
         }
+        found.extend(hiding.iter().map(|what| ((Health::Unavailable, what.clone()), Vec::new())));
         for backup in self.backup.volumes.iter().filter(|backup| backup.overdue) {
             let cause = backup.error.as_ref().map(|error| format!(" Last error: {error}."));
             let what = format!(
@@ -94,7 +104,12 @@ impl Status {
             let what = "The primary is unreachable. Run `emberfs status` on a node that has a copy: see `emberfs volume list`.";
             found.entry((Health::Unavailable, what.into())).or_default().push(volume);
         }
-        let problem = |((health, what), volumes)| Problem { health, what, volumes };
+        let problem = |((health, what), volumes)| Problem {
+            health,
+            hides_files: hiding.contains(&what),
+            what,
+            volumes,
+        };
         found.into_iter().rev().map(problem).collect()
     }
 

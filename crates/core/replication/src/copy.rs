@@ -222,6 +222,17 @@ impl VolumeCopy {
         if !self.map.has_read() || (self.has_diverged() && !is_news) {
             return;
         }
+        // A node that a forged entry names would otherwise pass that entry on as a fact.
+        let claimed = match &topic {
+            Topic::PreVote(state, _) => Some(&*state.membership),
+            Topic::Membership(membership) => Some(membership),
+            _ => None,
+        };
+        if let Some(claimed) = claimed.filter(|_| !self.members.current().copies.contains(&from))
+            && self.disputes(cx, claimed, false)
+        {
+            return;
+        }
         match topic {
             Topic::Append(append) => self.handle_append(cx, from, append),
             Topic::Ack(ack) => self.handle_ack(cx, from, &ack),

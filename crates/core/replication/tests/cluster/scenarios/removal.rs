@@ -107,18 +107,32 @@ fn forge_copies(world: &mut World, copies: &[NodeId]) {
 
 #[test]
 fn copies_that_only_the_map_names_are_corrected() {
-    for copies in [&[A][..], &[D], &[A, A, A], &[A, B, C, D], &[A, D, E]] {
+    for copies in [&[A][..], &[D], &[A, A, A], &[A, B, C, D], &[A, B, D], &[A, D, E]] {
         let mut world = running();
         let entry = world.map[&V].clone();
-        // A node that the entry names would pass a membership of three on to `A`.
-        world.crash(E);
-        if copies.contains(&E) {
-            world.crash(D);
-        }
         forge_copies(&mut world, copies);
         world.run(ms(100));
         expect_corrected(&mut world, &entry);
     }
+}
+
+#[test]
+fn copies_that_are_forged_one_at_a_time_within_an_epoch_are_corrected() {
+    let mut world = running();
+    let entry = world.map[&V].clone();
+    for (step, copies) in (10..).zip([[A, B, D], [A, D, E]]) {
+        let version = MembershipVersion { epoch: entry.epoch, step };
+        world.has_lost_a_disk = true;
+        world.store_in_map(Placement { version, copies: copies.into(), ..entry.clone() });
+        world.run(ms(50));
+    }
+    expect_corrected(&mut world, &entry);
+    world.run(ms(2000));
+    assert!(world.map[&V].version.epoch > entry.epoch);
+    assert_eq!([D, E].map(|node| world.status(node, V)), [None, None]);
+    world.each(World::crash);
+    world.each(World::start);
+    expect_corrected(&mut world, &entry);
 }
 
 #[test]
