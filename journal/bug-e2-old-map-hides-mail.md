@@ -25,3 +25,8 @@ in `fleet`. The review's case E2 passes.
 
 A volume has one metadata entry for each volume inside it, which a new primary reads before it serves. We have not measured that with
 tens of thousands of volumes. `volume create` makes one more commit. Until a cluster is finalized, only the volume's own directory is protected.
+
+## Attack
+
+A second engineer ran 134 creations and removals on four nodes, killing the commands and the daemons at random, and upgraded a cluster of 0.2. No fsynced file was
+missing, and nothing stayed pinned.

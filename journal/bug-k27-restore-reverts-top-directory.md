@@ -19,3 +19,7 @@ The root volume's copies keep the latest setting in their journals, and the prim
 ## Cost
 
 None. A node that starts between the restore and the correction shows the old setting until then.
+
+## Attack
+
+A second engineer read the change, and found nothing.

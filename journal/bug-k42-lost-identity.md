@@ -24,3 +24,7 @@ One more small file.
 
 **What remains.** Damage that leaves valid TOML with another name or version still stops the start, because it cannot be told from another node's
 disk. Deleting the file mends that. If both files are deleted, a cluster without an id still forgets its version.
+
+## Attack
+
+A second engineer read the change, and found nothing.

@@ -29,3 +29,7 @@ A node of a cluster with an id also refuses a used directory that has no identit
 needs the id. `emberfs dev` draws a random name, and so needs none.
 
 **What remains.** A cluster that 0.2 founded gets no id, even when it is finalized. It cannot harm a new cluster, but two such clusters of one name can harm each other.
+
+## Attack
+
+A second engineer read the change, and found nothing.

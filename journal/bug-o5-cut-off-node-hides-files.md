@@ -23,3 +23,8 @@ each second, and releases the pins by itself.
 ## Cost
 
 While any node is away, the directories above a removed volume cannot be renamed or given another owner or mode.
+
+## Attack
+
+A second engineer ran 134 creations and removals on four nodes, killing the commands and the daemons at random, and upgraded a cluster of 0.2. No fsynced file was
+missing, and nothing stayed pinned.

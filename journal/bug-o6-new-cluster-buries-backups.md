@@ -22,3 +22,7 @@ If the newest manifest is damaged, the newest sound one is checked instead.
 ## Cost
 
 If every manifest of a volume is damaged, its schedule stops and is reported as overdue until `emberfs backup run` is given.
+
+## Attack
+
+A second engineer read the change, and found nothing.

@@ -25,3 +25,9 @@ covered directory's owner and mode, which `--resume` used to forget.
 
 `rmdir` gives `EBUSY` for such a directory. If the command is killed after its write to the map, the volume gives `EIO` for up to
 three seconds more. At version 1 there is no record, so the creation can only be removed, and then begun again.
+
+## Attack
+
+A second engineer ran 134 creations and removals on four nodes, killing the commands and the daemons at random, and upgraded a cluster of 0.2. No fsynced file was
+missing, and nothing stayed pinned. But `volume remove --destroy-files` and a `volume create` inside that volume could both succeed, which left a volume with no parent.
+The outer volume's stream now admits only one of the two (`a_volume_is_not_destroyed_while_another_is_being_made_inside_it`).

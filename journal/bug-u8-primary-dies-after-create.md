@@ -23,3 +23,7 @@ lost nothing. Waiting for all three copies instead would have stopped `volume cr
 
 None. **What remains.** A node that was down when the volume was made, or that has restarted since, must still catch up once before it counts. So must
 one whose watch skipped the first entry.
+
+## Attack
+
+A second engineer read the change, and forged an entry in epoch 0, which founded nothing.

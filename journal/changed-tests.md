@@ -421,6 +421,9 @@ exactly the appends that succeeded on both machines. The new `an_append_by_io_su
 | test | change | why |
 | --- | --- | --- |
 | The simulator | Its volumes have no junction in the map. | No process there ever looked one up, and a mounted volume now stays closed until it is started. Every seed keeps its history. |
+| The directed rig's second volume | The same. | The same. |
+
+A second engineer read these changes and those for the cluster's id, and found them as strict. The simulator never meets a closed or pinned directory.
 
 ## Writes at an offset that other processes share (L8)
 

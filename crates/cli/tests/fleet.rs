@@ -567,3 +567,24 @@ fn a_volume_that_restarts_empty_after_an_accepted_loss_can_be_used() {
     wait_for("the loss", || run(&cluster, "accept-loss @4/0 --yes").ok()).unwrap();
     wait_for("the volume", || deliver(&cluster.mount(1).join("0/new"), b"hello").ok()).unwrap();
 }
+
+#[test]
+fn a_volume_is_not_destroyed_while_another_is_being_made_inside_it() {
+    let cluster = racked(3).start().unwrap();
+    run(&cluster, "volume create @1/outer @1/closed").unwrap();
+    let [outer, closed] = ["outer", "closed"].map(|name| {
+        let dir = cluster.mount(1).join(name).join("inner");
+        fs::create_dir(&dir).unwrap();
+        FileId::from_number(dir.metadata().unwrap().ino())
+    });
+    let succeeds = |dir, op| {
+        let answer = admin::ask(&cluster.mount(1), &Request::VolumeAdmin(dir, op)).unwrap();
+        matches!(answer, admin::Response::VolumeAdmin(Ok(_)))
+    };
+    assert!(succeeds(outer, AdminOp::Cover(VolumeId(8))));
+    assert!(
+        run(&cluster, "volume remove --destroy-files @1/outer").unwrap_err().contains("inside")
+    );
+    assert!(succeeds(FileId::root_of(closed.volume), AdminOp::Condemn));
+    assert!(!succeeds(closed, AdminOp::Cover(VolumeId(9))));
+}

@@ -159,7 +159,8 @@ impl Remove {
         } else if let Some(audience) = audience {
             require_minority(copies, &audience.down)?;
             // The volume may have no primary, and then the order is enough.
-            _ = cluster.administer(top, AdminOp::Condemn)?;
+            let closed = cluster.administer(top, AdminOp::Condemn)?;
+            ensure!(closed != Err(Errno::EBUSY), "it has volumes inside; remove those first");
         }
         Ok(())
     }

@@ -39,6 +39,7 @@ impl<A: SharedArea> Transaction<'_, A> {
             }
             AdminOp::Cover(volume) if dir.inode.closed_for().is_none() => {
                 require(dir.id != InodeId::ROOT, Errno::EBUSY)?;
+                require(self.inode(InodeId::ROOT)?.closed_for().is_none(), Errno::EBUSY)?;
                 self.close(dir, volume)?;
                 let ownership =
                     Ownership { uid: dir.inode.uid, gid: dir.inode.gid, mode: dir.inode.mode };
@@ -51,6 +52,9 @@ impl<A: SharedArea> Transaction<'_, A> {
                     dir.id == InodeId::ROOT && self.volume.id != VolumeId::ROOT,
                     Errno::EINVAL,
                 )?;
+                self.commit_dependency = self.volume.applied;
+                let mut inside = self.volume.junctions().values();
+                require(inside.all(|it| it.stage >= JunctionStage::Reopened), Errno::EBUSY)?;
                 self.change(dir).device = self.volume.id.0;
             }
             AdminOp::Reopen(volume) if dir.inode.closed_for() == Some(volume) => {
