@@ -13,7 +13,7 @@ The library cuts a long read or write into pieces of 1 MiB. The engine took each
 When a full piece has waited through an outage, the next read or write on the same open file gets only what is left of the 5 s, as through the mount (`engine/src/stalls.rs`).
 For a write that holds only if the primary was silent, because a long wait may also be for slow disks, and shortening the next deadline then ended sessions.
 
-A `writev` of over 1 MiB is also cut at the end of each of its buffers, so a piece of it can be short. Its waits can still add up.
+A `writev` of over 1 MiB is also cut at the end of each of its buffers, so a piece of it can be short. Its waits can still add up (`known_bug_the_short_pieces_of_a_large_write…`).
 
 ## Test
 

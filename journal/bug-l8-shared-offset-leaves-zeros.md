@@ -17,7 +17,8 @@ No such lock can span processes that may be killed. So the library makes such a 
 upgraded and has not shared since by `fork`, a spawn, `SCM_RIGHTS` or `fdopen`. All others, such as inherited descriptors, are written by the kernel
 (`client/src/offsets.rs`).
 
-The library cannot see sharing that bypasses libc, such as a raw `fork` or `pidfd_getfd`. Nor does its lock hold back a raw write by another thread.
+The library cannot see sharing that bypasses libc, such as a raw `fork` or `pidfd_getfd`. Nor does its lock hold back a raw write by another thread
+(`known_bug_no_thread_s_raw_write_passes_one_that_is_under_way`).
 
 ## Test
 

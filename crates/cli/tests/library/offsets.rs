@@ -10,7 +10,10 @@ use std::{ptr, thread};
 
 use emberfs_harness::wait_for;
 
-use crate::{Child, check, create, in_child, raw_contents, wait_until_served};
+use crate::{
+    BOTH, Child, Descriptors, REAL, check, check_with, create, in_child, raw_contents,
+    wait_until_served,
+};
 
 const PAGE: usize = 4096;
 
@@ -87,14 +90,14 @@ fn a_parent_that_is_killed_in_a_write_leaves_no_zeros_before_its_child_s_next() 
 }
 
 /// Kills a process in the middle of a write, after another thread has had time to do `write_later`.
-fn check_no_write_passes(write_later: fn(&File)) {
+fn check_no_write_passes(kinds: Descriptors, write_later: fn(&File)) {
     static HAS_BEGUN: AtomicBool = AtomicBool::new(false);
     extern "C" fn die_slowly(signal: c_int) {
         HAS_BEGUN.store(true, SeqCst);
         thread::sleep(Duration::from_millis(300));
         die(signal);
     }
-    check(|dir, _| {
+    check_with(kinds, |dir, _| {
         Child::fork(|| {
             wait_until_served(dir, || drop(fs::metadata(dir)));
             let mut file = &create(&dir.join("file"));
@@ -111,13 +114,16 @@ fn check_no_write_passes(write_later: fn(&File)) {
             });
         })
         .wait_for_kill();
-        assert_eq!(raw_contents(&dir.join("file")), b"first");
+        let contents = raw_contents(&dir.join("file"));
+        // In a child, so that an expected failure reaches the run that started this one.
+        in_child(|| assert!(!contents.contains(&0), "the file has zeros before a later write"));
+        assert_eq!(contents, b"first");
     });
 }
 
 #[test]
 fn no_thread_s_write_passes_one_that_is_under_way() {
-    check_no_write_passes(|mut file| file.write_all(b"later").unwrap());
+    check_no_write_passes(BOTH, |mut file| file.write_all(b"later").unwrap());
 }
 
 #[test]
@@ -125,12 +131,12 @@ fn no_thread_s_dprintf_passes_a_write_that_is_under_way() {
     unsafe extern "C" {
         fn dprintf(fd: c_int, format: *const libc::c_char, ...) -> c_int;
     }
-    check_no_write_passes(|file| _ = unsafe { dprintf(file.as_raw_fd(), c"later".as_ptr()) });
+    check_no_write_passes(BOTH, |file| _ = unsafe { dprintf(file.as_raw_fd(), c"later".as_ptr()) });
 }
 
 #[test]
 fn no_thread_s_write_through_syscall_passes_one_that_is_under_way() {
-    check_no_write_passes(|file| unsafe {
+    check_no_write_passes(BOTH, |file| unsafe {
         libc::syscall(libc::SYS_write, file.as_raw_fd(), c"later".as_ptr(), 5_usize);
     });
 }
@@ -157,4 +163,10 @@ fn a_write_whose_fault_handler_never_returns_holds_up_no_other_thread() {
         });
         assert_eq!(raw_contents(&dir.join("file")), b"other");
     });
+}
+
+#[test]
+#[should_panic(expected = "the file has zeros before a later write")]
+fn known_bug_no_thread_s_raw_write_passes_one_that_is_under_way() {
+    check_no_write_passes(REAL, |file| _ = rustix::io::write(file, b"later"));
 }

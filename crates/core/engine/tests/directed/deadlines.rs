@@ -267,6 +267,23 @@ fn the_pieces_of_a_large_read_have_five_seconds_together() {
     assert_in_time(&rig, began);
 }
 
+/// The library also cuts a `writev` of over 1 MiB at the end of each buffer.
+#[test]
+#[should_panic(expected = "it took")]
+fn known_bug_the_short_pieces_of_a_large_write_through_the_library_have_five_seconds_together() {
+    let mut rig = Rig::new();
+    let open = rig.create(D);
+    let began = rig.now();
+    rig.lose(|_, _, message| message.contains("CallRequest"));
+    let first = rig.begin(open, durable());
+    rig.run(Duration::from_secs(3));
+    rig.heal();
+    assert!(rig.finish(first).is_ok());
+    rig.lose(|from, to, _| from == D || to == D);
+    assert_eq!(rig.call(open, durable()), Err(Errno::EIO));
+    assert_in_time(&rig, began);
+}
+
 #[test]
 fn the_pieces_of_a_large_read_through_the_library_have_five_seconds_together() {
     let mut rig = Rig::new();
