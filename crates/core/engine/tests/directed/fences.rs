@@ -352,3 +352,44 @@ fn the_logged_write_of_a_holder_that_exits_is_not_made_after_its_lock_has_passed
         assert_eq!(data.call(reader, READ), Ok(Reply::Data("".into())), "{exits_first}");
     }
 }
+
+#[test]
+#[should_panic(expected = "it has written without its lock")]
+fn known_bug_an_error_in_one_volume_uses_up_the_fence_of_a_lost_lock_in_the_others() {
+    let mut locks = Rig::new();
+    let mut data = locks.second_shard();
+    let holder = locks.create(D);
+    let writer = Open { pid: holder.pid, ..data.create(D) };
+    locks.call(holder, lock(LockOwner::Range(1), LockMode::Exclusive)).unwrap();
+    isolate(&mut locks, D);
+    rejoin(&mut locks);
+    assert_eq!(locks.call(holder, touch()), Err(Errno::EIO));
+    assert!(data.call(writer, write("x")).is_err(), "it has written without its lock");
+}
+
+#[test]
+#[should_panic(expected = "the reader has not been told")]
+fn known_bug_two_hidden_failures_use_up_the_error_of_a_reader_on_the_mount() {
+    let mut rig = Rig::new();
+    let reader = rig.create(D);
+    rig.call(reader, lock(LockOwner::Range(1), LockMode::Shared)).unwrap();
+    isolate(&mut rig, D);
+    rejoin(&mut rig);
+    // Two threads revalidate a name, and the kernel then looks it up again for each.
+    let top = Open { handle: Handle(2000), ..process(D, reader.pid) };
+    let mut look_up = || rig.call_as(PageCacheRole::Uncached, top, Op::Lookup(name("absent")));
+    let [.., seen] = [look_up(), look_up(), look_up()];
+    assert_eq!(seen, Err(Errno::EIO), "the reader has not been told");
+}
+
+#[test]
+#[should_panic(expected = "the fsync has succeeded over a lost write")]
+fn known_bug_a_handover_forgets_a_write_lease_that_was_lost_with_its_holder() {
+    let mut rig = Rig::new();
+    let (writer, syncer) = lease_holder(&mut rig);
+    isolate(&mut rig, D);
+    rig.call(writer, write("new")).unwrap();
+    rig.run(LONG);
+    rig.hand_over(A, B);
+    assert!(rig.call(syncer, Op::Sync).is_err(), "the fsync has succeeded over a lost write");
+}
