@@ -29,5 +29,6 @@ when a session ends, and is left to its program's own timeout.
 
 A second engineer found that `cp -al` of a Maildir made the copier the holder of its lock file, so that the copier's
 exit removed the lock. A link to a file that has a holder is now no lock
-(`a_hard_link_to_a_lock_file_does_not_take_it_from_its_holder`). Such a file still goes when its holder exits, but no
+(`a_hard_link_to_a_lock_file_does_not_take_it_from_its_holder`). A second copy during one hold did the same in the next round, so the file now stays marked.
+Such a file still goes when its holder exits, but no
 longer when its holder's session ends.

@@ -222,8 +222,14 @@ fn a_hard_link_to_a_lock_file_does_not_take_it_from_its_holder() {
     let mkdir = Op::Create(Create { kind: Kind::Directory, ..file });
     let Ok(Reply::Found(dir, _)) = rig.call(copier, mkdir) else { panic!("no directory") };
     let link = Op::Link { name: name(LOCK), target: lock.inode };
-    rig.call(Open { file: dir, ..copier }, link).unwrap();
-    rig.exit(copier);
+    for pid in [1002, 1003] {
+        let copier = Open { file: dir, ..process(B, pid) };
+        rig.call(copier, link.clone()).unwrap();
+        rig.exit(copier);
+        rig.run(SHORT);
+        look_up(&mut rig, process(A, 999), LOCK).expect("its holder is well");
+        rig.call(Open { file: dir, ..process(B, 1004) }, remove(LOCK)).unwrap();
+    }
     lose_session(&mut rig, B);
     look_up(&mut rig, process(A, 999), LOCK).expect("its holder is well");
     rig.exit(holder);
