@@ -78,3 +78,121 @@ One page for each decision: the problem, what was tried with its numbers, and wh
 - [Auditing the promises on separate machines](audit.md)
 - [From empty servers to moved mail](way-in.md)
 - [Revoking keys, and rotating the authority](keys.md)
+
+## Bugs
+
+A review of 3d6dfa5 confirmed over a hundred bugs. Each that has been fixed, or attempted, has a page: how it showed, its cause, the fix, its
+test and its cost. An id is the letter of the review's area and a number. [The README](../README.md#known-issues) lists those that are open.
+
+- [The promises, checked after the first fixes](promise-check-1.md)
+- [What the fixes cost](cost-of-the-fixes.md)
+- [C2. A reload during a rebuild did not hand over](bug-c2-reload-during-rebuild.md)
+- [C3. One volume without a quorum blocked every other rebuild on its primary](bug-c3-lost-volume-blocks-rebuilds.md)
+- [C4. A new copy that answered only heartbeats was never given up](bug-c4-silent-new-copy.md)
+- [C7. A node that was given up could overwrite committed records](bug-c7-given-up-node-overwrites.md)
+- [C10. A replica said "healthy" while its volume had no primary](bug-c10-replica-says-healthy.md)
+- [C12. A quiet shard stayed on a slow disk](bug-c12-quiet-shard-stays-on-slow-disk.md)
+- [C13 and K6. A node ignored the primary after the map was restored](bug-c13-forgotten-epoch.md)
+- [E1. A killed writer's later write lands without its earlier one](bug-e1-killed-writer-leaves-gap.md)
+- [E2. A node that has not heard of a volume hides fsynced mail](bug-e2-old-map-hides-mail.md)
+- [E3. A killed lock holder's change lands under the next holder's lock](bug-e3-dead-holder-changes-file.md)
+- [E4. A killed waiter is given an `fcntl` lock, and keeps it](bug-e4-dead-waiter-keeps-lock.md)
+- [E5. The sticky bit does not hold between machines](bug-e5-sticky-bit-between-machines.md)
+- [E6, L4. Any user can take away all of a node's locks on a volume](bug-e6-refused-unlock-ends-session.md)
+- [E7. 4,096 waits for a lock stop a volume on that node](bug-e7-lock-waits-stop-volume.md)
+- [E9. An append is made twice](bug-e9-append-made-twice.md)
+- [E10a. A process that had inherited a `flock` lost it without being fenced](bug-e10a-inherited-lock-is-not-fenced.md)
+- [E10b. A writer's one error went to another file, and its next write followed a lost one](bug-e10b-error-spent-on-another-file.md)
+- [E10c. An fsync on another machine succeeded although a leased write was lost](bug-e10c-fsync-passes-lost-leased-write.md)
+- [E10d. An fsync succeeded although the rename that it waited for was lost](bug-e10d-fsync-passes-lost-rename.md)
+- [E11. One user's open files stopped all locking on a node](bug-e11-open-files-stop-locks.md)
+- [E14. A lock file had two holders or outlived its own, and a removed file was not reclaimed](bug-e14-lock-files-and-orphans.md)
+- [E15, K28. A lock file had two holders if its maker's node did not list its name](bug-e15-lock-files-differ-between-nodes.md)
+- [E16. Beyond 32,768 fenced files, an fsync succeeded on a file that had lost a write](bug-e16-fences-are-forgotten.md)
+- [F1. A reader lost its lock, and no call told it](bug-f1-lost-lock-goes-unnoticed.md)
+- [F2. The mount hangs for ever if the daemon and the invalidator are killed together](bug-f2-killed-pair-hangs-mount.md)
+- [F3. During a truncate, `sendfile` gives zeros in place of all that is being cut off](bug-f3-truncate-sends-zeros.md)
+- [F4. Killing only the invalidator leaves stale bytes for good](bug-f4-killed-invalidator-leaves-stale-bytes.md)
+- [F5. A `fallocate` during a takeover stalls, fails, and fences its neighbours](bug-f5-fallocate-stalls-takeover.md)
+- [F6. A process that has released its byte-range lock is still fenced](bug-f6-released-range-fences.md)
+- [F7. Under the library, `sendfile` gives parts of two writes](bug-f7-sendfile-tears-writes.md)
+- [F9. A `fail_stop` program sees `EIO`, and other programs see `EBADF`](bug-f9-fail-stop-sees-eio.md)
+- [H1. A reload fails calls at once if another call was slow a second earlier](bug-h1-reload-after-slow-call.md)
+- [H2. An append on a healthy node fails, or kills its program, in every takeover](bug-h2-append-fails-in-takeover.md)
+- [H3. One read through the library waits 6.9 s for unreachable nodes](bug-h3-long-library-read.md)
+- [H4. A lock file was taken from a live holder, who was not fenced](bug-h4-lock-file-taken-from-live-holder.md)
+- [H5. `sync` and `syncfs` succeeded, and saved nothing](bug-h5-sync-saves-nothing.md)
+- [H6. Under the library, a shared mapping returns old data after an fsync](bug-h6-stale-shared-mapping.md)
+- [H7b. Beside a frozen daemon, only the first call through the library ends in 5 s](bug-h7b-library-hangs-on-frozen-daemon.md)
+- [K27. Restoring the map brings back the top directory's old owner and mode](bug-k27-restore-reverts-top-directory.md)
+- [K42 and S9d. A node whose `identity.toml` is deleted forgets the cluster version, and one whose file is damaged cannot start](bug-k42-lost-identity.md)
+- [K45. Rows that every copy has lost stop all backups of their volume](bug-k45-lost-rows-stop-backups.md)
+- [K59. Nodes with conflicting lists of revocations each accept a revoked certificate](bug-k59-conflicting-revocations.md)
+- [L1. An ordinary user reads and writes root's files](bug-l1-user-reads-roots-files.md)
+- [L2. Any local user can hang a node, or fill its runtime directory, through a process log](bug-l2-user-hangs-node-through-its-log.md)
+- [L3. Closing a copy of a descriptor discards writes that had returned](bug-l3-closing-a-copy-loses-writes.md)
+- [L5. Any user can make calls fail by holding the top directory's lock](bug-l5-top-directory-deadlock.md)
+- [L6. A lazy directory that cannot be upgraded sends calls elsewhere](bug-l6-lazy-directory-wrong-place.md)
+- [L7, E8. A user can ignore a quota](bug-l7-logged-writes-ignore-quota.md)
+- [L8. A writer that is killed leaves zeros before later writes](bug-l8-shared-offset-leaves-zeros.md)
+- [L9. `dup2` under a stream loses the stream's output](bug-l9-dup2-under-stream.md)
+- [L10. A signal handler that reopens a log misdirects writes](bug-l10-handler-reopens-log.md)
+- [L11. A user's own mount redirects root's calls](bug-l11-forged-mount-redirects-root.md)
+- [L12a. A user keeps other users' lock waiters asleep after a crash](bug-l12a-lock-waiter-misses-crash.md)
+- [L12b and L12c. `longjmp` and `pthread_cancel` do not end a wait for a lock](bug-l12bc-waits-for-locks.md)
+- [L13. A lock outlives `waitpid`](bug-l13-lock-outlives-exit.md)
+- [L14. A thread gets the main thread's rights](bug-l14-threads-get-main-threads-rights.md)
+- [L15. One user can take all channels, and pin 12 GiB](bug-l15-one-user-takes-all-channels.md)
+- [L16. Smaller differences between the library and the mount](bug-l16-small-differences.md)
+- [M1. io_uring reads give bytes that the file never had, and its writes overwrite each other](bug-m1-io-uring-position.md)
+- [M2. Another machine's call overwrites or cuts off an append that was fsynced](bug-m2-unknown-caller-overwrites-append.md)
+- [M3. A local user can stop deliveries on other machines](bug-m3-user-blocks-invalidator.md)
+- [M4. `fchmod` goes by the owner that the kernel last saw](bug-m4-stale-owner.md)
+- [M5. `sendfile` on the bare mount gives old bytes, zeros, torn writes or a false end of file](bug-m5-stale-page-cache.md)
+- [M6. Two machines hold the same exclusive lock after an ordinary takeover](bug-m6-lock-from-poisoned-end.md)
+- [M9. The invalidator deadlocks with a caller in the top directory](bug-m9-top-directory-deadlock.md)
+- [M10. Root's fsynced file lands under a stopped node's mount point](bug-m10-mail-under-stopped-node.md)
+- [M11. A store to a shared mapping is read, and then lost](bug-m11-shared-mappings.md)
+- [N1. The undo of a dead waiter's grant releases the next process's lock](bug-n1-undo-releases-next-lock.md)
+- [O1. One disk or server of an earlier cluster destroys a new one](bug-o1-old-cluster-destroys-new.md)
+- [O2. One node's files can read any of root's files on every server](bug-o2-order-reads-roots-files.md)
+- [O3. A failed restore deletes any directory, as root](bug-o3-restore-deletes-any-directory.md)
+- [O4. One write to etcd erases every copy of a volume](bug-o4-map-erases-volume.md)
+- [O4b. `keys revoke` succeeds while the revoked certificate can still write to etcd](bug-o4b-revoke-claims-success.md)
+- [O5. A node that is cut off from etcd confirms writes that a volume hides, and reads stale names](bug-o5-cut-off-node-hides-files.md)
+- [O6. A new cluster's schedule buries the old cluster's backups](bug-o6-new-cluster-buries-backups.md)
+- [O7. One backup by a node whose clock is ahead stops all later ones](bug-o7-clock-stops-backups.md)
+- [O8. `restore --keep-going` loses files that it does not name](bug-o8-restore-skips-fence.md)
+- [O9. Backups go on using a damaged object](bug-o9-backups-reuse-damage.md)
+- [O10. `backup prune` and `verify` take an unknown path for the root volume](bug-o10-prune-takes-wrong-volume.md)
+- [O11. A revoked node keeps its access through a primary that is cut off from etcd](bug-o11-revoked-node-keeps-access.md)
+- [O12. A local user poses as a node, and is sent any file of root's](bug-o12-user-poses-as-node.md)
+- [O13a. A restore gives a removed volume's files](bug-o13a-restore-of-remade-volume.md)
+- [O13b. A mailbox that moves between volumes can be in neither backup](bug-o13b-mailbox-moved-between-backups.md)
+- [O13c. The loss of the newest manifest goes unnoticed](bug-o13c-lost-manifest-unnoticed.md)
+- [O14. Everything says healthy while etcd refuses writes](bug-o14-full-etcd-looks-healthy.md)
+- [O15. A local user freezes the HTTP server](bug-o15-user-freezes-http.md)
+- [O16a. Six smaller faults of the commands](bug-o16a-smaller-faults.md)
+- [O16b. The migration guide switches a user whose mail was not copied](bug-o16b-migration-switches-wrong-user.md)
+- [P1. A new daemon misreads a left-over process log](bug-p1-leftover-log-misread.md)
+- [P2. A change that is in flight when the daemon dies gives `EIO`, but does not fence its process](bug-p2-change-in-doubt-not-fenced.md)
+- [P3. Anyone who can reach the peer port stops the cluster](bug-p3-stranger-stops-cluster.md)
+- [P4. Stopping a node deletes the evidence of a lost write](bug-p4-stop-deletes-logs.md)
+- [P5. One crash of a busy daemon keeps every later daemon from starting](bug-p5-too-many-leftover-logs.md)
+- [P6. A process's exit is missed, so that its locks stay](bug-p6-exit-is-missed.md)
+- [P7. The third reload in a row is an outage](bug-p7-third-reload-is-an-outage.md)
+- [S2. A record whose flush failed was acknowledged, and lost](bug-s2-failed-flush-acknowledged.md)
+- [T1. After a takeover, a Maildir gave one UID to two messages](bug-t1-uid-given-twice.md)
+- [T2. A fenced process got `ENOENT` or `EEXIST` in place of `EIO`](bug-t2-fenced-process-gets-enoent.md)
+- [T4. Differences that LTP and xfstests found under the library](bug-t4-outside-suites.md)
+- [U1. A dead lock holder's write replaces the next holder's fsynced one](bug-u1-lock-in-another-volume.md)
+- [U2. A late write of an interrupted `volume create` hides fsynced mail](bug-u2-late-create-hides-mail.md)
+- [U3. A lost copy was never rebuilt while its volume was written at over 32 MB/s](bug-u3-rebuild-never-ends.md)
+- [U4b. With 100,000 open files, old pages outlast a frozen daemon](bug-u4b-many-files-outlast-poisoning.md)
+- [U6. After a pause of a whole node, `sendfile` gives tens of thousands of stale blocks](bug-u6-stale-blocks-after-pause.md)
+- [U8. A primary that dies just after `volume create` leaves the volume waiting for the operator](bug-u8-primary-dies-after-create.md)
+- [U10. Any user can keep a node from starting by filling `/dev/shm`](bug-u10-full-dev-shm.md)
+- [U11. `status` says healthy while an interrupted command keeps a directory failing](bug-u11-status-hides-closed-directory.md)
+- [A lost lock fenced its holder only in the volume of the lock](bug-lost-lock-fences-one-volume.md)
+- [A walk over many files missed the cache when the cluster was on tmpfs](bug-flaky-walk-misses-the-cache.md)
+- [`/healthz` gave 503 behind requests that waited for the map](bug-flaky-healthz-behind-the-map.md)
