@@ -361,3 +361,15 @@ fn a_copy_that_saw_its_volume_made_takes_part_in_a_takeover_without_having_follo
         assert_eq!(world.primary(V), saw_creation.then_some(B));
     }
 }
+
+#[test]
+#[should_panic(expected = "a primary in time")]
+fn known_bug_a_copy_that_was_down_when_its_volume_was_made_cannot_stand_in_for_the_primary() {
+    let mut world = World::unstarted(1, Setup::default());
+    world.start(A);
+    world.start(B);
+    world.run(ms(1000));
+    world.crash(A);
+    world.start(C);
+    expect_primary(&mut world, &[B], ms(20_000));
+}
