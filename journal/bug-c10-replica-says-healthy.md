@@ -19,3 +19,7 @@ A replica that has begun a pre-vote, because its promise is not being renewed, r
 ## Cost
 
 None.
+
+## Attack
+
+A second engineer restarted the primary beside a dead replica and beside a paused one, and then both survivors. Every node with a copy said that the volume was unavailable. A node with no copy says so only after one of its calls has failed.

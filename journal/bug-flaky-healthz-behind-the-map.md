@@ -21,3 +21,7 @@ The admin thread waits only until the coordinator has taken the request. That bo
 ## Cost
 
 None.
+
+## Attack
+
+A second engineer found by reading that the old wait remains if the coordinator's queue is not empty at any of the checks, which come every millisecond for 400 ms.

@@ -21,3 +21,7 @@ On tmpfs the read is made without the flag.
 ## Cost
 
 An engine thread can wait for a page of tmpfs that has been swapped out.
+
+## Attack
+
+A second engineer read the change, and found only that cost.

@@ -19,3 +19,7 @@ Only the first round is limited. The later ones carry what was written meanwhile
 ## Cost
 
 The later rounds can take more of both nodes' time from mail.
+
+## Attack
+
+A second engineer wrote at 70 MB/s, and killed and restarted the new copy's node in the middle. The copy was whole 16 s later.
