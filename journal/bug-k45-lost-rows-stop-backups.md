@@ -28,3 +28,7 @@ and fails without the fix. We have not run the case on real nodes.
 ## Cost
 
 It needs version 2, because a restore by release 0.2 would not notice the mark on a directory.
+
+## Attack
+
+A second engineer read the fix, and ran nothing. Lost rows of extended attributes, of symbolic links and of an unchanged directory were followed through the code, and none gives a restore that seems whole.

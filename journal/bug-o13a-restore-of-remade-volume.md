@@ -23,3 +23,7 @@ passes.
 ## Cost
 
 None.
+
+## Attack
+
+A second engineer read the fix, and ran nothing. Nothing was found.

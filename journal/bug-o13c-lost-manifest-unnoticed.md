@@ -25,3 +25,7 @@ The loss of an older manifest still looks like the work of `prune`.
 ## Cost
 
 Three more requests for each backup, and more listings for `verify` and `restore`. Release 0.2 ignores the receipts.
+
+## Attack
+
+A second engineer read the fix, and ran nothing. The receipts of nested volumes do not delete each other, and the loss of a volume's only manifest fails the restore at its mount point.

@@ -31,3 +31,7 @@ These fail at 3d6dfa5: `a_restore_can_overwrite_a_file_in_the_top_directory_of_a
 ## Cost
 
 None.
+
+## Attack
+
+A second engineer read the fix, and ran nothing. Nothing was found in the changes to `fsck`, the temporary name and the version. The other three were not read.

@@ -29,3 +29,8 @@ The hole in etcd itself remains until its members are restarted with the list.
 With etcd 3.4, every revocation needs etcd restarted with the list before `keys revoke` exits with 0. That includes
 `--superseded` and `--remote node forget`. The command makes one connection to each member for each certificate that has
 ever been revoked.
+
+## Attack
+
+A second engineer read the fix, and ran nothing. The command asks only the members whose URLs were given to `init`, and does not list etcd's members. So it can still succeed while
+another member, or one behind a shared address, accepts the certificate. That is not fixed, and SECURITY.md now says so.

@@ -24,3 +24,8 @@ without their half. The case O7 passes.
 
 One more request to the store for each backup. If the store's clock is far behind, backups get its dates, and `status`
 calls them overdue.
+
+## Attack
+
+A second engineer read the fix, and ran nothing. While the ids follow a wrong future date, their times hardly advance. O9's turns are counted from those times, so they pause too, and only
+`verify` and the 1 MiB out of turn find damage meanwhile. That is not fixed.

@@ -21,3 +21,7 @@ the restore can be repeated with `--overwrite`.
 ## Cost
 
 One such error on a local disk now ends the restore too.
+
+## Attack
+
+A second engineer read the fix, and ran nothing. Nothing was found.

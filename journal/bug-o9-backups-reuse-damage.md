@@ -28,3 +28,7 @@ everything at every backup would end that.
 
 The nodes read a thirtieth of the live data each day, and up to 1 MiB more with each backup. The repository gains
 `damaged/`, which release 0.2 ignores.
+
+## Attack
+
+A second engineer read the fix, and ran nothing. The turns pause while a volume's ids are dated in the future ([O7](bug-o7-clock-stops-backups.md#attack)).
