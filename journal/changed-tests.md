@@ -496,3 +496,8 @@ On the bare mount, `sendfile` now gives `EINVAL` until the file has been read th
 node now fails once too. It demands exactly one after that wait, and exactly one more after its `fsync`.
 
 A second engineer read the five tests that were changed for L6, L8 and L12. Each keeps its workload and its demands on results, and drops only a demand that the kernel is not asked.
+
+## The reproduction of many open files (U4)
+
+The review's script filled the page cache with `sendfile`, which the bare mount now refuses, so it could not set up its case. It maps each file first. As an expected failure it
+runs with 60,000 files, because the failure with the review's 30,000 lasts only a second or two. Its demands are the same.
