@@ -22,10 +22,15 @@ without their half. The case O7 passes.
 
 ## Cost
 
-One more request to the store for each backup. If the store's clock is far behind, backups get its dates, and `status`
-calls them overdue.
+One more request to the store for each backup. If the store's clock is over 15 minutes behind, the backup of a volume
+that has changed meanwhile fails, and says why.
 
 ## Attack
 
 A second engineer read the fix, and ran nothing. While the ids follow a wrong future date, their times hardly advance. O9's turns are counted from those times, so they pause too, and only
 `verify` and the 1 MiB out of turn find damage meanwhile. That is not fixed.
+
+Another found by reading that a store whose clock is behind would date backups too early, so that `--at` could restore
+later changes. Such a backup is now refused
+(`a_store_whose_clock_is_behind_does_not_date_a_backup_before_its_contents`). That test has only the rule: we have not
+run a store with a wrong clock.

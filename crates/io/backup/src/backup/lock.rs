@@ -8,6 +8,7 @@
 //! objects.
 
 use chrono::{DateTime, TimeDelta, Utc};
+use emberfs_types::Timestamp;
 
 use crate::manifest::BackupId;
 use crate::repository::VolumeStore;
@@ -35,6 +36,19 @@ impl Lock {
         tracing::warn!("this node's clock says {time}, but the backup store's says {stored}");
         lock.release(volume)?;
         Self::take_at(volume, stored)
+    }
+
+    /// Fails if the backup has the store's date, and holds a change that is much later. The store's
+    /// clock is then the wrong one, and a restore as of a time would bring changes from after it.
+    pub fn check_date(self, own_time: DateTime<Utc>, last_change: Timestamp) -> Result<()> {
+        let (date, changed) =
+            (self.backup.time(), DateTime::from_timestamp(last_change.seconds, 0));
+        if own_time - date > SKEW_MAX && changed.is_some_and(|it| it - date > SKEW_MAX) {
+            return Err(Error::Refused(format!(
+                "the store's clock says {date}, and this node's says {own_time}. Set the wrong one"
+            )));
+        }
+        Ok(())
     }
 
     fn take_at(volume: &VolumeStore<'_>, time: DateTime<Utc>) -> Result<Self> {
@@ -103,6 +117,16 @@ impl Lock {
 mod tests {
     use super::*;
     use crate::{Access, Repository, Secret};
+
+    #[test]
+    fn a_store_whose_clock_is_behind_does_not_date_a_backup_before_its_contents() {
+        let (now, day) = (Utc::now(), TimeDelta::days(1));
+        let lock = Lock { backup: BackupId::new(now - day, None), parent: None };
+        let at = |time: DateTime<Utc>| Timestamp { seconds: time.timestamp(), nanos: 0 };
+        assert!(lock.check_date(now, at(now)).is_err());
+        assert!(lock.check_date(now, at(now - day)).is_ok());
+        assert!(lock.check_date(now - day, at(now)).is_ok());
+    }
 
     #[test]
     fn a_clock_that_is_far_ahead_does_not_date_a_backup() {
