@@ -7,6 +7,7 @@ use std::mem::MaybeUninit;
 use std::os::fd::{AsFd, AsRawFd, FromRawFd, IntoRawFd, OwnedFd};
 use std::os::unix::fs::FileExt;
 use std::os::unix::net::UnixStream;
+use std::path::Path;
 use std::process::Command;
 use std::sync::atomic::{AtomicI32, AtomicUsize, Ordering::SeqCst};
 use std::thread::{self, ScopedJoinHandle};
@@ -87,6 +88,13 @@ fn long_appends_ask_the_kernel_nothing_and_are_whole_however_many_threads_make_t
     });
 }
 
+/// Shows that the library still serves a file. It writes what it finds, so as to hide no lost write.
+fn rewrite_first_byte(dir: &Path, file: &File) {
+    let mut first = [0];
+    file.read_exact_at(&mut first, 0).unwrap();
+    served(dir, || file.write_all_at(&first, 0).unwrap());
+}
+
 #[test]
 fn one_offset_is_shared_through_dup_raw_calls_stdio_fork_exec_and_sockets() {
     check_raw(|dir, other| {
@@ -104,7 +112,7 @@ fn one_offset_is_shared_through_dup_raw_calls_stdio_fork_exec_and_sockets() {
             put(&file, "g");
             put(&file, "h");
             file.metadata().unwrap();
-            served(dir, || file.write_all_at(b"a", 0).unwrap());
+            rewrite_first_byte(dir, &file);
         });
         put(&file, "i");
         for (program, text) in
@@ -117,7 +125,7 @@ fn one_offset_is_shared_through_dup_raw_calls_stdio_fork_exec_and_sockets() {
         // Its copies have been closed, so it takes a probe to show that this one is still open.
         file.metadata().unwrap();
         put(&file, "l");
-        served(dir, || file.write_all_at(b"a", 0).unwrap());
+        rewrite_first_byte(dir, &file);
         put(&pass(&file), "m");
         put(&file, "n");
         assert_eq!(tell(&file), Ok(14));
@@ -338,7 +346,7 @@ fn closing_every_other_descriptor_costs_nothing_and_their_numbers_are_left_alone
                 file.sync_all().unwrap();
             }
             put(&file, "d");
-            served(dir, || file.write_all_at(b"a", 0).unwrap());
+            rewrite_first_byte(dir, &file);
             far.set_nonblocking(true).unwrap();
             assert_eq!(errno((&far).read(&mut [0])), libc::EAGAIN);
         });
