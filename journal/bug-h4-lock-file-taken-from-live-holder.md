@@ -32,3 +32,14 @@ exit removed the lock. A link to a file that has a holder is now no lock
 (`a_hard_link_to_a_lock_file_does_not_take_it_from_its_holder`). A second copy during one hold did the same in the next round, so the file now stays marked.
 Such a file still goes when its holder exits, but no
 longer when its holder's session ends.
+
+A third engineer attacked that repair in the directed rig. A link to an ordinary name cleared the holder, and the next `cp -al` then took the lock. A link to a file that
+already has several names is now no lock either (`a_lock_file_that_has_another_name_too_is_not_taken_by_a_hard_link`). Three faults remain. By reading, Dovecot's own locks
+meet only the first, since it makes a new file for each.
+
+- `cp -al` still takes a lock file that has one name and no recorded holder, for example because it was renamed into place or made at version 1
+  (`known_bug_a_lock_file_with_no_recorded_holder_is_not_taken_by_a_hard_link`).
+- A program may lock by linking the same lasting file each time. Only its first link now counts as a lock, so the later ones outlive their holders, who are not fenced
+  (`known_bug_a_file_that_is_linked_as_a_lock_again_goes_when_its_holder_exits`). The repair for `cp -al` brought this.
+- If that first holder exits with the lock, the file stays marked as disowned, and the next lookup takes it from every later holder
+  (`known_bug_a_file_that_is_linked_as_a_lock_again_is_not_taken_for_its_last_holders`).

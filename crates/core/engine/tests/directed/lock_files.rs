@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use emberfs_types::{
-    Answer, Create, Errno, FileId, Handle, Kind, Name, NodeId, Op, Reply, SetAttr, SetTime,
-    Timestamp, Version,
+    Answer, Create, Errno, FileId, Handle, Kind, Name, NodeId, Op, RenameMode, Reply, SetAttr,
+    SetTime, Timestamp, Version,
 };
 
 use crate::rig::{A, B, C, D, Open, Rig};
@@ -235,4 +235,80 @@ fn a_hard_link_to_a_lock_file_does_not_take_it_from_its_holder() {
     rig.exit(holder);
     rig.run(SHORT);
     assert_eq!(look_up(&mut rig, process(A, 999), LOCK), Err(Errno::ENOENT));
+}
+
+fn make_directory(rig: &mut Rig, text: &str) -> FileId {
+    let Op::Create(file) = create(text) else { unreachable!() };
+    let mkdir = Op::Create(Create { kind: Kind::Directory, ..file });
+    let Ok(Reply::Found(dir, _)) = rig.call(process(B, 900), mkdir) else { panic!("no directory") };
+    dir
+}
+
+/// Links a file into a directory under the lock's name, as `cp -al` does, and exits.
+fn copy_and_exit(rig: &mut Rig, copier: Open, file: FileId) {
+    let dir = make_directory(rig, &format!("snapshot-{}", copier.pid));
+    let link = Op::Link { name: name(LOCK), target: file.inode };
+    rig.call(Open { file: dir, ..copier }, link).unwrap();
+    rig.exit(copier);
+    rig.run(SHORT);
+}
+
+#[test]
+fn a_lock_file_that_has_another_name_too_is_not_taken_by_a_hard_link() {
+    let mut rig = Rig::new();
+    let holder = process(D, 1000);
+    let Ok(Reply::Found(lock, _)) = rig.call(holder, create(LOCK)) else { panic!("no file") };
+    rig.call(process(B, 1001), Op::Link { name: name("kept"), target: lock.inode }).unwrap();
+    copy_and_exit(&mut rig, process(B, 1002), lock);
+    look_up(&mut rig, process(A, 999), LOCK).expect("its holder is well");
+    rig.exit(holder);
+    rig.run(SHORT);
+    assert_eq!(look_up(&mut rig, process(A, 999), LOCK), Err(Errno::ENOENT));
+}
+
+#[test]
+#[should_panic(expected = "its holder is well")]
+fn known_bug_a_lock_file_with_no_recorded_holder_is_not_taken_by_a_hard_link() {
+    let mut rig = Rig::new();
+    let holder = process(D, 1000);
+    let Ok(Reply::Found(lock, _)) = rig.call(holder, create("temp")) else { panic!("no file") };
+    let (to_dir, mode) = (FileId::ROOT.inode, RenameMode::NoReplace);
+    rig.call(holder, Op::Rename { name: name("temp"), to_dir, to_name: name(LOCK), mode }).unwrap();
+    copy_and_exit(&mut rig, process(B, 1001), lock);
+    look_up(&mut rig, process(A, 999), LOCK).expect("its holder is well");
+}
+
+/// Makes a file that outlasts the locks, and returns the call that takes the lock by linking it.
+fn link_to_lasting_file(rig: &mut Rig) -> Op {
+    let made = rig.call(process(D, 900), create("lasting"));
+    let Ok(Reply::Found(file, _)) = made else { panic!("no file") };
+    Op::Link { name: name(LOCK), target: file.inode }
+}
+
+#[test]
+#[should_panic(expected = "the lock file has outlived its holder")]
+fn known_bug_a_file_that_is_linked_as_a_lock_again_goes_when_its_holder_exits() {
+    let mut rig = Rig::new();
+    let (holder, link) = (process(D, 1000), link_to_lasting_file(&mut rig));
+    for op in [link.clone(), remove(LOCK), link] {
+        rig.call(holder, op).unwrap();
+    }
+    rig.exit(holder);
+    rig.run(SHORT);
+    let found = look_up(&mut rig, process(A, 999), LOCK);
+    assert_eq!(found, Err(Errno::ENOENT), "the lock file has outlived its holder");
+}
+
+#[test]
+#[should_panic(expected = "its holder is well")]
+fn known_bug_a_file_that_is_linked_as_a_lock_again_is_not_taken_for_its_last_holders() {
+    let mut rig = Rig::new();
+    let (first, second, link) =
+        (process(D, 1000), process(D, 1001), link_to_lasting_file(&mut rig));
+    rig.call(first, link.clone()).unwrap();
+    rig.exit(first);
+    rig.run(SHORT);
+    assert_eq!(look_up(&mut rig, second, LOCK), Err(Errno::ENOENT));
+    rig.call(second, link).unwrap();
+    look_up(&mut rig, process(A, 999), LOCK).expect("its holder is well");
 }
