@@ -40,3 +40,5 @@ its own. Root then got `ENOENT` for fsynced files. The new mount now goes beneat
 That needs root and Linux 6.5, and otherwise the gap remains.
 `no_file_is_missing_while_a_new_supervisor_replaces_a_dead_mount` fails at 3d6dfa5. A second engineer read the fix, and
 found nothing else.
+
+A third engineer read the repair that puts the new mount beneath the dead one, and found nothing.

@@ -64,3 +64,6 @@ A second engineer broke the first fix in three ways, on real nodes.
    The outage stays until the entry is put back, because the empty node takes no copy from a removed entry.
 
 Forged removals with all nodes down, swapped paths, and nodes forged as forgotten lost nothing.
+
+A third engineer read these repairs, and ran replication's scenarios and random tests at version 2, which they do not use by default. Of 143, only the two that remove a volume
+through the map alone failed, which version 2 refuses on purpose.

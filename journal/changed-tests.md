@@ -411,11 +411,12 @@ design. It demanded that a replica that is down stays a member. That let one los
 demand it only of a move and of a live replica, and demand that a replaced one can rejoin and supply the block. The same commit needlessly
 raised another test's limit from 5 s to 10 s, and the reader had that put back.
 
-# A racing append by `io_submit` is refused
+## A racing append by `io_submit` is refused
 
 `racing_appends_by_io_submit_overwrite_nothing` required all 200 appends to succeed. The node no longer reads the caller's control blocks
 ([M3](bug-m3-user-blocks-invalidator.md)), so one that races gives `EAGAIN`. The test has the same workload, and still requires that the file holds
 exactly the appends that succeeded on both machines. The new `an_append_by_io_submit_follows_another_machines` requires success without a race.
+
 ## Mount points are recorded in the stream
 
 | test | change | why |
@@ -437,8 +438,7 @@ A second engineer read these changes and those for the cluster's id, and found t
 | --- | --- | --- |
 | `directories_are_listed_entered_moved_and_removed_without_the_kernel` | It has lost `entered` from its name. Its `chdir` is outside the part that must not ask the kernel, and it opens directories by absolute paths. A raw relative `mkdir` must now work, where it had to fail. | `chdir`, and opening a directory from there, are now left to the kernel. Every result that it checks is the same. |
 
-
-# Shared mappings are removed
+## Shared mappings are removed
 
 No cluster can allow a shared mapping any more ([M11](bug-m11-shared-mappings.md)), so five tests of how one behaves are deleted: `fsx_passes_with_mapped_reads`,
 `a_mapping_shows_a_write_that_raced_with_its_page_fault`, `a_store_through_a_mapping_never_undoes_a_write_and_is_never_lost_in_silence`,
@@ -462,7 +462,7 @@ the refusal of the mapping and of the setting. The test of the library's refusal
 `no_changed_hello_passes_for_the_original` demanded that a change to any byte of a hello changes the verdict. With a second protocol version, the same peer may rightly
 name either. The test now demands that exactly those values of that one byte pass, and that every other change is refused or names another peer, as before.
 
-# Only a mapping brings a file into the page cache
+## Only a mapping brings a file into the page cache
 
 On the bare mount, `sendfile` now gives `EINVAL` until the file has been read through a mapping ([M5](bug-m5-stale-page-cache.md)).
 
@@ -470,6 +470,7 @@ On the bare mount, `sendfile` now gives `EINVAL` until the file has been read th
   They now call `emberfs_harness::sendfile`, which answers that refusal by mapping the file and calling again. Their assertions, workloads and timing are the same, so they still require the right bytes.
 - fsx cannot accept a refusal, so on the bare mount it makes no `sendfile` or `copy_file_range`. That is looser, and changes what its seeds produce there. Under the library it runs as before.
   `only_a_mapping_brings_a_file_into_the_page_cache` requires the refusal.
+
 ## The cluster's id, and the spare identity
 
 | test | change | why |
@@ -501,3 +502,32 @@ A second engineer read the five tests that were changed for L6, L8 and L12. Each
 
 The review's script filled the page cache with `sendfile`, which the bare mount now refuses, so it could not set up its case. It maps each file first. As an expected failure it
 runs with 60,000 files, because the failure with the review's 30,000 lasts only a second or two. Its demands are the same.
+
+## Smaller changes that came with the fixes
+
+| test | change | why |
+| --- | --- | --- |
+| The simulator, the directed rig, and the tests that make a cluster | They run at protocol version 2. No seed, limit or fault changed, but a seed that was kept for one bug may no longer reach it. | New clusters start at that version. Replication's own tests stay at version 1 unless they ask for 2. |
+| The directed rig | Node C no longer lists `dovecot*.log.newlock`, which no earlier test used. | A new test needs a node that does not list a name. |
+| The mail drill, and `nobody_can_make_the_node_wait…` | They also check that no UID names two messages, and that `events.sock` refuses descriptors. | Both are stricter. |
+| `operating/keys`, `operating/package`, `scripts/hundred` | They clear the mount point's immutable flag when they clean up. | See [M10](bug-m10-mail-under-stopped-node.md). |
+| The audit's rule `gap`, which is itself new | It applies only to a write that was in flight when its daemon restarted. It first applied to any write whose outcome was unsure. | The node may refuse a write without a fence if it knows that the write was not made. |
+
+## The check of all the changes since 3d6dfa5
+
+A second engineer, who wrote none of the fixes, read every line that they changed or removed in a test, checker or harness of 3d6dfa5. No limit, timing or seed of those tests was changed.
+The reproduction of U4 is new, and its workload was doubled so that it keeps failing. A fix must pass with both numbers of files.
+
+Two changes were looser, and have been made strict again. Nobody else has checked these two repairs.
+
+- No simulation ran at version 1, which every upgraded cluster uses until it is finalized. `clusters_that_have_not_been_finalized_keep_every_promise` now runs the main 2,000 seeds there.
+  The other sweeps run only at version 2.
+- The `pwrite` in the two tests of L8 wrote the file's expected first byte again, which would have hidden the loss of the first write. It now writes the byte that it finds.
+
+These remain looser.
+
+- `racing_appends_by_io_submit_overwrite_nothing` would pass if all 200 appends were refused. Repeating each until it succeeded took about 880 refusals and 98 s on a busy machine,
+  and four other runs were stopped after 100 s, so that form was not kept.
+- fsx makes no `sendfile` or `copy_file_range` on the bare mount. `emberfs_harness::sendfile` accepts one `EINVAL` in any call, even for a file that has been mapped.
+- The five tests of shared mappings went with the feature. The tests of L6, L8 and L12 demand less often that the kernel is not asked.
+- The audit's rule `gap` no longer notices a missing fence after any fault but a restart.
