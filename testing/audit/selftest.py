@@ -86,11 +86,11 @@ def role(name, pattern, change):
 
 
 def last_spans(run):
-    """A spanner on v1 that had no error: its tape, its id, the number of its changes, and when it ended."""
+    """A spanner that appended on v1 and had no error: its tape, its id, the number of its changes, and when it ended."""
     for path in sorted(check.tapes(run, 1)):
         head, calls = check.load_tape(path)
         writes = [i for i, call in enumerate(calls) if call.verb in check.CHANGES]
-        if head[2] == "spanner" and len(writes) > 20 and all(call.outcome == "ok" for call in calls):
+        if head[2] == "spanner" and sum(calls[i].args[0].endswith(".tail") for i in writes) > 20 and all(call.outcome == "ok" for call in calls):
             return path, os.path.basename(path)[:-5], len(writes), calls[-1].ended
     raise AssertionError("no spanner ran to the end")
 
