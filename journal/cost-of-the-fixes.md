@@ -1,0 +1,53 @@
+# What the fixes cost in speed
+
+We ran 3d6dfa5 ("before") and 166f8e6 ("after") alternately, three times each, on an otherwise idle machine of 32 cores. Repairs that
+came after 166f8e6 were not measured. The runs are short, so small differences mean nothing.
+
+    timeout 70 target/release/emberfs bench takeover --rounds 2 --mailboxes 2000 --seconds 2
+    timeout 200 scripts/compare --seconds 6 write delivery lmtp lmtp,way=mount append,way=mount maildir,way=mount tree,way=mount
+
+The limit of 200 s ended every run before `maildir,way=mount` and `tree,way=mount`, so we have no figures for those two.
+
+## Loads
+
+Each cell has the three runs in order. The baseline is the floor for `write` and `delivery`, and the local file system for the rest.
+
+| row | figure | before | after |
+| --- | --- | --- | --- |
+| `write` | p50, µs | 512, 440, 470 | 478, 468, 524 |
+| | p99, µs | 1920, 957, 1024 | 1018, 971, 1097 |
+| | p99 over the baseline's | 1.59, 1.04, 1.04 | 1.04, 1.07, 0.93 |
+| `delivery` | p50, µs | 618, 515, 584 | 615, 587, 621 |
+| | p99, µs | 1339, 1027, 1320 | 1354, 1236, 1378 |
+| | p99 over the baseline's | 1.11, 1.11, 1.34 | 1.39, 1.36, 1.17 |
+| `lmtp` | deliveries a second | 1190, 1334, 1345 | 1139, 1209, 1089 |
+| | over the baseline's | 0.59, 0.71, 0.70 | 0.65, 0.67, 0.62 |
+| `lmtp,way=mount` | deliveries a second | 238, 241, 237 | 264, 228, 268 |
+| | over the baseline's | 0.12, 0.13, 0.12 | 0.15, 0.13, 0.15 |
+| `append,way=mount` | appends a second | 9081, 9074, 7730 | 8363, 8102, 8050 |
+| | over the baseline's | 0.52, 0.53, 0.48 | 0.47, 0.49, 0.42 |
+
+## Takeovers
+
+Each figure is the worse of a run's two rounds.
+
+| figure | before | after |
+| --- | --- | --- |
+| from the fault to the first fsync and read, ms | 2991, 2991, 3023 | 3035, 2961, none |
+| from the lease's expiry to the same, ms | 36, 32, 27 | 37, 29, none |
+| longest call on a healthy node, ms | 2977, 2948, 3015 | 3028, 2922, none |
+| errors on healthy nodes | 0, 0, 0 | **1**, 0, none |
+| read p99, after over before | 1.49, 0.93, 1.35 | 1.20, 1.23, none |
+| longest fsync while a replica is lost and returns, ms | 31, 30, 9 | 25, 10, none |
+| longest call in a handover, ms | 8, 7, 9 | 11, 8, none |
+
+The third run of 166f8e6 reached its limit of 70 s after its second round had begun, and gave no figures. The other five took 54 to 66 s, so
+the limit was tight, but we did not establish that this run was only slow. Nor did we trace the one error on a healthy node.
+
+## Conclusions
+
+- Dovecot's deliveries under the library are slower: the median fell by 15%, to just below the earlier range. The local baseline was 9% lower in the same
+  runs, and the ratio fell by 7%.
+- Appends through the mount fell by 11% in the median, which is within the earlier range.
+- The medians of the p50 and p99 of `write` and `delivery` moved by 5% or less. The ratio of `delivery` to its floor rose from 1.11 to 1.36, but the ranges overlap.
+- Dovecot's deliveries through the mount are no slower, and the takeovers that finished took as long as before.
