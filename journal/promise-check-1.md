@@ -1,7 +1,7 @@
 # The first check of the promises after the review
 
 An engineer who wrote none of the fixes ran [the audit](../testing/audit/README.md) while they landed, and held its record against
-[the list of promises](../docs/promise-list.md). **The check did not pass.** In 17 runs, clients made 18,312,183 calls and 1,796,535 fsyncs across 567 faults.
+[the list of promises](../docs/promise-list.md). **The check did not pass.** In 20 runs, clients made 19,806,035 calls and 1,934,433 fsyncs across 614 faults.
 No scan lacked an fsynced write, and no `read` or `pread` gave old or wrong bytes. But one run ended with two volumes down, so those could not be read back.
 
 Nothing was in `IGNORE` for any verdict. The runs were made one at a time on six cores, so each commit below got only some of the plans.
@@ -17,10 +17,12 @@ Nothing was in `IGNORE` for any verdict. The runs were made one at a time on six
    The audit calls it `refused`. Its judge as of 3d6dfa5 would count each under `errors`.
 4. **Once a file has been mapped, those calls still send zeros during a truncate** (B3, B4, X2), up to 14 times in a run, also without a fault. One sent part of a write, in the upgrade plan, where the node may still have had pages from the old release.
 5. **A process that only reads is fenced needlessly** (D26, D32). This is a regression, and the stated cost of [E10a](bug-e10a-inherited-lock-is-not-fenced.md). Another process on its node lost a `flock`
-   on a file that the reader had opened for itself, and all the reader's descriptors on the volume then gave `EIO`. It showed in the upgrade plan, in `f-map`, and in seed 170501. We inferred the cause from the tapes.
+   on a file that the reader had opened for itself, and all the reader's descriptors on the volume then gave `EIO`. It showed in five runs, among them both random plans. We inferred the cause from the tapes of three; the last two runs have the same pattern.
 6. **Calls on sound nodes fail in a takeover** (D26, X12). Appends on the bare mount did so five times in three runs (H2). In both runs of the upgrade plan, calls that waited behind a takeover
    failed 3.8 s after the fault (F10). One `fgetxattr` under the library gave `EIO` after 4 s, with the cause `lease_expiring` (`f-map`).
 7. **Each reload that replaces a daemon of 3d6dfa5 fences the processes that use byte-range locks** (D43). That is F6 in the old release. Replacing a new daemon fenced nobody.
+8. **Two calls on the bare mount took 5.07 s and 5.40 s** (B6, D24), in seed 170502. Their node was reloaded a second after their volume's primary had been cut off.
+   This was not traced, and not compared with 3d6dfa5.
 
 Two single breaches were not traced: a `splice` on the bare mount gave `EIO` 2 s after its node's pause (`a-takeover`), and an exclusive create was fenced 10 s after one (`h-daemon`, before the fixes to fences).
 One is the judge's own: in `f-map`, a `sendfile` gave `ESTALE` for a removed file across its node's pause of 18 s, which the documents allow.
@@ -28,8 +30,8 @@ One is the judge's own: in `f-map`, a `sendfile` gave `ESTALE` for a removed fil
 ## Breaches that were mended meanwhile
 
 - **A lost lock did not fence its holder in other volumes** (`far-fence`; D16, D19). This was not in the review's list. The holder's write landed under the next holder's lock, on 3d6dfa5 and on 0222bd1.
-  It did not show in the random plans after the fix. `n-kills`, which shows it best, was not run again, and the README lists a remainder under U1.
-- **Root got `ENOENT` for fsynced files while a killed supervisor was replaced** (`fresh` and `unmounted` in `h-daemon`; B3). A fix has landed, but **that plan was not run again**.
+  It did not show after the fix, in the random plans or in the short plan below. The README lists a remainder under U1.
+- **Root got `ENOENT` for fsynced files while a killed supervisor was replaced** (`fresh` and `unmounted` in `h-daemon`; B3). After the fix, two such kills in the short plan showed nothing.
 
 ## The runs
 
@@ -54,13 +56,18 @@ The last column leaves out `moved` and `refused`, which are breaches 2 and 3. Fa
 | `i-media` | 6560fd7 | 1,279,261 | 130,160 | 11 | 236 | 4.06 | `zeros-sendfile` |
 | `0-calm-all` | 6560fd7 | 189,738 | 17,329 | 0 | 52 | 0.50 | `zeros-sendfile` |
 | `e-operator` | efd5e7b | 1,760,087 | 164,509 | 16 | 212 | 4.59 | `zeros-sendfile` |
+| `r-dovecot` | efd5e7b | 285,235 | 29,770 | 21 | 32 | 3.82 | none |
+| `random-plan 170502 150 all` | 0111a1b | 844,806 | 71,883 | 19 | 702 | 5.40 | `available`, `deadline` |
+| `short plan, below` | 0111a1b | 363,811 | 36,245 | 7 | 1,402 | 4.33 | `available` |
 
-After 0bc6e88, the product changed only in `primary/lock_files.rs` and in the backups' lock, up to efd5e7b. Nothing later was checked.
+The short plan has the clients of `n-kills`, as root, and lasts 72 s. It has that plan's first three cuts, a pause of 4 s, a killed daemon, and two killed supervisors.
+
+After 0bc6e88, the product changed only in `primary/lock_files.rs` and in the backups' lock, up to 0111a1b. Nothing later was checked.
 
 **The upgrade** started from the binaries of 3d6dfa5. All five nodes were upgraded under load, three were rolled back, the mixed cluster suffered faults, and they were upgraded again, one by a crash.
 `doctor` and `finalize` succeeded, and nothing was lost then or in the kills and the power cut that followed. `shared`, `torn` and `errors` there are on nodes or in processes that still ran the old release, or from before those fixes.
 
-**Dovecot** ran on all five nodes with Maildir. In the first run 43,589 UIDs were compared, and no accepted message was lost, doubled or renumbered.
+**Dovecot** ran on all five nodes with Maildir. In two runs, 87,792 UIDs were compared across 42 faults. No accepted message was lost, doubled or renumbered.
 The `takeover` in its first run was a mistake in our new plan: each volume had writers only on its own node, and another client's fsyncs went on throughout that gap. The plan now has a writer on another node.
 
 **The self-test** caught all 43 mutations: 29 in a calm run of 3d6dfa5, and the 14 new ones in a calm run of 6560fd7. It ignores the rules that those runs break by themselves.
@@ -88,7 +95,7 @@ Apart from `far-fence`, none of these showed on the new code. The run of `n-kill
 | B2, B5, B7, B13 | held | |
 | B3 | **broken** | Breaches 2 and 4. It held for the bytes that `read` gave. |
 | B4 | **broken** | Breach 4. It held for `read`. |
-| B6, D24 | held | The longest call took 4.98 s. The crowd that broke them before was not run. |
+| B6, D24 | **broken** | Breach 8. The crowd that broke them before was not run. |
 | B8 | held | At most 0.22 s after the lease's end, apart from the mistaken plan. |
 | B9, B10, B11, B14 | not checked | |
 | B12 | held | For pauses of up to 38 s. A million blocks were not checked. |
@@ -104,7 +111,7 @@ Apart from `far-fence`, none of these showed on the new code. The run of `n-kill
 | D25, D27, D28, D29, D30, D31, D34 | held | |
 | D26 | **broken** | Breaches 5 and 6. |
 | D32 | **broken** | Breach 5. No loss was silent. |
-| D33 | **broken** | On 0222bd1, by the `ENOENT` above. Its fix was not checked. |
+| D33 | held | After the fix of the `ENOENT` above, in two kills of a supervisor. A killed invalidator was not checked. |
 | D35, D36, D37, D39, D41 | not checked | |
 | D38 | **broken** | Breach 1. It held in `d-disks`. |
 | D40, D42, D44, D46 | held | |
