@@ -69,6 +69,7 @@ One page for each decision: the problem, what was tried with its numbers, and wh
 ## How we know
 
 - [The simulator, and what it found](simulator.md)
+- [Mending the checkers](mending-the-checkers.md)
 - [Two small models, checked in every state](model.md)
 - [Checking the promises on real nodes](check.md)
 - [Clusters for tests: the real command, and nothing left behind](test-clusters.md)
@@ -86,11 +87,17 @@ test and its cost. An id is the letter of the review's area and a number. [The R
 
 - [The promises, checked after the first fixes](promise-check-1.md)
 - [What the fixes cost](cost-of-the-fixes.md)
+- [C1. While one server is dead, a restart of a second stops the volume](bug-c1-restart-beside-dead-node.md)
 - [C2. A reload during a rebuild did not hand over](bug-c2-reload-during-rebuild.md)
 - [C3. One volume without a quorum blocked every other rebuild on its primary](bug-c3-lost-volume-blocks-rebuilds.md)
 - [C4. A new copy that answered only heartbeats was never given up](bug-c4-silent-new-copy.md)
+- [C5. A paused virtual machine whose clock also stops serves stale data](bug-c5-paused-clock.md)
+- [C6. After `accept-loss`, a node gets `EIO` for good, or a lock stays held](bug-c6-sessions-outlive-a-loss.md)
 - [C7. A node that was given up could overwrite committed records](bug-c7-given-up-node-overwrites.md)
+- [C8. One replica that cannot reach etcd blocks a takeover](bug-c8-replica-without-etcd-blocks-takeover.md)
+- [C9. A cut between two replicas makes a planned handover an outage of 3 s](bug-c9-handover-is-undone.md)
 - [C10. A replica said "healthy" while its volume had no primary](bug-c10-replica-says-healthy.md)
+- [C11. `accept-loss` truncates a returning disk, chooses an unreadable copy, and reuses inode numbers](bug-c11-after-accept-loss.md)
 - [C12. A quiet shard stayed on a slow disk](bug-c12-quiet-shard-stays-on-slow-disk.md)
 - [C13 and K6. A node ignored the primary after the map was restored](bug-c13-forgotten-epoch.md)
 - [E1. A killed writer's later write lands without its earlier one](bug-e1-killed-writer-leaves-gap.md)
@@ -101,14 +108,19 @@ test and its cost. An id is the letter of the review's area and a number. [The R
 - [E6, L4. Any user can take away all of a node's locks on a volume](bug-e6-refused-unlock-ends-session.md)
 - [E7. 4,096 waits for a lock stop a volume on that node](bug-e7-lock-waits-stop-volume.md)
 - [E9. An append is made twice](bug-e9-append-made-twice.md)
+- [E10a again. An heir's logged write was made after its lock had passed on](bug-e10a-heir-closes-before-inspection.md)
 - [E10a. A process that had inherited a `flock` lost it without being fenced](bug-e10a-inherited-lock-is-not-fenced.md)
 - [E10b. A writer's one error went to another file, and its next write followed a lost one](bug-e10b-error-spent-on-another-file.md)
 - [E10c. An fsync on another machine succeeded although a leased write was lost](bug-e10c-fsync-passes-lost-leased-write.md)
+- [E10c again. Some processes were still not told of a lost leased write](bug-e10c-some-processes-are-not-told.md)
 - [E10d. An fsync succeeded although the rename that it waited for was lost](bug-e10d-fsync-passes-lost-rename.md)
 - [E11. One user's open files stopped all locking on a node](bug-e11-open-files-stop-locks.md)
+- [E12. Overwriting a sparse file gives `EDQUOT`](bug-e12-overwrite-gives-edquot.md)
+- [E13. One user's threads fill the daemon's memory](bug-e13-threads-fill-memory.md)
 - [E14. A lock file had two holders or outlived its own, and a removed file was not reclaimed](bug-e14-lock-files-and-orphans.md)
 - [E15, K28. A lock file had two holders if its maker's node did not list its name](bug-e15-lock-files-differ-between-nodes.md)
 - [E16. Beyond 32,768 fenced files, an fsync succeeded on a file that had lost a write](bug-e16-fences-are-forgotten.md)
+- [E17. Each later primary reported a lost lease holder again](bug-e17-lost-holder-reported-again.md)
 - [F1. A reader lost its lock, and no call told it](bug-f1-lost-lock-goes-unnoticed.md)
 - [F2. The mount hangs for ever if the daemon and the invalidator are killed together](bug-f2-killed-pair-hangs-mount.md)
 - [F3. During a truncate, `sendfile` gives zeros in place of all that is being cut off](bug-f3-truncate-sends-zeros.md)
@@ -116,17 +128,35 @@ test and its cost. An id is the letter of the review's area and a number. [The R
 - [F5. A `fallocate` during a takeover stalls, fails, and fences its neighbours](bug-f5-fallocate-stalls-takeover.md)
 - [F6. A process that has released its byte-range lock is still fenced](bug-f6-released-range-fences.md)
 - [F7. Under the library, `sendfile` gives parts of two writes](bug-f7-sendfile-tears-writes.md)
+- [F8. `ESTALE` below a directory that another machine has moved](bug-f8-moved-directory-estale.md)
 - [F9. A `fail_stop` program sees `EIO`, and other programs see `EBADF`](bug-f9-fail-stop-sees-eio.md)
+- [F10. A takeover once failed an `fgetxattr` under the library](bug-f10-fgetxattr-in-takeover.md)
 - [H1. A reload fails calls at once if another call was slow a second earlier](bug-h1-reload-after-slow-call.md)
 - [H2. An append on a healthy node fails, or kills its program, in every takeover](bug-h2-append-fails-in-takeover.md)
 - [H3. One read through the library waits 6.9 s for unreachable nodes](bug-h3-long-library-read.md)
 - [H4. A lock file was taken from a live holder, who was not fenced](bug-h4-lock-file-taken-from-live-holder.md)
 - [H5. `sync` and `syncfs` succeeded, and saved nothing](bug-h5-sync-saves-nothing.md)
 - [H6. Under the library, a shared mapping returns old data after an fsync](bug-h6-stale-shared-mapping.md)
+- [H7a. A deadlock of `fcntl` locks over two volumes is never reported](bug-h7a-deadlock-across-volumes.md)
 - [H7b. Beside a frozen daemon, only the first call through the library ends in 5 s](bug-h7b-library-hangs-on-frozen-daemon.md)
+- [H8. `emberfs check` reports false breaches for long reads](bug-h8-checker-misjudges-long-reads.md)
+- [H9. One Maildir drill failed, and its message was not kept](bug-h9-maildir-drill-failed-once.md)
+- [I1. An import starts afresh after each restart](bug-i1-import-starts-afresh.md)
+- [K2. A replaced replica was not asked for what the others had lost](bug-k2-replaced-copy-not-asked.md)
+- [K4. A takeover failed calls that were already slow](bug-k4-takeover-fails-slow-call.md)
+- [K7. A fault that ends just as an election begins costs a second lease term](bug-k7-claim-after-renewal.md)
+- [K24. The library's ARM64 trampoline had never run](bug-k24-arm64-trampoline.md)
 - [K27. Restoring the map brings back the top directory's old owner and mode](bug-k27-restore-reverts-top-directory.md)
+- [K29 and K30. Damage kept a volume from being handed over](bug-k29-damage-blocks-handover.md)
+- [K31. A primary whose reads hung failed calls for 2 s](bug-k31-leased-write-needs-a-read.md)
 - [K42 and S9d. A node whose `identity.toml` is deleted forgets the cluster version, and one whose file is damaged cannot start](bug-k42-lost-identity.md)
+- [K43. A damaged block of a recent table cost rows that were sound](bug-k43-recent-table-costs-sound-rows.md)
+- [K44. A node with a damaged journal or index does not start on a full disk](bug-k44-damage-on-a-full-disk.md)
 - [K45. Rows that every copy has lost stop all backups of their volume](bug-k45-lost-rows-stop-backups.md)
+- [K49. A reload fences a process that keeps a lock](bug-k49-reload-fences-lock-holders.md)
+- [K52 and K54. A new node finalizes its peers, and an old command drops fields of the map](bug-k52-k54-later-releases.md)
+- [K53. A node that is refused for its release does not say so](bug-k53-refused-node-does-not-say-so.md)
+- [K56 and K60. Undecodable metadata is not reported, and the list of revocations never shrinks](bug-k56-k60-undecodable-metadata-and-long-lists.md)
 - [K59. Nodes with conflicting lists of revocations each accept a revoked certificate](bug-k59-conflicting-revocations.md)
 - [L1. An ordinary user reads and writes root's files](bug-l1-user-reads-roots-files.md)
 - [L2. Any local user can hang a node, or fill its runtime directory, through a process log](bug-l2-user-hangs-node-through-its-log.md)
@@ -149,7 +179,10 @@ test and its cost. An id is the letter of the review's area and a number. [The R
 - [M3. A local user can stop deliveries on other machines](bug-m3-user-blocks-invalidator.md)
 - [M4. `fchmod` goes by the owner that the kernel last saw](bug-m4-stale-owner.md)
 - [M5. `sendfile` on the bare mount gives old bytes, zeros, torn writes or a false end of file](bug-m5-stale-page-cache.md)
+- [M5f. The gate can undo another thread's `F_SETFL`](bug-m5f-gate-undoes-a-flag.md)
 - [M6. Two machines hold the same exclusive lock after an ordinary takeover](bug-m6-lock-from-poisoned-end.md)
+- [M7. Small writes failed when every disk was slow](bug-m7-small-writes-fail-on-slow-disks.md)
+- [M8. A crowd on one file or directory waits over 5 s through a takeover](bug-m8-crowd-exceeds-5s.md)
 - [M9. The invalidator deadlocks with a caller in the top directory](bug-m9-top-directory-deadlock.md)
 - [M10. Root's fsynced file lands under a stopped node's mount point](bug-m10-mail-under-stopped-node.md)
 - [M11. A store to a shared mapping is read, and then lost](bug-m11-shared-mappings.md)
@@ -169,7 +202,8 @@ test and its cost. An id is the letter of the review's area and a number. [The R
 - [O12. A local user poses as a node, and is sent any file of root's](bug-o12-user-poses-as-node.md)
 - [O13a. A restore gives a removed volume's files](bug-o13a-restore-of-remade-volume.md)
 - [O13b. A mailbox that moves between volumes can be in neither backup](bug-o13b-mailbox-moved-between-backups.md)
-- [O13c. The loss of the newest manifest goes unnoticed](bug-o13c-lost-manifest-unnoticed.md)
+- [O13c. The loss of a manifest goes unnoticed](bug-o13c-lost-manifest-unnoticed.md)
+- [O13d. A moved mailbox comes back without its newest mail](bug-o13d-moved-mail-is-in-no-backup.md)
 - [O14. Everything says healthy while etcd refuses writes](bug-o14-full-etcd-looks-healthy.md)
 - [O15. A local user freezes the HTTP server](bug-o15-user-freezes-http.md)
 - [O16a. Six smaller faults of the commands](bug-o16a-smaller-faults.md)
@@ -181,18 +215,59 @@ test and its cost. An id is the letter of the review's area and a number. [The R
 - [P5. One crash of a busy daemon keeps every later daemon from starting](bug-p5-too-many-leftover-logs.md)
 - [P6. A process's exit is missed, so that its locks stay](bug-p6-exit-is-missed.md)
 - [P7. The third reload in a row is an outage](bug-p7-third-reload-is-an-outage.md)
+- [S1 and S6. A snapshot fills the disk, and can keep it full for good](bug-s1-snapshot-fills-disk.md)
 - [S2. A record whose flush failed was acknowledged, and lost](bug-s2-failed-flush-acknowledged.md)
+- [S3 and S4. Reads gave `EIO` although their blocks could be repaired](bug-s3-reads-wait-for-many-repairs.md)
+- [S5. A full disk stays full, although every file is deleted](bug-s5-full-disk-stays-full.md)
+- [S7. One unreadable sector in a journal kept its node from starting](bug-s7-unreadable-journal-sector.md)
+- [S8. An import dropped the last sound version](bug-s8-import-drops-last-version.md)
+- [S9a. Two lost indexes needed `accept-loss`, although nothing was lost](bug-s9a-two-lost-indexes.md)
+- [S9b. One bad byte in the index stopped a volume while a copy was away](bug-s9b-damaged-index-and-absent-copy.md)
+- [S9c. Damage to the last flush lost a write silently](bug-s9c-last-flush-damaged.md)
+- [S9e. `fsck` read the caches instead of the disk](bug-s9e-fsck-reads-caches.md)
 - [T1. After a takeover, a Maildir gave one UID to two messages](bug-t1-uid-given-twice.md)
 - [T2. A fenced process got `ENOENT` or `EEXIST` in place of `EIO`](bug-t2-fenced-process-gets-enoent.md)
+- [T3. An `EXPUNGE` that succeeded left its message](bug-t3-expunge-left-its-message.md)
 - [T4. Differences that LTP and xfstests found under the library](bug-t4-outside-suites.md)
 - [U1. A dead lock holder's write replaces the next holder's fsynced one](bug-u1-lock-in-another-volume.md)
 - [U2. A late write of an interrupted `volume create` hides fsynced mail](bug-u2-late-create-hides-mail.md)
 - [U3. A lost copy was never rebuilt while its volume was written at over 32 MB/s](bug-u3-rebuild-never-ends.md)
+- [U4a. With 30,000 open files, a takeover fails calls](bug-u4a-many-files-fail-a-takeover.md)
 - [U4b. With 100,000 open files, old pages outlast a frozen daemon](bug-u4b-many-files-outlast-poisoning.md)
+- [U5. etcd and two nodes that go back together fork a volume](bug-u5-etcd-from-disk-copy.md)
+- [U5. A fork's confirmed writes were erased without a report](bug-u5b-fork-erased-silently.md)
 - [U6. After a pause of a whole node, `sendfile` gives tens of thousands of stale blocks](bug-u6-stale-blocks-after-pause.md)
+- [U7. A daemon that restarts while etcd is down serves nothing](bug-u7-restart-without-etcd.md)
 - [U8. A primary that dies just after `volume create` leaves the volume waiting for the operator](bug-u8-primary-dies-after-create.md)
+- [U9. Mail fell 10 s behind beside 200 heavy writers](bug-u9-mail-behind-heavy-writers.md)
 - [U10. Any user can keep a node from starting by filling `/dev/shm`](bug-u10-full-dev-shm.md)
 - [U11. `status` says healthy while an interrupted command keeps a directory failing](bug-u11-status-hides-closed-directory.md)
-- [A lost lock fenced its holder only in the volume of the lock](bug-lost-lock-fences-one-volume.md)
-- [A walk over many files missed the cache when the cluster was on tmpfs](bug-flaky-walk-misses-the-cache.md)
+- [Calls failed just after a takeover, while the new primary was answering](bug-backlog-after-takeover.md)
+- [Commands act on the wrong volume through a symbolic link, or for a mistyped path](bug-commands-ignore-links.md)
+- [One damaged object stops the restore of intact volumes, even with `--keep-going`](bug-damage-stops-other-volumes-restore.md)
+- [Two diverged disks make `drain` hang, and a diverged copy vanishes from `status`](bug-diverged-copies-mislead.md)
+- [V3. A daemon that restarted after its paths were edited forgot every lock](bug-edited-paths-forget-locks.md)
+- [Writes got `ENOSPC` after a handover, although the space was only waiting to be reclaimed](bug-enospc-after-a-handover.md)
 - [`/healthz` gave 503 behind requests that waited for the map](bug-flaky-healthz-behind-the-map.md)
+- [A walk over many files missed the cache when the cluster was on tmpfs](bug-flaky-walk-misses-the-cache.md)
+- [A former member kept its copy for ever after an accepted loss](bug-former-copy-kept-needlessly.md)
+- [A former member that had lost its shared area filled its journal for good](bug-former-copy-pins-journal.md)
+- [A former primary deposed its successor as a cut ended](bug-held-pre-votes-depose-successor.md)
+- [A reload overwrote the record of each lock that it kept](bug-kept-lock-is-recorded-again.md)
+- [A killed process's fsync used up the error for a lost write](bug-killed-fsync-uses-up-error.md)
+- [A late reply to `chmod` or `link` took the kernel's size back](bug-late-reply-takes-size-back.md)
+- [A killed process could get a lock that nobody would release](bug-lock-outlives-failed-release.md)
+- [A logged write used up the error for a lost lock](bug-logged-write-uses-up-lost-lock.md)
+- [The kernel trusted its lookups in `rename` and `rmdir`, although another machine had changed the names](bug-lookup-before-rename-or-rmdir.md)
+- [V1. After `accept-loss`, listings and restores left out the volumes inside](bug-loss-hides-inner-volumes.md)
+- [A lost lock fenced its holder only in the volume of the lock](bug-lost-lock-fences-one-volume.md)
+- [A clock that is ahead makes a new volume look removed to a restore](bug-new-volume-looks-removed.md)
+- [Health probes of etcd hide the restore of a snapshot](bug-probes-hide-etcd-restore.md)
+- [A node that rebooted within 3 s ended its old sessions too early (E10c, U1)](bug-quick-reboot-ends-sessions-early.md)
+- [A reload during a takeover makes calls take over 5 s](bug-reload-during-takeover.md)
+- [A restore does not sync a volume in the target that the backup lacks](bug-restore-does-not-sync-other-volume.md)
+- [A restore of the whole cluster loses the top directory's mode, group and attributes](bug-restore-loses-top-attributes.md)
+- [V2. After etcd was restored, nodes sent one path to different directories](bug-restored-map-keeps-old-names.md)
+- [Under the library, readers that shared an offset skipped records](bug-shared-offset-skips-records.md)
+- [Under the library, a locked append could overwrite fsynced records](bug-stale-end-of-write-only-file.md)
+- [After an upgrade from 0.2 by reloads, the bare mount refuses `sendfile`](bug-upgrade-by-reload-has-no-gate.md)

@@ -103,7 +103,7 @@ When a slow primary lost power there, 160 calls failed on the other nodes. A fir
 defaults, 100,000 from 42,000,000 with `--caching`, 40,000 from 43,000,000 with `--lagging`, and 10,000 with each of `--sick-disks`, `--cramped`, `--heavy` and `--contended`.
 One fix followed, 29d33f0. It acts only on 1,024 damaged blocks at once, and 6,000 seeds gave the same counts with it and without it.
 
-| failure, none of them fixed | seeds |
+| failure | seeds |
 | --- | --- |
 | Two of a volume's three members lost their disks, one of them just as it joined. The volume rightly waits for `accept-loss` (R17). The simulator should not have allowed the second loss, but it takes the members from the map, which learns of a change last. | 40109024, 40195042, 40741293, 40970251 |
 | A node claimed an epoch just as a fault ended and the old primary's lease was renewed, so the volume was down for one more lease term. | 40859995; 43000805 with `--lagging` |
@@ -112,6 +112,10 @@ One fix followed, 29d33f0. It acts only on 1,024 damaged blocks at once, and 6,0
 
 At 225b3df, three of 590,000 other seeds failed: 30106633 and 30426085 as in the first row, and 30035649 as in the second. For the second row we weighed a shorter life for
 pre-votes, which makes elections sensitive to lost packets, and a longer pause before a lease is renewed, which delays every recovery from a short cut. We built neither.
+
+All thirteen now pass, and are kept as a test. The first row needed [a change to the simulator](changed-tests.md#the-simulator-counts-a-joining-nodes-disk), and the
+others [K7](bug-k7-claim-after-renewal.md), [C12](bug-c12-quiet-shard-stays-on-slow-disk.md) and [C13](bug-c13-forgotten-epoch.md).
+A seed's history changes with any change of timing, so that they pass proves little. The directed tests of those bugs show the fixes.
 
 Earlier, 13 of 1,130,000 seeds failed at 7748951. Tracing them led to three fixes: 34c1f5c, cbd0e8f and cbf159d. The first two could have lost confirmed data after damage.
 Four of 530,000 failed at 6f96947, two of them because of a hung shared area under a light load, which is [now noticed](sick-disks.md#what-the-simulator-found).

@@ -1,5 +1,7 @@
 # C10. A replica said "healthy" while its volume had no primary
 
+Found by the review of 3d6dfa5, in its part on replication.
+
 ## How it showed
 
 The primary had restarted beside a dead node, so the volume was down. `emberfs status` on the replica said healthy.

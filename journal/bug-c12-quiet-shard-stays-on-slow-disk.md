@@ -1,5 +1,7 @@
 # C12. A quiet shard stayed on a slow disk
 
+Found by the review of 3d6dfa5, in its part on replication.
+
 ## How it showed
 
 In the simulator's seeds 40228965, 40614930 and 40646393, calls failed or took 2.7 s beside one primary whose shared area crawled. That breaks R19.

@@ -1,5 +1,7 @@
 # C13 and K6. A node ignored the primary after the map was restored
 
+Found by the review of 3d6dfa5, in its part on replication.
+
 ## How it showed
 
 In the simulator's seed 40439233, a node without a copy gave `EIO` for a healthy volume, and would have until its daemon restarted.

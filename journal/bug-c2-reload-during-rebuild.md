@@ -1,5 +1,7 @@
 # C2. A reload during a rebuild did not hand over
 
+Found by the review of 3d6dfa5, in its part on replication.
+
 ## How it showed
 
 One node was dead, and its copy was being rebuilt. `systemctl reload emberfs` on the primary then stopped the volume until an operator gave the dead node up.

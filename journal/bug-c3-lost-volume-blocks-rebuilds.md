@@ -1,5 +1,7 @@
 # C3. One volume without a quorum blocked every other rebuild on its primary
 
+Found by the review of 3d6dfa5, in its part on replication.
+
 ## How it showed
 
 After two nodes had died, volumes that had lost only one copy were never rebuilt.

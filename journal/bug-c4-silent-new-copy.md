@@ -1,5 +1,7 @@
 # C4. A new copy that answered only heartbeats was never given up
 
+Found by the review of 3d6dfa5, in its part on replication.
+
 ## How it showed
 
 A node that could not reach etcd was chosen for a new copy. The volume stayed on two copies, and all of its primary's other rebuilds waited.

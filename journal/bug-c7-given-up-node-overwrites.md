@@ -1,5 +1,7 @@
 # C7. A node that was given up could overwrite committed records
 
+Found by the review of 3d6dfa5, in its part on replication.
+
 ## How it showed
 
 In a deterministic test, the operator gave up a node that was only cut off. It came back, won an election, and replaced records that the primary had

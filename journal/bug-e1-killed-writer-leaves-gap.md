@@ -1,5 +1,7 @@
 # E1. A killed writer's later write lands without its earlier one
 
+Found by the review of 3d6dfa5, in its part on the engine.
+
 ## How it showed
 
 A process under the library appended `first` on a primary that was cut off. The write returned, and was lost. The process

@@ -1,5 +1,7 @@
 # E10b. A writer's one error went to another file, and its next write followed a lost one
 
+Found by the review of 3d6dfa5, in its part on the engine.
+
 ## How it showed
 
 A process appended a line, which a takeover lost. Its one `EIO` went to a `utime` of another file, whose result it

@@ -1,5 +1,7 @@
 # E10d. An fsync succeeded although the rename that it waited for was lost
 
+Found by the review of 3d6dfa5, in its part on the engine.
+
 ## How it showed
 
 One process renamed a file on a primary that was cut off. Another process's `fsync` of the file waited for that

@@ -1,5 +1,7 @@
 # E11. One user's open files stopped all locking on a node
 
+Found by the review of 3d6dfa5, in its part on the engine.
+
 ## How it showed
 
 With 99 processes of 1,000 descriptors each, another user's lock gave `ENOLCK`, even in another volume.

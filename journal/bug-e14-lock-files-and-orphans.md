@@ -1,5 +1,7 @@
 # E14. A lock file had two holders or outlived its own, and a removed file was not reclaimed
 
+Found by the review of 3d6dfa5, in its part on the engine.
+
 ## How it showed
 
 Random runs of four engines found three faults, each after one lost or late message.

@@ -1,5 +1,7 @@
 # E15, K28. A lock file had two holders if its maker's node did not list its name
 
+Found by the review of 3d6dfa5, in its part on the engine.
+
 ## How it showed
 
 The primary listed the name in `lock_files`, and node 2 did not. After a cut of node 2 the file was removed, and its

@@ -1,5 +1,7 @@
 # E16. Beyond 32,768 fenced files, an fsync succeeded on a file that had lost a write
 
+Found by the review of 3d6dfa5, in its part on the engine.
+
 ## How it showed
 
 With the directed rig's small recovery table, 20 closed files each lost a write. An `fsync` of the oldest succeeded.

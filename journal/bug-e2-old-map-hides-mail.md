@@ -1,5 +1,7 @@
 # E2. A node that has not heard of a volume hides fsynced mail
 
+Found by the review of 3d6dfa5, in its part on the engine.
+
 ## How it showed
 
 On a node whose map was behind, `rmdir` and `mkdir` replaced a new volume's directory. So did renaming a directory above it, and making the

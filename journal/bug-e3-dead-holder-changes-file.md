@@ -1,5 +1,7 @@
 # E3. A killed lock holder's change lands under the next holder's lock
 
+Found by the review of 3d6dfa5, in its part on the engine.
+
 This page has the design that also fixes [U1](bug-u1-lock-in-another-volume.md).
 
 ## How it showed
@@ -23,6 +25,10 @@ the table has a change that began while the lock was held, and whose process too
 A process abandons its changes when it exits, or closes a descriptor that shares a lock. That covers an inherited `flock`, and a parent
 that unlocks after it has killed its child. The daemon checks for such an exit before it hands in a release.
 
+An abandoned change holds only the locks that its process may have relied on: those whose file it has closed since, and those that one of its ancestors took,
+opened the descriptor of, or is releasing. The daemon reads a process's ancestors when it first uses the library, or when a change of its own times out. If that
+fails, or if the lock's descriptor is older than the daemon, the change holds every lock that was held when it began.
+
 A dying process may also have a change that no engine has yet: in a log that another shard has not read, in admission control, or in a
 path that is still being resolved. So a release by a close or an exit first has every shard hand in or decline those (`Output::Drain`).
 
@@ -31,12 +37,9 @@ A held release never times out, because that would end the session and pass the 
 The review suggested holding a release behind every earlier change of the route. That would let one stalled file delay all of a
 volume's locks, so we did not.
 
-**What remains.** A lock that is *taken away*, because its node is unreachable or its daemon has restarted, passes on without a release.
-A change to the same volume ends with the same session. A change that is already on its way to another volume does not, and can land
-until that volume's session ends too. A restarted daemon therefore opens a new session at once in every volume that has a change in doubt
-(`exits::a_rename_that_a_crashed_daemon_left_parked_is_not_made_under_the_next_holder`, in the library's tests). That narrows the gap from 3 s to the time
-between the ends of the two sessions, but does not order them.
-`exits::known_bug_a_lock_that_is_taken_away_does_not_wait_for_a_change_to_another_volume` shows it.
+A lock that is *taken away*, because its node is unreachable or its daemon has restarted, passes on without a release. A change to the same volume ends
+with the same session. [U1](bug-u1-lock-in-another-volume.md) says what stops a change to another volume. A restarted daemon also opens a new session at once in every
+volume that has a change in doubt (`exits::a_rename_that_a_crashed_daemon_left_parked_is_not_made_under_the_next_holder`, in the library's tests).
 
 ## Test
 
@@ -50,8 +53,8 @@ guard against holding too much. The review's cases E3 and E3v pass.
 Each change that waits for its answer takes a node-wide mutex twice. A process under the library that closes a locked file, or exits with
 a lock, costs each shard one turn. Neither was measured.
 
-A lock passes later if a change is in doubt: by up to 10 s if that change's primary cannot be reached. The same delay meets any other lock of the
-node that was held from before an abandoned change began. Meanwhile a lock request of the same owner that does not wait gets `EAGAIN`, and a downgrade `ENOLCK`.
+A lock passes later if a change is in doubt: by up to 10 s if that change's primary cannot be reached. The same delay meets the locks of
+a killed process's ancestors. Finding them takes one read of `/proc` for each, once for each process under the library. Meanwhile a lock request of the same owner that does not wait gets `EAGAIN`, and a downgrade `ENOLCK`.
 No format has changed.
 
 ## Attack
@@ -63,11 +66,11 @@ A second engineer killed about 7,000 lock holders on real nodes with no fault, a
 - A process whose held unlock had returned was fenced when the session ended. It is now forgotten as a holder when it is answered:
   `a_process_whose_unlock_has_returned_is_not_fenced_although_the_release_was_held`.
 - A held downgrade gave `EAGAIN`. It now gives `ENOLCK`.
-- A holder's removal of its own lock file waits for a killed stranger's change to the same volume, if that began while the lock file was held.
-  If that change times out, the removal fails with the session. We kept this, because the node cannot tell a stranger from the holder's child.
-  `known_bug_a_killed_strangers_stalled_change_does_not_fail_the_removal_of_a_lock_file` shows it.
+- A killed stranger's stalled change delayed unlocks, and failed the removal of a lock file if it timed out. The node now tells a stranger from the holder's descendants:
+  `a_killed_strangers_stalled_change_does_not_fail_the_removal_of_a_lock_file` and `a_killed_process_delays_only_the_locks_of_its_ancestors_and_those_that_it_shared`.
+  Another engineer read that repair. It misses a descendant that shares no descriptor with the holder, and had lost its parent before it first used the library. That was not run.
 
-The same engineer then tried the mended code, and found nothing more.
+The same engineer then tried the first three repairs, and found nothing more.
 
 Our own run killed workers for 40 s while a link failed every second and a half, with the lock and the data in different volumes. In 2,033 critical
 sections no file changed under its holder, and no call failed. Release 0.2 had three such changes.

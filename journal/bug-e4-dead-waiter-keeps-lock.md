@@ -1,5 +1,7 @@
 # E4. A killed waiter is given an `fcntl` lock, and keeps it
 
+Found by the review of 3d6dfa5, in its part on the engine.
+
 ## How it showed
 
 Workers that had inherited a descriptor took `F_SETLKW` in turns under the library, and were killed. The file stayed locked for as

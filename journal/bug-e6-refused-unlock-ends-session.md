@@ -1,5 +1,7 @@
 # E6, L4. Any user can take away all of a node's locks on a volume
 
+Found by the review of 3d6dfa5, in its parts on the engine and the library.
+
 ## How it showed
 
 A user took 1,024 locks on a file of its own, and unlocked the middle of one. Another user's lock then went to a rival, and its

@@ -1,5 +1,7 @@
 # E9. An append is made twice
 
+Found by the review of 3d6dfa5, in its part on the engine.
+
 ## How it showed
 
 In the engine's directed rig only. A primary that missed the map's news heard from a peer that a later epoch had been claimed.

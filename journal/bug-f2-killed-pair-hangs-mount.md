@@ -1,5 +1,7 @@
 # F2. The mount hangs for ever if the daemon and the invalidator are killed together
 
+Found by the review of 3d6dfa5, in its part on the promises.
+
 ## How it showed
 
 Every call on the mount waited without limit, and the supervisor lived on, so nothing restarted the node.

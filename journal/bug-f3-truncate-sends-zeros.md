@@ -1,5 +1,7 @@
 # F3. During a truncate, `sendfile` gives zeros in place of all that is being cut off
 
+Found by the review of 3d6dfa5, in its part on the promises.
+
 ## How it showed
 
 While a truncation waited 3 s for an unreachable node, `sendfile` on the truncating machine returned the old size, with a megabyte of zeros.
@@ -10,7 +12,7 @@ The truncation was committed, so a read of a page was answered short. The kernel
 
 ## Fix
 
-Since [M5](bug-m5-stale-page-cache.md), only a file that has been mapped is affected. Such an answer is held until 5 ms after the truncation's reply, and the page is then read again. If the node is invalidating the file meanwhile, the read fails with `EAGAIN`, because the
+With [the gate](bug-m5-stale-page-cache.md), `sendfile` uses no pages. Without it, only a file that has been mapped is affected. Such an answer is held until 5 ms after the truncation's reply, and the page is then read again. If the node is invalidating the file meanwhile, the read fails with `EAGAIN`, because the
 truncation may be waiting for that invalidation, and the invalidation for the page.
 
 We cannot see when the kernel has taken the reply. If the truncating thread gets no processor for 5 ms, zeros are still possible. That belongs to the races of [M5](bug-m5-stale-page-cache.md).
@@ -25,4 +27,4 @@ Such a `sendfile`, or a fault on a mapping's last page, waits as long as the tru
 
 ## Attack
 
-A second engineer still got zeros from a mapped file, beside a loop of `ftruncate` and `pwrite`. [M5](bug-m5-stale-page-cache.md) has the figures.
+A second engineer still got zeros from a mapped file, beside a loop of `ftruncate` and `pwrite`. That was before the gate, which ends it.

@@ -1,5 +1,7 @@
 # F4. Killing only the invalidator leaves stale bytes for good
 
+Found by the review of 3d6dfa5, in its part on the promises.
+
 ## How it showed
 
 The node stopped. On its old descriptors, `sendfile` went on giving old bytes after an fsync elsewhere.
@@ -14,7 +16,7 @@ Once the daemon has ended, the supervisor reads the open files from the recovery
 
 ## Test
 
-`no_page_or_end_of_file_outlasts_an_invalidator_that_is_killed` in `node`. The review's case passed with this fix. Since M5's it cannot be set up, because its first `sendfile` is refused.
+`no_page_or_end_of_file_outlasts_an_invalidator_that_is_killed` in `node`. The review's case passes.
 
 ## Cost
 

@@ -1,5 +1,7 @@
 # F5. A `fallocate` during a takeover stalls, fails, and fences its neighbours
 
+Found by the review of 3d6dfa5, in its part on the promises.
+
 ## How it showed
 
 On a surviving node the call ended 0.5 s after all others. Two such stalls passed its deadline, which ended the node's session and fenced its lock holders.

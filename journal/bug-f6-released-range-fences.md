@@ -1,5 +1,7 @@
 # F6. A process that has released its byte-range lock is still fenced
 
+Found by the review of 3d6dfa5, in its part on the promises.
+
 ## How it showed
 
 A process locked a byte, unlocked it, and kept the file open. At the next reload all its descriptors on the volume failed with `EIO`.

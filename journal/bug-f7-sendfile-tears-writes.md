@@ -1,5 +1,7 @@
 # F7. Under the library, `sendfile` gives parts of two writes
 
+Found by the review of 3d6dfa5, in its part on the promises.
+
 ## How it showed
 
 While another node overwrote 64 KiB in single writes, about 40% of the `sendfile` calls for that range gave the start of one write and the end of another.

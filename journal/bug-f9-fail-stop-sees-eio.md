@@ -1,5 +1,7 @@
 # F9. A `fail_stop` program sees `EIO`, and other programs see `EBADF`
 
+Found by the review of 3d6dfa5, in its part on the promises.
+
 ## How it showed
 
 While two copies of a volume were lost, a `fail_stop` program called `flock` on a lazy directory, got `EIO`, and lived. Other programs got `EBADF` from `fgetxattr`

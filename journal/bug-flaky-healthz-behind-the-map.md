@@ -1,5 +1,7 @@
 # `/healthz` gave 503 behind requests that waited for the map
 
+Found by the reviewers of 3d6dfa5, as a flaky test.
+
 ## How it showed
 
 `requests_that_wait_for_the_map_hold_up_no_probe` failed once on a heavily loaded machine. The test is right.

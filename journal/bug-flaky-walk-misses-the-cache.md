@@ -1,5 +1,7 @@
 # A walk over many files missed the cache when the cluster was on tmpfs
 
+Found by the reviewers of 3d6dfa5, as a flaky test.
+
 ## How it showed
 
 `a_walk_over_many_files_takes_few_round_trips_and_no_more_memory` failed in every run of the review, which blamed its three or four cores. It demands over 10,500 cache hits.

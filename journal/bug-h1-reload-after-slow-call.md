@@ -1,5 +1,7 @@
 # H1. A reload fails calls at once if another call was slow a second earlier
 
+Found by the review of 3d6dfa5, in its part on the project's history.
+
 ## How it showed
 
 A node was without a daemon for half a second, and its calls got `EIO` with "the daemon has been down for more than 3 s".

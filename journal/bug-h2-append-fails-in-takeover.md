@@ -1,5 +1,7 @@
 # H2. An append on a healthy node fails, or kills its program, in every takeover
 
+Found by the review of 3d6dfa5, in its part on the project's history.
+
 ## How it showed
 
 On the bare mount, an `O_APPEND` write to a file that was open for reading gave `EIO` if it began 2 to 3 s after the primary had died. Under `RLIMIT_FSIZE` its program
@@ -12,6 +14,8 @@ offset from that size before it sends any request.
 
 ## Fix
 
+With [the gate](bug-m5-stale-page-cache.md), no size is poisoned at a deadline, so the cause is gone. The rest of this page is about a node that cannot have the gate.
+
 The daemon tells the invalidator which files have a descriptor with `O_APPEND`, and those are not poisoned at a deadline. A file that has been read through a mapping is still
 poisoned, because `sendfile` is served from its pages, and an error is better than a wrong answer. Every file is still poisoned when the mount ends.
 
@@ -21,7 +25,7 @@ the read can end both ([M5](bug-m5-stale-page-cache.md)).
 
 ## Test
 
-`an_append_that_begins_as_its_nodes_lease_runs_out_is_made` in `promises`. Both of the review's cases pass.
+`appends_of_any_kind_and_fionread_are_right_late_in_a_takeover` in `promises/gate.rs`, and `an_append_that_begins_as_its_nodes_lease_runs_out_is_made` in `promises/without_gate.rs`. Both of the review's cases pass.
 `known_bug_a_file_that_is_open_for_appending_keeps_its_old_end_in_an_outage` and `known_bug_an_append_by_flag_fails_as_its_nodes_lease_runs_out` show what remains.
 
 ## Cost

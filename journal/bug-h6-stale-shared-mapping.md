@@ -1,5 +1,7 @@
 # H6. Under the library, a shared mapping returns old data after an fsync
 
+Found by the review of 3d6dfa5, in its part on the project's history.
+
 ## How it showed
 
 With a node's daemon and invalidator frozen, a read-only shared mapping there gave old bytes after another node's fsync had returned.

@@ -1,5 +1,7 @@
 # K27. Restoring the map brings back the top directory's old owner and mode
 
+Found by the developers, who listed it among the known issues of 0.2.
+
 ## How it showed
 
 After `volume set-top` and a restore of an older snapshot of etcd, a node that started afterwards showed the old owner and mode.

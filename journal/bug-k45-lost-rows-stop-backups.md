@@ -1,5 +1,7 @@
 # K45. Rows that every copy has lost stop all backups of their volume
 
+Found by the developers, who listed it among the known issues of 0.2.
+
 ## How it showed
 
 It was a known issue, found by reading. Once a range of the index was lost on all three copies, each backup of the
@@ -16,14 +18,13 @@ marked as unreadable. A directory that may lack entries keeps the others, and is
 partial, so `run` and `verify` fail, and `prune` keeps the last whole one. A restore fails at each marked or missing
 inode, or names it with `--keep-going`. The next backup after a repair is whole again.
 
-The loss of the top directory's own inode still stops the backups. A file whose only name is lost cannot be restored
+If the top directory's own inode is lost, the backup keeps its names, marks it, and gives it the mode 0700. A file whose only name is lost cannot be restored
 from a partial backup.
 
 ## Test
 
 `a_lost_row_costs_a_backup_only_its_neighbours_and_no_restore_hides_the_loss` loses each row of a small volume in turn,
 and fails without the fix. We have not run the case on real nodes.
-`known_bug_the_loss_of_the_top_directorys_inode_stops_the_backups` shows what remains.
 
 ## Cost
 
@@ -32,3 +33,5 @@ It needs version 2, because a restore by release 0.2 would not notice the mark o
 ## Attack
 
 A second engineer read the fix, and ran nothing. Lost rows of extended attributes, of symbolic links and of an unchanged directory were followed through the code, and none gives a restore that seems whole.
+
+A third read the backup of a lost top directory, and found nothing.

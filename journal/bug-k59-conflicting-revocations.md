@@ -1,5 +1,7 @@
 # K59. Nodes with conflicting lists of revocations each accept a revoked certificate
 
+Found by the developers, who listed it among the known issues of 0.2.
+
 ## How it showed
 
 It was found by reading. If an authority that had been restored from a backup signed a list without an earlier

@@ -1,5 +1,7 @@
 # L1. An ordinary user reads and writes root's files
 
+Found by the review of 3d6dfa5, in its part on the library.
+
 ## How it showed
 
 User 4242 read and overwrote a file of mode 600 in a directory of mode 700, which a process of root's had open under the library.

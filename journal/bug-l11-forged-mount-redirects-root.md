@@ -1,5 +1,7 @@
 # L11. A user's own mount redirects root's calls
 
+Found by the review of 3d6dfa5, in its part on the library.
+
 ## How it showed
 
 A user mounted a FUSE file system of type `fuse.emberfs` on its home, and named the real node as its source. Under the library, root's

@@ -1,5 +1,7 @@
 # L12a. A user keeps other users' lock waiters asleep after a crash
 
+Found by the review of 3d6dfa5, in its part on the library.
+
 ## How it showed
 
 A process under the library waited for a lock when its daemon was killed. It still slept after the lock had been free for 10 s.

@@ -1,5 +1,7 @@
 # L12b and L12c. `longjmp` and `pthread_cancel` do not end a wait for a lock
 
+Found by the review of 3d6dfa5, in its part on the library.
+
 ## How it showed
 
 A program left `flock` by `alarm` and `siglongjmp`, and closed the file. It was given the lock later, and kept it until it exited. A thread that waited in `lockf` could not be cancelled.

@@ -1,6 +1,6 @@
 # L13. A lock outlives `waitpid`
 
-This is fixed for a process that exits, and **open for one that is killed**.
+Found by the review of 3d6dfa5, in its part on the library.
 
 ## How it showed
 
@@ -16,19 +16,27 @@ The kernel knows nothing of a lazy descriptor, so the node closes it only when i
 In `exit`, `_exit` and `_Exit` the library upgrades the descriptors of the files that it has locked. The kernel then releases the locks, and
 waits for that, before the process can be reaped. Unlocking in the hook would be too early, since other threads and stdio may still write.
 
-A process that a signal kills runs no hook, so its lock still ends a moment after it is reaped. The lock is held too long, never by two.
-We know two ways to close that, and have built neither. Upgrading every descriptor at its first lock would send Dovecot's index files through the
-kernel. Keeping the lock owner's pseudo file open would give the node a `FLUSH` to hold, but makes the mount busy for the life of each process.
+A process that a signal kills runs no hook. So before its first lock on a lazy file, a process opens the lock owner's pseudo file, and keeps it open.
+The kernel closes that as the process ends, and waits for the node's answer. The node first sends the close's unlock to each lazy file that the process has locked.
+It does so only if `/proc` shows that the closing thread has let go of its table of descriptors, so no close by a live process can release a lock.
+
+We rejected upgrading every descriptor at its first lock, which would send Dovecot's index files through the kernel.
 
 ## Test
 
-In the library's tests, `exits::a_lock_is_free_on_every_node_once_its_holder_has_exited`. The review's case L13 passes.
-`exits::known_bug_a_lock_is_free_on_every_node_once_its_holder_has_been_killed` shows what remains.
+In the library's tests, `exits::a_lock_is_free_on_every_node_once_its_holder_has_exited` and `…has_been_killed`. The review's case L13 passes.
+`a_live_process_keeps_its_lock_whoever_closes_the_library_s_descriptors` guards against releasing too early.
 
 ## Cost
 
-A process that exits with a lock pays for one upgrade, and waits for its daemon as it would under the mount.
+A process that exits with a lock pays for one upgrade. A process that has ever locked a lazy file keeps one more descriptor for each shard, which makes the mount busy.
+Its end, its `exec` and those of its children wait for the daemon, as they would with a file open on the mount. Both the library and the daemon must be new.
 
 ## Attack
 
-A second engineer read the fix, and found nothing.
+A second engineer read the fix for exits, and found nothing. The fix for kills had a new bug. Its unlock looked like one of a live process, so the node did not first
+drain that process's logs. A rename that the killed holder had begun was then made under the lock's next holder. The engine now takes that unlock for the kernel's close.
+`a_killed_holders_rename_is_not_begun_under_the_next_holder_of_its_fcntl_lock` failed first.
+
+A lock outlasted `fork`, `exec`, the closing of every other descriptor, and the end of a thread that had called `unshare(CLONE_FILES)`. It was free once the killed holder had been reaped, even during a reload.
+A node stopped beside a former holder as usual. **A killed process that has ever locked a lazy file cannot be reaped while its daemon is frozen**, and beside a dead daemon that takes 3 s. That is a new case of H7b.

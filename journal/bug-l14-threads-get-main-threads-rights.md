@@ -1,5 +1,7 @@
 # L14. A thread gets the main thread's rights
 
+Found by the review of 3d6dfa5, in its part on the library.
+
 ## How it showed
 
 After `syscall(SYS_setfsuid)` a thread opened a file that only root may open, and made files as root. After `SYS_setresgid` it kept the main

@@ -1,5 +1,7 @@
 # L15. One user can take all channels, and pin 12 GiB
 
+Found by the review of 3d6dfa5, in its part on the library.
+
 ## How it showed
 
 One user connected until the node refused. Another user's `open` under a lazy directory then gave `EIO`. And 200 channels pinned

@@ -1,5 +1,7 @@
 # L16. Smaller differences between the library and the mount
 
+Found by the review of 3d6dfa5, in its part on the library.
+
 ## How it showed
 
 Small programs that use only libc got other results under the library. The review's cases are L16a, L16b and L16c. The table has each.
@@ -28,25 +30,36 @@ In the same order:
 3. It falls back to `/proc/thread-self`.
 4. It keeps a spare descriptor, which it closes when an upgrade finds no other.
 5. As it is loaded, it notes that the file of every inherited descriptor may be locked.
-6. A `chmod` that sets such a bit upgrades the process's descriptors first. A `chmod` by another process still has the old effect.
+6. A `chmod` that sets such a bit upgrades the process's descriptors first. For a `chmod` by another process, the node asks the kernel at each change whether the writer is still root with `CAP_FSETID`.
 7. A change of user or groups upgrades the files of a mount that not every user can reach.
 8. A file that is opened with `O_APPEND` always gets a callback.
 9. After a restart the daemon assumes that the kernel remembers every directory.
-10. **Not fixed.** The library would have to keep each file's path, and open the real descriptor by it.
+10. The library keeps the path of each lazy file. When a file must be real at once, or the program looks at `/proc/self/fd`, the library finds the file by that path,
+    checks its inode, and opens the real descriptor from there. **Other upgrades still give the reserved name.** They could do the same, but a `fork` would then
+    walk every file's path, and wait for each volume on the way that is down. A path also goes stale when the library renames the file, which the kernel does not see.
 
 The two items that were found by reading, a descriptor that leaks in a restart and the control page's side channel, are not fixed either.
 
 ## Test
 
-`crates/cli/tests/library/differences.rs` has a test for each row. That of the last is `known_bug_the_path_of_an_upgraded_descriptor_can_be_resolved`, and
-`known_bug_root_s_write_keeps_a_set_id_bit_that_another_process_has_set` shows what is left of the sixth.
-L16a and L16b pass. Of L16c, only `own_path` still differs.
+`crates/cli/tests/library/differences.rs` has a test for each row. `known_bug_the_path_of_a_descriptor_that_a_fork_has_upgraded_can_be_resolved` shows what is left of the last.
+L16a, L16b and L16c pass.
 
 ## Cost
 
 Each program starts with about 300 lookups and a listing of its descriptors, and holds one more descriptor. An append through the library to a real descriptor needs an invalidation.
 From a daemon's first restart until the node is mounted again, directories are renamed and removed through the mount.
+Under `--real-descriptors`, each `open` walks its path through the mount too. Each of root's writes costs the daemon a system call, and a read of `/proc` every 10 ms, or every time before Linux 6.13.
 
 ## Attack
 
-A second engineer read the fix, and found nothing. No attack was run.
+A second engineer read the fix, and found nothing. The later fix for root's writes was only read. An upgrade by path kept the file and both kinds of lock,
+also after another file had taken the name.
+
+## A second attempt at the last row
+
+We had every upgrade try the kept path. The expected failure then passed, and a `fork` with 50 lazy files took two to four times as long. But the walk used up the error of a process that had lost its lock: after a crash
+of the daemon and a `fork`, its `fopen` succeeded, where it had given `EIO`. That led to [three more such gaps](bug-f1-lost-lock-goes-unnoticed.md#attack), which are closed.
+
+Their repair would guard this walk too, but only against a lock that was lost before it began, or a change in the file's own volume. Every `fork` would be open to the rest, which is a worse fault than a missing path.
+And a file that was renamed, or opened relative to a descriptor, would still have no path. So the change was not kept.

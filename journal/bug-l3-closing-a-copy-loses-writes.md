@@ -1,5 +1,7 @@
 # L3. Closing a copy of a descriptor discards writes that had returned
 
+Found by the review of 3d6dfa5, in its part on the library.
+
 ## How it showed
 
 With no fault, threads wrote to a real descriptor while another thread closed a `dup` of it. The writes succeeded, the file lacked some of them,

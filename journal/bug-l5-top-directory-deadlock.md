@@ -1,5 +1,7 @@
 # L5. Any user can make calls fail by holding the top directory's lock
 
+Found by the review of 3d6dfa5, in its part on the library.
+
 ## How it showed
 
 With no fault, an fsync beside a truncation and a `link` waited 3.8 s and failed, and the node's lock holders were fenced. It is [M9](bug-m9-top-directory-deadlock.md) without a takeover.

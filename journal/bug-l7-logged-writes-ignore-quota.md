@@ -1,5 +1,7 @@
 # L7, E8. A user can ignore a quota
 
+Found by the review of 3d6dfa5, in its part on the library.
+
 ## How it showed
 
 An ordinary user wrote and fsynced 200 MiB in a volume with a quota of 1 MiB, by logging writes without a permit.

@@ -1,5 +1,7 @@
 # L8. A writer that is killed leaves zeros before later writes
 
+Found by the review of 3d6dfa5, in its part on the library.
+
 ## How it showed
 
 Eight threads wrote records to one descriptor and were killed, and 2% of the files had a record of zeros before later records. So did files that a parent
@@ -12,27 +14,30 @@ that by holding a lock on the offset across the write.
 
 ## Fix
 
-The threads of a process now hold a lock of the library's across a write at the descriptor's own offset, even if the kernel ends up making that write.
-No such lock can span processes that may be killed. So the library makes such a write only on a *private* open file: one that is lazy, or that this process has
-upgraded and has not shared since by `fork`, a spawn, `SCM_RIGHTS` or `fdopen`. All others, such as inherited descriptors, are written by the kernel
-(`client/src/offsets.rs`).
+The library makes a write at the descriptor's own offset only while the file is lazy, when nothing but the library can reach that offset. The threads of
+a process hold a lock of the library's across such a write. An upgrade takes the same lock, so no real descriptor exists while a write is between its two steps.
+If the ring declines a write that has moved the offset, the kernel makes it during the upgrade, before the program can use the real descriptor.
+On a real descriptor the kernel makes every such write (`client/src/offsets.rs`).
 
-The library cannot see sharing that bypasses libc, such as a raw `fork` or `pidfd_getfd`. Nor does its lock hold back a raw write by another thread
-(`known_bug_no_thread_s_raw_write_passes_one_that_is_under_way`).
+A first fix also served real descriptors that the library had not seen being shared. It missed a raw write by another thread, a raw `fork` and `pidfd_getfd`.
 
 ## Test
 
-The three tests of `crates/cli/tests/library/offsets.rs` kill a writer exactly between the two steps. The review's case passes.
+The tests of `crates/cli/tests/library/offsets.rs` kill a writer exactly between the two steps. `no_thread_s_raw_write_passes_one_that_is_under_way` and
+`no_raw_write_that_follows_an_upgrade…` fail with the first fix. The review's case passes.
 
 ## Cost
 
-A plain `write` goes through the mount for redirected output, and for any descriptor that was open at a `fork` or a spawn. `pwrite` and appends are served as before.
-Threads that `write` to one file take turns. A reproduction that relies on a *logged* `write` after a `fork` no longer gets one.
+A plain `write` goes through the mount on every real descriptor: redirected output, a file that was open at a `fork`, and all files under `--real-descriptors`.
+`pwrite` and appends are served as before. Threads that `write` to one lazy file take turns, and an upgrade waits for them.
 
 ## Attack
 
-A second engineer killed eight writers 250 times in each of several mixes. `write` beside `writev` and `pwritev2` held. Two things broke, and both are mended, with tests in the same file.
+For the present fix, a writer alternated logged `pwrite`s with plain `write`s on real descriptors, in three files and over the same bytes. It or its daemon was killed, six times in all,
+and what was left was always a prefix of its calls.
 
-- `dprintf` and `syscall(SYS_write)` passed the lock, and left zeros in 3 of 500 files. Every call that has the kernel write at the offset now makes the file shared first.
+Against the first fix, a second engineer killed eight writers 250 times in each of several mixes. `write` beside `writev` and `pwritev2` held. Two things broke, and both are mended, with tests in the same file.
+
+- `dprintf` and `syscall(SYS_write)` passed the lock, and left zeros in 3 of 500 files.
 - A write whose buffer faulted, and whose handler left by `siglongjmp`, kept the lock, and other threads hung. The library now touches each page of the buffer before it takes the lock.
   A buffer that becomes unreadable *during* the write, with such a handler, can still leave the lock held.

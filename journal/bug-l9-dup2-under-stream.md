@@ -1,5 +1,7 @@
 # L9. `dup2` under a stream loses the stream's output
 
+Found by the review of 3d6dfa5, in its part on the library.
+
 ## How it showed
 
 A program reopened its log with `dup2(open(...), fileno(log))`. Every later `fflush` gave `EBADF`, while `fsync` succeeded on an empty

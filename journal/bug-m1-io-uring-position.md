@@ -1,5 +1,7 @@
 # M1. io_uring reads give bytes that the file never had, and its writes overwrite each other
 
+Found by the review of 3d6dfa5, in its part on the mount.
+
 ## How it showed
 
 On Linux 6.18, with no fault, a read of 100 bytes from a file of five gave those five twenty times. Of two writes at the file's position, only the second remained.
@@ -20,6 +22,8 @@ io_uring skips the probe for a descriptor with `O_NONBLOCK`, so the callers of t
 
 Three cases are not recognized, and still go wrong on a kernel with the fault: a descriptor with `O_NONBLOCK` whose caller cannot be traced or whose request is linked; a caller
 outside the node's pid namespace; and a mount on which a daemon of 0.2 has declined a poll, until the node is restarted. `kernel.io_uring_disabled=2` covers them.
+By the kernel's source, such a request differs in no field from that of `read` or `write`. So to refuse it, we would have to refuse every read and write from outside the pid namespace, and
+every one with `O_NONBLOCK` by a caller that cannot be traced. We do not.
 
 ## Test
 

@@ -1,5 +1,7 @@
 # M11. A store to a shared mapping is read, and then lost
 
+Found by the review of 3d6dfa5, in its part on the mount.
+
 ## How it showed
 
 With `shared_mappings = true`, a program stored to a mapping. `sendfile` gave those bytes, and the file never had them.

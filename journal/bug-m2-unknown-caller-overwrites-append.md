@@ -1,5 +1,7 @@
 # M2. Another machine's call overwrites or cuts off an append that was fsynced
 
+Found by the review of 3d6dfa5, in its part on the mount.
+
 ## How it showed
 
 An `RWF_APPEND` by io_uring, by a 32-bit program, or by a caller that the node may not trace overwrote a racing append. A failed asynchronous write

@@ -1,5 +1,7 @@
 # M3. A local user can stop deliveries on other machines
 
+Found by the review of 3d6dfa5, in its part on the mount.
+
 ## How it showed
 
 300 processes called `io_submit` with a control block in a mapping that could never be read. Another node's appends to any file that was open on that node then failed with `EIO`.

@@ -1,6 +1,8 @@
 # M5. `sendfile` on the bare mount gives old bytes, zeros, torn writes or a false end of file
 
-**Partly fixed.** The false end of file remains.
+Found by the review of 3d6dfa5, in its part on the mount.
+
+**Fixed where the gate runs**, except as "What remains" says.
 
 ## How it showed
 
@@ -13,47 +15,71 @@ The kernel answers these calls from its cached pages and size, without a request
 
 ## Fix
 
-The daemon inspects the caller of a file's first page read. `sendfile`, `splice`, `copy_file_range`, `readahead` and `fadvise` get `EINVAL`, so only a mapping brings a file into the cache. Once one has,
-those calls are served until the file is closed. They would find some of its pages in any case, and programs fall back only on an error that comes before any data.
+At first the daemon refused to fill the cache for anything but a mapping. That ended most old bytes, but not the false end of file, and it made `sendfile` unusable. A node that cannot have the gate still works
+[that way](../docs/semantics.md#without-the-gate).
 
-What remains:
+Each of these calls first waits for fanotify's `FAN_ACCESS_PERM`, if somebody listens. The invalidator now does (`fuse/src/page_cache/gate`), and looks at the caller's system call.
 
-- **A false end of file** after a pause, or once the supervisor and the invalidator have both been killed. A call at the cached size sends no request, so it cannot be refused.
-- The old races, for a file that has been mapped on that machine, and for a caller that cannot be inspected: a 32-bit program, or one that the node may not trace.
+- For `sendfile`, `splice` and `copy_file_range` it sets `O_DIRECT` on the caller's descriptor. The kernel then asks the daemon, as for `read`, even if the file is mapped.
+- For `io_submit`, and any call that it does not know, it makes an `fstat`. The daemon answers that once the kernel's size is right, or fails it as it would a `read`.
+- The kernel cuts `copy_file_range` short before the event. So that call is refused if the size was in doubt within the last 5 s, unless the file is unchanged since an earlier call.
 
-## The gate, and what stands in its way
+So no size is poisoned at a deadline any more, which ends [H2](bug-h2-append-fails-in-takeover.md). Sizes are still poisoned as the mount ends.
 
-Each of these calls first waits for fanotify's `FAN_ACCESS_PERM`, if somebody listens. Such a gate could hold a call until the size is known to be right. Sizes would then need no poisoning
-in a takeover, which would end what remains of [H2](bug-h2-append-fails-in-takeover.md) and the cost of [M6](bug-m6-lock-from-poisoned-end.md). We read the review's trial of it and the kernel's source, and did not build it.
+These obstacles had to be overcome.
 
-1. **Any user could hang it.** The trial keeps `sendfile` usable by taking the caller's descriptor with `pidfd_getfd`, and setting `O_DIRECT`. Another thread of the caller can first put a file of a silent FUSE
-   server under that number. Closing our copy then waits for ever. That step needs a child process that holds neither the device nor the group, with a limit for each user.
-2. **`ETXTBSY`.** Since 6.14 the kernel decides at each open whether a file is watched, and does not deny writes to a watched program. The daemon would have to. It knows each file's handles
-   (`OpenFile` in `tracker.rs`), but they must also survive its restart, in the recovery table.
-3. **The mark must precede the first open**, for the same reason, and setting it asks the mount for the top directory's attributes. The supervisor should set it just after `FUSE_INIT`, answer that one request
-   itself, and keep the group. It must check that the path is still its own mount.
-4. **Every `read` pays** an event, an `OPEN` and a `RELEASE`: 174 µs for 65 in the review. `Outage` must answer those opens too, or calls get `EPERM` for `EIO`.
-5. **A closed group allows everything**, so a killed node stays wrong unless systemd holds the descriptor. A node without `CAP_SYS_ADMIN` needs today's refusal and poisoning, so both ways stay.
-6. The trial's one hang, in a `sendfile` of fsx, is still not explained.
+| obstacle | answer |
+| --- | --- |
+| The kernel decides at each open whether the file is watched. | The supervisor marks the file system before it attaches the mount. The mark is on that one superblock, so it covers bind mounts and other mount namespaces. |
+| The kernel opens the file for each event, and gives `EPERM` if that fails. | The daemon answers at once, and so does whoever fails calls in its absence. The open has flags that no program can pass. |
+| A watched program loses `ETXTBSY`. | The daemon gives it. The invalidator keeps the table across restarts. |
+| A caller can swap its descriptor for a file whose close never ends. | A thread with no other descriptors borrows it, and each user may keep only so many threads waiting. |
+| The group would close when the whole node is killed. | The supervisor leaves a copy in systemd's store of descriptors, and the next one denies every call on it. `emberfs dev` plays both parts. A test speaks systemd's protocol, but systemd itself was not run. |
+| The kernel reads for one `sendfile` 64 KiB at a time, and the audit found writes torn there. | The gate announces each such call. The daemon reads up to 1 MiB at once, and serves the rest of that call from it. |
+| A lock from `SEEK_END` can now rest on an old size. | See [M6](bug-m6-lock-from-poisoned-end.md). |
 
-We would build it in the order 3, 2, 4, without step 1 at first: deny `copy_file_range`, hold the other calls while `Tracker::may_be_poisoned`, and keep today's refusal. That alone ends the false end of file and poisoning at
-a deadline. Step 1 is needed only to make `sendfile` usable again.
+**The hang in the review's trial** was fsx's own. It runs `sendfile` in a thread and reads the other end of a socket, which stays open if the call fails. The trial set its mark late, so fsx's
+file was not watched, its `sendfile` got the refusal, and fsx waited for ever. It hangs in the same way on any mount without the gate.
+
+## What remains
+
+- A closed group allows everything, and only a process can keep one open and answer it. So a node that is killed whole, and that no service manager runs, still gives a false end of file on its old descriptors
+  (`known_bug_a_node_that_no_service_manager…`).
+- A caller outside the node's pid namespace cannot be inspected ([semantics.md](../docs/semantics.md#what-the-kernel-gets-wrong)).
 
 ## What no file system can mend
 
-We checked the review's arguments against the kernel's source. An append's offset and `FIONREAD` are taken from the cached size with no hook, and a page that is mapped is read with no system call. They are shown by the case
-M12, `known_bug_fionread_gives_the_poisoned_size` and `known_bug_a_private_mapping_is_stale_while_the_whole_node_is_paused`. Without poisoning, `FIONREAD` would be stale only in an outage.
+- **The offset after a racing append** (case M12). The kernel takes it from the cached size before it sends the write, and the reply has no offset. The only event before a write is
+  `FAN_PRE_ACCESS`, which FUSE does not allow, and which would not close the race either. The gate could move the offset only while the kernel holds the descriptor's position, or after the call has returned.
+- **`FIONREAD`** is answered from the cached size, with neither a request nor an event (`known_bug_fionread_gives_the_old_size_in_an_outage`). It is now right in a takeover.
+- **A page that is mapped** is read with no system call (`known_bug_a_private_mapping_is_stale_while_the_whole_node_is_paused`). POSIX allows that for a private mapping.
 
 ## Test
 
-`only_a_mapping_brings_a_file_into_the_page_cache` in `promises`. The review's cases of zeros and of torn writes pass. Those of a paused machine and of a killed node no longer get old bytes, and still fail for the false end of file.
+`promises/gate.rs`, above all `no_old_page_or_end_outlasts_a_pause_of_the_whole_node` and `sendfile_from_a_mapped_file_gives_no_zeros_and_no_part_of_a_write`. The tests of `promises/kernel.rs` run with the gate and without it.
 
 ## Cost
 
-`sendfile`, `splice` and `copy_file_range` from a file on the bare mount give `EINVAL`. `cp`, `cat`, Python's `shutil` and Rust's `fs::copy` fall back to `read`, and Dovecot and Postfix work. A program that does not fall back
-needs the library, or `O_DIRECT`.
+Every read on the bare mount takes an event, an `OPEN` and a `RELEASE`. On a busy machine, a small `pread` took 80 µs in place of 20. The library's reads do not. [semantics.md](../docs/semantics.md#what-the-kernel-gets-wrong) lists the side effects, of which `O_DIRECT` in `F_GETFL` and
+`EPERM` from `copy_file_range` after an outage matter most. Write leases (`F_SETLEASE`) have become useless. If a daemon dies between noting an open and replying to it, that file can give `ETXTBSY` on that machine until the node restarts.
 
 ## Attack
 
-A second engineer could not fill the cache with `fadvise`, `readahead` or `finit_module`, and found that `tar`, `install`, `dd`, a core dump and a loop device work. On a file that had been mapped, `sendfile` beside `ftruncate` and `pwrite`
-gave zeros in 62 of 299,545 calls, and in 68,813 of 982,072. That remainder is a race, and has no expected-failure test, because none would fail reliably on every machine.
+Of the refusal: a second engineer could not fill the cache with `fadvise`, `readahead` or `finit_module`, but got zeros from a file that had been mapped.
+
+Of the gate: a second engineer found three faults, and mended them.
+
+| fault | cause | repair | test in `promises/gate.rs` |
+| --- | --- | --- | --- |
+| With no fault, reads took 3.2 s among 300 readers and 9.6 s among 6,000, where a third gave `EPERM`. Among 1,500, `sendfile` gave `EINVAL`. | Each verdict wakes every waiting caller, and `/proc` shows only a sleeping thread's call. | Verdicts go out in rounds, and callers are inspected just before each. The longest reads now take 0.3 s and 2.3 s. | `every_caller_of_a_crowd_is_served` |
+| After a node was killed whole, some calls waited for ever. | The dead invalidator had read their events, and the kernel does not give those again. | Whoever shuts the gate first denies every number of a descriptor. | `calls_that_the_gate_was_deciding_end…` |
+| Calls waited for ever if the supervisor was killed beside a frozen invalidator. | Only a daemon or a supervisor resumed it. | The supervisor's death sends it `SIGCONT`. | `calls_end_when_the_supervisor_is_killed…` |
+
+These gave the same results as on 0.2: `cp`, `cat`, `rsync`, `ETXTBSY`, `dlopen`, mappings, a loop device, `fio` with `libaio` and `splice`, a caller in user and pid namespaces, `strace`, inotify, read leases, locks,
+and unaligned calls after `sendfile`. Write leases differ, as described above.
+
+A tester then sent crowds of 300 and 1,500 threads through the gate with `pread`, `sendfile`, `splice` and `copy_file_range`. The smaller crowd also met a reload, a crash of the daemon, and repeated stops of its own process.
+All of about 79,000 calls gave the right count, and none failed. On four busy cores the longest took 0.4 s among 300 threads, and 5.0 s among 1,500.
+
+**The gate could undo another thread's `F_SETFL`.** It reads a descriptor's flags and then sets them with `O_DIRECT` added, which is not atomic. A thread that set `O_APPEND` just then lost the flag, and its next write overwrote fsynced data.
+With the flags being set in a loop beside a descriptor's first `sendfile`, that took 3 to 59 rounds. It never happened with `pread` or under the library.

@@ -1,5 +1,7 @@
 # M9. The invalidator deadlocks with a caller in the top directory
 
+Found by the review of 3d6dfa5, in its part on the mount.
+
 ## How it showed
 
 In a takeover of 3 s, appends and links in the top directory took up to 9.5 s.

@@ -1,5 +1,7 @@
 # N1. The undo of a dead waiter's grant releases the next process's lock
 
+Found by the review of 3d6dfa5, in its part on the trial patches.
+
 ## How it showed
 
 A process under the library was killed while the grant of its `F_SETLKW` was being committed. The next process took the lock, and lost

@@ -1,5 +1,7 @@
 # O1. One disk or server of an earlier cluster destroys a new one
 
+Found by the review of 3d6dfa5, in its part on operation.
+
 ## How it showed
 
 A server of a new cluster started on the disk that the old cluster had left (O1). Its higher epochs won, and its files and removals replaced the new
@@ -28,7 +30,12 @@ A node of a cluster with an id also refuses a used directory that has no identit
 `cluster_id` is new in `cluster.toml` and `config.toml`, and the map's entries have a new format in new clusters. An entry that is written by hand
 needs the id. `emberfs dev` draws a random name, and so needs none.
 
-**What remains.** A cluster that 0.2 founded gets no id, even when it is finalized. It cannot harm a new cluster, but two such clusters of one name can harm each other.
+**What remains.** A cluster that 0.2 founded gets no id, even when it is finalized. It cannot harm a new cluster. To tell two such clusters apart, a node that starts
+at version 2 records the authorities that it trusts, and refuses a directory that was used under others (`a_finalized_cluster_of_release_0_2_is_told_from_another…`). A node that was down throughout a rotation of the authority
+needs that record deleted.
+
+A disk that 0.2 wrote holds only the cluster's name and the node's number, so no later release can tell it from the node's own disk before an upgrade. Refusing all such disks would refuse every upgrade
+(`known_bug_two_clusters_of_release_0_2…`). Likewise a server that still runs 0.2 writes entries that are the same as its namesake's. Give each such cluster its own prefix or users in etcd.
 
 ## Attack
 

@@ -1,5 +1,7 @@
 # O10. `backup prune` and `verify` take an unknown path for the root volume
 
+Found by the review of 3d6dfa5, in its part on operation.
+
 ## How it showed
 
 `prune /mnt/emberfs/mail --keep-last 1` deleted the backups of the root volume. `verify /mnt/emberfs` said that all
@@ -13,8 +15,8 @@ the path.
 ## Fix
 
 The volume above is selected only if one of its backups has the path, and not as the mount point of another volume. A
-path that selects nothing is refused. That applies to `list` too. `verify` also names the volumes that it has read. It does not fail for a volume that has no backup at all. `status` reports that, and so
-does a restore.
+path that selects nothing is refused. That applies to `list` too. `verify` also names the volumes that it has read. It does not fail for a volume that has no backup at all,
+because a site may leave a volume out, and every new volume waits for its first. We count that as a limitation: `status` reports such a volume, and so does a restore.
 
 ## Test
 

@@ -1,5 +1,7 @@
 # O11. A revoked node keeps its access through a primary that is cut off from etcd
 
+Found by the review of 3d6dfa5, in its part on operation.
+
 ## How it showed
 
 Ten seconds after its revocation, a node read and deleted a message. The volume's primary could not reach etcd, but was

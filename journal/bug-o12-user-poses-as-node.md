@@ -1,5 +1,7 @@
 # O12. A local user poses as a node, and is sent any file of root's
 
+Found by the review of 3d6dfa5, in its part on operation.
+
 ## How it showed
 
 After a start had failed, a user made the runtime directory that the dead mount named, and answered on `admin.sock`.

@@ -1,5 +1,7 @@
 # O13a. A restore gives a removed volume's files
 
+Found by the review of 3d6dfa5, in its part on operation.
+
 ## How it showed
 
 A volume was removed, and another was made at its path. Until the new one had a backup, a restore succeeded with the old

@@ -1,5 +1,7 @@
 # O14. Everything says healthy while etcd refuses writes
 
+Found by the review of 3d6dfa5, in its part on operation.
+
 ## How it showed
 
 With etcd's `NOSPACE` alarm raised, `status`, `doctor` and `emberfs_map_up` were fine. At the next crash no replica

@@ -1,5 +1,7 @@
 # O15. A local user freezes the HTTP server
 
+Found by the review of 3d6dfa5, in its part on operation.
+
 ## How it showed
 
 A user sent a lingering TCP socket to `events.sock`. `/healthz`, `/readyz`, `/metrics` and `/locate` then gave no answer
@@ -14,6 +16,9 @@ refused descriptors, but this one did not.
 
 `events.sock` refuses descriptors too. That needs Linux 6.16. On an older kernel any user can still stall the node in
 this way, through any of its sockets, and `SECURITY.md` says so. No test can show that on a newer kernel.
+
+On such a kernel the close happens in whichever thread reads the message, or closes a connection or a listener that holds it unread. So no thread that serves calls could touch a
+user's socket, and the threads that did could all be used up. The only plain refusal is to close those sockets to users, which ends the library for them. We have built neither.
 
 ## Test
 

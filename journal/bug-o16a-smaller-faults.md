@@ -1,5 +1,7 @@
 # O16a. Six smaller faults of the commands
 
+Found by the review of 3d6dfa5, in its part on operation.
+
 ## How it showed
 
 - A restore followed a user's symbolic link if one of root's led to it.

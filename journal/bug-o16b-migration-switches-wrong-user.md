@@ -1,5 +1,7 @@
 # O16b. The migration guide switches a user whose mail was not copied
 
+Found by the review of 3d6dfa5, in its part on operation.
+
 ## How it showed
 
 Moving `john.doe` with the guide's `move_user` also switched `john_doe` to emberfs, with an empty mailbox. Moving

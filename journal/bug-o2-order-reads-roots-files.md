@@ -1,5 +1,7 @@
 # O2. One node's files can read any of root's files on every server
 
+Found by the review of 3d6dfa5, in its part on operation.
+
 ## How it showed
 
 Node 4 sent node 1 a backup order whose variables named a token file and a server. Node 1 sent its private key to that

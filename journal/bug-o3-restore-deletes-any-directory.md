@@ -1,5 +1,7 @@
 # O3. A failed restore deletes any directory, as root
 
+Found by the review of 3d6dfa5, in its part on operation.
+
 ## How it showed
 
 Root restored into a new directory in a user's home. The user exchanged it for a symbolic link and made the restore

@@ -1,5 +1,7 @@
 # O4. One write to etcd erases every copy of a volume
 
+Found by the review of 3d6dfa5, in its part on operation.
+
 ## How it showed
 
 An entry with `copies: []` made all three nodes erase the volume at once (O4a). A revoked certificate could write it, through a
@@ -31,13 +33,18 @@ Other forged entries were considered:
   `volume remove` uncovers the mail. That rule at first kept a volume closed after `accept-loss` had restarted it empty. The node that takes that
   command now starts it (`a_volume_that_restarts_empty_after_an_accepted_loss_can_be_used`).
 
-A deleted key erases nothing. Takeovers wait until a node that holds the volume lists the map again, and puts the entry back.
+A deleted key erases nothing. A node that holds the volume puts the entry back when it next lists the map, or needs that entry.
+
+Those rules cannot tell every forgery from the truth. To copies that have just started, false copies look like a move that an old disk has forgotten. A false way cannot be checked
+without making a volume depend on its parent's primary. So `init` now draws a key, `seal.key`, and every entry in etcd carries a SipHash-2-4 code of 128 bits under it. An entry with a wrong
+seal, or under another volume's key, counts as deleted. The cluster's id is derived from the key, so a node with the wrong key does not start.
 
 ## Test
 
 `scenarios::removal` in the replication tests has the forged entries and the orders. In `fleet`:
 `a_removal_that_is_written_only_to_the_map_is_corrected_and_erases_nothing` and
 `a_volume_that_is_written_only_to_the_map_does_not_pass_for_the_directory_that_it_covers`. The review's cases O4a and O4b pass.
+The case O4 forges a way, other copies with the nodes up and down, and a removal beside a lost disk. It fails without the seal.
 
 ## Cost
 
@@ -45,7 +52,11 @@ A forged removal still fails calls for about three seconds. `volume remove` cont
 frozen. `--destroy-files` is refused while two of the copies are on nodes that are down and not forgotten. A cluster that is still at
 version 1 obeys the map as before, since the commands of 0.2 send no order. The additions are in version 2.
 
-**What remains.** A forged membership of three nodes is still believed by a copy that has just started, hears no other member, or is in the middle of a change of copies.
+Each node has one more secret file, and a command that uses the map must be able to read it. A volume whose entry was forged while its nodes were down waits for `emberfs confirm-map`.
+
+**What remains.** A writer to etcd can always stop takeovers and starts, if only by filling it, and can put back an old entry, which is like a restore that leaves no trace.
+A cluster that 0.2 founded has no key, and a thief of a node's files has it. Signing with each node's own certificate would shut the thief out, but would void every entry that a revoked or
+expired certificate had written. Against those two, the following remains. A forged membership of three nodes is still believed by a copy that has just started, hears no other member, or is in the middle of a change of copies.
 That stops the volume until the entry is written again by hand (`known_bug_copies_that_are_forged_while_the_nodes_are_down_stop_the_volume`). By reading, a writer who
 can also choose the moment could do worse: two nodes that start while the entry says that the volume is new would found it empty, and further entries could
 have the true copies follow them. Closing that needs an identity for each stream. A new entry can also name false directories above it, and nodes then
@@ -67,3 +78,6 @@ Forged removals with all nodes down, swapped paths, and nodes forged as forgotte
 
 A third engineer read these repairs, and ran replication's scenarios and random tests at version 2, which they do not use by default. Of 143, only the two that remove a volume
 through the map alone failed, which version 2 refuses on purpose.
+
+A tester started a real node of a sealed cluster without `seal_key`, without `cluster_id`, and without both. It refused to start each time. Without both and with an empty disk it started, but it served nothing, and
+`volume create` on it was refused. The other nodes were not disturbed. Each case ran once.

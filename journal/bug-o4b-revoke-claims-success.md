@@ -1,5 +1,7 @@
 # O4b. `keys revoke` succeeds while the revoked certificate can still write to etcd
 
+Found by the review of 3d6dfa5, in its part on operation.
+
 ## How it showed
 
 Just after "All 3 nodes refuse every revoked certificate" and an exit code of 0, one request with that certificate
@@ -33,4 +35,5 @@ ever been revoked.
 ## Attack
 
 A second engineer read the fix, and ran nothing. The command asks only the members whose URLs were given to `init`, and does not list etcd's members. So it can still succeed while
-another member, or one behind a shared address, accepts the certificate. That is not fixed, and SECURITY.md now says so.
+another member, or one behind a shared address, accepts the certificate. The command now lists the members, and also asks each that no given URL has led to, at the URL that it advertises.
+The same test covers that. A member whose advertised URL cannot be reached counts as unconfirmed.

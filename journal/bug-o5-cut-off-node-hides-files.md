@@ -1,5 +1,7 @@
 # O5. A node that is cut off from etcd confirms writes that a volume hides, and reads stale names
 
+Found by the review of 3d6dfa5, in its part on operation.
+
 ## How it showed
 
 The node removed or moved the directories of volumes that it had not heard of, and what it fsynced there was later hidden. In reverse,

@@ -1,5 +1,7 @@
 # O6. A new cluster's schedule buries the old cluster's backups
 
+Found by the review of 3d6dfa5, in its part on operation.
+
 ## How it showed
 
 A new, empty cluster had a backup schedule before it was restored. It backed up its empty root volume, and a restore of everything then

@@ -1,5 +1,7 @@
 # O7. One backup by a node whose clock is ahead stops all later ones
 
+Found by the review of 3d6dfa5, in its part on operation.
+
 ## How it showed
 
 A node's clock was 30 days ahead for one backup. No backup followed, even after restarts with the right clock, and
@@ -27,8 +29,8 @@ that has changed meanwhile fails, and says why.
 
 ## Attack
 
-A second engineer read the fix, and ran nothing. While the ids follow a wrong future date, their times hardly advance. O9's turns are counted from those times, so they pause too, and only
-`verify` and the 1 MiB out of turn find damage meanwhile. That is not fixed.
+A second engineer read the fix, and ran nothing. While the ids follow a wrong future date, their times hardly advance. O9's turns are counted from those times, so they paused too.
+They now go by the store's date of the parent meanwhile (`objects_have_their_turns_while_the_ids_are_dated_in_the_future`).
 
 Another found by reading that a store whose clock is behind would date backups too early, so that `--at` could restore
 later changes. Such a backup is now refused

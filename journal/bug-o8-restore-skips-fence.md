@@ -1,5 +1,7 @@
 # O8. `restore --keep-going` loses files that it does not name
 
+Found by the review of 3d6dfa5, in its part on operation.
+
 ## How it showed
 
 The restoring node lost its volume in a takeover. The command named 16 files, and said that the rest had been restored.

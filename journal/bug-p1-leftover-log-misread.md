@@ -1,5 +1,7 @@
 # P1. A new daemon misreads a left-over process log
 
+Found by the review of 3d6dfa5, in its part on the daemon.
+
 ## How it showed
 
 A process used two volumes of one shard, and a logged write to the first was waiting when the daemon crashed. A later write to

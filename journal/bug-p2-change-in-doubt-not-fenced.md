@@ -1,5 +1,7 @@
 # P2. A change that is in flight when the daemon dies gives `EIO`, but does not fence its process
 
+Found by the review of 3d6dfa5, in its part on the daemon.
+
 ## How it showed
 
 A write was waiting when the daemon was killed, and failed with `EIO`. The same descriptor then took a later write and an `fsync`,

@@ -1,5 +1,7 @@
 # P3. Anyone who can reach the peer port stops the cluster
 
+Found by the review of 3d6dfa5, in its part on the daemon.
+
 ## How it showed
 
 A client with no key offered a chain of about 200 certificates of its own. Each such connection held a node for 1.1 s,

@@ -1,5 +1,7 @@
 # P4. Stopping a node deletes the evidence of a lost write
 
+Found by the review of 3d6dfa5, in its part on the daemon.
+
 ## How it showed
 
 The daemon died with a write still in a process log, and the node was then stopped and started. The process opened its file

@@ -1,5 +1,7 @@
 # P5. One crash of a busy daemon keeps every later daemon from starting
 
+Found by the review of 3d6dfa5, in its part on the daemon.
+
 ## How it showed
 
 A daemon was killed while it had 4,097 process logs. Each later daemon ended with "out of memory", even after the processes had exited.

@@ -1,5 +1,7 @@
 # P6. A process's exit is missed, so that its locks stay
 
+Found by the review of 3d6dfa5, in its part on the daemon.
+
 ## How it showed
 
 A lock holder was killed just as a shard accepted a connection of its own. A waiter on another node was still waiting 10 s later,

@@ -1,5 +1,7 @@
 # P7. The third reload in a row is an outage
 
+Found by the review of 3d6dfa5, in its part on the daemon.
+
 ## How it showed
 
 After three reloads, each within 10 s of the last, the node had no daemon for 5 s, and calls failed with `EIO`.

@@ -1,5 +1,7 @@
 # S2. A record whose flush failed was acknowledged, and lost
 
+Found by the review of 3d6dfa5, in its part on storage.
+
 ## How it showed
 
 With `journal_flush = "msync"` and one node down, a flush failed on a replica, whose daemon exited and was started again. The fsync then returned.

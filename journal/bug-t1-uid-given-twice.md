@@ -1,5 +1,7 @@
 # T1. After a takeover, a Maildir gave one UID to two messages
 
+Found by the review of 3d6dfa5, in its part on outside suites and programs.
+
 ## How it showed
 
 A node failed during a delivery. Dovecot on another node then gave the same UID to an appended message, so a client that

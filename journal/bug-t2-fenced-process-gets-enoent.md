@@ -1,5 +1,7 @@
 # T2. A fenced process got `ENOENT` or `EEXIST` in place of `EIO`
 
+Found by the review of 3d6dfa5, in its part on outside suites and programs.
+
 ## How it showed
 
 A process made a file, which a takeover lost. Its `rename` of that file gave `ENOENT`, which programs take to mean that

@@ -1,5 +1,7 @@
 # U11. `status` says healthy while an interrupted command keeps a directory failing
 
+Found by the review of 3d6dfa5, in its part on what had not been checked.
+
 ## How it showed
 
 `volume remove` or `volume create` was killed after it had closed a directory. Every name below gave `EIO`, and `status --cluster` exited with 0.

@@ -1,5 +1,7 @@
 # U2. A late write of an interrupted `volume create` hides fsynced mail
 
+Found by the review of 3d6dfa5, in its part on what had not been checked.
+
 ## How it showed
 
 The command was killed while its write to etcd was delayed. The operator ran `rmdir`, as advised, made the directory again, and mail was

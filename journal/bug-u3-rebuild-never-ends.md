@@ -1,5 +1,7 @@
 # U3. A lost copy was never rebuilt while its volume was written at over 32 MB/s
 
+Found by the review of 3d6dfa5, in its part on what had not been checked.
+
 ## How it showed
 
 A volume of 400 MB was written at 45 MB/s. After 100 s its new copy had received 2,675 MB, and was still catching up.

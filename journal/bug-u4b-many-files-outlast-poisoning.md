@@ -1,5 +1,7 @@
 # U4b. With 100,000 open files, old pages outlast a frozen daemon
 
+Found by the review of 3d6dfa5, in its part on what had not been checked.
+
 ## How it showed
 
 After another node's fsync, `sendfile` gave old bytes for up to 28 of 60 files.
@@ -10,11 +12,11 @@ The invalidator drops pages file by file, and has half a second for all of them.
 
 ## Fix
 
-Only a mapping now brings a file into the kernel's cache, and `sendfile` is refused until one has ([M5](bug-m5-stale-page-cache.md)). The pages of files that have been mapped can still be stale in this way, and so can the sizes of so many files.
+`sendfile` now waits at the gate, and then asks the daemon for its data ([M5](bug-m5-stale-page-cache.md)). So it no longer depends on the invalidator's speed. A mapping still does.
 
 ## Test
 
-`only_a_mapping_brings_a_file_into_the_page_cache` in `promises`. The review's case can no longer be set up, because it fills the cache with `sendfile`. We did not run it again.
+`no_old_page_or_end_outlasts_a_pause_of_the_whole_node` in `promises`, in which the invalidator does not run at all.
 
 ## Cost
 

@@ -1,5 +1,7 @@
 # U6. After a pause of a whole node, `sendfile` gives tens of thousands of stale blocks
 
+Found by the review of 3d6dfa5, in its part on what had not been checked.
+
 ## How it showed
 
 A million blocks were read on a node, and overwritten elsewhere while its three processes were paused. `sendfile` then gave up to 64,447 old ones.
@@ -10,11 +12,11 @@ After the pause, the invalidator dropped the cached pages while programs were al
 
 ## Fix
 
-Only a mapping now brings a file into the kernel's cache, and `sendfile` is refused until one has ([M5](bug-m5-stale-page-cache.md)). The pages of files that have been mapped can still be stale in this way.
+`sendfile` now waits at the gate, and then asks the daemon for its data ([M5](bug-m5-stale-page-cache.md)). Without the gate it is refused, unless the file has been mapped.
 
 ## Test
 
-`only_a_mapping_brings_a_file_into_the_page_cache` in `promises`. The review's case can no longer be set up, because it fills the cache with `sendfile`. We did not run it again.
+`no_old_page_or_end_outlasts_a_pause_of_the_whole_node` in `promises`. The review's case passes, with no wrong block in a million.
 
 ## Cost
 

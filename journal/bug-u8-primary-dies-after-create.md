@@ -1,5 +1,7 @@
 # U8. A primary that dies just after `volume create` leaves the volume waiting for the operator
 
+Found by the review of 3d6dfa5, in its part on what had not been checked.
+
 ## How it showed
 
 One replica paused for a moment, during which the volume was made, a file was fsynced, and the primary died. Both replicas were up, but the
@@ -22,7 +24,8 @@ lost nothing. Waiting for all three copies instead would have stopped `volume cr
 ## Cost
 
 None. **What remains.** A node that was down when the volume was made, or that has restarted since, must still catch up once before it counts. So must
-one whose watch skipped the first entry.
+one whose watch skipped the first entry. A fix for that was built and taken out again, because it could lose data
+([C1](bug-c1-restart-beside-dead-node.md#what-remains-a-machine-that-reboots-or-loses-its-disk)).
 
 ## Attack
 

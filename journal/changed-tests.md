@@ -498,6 +498,29 @@ node now fails once too. It demands exactly one after that wait, and exactly one
 
 A second engineer read the five tests that were changed for L6, L8 and L12. Each keeps its workload and its demands on results, and drops only a demand that the kernel is not asked.
 
+## The tests of imports from a damaged source (S8)
+
+The two expected failures in the store's `lagging.rs` now have their source digest with `DigestAhead`, as a node does while another copy is behind. Their histories, damage and
+demands are the same, and the second also demands that the damaged message is refused. `no_order_of_damage_imports…` keeps its seeds and steps, and shares its body with a new test.
+The fake disks and the simulator treat the new job as a digest, with the same checks.
+
+## A replaced copy that must outlast restarts (K2)
+
+`a_replaced_copy_outlasts_restarts_of_the_members…` needs the members to stay damaged. The old copy now repairs them, so the test makes its reads of patches hang. Its faults and demands are the same.
+A second engineer read this change, those for S8, and the helper that K30's test now shares. Each is as strict as before.
+
+## A damaged recent table (K43)
+
+`a_flipped_byte_in_a_recent_table_costs_no_row` now shares its setup with an expected failure. Its steps and demands are the same.
+
+## A copy that cannot be read, whose shared area hangs (S9a)
+
+`a_copy_that_cannot_be_read_passes_on_the_records…` hangs a job for a random 8 to 24 s, and demanded that the whole import is in place after 24 s. That left no time for the 190 jobs
+that follow the hung one, so it failed for any draw above about 23 s. An acknowledgement that now comes one flush later shifted the random numbers to such a draw.
+
+A first replacement allowed up to 1.5 s more. A second engineer found that looser, and restored the limit of 24 s. The test was indeed wrong: at version 1 its seed draws 23.46 s, and the fake disk itself then needs 1.08 s.
+A hang that is drawn longer than 22.8 s now ends at 22.8 s, which leaves 0.12 s to spare. Every other draw runs exactly as before.
+
 ## The reproduction of many open files (U4)
 
 The review's script filled the page cache with `sendfile`, which the bare mount now refuses, so it could not set up its case. It maps each file first. As an expected failure it
@@ -518,7 +541,7 @@ runs with 60,000 files, because the failure with the review's 30,000 lasts only 
 A second engineer, who wrote none of the fixes, read every line that they changed or removed in a test, checker or harness of 3d6dfa5. No limit, timing or seed of those tests was changed.
 The reproduction of U4 is new, and its workload was doubled so that it keeps failing. A fix must pass with both numbers of files.
 
-Two changes were looser, and have been made strict again. Nobody else has checked these two repairs.
+Two changes were looser, and have been made strict again. Those two repairs are checked [below](#the-check-of-the-changes-that-had-no-verdict).
 
 - No simulation ran at version 1, which every upgraded cluster uses until it is finalized. `clusters_that_have_not_been_finalized_keep_every_promise` now runs the main 2,000 seeds there.
   The other sweeps run only at version 2.
@@ -531,3 +554,301 @@ These remain looser.
 - fsx makes no `sendfile` or `copy_file_range` on the bare mount. `emberfs_harness::sendfile` accepts one `EINVAL` in any call, even for a file that has been mapped.
 - The five tests of shared mappings went with the feature. The tests of L6, L8 and L12 demand less often that the kernel is not asked.
 - The audit's rule `gap` no longer notices a missing fence after any fault but a restart.
+
+## The loss of the newest manifest (O13c)
+
+`the_loss_of_the_newest_manifest_fails_the_restore_and_the_verification` expected the next backup to end the error of `verify`. The lost backup is now an older one, whose loss also
+shows. So the test demands that a restore works after the next backup, and that `verify` passes after a `prune`. A second engineer agrees that it is as strict.
+
+## A removed volume in a restore (O13b)
+
+`one_command_restores_all_volumes_into_a_new_cluster` demanded eight paths of one restore. It still demands those, and now also the inbox of its removed volume, in `EMBERFS-MAYBE-MOVED-ID`. It is checked [below](#the-check-of-the-changes-that-had-no-verdict).
+
+## The simulator's stopped clock (C5)
+
+It now stands still during a pause. It used to jump back at the pause's start, and twice if two pauses overlapped. Its setting is now one bit for each node.
+A second engineer read the change. It is as strict: the old test keeps its seeds and faults, and must still find a stale read if the stopped clock is trusted.
+
+## The reserve for a full disk (S5)
+
+`jobs_wait_out_a_disk_with_no_room_at_all_and_lose_nothing` now deletes the new file `reserve` before it fills the disk, which otherwise would still have room. Its demands are the same.
+The kept data directory leaves that file out, as it does the ballast. A second engineer agrees with both.
+## Fences and locks
+
+A second engineer has checked these, and `two_hidden_failures_do_not_use_up_the_error_of_a_reader_on_the_mount`, against the promises, and found each as strict.
+`a_restart_fences_the_lock_holders…` now demands an error where it demanded success. That is right, since a process that has lost a lock must get `EIO` and never a silent gap, and the
+old assertion survives for every other process. The replaced test of E10c does not cover all that the promise says, so two expected failures were added for the rest.
+
+| test | change | why it is as strict |
+| --- | --- | --- |
+| `a_killed_strangers_stalled_change_does_not_fail_the_removal_of_a_lock_file` | The stranger now uses the library, and the rig gives its ancestors. | Only a call through the library outlives its process. The assertion is the same. |
+| `known_bug_the_children_of_an_idle_holder_of_an_fcntl_lock_on_the_mount_are_taken_for_heirs` | Replaced by `a_lost_lock_of_an_idle_holder_fences_its_children_only_if_it_is_the_open_files`, on real nodes. | The old test forbade even inspecting the child. The new one demands that the child's call succeeds, and that a true heir's fails. |
+| `a_lost_flock_fences_those_who_inherited_it_and_not_those_who_opened_the_file_themselves` | It has one more bystander. | Nothing was removed. |
+| `known_bug_an_fsync_on_another_node_misses_a_write_that_is_lost_with_the_primary` | Replaced by `an_fsync_on_another_node_misses_no_write_that_is_lost_with_the_primary`. | The old test demanded that the write returns and the `fsync` fails. The new one forbids that both succeed, in three more settings. |
+| `a_restart_fences_the_lock_holders_of_each_shard_and_nobody_else` | The descriptors without locks are written by another process. The holder's own writes must now fail in every volume. | The old test demanded that a holder who had lost its locks could go on writing to other volumes, which is U1. The same descriptors must still work for anybody else. |
+| `known_bug_a_lock_that_is_taken_away_does_not_wait_for_a_change_to_another_volume` | Replaced by `a_change_to_another_volume_is_not_made_after_its_lock_has_been_taken_away`, with the same fault and timing. | The old test demanded that the lock waits, which a primary cannot know to do for a node that it does not hear. The new one demands that the change is never made. |
+| `an_inspection_leaves_out_a_process_lock_and_distrusts_a_taker_that_has_closed_its_file` | It calls `standing`, which replaces `awaits_inspection`. | The assertions are the same. |
+## Made stricter with F8
+
+`random_calls_through_three_mounts_match_a_local_file_system` no longer repeats a `rename` that gave `ESTALE`. The case F8 gave way to the tests in `fuse/tests/mount/moves.rs`.
+A second engineer agrees: those hold the rename open, where the case relied on a race.
+## The gate (M5)
+
+These undo what the refusal of `sendfile` had loosened: fsx is as it was in 3d6dfa5, `emberfs_harness::sendfile` accepts no `EINVAL`, and the audit has lost its rule `refused`, so `EINVAL` breaks `errors`.
+The changes in this table are checked [below](#the-check-of-the-changes-that-had-no-verdict).
+
+| test | change | why |
+| --- | --- | --- |
+| `promises/kernel.rs` | Its tests run twice, with the gate and without. Those of poisoning and of the refusal moved, unchanged, to `without_gate.rs`. | Both kinds of mount exist. |
+| `submit` in that file | An error from `io_submit` itself is returned, where it was a failed assertion. Its callers judge the error as before. | The gate's `EIO` comes that way. |
+| `page_in` in `node/invalidator.rs` | It reads through a mapping. | Those tests need cached pages, which `sendfile` no longer uses. |
+| `raw_reads_of_an_upgraded_descriptor…` | It demands that `O_DIRECT` is clear before its raw `sendfile`, and not after. | The gate sets that flag. |
+## Plain writes on real descriptors (L8)
+
+The kernel now makes a plain `write` on a real descriptor. Ten tests in `crates/cli/tests/library` needed the library to make it. Their runs with lazy descriptors are unchanged.
+A second engineer read these changes, and found them as strict. But two tests that were not changed, and ran only with real descriptors, no longer reached the library's writes.
+`a_number_that_is_reused_behind_the_library…` now uses `pwrite`, and `a_signal_handler_can_write_in_the_middle_of_a_write` also runs with lazy descriptors.
+The tests that came from the expected failures of H7b, K49, U10 and root's write demand all that those did.
+
+| test | change |
+| --- | --- |
+| `calls_on_an_open_file_ask_the_kernel_nothing`, `the_library_starts_no_thread…`, `one_offset_is_shared…`, `a_dup2_is_refused…`, four tests of `faults.rs`, and their helper `primed` | With real descriptors, the write that must be served is a `pwrite` of the same bytes at the same offset. |
+| `fcntl_shows_what_the_program_did…` | Its write follows an upgrade, and is a `pwrite` in both runs. |
+| `a_write_whose_fault_handler_never_returns…` | It runs only with lazy descriptors. On a real one the kernel gives `EFAULT`, and no handler runs. |
+
+## The pieces of a long `writev` (H3)
+
+The engine's expected failure `known_bug_the_short_pieces…` played the library, which no longer makes short pieces. The library's test `the_pieces_of_a_long_writev_are_full…` replaces it,
+and a new expected failure shows what is left of H3. A second engineer read both. The old test had no library in it, so no fix there could have made it pass.
+
+## Long reads in the checker (H8)
+
+`read_pieces` also reads on after a read that ends at an exact multiple of 1 MiB, where the library splits it. Every other length is judged as before. A second engineer read it: it is looser only for a short read that docs/semantics.md allows, and the rest of such a read is still judged.
+## Two clusters of one name (O4)
+
+`two_clusters_that_are_founded_with_one_name_are_told_apart` gave one cluster the other's whole `map` section, which now names the other's `seal.key`. The test demands that this is refused,
+and then that the other's map is refused as before when the cluster keeps its own key. A second engineer read it, and it only adds a demand.
+
+## Replaced with M8
+
+The cases M8a and M8b were expected failures that judge real time, so they cannot be required to pass on a busy machine. `a_crowd_that_meets_a_takeover_has_its_answers_within_five_seconds`
+has the same 300 callers and the same limit in virtual time, and `fuse/tests/mount/crowds.rs` has the kernel's part.
+
+A second engineer found that less strict, since no real cluster ran and nothing looked for the confirmed appends. The script is back unchanged, and both cases have the new state `timed`.
+So `make test` does not run them, and that remains looser than before.
+
+## Changed with M10
+
+`a_real_node_unmounts_only_a_directory_that_it_has_sealed` kept a node from sealing by putting a directory in its mount point. Such a node no longer starts, so the test
+takes away `CAP_LINUX_IMMUTABLE` instead. It asserts the same. A second engineer agrees.
+## The replication tests run at both versions
+
+They ran only at version 1, and now run at each. `a_volume_that_is_removed_from_the_map_falls_silent` and `a_removed_volume_stays_removed` are
+unchanged at version 1. At version 2, where the map alone removes nothing, they first send the order to the nodes that can be reached.
+
+A second engineer read this change and the next three, and found them as strict. But a test on real nodes that only kills a daemon no longer takes the path for a disk that cannot be trusted.
+
+## A restarted daemon can prove that its disk is current (C1)
+
+`status_names_the_command_that_ends_the_wait_for_a_node_that_is_gone` killed three daemons and started two, and that volume now needs no operator.
+The test kills the supervisors instead, and asserts what it did before. In the simulator, a daemon that crashes now keeps its proof, as a real one does,
+and a machine that loses power does not. No seed, limit or schedule was changed.
+
+## A copy can claim an epoch for another (C8)
+
+The expected failure of C8 became a passing test at version 2, which its fix needs. Its faults and its limit are the same.
+The new `such_a_takeover_is_in_time_however_far_behind_the_other_replica_is` at first demanded that the winner serves in time, which it cannot before the other replica has imported.
+It now demands that it wins in time, and serves in the end.
+
+## A restarted daemon remembers the map (U7)
+
+`fsck_does_not_pass_on_a_node_that_has_no_map` killed only the daemon, which now leaves the node with a map. It kills the supervisor instead, and asserts the same.
+
+## The simulator counts a joining node's disk
+
+It is meant to lose one disk at a time, but took the members from the map, which hears of a new one last. In six seeds it therefore took a second member's disk before the
+first had been filled again, and the volume rightly waited for `accept-loss`. A node that was chosen to join a volume now stays short of data until it has caught up, or until
+a primary with a lease does without it. The seeds, the schedules and every check are unchanged.
+
+A second engineer agrees. All six seeds fail on release 0.2, and the one that was traced has two of three members without their disks, which no promise covers. Over 200 seeds the change took the disk
+faults from 226 to 225, and it can only make the final check stricter. But those seeds now pass without the change too, because any change of timing gives a seed another history. So the test that keeps them does not show the change.
+
+## A check that was left as it is
+
+At 3a6feee8, seed 1054 of `random_faults_lose_nothing_when_daemons_restart_with_their_proofs` failed with "is on 1 of the copies". The check counts the members that the map names, and a new primary had yet to
+correct the map. A second engineer read the disks: two of the three true members had the record, and two of the three former ones had the new membership, so no election could lose it.
+The check errs on the strict side, and no later seed has failed it.
+
+| `emberfs bench rejoin` | It pauses all three of the node's processes, and half its reads use `sendfile`. | That is stricter. |
+| The cases M5a and M5b | They are replaced by tests in `promises/gate.rs`, which make the same calls but for io_uring, and also use a mapped file. | They take less time. |
+| The case U4a | It is replaced by a directed test of the engine, and its script is deleted. | As a regression test it would judge speed. The review's own script was run with both numbers of files. |
+| `two_hidden_failures_do_not_use_up_the_error_of_a_reader_on_the_mount` | Each lookup names its thread, as the kernel's requests do. | The assertion is the same, and one was added. |
+## Two clusters that 0.2 founded (O1)
+
+The expected failure told its two clusters apart by the map's location, which a real pair shares and a single cluster may change. It now uses their authorities. It is split into a passing test, for a finalized disk,
+and an expected failure, for one that was never finalized. A second engineer read both, and together they demand what the old test did.
+
+## A backup whose snapshot fills the disk (S1)
+
+`a_backup_that_waits_for_the_store_gives_way_before_deleted_files_fill_the_disk` replaced one file 128 times, and demanded that the backup give up and that no call fail. A snapshot no longer keeps what was written
+after it, so that backup has no reason to give up. The test now starts with 14 files of 8 MiB, which the snapshot does keep, and replaces those in turn. The bytes, the pace, the disk and both demands are the same.
+A second engineer agrees that it is as strict.
+
+## The check of the changes that had no verdict
+
+An engineer who wrote none of these changes compared each test with its form at 3d6dfa5. Three had lost something, and have been mended. Those repairs only add demands.
+
+| test | verdict |
+| --- | --- |
+| `page_in` in `node/invalidator.rs` | **Looser, and mended.** Each new mapping makes the kernel drop the file's pages, as `mincore` showed. So `a_frozen_supervisor_or_invalidator…` could no longer see a stale page. It now reads through one mapping before and after the change. The other callers only need a page to be read. |
+| `clusters_that_have_not_been_finalized_keep_every_promise` | **Looser, and mended.** It had the old sweep's seeds, but not its demands that every path is reached 100 times and that under a tenth of the calls are in doubt. It has both now, and passes. |
+| `a_number_that_is_reused_behind_the_library…` (0bc4c120) | It reaches the library's writes again. But no plain `write` met a reused number any more, so **that has been put back** beside the `pwrite`. |
+| `a_signal_handler_can_write…` (0bc4c120) | As strict. The run with real descriptors makes the same calls, and the one with lazy descriptors is new. |
+| `a_copy_that_cannot_be_read_passes_on…` (c4876cf1) | As strict. The limit of 24 s and every demand are those of 3d6dfa5. The only change shortens a hang of over 22.8 s, after which the fake disk alone would use up nearly all the time that is left. |
+| `one_command_restores_all_volumes…` (c465643d) | As strict. It demands the same eight paths, and exactly three more in the directory that is set aside. A file of the removed volume anywhere else still fails it. |
+| `rewrite_first_byte`, in the two tests of L8 | As strict. If the first write were lost, it would write a zero back or find no byte, and either fails. |
+| `promises/kernel.rs`, and its `submit` | As strict. Every test that left the file is in `without_gate.rs`. Behind the gate no `EINVAL` is excused. |
+| `raw_reads_of_an_upgraded_descriptor…` | Looser only by the gate's documented side effect. It still shows that the upgrade sets no `O_DIRECT`. |
+| `emberfs bench rejoin` | Stricter, since it pauses the whole node and makes as many reads as before. It reads plainly after an `EINVAL`, so it would not notice a missing gate, but `promises/gate.rs` would. |
+| The cases M5a and M5b | They were not tests of 3d6dfa5. Their replacements demand the right bytes or an error, as the cases did, but make no call through io_uring. |
+| The case U4a | It was not a test of 3d6dfa5. Its replacement is **looser**: it has no kernel and no real time, so CI would not notice another cause of a slow takeover with many open files. |
+
+## The tests of K49 on a busy machine
+
+`a_process_keeps_its_lock_through_a_reload` and `a_lock_on_a_lazy_file_outlasts_a_reload…` ran their clusters in memory and at the highest priority ([why](bug-k49-reload-fences-lock-holders.md#test)). **That has been undone.**
+No step, limit or demand changed. It is checked [below](#the-check-of-the-last-changes).
+## An import that is resumed (I1)
+
+`known_bug_an_emptied_node_that_keeps_losing_power…` now passes, with the same restarts and the same demand. It runs at protocol version 2 only. The replication tests' fake shared area has learned to resume.
+It still asserts that two imports are never mixed, unless the second names exactly what the first has staged.
+## An heir in a guest (C5)
+
+`known_bug_an_heir_in_a_guest_writes_to_another_volume…` is now `an_heir_in_a_guest_cannot_write_to_another_volume…`, with the same body. Case C5b is now `fixed`.
+
+## Root outside the pid namespace (E5)
+
+`known_bug_root_outside_the_pid_namespace…` is now `the_primary_checks_a_removal_by_root_outside_the_pid_namespace`. It names the call, and also demands that the caller cannot override ownership.
+## A patch is flushed by a job of its own (S3)
+
+`StoreJob::Repair` no longer flushes. The helper `repair` in the store's `cases.rs`, and the disk of the replication tests, now do `FlushPatches` too, as a node does. No assertion changed.
+## Made stricter with the checkers
+
+[mending-the-checkers.md](mending-the-checkers.md) has these changes. No existing seed, schedule or limit was changed. They are checked [below](#the-check-of-the-last-changes).
+
+| test | change |
+| --- | --- |
+| The rule `Available`, in the simulator and in `emberfs check` | It allowed any error after the first fault. It now allows one only near a fault, or as the report of a loss. |
+| The simulator's recovery | The operator gave up every destroyed node, and now does so only where R13 needs it. |
+| `calls_that_go_by_the_kernels_size_wait_out_a_takeover` | With the gate, its append may no longer fail. |
+| `a_seed_always_gives_the_same_run` | It also runs two harsh scenarios. |
+
+## A `flock` on a directory is refused (F8)
+
+`a_fail_stop_program_is_killed_when_an_upgrade_fails_in_an_outage` used that call to force an upgrade. It now waits for an `fcntl` read lock on the directory, which reaches the same upgrade.
+Its fault and its demand are the same. It is checked [below](#the-check-of-the-last-changes).
+
+## A second fsync after a lost lease (E10c)
+
+`known_bug_an_fsync_after_another_has_failed_misses_a_write…` is now `an_fsync_after_another_has_failed_misses_no_write…`, with the same body.
+
+## Waits for locks, and the pieces of a write (E7, H3, H7a)
+
+`known_bug_a_dozen_user_ids…` and `known_bug_the_pieces_of_a_write…` have lost their prefix, and must now pass. The first also demands that such a wait gets its lock. Case H7a is now `fixed`.
+## A fork that is kept (U5)
+
+`known_bug_a_fork_that_began…` now passes, with the same faults, at protocol version 2. It used to demand that one of the two former members keeps the fork. It now demands that both do, and report it, before and after a restart.
+## Cases M7 and U9
+
+Both were `open`, and are now `timed`. Their scripts are unchanged. Their verdicts depend on the machine's speed, so as either `open` or `fixed` they would fail now and then.
+Directed tests in virtual time show each cause, and what remains of U9.
+
+## The new owner of an open directory (M4)
+
+`known_bug_a_new_owner_cannot_change_an_open_directory` is now `a_new_owner_can_change_an_open_directory`, with the same body.
+
+## A former member that is short of space (K2)
+
+`known_bug_a_former_member_that_is_short_of_space…` now passes unchanged, and has lost its mark. A new expected failure has a disk that is completely full.
+
+## The fault injector names a volume by its own path
+
+`emberfs check` named the root volume by the workload's directory in it, when it asked for the primary or moved the volume. Those commands now
+[follow links](bug-commands-ignore-links.md), which would have made them wait out a fault. It gives the mount's top instead, so the faults keep their timing.
+
+## A tester's check of the changes to replication and storage
+
+A tester who wrote none of them compared the tests of dd2489f6, 3d18e840, 42455248, 0e4f4a38 and c5a4a94e with their earlier forms. The commits 2778c34b, 4956aabe and 419d854c change no existing test.
+
+| test | verdict |
+| --- | --- |
+| The resumed import (I1) | As strict at version 2. It and the new test with restarting sources both failed when resuming was turned off. The fake disk now refuses an import that cannot resume, as a real one does, and still fails on any other mixture. Version 1 has lost its expected failure. |
+| The store's `check_random_orders` | As strict. Its two earlier callers never take the new branch, and draw the same random numbers. |
+| The fork that is kept (U5) | Stricter at version 2, with the same faults. Version 1 has lost its expected failure. |
+| The patch's own flush (S3) | As strict. No assertion changed. |
+| The expected failures of K2 and K31 | As strict. Their bodies are the same, and they must now pass. |
+| Cases M7 and U9 | **Looser.** The scripts are the same, but `make test` no longer runs them. Run once each, M7 passed, and U9 missed its limit by 0.02 s. |
+
+## The check of the last changes
+
+An engineer who wrote none of these changes read the lines that have been removed from tests and checkers since ad2749f7, and ran nothing. These are the changes that had no verdict.
+A dagger (†) marks one that had not been recorded.
+
+### Looser
+
+| test | what was lost |
+| --- | --- |
+| Cases M7 and U9 | They went from `open` to `timed`, as M8a and M8b did, so **`make test` runs none of the four**. The directed tests have no kernel and no real disk, and would not notice another cause. What remains of M7 has no expected failure. |
+| `no_page_or_end_of_file_outlasts_an_invalidator_that_is_killed` † | Its calls and its demand are the same, but its node now has the gate. A shut gate fails `sendfile` whether or not the files were poisoned, so this no longer shows the fix of [F4](bug-f4-killed-invalidator-leaves-stale-bytes.md). A second test now runs it without the gate, which restores that. |
+| The tests of K49, with `Builder::favoured` | Their steps and demands are the same, but their conditions were eased after one had failed under load. They no longer show that a reload on a disk, or on a busy machine, ends within 3 s. The system was not changed for that, and the README lists it under K49. A third, `a_process_keeps_its_lock_file_through_a_reload` †, runs the same way, and has gained demands. **The change has been undone**, and they run on a disk at ordinary priority. |
+| Cases S6, S9a, S9c and S9e † | They were expected failures on real nodes, and were dropped when their bugs were fixed. Their replacements test one crate each. The last three are back as `fixed` cases. |
+| `emberfs dev` † | It now stands in for systemd's store of descriptors. So the tests that kill a whole node assume a service manager. One expected failure shows what happens without one. |
+
+### As strict, or stricter
+
+| test | verdict |
+| --- | --- |
+| The rule `Available` | Stricter. It still refuses every error before the first fault, and now refuses later ones. The simulator's excuses for C11, C14, C15 and K31 apply only to errors that the old rule allowed. The one for E17 has gone. |
+| `emberfs check` counts damage as a fault until `fsck` passes † | It widens only the new rule's window, and excuses no slow call or wrong answer. |
+| The simulator's recovery | Stricter, since the operator helps less. It skips the history's verdict after an accepted loss, but only the new mode `--harsh` accepts one. |
+| `calls_that_go_by_the_kernels_size…`, `a_seed_always_gives_the_same_run` | Stricter. |
+| The fault injector's paths | As strict. It draws the same random numbers, and names the same volumes. |
+| The audit's judge of mail † | As strict. A message may be missing only if a client tried to expunge it, and clients do so only with the new setting `EXPUNGES`. |
+| `a_fail_stop_program_is_killed_when_an_upgrade_fails…` | As strict. Only the call that forces the upgrade differs, and the program must still be killed. |
+| The resumed import (I1), and the fake shared area | As strict at version 2, with the same 20 restarts and the same limit. Version 1 keeps the bug, and no longer has an expected failure for it. |
+| The fork that is kept (U5) | Stricter at version 2. Version 1 keeps the bug, and no longer has an expected failure for it. |
+| The patch's own flush (S3) | As strict. The replication tests' disk is stricter, since a crash can now undo a patch that was not flushed. |
+| Root outside the pid namespace (E5) | Stricter. |
+| The expected failures of C5, E7, E10c, H3, K2 and M4, and those of K31 † and L6 † | They have only lost their marks, or gained demands, and must now pass. |
+| The expected failures of the backups' damaged pack † and lost top directory † | Each became one more case of a passing test, with the same damage. |
+| Cases C1, U7 and O13b † | Each was replaced by a test on real nodes that must pass. |
+| The engine's rig, and the replication tests' storms † | They can now pause a node or keep a proof. A test that asks for neither runs as before. |
+
+## The tester's script for V2
+
+The script demanded that `volume create` succeed, as a step towards its bug. That command now refuses, so the script only runs it. Its verdicts are the same, and the argument `lasting` leaves out the first of them.
+A second engineer agrees. Case V2a keeps the first verdict, and V2b the second. V2b would also pass if the command refused for a wrong reason.
+
+## A deadlock on the primary's node (H7a)
+
+`one_wait_of_a_deadlock_over_two_volumes…` has one more placement, with both processes on that node. A second engineer agrees that it is stricter.
+
+## Changes that came with the last repairs
+
+A second engineer found these unrecorded, and read them.
+
+| test | verdict |
+| --- | --- |
+| `a_lost_way_to_a_volume_is_made_again_and_hides_no_file` (V1) | It has lost the demand that a step which may not displace a file leaves the name alone. Every step may now do so until the loss has been mended, so that case no longer exists. The other demands are the same. |
+| `a_node_starts_although_a_user_fills_dev_shm_just_after…` (U10) | Stricter, with a third way to fill it. |
+| `a_daemon_is_told_if_its_node_has_crashed…` | As strict. Its check has moved into a function. |
+
+## A repair that was undone (V4)
+
+`a_rename_between_two_links_succeeds_while…` is now an expected failure, with the same body, because its fix gave wrong answers and has been removed.
+
+## The expected failure M8c
+
+It showed its bug only on a busy machine. On a quiet one, writes and fsyncs mix at random, about half the calls need no commit of their own, and the longest took 4.6 s. Its flushes now take 100 ms in place of 30, its processes
+arrive one by one, and it runs for 15 s in place of 6. The longest calls then take 10 s. The limit is still 5 s, so the case demands more of a fix than it did.
+
+A second engineer read this change and those for V2 and V4. M8c and V2 are as strict, though M8c no longer has a crowd that starts together. V4's test guards less, as an expected failure does.

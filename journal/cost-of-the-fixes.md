@@ -1,5 +1,38 @@
 # What the fixes cost in speed
 
+## With the gate
+
+We ran 3d6dfa5 ("before") and 56b6ad7 ("after") alternately, three times each, on an otherwise idle machine of 32 cores. Later fixes were not measured.
+`emberfs dev` trusts its clock, so these figures leave out [what a virtual machine pays](bug-c5-paused-clock.md#cost). Each cell has the three runs in order.
+
+    scripts/compare --seconds 5 write lmtp append,way=mount
+    target/release/emberfs bench takeover --rounds 1 --mailboxes 2000 --seconds 2
+
+The `pread` rows are of 30,000 reads of one cached block of 4 KiB, from Python, on the primary's bare mount.
+
+| row | figure | before | after |
+| --- | --- | --- | --- |
+| `write` | p50, µs | 514, 460, 461 | 523, 556, 506 |
+| | p99, µs | 1390, 926, 1086 | 1210, 1225, 1093 |
+| | p99 over the floor's | 1.38, 0.92, 1.24 | 1.18, 1.20, 1.06 |
+| `lmtp` | deliveries a second | 1387, 1326, 1270 | 1173, 1019, 1177 |
+| | over local ext4 | 0.70, 0.80, 0.69 | 0.78, 0.62, 0.65 |
+| `append,way=mount` | appends a second | 8222, 8401, 8987 | 6340, 5919, 5490 |
+| | over local ext4 | 0.51, 0.61, 0.50 | 0.35, 0.32, 0.33 |
+| `pread` | p50, µs | 32, 56, 33 | 132, 111, 135 |
+| | p99, µs | 82, 137, 89 | 272, 237, 309 |
+| takeover | errors on healthy nodes | 0, 0, 0 | 0, 0, 0 |
+| | read p99, after over before | 1.21, 0.71, 1.22 | 1.38, 1.22, 0.74 |
+| a replica is lost and returns | longest fsync, ms | 5, 7, 18 | 24, 21, 25 |
+| handover | longest call, ms | 8, 10, 7 | 17, 7, 9 |
+
+- **A read on the bare mount takes four times as long**, because it waits for [the gate](bug-m5-stale-page-cache.md).
+- **Appends through the bare mount fell by 30%** in the median, and Dovecot's deliveries under the library by 12%. Both are outside the earlier ranges.
+- The median p99 of write + fsync is 11% longer, which is within the earlier range. Its p50 is 13% longer.
+- We did not keep the length of the takeovers themselves from these runs.
+
+## Before the gate
+
 We ran 3d6dfa5 ("before") and 166f8e6 ("after") alternately, three times each, on an otherwise idle machine of 32 cores. Repairs that
 came after 166f8e6 were not measured. The runs are short, so small differences mean nothing.
 
@@ -8,7 +41,7 @@ came after 166f8e6 were not measured. The runs are short, so small differences m
 
 The limit of 200 s ended every run before `maildir,way=mount` and `tree,way=mount`, so we have no figures for those two.
 
-## Loads
+### Loads
 
 Each cell has the three runs in order. The baseline is the floor for `write` and `delivery`, and the local file system for the rest.
 
@@ -27,7 +60,7 @@ Each cell has the three runs in order. The baseline is the floor for `write` and
 | `append,way=mount` | appends a second | 9081, 9074, 7730 | 8363, 8102, 8050 |
 | | over the baseline's | 0.52, 0.53, 0.48 | 0.47, 0.49, 0.42 |
 
-## Takeovers
+### Takeovers
 
 Each figure is the worse of a run's two rounds.
 
@@ -44,7 +77,7 @@ Each figure is the worse of a run's two rounds.
 The third run of 166f8e6 reached its limit of 70 s after its second round had begun, and gave no figures. The other five took 54 to 66 s, so
 the limit was tight, but we did not establish that this run was only slow. Nor did we trace the one error on a healthy node.
 
-## Conclusions
+### Conclusions
 
 - Dovecot's deliveries under the library are slower: the median fell by 15%, to just below the earlier range. The local baseline was 9% lower in the same
   runs, and the ratio fell by 7%.

@@ -174,7 +174,7 @@ block was not among the 1,024 that a copy keeps in memory.
 A new member's import reads every block, so it either stores a sound one, or stores the row in the same batch as the damage. An
 inspection also records what it finds, but skips that on a full disk. A copy that starts with such rows counts as damaged until it has read those blocks.
 
-Members still do not repair from the old copy. A patch needs both copies at one position, which only a member or a learner reaches.
+A patch needs both copies at one position, so the old copy must become a learner before it can help ([K2](bug-k2-replaced-copy-not-asked.md)).
 
 ## A move must not make a damaged copy the primary
 
@@ -182,7 +182,7 @@ In the audit of 225b3df, a move that was still pending handed a volume to a node
 A primary with lost rows normally hands over again at once. This one had just begun to replace a copy, and so it stayed. For 15 s, reads of those
 rows failed with `EIO`, although two copies were sound. A handover now waits for its successor's repair, unless the primary is itself damaged or sick.
 
-We did not make a damaged primary abandon a replacement, because a replacement is how an old copy brings back a block that all members have lost.
+A damaged primary now also abandons a replacement, but only for a sound replica ([K29](bug-k29-damage-blocks-handover.md)).
 
 ## A read must not wait behind thousands of repairs
 
@@ -199,4 +199,4 @@ We repeated the case on two busy processors: 600 MB of files, one byte in 50,000
 
 **We took that for the cure, and it is not.** On separate machines, with 64 readers over 17 volumes, reads [still failed](audit.md#what-was-found), some before `fsck` had begun
 to fill any table. We have not traced those. The change also cannot help if all three copies are that damaged, and reads then still took up to 3.6 s on one machine.
-The next thing to try is to repair first the blocks that calls wait for.
+The causes were found later ([S3 and S4](bug-s3-reads-wait-for-many-repairs.md)).

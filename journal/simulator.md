@@ -14,6 +14,7 @@ the rules, and knows only POSIX calls, so `emberfs check` uses it on real mounts
     cargo run -p emberfs-sim -- 17 --trace            # every message and call of one
     cargo run -p emberfs-sim -- 0 --count 500 --plant SkipFence
     cargo run -p emberfs-sim -- 0 --count 500 --killing   # processes die in the middle of their calls
+    cargo run -p emberfs-sim -- 0 --count 500 --harsh     # planners, graceful stops, and an operator
 
 A seed is 3 to 5 nodes, 1 to 3 volumes, up to 12 mishaps and about 2,000 calls, and takes about 75 ms
 of one core (on a busy machine). Any change to the code changes every seed's run, so the seed numbers

@@ -233,8 +233,6 @@ class Volume:
         full = any(fault.endswith("full") for fault in faults)
         if call.outcome == "ESTALE" and head[3] == "mount" and call.verb == "read" and call.args[0].endswith(".f"):
             self.breach("moved", f"+{(call.began - self.machines.start) / 1e6:.2f} {who}: {call.line}")
-        elif call.outcome == "EINVAL" and head[3] == "mount" and call.verb == "read" and call.args[3:]:
-            self.failed["refused", node, call.outcome, "any fault or none"].append((call.ended, who, call))
         elif call.outcome == "ENOENT" and (head[2], call.verb) == ("dotter", "unlock") and (own or down):
             pass  # The lock file ended with its session.
         elif call.outcome == "UNMOUNTED":
@@ -498,7 +496,7 @@ def check(run):
             found.append(("hidden", f"node {who} cannot read {args[0]}, which was fsynced"))
         if verb == "doctor" and args != ["0"] or verb == "said" and args[0] == "finalize" and args[3] != "0:":
             found.append(("upgrade", f"{who} {verb} {' '.join(args)}"))
-    results[0][0].extend(found + mail.judge(run, results[0][1]))
+    results[0][0].extend(found + mail.judge(run, results[0][1], machines.faults))
     return machines, results
 
 

@@ -6,9 +6,11 @@
 
 The record has a line of JSON for each request: [began, ended, verb, host, user, message, answer]. The answer is null after an error.
 """
-import collections, hashlib, imaplib, itertools, json, os, random, re, smtplib, socket, sys, threading, time
+import collections, contextlib, hashlib, imaplib, itertools, json, os, queue, random, re, smtplib, socket, sys, threading, time
 
 USERS, CLIENTS, LMTP, IMAP, NOBODY = [f"{volume}user{n}" for volume in "123" for n in "abcd"], 12, 24, 143, 65534
+EXPUNGES = os.environ.get("EXPUNGES")  # The clients then also change flags and expunge, and crowd into one mailbox on each volume.
+UIDS, doomed = {}, {user: queue.SimpleQueue() for user in USERS}  # of the messages that a fetch has shown
 FAILURES = (OSError, EOFError, smtplib.SMTPException, imaplib.IMAP4.error)
 now = lambda: time.time_ns() // 1000
 
@@ -66,6 +68,23 @@ def fetch(client, newest):
     return validity, found
 
 
+@session
+def flag(client, _):
+    count = int(ok(client.select())[0])
+    return count and len(ok(client.store(f"{max(1, count - 20)}:*", random.choice(["+FLAGS", "-FLAGS"]), random.choice(["\\Flagged", "\\Answered", "label"]))))
+
+
+@session
+def expunge(client, number):
+    """The UID, what STORE said, how many messages EXPUNGE reported, and whether the same session then still finds the message."""
+    ok(client.select())
+    uid = str(UIDS[number])
+    stored = b" ".join(filter(None, ok(client.uid("STORE", uid, "+FLAGS", "\\Deleted")))).decode()
+    ok(client.uid("EXPUNGE", uid))
+    reported = len(list(filter(None, client.response("EXPUNGE")[1])))
+    return UIDS[number], stored, reported, bool(ok(client.uid("SEARCH", "UID", uid))[0])
+
+
 def record(action, verb, host, user, number):
     began, answer, error = now(), None, []
     try:
@@ -79,12 +98,20 @@ def record(action, verb, host, user, number):
 def use(until, hosts):
     time.sleep(2)  # for Dovecot to start
     while time.time() < until:
-        host, user, kind = random.choice(hosts), random.choice(USERS), random.randrange(10)
+        host, user, kind = random.choice(hosts), random.choice(USERS + USERS[::4] * 12 * bool(EXPUNGES)), random.randrange(20 if EXPUNGES else 10)
         if kind < 7:
             record(*((deliver, "deliver") if kind < 4 else (append, "append")), host, user, next(NUMBERS))
+        elif kind < 10:
+            for uid, number in (record(fetch, "fetch", host, user, 20) or (0, []))[1]:
+                if number > 0 and number not in UIDS:
+                    UIDS[number] = uid
+                    doomed[user].put(number)
+        elif kind < 14:
+            record(flag, "flag", host, user, 0)
         else:
-            record(fetch, "fetch", host, user, 20)
-        time.sleep(random.random() * 0.5)
+            with contextlib.suppress(queue.Empty):
+                record(expunge, "expunge", host, user, doomed[user].get_nowait())
+        time.sleep(random.random() * (0.1 if EXPUNGES else 0.5))
 
 
 def read_back(host):
@@ -92,13 +119,18 @@ def read_back(host):
         record(fetch, "last", host, user, 0) or time.sleep(2) or record(fetch, "last", host, user, 0)
 
 
-def judge(run, count):
+def judge(run, count, faults):
     if not os.path.exists(run + "/mail.record"):
         return []
     found, accepted, named, numbered, last = [], collections.defaultdict(set), collections.defaultdict(set), collections.defaultdict(set), collections.defaultdict(dict)
+    tried, expunged, shown = set(), {}, collections.defaultdict(int)
     for began, ended, verb, host, user, number, answer, *_ in map(json.loads, open(run + "/mail.record")):
         count[f"mail: {verb}" + " failed" * (answer is None)] += 1
-        if answer is None:
+        if verb == "expunge":
+            tried.add(number)
+            if answer:
+                expunged[number] = began, ended, host, user, answer
+        if answer is None or verb in ("flag", "expunge"):
             continue
         if verb in ("deliver", "append"):
             accepted[user].add(number)
@@ -109,10 +141,19 @@ def judge(run, count):
                 found.append(("mail", f"{host} gave wrong contents for UID {uid} of {user} at {ended}"))
             else:
                 accepted[user].add(message), named[user, validity, uid].add(message), numbered[user, validity, message].add(uid)
+                shown[message] = max(shown[message], began)
         if verb == "last":
             last[user][host] = answer
     found += [("uid", f"UID {uid} of {user} named the messages {sorted(them)}") for (user, _, uid), them in named.items() if len(them) > 1]
     found += [("uid", f"message {message} of {user} had the UIDs {sorted(them)}") for (user, _, message), them in numbered.items() if len(them) > 1]
+    for number, (began, ended, host, user, answer) in expunged.items():
+        if answer[3] or shown[number] > ended:
+            # Dovecot does not fsync the removal of a file, so a fault of its own node can undo one that it has just made.
+            node = host.rsplit(".", 1)[1]
+            if not answer[3] and any(node in who and began < a < ended + 1_000_000 for who, _, a, _ in faults.spells):
+                count["mail: expunges that their node's fault undid"] += 1
+            else:
+                found.append(("expunge", f"message {number} of {user} outlived its EXPUNGE on {host} at {ended}, which gave {answer}, beside {faults.during(began, ended)}"))
     for user in USERS:
         if len(last[user]) < 5 or not accepted[user]:
             found.append(("unproven", f"only {sorted(last[user])} read {user} back, after {len(accepted[user])} messages"))
@@ -120,7 +161,7 @@ def judge(run, count):
             found.append(("uid", f"the UIDVALIDITY of {user} changed"))
         for host, (_, pairs) in last[user].items():
             copies = collections.Counter(message for _, message in pairs)
-            if wrong := sorted(message for message in accepted[user] if copies[message] != 1):
+            if wrong := sorted(message for message in accepted[user] if copies[message] > 1 or not copies[message] and message not in tried):
                 found.append(("mail", f"on {host}, {user} ends with these numbers of copies: { {message: copies[message] for message in wrong[:9]} }"))
     return found
 

@@ -14,6 +14,10 @@ if [ -n "$OLD" ]; then  # Each machine has programs of its own, which `install` 
     [ -d "$HOME/bin" ] || { mkdir "$HOME/bin" && cp /mnt/old/{emberfs,libemberfs_preload.so} "$HOME/bin"; }
     mount --bind "$HOME/bin" /mnt/bin || exit 2
 fi
+if [ -n "$STOPPED_CLOCKS" ] && [ "$NODE" != etcd ]; then  # This /etc is seen only in the machine's own mount namespace.
+    mkdir /dev/shm/etc && truncate -s 8 "$HOME/paused" && ln -s "$HOME/paused" /dev/shm/etc/paused && echo $WORK/bin/clock.so >/dev/shm/etc/ld.so.preload &&
+        mount -t overlay overlay -o lowerdir=/dev/shm/etc:/etc /etc || exit 2
+fi
 
 note() { echo "${EPOCHREALTIME/./} $*" >>"$TAPES/$NODE.notes"; }
 supervisor() { cat "$HOME/supervisor.pid"; }
@@ -60,6 +64,8 @@ boot() {  # The load goes on as soon as there is a mount.
 }
 load() {
     loaded=1
+    local mine=ROLES$NODE
+    ROLES=${!mine:-},$ROLES
     (until grep -q " $MOUNT " /proc/mounts; do sleep 0.02; done
         exec recorder run $MOUNT "$VOLUMES" $TAPES /mnt/bin/libemberfs_preload.so "$(cat $WORK/until)" "$RATE" "$NODE" $HOSTS) >>"$HOME/recorder.log" 2>&1 &
     [ -z "$MAIL" ] || serve_mail >>"$HOME/dovecot.log" 2>&1 &
@@ -124,6 +130,12 @@ fill() {  # keeps taking whatever is free, until `unfill`
     (while [ -e $DISK/filler ]; do cat /dev/zero; sleep 0.2; done) >>$DISK/filler2 2>/dev/null &
 }
 unfill() { rm -f $DISK/filler; sleep 0.3; rm -f $DISK/filler2; sync -f $DISK; note "$NODE unfill"; }
+burst() {  # SECONDS. Eight processes write 1 MiB at a time, as fast as they may. Nothing records them.
+    note "$NODE burst $1"
+    for i in $(seq 8); do
+        timeout "$1" emberfs exec -- sh -c "while :; do dd if=/dev/zero of=$MOUNT/v$((i % VOLUMES + 1))/list/burst$NODE-$i bs=1M count=8 conv=notrunc status=none || sleep 0.1; done" &
+    done
+}
 reload() { note "$NODE reload"; kill $(pgrep --parent "$(supervisor)"); }  # the unit's ExecReload
 signal() { note "$NODE signal $*"; kill "-$1" $(pid_of "$2"); }  # KILL, STOP or CONT; daemon, supervisor, invalidator or etcd-leader
 admin() { note "$NODE admin $*"; (said=$(timeout 120 emberfs "$@" 2>&1); note "$NODE said $1 $2 gave $?: $(echo $said | cut -c-400)") & }

@@ -148,11 +148,11 @@ static int open_taped(const char *path, int flags) {
     return done(fd), fd;
 }
 // With `threaded`, each write and fsync is made by a thread of its own, which the first thread waits for.
-static int threaded, append_flag;
+static int threaded, append_flag, by_syncfs;
 typedef struct { int fd, error; off_t offset; struct iovec data; long result; } Job;
 static void *work(void *p) {
     Job *j = p;
-    j->result = !j->data.iov_base ? CALL(fsync, j->fd) : j->offset >= 0 ? CALL(pwrite, j->fd, j->data.iov_base, j->data.iov_len, j->offset)
+    j->result = !j->data.iov_base ? (by_syncfs ? CALL(syncfs, j->fd) : CALL(fsync, j->fd)) : j->offset >= 0 ? CALL(pwrite, j->fd, j->data.iov_base, j->data.iov_len, j->offset)
               : append_flag ? CALL(pwritev2, j->fd, &j->data, 1, 0, append_flag) : CALL(write, j->fd, j->data.iov_base, j->data.iov_len);
     return j->error = errno, NULL;
 }
@@ -546,12 +546,6 @@ static void look(Known *k) {
     off_t size = !log ? 0 : how && k->end >= 0 ? k->end : st.st_size, offset = size > 8192 ? (size - 8192) / SECTOR * SECTOR : 0;
     if (ready && mark) n = CALL(fgetxattr, k->fd, "user.mark", text + sprintf(text, "0 0 0 "), 64), errno = errno == ENODATA ? ENOENT : errno;
     else if (ready) n = how ? send_from(k->fd, offset, want, how == 2) : CALL(pread, k->fd, seen, want, offset);
-    if (n < 0 && how && errno == EINVAL && lasting) {  // The bare mount sends only files that a mapping has read, so map this one for the next look.
-        end(errno, "");
-        void *mapped = mmap(NULL, want, PROT_READ, MAP_PRIVATE, k->fd, offset & -4096);
-        if (mapped != MAP_FAILED) madvise(mapped, want, MADV_POPULATE_READ), munmap(mapped, want);
-        return;
-    }
     if (n < 0) end(errno, ""), usleep(20000);
     else if (mark) end(0, text);
     else {  // The size is -1 if the end was not reached.
@@ -626,7 +620,7 @@ static void supervise(char **argv, const char *library) {
             int v = roles[r].everywhere ? i / roles[r].count : i % 3 < 2 ? node - 1 : node + n / 3 % (volumes > 1 ? volumes - 1 : 1);
             slots[n] = (typeof(slots[0])){r, v % volumes + 1, (n + node) % 2, 0, 0, 0};
             if (roles[r].run == tenant && slots[n].volume != node && slots[n].volume != node % volumes + 1) slots[n].due = INT64_MAX;
-            if (roles[r].run == crowder) slots[n].volume = 1, slots[n].preload = 0;
+            if (roles[r].run == crowder) slots[n].volume = 1, slots[n].preload = setting("CROWD_LIBRARY");
         }
     me = new_id(), open_tape("pulse"), say("%d\n", node);
     for (int alive = 1; now() < until || (alive && now() < until + 30000000); usleep(20000)) {
@@ -718,6 +712,7 @@ int main(int argc, char **argv) {
         if (!is_user && run != spanner && setting("USERS")) become(ORDINARY + pick(setting("USERS")));
         if (!is_user && !reads && setting("KILLS") && (run == drifter || pick(100) < setting("KILLS")))
             mortal = !timer_create(CLOCK_MONOTONIC, &(struct sigevent){.sigev_notify = SIGEV_SIGNAL, .sigev_signo = SIGKILL}, &killer);
+        by_syncfs = setting("SYNCFS") && pick(100) < setting("SYNCFS");
         run();
     } else {
         return fputs("recorder prepare ROOT VOLUMES\nrecorder scan ROOT vN\n"

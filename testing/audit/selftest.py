@@ -130,6 +130,12 @@ def mail(verb, change, every=False):
     return mutate
 
 
+def expunge_in_vain(run):  # A message that is there at the end was expunged before.
+    began, _, _, host, user, _, (_, pairs) = next(entry for entry in map(json.loads, open(run + "/mail.record")) if entry[2] == "last")
+    with open(run + "/mail.record", "a") as f:
+        f.write(json.dumps([began - 2, began - 1, "expunge", host, user, pairs[0][1], [pairs[0][0], "", 1, False]]) + "\n")
+
+
 def noted(text, t=None):
     return lambda run: open(run + "/1.notes", "a").write(f"{t or check.Machines(run).end} {text}\n")
 
@@ -149,6 +155,7 @@ MORE_MUTATIONS = [
     ("mail", "an accepted message is lost", mail("last", lambda answer: answer[1].pop(), True)),
     ("mail", "a message is there twice", mail("last", lambda answer: answer[1].append(answer[1][0]))),
     ("mail", "a message is damaged", mail("last", lambda answer: answer[1].append([99999, -1]))),
+    ("expunge", "a message outlives its EXPUNGE", expunge_in_vain),
 ]
 
 if __name__ == "__main__":

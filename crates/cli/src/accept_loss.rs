@@ -8,7 +8,7 @@ use emberfs_daemon::admin::{self, Request};
 use emberfs_replication::{Loss, WaitingFor};
 use emberfs_types::Position;
 
-use crate::{list, print, status};
+use crate::{links, list, print, status};
 
 #[derive(Args)]
 pub struct Arguments {
@@ -23,6 +23,7 @@ pub struct Arguments {
 }
 
 pub fn run(Arguments { path, all, yes }: &Arguments) -> Result<()> {
+    let path = &links::follow_existing(path)?;
     let (named, node) = (admin::locate(path)?, status::ask(path)?);
     let mut copies = node.engine.replication.volumes.clone();
     copies.retain(|copy| *all || copy.volume == named.volume);

@@ -22,6 +22,8 @@ const PLACES: [&str; 3] = [".", "../lib/emberfs", "../lib"];
                         import_environment. `emberfs status` shows who is using the library."
 )]
 pub struct Arguments {
+    // Off because a delivery by Dovecot made 46 FUSE requests with real descriptors, and makes none
+    // with lazy ones. It gains compatibility and no speed (`journal/lazy-descriptors.md`).
     /// Give the program real descriptors, not lazy ones. That is slower, and needed only by programs
     /// that make system calls without the C library
     #[arg(long)]

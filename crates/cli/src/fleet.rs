@@ -3,11 +3,11 @@
 //! Draining and forgetting only change a node's entry in the map. The primaries see that and move
 //! the copies themselves, so the work goes on if the command is interrupted.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Write;
 use std::path::PathBuf;
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use clap::{Args, Subcommand};
@@ -22,6 +22,8 @@ use crate::survey::Survey;
 use crate::{node_id, print};
 
 const POLL: Duration = Duration::from_millis(250);
+/// How often a drain asks whether its volumes have primaries. A takeover is shorter.
+const CHECK_EVERY: Duration = Duration::from_secs(10);
 
 #[derive(Args)]
 #[command(args_conflicts_with_subcommands = true, subcommand_negates_reqs = true)]
@@ -194,23 +196,44 @@ impl Subject {
                 "Its files can undo this until `emberfs keys revoke {node}` has run, as it does with --remote."
             ));
         }
-        let total = held.len();
-        while !held.is_empty() {
-            thread::sleep(POLL);
-            let before = std::mem::take(&mut held);
-            let mut moved = total - before.len();
-            for Placement { volume, path, .. } in before {
-                let now = cluster.placement(volume)?;
-                if now.copies.contains(&node) {
-                    held.push(now);
-                } else {
-                    moved += 1;
-                    print(&format!("[{moved}/{total}] {path} has left node {node}."));
-                }
+        follow_moves(&cluster, node, held)
+    }
+}
+
+/// Waits until these volumes have left the node. Fails if all that remain stay without a primary,
+/// since only a primary moves a copy.
+fn follow_moves(cluster: &Cluster, node: NodeId, mut held: Vec<Placement>) -> Result<()> {
+    let (total, mut checked, mut unserved) = (held.len(), Instant::now(), BTreeSet::new());
+    while !held.is_empty() {
+        if checked.elapsed() >= CHECK_EVERY {
+            let served = Survey::take(&cluster.config, &cluster.members()?)?.served();
+            let earlier = std::mem::take(&mut unserved);
+            unserved.extend(held.iter().map(|it| it.volume).filter(|it| !served.contains_key(it)));
+            let is_stuck =
+                |it: &Placement| earlier.contains(&it.volume) && unserved.contains(&it.volume);
+            ensure!(
+                !held.iter().all(is_stuck),
+                "node {node} still holds {} copies, such as that of {}, whose volumes have no primary. \
+                 They will move by themselves once they have one: see `emberfs status --cluster`",
+                held.len(),
+                held[0].path
+            );
+            checked = Instant::now();
+        }
+        thread::sleep(POLL);
+        let before = std::mem::take(&mut held);
+        let mut moved = total - before.len();
+        for Placement { volume, path, .. } in before {
+            let now = cluster.placement(volume)?;
+            if now.copies.contains(&node) {
+                held.push(now);
+            } else {
+                moved += 1;
+                print(&format!("[{moved}/{total}] {path} has left node {node}."));
             }
         }
-        Ok(())
     }
+    Ok(())
 }
 
 impl Rebalance {

@@ -20,6 +20,7 @@ mod fleet;
 mod fsck;
 mod keys;
 mod lab;
+mod links;
 mod manual;
 mod paths;
 mod presence;

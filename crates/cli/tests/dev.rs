@@ -197,11 +197,35 @@ fn a_cut_outlasts_restarts_until_it_is_healed() {
 }
 
 #[test]
+fn a_daemon_that_restarts_beside_a_dead_node_counts_unless_its_disk_has_gone_back() {
+    let cluster = small().start().unwrap();
+    cluster.wait_until_healthy().unwrap();
+    let mail = |node| cluster.mount(node).join("mail");
+    cluster.kill(3).unwrap();
+    deliver(&mail(1), "old").unwrap();
+    cluster.kill_together(&[1, 2]).unwrap();
+    let old = cluster.save_disk(2).unwrap();
+    (1..=2).for_each(|node| cluster.start(node).unwrap());
+    assert_eq!(read(&mail(2)), "old");
+    wait_for("a delivery", || deliver(&mail(2), "new").ok()).unwrap();
+
+    // Now only node 1 has the new mail, so the other two must wait for it.
+    cluster.kill_together(&[1, 2]).unwrap();
+    cluster.restore_disk(2, &old).unwrap();
+    (2..=3).for_each(|node| cluster.start(node).unwrap());
+    let is_waiting = || refusal(&[&"status", &cluster.mount(3)]).contains("give-up 1");
+    wait_for("the advice", || is_waiting().then_some(())).unwrap();
+    assert!(fs::read(mail(3)).is_err());
+    cluster.start(1).unwrap();
+    assert_eq!(read(&mail(3)), "new");
+}
+
+#[test]
 fn status_names_the_command_that_ends_the_wait_for_a_node_that_is_gone() {
     let cluster = small().start().unwrap();
     deliver(&cluster.mount(1).join("mail"), "kept").unwrap();
-    cluster.nodes().for_each(|node| cluster.kill(node).unwrap());
-    (2..=3).for_each(|node| cluster.start(node).unwrap());
+    cluster.nodes().for_each(|node| cluster.kill_supervisor(node).unwrap());
+    (2..=3).for_each(|node| wait_for("the node to start", || cluster.start(node).ok()).unwrap());
 
     let mount = cluster.mount(2);
     let advice = format!("emberfs give-up 1 {}", mount.display());

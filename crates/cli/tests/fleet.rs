@@ -235,6 +235,37 @@ fn a_map_that_is_down_or_restored_from_an_old_backup_costs_no_data() {
     assert_eq!(fs::read(cluster.mount(5).join("0/more")).unwrap(), b"no map needed");
 }
 
+#[test]
+fn daemons_that_restart_while_the_map_is_down_go_on_serving() {
+    let mut etcd = EtcdCluster::start(&[]).unwrap();
+    let cluster = racked(4).options(["--etcd", &etcd.endpoints().join(",")]).start().unwrap();
+    run(&cluster, "volume create @1/a --primary=1 --replicas=2,3").unwrap();
+    for node in cluster.nodes() {
+        wait_for("a delivery", || deliver(&cluster.mount(node).join("a/0"), b"old").ok()).unwrap();
+    }
+    cluster.wait_until_healthy().unwrap();
+    (0..EtcdCluster::MEMBERS).for_each(|member| etcd.kill(member).unwrap());
+    for (round, node) in [4, 3, 2, 3].into_iter().enumerate() {
+        cluster.kill(node).unwrap();
+        cluster.start(node).unwrap();
+        let mail = |on| cluster.mount(on).join(format!("a/new{round}"));
+        wait_for("a delivery", || deliver(&mail(node), b"new").ok()).unwrap();
+        assert!(wait_for("the mail", || fs::read(mail(1)).ok()).unwrap().ends_with(b"new"));
+    }
+}
+
+#[test]
+#[should_panic(expected = "the node serves nothing")]
+fn known_bug_a_node_that_reboots_while_the_map_is_down_goes_on_serving() {
+    let etcd = EtcdCluster::start(&[]).unwrap();
+    let cluster = racked(3).options(["--etcd", &etcd.endpoints().join(",")]).start().unwrap();
+    drop(etcd);
+    cluster.kill_supervisor(3).unwrap();
+    wait_for("the node to start", || cluster.start(3).ok()).unwrap();
+    let is_served = (0..2).any(|_| deliver(&cluster.mount(3).join("mail"), b"new").is_ok());
+    assert!(is_served, "the node serves nothing");
+}
+
 /// A command that wrote its entries side by side would give them revisions in any order.
 #[test]
 fn each_of_several_commands_writes_one_new_volume_to_etcd_at_a_time() {
@@ -587,4 +618,18 @@ fn a_volume_is_not_destroyed_while_another_is_being_made_inside_it() {
     );
     assert!(succeeds(FileId::root_of(closed.volume), AdminOp::Condemn));
     assert!(!succeeds(closed, AdminOp::Cover(VolumeId(9))));
+}
+
+#[test]
+fn a_drain_that_cannot_move_a_volume_says_so_and_goes_on_once_it_can() {
+    let cluster = racked(4).start().unwrap();
+    cluster.wait_until_healthy().unwrap();
+    let copies: Vec<_> = volumes(&cluster, 4).unwrap()[0].copies().collect();
+    let outsider = (1..=4).find(|node| !copies.contains(node)).unwrap();
+    cluster.kill_together(&copies[..2]).unwrap();
+    let refusal = run(&cluster, &format!("node drain {} @{outsider}", copies[0])).unwrap_err();
+    assert!(refusal.contains("have no primary"), "{refusal}");
+    copies[..2].iter().for_each(|&node| cluster.start(node).unwrap());
+    let has_moved = || volumes(&cluster, outsider)?[0].copies().find(|&node| node == outsider);
+    wait_for("the copy to move", has_moved).unwrap();
 }

@@ -29,9 +29,26 @@ pub const SUPERVISOR_VARIABLE: &str = "EMBERFS_SUPERVISOR";
 /// Is set in the environment of a daemon whose standard output is a socket to the supervisor's keeper
 /// of process logs. A supervisor of release 0.2 has none.
 pub const KEEPER_VARIABLE: &str = "EMBERFS_LOG_KEEPER";
+/// Is 1 in the environment of a daemon whose mount has a gate.
+pub const GATE_VARIABLE: &str = "EMBERFS_GATE";
+
+/// The supervisor sets this to 1 if sessions may still exist that the recovery table knows nothing of.
+pub const LOST_TABLE_VARIABLE: &str = "EMBERFS_LOST_TABLE";
+/// Holds the number of an inherited descriptor: the supervisor's memory for the
+/// [`RestartProof`](emberfs_journal::RestartProof). A supervisor of release 0.2 has none.
+pub const PROOF_VARIABLE: &str = "EMBERFS_RESTART_PROOF";
+/// The same for the memory in which the daemon keeps what it has heard of the map.
+pub const MAP_CACHE_VARIABLE: &str = "EMBERFS_MAP_CACHE";
 /// Has a node that allows faults use its mount as it must before Linux 6.9.
+///
+/// It lets a test on a new kernel take that path, and gains nothing else, so nothing was measured.
+/// It is off because calls in flight then fail when the daemon dies. Set it only in tests
+/// (`journal/fuse.md`).
 const OLD_KERNEL_VARIABLE: &str = "EMBERFS_OLD_KERNEL";
 /// Names a [`Bug`] to plant, in a build that can have them.
+///
+/// It shows that `emberfs check` can fail, and gains no speed. It is off because each bug breaks a
+/// promise. Set it only to test the checker (`journal/check.md`).
 const PLANT_VARIABLE: &str = "EMBERFS_PLANT";
 /// The engine's part of the caches is one in this many. The shared area has the rest.
 const ENGINE_CACHE_SHARE: usize = 4;
@@ -42,6 +59,8 @@ pub enum Exit {
     Stopped = 0,
     Failed = 1,
     Unmounted = 69,
+    /// It cannot start, because the runtime directory is full.
+    NoRuntimeRoom = 73,
     /// It must open its shared area afresh, and is fit to run again.
     StartAgain = 75,
     CannotStart = 78,
@@ -52,9 +71,22 @@ pub fn supervisor() -> Option<Pid> {
     Pid::from_raw(env::var(SUPERVISOR_VARIABLE).ok()?.parse().ok()?)
 }
 
+/// Whether the supervisor has made the mount with a gate.
+pub fn has_gate() -> bool {
+    env::var_os(GATE_VARIABLE).is_some_and(|it| it == "1")
+}
+
 /// The socket to the supervisor's keeper of process logs, if it has one.
 pub fn log_keeper() -> io::Result<Option<OwnedFd>> {
     env::var_os(KEEPER_VARIABLE).map(|_| io::stdout().as_fd().try_clone_to_owned()).transpose()
+}
+
+/// Opens the supervisor's memory that `variable` names, if there is any. A daemon that ran without
+/// keeping it would leave it stale, so a failure is fatal.
+pub fn inherited(variable: &str) -> Result<Option<fs::File>, Error> {
+    let Some(descriptor) = env::var_os(variable) else { return Ok(None) };
+    let path = Path::new("/proc/self/fd").join(descriptor);
+    fs::File::options().read(true).write(true).open(&path).map(Some).map_err(Error::file(&path))
 }
 
 pub fn main(path: &Path, supervisor: Pid) -> ! {
@@ -67,7 +99,7 @@ pub fn main(path: &Path, supervisor: Pid) -> ! {
     {
         exit(Exit::Failed as i32);
     }
-    let config = Config::load(path);
+    let config = Config::load_supervised(path);
     let log = start_logging(config.as_ref().map(|config| config.log_format).unwrap_or_default());
     let outcome = live(config, path);
     if let Err((_, error)) = &outcome {
@@ -79,9 +111,18 @@ pub fn main(path: &Path, supervisor: Pid) -> ! {
 }
 
 fn live(config: Result<Config, ConfigError>, path: &Path) -> Result<(), (Exit, Error)> {
-    let cannot_start = |error| (Exit::CannotStart, error);
-    let config = config.map_err(|error| cannot_start(error.into()))?;
+    let config = config.map_err(|error| (Exit::CannotStart, error.into()))?;
+    let cannot_start = |error: Error| {
+        let is_full = error.is_lack_of_runtime_room(&config);
+        (if is_full { Exit::NoRuntimeRoom } else { Exit::CannotStart }, error)
+    };
     let _span = tracing::info_span!("daemon", node = config.node.0).entered();
+    // A supervisor of release 0.2 does not pass its paths on. A new recovery table would fence nobody.
+    if !config.runtime_dir().join(crate::admin::SUPERVISOR_SOCKET).exists() {
+        let fix = "undo the change of it or of `data_dir`, or restart the node";
+        let error = ConfigError::field("runtime_dir", "is not the running supervisor's", fix);
+        return Err(cannot_start(error.into()));
+    }
     let since = restart::waiting_since(&config.runtime_dir());
     start(&config, path, since).map_err(cannot_start)?.run(since).map_err(|error| match error {
         Error::Device(DeviceError::Unmounted) => (Exit::Unmounted, error),
@@ -98,9 +139,15 @@ fn start(config: &Config, path: &Path, since: Instant) -> Result<Core, Error> {
     // The next daemon assumes that this one is gone once it gets the lock, so only our exit may
     // release it.
     std::mem::forget(dirs::claim_data(config)?);
+    dirs::forget_stop(config)?;
     let device = io::stdin().as_fd().try_clone_to_owned()?;
-    let prepare = || Ok((open(config)?, InvalidatorLink::connect(&config.runtime_dir())));
-    let (parts, link) = restart::refusing_late_calls(config, device.as_fd(), since, prepare)?;
+    let (kept_until, kept) = restart::take_sessions(&config.runtime_dir())?;
+    let prepare =
+        || Ok((open(config, kept)?, InvalidatorLink::connect(&config.runtime_dir(), has_gate())));
+    let (mut parts, link) = restart::refusing_late_calls(config, device.as_fd(), since, prepare)?;
+    if now() >= kept_until {
+        parts.engines.iter_mut().for_each(Engine::end_kept_sessions);
+    }
     let session = if config.faults && env::var_os(OLD_KERNEL_VARIABLE).is_some() {
         Session::resume_without_resending(device.as_fd())
     } else {
@@ -121,7 +168,15 @@ fn start(config: &Config, path: &Path, since: Instant) -> Result<Core, Error> {
     Ok(core)
 }
 
-fn open(config: &Config) -> Result<Parts, Error> {
+fn check_authorities(
+    config: &Config,
+    version: emberfs_types::Version,
+    tls: &emberfs_net::Tls,
+) -> Result<(), Error> {
+    dirs::check_authorities(config, version, &tls.status().authorities)
+}
+
+fn open(config: &Config, kept: Vec<emberfs_engine::KeptSession>) -> Result<Parts, Error> {
     // The lease promises of an earlier daemon expire one term after this moment (R13), so read the
     // clock first.
     let started = now();
@@ -129,22 +184,10 @@ fn open(config: &Config) -> Result<Parts, Error> {
     plant_bug();
     let tls = load_tls(config)?;
     let version = dirs::cluster_version(config)?;
+    tls.iter().try_for_each(|it| check_authorities(config, version.get(), it))?;
     let (mailboxes, inboxes) = Mailboxes::new(config.engine_threads())?;
 
-    let options = emberfs_journal::Options {
-        size: config.journal_bytes() as u64,
-        method: config.journal_flush,
-        polls: config.polling == Polling::Always,
-        faults: config.faults,
-    };
-    let (journal, recovery) = FileJournal::open(&config.journal_dir(), options)
-        .map_err(|error| Error::Log("journal", error))?;
-    if journal.is_volatile() {
-        warn!("the journal is on tmpfs, in place of persistent memory: a reboot loses this copy");
-    }
-    if let Some(damage) = recovery.damage {
-        warn!(?damage, "the journal is damaged; the lost records will be fetched from the peers");
-    }
+    let (journal, recovery) = open_journal(config)?;
     let metadata_entries = recovery.copies.values().filter_map(|copy| copy.metadata.as_ref());
     let held = metadata_entries.map(|metadata| metadata.placement.clone());
     let memory = emberfs_map::KnownEntries::open(held, config.data_dir.join("nodes.json"));
@@ -175,17 +218,24 @@ fn open(config: &Config) -> Result<Parts, Error> {
     dirs::make_private(&config.journal_dir(), "data_dir")?;
     dirs::make_private(&config.store_dir(), "data_dir")?;
 
+    if !config.trusts_clock() {
+        info!(
+            "the clock may stop in a pause, so a replica confirms every call: see `emberfs doctor`"
+        );
+    }
     let settings = emberfs_engine::Config {
         node: config.node,
         incarnation: Incarnation(RandomState::new().hash_one(started)),
         shard: ShardId::FIRST,
         dirsync: config.dirsync,
+        trusts_clock: config.trusts_clock(),
         lock_files: Vec::leak(config.lock_files.iter().map(|it| &*it.clone().leak()).collect()),
         cache_bytes: engine_cache,
         log_bytes: config.journal_bytes(),
     };
-    let mut recovered = Recovered { journal: recovery.copies, stored, started };
-    let node_state = NodeState::new(engine_cache, &recovery_table);
+    let has_lost_table = env::var_os(LOST_TABLE_VARIABLE).is_some_and(|it| it == "1");
+    let mut recovered = Recovered { journal: recovery.copies, stored, started, has_lost_table };
+    let node_state = NodeState::new(engine_cache, &recovery_table).resuming(kept);
     // The engines count their timers from one moment, so that those of an idle node share wake-ups.
     let opened = now();
     let start_engine = |shard| {
@@ -212,6 +262,37 @@ fn open(config: &Config) -> Result<Parts, Error> {
         signals,
         started,
     })
+}
+
+fn open_journal(config: &Config) -> Result<(FileJournal, emberfs_journal::Recovery), Error> {
+    let options = emberfs_journal::Options {
+        size: config.journal_bytes() as u64,
+        method: config.journal_flush,
+        polls: config.polling == Polling::Always,
+        faults: config.faults,
+    };
+    let attempt = || FileJournal::open(&config.journal_dir(), options);
+    let opened = match attempt() {
+        // Salvaging a damaged journal writes a new one.
+        Err(emberfs_journal::OpenError::Io(error))
+            if error.kind() == io::ErrorKind::StorageFull =>
+        {
+            emberfs_rocks::release_room(&config.store_dir());
+            attempt()
+        }
+        opened => opened,
+    };
+    let (journal, mut recovery) = opened.map_err(|error| Error::Log("journal", error))?;
+    if let Some(file) = inherited(PROOF_VARIABLE)? {
+        journal.resume_proof(file, &mut recovery)?;
+    }
+    if journal.is_volatile() {
+        warn!("the journal is on tmpfs, in place of persistent memory: a reboot loses this copy");
+    }
+    if let Some(damage) = recovery.damage {
+        warn!(?damage, "the journal is damaged; the lost records will be fetched from the peers");
+    }
+    Ok((journal, recovery))
 }
 
 fn plant_bug() {

@@ -6,7 +6,8 @@ use std::process::ExitStatus;
 
 use emberfs_types::NodeId;
 
-use crate::ConfigError;
+use crate::daemon::Exit;
+use crate::{Config, ConfigError};
 
 /// The errors that keep a node from starting, or make it stop.
 #[derive(Debug, thiserror::Error)]
@@ -30,8 +31,21 @@ pub enum Error {
         .0.display()
     )]
     Unidentified(PathBuf),
+    #[error(
+        "{} shows that its directory was last used under another authority, so it may belong to another \
+         cluster of the same name. Empty the directory. If it is this node's, and the node was only down \
+         throughout a rotation of the authority, delete that file instead",
+        .0.display()
+    )]
+    OtherAuthority(PathBuf),
     #[error("cannot use {}: {}", .0.display(), .1)]
     File(PathBuf, io::Error),
+    #[error(
+        "{} is not empty, and a mount would hide its files. They are on this server's own disk: \
+         move them away, after `umount -l` if the directory gives errors, or correct `mount`",
+        .0.display()
+    )]
+    WouldHide(PathBuf),
     #[error(transparent)]
     Mount(#[from] emberfs_fuse::MountError),
     #[error(transparent)]
@@ -59,6 +73,19 @@ pub enum Error {
 impl Error {
     pub(crate) fn file(path: &Path) -> impl FnOnce(io::Error) -> Self {
         move |error| Self::File(path.into(), error)
+    }
+
+    /// Whether a start may have failed because the runtime directory is full.
+    pub(crate) fn is_lack_of_runtime_room(&self, config: &Config) -> bool {
+        let is_full = |error: &io::Error| error.kind() == io::ErrorKind::StorageFull;
+        match self {
+            Self::DaemonFailed(status) => status.code() == Some(Exit::NoRuntimeRoom as i32),
+            Self::File(path, error) => path.starts_with(config.runtime_dir()) && is_full(error),
+            Self::Log("recovery table", emberfs_journal::OpenError::Io(error))
+            | Self::System(error)
+            | Self::Invalidator(error) => is_full(error),
+            _ => false,
+        }
     }
 }
 

@@ -62,6 +62,13 @@ impl Status {
             let what = "This node's certificate has been revoked, so its peers refuse it. See \"A node's files are stolen\" in the runbook.";
             found.insert((Health::Unavailable, what.into()), Vec::new());
         }
+        if let Some(version) = self.unsupported_protocol {
+            let what = format!(
+                "The cluster is at protocol version {version}, which this node's release does not \
+                 support, so its peers refuse it. Upgrade it."
+            );
+            found.insert((Health::Unavailable, what), Vec::new());
+        }
         for copy in &self.engine.replication.volumes {
             let outage = copy.waiting_for.iter().map(|cause| self.outage(copy, cause));
             let lost = copy.unrepairable.iter().map(|_| UNREPAIRABLE.into());
@@ -70,6 +77,11 @@ impl Status {
             for problem in outage.chain(risks) {
                 found.entry(problem).or_default().push(copy.volume);
             }
+        }
+        for &volume in &self.engine.undecodable {
+            let what = "This release cannot decode the volume's metadata, so it is not served. Keep its \
+                        copies, and install a release that can.";
+            found.entry((Health::Unavailable, what.into())).or_default().push(volume);
         }
         // The map may not list these volumes, so the problems are given as the node's own.
         let mut hiding = BTreeSet::new();
@@ -179,10 +191,23 @@ impl Status {
         .into_iter()
         .filter(|&(is_so, ..)| is_so)
         .map(|(_, health, what)| (health, what.into()))
+        .chain(self.engine.replication.forks.iter().map(|&volume| {
+            let what = format!(
+                "This node keeps a fork of volume {volume} ({}), which may have confirmed writes that the \
+                 volume lacks. See \
+                 \"A volume has forked\" in the runbook.",
+                self.path_of(volume)
+            );
+            (Health::Degraded, what)
+        }))
     }
 
     fn outage(&self, copy: &VolumeStatus, cause: &WaitingFor) -> String {
         match cause {
+            // The other nodes may be well, so they must not be given up.
+            _ if self.unsupported_protocol.is_some() => {
+                "This node's copy takes no part until the node is upgraded.".into()
+            }
             WaitingFor::Map => {
                 "No primary can be elected until the map answers. If this lasts, check etcd.".into()
             }
@@ -225,7 +250,9 @@ impl Status {
     fn risks(&self, copy: &VolumeStatus) -> Vec<String> {
         let mut risks = Vec::new();
         let is_behind = !copy.trusted || copy.incomplete || copy.importing_from.is_some();
-        if copy.diverged {
+        if self.engine.replication.forks.contains(&copy.volume) {
+            risks.push("This node's copy belongs to a fork, and is not used.".into());
+        } else if copy.diverged {
             risks.push(
                 "This node was given up, and has confirmed writes that the other copies lack. \
                  Its copy is kept, and not used. See \"A node that was given up returns\" in the runbook."

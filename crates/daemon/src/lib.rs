@@ -48,12 +48,16 @@ pub use error::Error;
 /// Runs a node until SIGINT or SIGTERM.
 ///
 /// The supervisor starts the daemon and the invalidator by running this same program with the same
-/// arguments, so those processes must also call this function. In the daemon it does not return.
+/// arguments, and the daemon starts its probers so. Those processes must also call this function. In the
+/// daemon it does not return.
 pub fn run(config: &Path) -> Result<(), Error> {
+    if let Ok(order) = std::env::var(emberfs_fuse::PROBER_VARIABLE) {
+        return Ok(emberfs_fuse::run_prober(&order)?);
+    }
     match daemon::supervisor() {
         Some(supervisor) => daemon::main(config, supervisor),
         None if std::env::var_os(supervisor::INVALIDATOR_VARIABLE).is_some() => {
-            supervisor::invalidator(&Config::load(config)?)
+            supervisor::invalidator(&Config::load_supervised(config)?)
         }
         None => supervisor::main(config),
     }

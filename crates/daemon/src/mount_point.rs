@@ -22,7 +22,7 @@ use crate::{Config, Error, mounts};
 /// The directory that a node's mount covers.
 pub(crate) enum Covered {
     Sealed,
-    /// It has contents, so `mount` may be a mistake, or the disk or this user cannot set the flag.
+    /// The disk or this user cannot set the flag.
     Unsealed,
     /// Nobody can remove a sealed directory, and a test cluster must be removable however it ends.
     /// So its nodes never seal. This is the node's parent, which clears away its mounts.
@@ -64,18 +64,33 @@ pub(crate) fn mount(config: &Config, options: &Options) -> Result<(OwnedFd, Cove
         && let Some((parent, name)) = point.parent().zip(point.file_name())
         // A copy of the parent's mount has nothing mounted on it.
         && let Ok(parent) = open_tree(CWD, parent, OpenTreeFlags::OPEN_TREE_CLONE | OpenTreeFlags::OPEN_TREE_CLOEXEC)
-        && let Ok(device) = emberfs_fuse::replace_mount(point, options)
     {
         let below = Path::new("/proc/self/fd").join(parent.as_raw_fd().to_string()).join(name);
-        return Ok((device, Covered::seal(config, &below)));
+        refuse_to_hide(config, &below)?;
+        if let Ok(device) = emberfs_fuse::replace_mount(point, options) {
+            return Ok((device, Covered::seal(config, &below)));
+        }
     }
     if let Some(own) = own {
         _ = emberfs_fuse::unmount(&own.point);
     }
     while is_dead() && emberfs_fuse::unmount(point).is_ok() {}
+    if is_bare(point) {
+        refuse_to_hide(config, point)?;
+    }
     deny_access(point);
     let covered = if is_bare(point) { Covered::seal(config, point) } else { Covered::Unsealed };
     Ok((emberfs_fuse::mount(point, options)?, covered))
+}
+
+/// Fails if root has written to `dir` while it was not sealed, as before the node's first start.
+fn refuse_to_hide(config: &Config, dir: &Path) -> Result<(), Error> {
+    let has_contents = fs::read_dir(dir).is_ok_and(|mut names| names.next().is_some());
+    if has_contents && !config.faults {
+        Err(Error::WouldHide(config.mount.clone()))
+    } else {
+        Ok(())
+    }
 }
 
 /// Lets a bare mount point be removed, as `chattr -i` does.
@@ -102,7 +117,7 @@ pub(crate) fn block(point: &Path, runtime_dir: &Path) {
         deny_access(point);
         let source = runtime_dir.to_string_lossy().into_owned();
         // Dropping the descriptor disconnects the mount.
-        if let Err(error) = emberfs_fuse::mount(point, &Options { source }) {
+        if let Err(error) = emberfs_fuse::mount(point, &Options { source, gate: None }) {
             eprintln!("Warning: the mount point looks like an empty file system: {error}");
         }
     }

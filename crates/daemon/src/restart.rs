@@ -10,10 +10,10 @@ use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::Duration;
 use std::{fs, thread};
 
-use emberfs_engine::LATE;
+use emberfs_engine::{KeptSession, LATE};
 use emberfs_fuse::{DeviceError, Outage, Processes};
 use emberfs_shm::now;
-use emberfs_types::{CALL_DEADLINE, Instant, WAIT_MAX};
+use emberfs_types::{CALL_DEADLINE, Instant, LEASE_TERM, ShardId, WAIT_MAX};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use tracing::{Span, warn};
 
@@ -94,4 +94,31 @@ pub fn refusing_late_calls<T>(
         drop(starting);
         refusing.join().expect("a panic ends the daemon").and(outcome)
     })
+}
+
+/// A file in the runtime directory, with the sessions that the last daemon has handed on, and until
+/// when they may be used. After that time calls on the mount may have been [refused](refuse), and one of
+/// those may be a close that should have ended a lock.
+const KEPT_SESSIONS: &str = "kept-sessions";
+
+/// Hands on the sessions that hold locks, given what each shard's engine has said of its own.
+pub fn keep_sessions(runtime_dir: &Path, by_shard: Vec<Option<Vec<KeptSession>>>) {
+    let all = by_shard.into_iter().collect::<Option<Vec<_>>>();
+    let kept = all.filter(|all| all.len() == ShardId::COUNT).unwrap_or_default().concat();
+    let until = (waiting_since(runtime_dir) + CALL_DEADLINE).min(now() + LEASE_TERM);
+    let encoded = postcard::to_stdvec(&(until, &kept)).expect("sessions can be encoded");
+    if !kept.is_empty()
+        && let Err(error) = fs::write(runtime_dir.join(KEPT_SESSIONS), encoded)
+    {
+        warn!("the holders of locks will be fenced: cannot write {KEPT_SESSIONS}: {error}");
+    }
+}
+
+/// The sessions that the last daemon has handed on, and by when this one must be ready to serve them.
+/// The file is removed, since this one will use them.
+pub fn take_sessions(runtime_dir: &Path) -> Result<(Instant, Vec<KeptSession>), Error> {
+    let path = runtime_dir.join(KEPT_SESSIONS);
+    let Ok(encoded) = fs::read(&path) else { return Ok(Default::default()) };
+    fs::remove_file(&path).map_err(Error::file(&path))?;
+    Ok(postcard::from_bytes(&encoded).unwrap_or_default())
 }

@@ -61,7 +61,7 @@ impl<'a> Injector<'a> {
         running.shuffle(&mut rng);
         // A fault of the primary is the most likely to show a bug, so the first fault usually hits
         // it.
-        let path = self.path(running[0], rng.random_range(0..self.volumes.len()));
+        let path = self.top(running[0], rng.random_range(0..self.volumes.len()));
         let primary = self.cluster.locate(&path)?.primary.0;
         if rng.random_bool(0.7) {
             running.sort_by_key(|&node| node == primary);
@@ -255,9 +255,14 @@ impl<'a> Injector<'a> {
         })
     }
 
+    /// A volume's own path. Commands take that without a call on the mount, which could wait out a fault.
+    fn top(&self, node: u32, volume: usize) -> PathBuf {
+        if volume == 0 { self.cluster.mount(node) } else { self.path(node, volume) }
+    }
+
     /// Hands some volume to one of its replicas.
     pub fn move_any(&self, asked: u32, rng: &mut SmallRng) -> Result<()> {
-        let path = self.path(asked, rng.random_range(0..self.volumes.len()));
+        let path = self.top(asked, rng.random_range(0..self.volumes.len()));
         let replicas = self.cluster.locate(&path)?.replicas;
         self.cluster.move_volume(&path, replicas.choose(rng).context("it has no replica")?.0)
     }

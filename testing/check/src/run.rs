@@ -186,11 +186,16 @@ fn inject_rounds(
         thread::sleep(Duration::from_millis(rng.random_range(200..1000)));
         injector.play(round)?;
         if round[0].kind.damages_several() {
-            for mount in cluster.nodes().map(|node| cluster.mount(node)) {
-                let fsck = || cluster.emberfs(&[&"fsck", &"--all", &mount]);
-                let repaired = wait_for("every copy to be repaired", || fsck().ok());
-                repaired.with_context(|| format!("fsck now gives {:?}", fsck()))?;
-            }
+            // The damage lasts until it is repaired, and a daemon that finds some may restart.
+            let all: Vec<u32> = cluster.nodes().collect();
+            injector.during(&all, FaultKind::Disk, || {
+                for mount in cluster.nodes().map(|node| cluster.mount(node)) {
+                    let fsck = || cluster.emberfs(&[&"fsck", &"--all", &mount]);
+                    let repaired = wait_for("every copy to be repaired", || fsck().ok());
+                    repaired.with_context(|| format!("fsck now gives {:?}", fsck()))?;
+                }
+                Ok(())
+            })?;
         }
     }
     cluster.wait_until_healthy()?;

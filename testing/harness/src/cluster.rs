@@ -23,7 +23,7 @@ use serde::Deserialize;
 use tempfile::TempDir;
 
 use crate::slot::Slot;
-use crate::{DISPOSABLE, launcher, wait_for};
+use crate::{DISPOSABLE, launcher, send_signal, wait_for};
 
 /// How much of each log is shown when something has gone wrong.
 const LOG_LINES: usize = 30;
@@ -232,6 +232,15 @@ impl Cluster {
         Ok(())
     }
 
+    /// Kills a node's supervisor, and returns once the daemon has ended with it. As after a reboot,
+    /// the next daemon cannot prove that its disk is current.
+    pub fn kill_supervisor(&self, node: u32) -> Result<()> {
+        let daemon = self.open_daemon(node)?;
+        crate::send_signal(self.supervisor(node)?, Signal::KILL)?;
+        poll(&mut [PollFd::new(&daemon, PollFlags::IN)], None)?;
+        Ok(())
+    }
+
     /// Starts a node's daemon if it is down, and returns before it has caught up.
     pub fn start(&self, node: u32) -> Result<()> {
         self.dev("start", node, &[])
@@ -253,6 +262,27 @@ impl Cluster {
     /// Freezes a node's daemon.
     pub fn pause(&self, node: u32) -> Result<()> {
         self.dev("pause", node, &[])
+    }
+
+    /// A node's daemon, invalidator and supervisor.
+    pub fn processes(&self, node: u32) -> Result<[u32; 3]> {
+        let (daemon, supervisor) = (self.pid(node)?, self.supervisor(node)?);
+        let children = Process::new(supervisor.cast_signed())?.task_main_thread()?.children()?;
+        let invalidator = children.into_iter().find(|&pid| pid != daemon);
+        Ok([daemon, invalidator.context("the node has no invalidator")?, supervisor])
+    }
+
+    /// Freezes all of a node's processes, as a pause of its machine would.
+    pub fn pause_whole(&self, node: u32) -> Result<()> {
+        let [_, others @ ..] = self.processes(node)?;
+        // A daemon that is still running would wake the invalidator.
+        self.pause(node)?;
+        others.into_iter().try_for_each(|pid| send_signal(pid, Signal::STOP))
+    }
+
+    /// Lets all of a node's processes go on.
+    pub fn resume_whole(&self, node: u32) -> Result<()> {
+        self.processes(node)?.into_iter().try_for_each(|pid| send_signal(pid, Signal::CONT))
     }
 
     /// Lets a frozen daemon go on.

@@ -120,15 +120,30 @@ impl EtcdCluster {
 
     /// Makes the cluster anew from a snapshot, under the same names and so with the same id.
     pub fn restore_snapshot(&mut self, saved: &TempDir) -> Result<()> {
+        self.restore_snapshot_with(saved, &[])
+    }
+
+    /// As [`Self::restore_snapshot`], with more flags for `etcdctl`.
+    pub fn restore_snapshot_with(&mut self, saved: &TempDir, flags: &[&str]) -> Result<()> {
         (0..Self::MEMBERS).try_for_each(|member| self.kill(member))?;
         for member in 0..Self::MEMBERS {
             let dir = self.dir.path().join(member.to_string());
             fs::remove_dir_all(&dir)?;
             let mut restore = etcdctl()?;
             restore.args(["snapshot", "restore"]).arg(saved.path().join(SNAPSHOT));
-            succeed(restore.args(self.identity(member)).arg("--data-dir").arg(dir))?;
+            succeed(restore.args(flags).args(self.identity(member)).arg("--data-dir").arg(dir))?;
         }
         (0..Self::MEMBERS).try_for_each(|member| self.restart(member))
+    }
+
+    /// Adds entries to the Raft log that make no revision, as a monitor's health probes do.
+    pub fn probe(&self, times: usize) -> Result<()> {
+        let endpoint = format!("--endpoints={}", self.endpoints()[0]);
+        for _ in 0..times {
+            let probe = || succeed(etcdctl().ok()?.args([&endpoint, "alarm", "list"])).ok();
+            crate::wait_for("etcd to answer a probe", probe)?;
+        }
+        Ok(())
     }
 
     fn peer_url(&self, member: usize) -> String {

@@ -86,17 +86,22 @@ pub fn tool(name: &str) -> Result<PathBuf> {
     }
 }
 
-/// Reads with the system call `sendfile`, by way of the kernel's pages. A mount refuses that until the
-/// file has been read through a mapping, so this does that if it must.
+/// Reads with the system call `sendfile`.
 pub fn sendfile(file: &File, offset: u64, len: usize) -> io::Result<String> {
     let (reader, writer) = io::pipe()?;
-    let send = || rustix::fs::sendfile(&writer, file, Some(&mut { offset }), len);
-    match send() {
-        Err(rustix::io::Errno::INVAL) => read_through_mapping(file).and_then(|()| Ok(send()?))?,
-        result => result?,
-    };
-    drop(writer);
+    rustix::fs::sendfile(writer, file, Some(&mut { offset }), len)?;
     io::read_to_string(reader)
+}
+
+/// As [`sendfile`], on a mount without the gate. That refuses the call until the file has been read through
+/// a mapping, so this does that if it must.
+pub fn sendfile_from_pages(file: &File, offset: u64, len: usize) -> io::Result<String> {
+    match sendfile(file, offset, len) {
+        Err(error) if error.kind() == io::ErrorKind::InvalidInput => {
+            read_through_mapping(file).and_then(|()| sendfile(file, offset, len))
+        }
+        result => result,
+    }
 }
 
 /// Has the kernel read a file's first page. If that fails, so will the caller's next read.

@@ -22,7 +22,7 @@ mod record;
 mod step;
 mod violation;
 
-pub use check::check;
+pub use check::{Outage, check, needless_errors};
 pub use client::Client;
 pub use plan::Plan;
 pub use record::{Fault, FaultKind, History, Nanos, Operation, Process};

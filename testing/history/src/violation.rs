@@ -52,7 +52,7 @@ impl Rule {
             Self::Once => "R6: no change is applied twice",
             Self::Deadline => "R11: no call on a running node waits longer than 5 s",
             Self::Exclusion => "locks: one holder at a time, and none writes once it has lost it",
-            Self::Available => "no call fails before there has been a fault",
+            Self::Available => "a call fails only near a fault, or to report a loss in one",
         }
     }
 }

@@ -6,8 +6,8 @@ use emberfs_history::Action::{
 use emberfs_history::Outcome::{self, Absent, CutShort, Done, Exists, Length, Names};
 use emberfs_history::Rule::{self, *};
 use emberfs_history::{
-    Cell, Fault, FaultKind, File, Folder, History, LockKind, Operation, Place, Plan, Process,
-    Stamp, Step, check,
+    Cell, Fault, FaultKind, File, Folder, History, LockKind, Operation, Outage, Place, Plan,
+    Process, Stamp, Step, check, needless_errors,
 };
 
 const LOG: Place = Place::Log(0);
@@ -251,6 +251,61 @@ fn only_a_lock_or_a_stopped_node_may_keep_a_call_waiting() {
 fn nothing_fails_without_a_fault() {
     let failed = history(&[(10, LOG, Sync, EIO)]);
     assert_verdict(&History { faults: Vec::new(), ..failed }, &[Available]);
+}
+
+/// The first calls are made during the fault, and the others a minute later.
+fn long_after(first: &[Call], later: &[Call]) -> History {
+    let mut history = history(&[first, later].concat());
+    for operation in &mut history.operations[first.len()..] {
+        operation.start += 60_000_000_000;
+        operation.end += 60_000_000_000;
+    }
+    history
+}
+
+#[test]
+fn long_after_a_fault_only_a_process_that_had_something_to_lose_gets_an_error() {
+    let stat = [(10, LOG, Stat, EIO)];
+    assert_verdict(&long_after(&[], &stat), &[Available]);
+    assert_verdict(&long_after(&[(10, LOG, Open, Done)], &[(10, LOG, READ, EIO)]), &[Available]);
+    assert_verdict(&long_after(&[(10, LOG, Append(A), Done)], &stat), &[]);
+    assert_verdict(&long_after(&[(10, COUNTER, LOCK, Done)], &stat), &[]);
+    assert_verdict(&long_after(&[(11, LOG, Append(C), Done)], &stat), &[Available]);
+}
+
+#[test]
+fn a_fence_fails_old_descriptors_for_good_and_new_ones_only_until_it_is_reported() {
+    let first = [(10, LOG, Open, Done), (10, LOG, Append(A), Done)];
+    assert_verdict(&long_after(&first, &vec![(10, LOG, READ, EIO); 10]), &[]);
+    assert_verdict(&long_after(&first, &vec![(10, LOG, Stat, EIO); 10]), &[Available]);
+    let carries_on = [
+        (10, BLOCKS, Open, Done),
+        (10, BLOCKS, write(B), Done),
+        (10, BLOCKS, Sync, Done),
+        (10, BLOCKS, Truncate(0), EIO),
+    ];
+    assert_verdict(&long_after(&first, &carries_on), &[Available]);
+}
+
+#[test]
+fn a_file_that_may_have_lost_a_write_fails_one_fsync_through_a_new_descriptor() {
+    let first = [(10, LOG, Append(A), Done)];
+    let sync = |writer| [(writer, LOG, Open, Done), (writer, LOG, Sync, EIO)];
+    assert_verdict(&long_after(&first, &sync(11)), &[]);
+    assert_verdict(&long_after(&first, &[sync(11), sync(12)].concat()), &[Available]);
+}
+
+#[test]
+fn an_outage_of_one_node_fails_only_fsyncs_of_its_files_on_the_others() {
+    let outage = [Outage { node: Some(1), start: 0, end: 1000 }];
+    let is_needless = |call: Call| {
+        let history = history(&[(10, LOG, Append(A), Done), call]);
+        !needless_errors(&history, &outage).is_empty()
+    };
+    assert!(!is_needless((11, BLOCKS, READ, EIO)));
+    assert!(!is_needless((20, LOG, Sync, EIO)));
+    assert!(is_needless((20, LOG, READ, EIO)));
+    assert!(is_needless((20, OTHER_LOG, Sync, EIO)));
 }
 
 #[test]

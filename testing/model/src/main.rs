@@ -21,7 +21,8 @@ fn main() -> ExitCode {
     let threads = std::thread::available_parallelism().map_or(1, usize::from);
     let verdict = match (name.as_str(), &limits[..]) {
         ("commit" | "volume", &[epochs, writes, faults]) => {
-            Volume { epochs, writes, faults, leases: name == "volume", flaw: None }.check(threads)
+            let leases = name == "volume";
+            Volume { epochs, writes, faults, leases, proofs: true, flaw: None }.check(threads)
         }
         ("leases" | "locks", &[first, second, local_writes, grants, takeovers]) => {
             let (calls, locks) = ([first, second], name == "locks");

@@ -9,9 +9,11 @@ use emberfs_types::planted::Bug;
 /// The tests already run side by side.
 const THREADS: usize = 1;
 
-const COMMIT: Volume = Volume { epochs: 3, writes: 1, faults: 1, leases: false, flaw: None };
+const COMMIT: Volume =
+    Volume { epochs: 3, writes: 1, faults: 1, leases: false, proofs: false, flaw: None };
 const RESTARTS: Volume = Volume { epochs: 2, faults: Volume::UNLIMITED, ..COMMIT };
-const LEASE: Volume = Volume { epochs: 2, writes: 1, faults: 1, leases: true, flaw: None };
+const LEASE: Volume =
+    Volume { epochs: 2, writes: 1, faults: 1, leases: true, proofs: false, flaw: None };
 const ONE_HOLDER: Leases = Leases {
     calls: [3, 0],
     local_writes: 1,
@@ -47,6 +49,12 @@ fn confirmed_records_survive_two_takeovers() {
 #[test]
 fn confirmed_records_survive_any_number_of_restarts() {
     assert_sound(&RESTARTS.check(THREADS));
+}
+
+#[test]
+fn confirmed_records_and_the_lease_survive_restarts_with_a_proof() {
+    assert_sound(&Volume { proofs: true, ..RESTARTS }.check(THREADS));
+    assert_sound(&Volume { proofs: true, ..LEASE }.check(THREADS));
 }
 
 #[test]

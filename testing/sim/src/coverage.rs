@@ -73,11 +73,15 @@ pub struct Coverage {
     pub cache_hits: u64,
     /// Processes that were killed in the middle of a call, in the scenarios that do that.
     pub killings: u64,
+    /// Daemons that stopped gracefully, in the scenarios that do that.
+    pub reloads: u64,
+    /// Nodes that were destroyed, and that the operator was allowed to give up.
+    pub give_ups: u64,
 }
 
 impl Default for Coverage {
     fn default() -> Self {
-        Self { paths: [0; Path::ALL.len()], cache_hits: 0, killings: 0 }
+        Self { paths: [0; Path::ALL.len()], cache_hits: 0, killings: 0, reloads: 0, give_ups: 0 }
     }
 }
 
@@ -102,6 +106,8 @@ impl AddAssign for Coverage {
         }
         self.cache_hits += other.cache_hits;
         self.killings += other.killings;
+        self.reloads += other.reloads;
+        self.give_ups += other.give_ups;
     }
 }
 
@@ -110,6 +116,8 @@ impl fmt::Display for Coverage {
         for &path in Path::ALL {
             writeln!(f, "{:12} {}", self[path], path.meaning())?;
         }
+        writeln!(f, "{:12} destroyed nodes given up by the operator", self.give_ups)?;
+        writeln!(f, "{:12} daemons stopped gracefully", self.reloads)?;
         writeln!(f, "{:12} processes killed in the middle of a call", self.killings)?;
         writeln!(f, "{:12} calls answered from a process's cache", self.cache_hits)
     }

@@ -83,14 +83,16 @@ pub struct Kernel {
 }
 
 impl Kernel {
-    pub fn take(&mut self, shard: ShardId) -> impl Iterator<Item = Request> + use<> {
-        let requests = std::mem::take(&mut self.requests[shard.index()]);
+    /// Takes a shard's requests, except for the calls that are left to the next daemon.
+    pub fn take(&mut self, shard: ShardId, postpones: impl Fn(&Call) -> bool) -> Vec<Request> {
+        let mut requests = std::mem::take(&mut self.requests[shard.index()]);
+        requests.retain(|it| !matches!(it, Request::Call(_, call) if postpones(call)));
         for request in &requests {
             if let Request::Call(id, _) = request {
                 self.unanswered.get_mut(id).expect("it has not been read yet").is_taken = true;
             }
         }
-        requests.into_iter()
+        requests
     }
 
     /// Puts every unanswered call to a new daemon. Returns how many the last had taken.
@@ -146,6 +148,13 @@ impl Kernel {
 
     pub fn is_unanswered(&self, id: CallId) -> bool {
         self.unanswered.contains_key(&id)
+    }
+
+    /// Whether a daemon has yet to answer a call that it has taken, or to take a logged write.
+    pub fn is_owed_answers(&self) -> bool {
+        let is_owed =
+            |it: &Unanswered| it.is_taken || matches!(it.call.arrival, Arrival::Logged(_));
+        self.unanswered.values().any(is_owed)
     }
 
     pub fn is_idle(&self) -> bool {

@@ -35,10 +35,13 @@ mod killings;
 mod machine;
 mod map;
 mod network;
+mod operator;
+mod outages;
 mod phases;
 mod process;
 mod scenario;
 mod sick_disks;
+mod stopping;
 mod sweep;
 mod world;
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use emberfs_history::{Action, Client, Operation, Outcome, Report, check};
 use emberfs_replication::{RoleName, VolumeStatus};
-use emberfs_types::{Errno, LEASE_TERM, NodeId, VolumeId};
+use emberfs_types::{Errno, LEASE_TERM, MemberState, NodeId, VolumeId};
 
 use crate::daemon::Input;
 use crate::process::Duty;
@@ -14,6 +14,9 @@ use crate::{Path, Scenario};
 
 /// How long anything may take once the faults are over: a few leases' terms.
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(20);
+
+/// How long the planners may take over their rebuilds. They pass over a node for 30 s after a failure.
+const REBUILD_TIMEOUT: Duration = Duration::from_mins(1);
 
 /// How often a condition that is being waited for is looked at.
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
@@ -45,6 +48,8 @@ pub enum Failure {
     Stale { node: NodeId, call: String, at: Duration },
     #[error("all is well, and yet a call fails: {0}")]
     Refused(Operation),
+    #[error("no fault explains the failure of a call: {0}")]
+    Needless(Operation),
     #[error("two copies have sound disks, and yet a call fails or is slow: {0}")]
     SickDisk(Operation),
     #[error("all is well, and yet at {at:?} it has not come about that {hope}\n{state}")]
@@ -61,7 +66,9 @@ impl World {
         let played = self.prepare().and_then(|()| {
             self.suffer(scenario);
             self.recover(scenario)?;
-            self.audit()
+            // If the only disk that was left could not be read, the workload's files are gone.
+            let mut copies = self.map.placements.iter().flat_map(|it| self.copies(it.volume));
+            if copies.any(|it| self.is_kept_apart(&it)) { Ok(()) } else { self.audit() }
         });
         for node in self.nodes() {
             self.kill_daemon(node);
@@ -71,14 +78,16 @@ impl World {
         self.coverage[Path::Calls] = report.operations as u64;
         self.coverage[Path::InDoubt] = report.in_doubt as u64;
         self.coverage[Path::Settled] = report.settled as u64;
-        if !report.is_clean() {
+        if !report.is_clean() && !self.accepts_loss {
             return Err(Failure::Wrong(Box::new(report)));
         }
-        self.failure.take().map_or(played, Err)
+        self.failure.take().map_or(played, Err)?;
+        self.check_errors()
     }
 
     fn prepare(&mut self) -> Result<(), Failure> {
         let plan = self.setup.plan;
+        self.set_state(|_| true, MemberState::Active);
         self.nodes().for_each(|node| self.start_daemon(node));
         self.spawn(NodeId(1), Duty::Demand, |_| Client::preparer(plan));
         self.wait_until("the files are made", |world| world.processes.is_empty())?;
@@ -99,24 +108,50 @@ impl World {
 
     fn recover(&mut self, scenario: &Scenario) -> Result<(), Failure> {
         self.sick_disks.has_other_faults |= scenario.loses_a_node;
-        let gone = scenario.loses_a_node.then(|| self.destroy_a_node()).flatten();
-        self.wait_until("every volume is served and every copy has caught up", |world| {
+        if scenario.loses_a_node {
+            self.destroy_a_node();
+        }
+        let gone = self.nodes().find(|&node| self.machine(node).is_gone);
+        let given_up = gone.filter(|&node| self.may_need_give_up(node));
+        self.coverage.give_ups += u64::from(given_up.is_some());
+        self.set_state(|node| Some(node) == given_up, MemberState::Forgotten);
+        let has_recovered = |world: &mut Self| {
             // The operator goes on saying it, since a daemon that restarts forgets.
-            for life in world.nodes().filter_map(|node| world.life(node)).collect::<Vec<_>>() {
-                if let Some(gone) = gone {
-                    world.give(life, &Input::GiveUp(gone));
-                }
+            if let Some(node) = given_up.filter(|_| !world.is_planning) {
+                world.tell_everyone(&Input::GiveUp(node));
+            }
+            if world.accepts_loss {
+                world.tell_everyone(&Input::AcceptLosses);
             }
             world.confirm_map();
             world.is_whole()
                 && world.nodes().all(|node| Some(node) == gone || world.is_repaired(node))
-        })?;
+        };
+        self.wait_until("every volume is served and every copy has caught up", has_recovered)?;
+        if self.is_planning {
+            self.await_rebuilds(gone)?;
+            self.wait_until("the last move has ended", has_recovered)?;
+        }
         self.run_until(self.now() + ENCORE);
         self.is_hiring = false;
         self.processes.values_mut().for_each(|process| process.client.finish());
         self.wait_until("every call is answered", |world| {
             world.processes.is_empty() && world.machines.iter().all(|it| it.kernel.is_idle())
         })
+    }
+
+    /// Waits until the planners have replaced a node that is gone, if there is another, and ends them.
+    fn await_rebuilds(&mut self, gone: Option<NodeId>) -> Result<(), Failure> {
+        let replaced = gone.filter(|_| self.setup.nodes > 3);
+        self.wait_up_to(REBUILD_TIMEOUT, "every lost copy is rebuilt", |world| {
+            world.map.placements.iter().all(|entry| {
+                let copies = world.copies(entry.volume);
+                replaced.is_none_or(|node| !entry.copies.contains(&node))
+                    && copies.iter().all(|it| it.joining.or(it.handing_to).is_none())
+            })
+        })?;
+        self.is_planning = false;
+        Ok(())
     }
 
     fn read_back(&mut self, duty: Duty) -> Result<(), Failure> {
@@ -160,11 +195,17 @@ impl World {
         self.compare_copies()
     }
 
-    fn copies(&self, volume: VolumeId) -> Vec<VolumeStatus> {
+    pub fn copies(&self, volume: VolumeId) -> Vec<VolumeStatus> {
         let holders = &self.map.placements[volume.0 as usize].copies;
         let daemons = holders.iter().filter_map(|&node| self.machine(node).daemon.as_ref());
         let copies = daemons.flat_map(|daemon| daemon.status().replication.volumes);
         copies.filter(|copy| copy.volume == volume).collect()
+    }
+
+    /// Whether a copy was too incomplete to be chosen when a loss was accepted. It is kept for the
+    /// operator, as the runbook says.
+    fn is_kept_apart(&self, copy: &VolumeStatus) -> bool {
+        self.accepts_loss && copy.diverged && copy.incomplete
     }
 
     fn is_whole(&self) -> bool {
@@ -173,7 +214,7 @@ impl World {
             let left = placement.copies.iter().filter(|&&node| !self.machine(node).is_gone);
             copies.len() == left.count()
                 && copies.iter().any(|it| it.role == RoleName::Primary && it.lease_left > RENEWED)
-                && copies.iter().all(|copy| {
+                && copies.iter().filter(|it| !self.is_kept_apart(it)).all(|copy| {
                     (copy.epoch, copy.primary) == (placement.epoch, Some(placement.primary))
                         && copy.trusted
                         && !copy.incomplete
@@ -184,10 +225,19 @@ impl World {
     fn wait_until(
         &mut self,
         hope: &'static str,
+        holds: impl FnMut(&mut Self) -> bool,
+    ) -> Result<(), Failure> {
+        self.wait_up_to(PROGRESS_TIMEOUT, hope, holds)
+    }
+
+    fn wait_up_to(
+        &mut self,
+        limit: Duration,
+        hope: &'static str,
         mut holds: impl FnMut(&mut Self) -> bool,
     ) -> Result<(), Failure> {
         trace!(self, "WAITING until {hope}");
-        let deadline = self.now() + PROGRESS_TIMEOUT;
+        let deadline = self.now() + limit;
         while !holds(self) {
             if self.now() >= deadline {
                 return Err(Failure::Stuck { hope, at: self.now(), state: self.describe() });

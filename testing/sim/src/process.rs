@@ -29,7 +29,7 @@ const LIST_LIMIT: u32 = 8;
 /// What a process is for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Duty {
-    /// Works in this seat, and takes failures as they come.
+    /// Works in this seat, and takes failures as they come. They are judged after the run.
     Work(u32),
     /// Runs while all is well, so none of its calls may fail.
     Demand,

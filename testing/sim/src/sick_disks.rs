@@ -13,6 +13,7 @@ use rand::Rng;
 use crate::daemon::Input;
 use crate::event_queue::Time;
 use crate::machine::Slowness;
+use crate::outages::Reach;
 use crate::world::{Event, World};
 use crate::{Failure, Path};
 
@@ -79,6 +80,13 @@ impl World {
         let is_harmed = self.is_harmed || hangs;
         self.note_sickness(node, until, None, hangs && slows_reads);
         self.is_harmed = is_harmed;
+        let reach = match (hangs, slows_reads) {
+            // A known bug (K31), as `Sickness::hangs_reads` explains.
+            (true, true) => Reach::Everybody,
+            (true, false) => Reach::Node(node),
+            (false, _) => Reach::Nobody,
+        };
+        self.disturb(reach, until);
         Slowness { until, by }
     }
 

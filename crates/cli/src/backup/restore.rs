@@ -5,7 +5,9 @@ use std::path::{Component, Path, PathBuf};
 use anyhow::{Context, Result};
 use chrono::{DateTime, Local, NaiveDateTime, TimeDelta, Utc};
 use clap::Args;
-use emberfs_backup::{BackupId, Error, Repository, RestoreOptions, RestorePlan};
+use emberfs_backup::{
+    BackupId, Error, MaybeMoved, Repository, RestoreOptions, RestorePlan, Restored,
+};
 use emberfs_daemon::mounts;
 use serde_json::{Value, json};
 
@@ -55,13 +57,21 @@ impl Restore {
                 (&backup.origin.path, &backup.origin.cluster, time(backup.id));
             print(&format!("Using the backup of {path} in {cluster} as of {time}."));
         }
-        let (files, bytes, missing) = self.restore(&plan, json)?;
+        let (files, bytes, restored) = self.restore(&plan, json)?;
         let downloaded = repository.downloaded_bytes();
         if json {
             let backups: Value = plan.backups().iter().map(summary_json).collect();
+            let missing = restored.missing_volumes.iter().map(|path| path.display().to_string());
+            let maybe_moved = restored.maybe_moved.iter().map(|it| {
+                let directory = it.directory.as_ref().map(|path| path.display().to_string());
+                json!({ "volume": it.volume, "directory": directory, "whole": it.is_whole })
+            });
             let report = json!({
                 "backups": backups, "files": files, "bytes": bytes,
-                "downloaded_bytes": downloaded, "missing_volumes": missing,
+                "downloaded_bytes": downloaded, "missing_volumes": missing.collect::<Value>(),
+                "maybe_moved": maybe_moved.collect::<Value>(),
+                "moves_may_be_missing_since":
+                    restored.moves_may_be_missing_since.map(|time| time.to_rfc3339()),
                 "dry_run": self.dry_run,
             });
             print(&report.to_string());
@@ -75,8 +85,8 @@ impl Restore {
         Ok(())
     }
 
-    /// Returns how many files and bytes were restored, and the paths whose volumes have no backup.
-    fn restore(&self, plan: &RestorePlan<'_>, json: bool) -> Result<(u64, u64, Vec<String>)> {
+    /// Returns how many files and bytes were restored.
+    fn restore(&self, plan: &RestorePlan<'_>, json: bool) -> Result<(u64, u64, Restored)> {
         let create_volumes = |tops: &[PathBuf]| {
             volume::create_missing(tops, json).map_err(|error| Error::Refused(format!("{error:#}")))
         };
@@ -90,24 +100,48 @@ impl Restore {
             create_volumes: self.is_in_place().then_some(&create_volumes),
         };
         if self.dry_run {
-            return Ok(plan.check(&self.into, options).map(|()| (0, 0, Vec::new()))?);
+            return Ok(plan.check(&self.into, options).map(|()| (0, 0, Restored::default()))?);
         }
-        let (missing, (files, bytes)) = with_progress("restored", |progress| {
+        let (restored, (files, bytes)) = with_progress("restored", |progress| {
             (plan.restore(&self.into, options, progress), (progress.files(), progress.bytes()))
         });
-        if matches!(&missing, Err(error) if error.is_damage() || matches!(error, Error::File(..))) {
+        if matches!(&restored, Err(error) if error.is_damage() || matches!(error, Error::File(..)))
+        {
             eprintln!("Note: --keep-going would skip a file that cannot be restored.");
         }
-        let missing =
-            missing.with_context(|| format!("{} was NOT restored", self.path.display()))?;
-        let missing: Vec<_> = missing.iter().map(|path| path.display().to_string()).collect();
-        for path in &missing {
+        let restored =
+            restored.with_context(|| format!("{} was NOT restored", self.path.display()))?;
+        for path in restored.missing_volumes.iter().map(|path| path.display()) {
             eprintln!("Warning: the volume that holds {path} has no backup, and is left out.");
+        }
+        for MaybeMoved { volume, directory, is_whole } in &restored.maybe_moved {
+            if let Some(directory) = directory {
+                eprintln!(
+                    "Note: files that were removed from {volume} may have been moved to a volume \
+                     whose backup is older. They are in {}. Take what you need, and delete the rest.",
+                    self.into.join(directory).display()
+                );
+            }
+            if !is_whole {
+                eprintln!(
+                    "Warning: an earlier backup of {volume} could not be read in full. A file that \
+                     was moved from there to a volume whose backup is older may be missing."
+                );
+            }
+        }
+        if let Some(since) = restored.moves_may_be_missing_since {
+            let made = (since > DateTime::UNIX_EPOCH)
+                .then(|| format!("made after {} and then ", since.format("%FT%TZ")));
+            eprintln!(
+                "Note: the volumes' backups are of different moments. A file that was {}moved to \
+                 another volume may be in none of them.",
+                made.unwrap_or_default()
+            );
         }
         if !rustix::process::geteuid().is_root() {
             eprintln!("Note: the files belong to you. Only root can restore their owners.");
         }
-        Ok((files, bytes, missing))
+        Ok((files, bytes, restored))
     }
 
     /// Whether the target is the same path in an emberfs mount.

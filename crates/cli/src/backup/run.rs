@@ -1,6 +1,6 @@
 //! `emberfs backup run`: orders backups from the nodes, and follows them.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::path::{Path, PathBuf};
 use std::thread;
 use std::time::{Duration, Instant};
@@ -14,7 +14,7 @@ use serde_json::{Value, json};
 
 use super::{Location, summary_json, time};
 use crate::cluster::Cluster;
-use crate::{print, show, status};
+use crate::{links, print, show, status};
 
 const POLL: Duration = Duration::from_millis(50);
 /// How long an order may go without a first report.
@@ -41,6 +41,7 @@ pub struct Options {
 }
 
 /// The backup of one volume.
+#[derive(Clone)]
 struct Task {
     /// The volume's top directory in the cluster, and a path that leads into it on this machine.
     volume: String,
@@ -83,21 +84,28 @@ impl Options {
             });
             return Ok(());
         }
-        follow(waiting, json)
+        let (total, mut done, mut failed) = (waiting.len(), BTreeMap::new(), BTreeSet::new());
+        let mut again: VecDeque<_> = waiting.iter().map(Task::again).collect();
+        follow(waiting, json, &mut done, &mut failed);
+        // A file that was moved during that round may have left its source before the source's
+        // snapshot, and reached its destination after the destination's. A second round finds it
+        // there. If it moves during the second round, the first has it, and a restore looks in both.
+        again.retain(|task| total > 1 && done.contains_key(&task.volume));
+        follow(again, json, &mut done, &mut failed);
+        conclude(&done, failed.len(), total, json)
     }
 
     /// The volumes to back up, each with a path that leads into it.
     fn volumes(&self) -> Result<BTreeMap<String, PathBuf>> {
         let mut volumes = BTreeMap::new();
-        for path in &self.paths {
-            // A mistyped volume would otherwise stand for the volume above it.
-            ensure!(path.try_exists().unwrap_or(true), "{} does not exist", path.display());
+        let paths = self.paths.iter().map(|path| links::follow_existing(path));
+        let paths: Vec<_> = paths.collect::<Result<_>>()?;
+        for path in &paths {
             volumes.insert(admin::locate(path)?.path, path.clone());
         }
         if self.recursive {
-            let cluster = Cluster::behind(&self.paths[0])?;
-            let tops: Vec<_> =
-                self.paths.iter().map(|it| cluster.inside(it)).collect::<Result<_>>()?;
+            let cluster = Cluster::behind(&paths[0])?;
+            let tops: Vec<_> = paths.iter().map(|it| cluster.inside(it)).collect::<Result<_>>()?;
             for placement in cluster.volumes()? {
                 if tops.iter().any(|top| Path::new(&placement.path).starts_with(top)) {
                     volumes.insert(placement.path.clone(), cluster.path(&placement.path));
@@ -108,8 +116,14 @@ impl Options {
     }
 }
 
-fn follow(mut waiting: VecDeque<Task>, json: bool) -> Result<()> {
-    let (total, mut running, mut done, mut failures) = (waiting.len(), Vec::new(), Vec::new(), 0);
+/// Carries out the tasks, and records each volume's newest backup, or its failure.
+fn follow(
+    mut waiting: VecDeque<Task>,
+    json: bool,
+    done: &mut BTreeMap<String, Summary>,
+    failed: &mut BTreeSet<String>,
+) {
+    let (total, mut running, mut ended, mut bytes) = (waiting.len(), Vec::new(), 0, 0);
     while !(waiting.is_empty() && running.is_empty()) {
         running.extend(waiting.drain(..waiting.len().min(ORDERS_MAX - running.len())));
         running.retain_mut(|task| {
@@ -120,25 +134,34 @@ fn follow(mut waiting: VecDeque<Task>, json: bool) -> Result<()> {
                     if !json {
                         print(&describe(&backup));
                     }
-                    done.push(backup);
+                    (ended, bytes) = (ended + 1, bytes + backup.bytes);
+                    done.insert(task.volume.clone(), backup);
                 }
                 Err(error) => {
                     eprintln!("emberfs: cannot back up {}: {error:#}", task.volume);
-                    failures += 1;
+                    failed.insert(task.volume.clone());
                 }
             }
             false
         });
-        let bytes = running.iter().map(|it| it.bytes).chain(done.iter().map(|it| it.bytes)).sum();
-        show::progress(&format!("{} of {total} volumes, {}", done.len(), show::size(bytes)));
+        let bytes = bytes + running.iter().map(|it| it.bytes).sum::<u64>();
+        show::progress(&format!("{ended} of {total} volumes, {}", show::size(bytes)));
         thread::sleep(POLL);
     }
     show::progress("");
+}
+
+fn conclude(
+    done: &BTreeMap<String, Summary>,
+    failures: usize,
+    total: usize,
+    json: bool,
+) -> Result<()> {
     if json {
-        print(&done.iter().map(summary_json).collect::<Value>().to_string());
+        print(&done.values().map(summary_json).collect::<Value>().to_string());
     }
     ensure!(failures == 0, "{failures} of {total} volumes were not backed up");
-    let partial = done.iter().filter(|backup| backup.unreadable_bytes > 0);
+    let partial = done.values().filter(|backup| backup.unreadable_bytes > 0);
     let partial: Vec<_> = partial.map(|backup| backup.origin.path.as_str()).collect();
     ensure!(
         partial.is_empty(),
@@ -162,6 +185,11 @@ fn describe(backup: &Summary) -> String {
 }
 
 impl Task {
+    /// The same task for the second round, which uploads only what has changed since the first.
+    fn again(&self) -> Self {
+        Self { order: Order { full: false, ..self.order.clone() }, ..self.clone() }
+    }
+
     /// Gives the order, or looks how it is getting on. Returns the backup once it exists.
     fn advance(&mut self) -> Result<Option<Summary>> {
         if !self.is_given {

@@ -180,10 +180,13 @@ impl Issuer {
     /// The members of etcd that are not known to keep every revoked certificate from writing.
     pub fn unconfirmed_etcd_members(&self) -> Result<Vec<String>> {
         let etcd = self.spec.etcd_with_users().filter(|_| !self.revocations.serials.is_empty());
+        let Some(etcd) = etcd else { return Ok(Vec::new()) };
+        let as_admin = Etcd::open(etcd)?;
+        let others =
+            with_retries(|| as_admin.other_members()).context("cannot list etcd's members")?;
         let mut unconfirmed = Vec::new();
-        for (etcd, url) in etcd.iter().flat_map(|it| it.endpoints.iter().map(move |url| (it, url)))
-        {
-            let member = EtcdSettings { endpoints: vec![url.clone()], ..(*etcd).clone() };
+        for url in etcd.endpoints.iter().chain(&others) {
+            let member = EtcdSettings { endpoints: vec![url.clone()], ..etcd.clone() };
             if !self.shuts_out_revoked(&member)? {
                 unconfirmed.push(url.clone());
             }

@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, DirBuilder, Metadata};
 use std::io::ErrorKind;
 use std::ops::Range;
-use std::os::unix::fs::{DirBuilderExt, MetadataExt};
+use std::os::unix::fs::{DirBuilderExt, DirEntryExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -160,6 +160,7 @@ impl Create {
         ensure!(dir != FileId::root_of(dir.volume), "it is one already");
         let name = Name::new(path.file_name().context("it has no name")?.as_encoded_bytes())?;
         let way = way_to(cluster, &inside)?;
+        check_names(cluster, &inside, &way)?;
 
         let copies = self.copies(cluster, fleet, known)?;
         let mut pairs = copies.iter().flat_map(|&one| copies.iter().map(move |&two| (one, two)));
@@ -284,6 +285,25 @@ fn unstarted(
 fn way_to(cluster: &Cluster, inside: &str) -> Result<Vec<Ancestor>> {
     let above: Vec<_> = Path::new(inside).ancestors().skip(1).collect();
     above.into_iter().rev().map(|dir| ancestor(&cluster.path(dir))).collect()
+}
+
+/// Fails if the map and the directories disagree about a name on the way. The map answers lookups, and
+/// a restored one may be out of date. The new entry would then keep that name wrong for good.
+fn check_names(cluster: &Cluster, inside: &str, way: &[Ancestor]) -> Result<()> {
+    for (path, found) in Path::new(inside).ancestors().skip(1).zip(way.iter().rev()) {
+        let (Some(parent), Some(name)) = (path.parent(), path.file_name()) else { continue };
+        if found.dir == FileId::root_of(found.dir.volume) {
+            continue;
+        }
+        let mut entries = fs::read_dir(cluster.path(parent))?;
+        let listed = entries.find(|it| !it.as_ref().is_ok_and(|it| it.file_name() != name));
+        ensure!(
+            listed.transpose()?.is_some_and(|it| FileId::from_number(it.ino()) == found.dir),
+            "the map is out of date about {}. If it has been restored, start the nodes that are down",
+            path.display()
+        );
+    }
+    Ok(())
 }
 
 /// The way to a covered directory, and its ownership. They could still change until it was covered,

@@ -21,12 +21,15 @@ use serde::Serialize;
 
 use crate::cluster::{Cluster, wait_for};
 use crate::survey::Survey;
-use crate::{list, node_id, print, show, status};
+use crate::{links, list, node_id, print, show, status};
 
 #[derive(Args)]
 pub struct Locate {
     /// A path inside a mount. It need not exist
     path: PathBuf,
+    /// Follow no symbolic link inside the mount, as the HTTP endpoint does. This never waits for a volume
+    #[arg(long)]
+    no_follow: bool,
     /// Print JSON
     #[arg(long)]
     json: bool,
@@ -123,8 +126,9 @@ pub fn create_missing(paths: &[PathBuf], quiet: bool) -> Result<()> {
     create::Create::spread(paths.to_vec(), quiet).run()
 }
 
-pub fn locate(Locate { path, json }: &Locate) -> Result<()> {
-    let placement = admin::locate(path)?;
+pub fn locate(Locate { path, no_follow, json }: &Locate) -> Result<()> {
+    let path = if *no_follow { path.clone() } else { links::follow(path)? };
+    let placement = admin::locate(&path)?;
     let shown = Location::from(&placement);
     print(&if *json { serde_json::to_string(&shown)? } else { table(&[shown]) });
     Ok(())
@@ -151,7 +155,7 @@ pub fn hand_over(paths: &[PathBuf], to: NodeId, is_dry_run: bool) -> Result<()> 
     ensure!(fleet.is_active(to), "there is no active node {to}: see `emberfs node list`");
     let mut moves = BTreeMap::new();
     for path in paths {
-        let placement = cluster.placement(admin::locate(path)?.volume)?;
+        let placement = cluster.placement(admin::locate(&links::follow_existing(path)?)?.volume)?;
         ensure!(!placement.is_removed(), "{} has been removed", placement.path);
         let target = Target::led_by(&fleet, &placement, to);
         moves.insert(placement.path.clone(), (placement, target));

@@ -8,7 +8,7 @@ use emberfs_daemon::admin;
 use emberfs_types::{AdminOp, FileId, Reply, VolumeSpace};
 
 use crate::cluster::Cluster;
-use crate::{print, show};
+use crate::{links, print, show};
 
 #[derive(Args)]
 pub struct Set {
@@ -44,6 +44,7 @@ fn parse_size(text: &str) -> Result<u64> {
 impl Set {
     pub fn run(self) -> Result<()> {
         let Self { path, quota_bytes: bytes, quota_files: files, json } = self;
+        let path = links::follow_existing(&path)?;
         let placement = admin::locate(&path)?;
         let root = FileId::root_of(placement.volume);
         let space =

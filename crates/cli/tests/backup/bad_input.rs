@@ -50,7 +50,7 @@ fn damage_to_any_object_fails_the_restore_and_the_verification() {
     let flip = |bytes: &[u8]| [&bytes[..30], &[!bytes[30]], &bytes[31..]].concat();
     let mut objects = repo.objects("");
     // A receipt is empty, so it cannot be damaged.
-    objects.retain(|it| !repo.objects("newest").contains(it));
+    objects.retain(|it| !repo.objects("receipts").contains(it));
     assert_eq!(objects.len(), 6, "the config, a manifest, two packs and two tables");
     for (object, other) in objects.iter().zip(objects.iter().cycle().skip(1)) {
         let sound = fs::read(object).unwrap();
@@ -170,8 +170,7 @@ fn prune_spares_a_running_backup_and_one_that_it_takes_for_dead_does_not_count()
 
 #[test]
 fn a_backup_does_not_go_on_using_a_damaged_pack() {
-    // A small pack is read by every backup. A large one waits for its turn, unless `verify` reports it.
-    for (bytes, is_verified) in [(100_000, false), (4 << 20, true)] {
+    for (bytes, is_verified) in [(100_000, false), (4 << 20, true), (4 << 20, false)] {
         let (cluster, repo) = (healthy(builder()), Repo::in_directory());
         let mount = cluster.mount(1);
         fs::write(mount.join("inbox"), noise(1, bytes)).unwrap();
@@ -188,19 +187,4 @@ fn a_backup_does_not_go_on_using_a_damaged_pack() {
         repo.run(&mount);
         assert_eq!(repo.objects("damaged").len(), 0);
     }
-}
-
-#[test]
-#[should_panic(expected = "the new backup needs the damaged pack")]
-fn known_bug_a_large_damaged_pack_is_used_again_until_its_turn_to_be_read() {
-    let (cluster, repo) = (healthy(builder()), Repo::in_directory());
-    fs::write(cluster.mount(1).join("inbox"), noise(1, 4 << 20)).unwrap();
-    repo.run(&cluster.mount(1));
-    let pack = &repo.objects("data")[0];
-    let mut contents = fs::read(pack).unwrap();
-    contents[99] ^= 1;
-    fs::write(pack, contents).unwrap();
-    repo.run(&cluster.mount(1));
-    let restored = repo.command(&[&"restore", &"/", &"--into", &repo.path("into")]).output();
-    assert!(restored.unwrap().status.success(), "the new backup needs the damaged pack");
 }

@@ -205,7 +205,11 @@ fn one_command_restores_all_volumes_into_a_new_cluster() {
     repo.fails(&[&"restore", &"/", &"--into", &into], "has no backup");
     repo.fails(&[&"restore", &"/mail/b/inbox", &"--into", &into], "has no backup");
     assert!(!into.exists());
-    assert_eq!(repo.restore("/", &[&"--allow-missing-volumes"]).len(), 8);
+    let restored = repo.restore("/", &[&"--allow-missing-volumes"]).into_keys();
+    // The inbox of the removed volume may have been moved to `mail/a`, after that was backed up.
+    let (aside, rest): (Vec<_>, Vec<_>) =
+        restored.partition(|it| it.to_string_lossy().starts_with("EMBERFS-MAYBE-MOVED-"));
+    assert!(rest.len() == 8 && aside.len() == 3 && aside[2].ends_with("inbox"), "{aside:?}");
 
     assert_eq!(repo.ok(&[&"run", &"--recursive", &path("")]).as_array().unwrap().len(), 4);
     let mut expected = describe(&path("mail"));
@@ -227,4 +231,30 @@ fn one_command_restores_all_volumes_into_a_new_cluster() {
     fs::write(new.mount(1).join("mail/b/inbox"), "mail/B").unwrap();
     repo.ok(&[&"run", &"--recursive", &new.mount(1)]);
     assert_same(&repo.restore("/mail/b", &[]), &describe(&new.mount(1).join("mail/b")));
+}
+
+#[test]
+fn the_directories_above_volumes_are_restored_with_their_attributes_or_the_restore_fails() {
+    let (old, repo) = (healthy(builder()), Repo::in_directory());
+    let mount = old.mount(1);
+    fs::create_dir(mount.join("mail")).unwrap();
+    for dir in [mount.clone(), mount.join("mail")] {
+        rustix::fs::setxattr(&dir, "user.site", b"north", rustix::fs::XattrFlags::empty()).unwrap();
+    }
+    old.emberfs(&[&"volume", &"create", &mount.join("mail/a")]).unwrap();
+    old.emberfs(&[&"volume", &"set-top", &mount, &"--mode=750", &"--gid=9"]).unwrap();
+    repo.ok(&[&"run", &"--recursive", &mount]);
+    drop(old);
+
+    let new = healthy(builder());
+    let mount = new.mount(1);
+    repo.ok(&[&"restore", &"/", &"--into", &mount]);
+    let restored = describe(&mount);
+    assert!(restored[Path::new("")].starts_with("40750 0:9 "), "{restored:?}");
+    for dir in ["", "mail"] {
+        assert!(restored[Path::new(dir)].contains("user.site"), "{restored:?}");
+    }
+    repo.ok(&[&"restore", &"/", &"--into", &mount, &"--overwrite"]);
+    new.emberfs(&[&"volume", &"set-top", &mount, &"--mode=755"]).unwrap();
+    repo.fails(&[&"restore", &"/", &"--into", &mount, &"--overwrite"], "group 9, mode 750");
 }

@@ -91,3 +91,26 @@ fn a_backup_that_fills_the_repository_takes_its_objects_away_again() {
     repo.fails(&[&"run", &mount], "No space left");
     assert_eq!(repo.objects(""), before);
 }
+
+#[test]
+fn a_file_that_moves_between_volumes_during_a_run_is_in_its_backups() {
+    let (mut cluster, repo) = (healthy(builder()), Repo::in_directory());
+    repo.configure(&mut cluster, "interval_s = 0\nrate_mb = 1");
+    // One replica backs up volumes 1 and 3, and takes them in the order of their paths.
+    let [to, _, from] = ["a", "other", "b"].map(|name| {
+        let path = cluster.mount(1).join(name);
+        cluster.emberfs(&[&"volume", &"create", &path, &"--primary=1", &"--replicas=2,3"]).unwrap();
+        path
+    });
+    deliver(&to.join("ballast"), &noise(0, 4 << 20)).unwrap();
+    deliver(&from.join("message"), b"mail").unwrap();
+    cluster.wait_until_healthy().unwrap();
+    let mut run = repo.command(&[&"run", &to, &from]).stdout(Stdio::null()).spawn().unwrap();
+    let mut has_begun = || !repo.objects("locks").is_empty() || run.try_wait().unwrap().is_some();
+    wait_for("the first snapshot", || has_begun().then_some(())).unwrap();
+    deliver(&to.join("message"), b"mail").unwrap();
+    fs::remove_file(from.join("message")).unwrap();
+    assert!(run.wait().unwrap().success());
+    let restored = repo.restore("/", &[]);
+    assert!(restored.keys().any(|path| path.ends_with("message")), "{restored:?}");
+}

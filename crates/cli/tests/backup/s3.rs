@@ -150,19 +150,21 @@ fn a_backup_that_waits_for_the_store_gives_way_before_deleted_files_fill_the_dis
     let disk = SmallDisk::new(c"size=1g");
     let (mut cluster, repo) = (healthy(builder().under(disk.0.path())), Repo::in_s3(&server));
     repo.configure(&mut cluster, SLOW_BACKUPS);
-    let inbox = cluster.mount(1).join("inbox");
-    deliver(&inbox, &noise(0, BALLAST / 2)).unwrap();
-    let mut command = repo.command(&[&"run", &inbox]);
+    let inboxes: Vec<_> = (0..14).map(|it| cluster.mount(1).join(it.to_string())).collect();
+    let mail = noise(1, 8 << 20);
+    for inbox in &inboxes {
+        deliver(inbox, &mail).unwrap();
+    }
+    let mut command = repo.command(&[&"run", &inboxes[0]]);
     let run = thread::spawn(move || expect_failure(&mut command, "disk is filling up"));
     wait_for("the backup to begin", || busy_node(&cluster)).unwrap();
     thread::sleep(Duration::from_secs(2));
     server.signal(Signal::STOP).unwrap();
 
-    // One copy of this would fill the disk, if the snapshot kept it all.
-    let mail = noise(1, 8 << 20);
-    for _ in 0..128 {
-        fs::remove_file(&inbox).unwrap();
-        deliver(&inbox, &mail).unwrap();
+    // The snapshot keeps the first round, which is over half of the space that is available.
+    for inbox in inboxes.iter().cycle().take(128) {
+        fs::remove_file(inbox).unwrap();
+        deliver(inbox, &mail).unwrap();
         thread::sleep(Duration::from_millis(100));
     }
     run.join().unwrap();

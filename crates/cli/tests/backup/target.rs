@@ -168,3 +168,21 @@ fn a_restore_can_overwrite_a_file_in_the_top_directory_of_a_mount() {
     repo.ok(&[&"restore", &"/", &"--into", &mount, &"--overwrite"]);
     assert_eq!(fs::read(mount.join("inbox")).unwrap(), b"mail");
 }
+
+/// In emberfs it is the `fsync` that commits a volume, and no other volume's does so.
+#[test]
+fn a_restore_syncs_a_volume_in_the_target_where_the_backup_has_a_directory() {
+    let (cluster, repo) = (healthy(builder()), Repo::in_directory());
+    let mount = cluster.mount(1);
+    fs::create_dir_all(mount.join("old/ada")).unwrap();
+    fs::write(mount.join("old/ada/message"), "mail").unwrap();
+    repo.run(&mount);
+    fs::create_dir(mount.join("new")).unwrap();
+    cluster.emberfs(&[&"volume", &"create", &mount.join("new/ada")]).unwrap();
+    let restore = repo.command(&[&"restore", &"/old", &"--into", &mount.join("new")]);
+    let mut traced = std::process::Command::new("strace");
+    traced.args(["-f", "-y", "-e", "trace=fsync"]).arg(restore.get_program());
+    let output = traced.args(restore.get_args()).output().unwrap();
+    let calls = String::from_utf8_lossy(&output.stderr);
+    assert!(output.status.success() && calls.contains("/new/ada>"), "{calls}");
+}

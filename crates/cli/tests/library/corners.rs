@@ -198,7 +198,12 @@ fn a_dup2_is_refused_while_a_write_to_its_target_is_stuck() {
             libc::sigaction(libc::SIGSEGV, &raw const action, ptr::null_mut());
             let flags = libc::MAP_PRIVATE | libc::MAP_ANONYMOUS;
             let zeros = libc::mmap(ptr::null_mut(), PAGE, libc::PROT_NONE, flags, -1, 0);
-            assert_eq!(libc::write(log.as_raw_fd(), zeros, 3), 3);
+            let written = if crate::has_lazy_descriptors() {
+                libc::write(log.as_raw_fd(), zeros, 3)
+            } else {
+                libc::pwrite(log.as_raw_fd(), zeros, 3, 5)
+            };
+            assert_eq!(written, 3);
             assert_eq!(failure(libc::dup2(new.as_raw_fd(), log.as_raw_fd())), None);
         }
         log.write_all(b"last").unwrap();
@@ -359,5 +364,55 @@ fn a_pending_cancellation_does_not_strike_inside_an_upgrade() {
         let (access, flags) = (libc::PROT_READ, libc::MAP_PRIVATE);
         let mapped = libc::mmap(ptr::null_mut(), 1, access, flags, file.as_raw_fd(), 0);
         libc::_exit((mapped == libc::MAP_FAILED).into());
+    });
+}
+
+/// The kernel restarts the call after the handler, on whatever has its number then.
+#[test]
+fn a_call_that_a_handler_interrupts_to_reopen_its_descriptor_goes_on_with_the_new_file() {
+    static PATH_AND_NUMBER: std::sync::OnceLock<(std::ffi::CString, c_int)> =
+        std::sync::OnceLock::new();
+    extern "C" fn reopen(_: c_int) {
+        let (path, number) = PATH_AND_NUMBER.get().unwrap();
+        unsafe {
+            libc::close(*number);
+            let new = libc::open(path.as_ptr(), libc::O_RDONLY);
+            libc::dup2(new, *number);
+        }
+    }
+    type Read = fn(c_int, *mut c_void) -> isize;
+    let reads: [Read; 2] = [
+        |fd, into| unsafe { libc::read(fd, into, 4) },
+        |fd, into| unsafe { libc::syscall(libc::SYS_read, fd, into, 4_usize) as isize },
+    ];
+    crate::check(|dir, _| {
+        let path = dir.join("file");
+        create(&path).write_all(b"mail").unwrap();
+        for read in reads {
+            in_child(|| {
+                connect(dir);
+                let (empty, _open) = std::io::pipe().unwrap();
+                let text = std::ffi::CString::new(path.to_str().unwrap()).unwrap();
+                PATH_AND_NUMBER.set((text, empty.as_raw_fd())).unwrap();
+                unsafe { libc::signal(libc::SIGUSR1, reopen as *const () as usize) };
+                let pid = std::process::id();
+                let waker = crate::Child::fork(|| {
+                    let is_waiting = || {
+                        let call = std::fs::read_to_string(format!("/proc/{pid}/wchan")).unwrap();
+                        call.contains("pipe").then_some(())
+                    };
+                    // The signal is sent anyway where the kernel does not name the wait.
+                    (0..200).find_map(|_| {
+                        thread::sleep(std::time::Duration::from_millis(10));
+                        is_waiting()
+                    });
+                    unsafe { libc::kill(pid.cast_signed(), libc::SIGUSR1) };
+                });
+                let mut found = [0_u8; 4];
+                assert_eq!(read(empty.as_raw_fd(), found.as_mut_ptr().cast()), 4);
+                assert_eq!(&found, b"mail");
+                waker.wait();
+            });
+        }
     });
 }

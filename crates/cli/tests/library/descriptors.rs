@@ -52,8 +52,8 @@ fn calls_on_an_open_file_ask_the_kernel_nothing() {
             served(dir, || {
                 assert_eq!(lockf(&file, libc::F_LOCK), 0);
                 file.lock().unwrap();
-                put(&file, "one ");
-                put(&file, "two three");
+                crate::write_by_library(&file, b"one ").unwrap();
+                crate::write_by_library(&file, b"two three").unwrap();
                 file.set_len(7).unwrap();
                 file.sync_data().unwrap();
                 let mut read = vec![0; 1 << 20];
@@ -99,7 +99,8 @@ fn rewrite_first_byte(dir: &Path, file: &File) {
 fn one_offset_is_shared_through_dup_raw_calls_stdio_fork_exec_and_sockets() {
     check_raw(|dir, other| {
         let file = create(&dir.join("file"));
-        served(dir, || (put(&file, "a"), put(&file, "b")));
+        served(dir, || crate::write_by_library(&file, b"a").unwrap());
+        put(&file, "b");
         put(&file.try_clone().unwrap(), "c");
         rustix::io::write(&file, b"d").unwrap();
         put(&rustix::io::dup(&file).unwrap().into(), "e");
@@ -306,24 +307,35 @@ fn a_number_that_is_reused_behind_the_library_means_its_new_file() {
         let file = std::mem::ManuallyDrop::new(unsafe { File::from_raw_fd(fd.as_raw_fd()) });
         let mut reopen =
             |path: &_, flags| rustix::io::dup2(raw_open(path, flags), &mut fd).unwrap();
-        put(&file, "a");
-        put(&file, "b");
+        crate::write_by_library(&file, b"a").unwrap();
+        crate::write_by_library(&file, b"b").unwrap();
 
         // A lock belongs to one opening of a file, and must not end with the one before.
         let earlier = rustix::io::dup(&*file).unwrap();
         reopen(&path, OFlags::RDONLY);
         assert_eq!(errno((&*file).write(b"x")), libc::EBADF);
+        assert_eq!(errno(file.write_at(b"x", 0)), libc::EBADF);
         file.lock().unwrap();
         let contend = flock(&earlier, FlockOperation::NonBlockingLockExclusive);
         assert_eq!(contend, Err(Errno::WOULDBLOCK));
 
         reopen(&dir.join("second"), OFlags::WRONLY | OFlags::CREATE);
-        put(&file, "second");
+        crate::write_by_library(&file, b"second").unwrap();
         reopen(local.path(), OFlags::WRONLY);
-        put(&file, "local");
+        crate::write_by_library(&file, b"local").unwrap();
         assert_eq!(raw_contents(&path), b"ab");
         assert_eq!(raw_contents(&dir.join("second")), b"second");
         assert_eq!(raw_contents(local.path()), b"local");
+
+        // The same with a plain `write` as the first call on the new file.
+        for next in [&dir.join("second"), local.path()] {
+            reopen(&path, OFlags::WRONLY);
+            crate::write_by_library(&file, b"a").unwrap();
+            reopen(next, OFlags::WRONLY | OFlags::TRUNC);
+            put(&file, "plain");
+            assert_eq!(raw_contents(next), b"plain");
+        }
+        assert_eq!(raw_contents(&path), b"ab");
     });
 }
 
@@ -363,7 +375,7 @@ fn a_signal_handler_can_write_in_the_middle_of_a_write() {
             HANDLED.fetch_add(1, SeqCst);
         }
     }
-    check_raw(|dir, _| {
+    crate::check(|dir, _| {
         let file = create(&dir.join("file"));
         FD.store(file.as_raw_fd(), SeqCst);
         let mut writes = 0;
@@ -385,7 +397,7 @@ fn a_signal_handler_can_write_in_the_middle_of_a_write() {
             }
         });
         let mut contents = raw_contents(&dir.join("file"));
-        contents.truncate(tell(&file).unwrap() as usize);
+        contents.truncate(std::io::Seek::stream_position(&mut &file).unwrap() as usize);
         let count = |byte| contents.split(|&found| found == byte).count() - 1;
         assert_eq!((count(b's'), count(b'm')), (100_000, writes));
     });
@@ -491,7 +503,9 @@ fn the_library_starts_no_thread_and_maps_little() {
         let (threads, before) = (status("Threads:"), status("VmSize:"));
         for (dir, name) in [(dir, "near"), (other, "far")] {
             let file = create(&dir.join(name));
-            served(dir, || (0..500).for_each(|_| (&file).write_all(&[1; 8000]).unwrap()));
+            served(dir, || {
+                (0..500).for_each(|_| crate::write_by_library(&file, &[1; 8000]).unwrap());
+            });
         }
         assert_eq!(status("Threads:"), threads);
         assert!(status("VmSize:") - before < 3584, "kilobytes");

@@ -212,8 +212,7 @@ fn a_directory_that_is_moved_after_a_restart_has_its_new_parent() {
 }
 
 #[test]
-#[should_panic(expected = "the descriptor has no path")]
-fn known_bug_the_path_of_an_upgraded_descriptor_can_be_resolved() {
+fn the_path_of_an_upgraded_descriptor_can_be_resolved() {
     check(|dir, _| {
         let file = create(&dir.join("file"));
         let link = text(Path::new(&format!("/proc/self/fd/{}", file.as_raw_fd())));
@@ -223,8 +222,7 @@ fn known_bug_the_path_of_an_upgraded_descriptor_can_be_resolved() {
 }
 
 #[test]
-#[should_panic(expected = "the write has cleared the bit")]
-fn known_bug_root_s_write_keeps_a_set_id_bit_that_another_process_has_set() {
+fn root_s_write_keeps_a_set_id_bit_that_another_process_has_set() {
     check(|dir, _| {
         let mut file = create(&dir.join("file"));
         rustix::fs::chmod(dir.join("file"), rustix::fs::Mode::from_raw_mode(0o4755)).unwrap();
@@ -234,12 +232,16 @@ fn known_bug_root_s_write_keeps_a_set_id_bit_that_another_process_has_set() {
             0o4755,
             "the write has cleared the bit"
         );
+        if crate::is_root() {
+            assert_eq!(unsafe { libc::seteuid(crate::NOBODY) }, 0);
+            file.write_all(b"y").unwrap();
+            assert_eq!(file.metadata().unwrap().mode() & 0o7777, 0o755);
+        }
     });
 }
 
 #[test]
-#[should_panic(expected = "the two errors differ")]
-fn known_bug_a_copy_beyond_the_largest_offset_fails_as_on_the_mount() {
+fn a_copy_beyond_the_largest_offset_fails_as_on_the_mount() {
     check(|dir, _| {
         let [mut from, to] = ["from", "to"].map(|name| create(&dir.join(name)));
         from.write_all(b"data").unwrap();
@@ -254,5 +256,26 @@ fn known_bug_a_copy_beyond_the_largest_offset_fails_as_on_the_mount() {
         let kernels = rustix::fs::copy_file_range(&from, start, &to, end, 4).unwrap_err();
         let kernels = (-1, Some(kernels.raw_os_error()));
         assert_eq!(served, kernels, "the two errors differ");
+    });
+}
+
+#[test]
+fn a_splice_from_a_directory_fails_as_on_the_mount() {
+    check(|dir, _| {
+        let (dir, (_out, pipe)) = (File::open(dir).unwrap(), io::pipe().unwrap());
+        let (from, to, none) = (dir.as_raw_fd(), pipe.as_raw_fd(), ptr::null_mut());
+        assert_eq!(unsafe { libc::splice(from, none, to, none, 1, 0) }, -1);
+        assert_eq!(io::Error::last_os_error().raw_os_error(), Some(libc::EINVAL));
+    });
+}
+
+#[test]
+#[should_panic(expected = "the descriptor has no path")]
+fn known_bug_the_path_of_a_descriptor_that_a_fork_has_upgraded_can_be_resolved() {
+    check(|dir, _| {
+        let file = create(&dir.join("file"));
+        in_child(|| {});
+        let path = fs::canonicalize(format!("/proc/self/fd/{}", file.as_raw_fd()));
+        assert!(path.is_ok(), "the descriptor has no path");
     });
 }

@@ -87,8 +87,7 @@ fn a_removed_directory_does_not_fail_a_poll_of_other_descriptors() {
 }
 
 #[test]
-#[should_panic(expected = "the child has lost its directory")]
-fn known_bug_a_removed_directory_can_be_passed_to_a_child() {
+fn a_removed_directory_can_be_passed_to_a_child() {
     check(|dir, other| {
         fs::create_dir(dir.join("gone")).unwrap();
         let gone = File::open(dir.join("gone")).unwrap();
@@ -96,6 +95,44 @@ fn known_bug_a_removed_directory_can_be_passed_to_a_child() {
         in_child(|| {
             let flags = rustix::fs::fcntl_getfl(&gone).unwrap();
             assert!(!flags.contains(rustix::fs::OFlags::PATH), "the child has lost its directory");
+            assert_eq!(rustix::fs::fstat(&gone).unwrap().st_nlink, 0);
+            rustix::process::fchdir(&gone).unwrap();
+            assert_eq!(crate::errno(env::current_dir()), libc::ENOENT);
+            assert_eq!(crate::errno(File::create("new")), libc::ENOENT);
+            let number = |path: &Path| rustix::fs::stat(path).unwrap().st_ino;
+            assert_eq!(number("..".as_ref()), number(dir));
         });
+        assert_eq!(fs::read_dir(dir).unwrap().count(), 0);
+    });
+}
+
+#[test]
+#[should_panic(expected = "the child has lost its directory")]
+fn known_bug_a_removed_tree_can_be_passed_to_a_child() {
+    check(|dir, other| {
+        fs::create_dir_all(dir.join("tree/gone")).unwrap();
+        let gone = File::open(dir.join("tree/gone")).unwrap();
+        for name in ["tree/gone", "tree"] {
+            rustix::fs::rmdir(other.join(name)).unwrap();
+        }
+        in_child(|| {
+            let flags = rustix::fs::fcntl_getfl(&gone).unwrap();
+            assert!(!flags.contains(rustix::fs::OFlags::PATH), "the child has lost its directory");
+        });
+    });
+}
+
+/// The kernel would grant it without asking the node, so every machine could have it at once.
+#[test]
+fn a_lock_on_a_directory_is_refused() {
+    crate::check(|dir, other| {
+        let raw = File::from(crate::raw_open(other, rustix::fs::OFlags::DIRECTORY));
+        for dir in [File::open(dir).unwrap(), raw] {
+            assert_eq!(crate::errno(dir.lock()), libc::ENOLCK);
+            assert_eq!(crate::errno(dir.lock_shared()), libc::ENOLCK);
+            dir.unlock().unwrap();
+        }
+        let local = tempfile::tempdir().unwrap();
+        File::open(local.path()).unwrap().lock().unwrap();
     });
 }

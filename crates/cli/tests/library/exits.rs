@@ -72,6 +72,53 @@ fn a_killed_holders_rename_in_another_volume_is_not_made_under_the_next_holder()
     });
 }
 
+/// The rename is still looking up its names, in a volume whose primary is frozen. Another
+/// frozen node draws the holder's end out, so that the daemon knows of nothing but its closes.
+#[test]
+fn a_killed_holders_rename_is_not_begun_under_the_next_holder_of_its_fcntl_lock() {
+    check_alone_with(LAZY, builder().nodes(4), |cluster| {
+        let path = |node, name| cluster.mount(node).join(name);
+        cluster.emberfs(&[&"volume", &"create", &"--primary=3", &path(1, "mail")]).unwrap();
+        cluster.wait_until_healthy().unwrap();
+        fs::create_dir(path(3, "mail/box")).unwrap();
+        for name in ["guard", "mail/box/new"] {
+            deliver(&path(3, name), b"").unwrap();
+        }
+        let rival = raw_open(&path(2, "guard"), OFlags::RDWR);
+        let _closed_last =
+            rustix::io::fcntl_dupfd_cloexec(raw_open(&path(4, "guard"), OFlags::RDWR), 900)
+                .unwrap();
+        let frozen = [3, 4].map(|node| cluster.pid(node).unwrap());
+        let (mut hear, mut tell) = std::io::pipe().unwrap();
+        let began = std::time::Instant::now();
+        let holder = Child::fork(|| {
+            let guard = File::options().write(true).open(path(1, "guard")).unwrap();
+            assert_eq!(unsafe { libc::lockf(guard.as_raw_fd(), libc::F_LOCK, 0) }, 0);
+            fs::metadata(path(1, "mail")).unwrap();
+            for pid in frozen {
+                signal(pid, Signal::STOP);
+            }
+            tell.write_all(&[0]).unwrap();
+            _ = fs::rename(path(1, "mail/box/new"), path(1, "mail/box/list"));
+            sleep(Duration::MAX);
+        });
+        drop(tell);
+        hear.read_exact(&mut [0]).unwrap();
+        sleep(Duration::from_millis(200));
+        signal(holder.0.as_raw().cast_unsigned(), Signal::KILL);
+        let taken = fcntl_lock(&rival, FlockOperation::LockExclusive);
+        // On a slow machine another node may have taken over, and made the rename in good time.
+        let was_takeover = began.elapsed() > Duration::from_secs(2);
+        signal(frozen[0], Signal::CONT);
+        sleep(Duration::from_secs(1));
+        signal(frozen[1], Signal::CONT);
+        holder.wait_for_kill();
+        assert_eq!(taken, Ok(()));
+        let is_left = rustix::fs::stat(path(2, "mail/box/new")).is_ok();
+        assert!(is_left || was_takeover, "the rename was made under the next holder");
+    });
+}
+
 /// A holder ends while its node is frozen for a moment. Once it has been reaped, the lock must be free.
 fn assert_lock_ends_with_holder(cluster: &Cluster, end: fn()) {
     deliver(&cluster.mount(1).join("guard"), b"").unwrap();
@@ -110,13 +157,86 @@ fn a_lock_is_free_on_every_node_once_its_holder_has_exited() {
 }
 
 #[test]
-#[should_panic(expected = "the lock has outlived its holder")]
-fn known_bug_a_lock_is_free_on_every_node_once_its_holder_has_been_killed() {
+fn a_lock_is_free_on_every_node_once_its_holder_has_been_killed() {
     check_alone_with(LAZY, builder(), |cluster| {
         assert_lock_ends_with_holder(cluster, || _ = unsafe { libc::raise(libc::SIGKILL) });
     });
-    // Only the outer run comes here, and only if the run under the library has failed as expected.
-    assert!(std::env::var_os(crate::MOUNTS).is_some(), "the lock has outlived its holder");
+}
+
+#[test]
+fn a_lock_on_a_lazy_file_outlasts_a_reload_and_still_ends_with_its_holder() {
+    check_alone_with(LAZY, builder(), |cluster| {
+        deliver(&cluster.mount(1).join("guard"), b"").unwrap();
+        let rival = raw_open(&cluster.mount(1).join("guard"), OFlags::RDWR);
+        let (mut ours, mut theirs) = std::os::unix::net::UnixStream::pair().unwrap();
+        let holder = Child::fork(|| {
+            let mut guard =
+                File::options().write(true).open(cluster.mount(2).join("guard")).unwrap();
+            assert_eq!(unsafe { libc::lockf(guard.as_raw_fd(), libc::F_LOCK, 0) }, 0);
+            loop {
+                theirs.write_all(&[0]).and_then(|()| theirs.read_exact(&mut [0])).unwrap();
+                guard.write_all(b"mail").and_then(|()| guard.sync_all()).unwrap();
+            }
+        });
+        drop(theirs);
+        ours.read_exact(&mut [0]).unwrap();
+        cluster.reload(2).and_then(|()| cluster.wait_until_healthy()).unwrap();
+        ours.write_all(&[0]).and_then(|()| ours.read_exact(&mut [0])).unwrap();
+        assert!(fcntl_lock(&rival, FlockOperation::NonBlockingLockExclusive).is_err());
+        signal(holder.0.as_raw().cast_unsigned(), Signal::KILL);
+        holder.wait_for_kill();
+        assert_eq!(fcntl_lock(&rival, FlockOperation::NonBlockingLockExclusive), Ok(()));
+    });
+}
+
+/// An upgrade ends with the close of a descriptor, which only the daemon that opened it knows to ignore.
+#[test]
+fn a_reload_in_the_middle_of_an_upgrade_drops_no_lock_without_a_fence() {
+    check_alone_with(LAZY, builder(), |cluster| {
+        deliver(&cluster.mount(1).join("guard"), b"").unwrap();
+        let (mut ours, mut theirs) = std::os::unix::net::UnixStream::pair().unwrap();
+        let trace = |request, pid: i32| unsafe { libc::ptrace(request, pid, 0usize, 0usize) };
+        let holder = Child::fork(|| {
+            let guard = File::options().write(true).open(cluster.mount(2).join("guard")).unwrap();
+            assert_eq!(unsafe { libc::lockf(guard.as_raw_fd(), libc::F_LOCK, 0) }, 0);
+            assert_eq!(trace(libc::PTRACE_TRACEME, 0), 0);
+            unsafe { libc::raise(libc::SIGSTOP) };
+            unsafe { libc::fcntl(guard.as_raw_fd(), libc::F_GETOWN) };
+            theirs.write_all(&[0]).and_then(|()| theirs.read_exact(&mut [0])).unwrap();
+            let saved = (&guard).write_all(b"mail").and_then(|()| guard.sync_all());
+            theirs.write_all(&[saved.is_ok().into()]).unwrap();
+        });
+        drop(theirs);
+        // The library sets the new descriptor's offset after the open, and before the close.
+        let call = || fs::read_to_string(format!("/proc/{}/syscall", holder.0)).unwrap();
+        while waitpid(holder.0, None).is_ok()
+            && !call().starts_with(&format!("{} ", libc::SYS_lseek))
+        {
+            assert_eq!(trace(libc::PTRACE_SYSCALL, holder.0.as_raw()), 0);
+        }
+        cluster.reload(2).and_then(|()| cluster.wait_until_healthy()).unwrap();
+        assert_eq!(trace(libc::PTRACE_DETACH, holder.0.as_raw()), 0);
+        ours.read_exact(&mut [0]).unwrap();
+        let rival = raw_open(&cluster.mount(1).join("guard"), OFlags::RDWR);
+        let is_taken = fcntl_lock(&rival, FlockOperation::NonBlockingLockExclusive).is_ok();
+        let mut saved = [0];
+        ours.write_all(&[0]).and_then(|()| ours.read_exact(&mut saved)).unwrap();
+        holder.wait();
+        assert!(!is_taken || saved == [0], "two hold the lock");
+    });
+}
+
+/// The library keeps a descriptor whose close releases the locks of a process that is ending.
+#[test]
+fn a_live_process_keeps_its_lock_whoever_closes_the_library_s_descriptors() {
+    crate::check_with(LAZY, |dir, other| {
+        let guard = crate::create(&dir.join("guard"));
+        assert_eq!(unsafe { libc::lockf(guard.as_raw_fd(), libc::F_LOCK, 0) }, 0);
+        let hidden = (512..600).map(|fd| unsafe { std::os::fd::BorrowedFd::borrow_raw(fd) });
+        hidden.for_each(|fd| drop(rustix::io::dup(fd)));
+        let rival = raw_open(&other.join("guard"), OFlags::RDWR);
+        assert!(fcntl_lock(&rival, FlockOperation::NonBlockingLockExclusive).is_err());
+    });
 }
 
 /// No file is open in the rename's volume, so only the doubt makes the new daemon open a session there.
@@ -159,5 +279,75 @@ fn a_rename_that_a_crashed_daemon_left_parked_is_not_made_under_the_next_holder(
         let later = wait_for("the file", read).unwrap();
         signal(holder.0.as_raw().cast_unsigned(), Signal::KILL);
         assert_eq!(later, seen, "the file changed under the next holder");
+    });
+}
+
+/// The library ignores the errors of these upgrades, so they must not count as the fence's report.
+#[test]
+fn the_walks_of_hidden_upgrades_do_not_use_up_the_error_of_a_lost_lock() {
+    check_alone_with(LAZY, builder(), |cluster| {
+        let dir = cluster.mount(2).join("mailbox/cur");
+        fs::create_dir_all(&dir).unwrap();
+        deliver(&dir.join("letter"), b"mail").unwrap();
+        let cases: [(&Path, fn()); 3] = [
+            (&dir.join("letter"), || crate::in_child(|| {})),
+            (&dir, || crate::in_child(|| {})),
+            (&dir.join("letter"), || _ = fs::read_link("/proc/self/fd/0")),
+        ];
+        let start = |(path, upgrade): (&Path, fn())| {
+            let (mut ours, mut theirs) = std::os::unix::net::UnixStream::pair().unwrap();
+            let reader = Child::fork(|| {
+                let (_open, guard) = (File::open(path).unwrap(), File::open(dir.join("letter")));
+                guard.as_ref().unwrap().lock_shared().unwrap();
+                theirs.write_all(&[0]).and_then(|()| theirs.read_exact(&mut [0])).unwrap();
+                upgrade();
+                let is_told =
+                    rustix::fs::stat(dir.join("letter")).err() == Some(rustix::io::Errno::IO);
+                theirs.write_all(&[is_told.into()]).unwrap();
+            });
+            drop(theirs);
+            ours.read_exact(&mut [0]).unwrap();
+            (reader, ours)
+        };
+        let readers = cases.map(start);
+        cluster.kill(2).and_then(|()| cluster.start(2)).unwrap();
+        cluster.wait_until_healthy().unwrap();
+        let told = readers.map(|(reader, mut socket)| {
+            let mut is_told = [0];
+            socket.write_all(&[0]).and_then(|()| socket.read_exact(&mut is_told)).unwrap();
+            reader.wait();
+            is_told == [1]
+        });
+        assert_eq!(told, [true; 3]);
+    });
+}
+
+#[test]
+fn a_child_that_is_started_after_its_parent_has_lost_a_flock_cannot_write() {
+    check_alone_with(LAZY, builder(), |cluster| {
+        let [lock, data] = ["lock", "data"].map(|name| cluster.mount(2).join(name));
+        deliver(&lock, b"").and_then(|()| deliver(&data, b"kept")).unwrap();
+        let (mut ours, mut theirs) = std::os::unix::net::UnixStream::pair().unwrap();
+        let holder = Child::fork(|| {
+            let guard = File::open(&lock).unwrap();
+            guard.lock().unwrap();
+            theirs.write_all(&[0]).and_then(|()| theirs.read_exact(&mut [0])).unwrap();
+            match unsafe { libc::fork() } {
+                0 => unsafe { libc::_exit(fs::write(&data, "stale").is_ok().into()) },
+                -1 => {}
+                child => _ = unsafe { libc::waitpid(child, std::ptr::null_mut(), 0) },
+            }
+            // Were the descriptor closed by the `exec`, the program would not share the lock.
+            unsafe { libc::fcntl(std::os::fd::AsRawFd::as_raw_fd(&guard), libc::F_SETFD, 0) };
+            let mut shell = std::process::Command::new("sh");
+            _ = shell.args(["-c", "echo spawned >$0"]).arg(&data).status();
+        });
+        drop(theirs);
+        ours.read_exact(&mut [0]).unwrap();
+        cluster.kill(2).and_then(|()| cluster.start(2)).unwrap();
+        cluster.wait_until_healthy().unwrap();
+        ours.write_all(&[0]).unwrap();
+        holder.wait();
+        assert_eq!(fs::read_to_string(&data).unwrap(), "kept");
     });
 }

@@ -18,13 +18,13 @@ use rustix::io::Errno;
 
 use crate::{
     Child, LAZY, builder, check, check_alone, check_alone_on, check_alone_raw, check_alone_with,
-    create, errno, in_child, raw_contents, raw_open, served, wait_until_served,
+    create, errno, in_child, raw_contents, raw_open, served, wait_until_served, write_by_library,
 };
 
 /// A file whose next write is logged without waiting, if the node has a permit out.
 pub fn primed(path: &Path) -> File {
-    let mut file = create(path);
-    file.write_all(b"synced").and_then(|()| file.sync_all()).unwrap();
+    let file = create(path);
+    write_by_library(&file, b"synced").and_then(|()| file.sync_all()).unwrap();
     file
 }
 
@@ -61,9 +61,9 @@ fn a_write_under_a_permit_needs_no_daemon_and_outlives_its_process() {
         let (path, daemon) = (cluster.mount(1).join("file"), cluster.pid(1).unwrap());
         let (mut hear, mut tell) = std::io::pipe().unwrap();
         let child = Child::fork(|| {
-            let mut file = primed(&path);
+            let file = primed(&path);
             signal(daemon, Signal::STOP);
-            file.write_all(b" logged").unwrap();
+            write_by_library(&file, b" logged").unwrap();
             tell.write_all(&[0]).unwrap();
             thread::sleep(Duration::MAX);
         });
@@ -77,19 +77,42 @@ fn a_write_under_a_permit_needs_no_daemon_and_outlives_its_process() {
 }
 
 #[test]
+fn an_fsync_on_another_node_misses_no_write_that_dies_with_the_daemon() {
+    check_alone(|cluster| {
+        wait_for_permit(cluster);
+        let mut file = primed(&cluster.mount(1).join("file"));
+        let syncer = File::open(cluster.mount(2).join("file")).unwrap();
+        file.write_all(b" twice").and_then(|()| file.sync_all()).unwrap();
+        signal(cluster.pid(1).unwrap(), Signal::STOP);
+        let has_returned = thread::scope(|scope| {
+            let write = scope.spawn(|| file.write_all(b" lost"));
+            thread::sleep(Duration::from_millis(200));
+            restart(cluster);
+            write.join().unwrap().is_ok()
+        });
+        let is_synced = syncer.sync_all().is_ok();
+        let is_there = raw_contents(&cluster.mount(2).join("file")).ends_with(b" lost");
+        assert!(
+            is_there || !has_returned || !is_synced,
+            "the fsync has succeeded over a lost write"
+        );
+    });
+}
+
+#[test]
 fn a_logged_write_that_dies_with_the_daemon_fences_its_process_on_both_ways() {
     check_alone_raw(|cluster| {
         wait_for_permit(cluster);
         let dir = cluster.mount(1);
-        let (mut file, other) = (primed(&dir.join("file")), create(&dir.join("other")));
+        let (file, other) = (primed(&dir.join("file")), create(&dir.join("other")));
         let top = File::open(&dir).unwrap();
         other.sync_all().unwrap();
         signal(cluster.pid(1).unwrap(), Signal::STOP);
-        file.write_all(b" lost").unwrap();
+        write_by_library(&file, b" lost").unwrap();
         restart(cluster);
 
         assert_eq!(rustix::io::write(&other, b"later"), Err(Errno::IO));
-        assert_eq!(errno(file.write_all(b" later")), libc::EIO);
+        assert_eq!(errno(write_by_library(&file, b" later")), libc::EIO);
         assert_eq!(errno(file.sync_all()), libc::EIO);
         assert_eq!(errno(top.sync_all()), libc::EIO);
         assert_eq!(raw_contents(&dir.join("file")), b"synced");
@@ -133,7 +156,9 @@ fn a_process_with_nothing_unsynced_carries_on_after_a_restart() {
         // The old permit has run out by now, since another node has taken over.
         file.write_all(b" again").and_then(|()| file.sync_all()).unwrap();
         wait_until_served(&dir, || file.sync_all().unwrap());
-        served(&dir, || file.write_all(b" and again").and_then(|()| file.sync_all()).unwrap());
+        served(&dir, || {
+            write_by_library(&file, b" and again").and_then(|()| file.sync_all()).unwrap();
+        });
         assert_eq!(raw_contents(&cluster.mount(2).join("file")), b"synced again and again");
     });
 }
@@ -199,13 +224,49 @@ fn a_write_beside_a_frozen_daemon_does_not_fail_without_a_fence() {
     });
 }
 
+/// Freezes a daemon, lets a `stat` give up on it, and runs `calls`. Gives their result if they end
+/// within `limit`, while the daemon is still frozen.
+fn after_giving_up<T: Send>(
+    cluster: &Cluster,
+    limit: Duration,
+    calls: impl FnOnce() -> T + Send,
+) -> Option<T> {
+    let daemon = cluster.pid(2).unwrap();
+    signal(daemon, Signal::STOP);
+    let first = fs::metadata(cluster.mount(2).join("uncached"));
+    let (done, result) = std::sync::mpsc::channel();
+    let result = thread::scope(|scope| {
+        scope.spawn(move || _ = done.send(calls()));
+        let result = result.recv_timeout(limit).ok();
+        signal(daemon, Signal::CONT);
+        result
+    });
+    assert_eq!(errno(first), libc::EIO);
+    result
+}
+
 #[test]
-#[should_panic(expected = "the write is still waiting")]
-fn known_bug_a_write_after_the_library_has_given_up_on_a_frozen_daemon_ends_in_five_seconds() {
+fn writes_after_the_library_has_given_up_on_a_frozen_daemon_fail_and_fence() {
+    check_alone_with(LAZY, builder(), |cluster| {
+        let [file, other] = ["file", "other"].map(|name| primed(&cluster.mount(2).join(name)));
+        let writes = || [&file, &other].map(|file| file.write_all_at(b" second", 6));
+        let written = after_giving_up(cluster, emberfs_harness::HANG_TIMEOUT, writes);
+        assert_eq!(written.expect("a write is still waiting").map(errno), [libc::EIO; 2]);
+        cluster.wait_until_healthy().unwrap();
+        assert_eq!([&other, &file].map(|file| errno(file.sync_all())), [libc::EIO; 2]);
+        assert_eq!(raw_contents(&cluster.mount(1).join("file")), b"synced");
+    });
+}
+
+#[test]
+#[should_panic(expected = "the call is still waiting")]
+fn known_bug_a_call_that_is_left_to_the_kernel_ends_in_five_seconds_beside_a_frozen_daemon() {
     check_alone_with(LAZY, builder(), |cluster| {
         in_child(|| {
-            let file = primed(&cluster.mount(2).join("file"));
-            assert!(write_after_giving_up(cluster, &file).0, "the write is still waiting");
+            let _connected = primed(&cluster.mount(2).join("file"));
+            let change = || std::env::set_current_dir(cluster.mount(2));
+            let ended = after_giving_up(cluster, Duration::from_millis(5500), change);
+            assert!(ended.is_some(), "the call is still waiting");
         });
     });
 }
@@ -270,10 +331,10 @@ fn planned_handovers_fence_no_writer_and_lose_no_write() {
 #[test]
 fn a_process_that_has_been_idle_is_heard_again() {
     check(|dir, _| {
-        let mut file = primed(&dir.join("file"));
+        let file = primed(&dir.join("file"));
         // Long enough for the node to stop polling its log.
         thread::sleep(Duration::from_secs(4));
-        served(dir, || file.write_all(b" later").unwrap());
+        served(dir, || write_by_library(&file, b" later").unwrap());
         in_child(|| assert_eq!(raw_contents(&dir.join("file")), b"synced later"));
     });
 }
@@ -326,7 +387,9 @@ fn a_fail_stop_program_is_killed_when_an_upgrade_fails_in_an_outage() {
             let dir = File::open(&dir).unwrap();
             theirs.write_all(&[0]).and_then(|()| theirs.read_exact(&mut [0])).unwrap();
             // Only the kernel locks a directory.
-            dir.lock_shared().unwrap();
+            let l_type = libc::F_RDLCK as _;
+            let all = libc::flock { l_type, l_whence: 0, l_start: 0, l_len: 0, l_pid: 0 };
+            nix::fcntl::fcntl(&dir, nix::fcntl::FcntlArg::F_SETLKW(&all)).unwrap();
         });
         drop(theirs);
         ours.read_exact(&mut [0]).unwrap();

@@ -173,14 +173,14 @@ fn fcntl_shows_what_the_program_did_and_nothing_of_the_library_s() {
     const F_GETSIG: i32 = 11;
     const F_CREATED_QUERY: i32 = 1028;
     check(|dir, _| {
-        let (mut new, old) = (create(&dir.join("file")), File::open(dir.join("file")).unwrap());
+        let (new, old) = (create(&dir.join("file")), File::open(dir.join("file")).unwrap());
         let fcntl = |file: &File, command, value: i32| unsafe {
             libc::fcntl(file.as_raw_fd(), command, value)
         };
         assert_eq!([&new, &old].map(|file| fcntl(file, F_CREATED_QUERY, 0)), [1, 0]);
         let flags = fcntl(&new, libc::F_GETFL, 0);
         assert_eq!([fcntl(&old, F_GETSIG, 0), fcntl(&new, F_SETSIG, 35)], [0, 0]);
-        served(dir, || new.write_all(b"real").unwrap());
+        served(dir, || new.write_all_at(b"real", 0).unwrap());
         assert_eq!([fcntl(&new, F_GETSIG, 0), fcntl(&new, libc::F_GETFL, 0)], [35, flags]);
     });
 }

@@ -146,6 +146,20 @@ fn create(path: &Path) -> File {
     File::options().read(true).write(true).create_new(true).open(path).unwrap()
 }
 
+fn has_lazy_descriptors() -> bool {
+    env::var(emberfs_client::DESCRIPTORS_VARIABLE).is_ok_and(|kind| kind == "lazy")
+}
+
+/// Writes at a file's offset in a way that the library serves. On a real descriptor that takes a `pwrite`.
+fn write_by_library(mut file: &File, data: &[u8]) -> io::Result<()> {
+    use std::io::{Seek, Write};
+    if has_lazy_descriptors() {
+        return file.write_all(data);
+    }
+    std::os::unix::fs::FileExt::write_all_at(file, data, file.stream_position()?)?;
+    file.seek_relative(data.len().try_into().unwrap())
+}
+
 /// A file's contents, read around the library.
 fn raw_contents(path: &Path) -> Vec<u8> {
     let fd = raw_open(path, rustix::fs::OFlags::RDONLY);

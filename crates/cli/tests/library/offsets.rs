@@ -2,16 +2,17 @@
 
 use std::ffi::{c_int, c_void};
 use std::fs::{self, File};
-use std::io::Write;
+use std::io::{Read, Write};
 use std::os::fd::AsRawFd;
 use std::sync::atomic::{AtomicBool, AtomicPtr, AtomicUsize, Ordering::SeqCst};
 use std::time::Duration;
 use std::{ptr, thread};
 
 use emberfs_harness::wait_for;
+use rustix::fs::{AtFlags, OFlags, StatxFlags, statx};
 
 use crate::{
-    BOTH, Child, Descriptors, REAL, check, check_with, create, in_child, raw_contents,
+    BOTH, Child, Descriptors, REAL, check, check_with, create, in_child, raw_contents, raw_open,
     wait_until_served,
 };
 
@@ -150,7 +151,7 @@ fn a_write_whose_fault_handler_never_returns_holds_up_no_other_thread() {
         thread::sleep(emberfs_harness::HANG_TIMEOUT);
         die(0);
     }
-    check(|dir, _| {
+    check_with(crate::LAZY, |dir, _| {
         in_child(|| {
             wait_until_served(dir, || drop(fs::metadata(dir)));
             let mut file = create(&dir.join("file"));
@@ -166,7 +167,97 @@ fn a_write_whose_fault_handler_never_returns_holds_up_no_other_thread() {
 }
 
 #[test]
-#[should_panic(expected = "the file has zeros before a later write")]
-fn known_bug_no_thread_s_raw_write_passes_one_that_is_under_way() {
+fn no_thread_s_raw_write_passes_one_that_is_under_way() {
     check_no_write_passes(REAL, |file| _ = rustix::io::write(file, b"later"));
+}
+
+#[test]
+fn no_raw_write_that_follows_an_upgrade_passes_a_write_that_is_under_way() {
+    check_no_write_passes(BOTH, |file| {
+        unsafe { libc::fcntl(file.as_raw_fd(), libc::F_GETOWN) };
+        _ = rustix::io::write(file, b"later");
+    });
+}
+
+/// Only full pieces share the five seconds of their call. The writer dies as the library reads the
+/// byte after the first piece, so the file shows where that piece ended.
+#[test]
+fn the_pieces_of_a_long_writev_are_full_whatever_its_buffers() {
+    const PIECE: usize = emberfs_types::IO_MAX;
+    check(|dir, _| {
+        let data: Vec<_> = (0..2 * PIECE).map(|at| (at % 251) as u8).collect();
+        let append = |name| File::options().append(true).create(true).open(dir.join(name)).unwrap();
+        let buffers = |data: &[u8]| -> Vec<_> {
+            let buffer = |it: &[u8]| libc::iovec { iov_base: it.as_ptr() as _, iov_len: it.len() };
+            data.chunks(300_001).map(buffer).collect()
+        };
+        let writev = |file: &File, buffers: &[libc::iovec]| unsafe {
+            libc::writev(file.as_raw_fd(), buffers.as_ptr(), buffers.len().try_into().unwrap())
+        };
+        assert_eq!(writev(&append("whole"), &buffers(&data)), data.len().cast_signed());
+        assert!(raw_contents(&dir.join("whole")) == data);
+        Child::fork(|| {
+            wait_until_served(dir, || drop(fs::metadata(dir)));
+            let mut buffers = buffers(&data[..PIECE + 5]);
+            buffers.push(libc::iovec { iov_base: unreadable_pages(), iov_len: 1 });
+            unsafe { libc::signal(libc::SIGSEGV, die as *const () as usize) };
+            writev(&append("cut"), &buffers);
+        })
+        .wait_for_kill();
+        assert_eq!(raw_contents(&dir.join("cut")).len(), PIECE);
+    });
+}
+
+/// `lseek` uses that size whenever its reply has crossed another, as that to somebody's `stat`.
+#[test]
+fn the_kernel_knows_the_end_of_a_file_that_is_open_only_for_writing() {
+    check(|dir, other| {
+        let rival = File::from(raw_open(&other.join("mbox"), OFlags::RDWR | OFlags::CREATE));
+        let file = File::options().write(true).open(dir.join("mbox")).unwrap();
+        in_child(|| {});
+        for size in [8, 16, 4] {
+            rival.set_len(size).and_then(|()| rival.sync_all()).unwrap();
+            let flags = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;
+            assert_eq!(statx(&file, "", flags, StatxFlags::SIZE).unwrap().stx_size, size);
+        }
+    });
+}
+
+/// Reads the records of a growing file through one descriptor, in four threads or processes.
+#[test]
+fn readers_that_share_an_offset_get_each_record_once() {
+    const RECORDS: u32 = 300;
+    check(|dir, _| {
+        for forks in [false, true] {
+            let path = dir.join(forks.to_string());
+            let (mut writer, reader) = (create(&path), File::open(&path).unwrap());
+            let (mut seen, report) = std::io::pipe().unwrap();
+            let read = || {
+                let (mut record, mut is_over) = ([0; 4], false);
+                loop {
+                    match (&reader).read(&mut record).unwrap() {
+                        0 if is_over => return,
+                        0 => is_over = fs::metadata(&path).unwrap().len() == u64::from(RECORDS) * 4,
+                        len => (&report).write_all(&record[..len]).unwrap(),
+                    }
+                }
+            };
+            let children: Vec<_> = (0..4).filter(|_| forks).map(|_| Child::fork(read)).collect();
+            thread::scope(|scope| {
+                (0..4).filter(|_| !forks).for_each(|_| _ = scope.spawn(read));
+                for record in 0..RECORDS {
+                    writer.write_all(&record.to_be_bytes()).unwrap();
+                    thread::sleep(Duration::from_micros(500));
+                }
+            });
+            children.into_iter().for_each(Child::wait);
+            drop(report);
+            let mut all = Vec::new();
+            seen.read_to_end(&mut all).unwrap();
+            let mut all: Vec<_> =
+                all.as_chunks().0.iter().map(|it| u32::from_be_bytes(*it)).collect();
+            all.sort_unstable();
+            assert!(all.iter().copied().eq(0..RECORDS), "forks: {forks}, read: {}", all.len());
+        }
+    });
 }

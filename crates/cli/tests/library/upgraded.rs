@@ -87,6 +87,10 @@ fn raw_reads_of_an_upgraded_descriptor_give_what_another_machine_has_written() {
         let mapped = unsafe { mmap(std::ptr::null_mut(), 3, access, private, &file, 0) }.unwrap();
         assert_eq!(unsafe { mapped.cast::<[u8; 3]>().read() }, *b"old");
 
+        // A raw `sendfile` leaves `O_DIRECT` set.
+        let flags = unsafe { libc::fcntl(file.as_raw_fd(), libc::F_GETFL) };
+        assert_eq!(flags & (libc::O_ACCMODE | libc::O_TMPFILE | libc::O_DIRECT), libc::O_RDWR);
+
         let writer = File::from(raw_open(&other.join("file"), OFlags::WRONLY));
         for text in ["new", "newer"] {
             writer.write_all_at(text.as_bytes(), 0).and_then(|()| writer.sync_all()).unwrap();
@@ -99,7 +103,7 @@ fn raw_reads_of_an_upgraded_descriptor_give_what_another_machine_has_written() {
         assert_eq!(raw_write(&file, "!"), 6);
         assert_eq!(raw_contents(&other.join("file")), b"newer!");
         let flags = unsafe { libc::fcntl(file.as_raw_fd(), libc::F_GETFL) };
-        assert_eq!(flags & (libc::O_ACCMODE | libc::O_TMPFILE | libc::O_DIRECT), libc::O_RDWR);
+        assert_eq!(flags & (libc::O_ACCMODE | libc::O_TMPFILE), libc::O_RDWR);
     });
 }
 

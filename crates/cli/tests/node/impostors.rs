@@ -31,7 +31,7 @@ fn a_command_asks_no_user_who_has_made_the_directory_that_a_dead_mount_names() {
     let impostor = UnixListener::bind(runtime_dir.join("admin.sock")).unwrap();
     impostor.set_nonblocking(true).unwrap();
     for source in [runtime_dir.to_str().unwrap(), "unavailable"] {
-        let options = Options { source: source.into() };
+        let options = Options { source: source.into(), gate: None };
         drop(emberfs_fuse::mount(&point, &options).unwrap());
         let said = complaint(&point, dir.path());
         emberfs_fuse::unmount(&point).unwrap();

@@ -21,14 +21,30 @@ use crate::small_cluster;
 /// Further into a file than the kernel reads ahead.
 const FAR: u64 = 8 << 20;
 
-/// Reads a byte by way of the kernel's pages.
+/// Reads a byte by way of the kernel's pages. Unlike a plain access to a mapping, a write from it gives an
+/// error if the page cannot be read.
 fn page_in(file: &File, offset: u64) -> io::Result<String> {
-    emberfs_harness::sendfile(file, offset, 1)
+    read_mapped(&map_byte(file, offset)?)
+}
+
+/// Making a mapping drops every page that the kernel has of the file.
+fn map_byte(file: &File, offset: u64) -> io::Result<memmap2::Mmap> {
+    // SAFETY: only the kernel reads the mapping.
+    unsafe { memmap2::MmapOptions::new().offset(offset).len(1).map_copy_read_only(file) }
+}
+
+fn read_mapped(byte: &memmap2::Mmap) -> io::Result<String> {
+    let (reader, writer) = io::pipe()?;
+    rustix::io::write(writer, byte)?;
+    io::read_to_string(reader)
 }
 
 /// A cluster, and a file of which node 2 has the first page.
 fn paged() -> (Cluster, File) {
-    let cluster = small_cluster().start().unwrap();
+    paged_in(small_cluster().start().unwrap())
+}
+
+fn paged_in(cluster: Cluster) -> (Cluster, File) {
     let file = File::create(cluster.mount(1).join("inbox")).unwrap();
     file.write_all_at(b"a", 0).and_then(|()| file.write_all_at(b"z", FAR)).unwrap();
     let file = File::open(cluster.mount(2).join("inbox")).unwrap();
@@ -114,12 +130,14 @@ fn a_node_that_is_killed_while_its_invalidator_waits_for_a_page_leaves_nobody_wa
 #[test]
 fn a_frozen_supervisor_or_invalidator_keeps_nobody_from_changing_a_file() {
     let (cluster, file) = paged();
+    let first = map_byte(&file, 0).unwrap();
+    assert_eq!(read_mapped(&first).unwrap(), "a");
     for pid in helper_processes(&cluster, 2) {
         send_signal(pid, Signal::STOP).unwrap();
     }
     let other = File::options().write(true).open(cluster.mount(3).join("inbox")).unwrap();
     other.write_all_at(b"b", 0).and_then(|()| other.sync_all()).unwrap();
-    assert_eq!(page_in(&file, 0).unwrap(), "b");
+    assert_eq!(read_mapped(&first).unwrap(), "b");
 }
 
 #[test]
@@ -180,7 +198,19 @@ fn no_page_or_end_of_file_outlasts_an_invalidator_that_is_killed() {
     let all = helper_processes(&cluster, 2);
     send_signal(all[0], Signal::KILL).unwrap();
     wait_for("the node to end", || have_ended(&all)).unwrap();
-    let answers = [0, FAR + 1].map(|offset| page_in(&file, offset));
+    let answers = [0, FAR + 1].map(|offset| emberfs_harness::sendfile(&file, offset, 1));
+    _ = emberfs_fuse::unmount(&cluster.mount(2));
+    assert!(answers.iter().all(Result::is_err), "{answers:?}");
+}
+
+/// With the gate, those calls fail whether or not the supervisor has the files poisoned.
+#[test]
+fn no_page_or_end_of_file_outlasts_an_invalidator_that_is_killed_without_the_gate() {
+    let (cluster, file) = paged_in(small_cluster().env("EMBERFS_NO_GATE", "1").start().unwrap());
+    let all = helper_processes(&cluster, 2);
+    send_signal(all[0], Signal::KILL).unwrap();
+    wait_for("the node to end", || have_ended(&all)).unwrap();
+    let answers = [0, FAR + 1].map(|at| emberfs_harness::sendfile_from_pages(&file, at, 1));
     _ = emberfs_fuse::unmount(&cluster.mount(2));
     assert!(answers.iter().all(Result::is_err), "{answers:?}");
 }

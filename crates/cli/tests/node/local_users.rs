@@ -57,18 +57,53 @@ fn a_node_starts_although_a_user_has_taken_the_name_of_its_runtime_directory() {
 }
 
 #[test]
-#[should_panic(expected = "No space left on device")]
-fn known_bug_a_node_starts_although_users_have_taken_every_inode_of_dev_shm() {
+fn a_node_starts_although_users_have_taken_every_inode_of_dev_shm() {
     let mut cluster = small_cluster().start().unwrap();
     cluster.stop(Signal::INT).unwrap();
-    let script =
-        r#"mount -t tmpfs -o nr_inodes=1 full /dev/shm && exec timeout 10 "$0" node --config "$1""#;
-    let output = std::process::Command::new("unshare")
-        .args(["--mount", "sh", "-c", script, env!("CARGO_BIN_EXE_emberfs")])
-        .arg(cluster.node_dir(1).join("config.toml"))
-        .output()
-        .unwrap();
-    assert_eq!(output.status.code(), Some(124), "{}", String::from_utf8_lossy(&output.stderr));
+    let script = r#"mount -t tmpfs -o nr_inodes=$2 full /dev/shm && mount -t tmpfs run /run &&
+        exec timeout 10 "$0" node --config "$1""#;
+    // There is no room for the directory, or for its lock, or for the files after those.
+    for inodes in ["1", "2", "4"] {
+        let output = std::process::Command::new("unshare")
+            .args(["--mount", "sh", "-c", script, env!("CARGO_BIN_EXE_emberfs")])
+            .arg(cluster.node_dir(1).join("config.toml"))
+            .arg(inodes)
+            .output()
+            .unwrap();
+        assert_eq!(output.status.code(), Some(124), "{}", String::from_utf8_lossy(&output.stderr));
+    }
+}
+
+/// The supervisor reads its certificate just after it has looked at `/dev/shm`. Here that is a FIFO at
+/// first, so the script can act at that moment.
+#[test]
+fn a_node_starts_although_a_user_fills_dev_shm_just_after_it_has_looked() {
+    let mut cluster = small_cluster().start().unwrap();
+    cluster.stop(Signal::INT).unwrap();
+    let config = cluster.node_dir(1).join("config.toml");
+    let script = r#"set -e; mount -t tmpfs -o size=64m,nr_inodes=512 full /dev/shm
+        mv "$2" "$2.real"; mkfifo "$2"
+        timeout 120 "$0" node --config "$1" & node=$!
+        exec 3>"$2"; (eval "$4") 2>/dev/null || true
+        mv "$2.real" "$2"; cat "$2" >&3; exec 3>&-
+        until "$0" status --json "$3" 2>/dev/null | grep -q lacks_gate; do kill -0 $node; sleep 0.1; done
+        kill $node; wait $node"#;
+    // With one inode left, the invalidator is the first to find none.
+    for fill in [
+        "cat /dev/zero >/dev/shm/all",
+        "cd /dev/shm; seq 512 | xargs touch",
+        "cd /dev/shm; seq 512 | xargs touch || rm 1",
+    ] {
+        let output = std::process::Command::new("unshare")
+            .args(["--mount", "sh", "-c", script, env!("CARGO_BIN_EXE_emberfs")])
+            .arg(&config)
+            .arg(emberfs_daemon::Config::load(&config).unwrap().tls.certificate)
+            .arg(cluster.mount(1))
+            .arg(fill)
+            .output()
+            .unwrap();
+        assert!(output.status.success(), "{fill}: {}", String::from_utf8_lossy(&output.stderr));
+    }
 }
 
 #[test]

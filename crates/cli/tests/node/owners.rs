@@ -174,8 +174,7 @@ fn a_new_owner_can_change_an_open_file() {
 }
 
 #[test]
-#[should_panic(expected = "the new owner is refused")]
-fn known_bug_a_new_owner_cannot_change_an_open_directory() {
+fn a_new_owner_can_change_an_open_directory() {
     let cluster = small_cluster().start().unwrap();
     fs::create_dir(cluster.mount(1).join("box")).unwrap();
     assert_eq!(change_as_new_owner(&cluster), 0, "the new owner is refused");

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use emberfs_daemon::admin::{self, Request};
 use emberfs_harness::{Cluster, Direction, Signal, send_signal, wait_for};
-use emberfs_types::Errno;
+use emberfs_types::{Errno, NodeId};
 
 use crate::{assert_everywhere, config, deliver, mail, small_cluster, status, wait_for_log};
 
@@ -243,6 +243,24 @@ fn reloads_in_quick_succession_fail_no_call() {
         end_daemon(&cluster, node, Signal::TERM);
         deliver(&cluster.mount(node).join("inbox"), b"hello").unwrap();
     }
+}
+
+#[test]
+fn a_replica_that_is_told_to_stop_during_a_takeover_finishes_it_first() {
+    let cluster = small_cluster().start().unwrap();
+    cluster.wait_until_healthy().unwrap();
+    let primary = cluster.locate(&cluster.mount(1)).unwrap().primary.0;
+    let replica = cluster.nodes().find(|&node| node != primary).unwrap();
+    cluster.kill(primary).unwrap();
+    let is_missed = || {
+        let copy = status(&cluster, replica).engine.replication.volumes.remove(0);
+        (copy.waiting_for.is_some() || copy.primary != Some(NodeId(primary))).then_some(())
+    };
+    wait_for("the replica to miss its primary", is_missed).unwrap();
+    end_daemon(&cluster, replica, Signal::TERM);
+    let elected = config(&cluster, replica).map.open().unwrap().list().unwrap()[0].primary;
+    assert_ne!(elected.0, primary, "the replica has left without voting");
+    assert_ne!(elected.0, replica, "the replica has left without handing over");
 }
 
 /// Signals a node's daemon, and waits until its supervisor has seen it end.

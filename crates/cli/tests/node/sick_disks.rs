@@ -240,8 +240,7 @@ fn a_write_lease_from_before_the_disks_filled_is_recalled() {
 }
 
 #[test]
-#[should_panic(expected = "the node does not start")]
-fn known_bug_a_node_with_a_damaged_journal_starts_on_a_full_disk() {
+fn a_node_with_a_damaged_journal_starts_on_a_full_disk() {
     let cluster = small_cluster().start().unwrap();
     let disk = OwnDisk::give_to(&cluster, 3);
     cluster.slow_digestion(3, 0).unwrap();

@@ -45,9 +45,9 @@ fn the_doctor_refuses_a_reload_with_a_damaged_identity() {
 fn fsck_does_not_pass_on_a_node_that_has_no_map() {
     let etcd = EtcdCluster::start(&[]).unwrap();
     let cluster = on_etcd(&etcd);
-    cluster.kill(3).unwrap();
+    cluster.kill_supervisor(3).unwrap();
     drop(etcd);
-    cluster.start(3).unwrap();
+    wait_for("node 3 to start", || cluster.start(3).ok()).unwrap();
     wait_for("node 3", || cluster.status(3).ok()).unwrap();
     let (code, said) = outcome(cluster.command().args(["fsck", "--all"]).arg(cluster.mount(3)));
     assert!(code != 0 && said.contains("has not loaded the map"), "{code}: {said}");
@@ -64,4 +64,14 @@ fn a_nodes_entry_can_be_changed_whatever_its_version() {
     map.set_member(&Member { state: MemberState::Draining, version: u32::MAX, ..third() }).unwrap();
     cluster.emberfs(&[&"node", &"drain", &"--undo", &"3", &cluster.mount(1)]).unwrap();
     assert_eq!(third().state, MemberState::Active);
+}
+
+#[test]
+fn the_doctor_warns_of_a_mount_without_a_gate_and_allows_the_reload() {
+    let warning = "warn  mount     it has no gate";
+    let cluster = Cluster::builder(EMBERFS).options(SMALL).env("EMBERFS_NO_GATE", "1");
+    let cluster = cluster.start().unwrap();
+    expect(&mut doctor(&cluster, 2), 0, &[warning, "systemctl restart emberfs"]);
+    drop(cluster);
+    assert!(!outcome(&mut doctor(&crate::healthy_cluster(), 2)).1.contains(warning));
 }

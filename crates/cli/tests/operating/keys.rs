@@ -653,6 +653,13 @@ fn a_revocation_succeeds_only_once_every_member_of_etcd_has_it() {
     // A member that is down may come back with any list.
     site.etcd.kill(2).unwrap();
     site.revoke_on_nodes("--dir admin", &site.etcd.endpoints()[2]);
+
+    // It is asked even if its URL was not given to `init`.
+    let mut spec = emberfs::cluster_spec::ClusterSpec::load(&site.path("admin")).unwrap();
+    let Location::Etcd(etcd) = &mut spec.map else { panic!("the map is not in etcd") };
+    etcd.endpoints.pop();
+    spec.save(&site.path("admin")).unwrap();
+    site.revoke_on_nodes("--dir admin", &site.etcd.endpoints()[2]);
 }
 
 #[test]
@@ -664,7 +671,12 @@ fn two_clusters_that_are_founded_with_one_name_are_told_apart() {
     });
     assert_eq!(one.0.cluster, two.0.cluster);
     assert_ne!(one.0.qualified_name(), two.0.qualified_name());
-    let stranger = Config { map: two.0.map.clone(), ..one.0.clone() }.open_map().unwrap();
+    let (Location::Etcd(own), Location::Etcd(mut theirs)) = (&one.0.map, two.0.map.clone()) else {
+        panic!("the map is not in etcd")
+    };
+    assert!(Config { map: two.0.map.clone(), ..one.0.clone() }.open_map().is_err());
+    theirs.seal_key.clone_from(&own.seal_key);
+    let stranger = Config { map: Location::Etcd(theirs), ..one.0.clone() }.open_map().unwrap();
     let is_refused = || matches!(stranger.members(), Err(emberfs_map::Error::Foreign));
     wait_for("a refusal", || is_refused().then_some(())).unwrap();
 }

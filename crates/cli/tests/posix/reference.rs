@@ -14,7 +14,7 @@ use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
-use crate::runner::{Mounts, is_preloaded};
+use crate::runner::Mounts;
 
 const SEEDS: u64 = 8;
 const STEPS: usize = 2500;
@@ -137,19 +137,8 @@ impl Use {
     }
 }
 
-/// In the middle of a rename, the kernel cannot take in that another machine has moved a directory.
-/// A `stat` puts it right, as `docs/semantics.md` says, and the library makes that itself. No other
-/// `ESTALE` is excused.
 fn rename(from: &Path, to: &Path, flags: RenameFlags) -> nix::Result<()> {
-    let attempt = || renameat2(AT_FDCWD, from, AT_FDCWD, to, flags);
-    let is_dir = |path| fs::symlink_metadata(path).is_ok_and(|stat| stat.is_dir());
-    let is_excused = !is_preloaded() && from.parent() != to.parent();
-    match attempt() {
-        Err(nix::Error::ESTALE) if is_excused && [from, to].map(is_dir).contains(&true) => {
-            attempt()
-        }
-        result => result,
-    }
+    renameat2(AT_FDCWD, from, AT_FDCWD, to, flags)
 }
 
 fn digest(data: &[u8]) -> String {

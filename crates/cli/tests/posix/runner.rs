@@ -28,8 +28,8 @@ fn cluster() -> Builder {
     Cluster::builder(env!("CARGO_BIN_EXE_emberfs")).under("/var/tmp")
 }
 
-/// The comparison moves directories from machine to machine. The kernel may then give `ESTALE` while
-/// anyone else on the mount is renaming, as `docs/semantics.md` says, so it has mounts of its own.
+/// The comparison moves directories from machine to machine. Its `..` could lag behind while anyone
+/// else on the mount is renaming, as `docs/semantics.md` says, so it has mounts of its own.
 fn needs_own_cluster(test: &str) -> bool {
     test.contains("random_calls")
 }

@@ -45,16 +45,8 @@ pub fn pjdfstest_passes_on_another_node(mounts: &Mounts) {
 
 fn fsx(dir: &Path, seed: &str, operations: &str) {
     let artifacts = tempfile::tempdir().unwrap();
-    let mut weights = std::fs::read_to_string(configuration("fsx.toml")).unwrap();
-    if !is_preloaded() {
-        // The bare mount refuses these.
-        weights = weights.replace("sendfile = 2", "sendfile = 0");
-        weights = weights.replace("copy_file_range = 1", "copy_file_range = 0");
-    }
-    let settings = artifacts.path().join("fsx.toml");
-    std::fs::write(&settings, weights).unwrap();
     let mut command = Command::new(tool("fsx").unwrap());
-    command.arg("-f").arg(settings).args(["-S", seed, "-N", operations, "-P"]);
+    command.args(["-f", &configuration("fsx.toml"), "-S", seed, "-N", operations, "-P"]);
     let printed = check(command.arg(artifacts.path()).arg(dir.join("file")));
     assert!(printed.contains("A-OK"), "{printed}");
 }

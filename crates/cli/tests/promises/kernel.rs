@@ -1,4 +1,6 @@
 //! Calls that the kernel serves from what it remembers, on a file that another machine changes.
+//!
+//! These tests run twice: behind the gate, and as part of `without_gate`.
 
 #![allow(unsafe_code)]
 
@@ -16,11 +18,11 @@ use std::{ptr, thread};
 use emberfs_harness::{Cluster, Direction, wait_for};
 use emberfs_types::LEASE_TERM;
 use memmap2::MmapOptions;
-use nix::fcntl::{FcntlArg, fcntl};
 use rustix::io::{ReadWriteFlags, pwritev2};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
-use crate::{assert_eio, cluster, in_time, inbox, read, save};
+use super::{HAS_GATE, cluster, send};
+use crate::{assert_eio, in_time, inbox, read, save};
 
 /// Commands of `io_submit`.
 const READ: u64 = 0;
@@ -37,7 +39,7 @@ pub fn overwrite(file: &File, offset: u64, text: &str) {
 }
 
 pub fn sendfile(file: &File, offset: u64) -> io::Result<String> {
-    emberfs_harness::sendfile(file, offset, 1 << 14)
+    send(file, offset, 1 << 14)
 }
 
 fn copy_file_range(file: &File, mut offset: u64, to: &Path) -> String {
@@ -62,14 +64,21 @@ pub fn submit(
     // SAFETY: all that the kernel is pointed to outlives the context.
     unsafe {
         assert_eq!(libc::syscall(libc::SYS_io_setup, 1, &raw mut context), 0);
-        assert_eq!(libc::syscall(libc::SYS_io_submit, context, 1, [request.as_ptr()].as_ptr()), 1);
-        assert_eq!(libc::syscall(libc::SYS_io_getevents, context, 1, 1, &raw mut event, 0usize), 1);
+        // An error from the gate is that of `io_submit` itself.
+        if libc::syscall(libc::SYS_io_submit, context, 1, [request.as_ptr()].as_ptr()) == 1 {
+            assert_eq!(
+                libc::syscall(libc::SYS_io_getevents, context, 1, 1, &raw mut event, 0usize),
+                1
+            );
+        } else {
+            event[2] = -i64::from(nix::Error::last_raw());
+        }
         libc::syscall(libc::SYS_io_destroy, context);
     }
     usize::try_from(event[2]).map_err(|_| io::Error::from_raw_os_error(-event[2] as i32))
 }
 
-fn submit_read(file: &File, offset: u64) -> io::Result<String> {
+pub fn submit_read(file: &File, offset: u64) -> io::Result<String> {
     let mut bytes = [0; 256];
     let len = submit(file, READ, 0, bytes.as_mut_ptr(), 256, offset)?;
     Ok(String::from_utf8_lossy(&bytes[..len]).into_owned())
@@ -317,126 +326,16 @@ fn calls_that_go_by_the_kernels_size_wait_out_a_takeover() {
         scope.spawn(|| assert_eq!(sendfile(&sent, 0).unwrap().trim_end_matches('!'), "saved"));
         scope.spawn(|| assert!((5..=6).contains(&sought.seek(SeekFrom::End(0)).unwrap())));
         thread::sleep(LEASE_TERM / 4);
-        // One that begins on a poisoned file writes nothing, and costs the descriptor nothing.
-        if let failed @ Err(_) = appended.write(b"!") {
+        if HAS_GATE {
+            appended.write_all(b"!").unwrap();
+        } else if let failed @ Err(_) = appended.write(b"!") {
+            // One that begins on a poisoned file writes nothing, and costs the descriptor nothing.
             assert_eio(failed);
             assert_eq!(read(&appended).unwrap(), "saved");
             appended.write_all(b"!").unwrap();
         }
         assert_eq!(appended.stream_position().unwrap(), 6);
     });
-}
-
-/// Pauses node 2, and returns once its invalidator has poisoned `file`.
-fn poison_on_paused_node(cluster: &Cluster, file: &File) {
-    cluster.pause(2).unwrap();
-    // This asks the kernel alone.
-    let is_poisoned = || (rustix::io::ioctl_fionread(file).unwrap() > 100).then_some(());
-    // A panic would close the file, and that waits for the paused node.
-    wait_for("poisoning", is_poisoned).inspect_err(|_| _ = cluster.resume(2)).unwrap();
-}
-
-/// Begins a call on paused node 2, and then lets the node go on.
-fn across_resume<T: Send>(cluster: &Cluster, call: impl FnOnce() -> T + Send) -> T {
-    let (sender, tid) = mpsc::channel();
-    thread::scope(|scope| {
-        let calling =
-            scope.spawn(move || sender.send(rustix::thread::gettid()).map(|()| call()).unwrap());
-        let stat = format!("/proc/self/task/{}/stat", tid.recv().unwrap());
-        let is_running = || fs::read_to_string(&stat).is_ok_and(|it| it.contains(") R "));
-        thread::sleep(Duration::from_millis(200));
-        wait_for("the call to wait or end", || (!is_running()).then_some(())).unwrap();
-        cluster.resume(2).unwrap();
-        calling.join().unwrap()
-    })
-}
-
-/// A cluster with `inbox` open for appending on node 2, which is paused, and has poisoned another file.
-fn appender_on_expired_node() -> (Cluster, File, File) {
-    let cluster = cluster(3);
-    fs::write(cluster.mount(1).join("other"), "other").unwrap();
-    let (file, other) = (inbox(&cluster, 2).unwrap(), cluster.mount(2).join("other"));
-    let other = File::open(other).unwrap();
-    poison_on_paused_node(&cluster, &other);
-    (cluster, file, other)
-}
-
-/// A lease comes as near to its end in every takeover.
-#[test]
-fn an_append_that_begins_as_its_nodes_lease_runs_out_is_made() {
-    let (cluster, mut file, _other) = appender_on_expired_node();
-    across_resume(&cluster, || save(&file, " more")).unwrap();
-    assert_eq!(file.stream_position().unwrap(), 10);
-}
-
-#[test]
-#[should_panic(expected = "a false end of file")]
-fn known_bug_a_file_that_is_open_for_appending_keeps_its_old_end_in_an_outage() {
-    let (cluster, file, _other) = appender_on_expired_node();
-    save(&inbox(&cluster, 1).unwrap(), " more").unwrap();
-    let sent = across_resume(&cluster, || sendfile(&file, 5));
-    assert!(!sent.is_ok_and(|text| text.is_empty()), "a false end of file");
-}
-
-#[test]
-#[should_panic(expected = "the append failed")]
-fn known_bug_an_append_by_flag_fails_as_its_nodes_lease_runs_out() {
-    let cluster = cluster(3);
-    let file = open(&cluster, 2);
-    poison_on_paused_node(&cluster, &file);
-    let append = || pwritev2(&file, &[IoSlice::new(b" more")], 0, ReadWriteFlags::APPEND);
-    across_resume(&cluster, append).expect("the append failed");
-}
-
-#[test]
-#[should_panic(expected = "a false size")]
-fn known_bug_fionread_gives_the_poisoned_size() {
-    let cluster = cluster(3);
-    let file = open(&cluster, 2);
-    cluster.pause(2).unwrap();
-    let unread = || rustix::io::ioctl_fionread(&file).ok().filter(|&unread| unread != 5);
-    let wrong = wait_for("a wrong answer", unread);
-    cluster.resume(2).unwrap();
-    assert!(wrong.is_err(), "a false size");
-}
-
-#[test]
-fn a_lock_is_not_counted_from_the_end_of_a_poisoned_file() {
-    let cluster = cluster(3);
-    let [file, rival] = [2, 3].map(|node| open(&cluster, node));
-    let (l_type, l_whence) = (libc::F_WRLCK as _, libc::SEEK_END as _);
-    let range = libc::flock { l_type, l_whence, l_start: -2, l_len: 10, l_pid: 0 };
-    let lock = |file: &File| fcntl(file, FcntlArg::F_OFD_SETLK(&range));
-    poison_on_paused_node(&cluster, &file);
-    assert_eq!(across_resume(&cluster, || lock(&file)), Err(nix::Error::EIO));
-    lock(&rival).unwrap();
-    wait_for("the node to be back", || read(&file).ok()).unwrap();
-    assert_eq!(lock(&file), Err(nix::Error::EAGAIN));
-}
-
-#[test]
-fn a_lock_is_not_counted_from_the_old_end_of_a_file_that_is_open_for_appending() {
-    let (l_type, l_whence) = (libc::F_WRLCK as _, libc::SEEK_END as _);
-    let range = libc::flock { l_type, l_whence, l_start: 0, l_len: 1, l_pid: 0 };
-    let lock = |file: &File| fcntl(file, FcntlArg::F_OFD_SETLK(&range));
-    for (more, expected) in [(" more", nix::Error::EIO), ("", nix::Error::EAGAIN)] {
-        let (cluster, file, _other) = appender_on_expired_node();
-        let rival = inbox(&cluster, 1).unwrap();
-        save(&rival, more).unwrap();
-        lock(&rival).unwrap();
-        assert_eq!(across_resume(&cluster, || lock(&file)), Err(expected));
-    }
-}
-
-#[test]
-fn a_file_is_poisoned_again_once_an_appender_from_before_a_restart_has_closed_it() {
-    let cluster = cluster(3);
-    let (file, appender) = (open(&cluster, 2), inbox(&cluster, 2).unwrap());
-    cluster.reload(2).unwrap();
-    drop(appender);
-    wait_for("the node to be back", || read(&file).ok()).unwrap();
-    poison_on_paused_node(&cluster, &file);
-    cluster.resume(2).unwrap();
 }
 
 #[test]
@@ -614,22 +513,4 @@ fn sendfile_gives_no_zeros_for_what_a_waiting_truncation_has_cut_off() {
         sending.join().unwrap()
     });
     assert_eq!(sent.unwrap(), "xx");
-}
-
-#[test]
-fn only_a_mapping_brings_a_file_into_the_page_cache() {
-    let cluster = cluster(3);
-    let (file, (reader, writer)) = (open(&cluster, 2), io::pipe().unwrap());
-    let copy = File::create(cluster.mount(2).join("copy")).unwrap();
-    let send = || rustix::fs::sendfile(&writer, &file, Some(&mut 0), 100);
-    rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::WillNeed).unwrap();
-    assert_eq!(send(), Err(rustix::io::Errno::INVAL));
-    let copied = rustix::fs::copy_file_range(&file, Some(&mut 0), &copy, None, 100);
-    assert_eq!(copied, Err(rustix::io::Errno::INVAL));
-    assert_eq!(io::copy(&mut &file, &mut &copy).unwrap(), 5);
-
-    rustix::fs::fcntl_setfl(&file, rustix::fs::OFlags::DIRECT).unwrap();
-    assert_eq!(send(), Ok(5));
-    drop(writer);
-    assert_eq!(io::read_to_string(reader).unwrap(), "saved");
 }

@@ -5,6 +5,7 @@ use std::io::{BufRead, BufReader, Write};
 use std::process::{Command, Stdio};
 
 use emberfs_harness::{Direction, wait_for};
+use nix::fcntl::{FcntlArg, fcntl};
 
 use crate::{
     assert_eio, assert_everywhere, cluster, counter, in_time, inbox, read, save, until_leased,
@@ -106,11 +107,13 @@ fn a_lost_flock_fences_those_who_inherited_it_and_not_those_who_opened_the_file_
     let taker_has_exited = start("a", r#"exec 9>lock; flock 9; eval "$0""#);
     let taker_waits = start("b", r#"exec flock lock bash -c "$0""#);
     let bystander = start("c", r#"exec 9<../b/lock; eval "$0""#);
+    let beside_exited_taker = start("d", r#"exec 9>>../a/lock; eval "$0""#);
     cluster.kill(2).unwrap();
     cluster.start(2).unwrap();
     cluster.wait_until_healthy().unwrap();
     wait_for("the mount", || fs::metadata(cluster.mount(2).join("inbox")).ok()).unwrap();
 
+    assert_eq!(beside_exited_taker(), 0, "it has opened the file for itself");
     assert_eq!([bystander(), taker_has_exited(), taker_waits()], [0, 2, 2]);
 }
 
@@ -149,4 +152,24 @@ fn a_lost_fcntl_lock_does_not_fence_the_children_of_a_holder_that_has_written() 
     child.arg(cluster.mount(2).join("new")).stdin(holder.try_clone().unwrap());
     assert!(child.status().unwrap().success());
     assert_eio(holder.sync_all());
+}
+
+#[test]
+fn a_lost_lock_of_an_idle_holder_fences_its_children_only_if_it_is_the_open_files() {
+    let cluster = cluster(3);
+    let all =
+        libc::flock { l_type: libc::F_RDLCK as i16, l_whence: 0, l_start: 0, l_len: 0, l_pid: 0 };
+    // Neither is read, written or closed, which would show the node the process's name as an owner.
+    let [own, shared] = [(); 2].map(|()| fs::File::open(cluster.mount(2).join("inbox")).unwrap());
+    fcntl(&own, FcntlArg::F_SETLK(&all)).unwrap();
+    fcntl(&shared, FcntlArg::F_OFD_SETLK(&all)).unwrap();
+    cluster.kill(2).unwrap();
+    cluster.start(2).unwrap();
+    cluster.wait_until_healthy().unwrap();
+
+    let is_fenced = |inherited: fs::File| {
+        let mut child = Command::new("touch");
+        !child.arg(cluster.mount(2).join("new")).stdin(inherited).status().unwrap().success()
+    };
+    assert_eq!([own, shared].map(is_fenced), [false, true]);
 }

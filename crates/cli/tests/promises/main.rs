@@ -3,18 +3,22 @@
 //! Node 1 leads a new cluster's root volume. To each node, this process is a writer of its own.
 
 mod callers;
+mod gate;
 mod kernel;
 mod leases;
 mod sqlite;
 mod takeover;
+mod without_gate;
 
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::os::unix::fs::FileExt;
 use std::process::Command;
+use std::sync::mpsc;
+use std::thread;
 use std::time::{Duration, Instant};
 
-use emberfs_harness::{Cluster, wait_for};
+use emberfs_harness::{Builder, Cluster, sendfile as send, wait_for};
 
 const EMBERFS: &str = env!("CARGO_BIN_EXE_emberfs");
 
@@ -28,9 +32,15 @@ fn every_promise_holds_through_every_kind_of_fault() {
     assert!(output.status.success(), "{faults}{verdict}");
 }
 
-/// A healthy cluster with a file `inbox` that holds `saved`.
+/// Whether the nodes of [`cluster`] have the gate.
+const HAS_GATE: bool = true;
+
 fn cluster(nodes: u32) -> Cluster {
-    let builder = Cluster::builder(EMBERFS).nodes(nodes);
+    start(Cluster::builder(EMBERFS).nodes(nodes))
+}
+
+/// A healthy cluster with a file `inbox` that holds `saved`.
+fn start(builder: Builder) -> Cluster {
     let cluster = builder.options(["--journal-mb=16", "--cache-mb=16"]).start().unwrap();
     cluster.wait_until_healthy().unwrap();
     save(&File::create(cluster.mount(1).join("inbox")).unwrap(), "saved").unwrap();
@@ -65,6 +75,21 @@ fn until_leased(cluster: &Cluster, node: u32, name: &str, mut act: impl FnMut())
         (counter(cluster, node, name) > before).then_some(())
     };
     wait_for("a file lease", is_leased).unwrap();
+}
+
+/// Begins a call on paused node 2, and then lets the node go on.
+fn across_resume<T: Send>(cluster: &Cluster, call: impl FnOnce() -> T + Send) -> T {
+    let (sender, tid) = mpsc::channel();
+    thread::scope(|scope| {
+        let calling =
+            scope.spawn(move || sender.send(rustix::thread::gettid()).map(|()| call()).unwrap());
+        let stat = format!("/proc/self/task/{}/stat", tid.recv().unwrap());
+        let is_running = || fs::read_to_string(&stat).is_ok_and(|it| it.contains(") R "));
+        thread::sleep(Duration::from_millis(200));
+        wait_for("the call to wait or end", || (!is_running()).then_some(())).unwrap();
+        cluster.resume(2).unwrap();
+        calling.join().unwrap()
+    })
 }
 
 #[track_caller]

@@ -107,9 +107,16 @@ fn create(archive: &Path) {
     write_files(&mail.join("journaled"));
     cluster.kill_together(&[1, 2, 3]).unwrap();
     cluster.stop(Signal::TERM).unwrap();
-    // RocksDB's own log names the directories of this machine, and the ballast is only reserved space.
-    let options =
-        ["--create", "--gzip", "--owner=0", "--group=0", "--exclude=LOG*", "--exclude=ballast"];
+    // RocksDB's own log names the directories of this machine, and the other two are only reserved space.
+    let options = [
+        "--create",
+        "--gzip",
+        "--owner=0",
+        "--group=0",
+        "--exclude=LOG*",
+        "--exclude=ballast",
+        "--exclude=reserve",
+    ];
     tar(&cluster, &options, archive);
 }
 

@@ -10,8 +10,9 @@ use std::process::{Command, Stdio};
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::{env, fs, thread};
 
-use emberfs_harness::{Builds, Cluster, deliver, wait_for};
+use emberfs_harness::{Builds, Cluster, Signal, deliver, send_signal, wait_for};
 use emberfs_types::Version;
+use rustix::fs::{FlockOperation, fcntl_lock};
 
 const EMBERFS: &str = env!("CARGO_BIN_EXE_emberfs");
 const THIS: u8 = Version::NEWEST.0;
@@ -187,19 +188,116 @@ fn no_write_fails_in_a_reload_while_another_node_truncates_its_file() {
 }
 
 #[test]
+fn a_process_keeps_its_lock_file_through_a_reload() {
+    let cluster = Cluster::builder(EMBERFS).options(SIZES).start().unwrap();
+    let lock = |node| cluster.mount(node).join("dovecot-uidlist.lock");
+    let locked = fs::File::create_new(lock(2)).unwrap();
+    reload(&cluster, &[2]);
+    let saved = locked.write_all_at(b"mail", 0).and_then(|()| locked.sync_all());
+    assert!(saved.is_ok(), "the reload fenced the holder");
+    // It is kept with no file open too, and still ends with a crash of its holder's daemon.
+    drop(locked);
+    reload(&cluster, &[2]);
+    assert_eq!(fs::read(lock(3)).unwrap(), b"mail");
+    cluster.kill(2).and_then(|()| cluster.start(2)).unwrap();
+    wait_for("the end of the lock", || fs::File::create_new(lock(3)).ok()).unwrap();
+    assert_eq!(fs::remove_file(lock(2)).unwrap_err().raw_os_error(), Some(libc::EIO));
+}
+
+#[test]
+fn a_lock_file_that_was_kept_through_a_reload_ends_with_its_holder() {
+    let cluster = Cluster::builder(EMBERFS).options(SIZES).start().unwrap();
+    let lock = |node| cluster.mount(node).join("dovecot-uidlist.lock");
+    let mut shell = Command::new("sh");
+    shell.args(["-c", r#"set -C; : >"$0"; read line"#]).arg(lock(2)).stdin(Stdio::piped());
+    let mut shell = shell.spawn().unwrap();
+    wait_for("the lock", || fs::metadata(lock(3)).ok()).unwrap();
+    reload(&cluster, &[2]);
+    assert_eq!(fs::File::create_new(lock(3)).unwrap_err().kind(), io::ErrorKind::AlreadyExists);
+    shell.kill().and_then(|()| shell.wait()).unwrap();
+    wait_for("the end of the lock", || fs::File::create_new(lock(3)).ok()).unwrap();
+}
+
+#[test]
 #[should_panic(expected = "the reload fenced the holder")]
-fn known_bug_a_process_keeps_its_lock_through_a_reload() {
+fn known_bug_a_reload_keeps_a_lock_while_a_call_waits_for_another() {
+    let cluster = Cluster::builder(EMBERFS).options(SIZES).start().unwrap();
+    let open = |node, name| fs::File::create(cluster.mount(node).join(name)).unwrap();
+    let (locked, busy, wanted) = (open(2, "locked"), open(3, "busy"), open(2, "busy"));
+    locked.lock().and_then(|()| busy.lock()).unwrap();
+    let (sender, waiter) = std::sync::mpsc::channel();
+    let saved = thread::scope(|scope| {
+        scope.spawn(|| sender.send(rustix::thread::gettid()).map(|()| wanted.lock()));
+        let call = format!("/proc/self/task/{}/syscall", waiter.recv().unwrap());
+        let is_waiting = |it: &String| it.starts_with(&format!("{} ", libc::SYS_flock));
+        let reloaded = wait_for("the wait", || fs::read_to_string(&call).ok().filter(is_waiting))
+            .and_then(|_| cluster.reload(2));
+        let saved = locked.write_all_at(b"mail", 0);
+        drop(busy);
+        reloaded.map(|()| saved).unwrap()
+    });
+    assert!(saved.is_ok(), "the reload fenced the holder");
+}
+
+#[test]
+fn a_process_keeps_its_lock_through_a_reload() {
     let cluster = Cluster::builder(EMBERFS).options(SIZES).start().unwrap();
     let locked = fs::File::create(cluster.mount(2).join("locked")).unwrap();
     locked.lock().unwrap();
     reload(&cluster, &[2]);
     let saved = locked.write_all_at(b"mail", 0).and_then(|()| locked.sync_all());
     assert!(saved.is_ok(), "the reload fenced the holder");
+    let rival = fs::File::open(cluster.mount(3).join("locked")).unwrap();
+    for node in [1, 2] {
+        reload(&cluster, &[node]);
+        // Either the lock is still held, or its holder learns that it is not.
+        let is_refused = rival.try_lock().is_err();
+        assert!(is_refused || locked.write_all_at(b"late", 0).is_err(), "two hold the lock");
+    }
+    drop(locked);
+    rival.lock().unwrap();
+}
+
+/// The next daemon would never return those leases, and their loss would count as a loss of writes.
+#[test]
+fn a_session_that_is_kept_through_a_reload_keeps_no_write_lease() {
+    let cluster = Cluster::builder(EMBERFS).options(SIZES).start().unwrap();
+    cluster.move_volume(&cluster.mount(1), 1).unwrap();
+    let locked = fs::File::create(cluster.mount(2).join("locked")).unwrap();
+    locked.lock().unwrap();
+    let file = fs::File::create(cluster.mount(2).join("file")).unwrap();
+    (0..4).for_each(|at| file.write_all_at(b"x", at).unwrap());
+    file.sync_all().unwrap();
+    drop(file);
+    reload(&cluster, &[2]);
+    cluster.kill(2).unwrap();
+    let synced = fs::File::open(cluster.mount(3).join("file")).unwrap().sync_all();
+    assert!(synced.is_ok(), "an fsync failed although no write was lost");
+}
+
+/// The primary is frozen meanwhile, so the session does not expire.
+#[test]
+fn a_lock_ends_with_a_close_that_is_refused_during_a_slow_reload() {
+    let cluster = Cluster::builder(EMBERFS).options(SIZES).start().unwrap();
+    cluster.move_volume(&cluster.mount(1), 1).unwrap();
+    let (primary, daemon) = (cluster.pid(1).unwrap(), cluster.pid(2).unwrap());
+    let locked = fs::File::create(cluster.mount(2).join("locked")).unwrap();
+    let second = fs::File::open(cluster.mount(2).join("locked")).unwrap();
+    fcntl_lock(&locked, FlockOperation::LockExclusive).unwrap();
+    send_signal(daemon, Signal::TERM).unwrap();
+    let has_ended = || (!Path::new(&format!("/proc/{daemon}")).exists()).then_some(());
+    wait_for("the end of the daemon", has_ended).unwrap();
+    send_signal(primary, Signal::STOP).unwrap();
+    drop(second);
+    cluster.start(2).and_then(|()| cluster.wait_for_takeover(3, 1)).unwrap();
+    send_signal(primary, Signal::CONT).and_then(|()| cluster.wait_until_healthy()).unwrap();
+    let rival = fs::File::options().write(true).open(cluster.mount(3).join("locked")).unwrap();
+    let take = || fcntl_lock(&rival, FlockOperation::NonBlockingLockExclusive).ok();
+    wait_for("the end of the lock", take).unwrap();
 }
 
 #[test]
-#[should_panic(expected = "its own status does not say why")]
-fn known_bug_a_node_that_is_refused_for_its_release_says_so() {
+fn a_node_that_is_refused_for_its_release_says_so() {
     let (builds, cluster) = start();
     builds.install_other().unwrap();
     reload(&cluster, &[1, 2]);
@@ -209,4 +307,5 @@ fn known_bug_a_node_that_is_refused_for_its_release_says_so() {
     let screen = String::from_utf8(status.stdout).unwrap();
     let problems = screen.split("\n\n").next().unwrap();
     assert!(problems.contains("protocol version"), "its own status does not say why: {screen}");
+    assert!(!problems.contains("give-up"), "{screen}");
 }

@@ -36,6 +36,11 @@ pub trait Source {
 
     /// Whether a file's mode grants the caller a mask of `R_OK` and `W_OK`.
     fn permits(&self, caller: &Caller, inode: &Inode, mask: u8) -> bool;
+
+    /// Whether a process may be allowed to log writes to a file. The source remembers that it may.
+    fn allow_logging(&mut self, _file: FileId) -> bool {
+        true
+    }
 }
 
 /// Collects the entries for one reply. Whatever cannot be cached, or does not fit, is left out.

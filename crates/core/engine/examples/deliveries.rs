@@ -37,6 +37,7 @@ impl Node {
             incarnation,
             shard: ShardId::FIRST,
             dirsync: false,
+            trusts_clock: true,
             lock_files: &[],
             cache_bytes,
             log_bytes,

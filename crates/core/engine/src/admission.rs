@@ -202,7 +202,7 @@ mod tests {
 
     /// A call by a process, through a file that only it has open.
     fn call(pid: u32, op: Op) -> Call {
-        let caller = Caller { process: process(pid), uid: 0, gid: 0, groups: None };
+        let caller = Caller { process: process(pid), ..Caller::default() };
         let handle = Some(Handle(pid.into()));
         Call { caller, file: FileId::ROOT, handle, op, arrival: Arrival::Waiting }
     }

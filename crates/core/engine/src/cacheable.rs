@@ -19,8 +19,10 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
     ///
     /// A restarted node takes back its leases without waiting for them to run out. So the daemon must
     /// first make sure that no process still trusts the counters of an earlier daemon.
+    ///
+    /// Entries expire by the clock, so there are none if it may stop.
     pub fn allow_caching(&mut self, generations: Generations) {
-        self.shared.generations = Some(generations);
+        self.shared.generations = self.shared.config.trusts_clock.then_some(generations);
     }
 
     fn validity(&self, topics: &[Topic<'_>], until: Instant) -> Option<Validity> {
@@ -53,7 +55,7 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Source for Engine<J, S, L> {
             return Some((Some((target, Kind::Directory)), self.map_validity()?));
         }
         if self.writers.refuses_reads(caller.process, dir.volume)
-            || self.writers.may_be_heir(caller.process, dir.volume)
+            || self.writers.is_in_doubt(caller.process, dir.volume, self.shared.now)
         {
             return None;
         }
@@ -78,7 +80,7 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Source for Engine<J, S, L> {
         {
             return Some((Reply::Found(file, inode), self.map_validity()?));
         }
-        if self.writers.may_refuse_reads(caller.process, file) {
+        if self.writers.may_refuse_reads(caller.process, file, self.shared.now) {
             return None;
         }
         if !self.serves(file) {
@@ -104,6 +106,16 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Source for Engine<J, S, L> {
         }
         // Any change to the file, or of its primary, has advanced a counter beyond `since`.
         Some(self.peek(caller, file, &Op::GetAttr)?.1.backdated(since))
+    }
+
+    fn allow_logging(&mut self, file: FileId) -> bool {
+        let primary = self.primaries.get(&file.volume);
+        let is_allowed =
+            primary.is_none_or(|it| !it.may_be_open_elsewhere(file.inode, &self.shared));
+        if is_allowed && self.writers.is_open(file) {
+            self.shared.loggable.insert(file, None);
+        }
+        is_allowed
     }
 
     fn permits(&self, caller: &Caller, inode: &Inode, mask: u8) -> bool {

@@ -20,6 +20,8 @@ pub(crate) struct Promotion {
     pub tail: Vec<Record>,
     /// The primary before, if it was taken over from.
     pub failed_primary: Option<NodeId>,
+    /// It was handed over.
+    pub planned: bool,
 }
 
 impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
@@ -60,6 +62,7 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
             }
             Err(error) => return tracing::error!(%volume, "cannot serve the volume: {error}"),
         };
+        self.shared.stop_logging_in(volume);
         self.shared.dentry_generation += 1;
         self.shared.revoke_all();
         let (node, now) = (self.shared.config.node, self.shared.now);
@@ -85,6 +88,9 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
 
     /// Tries again whatever was waiting for a repair of the volume.
     pub(crate) fn handle_repaired(&mut self, volume: VolumeId) {
+        if let Some(primary) = self.primaries.get_mut(&volume) {
+            primary.handle_repaired();
+        }
         match self.promotions.remove(&volume) {
             Some(promotion) => self.promote(volume, promotion),
             None => drop(self.fetched.insert(volume)),

@@ -12,6 +12,8 @@ use emberfs_types::{
 };
 use serde::{Deserialize, Serialize};
 
+use crate::open_files::OpenFiles;
+
 /// A message between two nodes.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Message(pub(crate) Kind);
@@ -86,6 +88,8 @@ pub(crate) enum Request {
         replaces: SessionId,
         sent: Instant,
     },
+    /// As [`InSession::Close`], and is answered with [`Response::Abandoned`]. Since version 2.
+    Abandon(SessionId),
 }
 
 /// A request within a session.
@@ -123,6 +127,24 @@ pub(crate) enum InSession {
     },
     /// A call whose [`CallRequest::is_by_holder`] is set. Since version 2.
     CallByHolder(CallRequest),
+    /// A change that relies on a lock in another volume. It may be made only before `until`, on the
+    /// primary's clock, or before the later time that a resend names. Since version 2.
+    GuardedCall {
+        call: CallRequest,
+        is_by_holder: bool,
+        until: Instant,
+    },
+    /// Comes before each renewal, from a node that is not the primary's. Since version 2.
+    OpenFiles(OpenFiles),
+    /// A call whose caller has a premise. With `until` it is also guarded. Since version 2.
+    CallOnPremise {
+        call: Box<CallRequest>,
+        is_by_holder: bool,
+        until: Option<Instant>,
+        premise: emberfs_types::Premise,
+    },
+    /// Searches for a deadlock from this wait for a lock. Since version 2.
+    Probes(RequestId, Vec<Probe>),
 }
 
 /// The leased writes of earlier epochs that are not known to be committed, and so must be replayed.
@@ -136,6 +158,10 @@ pub(crate) struct ReplayQueue {
 
 /// Numbers a route's calls, in the order that they were first sent.
 pub(crate) type RequestId = u64;
+
+/// The answer to an fsync that may miss a write which was lost with its lease. The caller gets `EIO`.
+/// Since version 2.
+pub(crate) const LOST_LEASED_WRITE: emberfs_types::Errno = emberfs_types::Errno::ENXIO;
 
 /// How many changes a session may have in flight, waits for locks included.
 pub(crate) const SLOTS: u16 = 4096;
@@ -164,6 +190,7 @@ pub(crate) struct CallRequest {
     /// The request has been sent before.
     pub repeated: bool,
     /// The call makes a lock file whose maker its node will fence, or is that maker's removal of it.
+    /// Or it asks for a lock, and its process holds one already in any volume.
     /// Between nodes, [`InSession::CallByHolder`] says this.
     #[serde(skip)]
     pub is_by_holder: bool,
@@ -206,6 +233,10 @@ pub(crate) enum Response {
         session: SessionId,
     },
     In(SessionId, ToSession),
+    /// As [`Self::In`], with the time on the primary's clock. Since version 2.
+    InAt(SessionId, ToSession, Instant),
+    /// No request of this session will be executed any more. Since version 2.
+    Abandoned(SessionId),
 }
 
 /// A response within a session.
@@ -233,6 +264,24 @@ pub(crate) enum ToSession {
         round: u64,
         inodes: Vec<InodeId>,
     },
+    /// Passes on [`InSession::Probes`] to an owner whose lock on this file keeps that call waiting. Since
+    /// version 2.
+    Probes {
+        inode: InodeId,
+        owner: emberfs_types::LockOwner,
+        probes: Vec<Probe>,
+    },
+}
+
+/// Names a wait for a lock among all nodes and volumes.
+pub(crate) type WaitId = (NodeId, VolumeId, RequestId);
+
+/// A search for a deadlock, which follows who waits for whom from one wait.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Probe {
+    pub origin: WaitId,
+    /// How many other waits it has passed through.
+    pub hops: u8,
 }
 
 /// The reply to a [`CallRequest`].
@@ -249,7 +298,8 @@ pub(crate) struct CallReply {
     /// How long to withhold the answer from the caller, in order to throttle it.
     pub pause: Duration,
     pub grants: Vec<Grant>,
-    /// This replies to a resent request, so the first request or its reply was lost.
+    /// This replies to a resent request, so the first request or its reply was lost. Or the call may have
+    /// waited for an unreachable holder. Either way its wait was not for slow disks.
     pub repeated: bool,
 }
 

@@ -15,9 +15,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use emberfs_fs::permits;
 use emberfs_types::{
-    Ancestor, Answer, Call, Caller, Create, Errno, FileId, Inode, InodeId, Kind, Name, Op,
-    Placement, Reply, Timestamp, VolumeId, X_OK,
+    Ancestor, Answer, Call, Caller, Create, Errno, FileId, Inode, Kind, Name, Op, Placement, Reply,
+    Timestamp, VolumeId, X_OK,
 };
+use smallvec::SmallVec;
 
 pub(crate) use table::Row;
 use table::Table;
@@ -30,21 +31,51 @@ const RESERVED_PREFIX: &[u8] = b".emberfs-";
 pub(crate) struct Namespace {
     volumes: Table,
     /// The names that lead to fixed directories.
-    names: BTreeMap<FileId, BTreeMap<Name, FileId>>,
-    fixed: BTreeMap<FileId, Fixed>,
+    names: BTreeMap<FileId, BTreeMap<Name, Claims<FileId>>>,
+    fixed: BTreeMap<FileId, Claims<Inode>>,
     /// The volumes whose removal has been ordered. Like the rows, they are never forgotten.
     destroyed: BTreeSet<VolumeId>,
     /// From version 2 on, a fixed name cannot change before this node has heard why it is free. So an
     /// entry that gives it another target is false.
     pub hears_every_removal: bool,
-    /// When an operator last set the top directory's owner or mode.
-    top_set_at: Option<Timestamp>,
+    /// The top directory as an operator last set it, and when.
+    top: Option<(Timestamp, Inode)>,
 }
 
-struct Fixed {
-    shown: Inode,
-    /// How many volumes lie below it.
-    volumes: usize,
+/// What the attached volumes say of one thing, oldest first, and how many say each. They disagree only
+/// while a restored map has an entry that is out of date, and its claims must go with it.
+struct Claims<T>(SmallVec<[(T, usize); 1]>);
+
+impl<T> Default for Claims<T> {
+    fn default() -> Self {
+        Self(SmallVec::new())
+    }
+}
+
+impl<T: PartialEq> Claims<T> {
+    fn first(&self) -> Option<&T> {
+        self.0.first().map(|(value, _)| value)
+    }
+
+    fn add(&mut self, value: T, overrides: bool) {
+        let at = self.0.iter().position(|(known, _)| *known == value).unwrap_or_else(|| {
+            self.0.push((value, 0));
+            self.0.len() - 1
+        });
+        self.0[at].1 += 1;
+        if overrides {
+            self.0[..=at].rotate_right(1);
+        }
+    }
+
+    /// Withdraws up to `count` claims of a value, and returns whether no claim is left.
+    fn withdraw(&mut self, value: &T, count: usize) -> bool {
+        self.0.retain(|(known, claims)| {
+            *claims = claims.saturating_sub(if known == value { count } else { 0 });
+            *claims > 0
+        });
+        self.0.is_empty()
+    }
 }
 
 impl Namespace {
@@ -96,47 +127,34 @@ impl Namespace {
 
     /// Takes the operator's setting, unless a later one is known. The top stays fixed from then on.
     fn set_top(&mut self, top: &Ancestor) {
-        if self.top_set_at < Some(top.time) {
-            let shown = shown(top, None);
-            let fixed = self.fixed.entry(FileId::ROOT).or_insert(Fixed { shown, volumes: 0 });
-            fixed.shown = shown;
-            fixed.volumes += usize::from(self.top_set_at.replace(top.time).is_none());
+        if self.top.is_none_or(|(set_at, _)| set_at < top.time) {
+            self.top = Some((top.time, shown(top, None)));
         }
     }
 
     fn attach(&mut self, placement: &Placement) {
-        let mut above = None;
-        for ancestor in &placement.way {
-            let shown = shown(ancestor, above);
-            self.fixed.entry(ancestor.dir).or_insert(Fixed { shown, volumes: 0 }).volumes += 1;
-            above = Some(ancestor.dir);
+        for (dir, shown) in fixed_directories(placement) {
+            self.fixed.entry(dir).or_default().add(shown, false);
         }
         for (dir, name, target) in steps(placement) {
-            let known = self.names.entry(dir).or_default().entry(name).or_insert(target);
-            if !self.hears_every_removal {
-                *known = target;
-            }
+            let claims = self.names.entry(dir).or_default().entry(name).or_default();
+            claims.add(target, !self.hears_every_removal);
         }
     }
 
     fn detach(&mut self, placement: &Placement) {
-        for Ancestor { dir, .. } in &placement.way {
-            if let Some(fixed) = self.fixed.get_mut(dir) {
-                fixed.volumes -= 1;
-                if fixed.volumes == 0 {
-                    self.fixed.remove(dir);
-                }
+        for (dir, shown) in fixed_directories(placement) {
+            if self.fixed.get_mut(&dir).is_some_and(|claims| claims.withdraw(&shown, 1)) {
+                self.fixed.remove(&dir);
             }
         }
+        // No name may lead to the volume itself, even if the volumes inside it are still attached.
         let root = FileId::root_of(placement.volume);
         let junction = placement.junction.clone().map(|(dir, name)| (dir, name, root));
         for (dir, name, target) in steps(placement).chain(junction) {
-            let is_needed = target.volume != placement.volume
-                && (target.inode == InodeId::ROOT || self.fixed.contains_key(&target));
-            // Another volume may have been made at the same path, and heard of first.
+            let count = if target == root { usize::MAX } else { 1 };
             if let Some(names) = self.names.get_mut(&dir)
-                && !is_needed
-                && names.get(&name) == Some(&target)
+                && names.get_mut(&name).is_some_and(|claims| claims.withdraw(&target, count))
             {
                 names.remove(&name);
             }
@@ -167,7 +185,8 @@ impl Namespace {
 
     /// The attributes of a fixed directory.
     pub fn attributes(&self, dir: FileId) -> Option<Inode> {
-        Some(self.fixed.get(&dir)?.shown)
+        let set = self.top.filter(|_| dir == FileId::ROOT).map(|(_, shown)| shown);
+        set.or_else(|| self.fixed.get(&dir)?.first().copied())
     }
 
     /// Whether the caller may look up the names that the map has in a directory.
@@ -178,7 +197,7 @@ impl Namespace {
     /// The directory that a name leads to, if the map says so.
     pub fn target(&self, dir: FileId, name: &Name) -> Option<FileId> {
         let junction = self.volumes.volume_at(dir, name).map(FileId::root_of);
-        junction.or_else(|| self.names.get(&dir)?.get(name).copied())
+        junction.or_else(|| self.names.get(&dir)?.get(name)?.first().copied())
     }
 
     /// Whether [`Self::answer`] has anything to say to a call.
@@ -203,8 +222,8 @@ impl Namespace {
                 (call.file, call.op) = (target, Op::GetAttr);
                 return self.answer(call);
             }
-            Op::GetAttr => return Some(Ok(Reply::Found(dir, self.fixed.get(&dir)?.shown))),
-            Op::SetAttr(change) => change.changes(&self.fixed.get(&dir)?.shown),
+            Op::GetAttr => return Some(Ok(Reply::Found(dir, self.attributes(dir)?))),
+            Op::SetAttr(change) => change.changes(&self.attributes(dir)?),
             Op::Remove { name, .. } => is_fixed(dir.inode, name),
             Op::Rename { name, to_dir, to_name, .. } => {
                 is_fixed(dir.inode, name) || is_fixed(*to_dir, to_name)
@@ -224,8 +243,14 @@ fn takes_reserved_name(call: &Call) -> bool {
     dir == FileId::ROOT && name.as_bytes().starts_with(RESERVED_PREFIX)
 }
 
+/// The directories above a volume, with the attributes that its entry gives them.
+fn fixed_directories(placement: &Placement) -> impl Iterator<Item = (FileId, Inode)> {
+    let above = std::iter::once(None).chain(placement.way.iter().map(|it| Some(it.dir)));
+    placement.way.iter().zip(above).map(|(ancestor, above)| (ancestor.dir, shown(ancestor, above)))
+}
+
 /// Each step from `/` to a volume's directory: the directory, the name in it, and where that leads.
-fn steps(placement: &Placement) -> impl Iterator<Item = (FileId, Name, FileId)> {
+pub(crate) fn steps(placement: &Placement) -> impl Iterator<Item = (FileId, Name, FileId)> {
     let names = placement.path.split('/').flat_map(|name| Name::new(name.as_bytes()));
     let way = placement.way.windows(2).zip(names);
     way.map(|(pair, name)| (pair[0].dir, name, pair[1].dir))

@@ -12,13 +12,15 @@ use emberfs_types::{Instant, RecoveryTable};
 
 use crate::pending_changes::PendingChanges;
 use crate::primary::pacing::Pacer;
+use crate::route::KeptSession;
 use crate::stalls::Stalls;
-use crate::writers::{FreeSlots, LockHolders};
+use crate::writers::{FreeSlots, LockHolders, newest_handle};
 
 /// The state that a node's [`Engine`](crate::Engine)s share.
 pub struct NodeState {
     pub(crate) cache: Cache,
     pub(crate) free_slots: FreeSlots,
+    pub(crate) kept_sessions: Vec<KeptSession>,
     pub(crate) lock_holders: LockHolders,
     pub(crate) pacer: Pacer,
     pub(crate) pending_changes: PendingChanges,
@@ -30,15 +32,25 @@ impl NodeState {
     /// The state of a node that is starting, with the [`Config::cache_bytes`](crate::Config::cache_bytes)
     /// and the recovery table that its engines will be given.
     pub fn new(cache_bytes: usize, recovery_table: &impl RecoveryTable) -> Self {
+        let lock_holders = LockHolders::default();
+        lock_holders.note_handle(newest_handle(recovery_table));
         Self {
             cache: Cache::new(cache_bytes / 2),
             free_slots: FreeSlots::of(recovery_table),
-            lock_holders: LockHolders::default(),
+            lock_holders,
+            kept_sessions: Vec::new(),
             pacer: Pacer::default(),
             pending_changes: PendingChanges::default(),
             stalls: Stalls::default(),
             totals: Arc::default(),
         }
+    }
+
+    /// Has the engines go on with the [sessions](crate::Engine::kept_sessions) of the previous daemon.
+    /// No later daemon may be given the same ones.
+    #[must_use]
+    pub fn resuming(self, kept_sessions: Vec<KeptSession>) -> Self {
+        Self { kept_sessions, ..self }
     }
 
     /// Charges the calls that arrive next for the time since `began`, which they may have spent

@@ -11,22 +11,35 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::{Arc, Mutex, MutexGuard};
 
-use emberfs_types::{ProcessId, ShardId, VolumeId};
+use emberfs_types::{FileId, ProcessId, ShardId, VolumeId};
 use rustc_hash::FxHashMap;
 
 /// A change's place in the order of arrival at the node.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct ChangeNumber(u64);
 
-#[derive(Clone, Copy)]
 pub(crate) struct PendingChange {
     pub process: ProcessId,
     pub volume: VolumeId,
     /// It came through the library, so its process can die without waiting for it.
-    pub may_outlive_process: bool,
-    /// Its process has exited, or has closed a file whose lock it shared. Nobody can tell any
-    /// longer which locks it was made under.
+    may_outlive_process: bool,
+    /// Its process has exited, or has closed a file whose lock it shared.
     pub is_abandoned: bool,
+    /// The locked files that its process has closed since.
+    closed: Vec<FileId>,
+    /// The pids of its process's ancestors, if they are known.
+    ancestors: Option<Arc<[u32]>>,
+}
+
+impl PendingChange {
+    /// Whether its process may have relied on a lock on `file`, which is that of `holders`. It may if
+    /// it shared the lock's descriptor, or if one of them started it.
+    pub fn may_rely_on(&self, file: FileId, holders: &[ProcessId]) -> bool {
+        let has_holder = |pids: &[u32]| holders.iter().any(|it| pids.contains(&it.pid));
+        self.closed.contains(&file)
+            || holders.contains(&self.process)
+            || self.ancestors.as_deref().is_none_or(has_holder)
+    }
 }
 
 /// Clones share the table.
@@ -40,6 +53,8 @@ struct Table {
     next: ChangeNumber,
     /// For each process that uses the library, a bit for each shard that has a log of it.
     logs: FxHashMap<ProcessId, u32>,
+    /// The ancestors of those processes.
+    ancestors: FxHashMap<ProcessId, Arc<[u32]>>,
 }
 
 impl PendingChanges {
@@ -47,8 +62,22 @@ impl PendingChanges {
         self.0.lock().expect("a panic ends the daemon")
     }
 
-    pub fn begin(&self, change: PendingChange) -> ChangeNumber {
+    pub fn begin(
+        &self,
+        process: ProcessId,
+        volume: VolumeId,
+        may_outlive_process: bool,
+    ) -> ChangeNumber {
         let mut table = self.lock();
+        let (closed, ancestors) = (Vec::new(), table.ancestors.get(&process).cloned());
+        let change = PendingChange {
+            process,
+            volume,
+            may_outlive_process,
+            is_abandoned: false,
+            closed,
+            ancestors,
+        };
         let number = table.next;
         table.next.0 += 1;
         table.changes.insert(number, change);
@@ -65,10 +94,31 @@ impl PendingChanges {
         self.lock().next
     }
 
-    pub fn abandon(&self, process: ProcessId) {
-        for change in self.lock().changes.values_mut() {
-            change.is_abandoned |= change.process == process;
+    /// Notes that a process has exited, or has `closed` a locked file.
+    pub fn abandon(&self, process: ProcessId, closed: Option<FileId>) {
+        for change in self.lock().changes.values_mut().filter(|it| it.process == process) {
+            change.is_abandoned = true;
+            let closed = closed.filter(|file| !change.closed.contains(file));
+            change.closed.extend(closed);
         }
+    }
+
+    pub fn knows_ancestors(&self, process: ProcessId) -> bool {
+        self.lock().ancestors.contains_key(&process)
+    }
+
+    pub fn note_ancestors(&self, process: ProcessId, pids: Arc<[u32]>) {
+        let mut table = self.lock();
+        for change in table.changes.values_mut().filter(|it| it.process == process) {
+            change.ancestors.get_or_insert_with(|| Arc::clone(&pids));
+        }
+        if table.logs.contains_key(&process) {
+            table.ancestors.entry(process).or_insert(pids);
+        }
+    }
+
+    pub fn is_abandoned(&self, number: ChangeNumber) -> bool {
+        self.lock().changes.get(&number).is_some_and(|it| it.is_abandoned)
     }
 
     pub fn any(&self, among: Range<ChangeNumber>, test: impl Fn(&PendingChange) -> bool) -> bool {
@@ -96,6 +146,7 @@ impl PendingChanges {
             *shards &= !(1 << shard.index());
             if *shards == 0 {
                 table.logs.remove(&process);
+                table.ancestors.remove(&process);
             }
         }
     }

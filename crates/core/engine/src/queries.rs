@@ -16,6 +16,11 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
         self.routes.get(&file.volume).is_some_and(|route| route.has_callback(file.inode))
     }
 
+    /// Whether a volume's primary has left this node's renewal unanswered.
+    pub fn is_primary_silent(&self, volume: VolumeId) -> bool {
+        self.routes.get(&volume).is_some_and(|route| route.is_silent(self.shared.now))
+    }
+
     /// Until when no change to a volume's files with callbacks can be answered without that.
     pub fn callbacks_until(&self, volume: VolumeId) -> Instant {
         self.routes.get(&volume).map(Route::callbacks_until).unwrap_or_default()
@@ -25,12 +30,19 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
     ///
     /// The daemon shows this to them before it next calls [`Self::set_time`], and then hands in all
     /// that they logged before any message. A permit that has been taken back is then out of use.
+    ///
+    /// A node whose clock may stop gives none, since it cannot tell whether the writer still has its locks.
+    /// Nor does a permit outlast a lock that the writer could have inherited in another volume. The writer
+    /// may have closed that lock's descriptor by the time that it is inspected.
     pub fn permit(&self, volume: VolumeId) -> Option<(Epoch, Instant)> {
         let epoch = self.routes.get(&volume)?.permit()?;
-        let open = self.primaries.get(&volume)?.allows_logging()
+        let open = self.trusts_clock()
+            && self.primaries.get(&volume)?.allows_logging()
             && !self.replicator.space_low(volume)
             && !self.replicator.is_nearly_full();
-        open.then(|| (epoch, self.replicator.lease(volume)))
+        let held_until = open.then(|| self.writers.lock_holders.shareable_held_until(volume))?;
+        (self.shared.now < held_until)
+            .then(|| (epoch, self.replicator.lease(volume).min(held_until)))
     }
 
     /// A volume's usage and quota. On a node other than the primary's they can be a renewal old,
@@ -48,7 +60,14 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
 
     /// Whether this node may answer for a volume from its own state just now (R10).
     pub fn leads(&self, volume: VolumeId) -> bool {
-        self.primaries.contains_key(&volume) && self.shared.now < self.replicator.lease(volume)
+        self.trusts_clock()
+            && self.primaries.contains_key(&volume)
+            && self.shared.now < self.replicator.lease(volume)
+    }
+
+    /// See [`Config::trusts_clock`](crate::Config::trusts_clock).
+    pub const fn trusts_clock(&self) -> bool {
+        self.shared.config.trusts_clock
     }
 
     /// Whether a process has been fenced on any volume, and so must wait for its writes' answers.
@@ -62,10 +81,28 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
         self.writers.is_settled()
     }
 
+    /// The sessions that hold locks, for the next daemon, or `None` if any call is under way. They may
+    /// be handed on only if no shard's engine gives `None`, and none runs again.
+    pub fn kept_sessions(&self) -> Option<Vec<crate::KeptSession>> {
+        (self.is_settled() && self.routes.values().all(Route::is_at_rest))
+            .then(|| self.routes.values().filter_map(|it| it.kept_session(&self.writers)).collect())
+    }
+
     /// Whether a local process holds a lock or a lock file, or may be about to get one. Stopping
     /// now could fence it.
     pub fn has_locks(&self) -> bool {
         self.writers.lockers().next().is_some() || self.routes.values().any(Route::awaits_lock)
+    }
+
+    /// Whether a takeover is under way that needs this node's vote, or that its calls wait for.
+    pub fn is_amid_takeover(&self) -> bool {
+        self.replicator.is_amid_takeover()
+            || self.routes.values().any(|route| route.awaits_takeover(self.shared.now))
+    }
+
+    /// Whether any other node answers this shard.
+    pub fn hears_a_peer(&self) -> bool {
+        self.replicator.hears_a_peer()
     }
 
     /// Whether a process holds a lock or a lock file.
@@ -111,10 +148,16 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
     /// A report for the operator.
     pub fn status(&self) -> Status {
         let unfinished = |it: &Primary| it.unfinished(&self.namespace, &self.area, &self.shared);
+        let replication = self.replicator.status(self.shared.now);
+        let won = replication.volumes.iter().filter(|it| it.role == replication::RoleName::Primary);
+        let has_failed = |volume: &VolumeId| {
+            !self.primaries.contains_key(volume) && !self.promotions.contains_key(volume)
+        };
         Status {
+            undecodable: won.map(|copy| copy.volume).filter(has_failed).collect(),
             unfinished: self.primaries.values().flat_map(unfinished).collect(),
             node: self.shared.config.node,
-            replication: self.replicator.status(self.shared.now),
+            replication,
             space: self.primaries.iter().map(|(&volume, it)| (volume, it.space())).collect(),
             routes: self.routes.values().map(Route::status).collect(),
             fenced_processes: self.writers.fenced().len(),

@@ -20,6 +20,9 @@ pub struct Status {
     /// The closed directories, in the volumes that it leads, that no working volume covers.
     #[serde(default)]
     pub unfinished: Vec<Unfinished>,
+    /// The volumes that it has won and cannot serve, because their metadata cannot be decoded.
+    #[serde(default)]
+    pub undecodable: Vec<VolumeId>,
     /// How many live processes have lost a write or a lock.
     pub fenced_processes: usize,
     /// Those processes, so that one that is fenced in several shards is counted once.
@@ -96,6 +99,7 @@ impl Status {
         self.space.extend(other.space);
         self.space.sort_by_key(|&(volume, _)| volume);
         self.unfinished.extend(other.unfinished);
+        self.undecodable.extend(other.undecodable);
         self.fenced.extend(other.fenced);
         self.fenced_processes = self.fenced.len();
         self.counters = self.counters + other.counters;

@@ -1,6 +1,6 @@
 //! Calls about an inode itself: opening it, and setting its owner, mode, size and times.
 
-use emberfs_types::{Errno, Kind, Reply, SetAttr, SetTime, SharedArea, W_OK};
+use emberfs_types::{Errno, Kind, Premise, Reply, SetAttr, SetTime, SharedArea, W_OK};
 
 use crate::access::{self, SET_GID};
 use crate::contents::require_regular;
@@ -21,6 +21,7 @@ impl<A: SharedArea> Transaction<'_, A> {
             require_regular(file)?;
         }
         require(set.mode.is_none() || file.inode.kind != Kind::Symlink, Errno::EOPNOTSUPP)?;
+        require(caller.premise != Some(Premise::IsRoots) || file.inode.uid == 0, Errno::ESTALE)?;
         access::permit_setting(caller, &file.inode, set)?;
         self.require_settable(file, set)?;
         if let Some(size) = set.size {

@@ -1,7 +1,9 @@
 //! Calls about a file's bytes.
 //!
 //! Everything beyond a file's end is a hole, so growing it stores nothing. [`Inode::stored`] may
-//! count too much but never too little: archivers skip a file that claims to be all holes.
+//! count too much but never too little: archivers skip a file that claims to be all holes. A call
+//! that overwrites or punches a file with holes counts the data that it replaces. It waits for the disk
+//! to do so only where a quota depends on it.
 //!
 //! [`Inode::stored`]: emberfs_types::Inode::stored
 
@@ -78,7 +80,10 @@ impl<A: SharedArea> Transaction<'_, A> {
         if len > 0 {
             // Even an overwrite needs room, until the store has dropped what it replaces.
             self.require_space()?;
+            let is_at_quota = self.volume.space.bytes_left().is_some_and(|left| left < len);
+            let replaced = self.replaced_data(file, offset..end, is_at_quota)?;
             self.store(file, offset, write.data.clone());
+            self.limit_stored(file, file.inode.stored + len - replaced);
             self.drop_setid(file, write.drop_setid);
         }
         // A write has no commit dependency. If an earlier record is lost, this write is lost too,
@@ -95,13 +100,27 @@ impl<A: SharedArea> Transaction<'_, A> {
         self.edit.data = data;
     }
 
-    pub fn truncate(&mut self, file: &File, size: u64) -> Result<(), Errno> {
+    /// A lower bound on the data in a range, for a file that has holes. Any other file needs none.
+    fn replaced_data(&self, file: &File, range: Range<u64>, may_wait: bool) -> Outcome<u64> {
+        let has_holes = (1..file.inode.size).contains(&file.inode.stored);
+        if has_holes { self.count_data(file, range, may_wait) } else { Ok(0) }
+    }
+
+    fn limit_stored(&mut self, file: &File, limit: u64) {
+        let inode = self.change(file);
+        inode.stored = inode.stored.min(limit);
+    }
+
+    pub fn truncate(&mut self, file: &File, size: u64) -> Outcome<()> {
         require(size <= FILE_MAX, Errno::EFBIG)?;
         if size > file.inode.size {
             self.require_space()?;
         }
+        // This must work even where the file's rows are lost, so it never waits for them.
+        let removed = self.replaced_data(file, size..file.inode.size, false)?;
         self.modify(file).size = size;
         self.punch(file, size..file.inode.size);
+        self.limit_stored(file, file.inode.stored.saturating_sub(removed));
         Ok(())
     }
 
@@ -124,7 +143,10 @@ impl<A: SharedArea> Transaction<'_, A> {
         }
         self.modify(file).size = if grows { end } else { file.inode.size };
         if zero {
+            let has_quota = self.volume.space.bytes_left().is_some();
+            let removed = self.replaced_data(file, offset..end, has_quota)?;
             self.punch(file, offset..end.min(file.inode.size));
+            self.limit_stored(file, file.inode.stored.saturating_sub(removed));
         }
         self.drop_setid(file, drop_setid);
         Ok(Reply::Done)

@@ -44,6 +44,7 @@ pub use access::permits;
 pub use cache::Cache;
 pub use fetches::Miss;
 pub use volume::Volume;
+pub use volume_admin::{WayStep, WayTarget};
 
 /// The greatest size of a file.
 pub const FILE_MAX: u64 = i64::MAX as u64;

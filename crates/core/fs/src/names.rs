@@ -5,13 +5,13 @@
 
 use bytes::Bytes;
 use emberfs_types::{
-    Change, Create, Entry, Errno, Inode, InodeId, Kind, MetaKey, Name, RenameMode, Reply,
+    Change, Create, Entry, Errno, Inode, InodeId, Kind, MetaKey, Name, Premise, RenameMode, Reply,
     SharedArea, W_OK, X_OK,
 };
 
 use crate::access::{self, RUNS_AS_GROUP, SET_GID};
 use crate::inode_numbers::InodeNumbers;
-use crate::transaction::{File, Outcome, Transaction, require};
+use crate::transaction::{File, Outcome, Stop, Transaction, require};
 use crate::{LINK_MAX, TARGET_MAX};
 
 /// How many ancestors a rename examines: twice as many as the longest path can name.
@@ -95,6 +95,7 @@ impl<A: SharedArea> Transaction<'_, A> {
         access::permit_removing(self.caller(), &dir.inode, &victim.inode)?;
         require_kind(&victim, directory)?;
         self.require_movable(&victim)?;
+        self.require_expected(Some(&victim))?;
         self.detach(dir, &victim);
         self.push(Change::RemoveEntry { dir: dir.id, name: name.clone() });
         self.unlink(&victim)?;
@@ -118,6 +119,9 @@ impl<A: SharedArea> Transaction<'_, A> {
             RenameMode::NoReplace => require(target.is_none(), Errno::EEXIST)?,
             RenameMode::Exchange => require(target.is_some(), Errno::ENOENT)?,
         }
+        if mode != RenameMode::Exchange {
+            self.require_expected(target.as_ref().filter(|target| target.id != source.id))?;
+        }
         if target.as_ref().is_some_and(|target| target.id == source.id) {
             return Ok(Reply::Done);
         }
@@ -137,6 +141,19 @@ impl<A: SharedArea> Transaction<'_, A> {
             self.unlink(&replaced)?;
         }
         Ok(Reply::Done)
+    }
+
+    /// Fails if the caller's kernel would take a directory for gone that outlives the call.
+    fn require_expected(&mut self, victim: Option<&File>) -> Outcome<()> {
+        let Some(Premise::Removes(expected)) = self.caller().premise else { return Ok(()) };
+        if victim.is_some_and(|victim| victim.id == expected) {
+            return Ok(());
+        }
+        match self.inode(expected) {
+            Ok(inode) => Ok(require(inode.links == 0, Errno::ESTALE)?),
+            Err(Stop::Refused(_)) => Ok(()),
+            Err(miss) => Err(miss),
+        }
     }
 
     fn check_rename(
@@ -186,7 +203,7 @@ impl<A: SharedArea> Transaction<'_, A> {
     }
 
     /// Whether `dir` is `ancestor`, or lies beneath it.
-    fn contains(&mut self, ancestor: &File, dir: &File) -> Outcome<bool> {
+    pub fn contains(&mut self, ancestor: &File, dir: &File) -> Outcome<bool> {
         if !ancestor.is_directory() {
             return Ok(false);
         }
@@ -208,7 +225,7 @@ impl<A: SharedArea> Transaction<'_, A> {
     }
 
     /// Enters `file` in `dir`. The file's own link count is left to the caller.
-    fn attach(&mut self, dir: &File, name: &Name, file: &File) -> Result<(), Errno> {
+    pub fn attach(&mut self, dir: &File, name: &Name, file: &File) -> Result<(), Errno> {
         let parent = self.modify(dir);
         let Some(links) = parent.links.checked_add(file.is_directory().into()) else {
             self.depend_on_all_of(dir);
@@ -217,15 +234,16 @@ impl<A: SharedArea> Transaction<'_, A> {
         parent.links = links;
         parent.size += 1;
         let child = self.change(file);
-        // A lock file's holder goes with the name that it made, and not with any later one.
-        child.parent = if file.is_directory() { dir.id } else { InodeId::default() };
+        if file.is_directory() {
+            child.parent = dir.id;
+        }
         let entry = Entry { inode: file.id, kind: file.inode.kind };
         self.push(Change::PutEntry { dir: dir.id, name: name.clone(), entry });
         Ok(())
     }
 
     /// Stops counting `file` in `dir`. Its name is the caller's to remove or to reuse.
-    fn detach(&mut self, dir: &File, file: &File) {
+    pub fn detach(&mut self, dir: &File, file: &File) {
         let parent = self.modify(dir);
         parent.links -= u32::from(file.is_directory());
         parent.size -= 1;

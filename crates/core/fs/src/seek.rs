@@ -38,6 +38,35 @@ impl<A: SharedArea> Transaction<'_, A> {
         Ok(Reply::Offset(size))
     }
 
+    /// How many bytes of a range are known to be data. That is too few if the file has very many
+    /// holes there, or if the shared area would have to be waited for and `may_wait` is false.
+    pub fn count_data(&self, file: &File, range: Range<u64>, may_wait: bool) -> Outcome<u64> {
+        let (mut offset, end) = (range.start, range.end.min(file.inode.size));
+        let (tail, mut data, mut queries) = (self.volume.tail.file(file.id), 0, 0);
+        while offset < end {
+            let changed = tail.and_then(|it| it.extents.first_ending_after(offset));
+            let (is_data, until) = match changed {
+                Some((span, is_data)) if span.start <= offset => (is_data, span.end),
+                _ => {
+                    let unchanged_until = changed.map_or(end, |(span, _)| span.start);
+                    let stored = match self.stored_data(file, offset, &mut queries) {
+                        Ok(stored) if queries <= QUERIES_MAX => stored,
+                        Err(miss) if may_wait => return Err(miss),
+                        _ => None,
+                    };
+                    let (is_data, until) = match stored {
+                        Some(data) if data.start <= offset => (true, data.end),
+                        data => (false, data.map_or(end, |data| data.start)),
+                    };
+                    (is_data, until.min(unchanged_until))
+                }
+            };
+            data += if is_data { until.min(end) - offset } else { 0 };
+            offset = until;
+        }
+        Ok(data)
+    }
+
     fn stored_data(
         &self,
         file: &File,

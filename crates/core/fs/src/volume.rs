@@ -44,8 +44,12 @@ pub struct Volume {
     pub(crate) applied: Index,
     pub(crate) committed: Index,
     digested: Index,
+    /// The latest state of the inodes that must be known without a read.
+    pinned: BTreeMap<InodeId, Inode>,
     fetches: Fetches,
     orphans: BTreeSet<InodeId>,
+    /// As in [`MetaKey::Mended`].
+    mended: Option<emberfs_types::Epoch>,
 }
 
 impl Volume {
@@ -72,8 +76,10 @@ impl Volume {
             applied: Index(0),
             committed: Index(0),
             digested: Index(0),
+            pinned: BTreeMap::new(),
             fetches: Fetches::default(),
             orphans: BTreeSet::new(),
+            mended: None,
         };
         let mut metadata: BTreeMap<_, _> = metadata.into_iter().collect();
         for (&key, value) in &metadata {
@@ -94,6 +100,29 @@ impl Volume {
             }
         }
         Ok((volume, metadata))
+    }
+
+    /// Notes the epochs that began with an accepted loss, so that no lost file's number is used again.
+    pub fn note_losses(&mut self, epochs: Vec<emberfs_types::Epoch>) {
+        self.numbers.losses = epochs;
+    }
+
+    /// The epoch of the last accepted loss, until a record says that it has been mended.
+    pub fn unmended_loss(&self) -> Option<emberfs_types::Epoch> {
+        self.numbers.losses.iter().copied().max().filter(|&loss| Some(loss) > self.mended)
+    }
+
+    /// Plans to make a step of the way to a volume again. The plan has no edit if the step is there,
+    /// or cannot be made.
+    pub fn plan_mending(
+        &self,
+        area: &impl SharedArea,
+        context: &Context<'_>,
+        step: &crate::WayStep,
+    ) -> Result<Plan, Miss> {
+        let mut txn = Transaction::new(self, area, context);
+        let outcome = txn.mend(step);
+        txn.finish(outcome)
     }
 
     /// Works out what a call on `inode` would do. The plan may be thrown away.
@@ -148,6 +177,10 @@ impl Volume {
             self.tail.push(index, ahead, edit, author, self.numbers.first_unused());
         for change in &edit.changes {
             match change {
+                Change::PutInode(id, inode) if let Some(pinned) = self.pinned.get_mut(id) => {
+                    *pinned = *inode;
+                }
+                Change::RemoveInode { inode, .. } => _ = self.pinned.remove(inode),
                 Change::PutMeta(key, value) => self.put_meta(*key, value)?,
                 Change::RemoveMeta(MetaKey::Orphan(inode)) => _ = self.orphans.remove(inode),
                 Change::RemoveMeta(MetaKey::Junction(volume)) => self.junctions.remove(*volume),
@@ -165,6 +198,7 @@ impl Volume {
             MetaKey::EpochStart(epoch) => self.numbers.enter(epoch),
             MetaKey::NextInode => self.numbers.restore(read_meta(value)?),
             MetaKey::Usage => self.space.used = read_meta(value)?,
+            MetaKey::Mended => self.mended = Some(read_meta(value)?),
             MetaKey::Quota => self.space.quota = read_meta(value)?,
             MetaKey::NextVolume => self.next_number = read_meta(value)?,
             MetaKey::Orphan(inode) => _ = self.orphans.insert(inode),
@@ -213,6 +247,18 @@ impl Volume {
             self.tail.shrink();
         }
         more
+    }
+
+    /// Keeps an inode in memory, if it is there now, until [`Self::retain_pinned`] lets it go.
+    pub fn pin(&mut self, area: &impl SharedArea, id: InodeId) {
+        if let Ok(Some(inode)) = self.inode(area, id) {
+            self.pinned.insert(id, inode);
+        }
+    }
+
+    /// Keeps only those of the pinned inodes that pass the test.
+    pub fn retain_pinned(&mut self, keep: impl Fn(InodeId) -> bool) {
+        self.pinned.retain(|&id, _| keep(id));
     }
 
     /// Returns whether the query of a [`Miss::Cold`] must be fetched. If so, [`Self::end_fetch`]
@@ -264,6 +310,8 @@ impl Volume {
             // The cache may drop it while the call still waits for something else.
             self.fetches.keep(&Query::Inode(id));
             return Ok(cached);
+        } else if let Some(&pinned) = self.pinned.get(&id) {
+            return Ok(Some(pinned));
         }
         let Reading::Inode(stored) = self.read(area, Query::Inode(id))? else { unreachable!() };
         Ok(self.cache_inode(id, stored))

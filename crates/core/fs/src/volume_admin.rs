@@ -11,8 +11,9 @@
 //! directory cannot be removed or renamed, and its [`Junction`] *pins* the directories above it.
 
 use emberfs_types::{
-    AdminOp, Change, Errno, InodeId, Junction, JunctionStage, MetaKey, Ownership, Quota, Reply,
-    SessionId, SetAttr, SharedArea, VolumeId, VolumeSpace,
+    AdminOp, Ancestor, Change, Cookie, Errno, FileId, Inode, InodeId, Junction, JunctionStage,
+    Kind, MetaKey, Name, Ownership, Quota, Reply, SessionId, SetAttr, SharedArea, VolumeId,
+    VolumeSpace,
 };
 
 use crate::transaction::{File, Outcome, Transaction, require};
@@ -20,6 +21,28 @@ use crate::transaction::{File, Outcome, Transaction, require};
 /// A volume's id takes the bits of `st_ino` that the inode number leaves free. The last id is
 /// reserved.
 const VOLUMES_MAX: u32 = VolumeId::RESERVED.0;
+
+/// A name that the map has on the way to a volume.
+#[derive(Debug)]
+pub struct WayStep {
+    /// The directory that should have the name.
+    pub dir: InodeId,
+    /// The owner and mode that the map has for that directory.
+    pub ownership: Ownership,
+    /// The name.
+    pub name: Name,
+    /// Where it should lead.
+    pub target: WayTarget,
+}
+
+/// What the map says that a name leads to.
+#[derive(Clone, Copy, Debug)]
+pub enum WayTarget {
+    /// A directory above the volume.
+    Fixed(Ancestor),
+    /// The directory that this volume covers.
+    Covered(VolumeId),
+}
 
 impl<A: SharedArea> Transaction<'_, A> {
     pub fn administer(&mut self, dir: &File, op: AdminOp) -> Outcome<Reply> {
@@ -87,6 +110,75 @@ impl<A: SharedArea> Transaction<'_, A> {
             AdminOp::Close(_) | AdminOp::Cover(_) | AdminOp::Reopen(_) | AdminOp::Start(_) => {}
         }
         Ok(self.found(dir))
+    }
+
+    /// Makes one step of the way to a volume again, if an accepted loss has taken it.
+    pub fn mend(&mut self, step: &WayStep) -> Outcome<Reply> {
+        let dir = &self.file(step.dir)?;
+        require(dir.is_directory() && dir.inode.closed_for().is_none(), Errno::EBUSY)?;
+        require(dir.inode.links > 0, Errno::ENOENT)?;
+        let Ownership { uid, gid, mode } = step.ownership;
+        if (uid, gid, mode) != (dir.inode.uid, dir.inode.gid, dir.inode.mode) {
+            let changed = self.change(dir);
+            (changed.uid, changed.gid, changed.mode) = (uid, gid, mode);
+        }
+        let occupant = self.child(dir, &step.name)?;
+        let is_in_place = |it: &File| match step.target {
+            WayTarget::Fixed(ancestor) => it.id == ancestor.dir.inode,
+            WayTarget::Covered(volume) => it.inode.closed_for() == Some(volume),
+        };
+        if occupant.as_ref().is_some_and(is_in_place) {
+            return Ok(Reply::Done);
+        }
+        // The map hides a file of the earlier history that has the name, so it gets another.
+        if let Some(occupant) = &occupant {
+            let aside = format!("EMBERFS-DISPLACED-{}", occupant.id.0);
+            let aside = &Name::new(aside.as_bytes())?;
+            require(self.child(dir, aside)?.is_none(), Errno::EEXIST)?;
+            self.detach(dir, occupant);
+            self.attach(dir, aside, occupant)?;
+        }
+        let (unused, meta) = self.volume.numbers.next().ok_or(Errno::ENOSPC)?;
+        let empty = |mode, time| Inode { links: 2, ..Inode::empty(Kind::Directory, mode, time) };
+        let file = match step.target {
+            WayTarget::Fixed(Ancestor { dir: FileId { inode: id, .. }, mode, uid, gid, time }) => {
+                require(id > InodeId::ROOT && id < unused, Errno::EINVAL)?;
+                if self.volume.inode(self.area, id)?.is_some() {
+                    let moved = self.file(id)?;
+                    return self.move_back(&moved, dir, &step.name);
+                }
+                File { id, inode: Inode { uid, gid, ..empty(mode, time) } }
+            }
+            WayTarget::Covered(volume) => {
+                let inode = empty(Ownership::ROOT.mode, self.context.now);
+                File { id: unused, inode: Inode { device: volume.0, ..inode } }
+            }
+        };
+        self.count_new_file();
+        self.attach(dir, &step.name, &file)?;
+        // This also puts the counter beyond a fixed directory's number.
+        self.push(meta);
+        Ok(Reply::Done)
+    }
+
+    /// Repeats a rename of a directory that the loss has undone.
+    fn move_back(&mut self, moved: &File, to: &File, name: &Name) -> Outcome<Reply> {
+        require(moved.is_directory() && moved.inode.links > 0, Errno::ENOENT)?;
+        require(!self.contains(moved, to)?, Errno::EINVAL)?;
+        let (from, mut after) = (&self.file(moved.inode.parent)?, Cookie::START);
+        let old_name = loop {
+            let Reply::Listing { entries, .. } = self.list(from, after, usize::MAX)? else {
+                unreachable!()
+            };
+            after = entries.last().ok_or(Errno::ENOENT)?.0.cookie();
+            if let Some((name, _)) = entries.into_iter().find(|(_, it)| it.inode == moved.id) {
+                break name;
+            }
+        };
+        self.detach(from, moved);
+        self.push(Change::RemoveEntry { dir: from.id, name: old_name });
+        self.attach(to, name, moved)?;
+        Ok(Reply::Done)
     }
 
     fn close(&mut self, dir: &File, volume: VolumeId) -> Result<(), Errno> {

@@ -59,6 +59,9 @@ struct OwnedLock {
     is_converting: bool,
     /// If it is a next holder's, the number by which its session knows the call.
     next_holder: Option<u64>,
+    /// It is wanted by a process that holds a lock which this table does not know.
+    #[serde(skip)]
+    holds_another: bool,
 }
 
 impl OwnedLock {
@@ -69,7 +72,7 @@ impl OwnedLock {
         if lock.start > lock.end || lock.end > Lock::END {
             return Err(Errno::EINVAL);
         }
-        Ok(Self { holder, lock, is_converting: false, next_holder: None })
+        Ok(Self { holder, lock, is_converting: false, next_holder: None, holds_another: false })
     }
 
     fn owner(&self) -> Owner {
@@ -199,6 +202,23 @@ impl<W: Clone + Eq> LockTable<W> {
         blockers(self.held(inode), &claim).next().map(|blocker| blocker.lock)
     }
 
+    /// The owners of the held locks that stand in the way of `lock`.
+    pub fn blocking_owners(
+        &self,
+        inode: InodeId,
+        session: SessionId,
+        lock: Lock,
+    ) -> Vec<(SessionId, LockOwner)> {
+        let claim = OwnedLock::new(Holder { session, process: ProcessId::default() }, lock);
+        let mut owners: Vec<_> = claim
+            .iter()
+            .flat_map(|it| blockers(self.held(inode), it))
+            .map(OwnedLock::owner)
+            .collect();
+        owners.dedup();
+        owners
+    }
+
     /// Whether a process has taken an exclusive lock on any of the file.
     pub fn excludes_others(&self, inode: InodeId, holder: Holder) -> bool {
         let is_its =
@@ -217,7 +237,18 @@ impl<W: Clone + Eq> LockTable<W> {
     ///
     /// Fails with `EAGAIN` if it would have to wait, and with `ENOLCK` beyond [`HELD_MAX`].
     pub fn set(&mut self, inode: InodeId, holder: Holder, lock: Lock) -> Result<bool, Errno> {
-        let claim = OwnedLock::new(holder, lock)?;
+        self.set_holding(inode, holder, lock, false)
+    }
+
+    /// As [`Self::set`]. With `holds_another`, the process has a lock elsewhere, so it waits for no waiter.
+    pub fn set_holding(
+        &mut self,
+        inode: InodeId,
+        holder: Holder,
+        lock: Lock,
+        holds_another: bool,
+    ) -> Result<bool, Errno> {
+        let claim = OwnedLock { holds_another, ..OwnedLock::new(holder, lock)? };
         let held = self.held(inode);
         if !self.admits(held, &claim, self.queues.get(&inode).into_iter().flatten()) {
             return Err(Errno::EAGAIN);
@@ -238,7 +269,19 @@ impl<W: Clone + Eq> LockTable<W> {
         lock: Lock,
         token: W,
     ) -> Result<(), Errno> {
-        let claim = OwnedLock::new(holder, lock)?;
+        self.wait_holding(inode, holder, lock, false, token)
+    }
+
+    /// As [`Self::wait`], after [`Self::set_holding`].
+    pub fn wait_holding(
+        &mut self,
+        inode: InodeId,
+        holder: Holder,
+        lock: Lock,
+        holds_another: bool,
+        token: W,
+    ) -> Result<(), Errno> {
+        let claim = OwnedLock { holds_another, ..OwnedLock::new(holder, lock)? };
         if !is_flock(lock.owner) && self.would_deadlock(inode, claim) {
             return Err(Errno::EDEADLK);
         }
@@ -307,7 +350,8 @@ impl<W: Clone + Eq> LockTable<W> {
         mut ahead: impl Iterator<Item = &'a Waiter<W>>,
     ) -> bool {
         let may_overtake = || {
-            self.counts.contains_key(&claim.holder)
+            claim.holds_another
+                || self.counts.contains_key(&claim.holder)
                 || held.iter().any(|held| held.owner() == claim.owner())
         };
         // Not even a restored next holder stands in the way of a downgrade.
@@ -391,6 +435,7 @@ fn within_limit(held: Vec<OwnedLock>) -> Option<Vec<OwnedLock>> {
 /// A file's locks after a request has been granted. The owner's adjacent or overlapping locks of
 /// the same mode merge with the new one, and its locks of another mode are trimmed.
 fn with_claim(held: &[OwnedLock], mut claim: OwnedLock) -> Vec<OwnedLock> {
+    claim.holds_another = false;
     let asked = claim;
     let Lock { start, end, mode, .. } = asked.lock;
     let mut after = Vec::with_capacity(held.len() + 2);

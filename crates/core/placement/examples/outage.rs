@@ -239,7 +239,7 @@ impl World {
 impl Node {
     fn store(&mut self, job: StoreJob) -> Option<StoreEvent> {
         Some(match job {
-            StoreJob::Digest(volume, records) => {
+            StoreJob::Digest(volume, records) | StoreJob::DigestAhead(volume, records, _) => {
                 let last = records.last()?.position;
                 self.digested.insert(volume, last);
                 StoreEvent::Digested(volume, last)
@@ -277,6 +277,7 @@ impl Node {
             | StoreJob::Fetch(_)
             | StoreJob::Warm(..)
             | StoreJob::Repair(..)
+            | StoreJob::FlushPatches(_)
             | StoreJob::ReadPatch(..) => return None,
         })
     }

@@ -11,8 +11,8 @@ use std::time::Duration;
 
 use emberfs_types::planted::{Bug, is_planted};
 use emberfs_types::{
-    Epoch, Index, Instant, Integrity, JournalCopy, JournalFull, LEASE_TERM, NodeId, Placement,
-    Position, StoreJob, StoredCopy, VolumeId,
+    CaughtUp, Epoch, Index, Instant, Integrity, JournalCopy, JournalFull, LEASE_TERM, NodeId,
+    Placement, Position, StoreJob, StoredCopy, VolumeId,
 };
 
 use crate::commit::primary::Leading;
@@ -46,12 +46,16 @@ pub(crate) enum Role {
     Leading(Leading),
 }
 
+#[expect(clippy::struct_excessive_bools, reason = "they vary independently")]
 pub(crate) struct VolumeCopy {
     pub volume: VolumeId,
     pub members: Members,
     pub integrity: Integrity,
     /// At start the shared area held less than `integrity` says, and the copy has not caught up since.
     pub has_lost_store: bool,
+    /// This copy has the mark of a fork, and since the node started it has heard from a primary or has
+    /// found that it is no member.
+    pub is_forked: bool,
     /// The greatest epoch known to have been claimed.
     pub epoch: Epoch,
     /// The latest primary known to have won, and its epoch.
@@ -61,6 +65,8 @@ pub(crate) struct VolumeCopy {
     /// The volume was made while this daemon ran, and the copy has been a member ever since. It has
     /// then lost nothing, even if it has never heard from a primary. Cleared once it has caught up.
     pub saw_creation: bool,
+    /// What the journal would tell the next daemon.
+    pub noted: Option<CaughtUp>,
     pub map: MapView,
     pub promise: Promise,
     pub log: Log,
@@ -91,9 +97,12 @@ impl VolumeCopy {
     ) -> Self {
         let integrity = journal.metadata.as_ref().map(|it| it.integrity).unwrap_or_default();
         let members = Members::recover(journal.metadata.take(), &placement);
-        let log = Log::recover(placement.volume, journal, stored.digested, now);
+        let noted = journal.caught_up;
+        let log =
+            Log::recover(placement.volume, journal, stored.digested, integrity.checkpoint, now);
         let epoch = placement
             .epoch
+            .max(noted.map_or(Epoch(0), |it| it.epoch))
             .max(log.sealed())
             .max(log.last().epoch)
             .max(members.current().version.epoch);
@@ -102,6 +111,7 @@ impl VolumeCopy {
             members,
             integrity,
             has_lost_store: stored.digested.index < integrity.checkpoint,
+            is_forked: false,
             epoch,
             last_primary: None,
             role: Role::Waiting,
@@ -111,6 +121,7 @@ impl VolumeCopy {
                 RecoveryState::Recovering
             },
             saw_creation: false,
+            noted,
             map: MapView::new(placement, now),
             promise: Promise::new(epoch, started + LEASE_TERM),
             log,
@@ -128,6 +139,7 @@ impl VolumeCopy {
             deadline: now,
         };
         copy.note_gap();
+        copy.resume_if_intact();
         copy
     }
 
@@ -179,12 +191,16 @@ impl VolumeCopy {
 
     /// Takes every step that has become possible, and sets the deadline for the next call.
     pub fn advance(&mut self, cx: &mut Cx<'_>) {
+        self.note_caught_up(cx);
         self.credit_checkpoint(cx);
         self.drop_unwritten(cx);
         self.saw_creation = self.saw_creation
             && self.recovery != RecoveryState::CaughtUp
             && self.is_member(cx)
             && !self.has_diverged();
+        if self.serving().is_some() {
+            self.set_forked(false);
+        }
         let mut deadline = self.advance_group_commit(cx);
         if self.map.has_read() && !self.has_diverged() {
             deadline = deadline.min(self.vote(cx)).min(self.take_over(cx)).min(self.campaign(cx));
@@ -203,6 +219,7 @@ impl VolumeCopy {
         self.deadline = self.deadline.min(self.repair(cx));
         self.serve_repairs(cx);
         self.unstage(cx);
+        self.note_caught_up(cx);
         self.log_transitions();
         if let Some(entry) = self.members.take_changed_entry() {
             cx.outputs.push_back(Output::Remember(entry.into()));
@@ -218,7 +235,8 @@ impl VolumeCopy {
     }
 
     pub fn handle_topic(&mut self, cx: &mut Cx<'_>, from: NodeId, topic: Topic) {
-        let is_news = matches!(topic, Topic::Append(_) | Topic::Membership(_));
+        let is_news =
+            matches!(topic, Topic::Append(_) | Topic::AppendWithLineage(..) | Topic::Membership(_));
         if !self.map.has_read() || (self.has_diverged() && !is_news) {
             return;
         }
@@ -234,16 +252,22 @@ impl VolumeCopy {
             return;
         }
         match topic {
-            Topic::Append(append) => self.handle_append(cx, from, append),
+            Topic::Append(append) => self.handle_append(cx, from, append, &[]),
+            Topic::AppendWithLineage(append, ids) => self.handle_append(cx, from, *append, &ids),
             Topic::Ack(ack) => self.handle_ack(cx, from, &ack),
             Topic::Mismatch(mismatch) => self.handle_mismatch(cx, from, mismatch),
             Topic::StaleEpoch(epoch) => self.learn_epoch(cx, epoch),
             Topic::PreVote(state, echo) => self.handle_pre_vote(cx, from, *state, echo),
             Topic::RequestVote(state) => self.handle_vote_request(cx, from, &state),
             Topic::Vote(state) => self.handle_vote(cx, from, *state),
+            Topic::Claimed(epoch) => self.handle_claimed(cx, epoch),
             Topic::LostRecords(after, records) => self.handle_lost_records(cx, after, records),
             Topic::Membership(membership) => self.learn_membership(cx, &membership),
             Topic::Fetch(fetch) => self.handle_fetch(cx, from, &fetch),
+            Topic::FetchFrom(mut fetch, point) => {
+                fetch.wanted.resume = Some(point);
+                self.handle_fetch(cx, from, &fetch);
+            }
             Topic::SnapshotChunk(part) if self.is_abandoned(part.chunk.snapshot) => {
                 self.imports.handle_refusal(cx.now, part.transfer);
             }
@@ -252,7 +276,10 @@ impl VolumeCopy {
             Topic::PatchRequest(request) => self.repairs.handle_request(from, request),
             Topic::Patch(transfer, patch) => self.repairs.handle_patch(from, transfer, patch),
             Topic::DecommissionRequest(request) => {
-                self.handle_decommission_request(cx, from, request);
+                self.handle_decommission_request(cx, from, request, None);
+            }
+            Topic::DecommissionRequestWithLog(request, log) => {
+                self.handle_decommission_request(cx, from, request, Some(log));
             }
             Topic::DecommissionReply(serial, reply) => {
                 self.handle_decommission_reply(serial, reply);

@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use emberfs_types::{Index, Instant, Position, Staged, StoreJob, StoredCopy};
+use emberfs_types::{Index, Instant, Position, ResumePoint, Staged, StoreJob, StoredCopy, Version};
 
 use crate::commit::backpressure::FILL_EASY;
 use crate::context::Cx;
@@ -25,6 +25,9 @@ const IDLE: Duration = Duration::from_secs(3);
 const FORGET_WEIGHT: u64 = 1 << 20;
 const FORGET_PAUSE: Duration = Duration::from_millis(1);
 
+/// The most records in a copy's change log. Each takes about a hundred bytes.
+const CHANGE_LOG_RECORDS: u64 = 1 << 19;
+
 /// The progress of a copy's digestion.
 pub(crate) struct Area {
     /// The last index handed to the shared area, the last that it has applied, and the last that is
@@ -35,14 +38,25 @@ pub(crate) struct Area {
     /// As in [`StoredCopy`], once the jobs that have been handed out are done.
     pub incomplete: Option<Index>,
     pub staged: Option<Staged>,
+    /// As in [`StoredCopy`], by the latest report. The staged part is kept for as long as this is set.
+    pub resume: Option<ResumePoint>,
     /// This copy's share of the history that the node keeps in memory.
     pub history: u64,
 }
 
 impl Area {
     pub fn new(stored: StoredCopy) -> Self {
-        let StoredCopy { digested: Position { index, .. }, incomplete, staged, .. } = stored;
-        Self { offered: index, digested: index, durable: index, incomplete, staged, history: 0 }
+        let StoredCopy { digested: Position { index, .. }, incomplete, staged, resume, .. } =
+            stored;
+        Self {
+            offered: index,
+            digested: index,
+            durable: index,
+            incomplete,
+            staged,
+            resume,
+            history: 0,
+        }
     }
 
     pub fn is_readable(&self) -> bool {
@@ -90,9 +104,22 @@ impl VolumeCopy {
                 return Instant::NEVER;
             };
         let records = self.log.batch(after, self.area.offered, u64::MAX).collect();
+        self.area.resume = None;
         cx.checkpoints.jobs.begin(cx.now);
-        cx.store(StoreJob::Digest(self.volume, records));
+        cx.store(match self.change_log_start(cx) {
+            Some(behind) => StoreJob::DigestAhead(self.volume, records, behind),
+            None => StoreJob::Digest(self.volume, records),
+        });
         Instant::NEVER
+    }
+
+    /// The record after which the shared area should log changes, if any (R18). A damaged copy keeps
+    /// the log for a replica that has been replaced, too. A disk that is low on space keeps none.
+    fn change_log_start(&self, cx: &Cx<'_>) -> Option<Index> {
+        let oldest = Index(self.area.offered.0.saturating_sub(CHANGE_LOG_RECORDS));
+        let start = if self.repairs.is_needed() { oldest } else { self.everywhere.max(oldest) };
+        let is_possible = cx.version >= Version::V2 && !cx.disk.is_space_low();
+        (is_possible && start < self.area.offered).then_some(start)
     }
 
     pub fn handle_digested(&mut self, cx: &mut Cx<'_>, index: Index) {
@@ -180,10 +207,15 @@ pub(crate) fn checkpoint(cx: &mut Cx<'_>) -> Instant {
     if !is_due {
         return last_digest + IDLE;
     }
+    begin_checkpoint(cx);
+    Instant::NEVER
+}
+
+/// Starts a checkpoint, unless one is running.
+pub(crate) fn begin_checkpoint(cx: &mut Cx<'_>) {
     if cx.totals.begin_checkpoint(cx.now) {
         cx.checkpoints.is_running = true;
         cx.checkpoints.jobs.begin(cx.now);
         cx.store(StoreJob::Checkpoint);
     }
-    Instant::NEVER
 }

@@ -8,18 +8,18 @@
 //! A copy with damaged records in its journal usually knows where its log ended. While there is no
 //! primary, the others send it the records that it lacks, so three damaged logs can yield a whole one.
 
-use emberfs_types::{Index, Integrity, NodeId, Position, Record};
+use emberfs_types::{Index, Integrity, NodeId, Position, Record, Version};
 use serde::{Deserialize, Serialize};
 
 use crate::commit::ship::BATCH;
 use crate::context::Cx;
 use crate::copy::{Role, VolumeCopy};
-use crate::message::{RecoveryState, Topic, VoterState};
+use crate::message::{Condition, RecoveryState, Topic, VoterState};
 
 /// Too many copies have lost data for recovery to know that it has every confirmed write.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Loss {
-    /// The nodes whose copies are empty, damaged or given up.
+    /// The nodes whose copies are empty, damaged, unreadable or given up.
     pub nodes: Vec<NodeId>,
     /// The node that has the most left.
     pub best_node: NodeId,
@@ -53,23 +53,59 @@ impl VolumeCopy {
         let durable = self.area.durable.min(self.area.digested);
         let checkpoint = if self.is_complete() { self.integrity.checkpoint } else { durable };
         self.has_lost_store = false;
-        self.set_integrity(Integrity { is_complete: true, checkpoint, ..Integrity::default() });
+        let is_true = |it: &Position| checkpoint <= it.index && *it <= self.log.last();
+        let known = self.integrity.damaged_through.filter(is_true);
+        let damaged_through = known.or_else(|| self.position_from(checkpoint));
+        let integrity = Integrity { is_complete: true, checkpoint, ..Integrity::default() };
+        self.set_integrity(Integrity { damaged_through, ..integrity });
     }
 
-    /// Notes a checkpoint before the journal releases its records. If later records stay in the
-    /// journal, a shared area that goes back shows as a gap before them, which saves a write here.
-    pub fn note_checkpoint(&mut self, checkpoint: Index) {
+    /// The first position in memory from a digested index on, unless that is before the first record.
+    fn position_from(&self, index: Index) -> Option<Position> {
+        (index > Index(0)).then(|| self.log.position_at(index).unwrap_or(self.log.base()))
+    }
+
+    /// Notes a checkpoint and its position, before the journal releases its records. The journal
+    /// then still knows how far the log has got if the shared area is lost. If later records stay in
+    /// the journal, those show it, which saves a write here. A copy that is being refilled does this too,
+    /// since its mark still speaks for it.
+    pub fn note_checkpoint(&mut self, cx: &mut Cx<'_>, checkpoint: Index) {
+        self.log.is_marked = self.integrity.is_complete;
         let is_needed = self.integrity.checkpoint == Index(0) || checkpoint >= self.log.written();
-        if is_needed && self.is_complete() && checkpoint > self.integrity.checkpoint {
-            self.integrity.checkpoint = checkpoint;
+        if is_needed && self.log.is_marked && checkpoint > self.integrity.checkpoint {
+            let damaged_through =
+                self.integrity.damaged_through.max(self.position_from(checkpoint));
+            self.integrity = Integrity { checkpoint, damaged_through, ..self.integrity };
             self.log.queue_unawaited_metadata(self.metadata());
+            // A full journal is retried.
+            let _ = self.log.write_state(cx);
         }
     }
 
-    /// The last position that this copy may ever have acknowledged, if it can tell.
+    /// The last position that this copy may ever have acknowledged, if it can tell. A mark that
+    /// release 0.2 has written may lack the position of its checkpoint.
     pub fn high_water_mark(&self) -> Option<Position> {
-        let damaged_through = self.integrity.damaged_through.unwrap_or_default();
-        self.is_complete().then(|| self.log.last().max(damaged_through))
+        let mark = self.log.last().max(self.integrity.damaged_through.unwrap_or_default());
+        let covers_store = !self.has_lost_store || mark.index >= self.integrity.checkpoint;
+        (self.integrity.is_complete && covers_store).then_some(mark)
+    }
+
+    /// Whether this copy has given up its shared area, and every copy that has one ends before this log
+    /// begins. If it won the election, the volume would never start.
+    pub fn is_stranded(&self, cx: &Cx<'_>) -> bool {
+        let voters = self.takeover.pre_voters();
+        let readable = voters.clone().filter(|(_, it)| it.condition != Condition::Incomplete);
+        let is_accounted_for = |copy: NodeId| {
+            cx.given_up.contains(&copy)
+                || voters.clone().any(|(node, it)| node == copy || it.given_up.contains(&copy))
+        };
+        self.area.incomplete.is_some()
+            && cx.version >= Version::V2
+            && readable
+                .map(|(_, it)| it.last.index)
+                .max()
+                .is_some_and(|it| it < self.log.base().index)
+            && self.others(cx.config.node).all(is_accounted_for)
     }
 
     /// The loss that the operator would have to accept, if nothing else keeps the volume waiting.
@@ -81,7 +117,8 @@ impl VolumeCopy {
             return None;
         }
         let all = self.takeover.pre_voters().chain([(cx.config.node, &own)]);
-        let (best, best_node) = all.clone().map(|(node, it)| (it.last, node)).max()?;
+        let usable = all.clone().filter(|(_, it)| it.recovery != RecoveryState::Stranded);
+        let (best, best_node) = usable.map(|(node, it)| (it.last, node)).max()?;
         let is_whole = |copy: &NodeId| {
             all.clone().any(|(node, state)| node == *copy && state.has_lost_nothing(best))
         };

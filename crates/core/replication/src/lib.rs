@@ -55,6 +55,7 @@ use emberfs_types::{
 };
 
 pub use commit::ship::WINDOW;
+pub use election::confirmation::Ticket;
 pub use election::handover::Refusal;
 pub use integrity::Loss;
 pub use message::Message;
@@ -109,6 +110,8 @@ pub enum Notice {
     Deposed { volume: VolumeId, planned: bool },
     /// Records up to `index` are flushed on two copies (R1).
     Committed { volume: VolumeId, index: Index },
+    /// More [`Ticket`]s may have been confirmed.
+    Confirmed { volume: VolumeId },
     /// Reads of the shared area now see the records up to `index`.
     Digested { volume: VolumeId, index: Index },
     /// This copy is damaged or its disk is sick, and `to` would serve better. Repeated until

@@ -43,6 +43,9 @@ pub(crate) struct Written {
     through: Index,
     sealed: Epoch,
     metadata_entries: u64,
+    /// The index of the entry if it is a record, and its checkpoint if it is metadata.
+    record: Option<Index>,
+    checkpoint: Option<Index>,
 }
 
 pub(crate) struct Log {
@@ -54,6 +57,14 @@ pub(crate) struct Log {
     written: Index,
     flushed: Index,
     released: Index,
+    /// How far the flushed journal itself shows that the log has got: by its last record, and by the
+    /// checkpoint in its metadata.
+    shown_record: Index,
+    shown_checkpoint: Index,
+    /// The same checkpoint as it was last written, flushed or not.
+    written_checkpoint: Index,
+    /// Whether the copy's mark says that the journal shows all that it has acknowledged (R17).
+    pub is_marked: bool,
     /// The greatest epoch sealed: decided, written, and flushed.
     sealed: Epoch,
     sealed_written: Epoch,
@@ -80,8 +91,15 @@ pub(crate) struct Log {
 
 impl Log {
     /// Joins what the journal held to a shared area that ends at `digested`. Either may be older
-    /// than the other, or empty; records that do not connect to `digested` are detached.
-    pub fn recover(volume: VolumeId, found: JournalCopy, digested: Position, now: Instant) -> Self {
+    /// than the other, or empty; records that do not connect to `digested` are detached. `checkpoint` is
+    /// that of the journal's metadata.
+    pub fn recover(
+        volume: VolumeId,
+        found: JournalCopy,
+        digested: Position,
+        checkpoint: Index,
+        now: Instant,
+    ) -> Self {
         let JournalCopy { sealed, mut records, .. } = found;
         let found_last = records.last().map(|record| record.position);
         let split = records.partition_point(|record| record.position.index <= digested.index);
@@ -106,6 +124,10 @@ impl Log {
             written: Index(0),
             flushed: Index(0),
             released: Index(0),
+            shown_record: Index(0),
+            shown_checkpoint: checkpoint,
+            written_checkpoint: checkpoint,
+            is_marked: false,
             sealed,
             sealed_written: sealed,
             sealed_flushed: sealed,
@@ -126,6 +148,7 @@ impl Log {
         let last = log.last().index;
         (log.written, log.flushed) = (last, last);
         let kept = if log.records.is_empty() { Index(0) } else { last };
+        log.shown_record = kept;
         if rest.peek().is_some_and(|record| record.position.index > last.next()) {
             (log.detached, log.is_detached_journaled) = (rest.collect(), true);
         } else if found_last.is_some_and(|found| found != log.last()) {
@@ -207,9 +230,16 @@ impl Log {
         self.written
     }
 
-    /// How far the log would survive a power cut.
+    /// How far the log would survive a power cut. Records that are durable only in the shared area
+    /// count once the journal says so, since it must know what the loss of that area would cost.
     pub fn flushed(&self) -> Index {
-        if is_planted(Bug::SkipFlush) { self.written } else { self.flushed }
+        if is_planted(Bug::SkipFlush) {
+            self.written
+        } else if self.is_marked {
+            self.flushed.min(self.shown_record.max(self.shown_checkpoint))
+        } else {
+            self.flushed
+        }
     }
 
     pub fn sealed(&self) -> Epoch {
@@ -355,6 +385,7 @@ impl Log {
 
     fn owe_truncation(&mut self, index: Index) {
         self.is_detached_journaled = false;
+        self.shown_record = self.shown_record.min(index);
         self.owed_truncation = Some(self.owed_truncation.map_or(index, |owed| owed.min(index)));
         self.truncations += 1;
     }
@@ -387,11 +418,18 @@ impl Log {
         }
     }
 
-    /// Writes pending entries to the journal, as far as it has space. A replica passes the commit
-    /// index as `committed`. It then leaves the last of the space to other volumes, unless a commit
-    /// is waiting for its flush.
-    pub fn write(&mut self, cx: &mut Cx<'_>, committed: Option<Index>) -> Result<(), JournalFull> {
+    /// Writes the pending entries other than records.
+    pub fn write_state(&mut self, cx: &mut Cx<'_>) -> Result<(), JournalFull> {
         if let Some(index) = self.owed_truncation {
+            // The truncation may remove the only records that show how far the log has got, and a crash
+            // may keep nothing that follows it. So a new checkpoint is also written ahead of it.
+            let is_new = |it: &CopyMetadata| it.integrity.checkpoint > self.written_checkpoint;
+            if let Some(metadata) = self.unwritten_metadata.clone().filter(|it| is_new(it)) {
+                let is_awaited = std::mem::take(&mut self.is_metadata_awaited);
+                let written = self.append(cx, &JournalEntry::CopyMetadata(metadata.clone()));
+                (self.unwritten_metadata, self.is_metadata_awaited) = (Some(metadata), is_awaited);
+                written?;
+            }
             self.append(cx, &JournalEntry::Truncate(index))?;
         }
         if self.sealed_written < self.sealed {
@@ -400,6 +438,14 @@ impl Log {
         if let Some(metadata) = self.unwritten_metadata.clone() {
             self.append(cx, &JournalEntry::CopyMetadata(metadata))?;
         }
+        Ok(())
+    }
+
+    /// Writes pending entries to the journal, as far as it has space. A replica passes the commit
+    /// index as `committed`. It then leaves the last of the space to other volumes, unless a commit
+    /// is waiting for its flush.
+    pub fn write(&mut self, cx: &mut Cx<'_>, committed: Option<Index>) -> Result<(), JournalFull> {
+        self.write_state(cx)?;
         while let Some(held) = self.held(self.written.next()) {
             let is_spare = |committed| self.written < committed || cx.now - held.arrived < NEEDED;
             if cx.journal.fill() > FILL_SPARE && committed.is_some_and(is_spare) {
@@ -417,13 +463,16 @@ impl Log {
 
     fn append(&mut self, cx: &mut Cx<'_>, entry: &JournalEntry) -> Result<(), JournalFull> {
         let mark = cx.journal.append(self.volume, entry)?;
+        let (mut record, mut checkpoint) = (None, None);
         match entry {
-            JournalEntry::Record(record) | JournalEntry::Refill(record) => {
-                self.written = record.position.index;
+            JournalEntry::Record(it) | JournalEntry::Refill(it) => {
+                (self.written, record) = (it.position.index, Some(it.position.index));
             }
             JournalEntry::Truncate(_) => self.owed_truncation = None,
             JournalEntry::Seal(epoch) => self.sealed_written = *epoch,
-            JournalEntry::CopyMetadata(_) => {
+            JournalEntry::CopyMetadata(metadata) => {
+                self.written_checkpoint = metadata.integrity.checkpoint;
+                checkpoint = Some(self.written_checkpoint);
                 self.unwritten_metadata = None;
                 self.metadata_entries += u64::from(std::mem::take(&mut self.is_metadata_awaited));
             }
@@ -433,6 +482,8 @@ impl Log {
             through: self.written,
             sealed: self.sealed_written,
             metadata_entries: self.metadata_entries,
+            record,
+            checkpoint,
         };
         cx.unflushed.push_back(Unflushed { mark, at: cx.now, volume: self.volume, written });
         Ok(())
@@ -442,7 +493,9 @@ impl Log {
         self.sealed_flushed = written.sealed;
         self.metadata_flushed = written.metadata_entries;
         self.truncations_flushed = written.truncations;
+        self.shown_checkpoint = written.checkpoint.unwrap_or(self.shown_checkpoint);
         if written.truncations == self.truncations {
+            self.shown_record = written.record.unwrap_or(self.shown_record);
             self.flushed = self.flushed.max(written.through);
         }
     }

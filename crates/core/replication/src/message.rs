@@ -2,8 +2,8 @@
 
 use bytes::Bytes;
 use emberfs_types::{
-    Chunk, Epoch, ExportId, Incarnation, Index, InodeId, Instant, Membership, MembershipVersion,
-    NodeId, Patch, Position, Record, SpaceLevel, VolumeId, Wanted,
+    Chunk, Epoch, EpochId, ExportId, Incarnation, Index, InodeId, Instant, Membership,
+    MembershipVersion, NodeId, Patch, Position, Record, ResumePoint, SpaceLevel, VolumeId, Wanted,
 };
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -21,7 +21,7 @@ pub struct Message {
 impl Message {
     /// Whether the volume lease depends on this message, which must then not queue behind records.
     pub fn is_heartbeat(&self) -> bool {
-        matches!(self.body, Body::Heartbeat(_) | Body::Promises(_))
+        matches!(self.body, Body::Heartbeat(_) | Body::Promises(_) | Body::PromisesAt(..))
     }
 
     /// Whether this message is an acknowledgement. Those are small, and commits wait for them.
@@ -35,6 +35,8 @@ pub(crate) enum Body {
     Heartbeat(Heartbeat),
     Promises(Promises),
     About(VolumeId, Topic),
+    /// Promises, with the time by their sender's clock. Since version 2.
+    PromisesAt(Promises, Instant),
 }
 
 /// A message about one volume.
@@ -67,6 +69,14 @@ pub(crate) enum Topic {
     DecommissionReply(u64, DecommissionReply),
     /// These ranges (inode, offset, length) are being read on the primary.
     Warm(Vec<(InodeId, u64, u32)>),
+    /// The sender has claimed this epoch in the map for the receiver. It came with version 2.
+    Claimed(Epoch),
+    /// A fetch that can be resumed, with its [`Wanted::resume`]. It came with version 2.
+    FetchFrom(Box<Fetch>, ResumePoint),
+    /// An append that has an update, and the ids of the latest epochs. It came with version 2.
+    AppendWithLineage(Box<Append>, Vec<EpochId>),
+    /// A decommission request that says more about the sender's log. It came with version 2.
+    DecommissionRequestWithLog(DecommissionRequest, FormerLog),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -200,6 +210,9 @@ pub(crate) enum RecoveryState {
     Bootstrapping,
     /// The copy has caught up with a primary since the node started.
     CaughtUp,
+    /// The copy cannot be read, and its log continues that of no copy that can. So its records are of
+    /// use to nobody. It came with version 2.
+    Stranded,
 }
 
 /// The state that a copy reports in an election.
@@ -257,6 +270,17 @@ pub(crate) struct DecommissionRequest {
 pub(crate) enum DecommissionReply {
     Erase,
     Keep,
+    /// The copy belongs to a fork, and must be kept and reported. It came with version 2.
+    Forked,
+}
+
+/// What a former member's log shows about writes that the volume could lack.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct FormerLog {
+    /// The last position that the log has reached, even beyond a gap.
+    pub end: Position,
+    /// The latest of its epochs that has certainly committed a record.
+    pub established: Option<EpochId>,
 }
 
 /// Names one attempt at an import or a repair. Later attempts of one incarnation have greater ids.

@@ -3,10 +3,15 @@
 //! 1. The shared area checks what is suspected, and says what it needs.
 //! 2. This copy pauses digestion, and asks another that has digested at least as far.
 //! 3. It digests exactly as far as that copy had, and applies the patch.
+//! 4. The patch is flushed. Calls and further patches do not wait for that, but the copy counts as
+//!    damaged until then, so that no other copy is erased on the strength of the patch.
 //!
 //! A source sends only the parts that it has sound, so damaged copies can repair each other. The
 //! most advanced can always answer, so two that ask each other do not deadlock. What no reachable
 //! copy has is *unrepairable*: calls that need it fail at once, and it is asked for again later.
+//!
+//! A copy works on about a thousand blocks at a time. A block that a call waits for joins them at
+//! once, and the others queue. Unrepairable blocks make way, and take turns from the shared area's records.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -21,9 +26,17 @@ use crate::context::Cx;
 use crate::copy::VolumeCopy;
 use crate::message::{PatchRequest, Topic, TransferId};
 
-/// More damaged blocks than this are forgotten. They are found again by the next read or scrub, or
-/// in the shared area's records if they came with an import.
+/// How many blocks are worked on at a time, besides unrepairable ones and those that calls wait for.
 const BLOCKS_MAX: usize = 1024;
+
+/// With this many damaged blocks, reads would wait for one patch after another, and a sound copy
+/// should serve them instead.
+const ROUTINE_MAX: usize = 64;
+
+/// The bounds on all the blocks that are worked on, and on those that queue. More are forgotten. They
+/// are found again by the next read or scrub, or in the shared area's records if they came with an import.
+const AWAITED_MAX: usize = 8 * BLOCKS_MAX;
+const QUEUED_MAX: usize = 64 * BLOCKS_MAX;
 
 /// How long digestion is paused for one patch. The limit doubles with each failed round.
 const ATTEMPT_MIN: Duration = Duration::from_millis(500);
@@ -36,12 +49,22 @@ const RETRY_MAX: Duration = Duration::from_secs(4);
 #[derive(Default)]
 pub(crate) struct Repairs {
     blocks: BTreeSet<Block>,
+    queued: BTreeSet<Block>,
+    /// Unrepairable blocks that have made way. They are not queued again, or copies that report what
+    /// they meet in answering each other would never rest.
+    set_aside: BTreeSet<Block>,
+    /// Set if there is damage that the copies which have not helped were not asked for.
+    has_news: bool,
     has_lost_rows: bool,
-    /// The shared area recorded damaged blocks before the node started, and has yet to name them.
+    /// The shared area has records of damaged blocks that are not among `blocks`.
     has_suspect_blocks: bool,
+    /// How many patches a crash could still undo.
+    unflushed: usize,
     phase: Phase,
     /// The copies that have not helped in this round, and whether each said that it could not.
     unhelpful: BTreeMap<NodeId, bool>,
+    /// The copy that was asked last. Another is asked next, since it may have what that one lacks.
+    last_source: Option<NodeId>,
     failed_rounds: u32,
     retry_at: Instant,
     /// What the last round found on no reachable copy.
@@ -73,21 +96,44 @@ impl Repairs {
         Self { has_lost_rows, has_suspect_blocks, ..Self::default() }
     }
 
+    /// Notes damage that no call waits for.
     pub fn note(&mut self, damage: Damage) {
+        let Damage::Block(_, block) = damage else { return self.note_awaited(damage) };
+        let is_wanted = self.queued.len() < QUEUED_MAX
+            && !self.set_aside.contains(&block)
+            && !self.is_unrepairable(damage);
+        if is_wanted && !self.covers(block) && self.queued.insert(block) {
+            self.hurry_queue();
+        }
+    }
+
+    /// Ends the wait after a failed round if blocks queue, unless they may have been tried before.
+    fn hurry_queue(&mut self) {
+        if !self.queued.is_empty() && self.set_aside.len() < QUEUED_MAX {
+            self.retry_at = Instant(0);
+            self.refused_by.clear();
+        }
+    }
+
+    /// Notes damage that a call waits for.
+    pub fn note_awaited(&mut self, damage: Damage) {
         let is_news = match damage {
             Damage::Block(_, block) => {
-                let covers = |it: &Block| {
-                    it.overlaps(&block) && it.start <= block.start && block.end <= it.end
-                };
-                let is_wanted = self.blocks.len() < BLOCKS_MAX && !self.is_unrepairable(damage);
-                is_wanted && !self.blocks.iter().any(covers) && self.blocks.insert(block)
+                let is_wanted = self.blocks.len() < AWAITED_MAX && !self.is_unrepairable(damage);
+                is_wanted && !self.covers(block) && self.blocks.insert(block)
             }
             Damage::Rows(_) => !std::mem::replace(&mut self.has_lost_rows, true),
             Damage::Store => false,
         };
         if is_news {
+            self.has_news = true;
             self.retry_now();
         }
+    }
+
+    fn covers(&self, block: Block) -> bool {
+        let earlier = Block { start: 0, end: 0, ..block }..=Block { end: u64::MAX, ..block };
+        self.blocks.range(earlier).any(|it| block.end <= it.end)
     }
 
     /// Ends the wait after a failed round, and lets every copy be asked again.
@@ -99,17 +145,25 @@ impl Repairs {
 
     /// Whether `node` may have a sound version of something that this copy lacks.
     pub fn may_need(&self, node: NodeId) -> bool {
-        self.is_needed() && !self.refused_by.contains(&node)
+        self.unflushed > 0 || (self.has_work() && !self.refused_by.contains(&node))
     }
 
+    /// Whether this copy is damaged, or would be after a crash.
     pub fn is_needed(&self) -> bool {
-        self.has_lost_rows || self.has_suspect_blocks || !self.blocks.is_empty()
+        self.unflushed > 0 || self.has_work()
     }
 
-    /// Whether only blocks are damaged, no attempt to repair them has failed, and there is room to
-    /// note the next block that a read needs.
+    fn has_work(&self) -> bool {
+        self.has_lost_rows || self.has_suspect_blocks || self.count() > 0
+    }
+
+    fn count(&self) -> usize {
+        self.blocks.len() + self.queued.len()
+    }
+
+    /// Whether only a few blocks are damaged, and no attempt to repair them has failed.
     pub fn is_routine(&self) -> bool {
-        !self.has_lost_rows && self.failed_rounds == 0 && self.blocks.len() < BLOCKS_MAX
+        !self.has_lost_rows && self.failed_rounds == 0 && self.count() < ROUTINE_MAX
     }
 
     pub fn is_inspecting(&self) -> bool {
@@ -120,8 +174,17 @@ impl Repairs {
         self.has_lost_rows
     }
 
+    /// It is not zero until every patch is durable.
     pub fn damaged_files(&self) -> usize {
-        self.blocks.iter().map(|block| block.inode).collect::<BTreeSet<_>>().len()
+        let lost = self.unrepairable.iter().flat_map(|report| &report.blocks);
+        self.blocks
+            .iter()
+            .chain(&self.queued)
+            .chain(lost)
+            .map(|block| block.inode)
+            .collect::<BTreeSet<_>>()
+            .len()
+            .max(usize::from(self.unflushed > 0))
     }
 
     pub fn unrepairable(&self) -> Option<&DamageReport> {
@@ -159,9 +222,28 @@ impl Repairs {
         }
     }
 
+    pub fn handle_patch_flushed(&mut self) {
+        self.unflushed = self.unflushed.saturating_sub(1);
+    }
+
     fn inspect(&mut self, cx: &mut Cx<'_>, volume: VolumeId, patch: Option<Patch>) {
+        let lost =
+            self.unrepairable.as_ref().map_or(0, |it| it.blocks.len().min(self.blocks.len()));
+        while self.blocks.len() < BLOCKS_MAX + lost.min(BLOCKS_MAX)
+            && let Some(block) = self.queued.pop_first()
+        {
+            self.has_news |= self.blocks.insert(block);
+        }
+        if std::mem::take(&mut self.has_news) {
+            self.unhelpful.clear();
+        }
         let suspects: Vec<_> = self.blocks.iter().copied().collect();
+        let has_patch = patch.is_some();
         cx.store(StoreJob::Repair(volume, suspects.clone(), patch));
+        if has_patch {
+            self.unflushed += 1;
+            cx.store(StoreJob::FlushPatches(volume));
+        }
         self.phase = Phase::Inspecting(suspects);
     }
 
@@ -175,9 +257,9 @@ impl VolumeCopy {
     pub fn repair(&mut self, cx: &mut Cx<'_>) -> Instant {
         let can_repair = self.can_repair(cx);
         let repairs = &mut self.repairs;
-        let is_needed = repairs.is_needed();
+        let has_work = repairs.has_work();
         let attempt = match &mut repairs.phase {
-            Phase::Idle if !is_needed => return Instant::NEVER,
+            Phase::Idle if !has_work => return Instant::NEVER,
             Phase::Idle if cx.now < repairs.retry_at => return repairs.retry_at,
             Phase::Idle if !can_repair => return cx.now + RETRY_MAX,
             Phase::Idle => {
@@ -220,32 +302,50 @@ impl VolumeCopy {
         self.is_area_settled()
             && !self.must_import()
             && !self.imports.is_active()
+            // Damaged blocks that are only staged would seem to be gone.
+            && self.area.resume.is_none()
             && !self.has_left(cx)
     }
 
     pub fn handle_inspected(&mut self, cx: &mut Cx<'_>, report: DamageReport) {
         let can_fetch = self.can_repair(cx) && cx.disk.full_since().is_none();
-        let sources: Vec<_> =
-            self.others(cx.config.node).filter(|&node| cx.is_live(node)).collect();
+        let consultant = self.serving().and_then(|leading| leading.ready_consultant(cx));
+        let members = self.others(cx.config.node).filter(|&node| cx.is_live(node));
+        let sources: Vec<_> = members.chain(consultant).collect();
         let repairs = &mut self.repairs;
         let Phase::Inspecting(suspects) = &repairs.phase else { return };
         repairs.blocks.retain(|block| suspects.binary_search(block).is_err());
-        repairs.blocks.extend(report.blocks.iter().take(BLOCKS_MAX));
+        for block in suspects.iter().filter(|it| report.blocks.binary_search(it).is_err()) {
+            repairs.set_aside.remove(block);
+        }
+        repairs.blocks.extend(&report.blocks);
         (repairs.has_lost_rows, repairs.phase) = (report.has_lost_rows, Phase::Idle);
         repairs.has_suspect_blocks = false;
         if report.blocks.is_empty() && !report.has_lost_rows {
             (repairs.failed_rounds, repairs.unrepairable) = (0, None);
+            repairs.set_aside.clear();
             return repairs.unhelpful.clear();
         }
-        let source =
-            sources.into_iter().find(|node| can_fetch && !repairs.unhelpful.contains_key(node));
+        let untried =
+            sources.into_iter().filter(|it| can_fetch && !repairs.unhelpful.contains_key(it));
+        let source = untried.min_by_key(|&node| repairs.last_source == Some(node));
+        repairs.last_source = source;
         let Some(source) = source else {
             let answers = std::mem::take(&mut repairs.unhelpful);
             let is_nowhere =
                 !answers.is_empty() && answers.values().all(|&has_refused| has_refused);
             repairs.refused_by = answers.keys().copied().filter(|node| answers[node]).collect();
+            if is_nowhere && report.blocks.len() >= BLOCKS_MAX {
+                repairs.blocks.retain(|block| report.blocks.binary_search(block).is_err());
+                repairs.has_suspect_blocks = true;
+                let room = QUEUED_MAX - repairs.set_aside.len();
+                repairs.set_aside.extend(report.blocks.iter().take(room));
+            }
             repairs.unrepairable = is_nowhere.then_some(report);
             repairs.retry_at = cx.now + repairs.backoff(RETRY_MIN, RETRY_MAX);
+            if is_nowhere {
+                repairs.hurry_queue();
+            }
             repairs.failed_rounds += u32::from(!answers.is_empty());
             return;
         };

@@ -2,21 +2,22 @@
 //! used.
 //!
 //! ```text
-//! ┌──────────────┬────────────┬─────────────────┐
-//! │ checksum u32 │ format u32 │ Body (postcard) │
-//! └──────────────┴────────────┴─────────────────┘
+//! ┌──────────────┬────────────┬─────────────────┬─────────────────────────────────────────────────┐
+//! │ checksum u32 │ format u32 │ Body (postcard) │ `Body::older` and `progress`, unless both empty │
+//! └──────────────┴────────────┴─────────────────┴─────────────────────────────────────────────────┘
 //! ```
 //!
 //! Every item gives the current state of some part of the snapshot, not a change to it. An export
 //! omits only what no record after `since` has touched. So an interrupted import can restart from a
 //! newer snapshot: anything that it has already put in place had changed after `since`, and is
-//! therefore sent again.
+//! therefore sent again. For the same reason it can be *resumed*: a second export follows the staged
+//! part of the first, and omits what that part has and no later record has touched.
 
 use std::ops::Range;
 
 use bytes::Bytes;
 use emberfs_types::{
-    Block, Chunk, Damage, Entry, Index, InodeId, MetaKey, Name, Position, VolumeId,
+    Block, Chunk, Damage, Entry, Index, InodeId, MetaKey, Name, Position, ResumePoint, VolumeId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -40,6 +41,33 @@ pub struct Body {
     /// Metadata entries are sent after all inodes.
     pub metadata: Option<Page<MetaKey, Bytes>>,
     pub unread: Unread,
+    /// The bytes of damaged runs that no record after `since` has written. Only protocol version 2
+    /// keeps the change log that shows this.
+    #[serde(skip)]
+    pub older: KeyRanges,
+    /// Set if the importer has asked for an import that can be resumed.
+    #[serde(skip)]
+    pub progress: Option<Progress>,
+}
+
+/// Where an export began, and how far it has come with this chunk.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Progress {
+    /// What the importer must have staged before the first chunk, if anything.
+    pub resumed: Option<ResumePoint>,
+    /// The first inode that is not whole, and its first byte that has not been dealt with.
+    pub reached: (InodeId, u64),
+}
+
+impl Progress {
+    /// The point from which to resume once this chunk of `snapshot` has been staged.
+    pub fn point(self, snapshot: Position, batches: u64) -> ResumePoint {
+        let (inode, offset) = self.reached;
+        let own = ResumePoint { batches, newest: snapshot, inode, offset, since: snapshot.index };
+        // Until this export has passed the earlier one, what lies between them is as that one left it.
+        let further = self.resumed.filter(|it| (it.inode, it.offset) > self.reached);
+        further.map_or(own, |earlier| ResumePoint { batches, newest: snapshot, ..earlier })
+    }
 }
 
 /// The ranges of keys in a chunk whose rows the source has lost. A row's absence there means nothing.
@@ -104,6 +132,9 @@ impl Body {
     pub fn seal(&self, epoch_ends: Vec<Position>) -> (Chunk, u32) {
         let header = [[0; 4], FORMAT.to_le_bytes()].concat();
         let mut body = postcard::to_extend(self, header).expect("a vector grows");
+        if !self.older.is_empty() || self.progress.is_some() {
+            body.extend(key::encode(&(&self.older, self.progress)));
+        }
         let checksum = crc_fast::crc32_iscsi(&body[4..]);
         body[..4].copy_from_slice(&checksum.to_le_bytes());
         let (snapshot, last, damaged) = (self.snapshot, self.last, self.damaged());
@@ -121,6 +152,29 @@ impl Body {
         damaged
     }
 
+    /// Leaves out the damaged bytes that the importer already has, so that it keeps its own.
+    pub fn drop_older_damage(&mut self) {
+        for item in self.items.iter_mut().filter(|_| !self.older.is_empty()) {
+            let Item::File { id, extents, .. } = item else { continue };
+            for run in std::mem::take(extents) {
+                if !run.is_damaged() {
+                    extents.push(run);
+                    continue;
+                }
+                let Block { start, end, .. } = run.block(*id);
+                let newer = self.older.outside(key::bytes(self.volume, *id, &(start..end)));
+                let offset = |key: &Key| key::end_of(key).unwrap_or(start).clamp(start, end);
+                let parts = newer.iter().map(|keys| offset(&keys.start)..offset(&keys.end));
+                extents.extend(parts.filter(|part| !part.is_empty()).map(|part| Run {
+                    offset: part.start,
+                    bytes:
+                        run.bytes.slice((part.start - start) as usize..(part.end - start) as usize),
+                    ..run
+                }));
+            }
+        }
+    }
+
     /// The inverse of [`Self::seal`], if the chunk is well formed.
     pub fn open(chunk: &Chunk) -> Option<(Self, u32)> {
         let (checksum, rest) = chunk.body.split_first_chunk()?;
@@ -129,7 +183,10 @@ impl Body {
         if checksum != crc_fast::crc32_iscsi(rest) || u32::from_le_bytes(*format) != FORMAT {
             return None;
         }
-        let body: Self = postcard::from_bytes(body).ok()?;
+        let (mut body, end) = postcard::take_from_bytes::<Self>(body).ok()?;
+        if !end.is_empty() {
+            (body.older, body.progress) = key::decode(end).ok()?;
+        }
         let agrees = body.snapshot == chunk.snapshot && body.last == chunk.last;
         (agrees && body.is_well_formed()).then_some((body, checksum))
     }
@@ -220,6 +277,8 @@ mod tests {
             ],
             metadata: Some(Page { after: None, rows: metadata, ends: true }),
             unread: Unread::default(),
+            older: KeyRanges::default(),
+            progress: None,
         }
     }
 

@@ -5,6 +5,7 @@ use std::ops::Range;
 
 use emberfs_types::{Change, Damage, Edit, Fragments, InodeId, Record, VolumeId};
 
+use crate::changes::Recorder;
 use crate::contents::Contents;
 use crate::key::{self, Key, Versioned};
 use crate::lost::LostRanges;
@@ -35,11 +36,17 @@ impl Digest {
         }
     }
 
-    /// Adds a record, and takes what it removes out of `lost`.
-    pub fn fold(&mut self, record: &Record, lost: &mut LostRanges) -> Result<(), Damage> {
+    /// Adds a record, takes what it removes out of `lost`, and notes its changes in `log`.
+    pub fn fold(
+        &mut self,
+        record: &Record,
+        lost: &mut LostRanges,
+        log: &mut Recorder,
+    ) -> Result<(), Damage> {
         let (volume, index) = (self.volume, record.position.index);
         let Edit { changes, data } = self.fragments.decode(record).map_err(|_| Damage::Store)?;
         for change in changes {
+            log.note(volume, index, &change, data.len());
             if !lost.is_empty() {
                 for keys in removed_by(volume, &change) {
                     lost.mark_known(&keys, index);

@@ -9,19 +9,25 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use emberfs_types::{
-    Chunk, Damage, ExportId, Index, InodeId, Kind, MetaKey, Name, StoreEvent, VolumeId, Wanted,
+    Chunk, Damage, ExportId, Index, InodeId, Kind, MetaKey, Name, ResumePoint, StoreEvent,
+    VolumeId, Wanted,
 };
 
-use crate::chunk::{Body, Item, Page, Run, Unread};
+use crate::changes::{self, Writes};
+use crate::chunk::{Body, Item, Page, Progress, Run, Unread};
 use crate::extent::Extent;
 use crate::key::{self, Key, Table, Versioned};
 use crate::lost::{CopyRow, LostRanges};
+use crate::ranges::KeyRanges;
 use crate::{Rows, View};
 
 /// The size limit of a chunk. Each byte counts as one, and each row as [`ROW_COST`].
 const CHUNK_BUDGET: usize = 1 << 20;
 const GENTLE_BUDGET: usize = 32 << 10;
 const ROW_COST: usize = 32;
+
+/// The most ranges in [`Body::older`].
+const OLDER_MAX: usize = 4096;
 
 /// Beyond every inode.
 const END: InodeId = InodeId(u64::MAX);
@@ -53,8 +59,11 @@ impl<S: View> Exports<S> {
             budget: if wanted.is_gentle { self.budget.min(GENTLE_BUDGET) } else { self.budget },
             since: wanted.since,
             removals_only: wanted.removals_only,
+            resume: wanted.resume.filter(|_| !wanted.removals_only),
             place: Cursor::default(),
             previous: None,
+            lost: None,
+            writes: None,
         };
         self.open.insert(id, export);
     }
@@ -89,9 +98,15 @@ struct Export<S> {
     budget: usize,
     since: Index,
     removals_only: bool,
+    /// As in [`Wanted`]. It only spares rows and bytes. Whether the importer may keep what is damaged
+    /// here is still judged by `since`, which errs on the safe side.
+    resume: Option<ResumePoint>,
     place: Cursor,
     /// The checksum of the last chunk.
     previous: Option<u32>,
+    /// What the change log says, once it has been needed.
+    lost: Option<LostRanges>,
+    writes: Option<Writes>,
 }
 
 /// An export's cursor. Everything before it has been sent.
@@ -131,6 +146,10 @@ impl<S: View> Export<S> {
             return Ok(Some(Chunk { snapshot, epoch_ends, last: true, damaged, body }));
         }
 
+        if self.resume.is_some_and(|it| !it.is_within(copy.digested, &epoch_ends)) {
+            self.resume = Some(ResumePoint::default());
+        }
+
         let mut place = std::mem::take(&mut self.place);
         let items = self.inodes(&mut place, &mut budget)?;
         let mut metadata = None;
@@ -143,6 +162,10 @@ impl<S: View> Export<S> {
         }
         self.place = place;
 
+        let lost = match self.lost.take() {
+            Some(exact) => exact,
+            None => changes::refine(&self.snapshot, self.volume, &lost, self.since)?,
+        };
         let body = Body {
             volume: self.volume,
             since: self.since,
@@ -150,12 +173,44 @@ impl<S: View> Export<S> {
             last: metadata.as_ref().is_some_and(|page| page.ends),
             follows: self.previous,
             unread: self.unread_among(&lost, &items, metadata.is_some())?,
+            older: self.older_damage(&items)?,
+            progress: self.resume.map(|point| Progress {
+                resumed: (point != ResumePoint::default()).then_some(point),
+                reached: (self.place.inode, self.place.offset),
+            }),
             items,
             metadata,
         };
+        self.lost = Some(lost);
         let (chunk, checksum) = body.seal(epoch_ends);
         self.previous = Some(checksum);
         Ok(Some(chunk))
+    }
+
+    /// The index up to which the importer has the bytes of this inode before `end`, if it has staged
+    /// them, or else everything.
+    fn known_before(&self, inode: InodeId, end: u64) -> Index {
+        let staged = self.resume.filter(|it| (inode, end) <= (it.inode, it.offset));
+        staged.map_or(self.since, |it| it.since.max(self.since))
+    }
+
+    /// The damaged bytes of these items that are sent only because a digest merged them with later ones.
+    fn older_damage(&mut self, items: &[Item<Run>]) -> Result<KeyRanges, Damage> {
+        let mut older = KeyRanges::default();
+        for item in items {
+            let Item::File { id, extents, .. } = item else { continue };
+            for run in extents.iter().filter(|run| run.is_damaged()) {
+                let writes = match &mut self.writes {
+                    Some(writes) => writes,
+                    none => none.insert(Writes::read(&self.snapshot, self.volume, self.since)?),
+                };
+                let block = run.block(*id);
+                let parts = writes.older_parts(*id, block.start..block.end, run.stamp);
+                let parts = parts.iter().take(OLDER_MAX.saturating_sub(older.len()));
+                older.extend(parts.map(|bytes| (key::bytes(self.volume, *id, bytes), ())));
+            }
+        }
+        Ok(older)
     }
 
     /// The keys whose rows a chunk with these items may wrongly leave out.
@@ -215,7 +270,7 @@ impl<S: View> Export<S> {
             }
             let Some((_, value)) = found else { break };
             let row: Versioned = key::decode(value)?;
-            let changed = row.version > self.since && !self.removals_only;
+            let changed = row.version > self.known_before(id, u64::MAX) && !self.removals_only;
             budget.spend_on_row(if changed { value.len() } else { 0 });
             if changed {
                 let (item, ends) = match row.inode.kind {
@@ -254,7 +309,7 @@ impl<S: View> Export<S> {
                 holes.push(place.offset..span.start);
             }
             place.offset = span.end;
-            if extent.stamp > self.since {
+            if extent.stamp > self.known_before(id, span.end) {
                 budget.spend_on_row(extent.len() as usize);
                 extents.extend(extent.runs(&self.snapshot, span.start));
             } else {

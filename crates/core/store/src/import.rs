@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use bytes::Bytes;
-use emberfs_types::{Damage, InodeId, MetaKey, VolumeId};
+use emberfs_types::{Damage, Index, InodeId, MetaKey, VolumeId};
 
 use crate::chunk::{Item, Page};
 use crate::contents::Contents;
@@ -15,7 +15,7 @@ use crate::extent::Extent;
 use crate::key::{self, Key, Table};
 use crate::ranges::KeyRanges;
 use crate::stage::Stored;
-use crate::{Batch, Rows, View};
+use crate::{Batch, Rows, View, changes};
 
 /// Applies an item, but keeps the copy's rows in the `unchanged` ranges. Returns the ranges in which
 /// the item says what rows there are, those included.
@@ -92,7 +92,7 @@ fn page(
 }
 
 /// Removes up to `limit` files, starting at `first`, and returns the next file. After the last
-/// file, it also removes the metadata entries and the records of suspect blocks.
+/// file, it also removes the metadata entries, the records of suspect blocks and the change log.
 pub fn erase(
     view: &impl View,
     batch: &mut impl Batch,
@@ -110,6 +110,7 @@ pub fn erase(
             for keys in [key::meta_range(volume, None), key::suspects(volume)] {
                 key::clear(view, batch, key::borrow(&keys), |_, _, _| Ok(()))?;
             }
+            changes::trim(view, batch, volume, Index(0), Index(u64::MAX))?;
             break;
         }
     }

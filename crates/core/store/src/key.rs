@@ -4,6 +4,7 @@
 //! 'c' volume                          CopyRow, which describes the copy
 //! 'd' volume inode start end          nothing: the key names a block that was damaged
 //! 'f'                                 the format
+//! 'l' volume index                    a row of the change log
 //! 's' volume number                   Staged batch, of an import that is staged
 //! 'v' volume 'd' inode cookie name    Entry
 //! 'v' volume 'i' inode                Versioned inode
@@ -68,6 +69,12 @@ pub fn spare_copy(volume: VolumeId) -> Key {
     join(&[b"z", &volume.0.to_be_bytes()])
 }
 
+/// The keys of all of a volume's tables.
+pub fn keys_of(volume: VolumeId) -> Range<Vec<u8>> {
+    let table = |table| join(&[b"v", &volume.0.to_be_bytes(), &[table]]).to_vec();
+    table(0)..table(u8::MAX)
+}
+
 /// The keys that a volume's rows can have, table by table.
 pub fn tables(volume: VolumeId) -> [Range<Key>; 4] {
     let [entries, inodes, extents] = files(volume, &(InodeId(0)..InodeId(u64::MAX)));
@@ -86,6 +93,10 @@ pub fn groups(volume: VolumeId, table: Table, inodes: &Range<InodeId>) -> Range<
 /// The keys of all rows that these inodes have.
 pub fn files(volume: VolumeId, inodes: &Range<InodeId>) -> [Range<Key>; 3] {
     [Table::Entries, Table::Inodes, Table::Extents].map(|table| groups(volume, table, inodes))
+}
+
+pub fn changes(volume: VolumeId, through: Index) -> Key {
+    join(&[b"l", &volume.0.to_be_bytes(), &through.0.to_be_bytes()])
 }
 
 pub fn staged_rows(volume: VolumeId, number: u64) -> Key {
@@ -179,8 +190,9 @@ pub fn volume_of(key: &[u8]) -> Result<VolumeId, Damage> {
     field(key, 1).map(|bytes| VolumeId(u32::from_be_bytes(bytes)))
 }
 
-pub fn number_of(staged_rows: &[u8]) -> Result<u64, Damage> {
-    field(staged_rows, 5).map(u64::from_be_bytes)
+/// The number of a staged batch, or the index of a row of the change log.
+pub fn number_of(key: &[u8]) -> Result<u64, Damage> {
+    field(key, 5).map(u64::from_be_bytes)
 }
 
 pub fn block_of(suspect: &[u8]) -> Result<Block, Damage> {

@@ -16,6 +16,7 @@
 
 #![forbid(unsafe_code)]
 
+mod changes;
 pub mod checksum;
 mod chunk;
 mod contents;
@@ -40,7 +41,7 @@ mod writer;
 
 pub use export::Exports;
 pub use extent::INLINE_MAX;
-pub use key::{GROUP_PREFIX, MEDIUM_KEYS, SUMMARY_KEYS};
+pub use key::{GROUP_PREFIX, MEDIUM_KEYS, SUMMARY_KEYS, keys_of};
 pub use lost::{Gap, blobs_of, record_gaps};
 pub use medium::{Address, Batch, Fault, Medium, NonBlockingRead, Owner, Rows, View};
 pub use memory::MemoryMedium;
@@ -61,6 +62,8 @@ fn golden() {
         .postcard::<lost::CopyRow>("copy")
         .postcard::<stage::StagedRows>("staged rows")
         .postcard::<chunk::Body>("chunk")
+        .postcard::<chunk::Progress>("progress of a chunk")
+        .postcard::<changes::Row>("change log")
         .postcard::<ranges::KeyRanges>("patch request")
         .postcard::<patch::Body>("patch")
         .postcard::<Vec<Owner>>("segment summary")

@@ -77,8 +77,17 @@ impl CopyRow {
         }
     }
 
+    /// The resume point follows the rest, if there is one.
+    fn decode(value: &[u8]) -> Result<Self, Damage> {
+        let (mut row, end) = postcard::take_from_bytes::<Self>(value).map_err(|_| Damage::Store)?;
+        if !end.is_empty() {
+            row.stored.resume = Some(key::decode(end)?);
+        }
+        Ok(row)
+    }
+
     pub fn read(view: &impl View, volume: VolumeId) -> Result<Self, Damage> {
-        let row = view.get(&key::copy(volume), |value| key::decode(value))?;
+        let row = view.get(&key::copy(volume), Self::decode)?;
         Ok(row.transpose()?.unwrap_or_default())
     }
 
@@ -88,14 +97,15 @@ impl CopyRow {
     ) -> Result<BTreeMap<VolumeId, Self>, Damage> {
         let (mut rows, mut copies) = (view.scan(keys), BTreeMap::new());
         while let Some((key, value)) = rows.next()? {
-            copies.insert(key::volume_of(key)?, key::decode(value)?);
+            copies.insert(key::volume_of(key)?, Self::decode(value)?);
         }
         Ok(copies)
     }
 
     pub fn write(&mut self, batch: &mut impl Batch, volume: VolumeId) {
         self.stored.has_lost_rows = !self.lost.is_empty();
-        let value = key::encode(self);
+        let mut value = key::encode(self);
+        value.extend(self.stored.resume.iter().flat_map(key::encode));
         batch.put(&key::copy(volume), &value);
         batch.put(&key::spare_copy(volume), &value);
     }
@@ -235,6 +245,8 @@ pub fn record_gaps(medium: &impl Medium, gaps: &[Gap]) -> Result<(), Fault> {
         if copy.stored.staged == Some(Staged::Whole) && !is_whole(&key::borrow(&staged_batches)) {
             return Err(Damage::Store.into());
         }
+        // Staged batches may be missing, and so may the records of their damaged blocks.
+        copy.stored.resume = None;
         let stamp = copy.stored.digested.index;
         for table in key::tables(volume).iter().filter(|_| !is_planted(Bug::ForgetLostRows)) {
             unread.within(table).for_each(|(keys, ())| copy.lost.add(&keys, stamp));

@@ -21,8 +21,10 @@ use crate::lost::{CopyRow, LostRanges};
 use crate::ranges::KeyRanges;
 use crate::{Batch, Rows, View, import};
 
-/// The size limit of a patch. Each byte counts as one, and each row as [`ROW_COST`].
-const PATCH_BUDGET: usize = 1 << 20;
+/// The size limit of a patch. Each byte counts as one, and each row as [`ROW_COST`]. A patch is filled
+/// in the order of keys, so it must hold the thousand blocks that a copy works on at a time. Otherwise
+/// readers of the first files would keep those of the last waiting.
+const PATCH_BUDGET: usize = 1024 * ((4 << 10) + ROW_COST);
 const ROW_COST: usize = 32;
 
 /// A report names no more files than this.

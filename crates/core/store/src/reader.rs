@@ -181,7 +181,7 @@ impl<V: View> VolumeView<V> {
     }
 
     fn bytes(&self, inode: InodeId, offset: u64, len: usize) -> Result<Bytes, Damage> {
-        let mut bytes = Vec::new();
+        let (mut bytes, mut damage) = (Vec::new(), None::<Block>);
         let wanted = offset..offset.saturating_add(len as u64);
         let keys = Extent::keys(self.1, inode, &wanted);
         let mut rows = self.0.scan(key::borrow(&keys));
@@ -195,14 +195,15 @@ impl<V: View> VolumeView<V> {
                     extent.narrow(start - span.start, end - start).copy_to(&self.0, &mut bytes[at]);
                 if let Some((first, last)) = damaged.first().zip(damaged.last()) {
                     let (start, end) = (start + first.start as u64, start + last.end as u64);
-                    return Err(Damage::Block(self.1, Block { inode, start, end }));
+                    // The scan goes on, so that one repair is enough for the whole read.
+                    damage.get_or_insert(Block { inode, start, end }).end = end;
                 }
             }
             if end == wanted.end {
                 break;
             }
         }
-        Ok(bytes.into())
+        damage.map_or_else(|| Ok(bytes.into()), |block| Err(Damage::Block(self.1, block)))
     }
 
     fn next_data(&self, inode: InodeId, offset: u64) -> Result<Option<Range<u64>>, Damage> {

@@ -46,12 +46,7 @@ impl<V: View> VolumeSnapshot<V> {
     /// If rows have been lost and `agrees` says so, has reads pass over them instead of failing.
     /// [`Self::may_lack_inodes`] and [`Self::may_lack_contents`] then say what is incomplete.
     pub fn pass_over_lost_rows(&mut self, agrees: impl FnOnce(Damage) -> bool) {
-        // Without its top directory, a volume would look empty.
-        let top = key::inode(self.volume, InodeId::ROOT);
-        if self.view.lost().is_some()
-            && self.view.get(&top, |_| ()).is_ok()
-            && agrees(Damage::Rows(self.volume))
-        {
+        if self.view.lost().is_some() && agrees(Damage::Rows(self.volume)) {
             self.passed_over = self.view.take_lost();
         }
     }
@@ -59,6 +54,11 @@ impl<V: View> VolumeSnapshot<V> {
     /// Whether [`Self::inodes`] may pass over some.
     pub fn may_lack_inodes(&self) -> bool {
         self.passes_over(Table::Inodes, &(InodeId(0)..InodeId(u64::MAX)))
+    }
+
+    /// Whether [`Self::inodes`] may pass over the top directory. The volume would then look empty.
+    pub fn may_lack_top(&self) -> bool {
+        self.passes_over(Table::Inodes, &(InodeId::ROOT..InodeId::ROOT.next()))
     }
 
     /// Whether reads may pass over some of an inode's entries or extents.

@@ -14,6 +14,9 @@ use crate::{Batch, Rows, View, key, patch};
 /// An inspection leaves the other recorded blocks for later once it has found this many damaged.
 const FOUND_MAX: usize = 1024;
 
+/// It likewise leaves out the other reported blocks after this many in all, to bound the request.
+const REPORTED_MAX: usize = 4096;
+
 pub fn record(batch: &mut impl Batch, volume: VolumeId, block: &Block) {
     batch.put(&key::suspect(volume, block), &[]);
 }
@@ -28,21 +31,40 @@ pub struct Inspection {
     recorded: BTreeSet<Block>,
     /// It is empty only if no recorded block is damaged.
     pub damaged: BTreeSet<Block>,
+    /// The first recorded block that was left for later, if any was.
+    pub next: Option<Block>,
 }
 
 impl Inspection {
-    /// Reads the recorded blocks, and those that have been `reported`.
-    pub fn new(view: &impl View, volume: VolumeId, reported: &[Block]) -> Result<Self, Damage> {
-        let (mut this, keys) = (Self::default(), key::suspects(volume));
-        let mut rows = view.scan(key::borrow(&keys));
-        while this.damaged.len() < FOUND_MAX
-            && let Some((key, _)) = rows.next()?
+    /// Reads the recorded blocks, from `first` on and then from the start, and those that have been
+    /// `reported`.
+    pub fn new(
+        view: &impl View,
+        volume: VolumeId,
+        first: Option<Block>,
+        reported: &[Block],
+    ) -> Result<Self, Damage> {
+        let (mut this, all) = (Self::default(), key::suspects(volume));
+        let middle = first.map_or_else(|| all.start.clone(), |it| key::suspect(volume, &it));
+        for keys in [middle.clone()..all.end, all.start..middle].iter().filter(|it| !it.is_empty())
         {
-            let block = key::block_of(key)?;
-            this.damaged.extend(patch::damaged_parts(view, volume, &block)?);
-            this.recorded.insert(block);
+            let mut rows = view.scan(key::borrow(keys));
+            while this.next.is_none()
+                && let Some((key, _)) = rows.next()?
+            {
+                let block = key::block_of(key)?;
+                if this.damaged.len() >= FOUND_MAX {
+                    this.next = Some(block);
+                } else {
+                    this.damaged.extend(patch::damaged_parts(view, volume, &block)?);
+                    this.recorded.insert(block);
+                }
+            }
         }
         for block in reported.iter().filter(|block| !this.recorded.contains(block)) {
+            if this.damaged.len() >= REPORTED_MAX {
+                break;
+            }
             this.damaged.extend(patch::damaged_parts(view, volume, block)?);
         }
         Ok(this)

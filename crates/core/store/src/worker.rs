@@ -58,6 +58,9 @@ impl<M: Medium> Worker<M> {
     fn try_run(&mut self, job: StoreJob) -> Result<Vec<StoreEvent>, Fault> {
         Ok(match job {
             StoreJob::Digest(volume, records) => vec![self.writer.digest(volume, &records)?],
+            StoreJob::DigestAhead(volume, records, behind) => {
+                vec![self.writer.digest_ahead(volume, &records, behind)?]
+            }
             StoreJob::Checkpoint => {
                 self.medium.make_durable()?;
                 vec![StoreEvent::Checkpointed(self.writer.digested())]
@@ -85,11 +88,11 @@ impl<M: Medium> Worker<M> {
             }
             StoreJob::Erase(volume, held, first) => vec![self.writer.erase(volume, held, first)?],
             StoreJob::Repair(volume, suspects, patch) => {
-                let event = self.writer.repair(volume, &suspects, patch.as_ref())?;
-                if patch.is_some() {
-                    self.medium.make_durable()?;
-                }
-                vec![event]
+                vec![self.writer.repair(volume, &suspects, patch.as_ref())?]
+            }
+            StoreJob::FlushPatches(volume) => {
+                self.medium.make_durable()?;
+                vec![StoreEvent::PatchesFlushed(volume)]
             }
             StoreJob::ReadPatch(volume, id, request) => {
                 read_patch(&self.medium.snapshot(), volume, id, &request)

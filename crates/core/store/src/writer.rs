@@ -14,6 +14,7 @@ use emberfs_types::{
     VolumeId,
 };
 
+use crate::changes::{self, Recorder};
 use crate::chunk::Body;
 use crate::digest::Digest;
 use crate::extent::Extent;
@@ -50,6 +51,11 @@ pub struct Writer<M> {
     /// For each copy with staged batches, a lower bound on their numbers. Without it, every step
     /// would scan the tombstones of the steps before it.
     unstaged: BTreeMap<VolumeId, u64>,
+    /// For each copy, an index up to which its change log has been trimmed, for the same reason.
+    trimmed: BTreeMap<VolumeId, Index>,
+    /// For each copy with more suspect blocks than one inspection reads: where the last one began, and
+    /// where it stopped.
+    inspected: BTreeMap<VolumeId, [Option<Block>; 2]>,
     /// Whether the medium has its format row. The row is written with the first batch, so that
     /// opening needs no free space.
     labelled: bool,
@@ -87,8 +93,18 @@ impl<M: Medium> Writer<M> {
         }
         drop(view);
         let labelled = format.is_some();
-        let (imports, unstaged) = Default::default();
-        Ok(Self { medium, copies, lost, imports, unstaged, labelled, broken: false })
+        let (imports, unstaged, trimmed, inspected) = Default::default();
+        Ok(Self {
+            medium,
+            copies,
+            lost,
+            imports,
+            unstaged,
+            trimmed,
+            inspected,
+            labelled,
+            broken: false,
+        })
     }
 
     /// A reader of the same medium.
@@ -108,6 +124,16 @@ impl<M: Medium> Writer<M> {
 
     /// Folds in committed records. Any that are digested already are skipped.
     pub fn digest(&mut self, volume: VolumeId, records: &[Record]) -> Result<StoreEvent, Fault> {
+        self.digest_ahead(volume, records, Index(u64::MAX))
+    }
+
+    /// Does a [`StoreJob::DigestAhead`](emberfs_types::StoreJob::DigestAhead).
+    pub fn digest_ahead(
+        &mut self,
+        volume: VolumeId,
+        records: &[Record],
+        behind: Index,
+    ) -> Result<StoreEvent, Fault> {
         self.unless_broken(|this| {
             let mut row = this.row(volume);
             assert!(row.stored.is_readable(), "digesting into unreadable volume {volume}");
@@ -116,18 +142,24 @@ impl<M: Medium> Writer<M> {
                 "fragments would be lost"
             );
             this.imports.remove(&volume);
+            row.stored.resume = None;
             let mut digest = Digest::new(volume);
             let known = row.stored.digested.index;
+            let mut log = Recorder::new(known.max(behind));
             for record in records.iter().skip_while(|record| record.position.index <= known) {
                 let expected = row.stored.digested.index.next();
                 assert_eq!(record.position.index, expected, "a gap in volume {volume}");
-                digest.fold(record, &mut row.lost)?;
+                digest.fold(record, &mut row.lost, &mut log)?;
                 row.advance(record.position);
             }
             let medium = this.medium.clone();
             let mut batch = medium.batch();
             digest.apply(&medium.view(), &mut batch)?;
+            let trimmed = this.trimmed.get(&volume).copied().unwrap_or_default();
+            changes::trim(&medium.view(), &mut batch, volume, trimmed, known.min(behind))?;
+            log.write(&mut batch, volume, row.stored.digested.index);
             this.commit(batch, volume, row)?;
+            this.trimmed.insert(volume, trimmed.max(known.min(behind)));
             Ok(StoreEvent::Digested(volume, this.copy(volume).digested))
         })
     }
@@ -151,14 +183,20 @@ impl<M: Medium> Writer<M> {
             }
             let medium = this.medium.clone();
             patch::mend(&medium.view(), volume, &mut body.items)?;
+            body.drop_older_damage();
             let mut batch = medium.batch();
             for damage in body.damaged() {
                 let Damage::Block(_, block) = damage else { continue };
                 suspects::record(&mut batch, volume, &block);
                 row.stored.has_suspect_blocks = true;
             }
-            let first = this.imports.get(&volume).map_or(0, |import| import.staged_batches);
+            let first = match body.follows {
+                Some(_) => this.imports[&volume].staged_batches,
+                None => row.stored.resume.map_or(0, |point| point.batches),
+            };
+            let progress = body.progress.filter(|_| !last);
             let staged_batches = StagedRows::pack(&mut batch, body, first);
+            row.stored.resume = progress.map(|it| it.point(snapshot, staged_batches));
             this.commit(batch, volume, row)?;
             if last {
                 this.imports.remove(&volume);
@@ -173,7 +211,7 @@ impl<M: Medium> Writer<M> {
     pub fn unstage(&mut self, volume: VolumeId) -> Result<StoreEvent, Fault> {
         self.unless_broken(|this| {
             this.imports.remove(&volume);
-            let copy = this.copy(volume);
+            let copy = StoredCopy { resume: None, ..this.copy(volume) };
             let disposal = if copy.staged == Some(Staged::Whole) {
                 Disposal::Unpack
             } else {
@@ -183,7 +221,7 @@ impl<M: Medium> Writer<M> {
                 if !this.take_staged_rows(volume, copy, disposal)? {
                     let medium = this.medium.clone();
                     let mut row = this.row(volume);
-                    row.stored.staged = None;
+                    (row.stored.staged, row.stored.resume) = (None, None);
                     this.commit(medium.batch(), volume, row)?;
                     this.unstaged.remove(&volume);
                     break;
@@ -226,12 +264,13 @@ impl<M: Medium> Writer<M> {
             let stored = StoredCopy { incomplete: Some(held), ..StoredCopy::default() };
             // An import that follows describes every row afresh.
             this.commit(batch, volume, CopyRow { stored, ..CopyRow::default() })?;
+            this.trimmed.remove(&volume);
             Ok(StoreEvent::Erased(volume, next))
         })
     }
 
     /// Does a [`StoreJob::Repair`](emberfs_types::StoreJob::Repair). A patch of another position is
-    /// ignored. One that is applied must be made durable before the event is passed on.
+    /// ignored.
     pub fn repair(
         &mut self,
         volume: VolumeId,
@@ -247,7 +286,12 @@ impl<M: Medium> Writer<M> {
                 body.apply(&medium.view(), &mut batch, volume, &mut row.lost)?;
                 this.commit(batch, volume, row)?;
             }
-            let inspection = Inspection::new(&medium.view(), volume, reported)?;
+            // Blocks that no copy has must not hide the others for ever. But the same blocks are read
+            // again while the caller is still asking its peers for them.
+            let [same, next] = this.inspected.get(&volume).copied().unwrap_or_default();
+            let first = if reported.is_empty() { next } else { same };
+            let inspection = Inspection::new(&medium.view(), volume, first, reported)?;
+            this.inspected.insert(volume, [first, inspection.next]);
             // The blocks of a staged import cannot be read yet, and so would seem to be gone.
             if inspection.is_news() && stored.staged.is_none() {
                 let (mut batch, mut row) = (medium.batch(), this.row(volume));
@@ -323,11 +367,15 @@ impl<M: Medium> Writer<M> {
         let copy = self.copy(volume);
         let newest: Index = copy.digested.index.max(copy.incomplete.unwrap_or_default());
         let previous = self.imports.get(&volume).map(|import| import.checksum);
+        let resumed = body.progress.and_then(|it| it.resumed);
+        let is_next = match body.follows {
+            Some(_) => body.follows == previous && copy.staged.is_some(),
+            None => resumed == copy.resume && resumed.is_some() == copy.staged.is_some(),
+        };
         body.volume == volume
             && body.since <= copy.digested.index
             && body.snapshot.index >= newest
-            && body.follows == previous
-            && previous.is_some() == copy.staged.is_some()
+            && is_next
     }
 
     fn commit(

@@ -5,7 +5,7 @@ mod support;
 use emberfs_store::{Address, Batch, Gap, Medium, MemoryMedium, OpenError, Worker};
 use emberfs_types::{
     Block, Chunk, Cookie, Damage, DamageReport, Epoch, ExportId, Index, InodeId, Kind, Name, Query,
-    StoreEvent, StoreJob, Wanted,
+    ResumePoint, StoreEvent, StoreJob, Wanted,
 };
 use rand::rngs::SmallRng;
 use rand::seq::{IndexedRandom, SliceRandom};
@@ -142,7 +142,9 @@ fn repair(hurt: &mut Worker, source: &mut Worker) -> DamageReport {
     let request = inspect(None).request;
     let answer = source.run(StoreJob::ReadPatch(VOLUME, ExportId(1), request)).pop();
     let Some(StoreEvent::PatchRead(.., patch)) = answer else { panic!("{answer:?}") };
-    inspect(patch)
+    let report = inspect(patch);
+    hurt.run(StoreJob::FlushPatches(VOLUME));
+    report
 }
 
 fn is_sound(report: &DamageReport) -> bool {
@@ -518,6 +520,113 @@ fn import_badly(copy: &mut (MemoryMedium, Worker), source: &mut Worker, rng: &mu
 
 #[test]
 fn no_order_of_damage_imports_erasures_and_repairs_gives_a_wrong_answer() {
+    check_random_orders(|history, end, _| up_to(history, end), false);
+}
+
+#[test]
+fn change_logs_of_any_length_make_no_import_keep_a_stale_row_or_byte() {
+    check_random_orders(with_change_log, false);
+}
+
+fn with_change_log(history: &History, end: Index, rng: &mut SmallRng) -> StoreJob {
+    let behind = if rng.random_ratio(1, 8) { rng.random_range(0..=end.0) } else { 0 };
+    StoreJob::DigestAhead(VOLUME, history.records[..end.0 as usize].to_vec(), Index(behind))
+}
+
+#[test]
+fn imports_that_are_resumed_amid_damage_give_no_wrong_answer() {
+    check_random_orders(with_change_log, true);
+}
+
+/// What a copy asks for if it wants to go on from the part that it has staged.
+fn resuming(copy: &Worker) -> Wanted {
+    let stored = copy.stored().remove(&VOLUME).unwrap_or_default();
+    Wanted { resume: Some(stored.resume.unwrap_or_default()), ..since(stored.digested.index) }
+}
+
+/// An import that is broken off several times, and resumed from later snapshots of either source.
+fn import_in_pieces(
+    [copy, sources @ ..]: &mut [(MemoryMedium, Worker); 3],
+    history: &mut History,
+    rng: &mut SmallRng,
+) {
+    for piece in (0..rng.random_range(2..7)).rev() {
+        let mut sources: Vec<_> =
+            sources.iter_mut().filter(|it| it.1.stored()[&VOLUME].is_readable()).collect();
+        sources.shuffle(rng);
+        let (source, count) = (&mut *sources[0], rng.random_range(0..12));
+        history.grow(rng, count);
+        source.1.run(with_change_log(history, history.end(), rng));
+        if rng.random_ratio(1, 6) {
+            lose_some_rows(source, rng);
+        }
+        source.1.set_chunk_bytes(1 << rng.random_range(4..14));
+        let mut chunks = export(&mut source.1, resuming(&copy.1));
+        if piece > 0 {
+            chunks.truncate(rng.random_range(0..chunks.len()));
+        }
+        for chunk in chunks {
+            assert!(takes(&mut copy.1, &chunk));
+            match rng.random_range(0..60) {
+                0 => drop(copy.1.run(StoreJob::Forfeit(VOLUME))),
+                1..20 => copy.0.sync(),
+                _ => {}
+            }
+        }
+        match rng.random_range(0..8) {
+            0 => lose_some_rows(copy, rng),
+            1..4 if piece > 0 => {
+                copy.0.crash();
+                copy.1 = Worker::open(copy.0.clone()).unwrap();
+            }
+            _ => {}
+        }
+        let is_stuck = |copy: &Worker| resuming(copy).resume == Some(ResumePoint::default());
+        while is_stuck(&copy.1) && unstage(&mut copy.1) {}
+    }
+}
+
+#[test]
+fn an_import_resumes_in_the_middle_of_a_file_and_fetches_again_only_what_has_changed() {
+    let (mut history, file) = one_file(8 << 20);
+    let (_, mut source) = copy_of(&history);
+    let disk = MemoryMedium::new();
+    let mut bytes = 0;
+    let is_whole = (0..12).any(|round| {
+        let mut behind = Worker::open(disk.clone()).unwrap();
+        let end = history.end();
+        history.write(file, round * 100_000, 10);
+        source.run(history.after(end));
+        let chunk = &export(&mut source, resuming(&behind))[0];
+        assert!(takes(&mut behind, chunk));
+        bytes += chunk.body.len();
+        chunk.last
+    });
+    assert!(is_whole && bytes < 9 << 20, "{bytes} bytes were fetched");
+    history.check(&Worker::open(disk).unwrap().reader(), history.records.len());
+}
+
+/// The second snapshot is older than the first, or belongs to a history in which a loss was accepted.
+#[test]
+fn an_import_is_not_resumed_from_a_snapshot_that_lacks_what_is_staged() {
+    for is_fork in [false, true] {
+        let ((mut first, file), (mut second, _)) = (one_file(4 << 20), one_file(4 << 20));
+        first.write(file, 0, 100);
+        for _ in 0..if is_fork { 2 } else { 0 } {
+            second.append(file, 100);
+            second.records.last_mut().unwrap().position.epoch = Epoch(2);
+        }
+        let mut behind = Worker::open(MemoryMedium::new()).unwrap();
+        let chunks = export(&mut copy_of(&first).1, resuming(&behind));
+        assert!(takes(&mut behind, &chunks[0]));
+        let chunks = export(&mut copy_of(&second).1, resuming(&behind));
+        assert!(!takes(&mut behind, &chunks[0]));
+        assert!(chunks.iter().all(|chunk| takes(&mut behind, chunk)));
+        second.check(&behind.reader(), second.records.len());
+    }
+}
+
+fn check_random_orders(digest: fn(&History, Index, &mut SmallRng) -> StoreJob, resumes: bool) {
     for seed in 0..100 {
         let rng = &mut SmallRng::seed_from_u64(seed);
         let mut history = History::random(rng, 40);
@@ -531,7 +640,8 @@ fn no_order_of_damage_imports_erasures_and_repairs_gives_a_wrong_answer() {
                 0..3 if ours.is_readable() => {
                     let count = rng.random_range(0..15);
                     history.grow(rng, count);
-                    copy.1.run(up_to(&history, Index(rng.random_range(held.0..=history.end().0))));
+                    let end = Index(rng.random_range(held.0..=history.end().0));
+                    copy.1.run(digest(&history, end, rng));
                 }
                 3 => lose_some_rows(copy, rng),
                 4 if seed % 2 == 0 => lose_some_rows(copy, rng),
@@ -540,13 +650,18 @@ fn no_order_of_damage_imports_erasures_and_repairs_gives_a_wrong_answer() {
                         copy.0.flip(address);
                     }
                 }
+                5..9 if theirs.is_readable() && resumes => {
+                    copy.0.sync();
+                    import_in_pieces(&mut copies, &mut history, rng);
+                }
                 5..10 if theirs.is_readable() => {
-                    other.run(up_to(&history, if rng.random() { history.end() } else { held }));
+                    let end = if rng.random() { history.end() } else { held };
+                    other.run(digest(&history, end, rng));
                     import_badly(copy, other, rng);
                 }
                 10 if ours.is_readable() && theirs.is_readable() => {
-                    copy.1.run(up_to(&history, theirs.digested.index));
-                    other.run(up_to(&history, held));
+                    copy.1.run(digest(&history, theirs.digested.index, rng));
+                    other.run(digest(&history, held, rng));
                     repair(&mut copy.1, other);
                 }
                 11 if rng.random_ratio(1, 4) => {
@@ -554,7 +669,7 @@ fn no_order_of_damage_imports_erasures_and_repairs_gives_a_wrong_answer() {
                 }
                 _ => continue,
             }
-            assert_right_or_refused(&copy.1, &history, seed);
+            assert_right_or_refused(&copies[0].1, &history, seed);
         }
         let (_, mut sound) = copy_of(&history);
         for (disk, copy) in &mut copies {
@@ -705,4 +820,60 @@ fn an_erased_copy_takes_no_space_and_can_be_imported_again_from_any_step() {
         assert!(chunks.iter().all(|chunk| takes(&mut worker, chunk)));
         history.check(&worker.reader(), history.end().0 as usize);
     }
+}
+
+#[test]
+fn a_read_reports_all_its_damaged_extents_at_once() {
+    let (mut history, file) = one_file(600);
+    let (disk, mut hurt) = copy_of(&history);
+    for _ in 0..9 {
+        let end = history.end();
+        history.append(file, 600);
+        hurt.run(history.after(end));
+    }
+    disk.stored_blocks(VOLUME)[1..9].iter().for_each(|&(_, address)| disk.flip(address));
+    let damage = Damage::Block(VOLUME, Block { inode: file, start: 600, end: 5400 });
+    assert_eq!(hurt.reader().read(VOLUME, file, 0, &mut [0; 6000]), Err(damage));
+}
+
+#[test]
+fn one_patch_repairs_all_the_blocks_that_a_copy_works_on() {
+    let mut history = History::default();
+    for _ in 0..1000 {
+        let file = history.create(Kind::File);
+        history.append(file, 4096);
+    }
+    let ((disk, mut hurt), (_, mut source)) = (copy_of(&history), copy_of(&history));
+    let (blocks, addresses): (Vec<_>, Vec<_>) = disk.stored_blocks(VOLUME).into_iter().unzip();
+    for address in addresses {
+        disk.flip(address);
+    }
+    hurt.run(StoreJob::Repair(VOLUME, blocks, None));
+    assert!(is_sound(&repair(&mut hurt, &mut source)));
+}
+
+#[test]
+fn recorded_blocks_take_turns_however_many_stay_damaged() {
+    let mut history = History::default();
+    let files: Vec<_> = (0..2500).map(|_| history.create(Kind::File)).collect();
+    for &file in &files {
+        history.append(file, 600);
+    }
+    let (disk, mut hurt) = copy_of(&history);
+    let (blocks, addresses): (Vec<_>, Vec<_>) = disk.stored_blocks(VOLUME).into_iter().unzip();
+    for address in addresses {
+        disk.flip(address);
+    }
+    let mut inspect = |blocks| match hurt.run(StoreJob::Repair(VOLUME, blocks, None)).pop() {
+        Some(StoreEvent::Inspected(_, report)) => report.blocks,
+        other => panic!("{other:?}"),
+    };
+    inspect(blocks.clone());
+    let mut seen = std::collections::BTreeSet::new();
+    for _ in 0..3 {
+        let turn = inspect(Vec::new());
+        assert_eq!(inspect(turn.clone()), turn, "the blocks changed while peers were asked");
+        seen.extend(turn);
+    }
+    assert_eq!(seen.len(), blocks.len());
 }

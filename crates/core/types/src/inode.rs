@@ -61,7 +61,7 @@ pub struct Inode {
     pub mtime: Timestamp,
     /// When anything last changed.
     pub ctime: Timestamp,
-    /// A directory's `..`. For a regular file, see [`Self::lock_holder`].
+    /// A directory's `..`. For a regular file, see [`Self::lock_mark`].
     pub parent: InodeId,
     /// The session that last changed the file. A write made under a lease is good only while this
     /// still names the holder, which is how it can be replayed safely after a takeover.
@@ -102,20 +102,45 @@ impl Inode {
         self.kind.mode_bits() | self.mode as u32
     }
 
-    /// The session in which a regular file was given its latest name, if that was the name of a lock
-    /// file. It is recorded since version 2.
-    pub fn lock_holder(&self) -> Option<SessionId> {
-        (self.kind == Kind::File && self.parent.0 != 0).then_some(SessionId(self.parent.0))
+    /// Which of a regular file's names is a lock, and whose, if the file has been a lock since version 2.
+    pub fn lock_mark(&self) -> Option<LockMark> {
+        (self.kind == Kind::File && self.parent.0 != 0).then_some(LockMark(self.parent.0))
     }
 
-    /// Sets a regular file's [`Self::lock_holder`].
-    pub const fn set_lock_holder(&mut self, session: SessionId) {
-        self.parent = InodeId(session.0);
+    /// Sets a regular file's [`Self::lock_mark`].
+    pub const fn set_lock_mark(&mut self, mark: LockMark) {
+        self.parent = InodeId(mark.0);
     }
 
     /// The volume that covers this directory, or that it is the top of and that is being removed.
     pub fn closed_for(&self) -> Option<VolumeId> {
         (self.kind == Kind::Directory && self.device != 0).then_some(VolumeId(self.device))
+    }
+}
+
+/// Says which name of a lock file is the lock, and which session holds it. The upper half is a hash of
+/// the directory and the name, and the lower half is the end of the session's id.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct LockMark(u64);
+
+impl LockMark {
+    /// The name that was the lock is gone.
+    pub const RELEASED: Self = Self(1);
+
+    /// The mark of a lock that a session takes by making this name.
+    pub fn new(dir: InodeId, name: &Name, holder: SessionId) -> Self {
+        let place = (SipHasher13::new_with_keys(dir.0, 0).hash(&name.0) >> 32).max(1);
+        Self(place << 32 | u64::from(holder.0 as u32))
+    }
+
+    /// Whether this name is the lock.
+    pub fn is_at(self, dir: InodeId, name: &Name) -> bool {
+        self.0 >> 32 == Self::new(dir, name, SessionId(0)).0 >> 32
+    }
+
+    /// Whether a session may be the holder.
+    pub fn is_held_by(self, session: SessionId) -> bool {
+        self != Self::RELEASED && self.0 as u32 == session.0 as u32
     }
 }
 

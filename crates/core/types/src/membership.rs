@@ -85,6 +85,23 @@ pub struct CopyMetadata {
     pub unclean_elections: Vec<Position>,
     /// What the copy knows that it has lost.
     pub integrity: Integrity,
+    /// The ids of the latest epochs, in order. They came with version 2, and are stored after the rest.
+    #[serde(skip)]
+    pub lineage: Vec<EpochId>,
+    /// A primary has shown that the copy belongs to a fork. If so, that is stored after the ids.
+    #[serde(skip)]
+    pub has_fork_mark: bool,
+}
+
+/// Tells an epoch from one that has the same number in a fork of the volume.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct EpochId {
+    /// The epoch.
+    pub epoch: Epoch,
+    /// The epoch of the record before its first.
+    pub follows: Epoch,
+    /// A random number, which its primary chose.
+    pub id: u32,
 }
 
 /// What a copy knows that it has lost (R17). The default describes an empty disk, which may have
@@ -96,7 +113,8 @@ pub struct Integrity {
     pub is_complete: bool,
     /// The shared area has durably digested at least this far, so one that has less has lost data.
     pub checkpoint: Index,
-    /// Records in the journal were damaged, and the log ended at this position before that.
+    /// The log has reached this position. The journal may lack the records up to it, because they
+    /// were damaged, or were released after the checkpoint.
     pub damaged_through: Option<Position>,
     /// The first few damaged records that began or ended an epoch. Only these show which of the
     /// other copies' records belong in the gaps.
@@ -106,11 +124,40 @@ pub struct Integrity {
 impl CopyMetadata {
     /// As the journal keeps it.
     pub fn encode(&self) -> Bytes {
-        postcard::to_stdvec(self).expect("a vector grows").into()
+        let mut bytes = postcard::to_stdvec(self).expect("a vector grows");
+        if !self.lineage.is_empty() || self.has_fork_mark {
+            bytes = postcard::to_extend(&self.lineage, bytes).expect("a vector grows");
+        }
+        bytes.extend(self.has_fork_mark.then_some(1));
+        bytes.into()
     }
 
     /// The inverse of [`Self::encode`].
     pub fn decode(bytes: &[u8]) -> postcard::Result<Self> {
-        postcard::from_bytes(bytes)
+        let (metadata, end) = postcard::take_from_bytes(bytes)?;
+        let (lineage, end) =
+            if end.is_empty() { (Vec::new(), end) } else { postcard::take_from_bytes(end)? };
+        Ok(Self { lineage, has_fork_mark: end.first() == Some(&1), ..metadata })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_mark_of_a_fork_is_stored_with_or_without_ids() {
+        let id = EpochId { epoch: Epoch(2), follows: Epoch(1), id: 1 };
+        for (ids, has_fork_mark) in [(0, false), (0, true), (2, false), (2, true)] {
+            let metadata = CopyMetadata {
+                placement: Placement::default(),
+                membership: Membership::from(&Placement::default()),
+                unclean_elections: Vec::new(),
+                integrity: Integrity::default(),
+                lineage: vec![id; ids],
+                has_fork_mark,
+            };
+            assert_eq!(CopyMetadata::decode(&metadata.encode()), Ok(metadata));
+        }
     }
 }

@@ -218,6 +218,10 @@ pub enum MetaKey {
     Quota,
     /// The [`Junction`](crate::Junction) of a volume that is mounted inside this one.
     Junction(VolumeId),
+    /// The files whose write leases were lost with their holders, and for which no fsync has failed.
+    LostLeases,
+    /// The epoch of the last accepted loss after which the ways to inner volumes have been made again.
+    Mended,
     /// Stands in for what the next release will add, in the build that `make next` makes.
     #[cfg(feature = "next-version")]
     NextVersion,

@@ -52,6 +52,10 @@ pub trait Journal {
     /// The volume's records up to and including `index` are durable in the shared area.
     fn release(&mut self, volume: VolumeId, index: Index);
 
+    /// Says whether the volume's copy has caught up, outside the disk. The next daemon finds that in
+    /// [`JournalCopy::caught_up`] if it can be proved that the journal has not gone back (R13).
+    fn note_caught_up(&mut self, _volume: VolumeId, _caught_up: Option<CaughtUp>) {}
+
     /// The share of the journal that cannot be written now, from 0 to 1.
     fn fill(&self) -> f64;
 
@@ -92,6 +96,18 @@ pub struct JournalCopy {
     /// Records in order of index. The first may be digested already, or may not follow on from the
     /// shared area if that is old; and there may be gaps among those that were released.
     pub records: Vec<Record>,
+    /// Set if the copy had caught up when the last daemon ended, and the journal certainly has all
+    /// that this daemon flushed.
+    pub caught_up: Option<CaughtUp>,
+}
+
+/// What the next daemon must know of a copy that has caught up, besides its journal.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct CaughtUp {
+    /// The greatest epoch that the copy knows to have been claimed.
+    pub epoch: Epoch,
+    /// The shared area is durable this far. One that holds less has gone back.
+    pub durable: Index,
 }
 
 /// What a shared area holds of one volume.
@@ -110,6 +126,9 @@ pub struct StoredCopy {
     /// shared area works this out when it is opened.
     #[serde(skip)]
     pub has_suspect_blocks: bool,
+    /// Set if a later import may add to the part that is staged. It is stored after the rest.
+    #[serde(skip)]
+    pub resume: Option<ResumePoint>,
 }
 
 impl StoredCopy {
@@ -126,6 +145,34 @@ pub enum Staged {
     Part(Index),
     /// The whole snapshot. The copy can install it without any other node.
     Whole,
+}
+
+/// How far the staged part of an import reaches. The default stands for an import that has not begun.
+/// Of two points of one import, the later is the greater. It came with version 2.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub struct ResumePoint {
+    /// How many batches are staged.
+    pub batches: u64,
+    /// The latest snapshot that any of them came from.
+    pub newest: Position,
+    /// The first inode that is not whole.
+    pub inode: InodeId,
+    /// The first byte of that inode that has not arrived.
+    pub offset: u64,
+    /// Everything before that byte has been brought up to this index at least.
+    pub since: Index,
+}
+
+impl ResumePoint {
+    /// Whether a snapshot, whose earlier epochs ended as given, has every record that is staged. One
+    /// that is older does not, and nor does one that follows an accepted loss of those records.
+    pub fn is_within(&self, snapshot: Position, epoch_ends: &[Position]) -> bool {
+        let newest = self.newest;
+        let mut ends = std::iter::once(&snapshot).chain(epoch_ends);
+        ends.any(|end| end.epoch == newest.epoch && end.index >= newest.index)
+    }
 }
 
 /// A checksum failed, or the disk did.
@@ -263,6 +310,10 @@ pub struct Wanted {
     /// Its disk is full, so it wants to know only which files have been removed. Such an export ends
     /// with an empty chunk that cannot be imported.
     pub removals_only: bool,
+    /// Set if it wants an import that can be resumed, to what it has staged so far. A snapshot that
+    /// lacks any of that is exported from the beginning. It is sent beside the rest.
+    #[serde(skip)]
+    pub resume: Option<ResumePoint>,
 }
 
 /// One chunk of a snapshot transfer, about a megabyte. Chunks are imported in order, each once.
@@ -286,6 +337,9 @@ pub struct Chunk {
 pub enum StoreJob {
     /// Folds in committed records that follow on from the digested position, atomically.
     Digest(VolumeId, Vec<Record>),
+    /// The same, while another copy may have only the records up to the index. The shared area keeps
+    /// a log of what later records change, so that an import costs that copy nothing else (R18).
+    DigestAhead(VolumeId, Vec<Record>, Index),
     /// Makes all earlier jobs durable.
     Checkpoint,
     /// Takes a snapshot to export from.
@@ -294,8 +348,8 @@ pub enum StoreJob {
     Export(ExportId),
     /// Lets go of an export's snapshot, finished or not.
     EndExport(ExportId),
-    /// Stages a chunk. The first needs a copy that has nothing staged, and a snapshot no older than
-    /// anything in it. The last makes the copy hold the snapshot, atomically and durably.
+    /// Stages a chunk. The first needs a copy that has staged exactly what it resumes from, and a
+    /// snapshot no older than anything in it. The last makes the copy hold the snapshot, atomically and durably.
     Import(VolumeId, Chunk),
     /// Puts some of a whole import in place, or throws away some of one that is not whole.
     Unstage(VolumeId),
@@ -305,9 +359,11 @@ pub enum StoreJob {
     /// Removes some files, from this inode on, of a copy that has nothing staged. It has then
     /// digested nothing, and is incomplete up to the index, which must be no less than any it held.
     Erase(VolumeId, Index, InodeId),
-    /// Applies the patch if there is one, and durably. Then checks the copy's rows, these blocks, and
+    /// Applies the patch if there is one. Then checks the copy's rows, these blocks, and
     /// the blocks that imports and earlier checks have recorded as damaged.
     Repair(VolumeId, Vec<Block>, Option<Patch>),
+    /// Makes the patches that have been applied durable. Later jobs do not wait for it.
+    FlushPatches(VolumeId),
     /// Answers another copy's [`DamageReport::request`] from a snapshot.
     ReadPatch(VolumeId, ExportId, Bytes),
     /// Reads for a call that is waiting, and so does not queue behind other jobs.
@@ -338,6 +394,8 @@ pub enum StoreEvent {
     Erased(VolumeId, Option<InodeId>),
     /// A [`StoreJob::Repair`] has ended.
     Inspected(VolumeId, Box<DamageReport>),
+    /// A [`StoreJob::FlushPatches`] has ended.
+    PatchesFlushed(VolumeId),
     /// A [`StoreJob::ReadPatch`] has ended. There is no patch if the copy is unreadable.
     PatchRead(VolumeId, ExportId, Option<Patch>),
     /// A fetch has ended.
@@ -373,6 +431,7 @@ impl StoreEvent {
             | Self::Unstaged(volume, _)
             | Self::Erased(volume, _)
             | Self::Inspected(volume, _)
+            | Self::PatchesFlushed(volume)
             | Self::PatchRead(volume, ..)
             | Self::Fetched(Fetch { volume, .. }, _) => Some(ShardId::of(volume)),
             Self::Damaged(damage) => damage.volume().map(ShardId::of),

@@ -175,6 +175,9 @@ pub struct Status {
     pub version: String,
     /// The protocol versions that it uses and knows.
     pub protocol: Protocol,
+    /// The version that its peers use, if this build does not support it.
+    #[serde(default)]
+    pub unsupported_protocol: Option<Version>,
     /// The daemon's pid.
     pub pid: u32,
     /// How long the daemon has run.
@@ -183,6 +186,9 @@ pub struct Status {
     pub journal_fill: f64,
     /// Whether the map has stopped answering, or refuses writes.
     pub map_down: bool,
+    /// Whether the mount was made without a gate, as every mount of release 0.2 was.
+    #[serde(default)]
+    pub lacks_gate: bool,
     /// The seconds until the certificate in use expires, negative once it has. `None` without TLS.
     #[serde(default)]
     pub certificate_seconds_left: Option<i64>,

@@ -28,6 +28,7 @@ use std::io;
 use std::os::fd::AsFd;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread::{self, JoinHandle};
 
 use emberfs_engine::NodeState;
@@ -80,7 +81,11 @@ struct Common {
     version: ClusterVersion,
     library: Arc<emberfs_shm_server::NodeWide>,
     node_state: NodeState,
+    /// What each shard that has stopped for good would hand on to the next daemon.
+    kept_sessions: std::sync::Mutex<Vec<Option<Vec<emberfs_engine::KeptSession>>>>,
     runtime_dir: PathBuf,
+    /// Set once the index cannot be read. The daemon then stops, and the next one rebuilds it.
+    is_store_damaged: AtomicBool,
 }
 
 impl Common {
@@ -119,7 +124,9 @@ impl Core {
             version: parts.version,
             library: emberfs_shm_server::NodeWide::new(daemon::log_keeper()?).into(),
             node_state,
+            kept_sessions: std::sync::Mutex::default(),
             runtime_dir: config.runtime_dir(),
+            is_store_damaged: AtomicBool::new(false),
         });
         for ((id, engine), inbox) in ShardId::all().zip(parts.engines).zip(inboxes.shards) {
             let shard = Shard::new(id, config, &common, inbox, engine, parts.tls.clone())?;
@@ -163,6 +170,15 @@ impl Core {
             thread.join().expect("a panic ends the daemon");
         }
         common.mount.record_postponed();
+        if common.is_store_damaged.load(Relaxed) {
+            std::mem::forget(common);
+            return Err(Error::StoreDamaged);
+        }
+        let kept = std::mem::take(&mut *emberfs_spin::lock(&common.kept_sessions));
+        // An unanswered request may be a close, which an old kernel would not send again.
+        if !common.mount.session().owes_answers() {
+            restart::keep_sessions(&common.runtime_dir, kept);
+        }
         let store = Arc::into_inner(common).expect("every part has been dropped").store;
         let reopens = store.wants_reopening();
         store.shutdown();

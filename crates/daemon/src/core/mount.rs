@@ -50,6 +50,9 @@ impl Mount {
             watch(&epoll, invalidator, token::INVALIDATOR)?;
         }
 
+        if let Err(error) = session.keep_directories_in(runtime_dir) {
+            warn!("moved directories can give ESTALE after the next restart: {error}");
+        }
         let postponed = runtime_dir.join(POSTPONED);
         if let Ok(ids) = fs::read(&postponed) {
             // This daemon will act on those requests, so the next must not find the list.

@@ -46,6 +46,10 @@ pub enum Control {
     WantsRevocations,
     /// The list, as the authority has signed it. Version 2.
     Revocations(Vec<u8>),
+    /// Asks whether the receiver has put back in the map all that it knew better. Version 2.
+    CheckMap,
+    /// Replies that the sender has. Version 2.
+    CheckedMap,
 }
 
 #[test]

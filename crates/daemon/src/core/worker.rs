@@ -96,7 +96,11 @@ impl Worker {
                 match order {
                     Order::Adopt(shard) => self.shards.push((shard, Duration::ZERO)),
                     Order::Fail(error) => return Err(error),
-                    Order::Stop => return Ok(()),
+                    Order::Stop => {
+                        let kept = self.shards.iter_mut().map(|(shard, _)| shard.kept_sessions());
+                        emberfs_spin::lock(&self.common.kept_sessions).extend(kept);
+                        return Ok(());
+                    }
                 }
             }
             let ready = self.wait(poller)?;

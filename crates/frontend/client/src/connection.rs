@@ -14,11 +14,12 @@ use std::time::Duration;
 
 use emberfs_shm::fd_passing;
 use emberfs_shm::{
-    ControlView, Counter, ExecCookie, FileCall, Generation, Handshake, Outcome, Published, Refusal,
-    Request, Sender, Waiter, Woken, now,
+    ControlView, Counter, ExecCookie, FileCall, Generation, Handshake, Outcome, Probe, Published,
+    Refusal, Request, Sender, Waiter, Woken, now,
 };
-use emberfs_types::{Errno, Instant, ShardId, VolumeId, WAIT_MAX};
+use emberfs_types::{Errno, Instant, ShardId, Version, VolumeId, WAIT_MAX};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::fs::OFlags;
 use rustix::io::{Errno as Raw, retry_on_intr};
 use rustix::net::{AddressFamily, SendFlags, SocketAddrUnix, SocketFlags, SocketType};
 use rustix::net::{connect, send, socket_with};
@@ -29,7 +30,7 @@ use crate::Served;
 use crate::cache::ProcessCache;
 use crate::mounts::{MOUNTS_MAX, MountId};
 use crate::process::Process;
-use crate::sys::{self, LibrarySocket, move_to_high_number};
+use crate::sys::{self, HiddenDescriptor, move_to_high_number};
 
 /// A call fails when its node has not run for this long (R11).
 const NODE_TIMEOUT: Duration = WAIT_MAX;
@@ -57,6 +58,8 @@ pub const CHANNELS_MAX: usize = MOUNTS_MAX * ShardId::COUNT;
 /// These are not wiped by `fork`, so that a child can [close](close_sockets) the sockets that it
 /// inherits.
 static SOCKETS: [AtomicU64; CHANNELS_MAX] = [const { AtomicU64::new(0) }; _];
+/// The pseudo file that each channel [keeps open](Connection::probe_lock_owner). A child inherits it.
+static LOCK_OWNERS: [AtomicU64; CHANNELS_MAX] = [const { AtomicU64::new(0) }; _];
 static SERIAL: AtomicU32 = AtomicU32::new(1);
 /// The time up to which the process has used its share of busy polling. All its connections draw on
 /// this one budget. With one each, a process that used eight shards busy-polled most of the time.
@@ -99,7 +102,9 @@ pub struct Connection {
     /// The user who runs the node.
     owner: u32,
     pub fail_stop: bool,
-    socket: LibrarySocket,
+    /// The newest version whose requests the node takes.
+    pub version: Version,
+    socket: HiddenDescriptor,
     /// Without one, the node takes no call on a path.
     _cookie: Option<ExecCookie>,
     /// Held while staging a write, because the node keeps only one staged write per channel.
@@ -110,6 +115,8 @@ pub struct Connection {
     was_slow: [AtomicBool; 3],
     /// The node's heartbeat when a call gave up on it, and otherwise `u64::MAX`.
     frozen_at: AtomicU64,
+    /// The volume in which a change to a file was given up, and so fences the process, or `u64::MAX`.
+    doubted: AtomicU64,
 }
 
 /// An outcome, and the slot that holds any data that came with it.
@@ -253,12 +260,39 @@ impl Connection {
             key,
             channel: handshake.channel,
             fail_stop: handshake.fail_stop,
-            socket: LibrarySocket::new(socket)?,
+            version: handshake.version,
+            socket: HiddenDescriptor::new(socket)?,
             _cookie: sys::preserving_errno(|| ExecCookie::new(handshake.channel).ok()),
             staging: Mutex::new(()),
             was_slow: Default::default(),
             frozen_at: AtomicU64::new(u64::MAX),
+            doubted: AtomicU64::new(u64::MAX),
         })
+    }
+
+    /// Has the kernel tell the node its token for this process as an owner of locks, which it does at
+    /// each close of a pseudo file. One copy stays open. The kernel closes that as the process ends, even
+    /// if it is killed, and the node holds the close until the locks on lazy files are released.
+    #[cold]
+    pub fn probe_lock_owner(&self, process: &Process) -> Option<()> {
+        let _guards = (sys::BlockedSignals::new(), sys::NoCancellation::new());
+        let names = [Probe::Directory, Probe::LockOwner { channel: self.channel }];
+        let flags = OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL | OFlags::CLOEXEC;
+        let file = process.mounts.open_probe(self.key.mount, &names, flags).ok()?;
+        let kept = HiddenDescriptor::new(move_to_high_number(file)?)?;
+        let old = LOCK_OWNERS[self.key.index()].swap(kept.to_bits(), Relaxed);
+        // If the program has closed the old one, the new one may have its number and its inode.
+        HiddenDescriptor::from_bits(old)
+            .filter(|_| old != kept.to_bits())
+            .inspect(|old| old.close());
+        Some(())
+    }
+
+    /// Makes sure that the end of the process waits for the release of its `fcntl` locks.
+    pub fn guard_exit(&self, process: &Process) -> Option<()> {
+        let kept = HiddenDescriptor::from_bits(LOCK_OWNERS[self.key.index()].load(Relaxed));
+        let is_open = kept.is_some_and(|it| it.inode() == self.channel && it.get().is_some());
+        if is_open { Some(()) } else { self.probe_lock_owner(process) }
     }
 
     /// Publishes a write that nobody will wait for. Returns whether it did.
@@ -277,7 +311,7 @@ impl Connection {
 
     /// Makes a request and waits for its outcome. `None` if nothing has been done.
     pub fn ask(&self, request: &Request, payload: &[IoSlice], retry: Retry) -> Option<Reply<'_>> {
-        if self.is_frozen() {
+        if self.is_frozen() && (self.sender.is_closed() || !request.mutates()) {
             return self.wait_for_thaw(request);
         }
         let writes = self.cache.own_writes.count();
@@ -297,8 +331,10 @@ impl Connection {
     /// kernel, where it would wait without limit (R11).
     #[cold]
     fn wait_for_thaw(&self, request: &Request) -> Option<Reply<'_>> {
-        // A change must wait, because no daemon would learn that it had failed, and fence the process.
-        if request.mutates()
+        // A change that fails must fence its process, and no daemon would learn of this one.
+        let is_fenced = matches!(request, Request::File { file, .. }
+            if u64::from(file.volume.0) == self.doubted.load(Relaxed));
+        if (request.mutates() && !is_fenced)
             || matches!(request, Request::File { call, .. } if call.waits() || matches!(call, FileCall::Stage { .. }))
         {
             return None;
@@ -325,7 +361,8 @@ impl Connection {
     fn wait(&self, waiter: &Waiter, request: &Request) -> Outcome {
         self.announce(waiter.published);
         let waits_for_lock = matches!(request, Request::File { call, .. } if call.waits());
-        let is_sync = matches!(request, Request::File { call: FileCall::Sync, .. });
+        let is_sync =
+            matches!(request, Request::File { call: FileCall::Sync | FileCall::SyncAndRenew, .. });
         let was_slow = &self.was_slow[if waits_for_lock { 2 } else { usize::from(is_sync) }];
         let began = now();
         let polled = if was_slow.load(Relaxed) { None } else { self.poll(waiter, began) };
@@ -341,10 +378,11 @@ impl Connection {
     }
 
     /// Whether the log is open. Closes it if the daemon is dead, or if the doorbell is needed and the
-    /// program has closed the socket.
+    /// program has closed the socket, or to get retired slots back once the daemon has thawed.
     fn is_usable(&self) -> bool {
         let needs_doorbell = self.control.is_asleep() || self.sender.is_idle();
-        if self.control.is_dead() || (needs_doorbell && self.socket.get().is_none()) {
+        let has_thawed = self.frozen_at.load(Relaxed) != u64::MAX && !self.is_frozen();
+        if self.control.is_dead() || has_thawed || (needs_doorbell && self.socket.get().is_none()) {
             self.sender.close();
         }
         !self.sender.is_closed()
@@ -407,6 +445,25 @@ impl Connection {
         }
     }
 
+    /// Ends a call for which a frozen daemon has had its time.
+    fn give_up(&self, waiter: &Waiter, request: &Request) -> Outcome {
+        let is_lock = matches!(
+            request,
+            Request::File { call: FileCall::Lock { .. } | FileCall::Flock { .. }, .. }
+        );
+        // The log stays open if it can, so that a later change can be published, and fail with a fence.
+        if request.mutates() || is_lock || !waiter.retire_slot() {
+            // A node that answers a change after this sees the log closed, and fences the process.
+            self.sender.close();
+        }
+        waiter.outcome().unwrap_or_else(|| {
+            if let (Request::File { file, .. }, true) = (request, request.mutates()) {
+                self.doubted.store(file.volume.0.into(), Relaxed);
+            }
+            Outcome::Failed(Errno::EIO)
+        })
+    }
+
     fn sleep(&self, waiter: &Waiter, request: &Request) -> Outcome {
         // The timeout counts checks, not clock time, so that it excludes any time that this process
         // spends frozen.
@@ -431,9 +488,7 @@ impl Connection {
             stalled_for = if last == heartbeat { stalled_for + CHECK_EVERY } else { CHECK_EVERY };
             if stalled_for >= NODE_TIMEOUT {
                 self.frozen_at.store(heartbeat.unwrap_or_default().0, Relaxed);
-                // A node that answers a change after this sees the log closed, and fences the process.
-                self.sender.close();
-                return waiter.outcome().unwrap_or(Outcome::Failed(Errno::EIO));
+                return self.give_up(waiter, request);
             }
         }
     }
@@ -446,7 +501,7 @@ fn is_trusted(owner: u32) -> bool {
 }
 
 fn close_socket(kept: &AtomicU64) {
-    if let Some(socket) = LibrarySocket::from_bits(kept.swap(0, Relaxed)) {
+    if let Some(socket) = HiddenDescriptor::from_bits(kept.swap(0, Relaxed)) {
         socket.close();
     }
 }

@@ -117,7 +117,6 @@ impl AsFd for File {
     fn as_fd(&self) -> BorrowedFd<'_> {
         // If the upgrade fails, so does whatever is done with the placeholder.
         let _ = self.real();
-        calls::share(self.0.as_raw_fd());
         self.0.as_fd()
     }
 }

@@ -5,7 +5,7 @@ use std::os::fd::{AsRawFd, BorrowedFd};
 use std::sync::MutexGuard;
 
 use emberfs_shm::{FileCall, Outcome, READ_MAX, Request, WRITE_MAX, now};
-use emberfs_types::{Errno, IO_MAX, Lock};
+use emberfs_types::{Errno, IO_MAX, Lock, Version};
 use rustix::fs::{OFlags, SeekFrom};
 use rustix::io::ReadWriteFlags;
 use rustix::process::{Resource, getrlimit};
@@ -14,8 +14,9 @@ use crate::connection::{conclude, done};
 use crate::descriptors::lazy;
 use crate::open_file::{Backing, Descriptor, OpenFile, kernel_stat, serve, with_descriptor};
 use crate::process::Process;
-use crate::sys::BlockedSignals;
-use crate::{Served, Stat};
+use crate::sys::{BlockedSignals, PrivateMemory};
+use crate::table::Lazy;
+use crate::{Served, Stat, upgrade};
 
 /// Where a write goes, and whether it must be committed before it returns.
 #[derive(Clone, Copy)]
@@ -26,15 +27,25 @@ struct Target {
     sync: bool,
 }
 
+impl Target {
+    fn write_to(self, real: BorrowedFd, data: &[IoSlice]) -> Result<usize, Errno> {
+        let mut flags = ReadWriteFlags::empty();
+        flags.set(ReadWriteFlags::DSYNC, self.sync);
+        flags.set(ReadWriteFlags::APPEND, self.appends);
+        rustix::io::pwritev2(real, data, self.offset.unwrap_or(u64::MAX), flags).map_err(errno)
+    }
+}
+
 impl Descriptor<'_> {
     /// Writes through the kernel, for a call that has already had effects and so cannot be
-    /// declined.
+    /// declined. If that takes an upgrade, no other write through the kernel can come first.
     fn write_through_kernel(&self, data: &[IoSlice], target: Target) -> Result<usize, Errno> {
-        let mut flags = ReadWriteFlags::empty();
-        flags.set(ReadWriteFlags::DSYNC, target.sync);
-        flags.set(ReadWriteFlags::APPEND, target.appends);
-        self.make_real()?;
-        rustix::io::pwritev2(self.fd, data, target.offset.unwrap_or(u64::MAX), flags).map_err(errno)
+        let mut written = None;
+        if let Backing::Lazy(lazy) = self.backing {
+            upgrade::upgrade_file_after(lazy, |real| written = Some(target.write_to(real, data)))
+                .map_err(|errno| upgrade::report(lazy, errno))?;
+        }
+        written.unwrap_or_else(|| target.write_to(self.fd, data))
     }
 }
 
@@ -157,6 +168,7 @@ impl OpenFile<'_> {
         if let Some(offset) = offset {
             return self.write_at(data, len, offset, sync);
         }
+        self.owns_offset().then_some(())?;
         let end = self.seek(SeekFrom::Current(len.try_into().ok()?))?;
         let offset = end - len as u64;
         // The offset has moved, so the call can no longer be declined.
@@ -167,21 +179,28 @@ impl OpenFile<'_> {
         Some(written)
     }
 
-    /// Cuts a write into pieces of at most [`IO_MAX`] bytes, as the kernel would.
-    fn write_in_pieces(&self, data: &[IoSlice], target: Target) -> Result<usize, Errno> {
+    /// Cuts a write into pieces of [`IO_MAX`] bytes, as the kernel would. Only the last may be shorter,
+    /// because the node lets only a full piece share its five seconds with the next (R11).
+    fn write_in_pieces(&self, data: &[IoSlice], len: usize, target: Target) -> Served<usize> {
+        let mut gathered = if data.len() > 1 { Some(PrivateMemory::new(IO_MAX)?) } else { None };
         let mut done = 0;
-        for piece in data.iter().flat_map(|buffer| buffer.chunks(IO_MAX)) {
+        while done < len {
+            let step = IO_MAX.min(len - done);
+            let piece = match &mut gathered {
+                Some(memory) => gather(data, done, &mut memory[..step]),
+                None => &data[0][done..][..step],
+            };
             let target =
                 Target { offset: target.offset.map(|start| start + done as u64), ..target };
             let data = [IoSlice::new(piece)];
             let written = self.write_once(&data, piece.len(), target);
             match written.unwrap_or_else(|| self.write_through_kernel(&data, target)) {
                 Ok(len) if len == piece.len() => done += len,
-                Err(errno) if done == 0 => return Err(errno),
-                short => return Ok(done + short.unwrap_or(0)),
+                Err(errno) if done == 0 => return Some(Err(errno)),
+                short => return Some(Ok(done + short.unwrap_or(0))),
             }
         }
-        Ok(done)
+        Some(Ok(done))
     }
 
     /// Makes one atomic read of at most [`IO_MAX`] bytes, into `buffers` from `skip` bytes on.
@@ -235,25 +254,19 @@ impl OpenFile<'_> {
         Some(Ok(done))
     }
 
-    /// Reads first and moves the offset after, so that it does not pass the end of the file.
-    fn read_here(&self, buffers: &mut [IoSliceMut], len: usize) -> Served<usize> {
-        let offset = self.tell()?;
-        let len = match self.read_at(buffers, offset, len)? {
-            Ok(len @ 1..) => len,
-            other => return Some(other),
-        };
-        let end = self.seek(SeekFrom::Current(len.try_into().ok()?))?;
-        let taken = end - len as u64;
-        if taken == offset {
-            return Some(Ok(len));
+    /// Reads first and moves the offset after, so that it does not pass the end of the file. If another
+    /// call has moved it meanwhile, the read is made again.
+    fn read_here(&self, lazy: &Lazy, buffers: &mut [IoSliceMut], len: usize) -> Served<usize> {
+        loop {
+            let offset = lazy.move_offset(Some)??;
+            let found = match self.read_at(buffers, offset, len)? {
+                Ok(found @ 1..) => found,
+                other => return Some(other),
+            };
+            if lazy.move_offset(|now| (now == offset).then_some(offset + found as u64))?.is_some() {
+                return Some(Ok(found));
+            }
         }
-        // Another reader got in between, so the range that is this one's lies further on.
-        let found = self.read_at(buffers, taken, len).unwrap_or_else(|| {
-            self.make_real()?;
-            Ok(len.min(rustix::io::preadv(self.fd, buffers, taken).map_err(errno)?))
-        });
-        self.give_back(taken + found.unwrap_or(0) as u64, end);
-        Some(found)
     }
 
     /// Moves the offset back over a reserved range that was not used, unless another call has moved
@@ -276,6 +289,18 @@ fn touch(data: &[IoSlice]) {
 
 fn total(buffers: &[impl std::ops::Deref<Target = [u8]>]) -> Option<usize> {
     buffers.iter().try_fold(0_usize, |len, buffer| len.checked_add(buffer.len()))
+}
+
+/// Fills `into` with the bytes of `data` from `skip` on.
+fn gather<'a>(data: &[IoSlice], mut skip: usize, into: &'a mut [u8]) -> &'a [u8] {
+    let mut done = 0;
+    for buffer in data {
+        let start = skip.min(buffer.len());
+        let step = (buffer.len() - start).min(into.len() - done);
+        into[done..][..step].copy_from_slice(&buffer[start..][..step]);
+        (skip, done) = (skip - start, done + step);
+    }
+    into
 }
 
 /// Fills `len` bytes of `buffers`, from `skip` on. `fill` is told how many it has filled before.
@@ -327,15 +352,13 @@ pub fn write_as(
         let write = |open: &OpenFile| match len {
             0 => Some(Ok(0)),
             1..=IO_MAX => open.write_once(data, len, target),
-            _ => Some(open.write_in_pieces(data, target)),
+            _ => open.write_in_pieces(data, len, target),
         };
         if offset.is_none() && !appends {
+            descriptor.owns_offset().then_some(())?;
             touch(data);
             let _offset = descriptor.process.table.offset_lock(descriptor.file).take();
-            // Even a write that the kernel makes must not pass one that has moved the offset.
-            let through_kernel = || descriptor.write_through_kernel(data, target);
-            return (descriptor.is_private())
-                .then(|| descriptor.serve(write).unwrap_or_else(through_kernel));
+            return descriptor.serve(write);
         }
         let served = descriptor.serve(write);
         if served.is_none() && appends {
@@ -349,10 +372,14 @@ pub fn write_as(
 pub fn read(fd: BorrowedFd, buffers: &mut [IoSliceMut], offset: Option<u64>) -> Served<usize> {
     serve_transfer(fd, |descriptor| {
         let len = descriptor.flags_for(OFlags::RDONLY).and(total(buffers))?;
-        descriptor.serve(|open| match offset {
-            Some(offset) => open.read_at(buffers, offset, len),
-            None => open.read_here(buffers, len),
-        })
+        match (offset, descriptor.backing) {
+            (Some(offset), _) => descriptor.serve(|open| open.read_at(buffers, offset, len)),
+            (None, Backing::Lazy(lazy)) => {
+                descriptor.serve(|open| open.read_here(lazy, buffers, len))
+            }
+            // Others may share the offset, and only the kernel can hold it across the read.
+            (None, Backing::Real(..)) => None,
+        }
     })
 }
 
@@ -374,7 +401,17 @@ pub fn seek(fd: BorrowedFd, offset: i64, whence: i32) -> Served<u64> {
 
 /// `fsync` and `fdatasync`.
 pub fn sync(fd: BorrowedFd) -> Served<()> {
-    serve(fd, |open| done(open.ask(FileCall::Sync, &[])?.outcome))
+    serve(fd, |open| {
+        let holder = |id| (open.connection.serial, open.file, id);
+        let renews = open.connection.version >= Version::V2
+            && open.id().is_some_and(|id| open.grant().get(holder(id)).is_some());
+        let (reply, id) =
+            open.ask_with_id(if renews { FileCall::SyncAndRenew } else { FileCall::Sync }, &[])?;
+        if let Outcome::Written { token, .. } = reply.outcome {
+            open.grant().set(holder(id), reply.waiter.published.generation, token);
+        }
+        done(reply.outcome)
+    })
 }
 
 /// `fstat`.

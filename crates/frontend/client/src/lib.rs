@@ -33,6 +33,7 @@ mod file;
 mod io;
 mod locks;
 mod mounts;
+mod nesting;
 mod offsets;
 mod open_file;
 mod paths;
@@ -63,7 +64,7 @@ pub mod calls {
         allocate, fstat, is_on_mount, offset, read, refresh, seek, sync, truncate, write, write_as,
     };
     pub use crate::locks::{Conflict, flock, lock, note_kernel_lock, test_lock};
-    pub use crate::offsets::{has_private_files, share};
+    pub use crate::nesting::in_call;
     pub use crate::paths::{
         At, access, is_mount, link, mkdir, open, readlink, remove, rename, set_attributes, stat,
         symlink,
@@ -75,8 +76,8 @@ pub mod calls {
     pub use crate::streams::{stream_closing, stream_opened};
     pub use crate::syncing::{sync_mount, sync_mounts};
     pub use crate::upgrade::{
-        before_credentials_change, before_exit, before_thread, before_vfork, has_lazy_files,
-        placeholders_end, upgrade, upgrade_all, upgrade_path,
+        before_child, before_credentials_change, before_exit, before_thread, before_vfork,
+        has_lazy_files, placeholders_end, upgrade, upgrade_all, upgrade_path,
     };
 }
 

@@ -15,7 +15,7 @@ use rustix::fs::{AtFlags, Mode, OFlags, RawDir, StatxFlags, makedev, open, statx
 
 use crate::connection::{Retry, conclude, done};
 use crate::io::is_on_mount;
-use crate::open_file::{Backing, OpenFile, kernel_stat, serve};
+use crate::open_file::{Backing, OpenFile, kernel_stat, serve, with_descriptor};
 use crate::process::Process;
 use crate::sys::{self, HeldSignals};
 use crate::table::{Entry, Lazy};
@@ -99,11 +99,13 @@ pub fn drop_at_close(lazy: &Lazy) -> Option<()> {
     let request = Request::File { file, open: lazy.open(), call };
     process.with_connection(key, |connection| {
         let ask = || connection.ask(&request, &[], Retry::Briefly).map(|reply| reply.outcome);
-        if ask()? == Outcome::UnknownLockOwner {
+        let mut outcome = ask()?;
+        if outcome == Outcome::UnknownLockOwner {
             connection.probe_lock_owner(process)?;
-            ask()?;
+            outcome = ask()?;
         }
-        Some(())
+        // A daemon that is stopping declines, and the next one may keep the lock.
+        (outcome != Outcome::Declined).then_some(())
     })
 }
 
@@ -188,6 +190,9 @@ pub fn lock(fd: BorrowedFd, mode: LockMode, (start, end): (u64, u64), wait: bool
         if unlocks && (start, end) == (0, Lock::END) {
             locked.remove(open.file, device);
         }
+        if !unlocks && matches!(open.backing, Backing::Lazy(lazy) if !lazy.is_directory()) {
+            open.connection.guard_exit(open.process)?;
+        }
         let outcome = open.ask_for_lock(FileCall::Lock { mode, start, end, wait });
         if !unlocks {
             locked.insert(open.file, device);
@@ -220,13 +225,17 @@ pub fn test_lock(
     })
 }
 
-/// `flock`.
+/// `flock`. It is refused on a directory, where the kernel's lock would exclude no other machine.
 pub fn flock(fd: BorrowedFd, mode: LockMode, wait: bool) -> Served<()> {
     let unlocks = mode == LockMode::Unlocked;
+    if !unlocks && with_descriptor(fd, |it| it.is_directory().then_some(Ok(()))).is_some() {
+        return Some(Err(Errno::ENOLCK));
+    }
     serve_lock(fd, wait && !unlocks, |open, wait| {
         let outcome = open.ask_for_lock(FileCall::Flock { mode, wait })?;
         if let (Backing::Lazy(lazy), Outcome::Done) = (open.backing, outcome) {
             lazy.may_hold_flock.store(!unlocks, SeqCst);
+            lazy.has_exclusive_flock.store(mode == LockMode::Exclusive, SeqCst);
         }
         done(outcome)
     })

@@ -5,19 +5,16 @@
 //! avoids that by holding a lock on the offset across the whole write. So:
 //!
 //! - The threads of a process hold a lock of ours across such a write.
-//! - The library makes such a write only while the open file is *private*: it is lazy, or this
-//!   process has upgraded it and has given it to no other process or stream. Otherwise the kernel does.
+//! - The library makes such a write only while the file is lazy. Anybody may write to a real
+//!   descriptor without our lock: a raw system call, a stream, or another process.
+//! - An upgrade takes the lock too, so no real descriptor exists while a write is between its steps.
 
-use std::os::fd::RawFd;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicU32, AtomicUsize};
 
-use emberfs_types::FileId;
 use rustix::thread::futex::{self, Flags};
 
-use crate::process::Process;
-use crate::sys::{self, BlockedSignals};
-use crate::table::Entry;
+use crate::sys;
 
 /// The states of an [`OffsetLock`].
 const FREE: u32 = 0;
@@ -54,38 +51,6 @@ impl Drop for OffsetGuard<'_> {
         self.0.holder.store(0, Relaxed);
         if self.0.state.swap(FREE, SeqCst) == CONTENDED {
             let _ = futex::wake(&self.0.state, Flags::PRIVATE, 1);
-        }
-    }
-}
-
-/// Whether any real descriptor may be private.
-pub fn has_private_files() -> bool {
-    Process::get().is_some_and(|process| process.table.has_private_files.load(SeqCst))
-}
-
-/// Says that another process, or a stream, is about to get this real descriptor.
-pub fn share(fd: RawFd) {
-    if let Some(process) = Process::get()
-        && let Some(shared) = process.table.entry(fd).and_then(Entry::private_file)
-    {
-        share_those(process, |file| file == shared);
-    }
-}
-
-/// Says that another process may be about to get every real descriptor.
-pub fn share_all() {
-    if let Some(process) = Process::get().filter(|it| it.table.has_private_files.load(SeqCst)) {
-        share_those(process, |_| true);
-    }
-}
-
-fn share_those(process: &Process, is_shared: impl Fn(FileId) -> bool) {
-    for entry in process.table.used_entries() {
-        if let Some(file) = entry.private_file().filter(|&file| is_shared(file)) {
-            // This waits for a write that has moved the offset.
-            let _signals = BlockedSignals::new();
-            let _offset = process.table.offset_lock(file).take();
-            entry.set_private_file(None);
         }
     }
 }

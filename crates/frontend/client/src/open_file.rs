@@ -1,7 +1,7 @@
 //! One call's view of a descriptor, which hides whether it is lazy or real.
 //!
 //! The library keeps the offset and flags of a lazy descriptor. Those of a real one stay in the
-//! kernel, which moves the offset atomically without asking the node, so processes that share it are
+//! kernel, which also makes the reads and writes at that offset, so processes that share it are
 //! never given the same bytes (R15).
 //!
 //! A real descriptor's number can be closed and reused behind the library's back. The node sees every
@@ -13,8 +13,8 @@ use std::os::fd::{AsRawFd, BorrowedFd};
 use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 
-use emberfs_shm::{FileCall, LockProbe, OpenId, Outcome, Probe, Request};
-use emberfs_types::{Errno, FileId};
+use emberfs_shm::{FileCall, LockProbe, OpenId, Outcome, Request};
+use emberfs_types::FileId;
 use rustix::fs::{AtFlags, OFlags, SeekFrom, Statx, StatxFlags};
 use rustix::fs::{fcntl_getfl, makedev, seek, statx};
 
@@ -98,11 +98,9 @@ impl Descriptor<'_> {
         self.process.serve(self.key, |connection| call(&OpenFile { descriptor: self, connection }))
     }
 
-    /// Whether the open file is [private](crate::offsets).
-    pub fn is_private(&self) -> bool {
-        let entry = || self.process.table.entry(self.fd.as_raw_fd());
+    /// Whether the library keeps the offset, so that nobody can write at it behind the library's back.
+    pub fn owns_offset(&self) -> bool {
         matches!(self.backing, Backing::Lazy(lazy) if !lazy.is_upgraded())
-            || entry().is_some_and(|entry| entry.private_file() == Some(self.file))
     }
 
     pub fn id(&self) -> Option<OpenId> {
@@ -145,16 +143,6 @@ impl Descriptor<'_> {
     pub fn flags_for(&self, access: OFlags) -> Option<OFlags> {
         let flags = self.flags().filter(|_| !self.is_directory())?;
         [access, OFlags::RDWR].contains(&(flags & OFlags::ACCMODE)).then_some(flags)
-    }
-
-    /// Makes the descriptor one that the kernel can use.
-    pub fn make_real(&self) -> Result<(), Errno> {
-        match self.backing {
-            Backing::Lazy(lazy) => {
-                upgrade::upgrade_file(lazy).map_err(|errno| upgrade::report(lazy, errno))
-            }
-            Backing::Real(..) => Ok(()),
-        }
     }
 
     /// Moves the offset atomically, and gives the new one.
@@ -222,16 +210,5 @@ impl OpenFile<'_> {
         }
         entry.set_real(self.file, probe.open_id());
         Some(probe.open_id())
-    }
-}
-
-impl Connection {
-    /// Has the kernel tell the node its token for this process as an owner of locks.
-    #[cold]
-    pub fn probe_lock_owner(&self, process: &Process) -> Option<()> {
-        let _cancellation = sys::NoCancellation::new();
-        let names = [Probe::Directory, Probe::LockOwner { channel: self.channel }];
-        let flags = OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL | OFlags::CLOEXEC;
-        process.mounts.open_probe(self.key.mount, &names, flags).ok().map(drop)
     }
 }

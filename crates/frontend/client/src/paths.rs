@@ -14,11 +14,10 @@ use crate::connection::{ChannelKey, Connection, Reply, Retry, conclude, done};
 use crate::open_file::kernel_stat;
 use crate::process::Process;
 use crate::shard_hints::HintKey;
-use crate::streams::has_stream;
 use crate::sys::NoCancellation;
 use crate::table::{Lazy, Opened};
 use crate::threads::is_like_main_thread;
-use crate::{Served, Stat, descriptors, settings, upgrade};
+use crate::{Served, Stat, descriptors, settings, streams, upgrade};
 
 /// The flags of `open` that an open file keeps.
 const KEPT_FLAGS: i32 = libc::O_ACCMODE
@@ -290,7 +289,7 @@ pub fn open(at: At, flags: i32, mode: u32) -> Served<OwnedFd> {
     let mut placeholder =
         if has(libc::O_CREAT | libc::O_TRUNC) { Some(new_placeholder()?) } else { None };
     let must_be_real =
-        |fd: &OwnedFd| settings::wants_real_descriptors() || has_stream(fd.as_raw_fd());
+        |fd: &OwnedFd| settings::wants_real_descriptors() || streams::must_be_real(fd.as_raw_fd());
     if placeholder.as_ref().is_some_and(|(_, fd)| must_be_real(fd)) {
         // The upgrade will need a second one.
         descriptors::new_placeholder(true)?;
@@ -305,6 +304,10 @@ pub fn open(at: At, flags: i32, mode: u32) -> Served<OwnedFd> {
         Err(errno) => return Some(Err(errno)),
     };
     let (entry, fd) = placeholder.expect("a lazy file has a placeholder");
+    if at.1.starts_with(b"/") || at.0.as_raw_fd() == libc::AT_FDCWD {
+        lazy.keep_path(at.1);
+    }
+    lazy.wants_path.store(must_be_real(&fd), Relaxed);
     entry.attach(&lazy);
     if must_be_real(&fd)
         && let Err(errno) = upgrade::upgrade_file(&lazy)
@@ -312,9 +315,6 @@ pub fn open(at: At, flags: i32, mode: u32) -> Served<OwnedFd> {
         entry.detach(process);
         // The kernel may well succeed, since it needs no path from the top of the mount.
         return lazy.created.load(Relaxed).then(|| Err(upgrade::report(&lazy, errno)));
-    }
-    if has_stream(fd.as_raw_fd()) {
-        entry.set_private_file(None);
     }
     Some(Ok(fd))
 }

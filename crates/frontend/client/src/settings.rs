@@ -13,6 +13,12 @@ use crate::upgrade::upgrade_all;
 
 /// The environment variable that chooses the kind of descriptors: `lazy`, the default, `real`, or
 /// `mixed`, which tests the upgrade by making one at every few calls.
+///
+/// `real` lets a program make system calls without the C library, which fail on a lazy descriptor.
+/// It is off because each `open` and `close` then goes through the mount: before there were lazy
+/// descriptors, a Dovecot delivery made 46 FUSE requests and ran at 0.44 of local ext4. Choose it
+/// for a program that gets `EBADF` under the library. `mixed` gains nothing outside the tests, and
+/// was not measured (`journal/lazy-descriptors.md`).
 pub const DESCRIPTORS_VARIABLE: &str = "EMBERFS_DESCRIPTORS";
 
 const MIXED_PERIOD: u32 = 7;

@@ -19,7 +19,6 @@ fn place(fd: RawFd) -> Option<(&'static AtomicU64, u64)> {
 /// Says that a stream has been opened on this number.
 pub fn stream_opened(fd: RawFd) {
     place(fd).map(|(word, bit)| word.fetch_or(bit, SeqCst));
-    crate::offsets::share(fd);
 }
 
 /// Says that the stream on this number is about to be closed.
@@ -27,7 +26,10 @@ pub fn stream_closing(fd: RawFd) {
     place(fd).map(|(word, bit)| word.fetch_and(!bit, SeqCst));
 }
 
-/// Whether a stream may use this number. The standard ones always may.
-pub fn has_stream(fd: RawFd) -> bool {
-    fd <= libc::STDERR_FILENO || place(fd).is_some_and(|(word, bit)| word.load(SeqCst) & bit != 0)
+/// Whether a file that is put under this number must be real, because a stream or an
+/// [interrupted call](crate::nesting) may use it. The standard streams always may.
+pub fn must_be_real(fd: RawFd) -> bool {
+    fd <= libc::STDERR_FILENO
+        || place(fd).is_some_and(|(word, bit)| word.load(SeqCst) & bit != 0)
+        || crate::nesting::is_nested()
 }

@@ -7,10 +7,11 @@ use std::cell::Cell;
 use std::ffi::{c_int, c_long};
 use std::mem::{self, ManuallyDrop};
 use std::ops::{Deref, DerefMut};
-use std::os::fd::{AsRawFd, BorrowedFd, FromRawFd, IntoRawFd, OwnedFd, RawFd};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, FromRawFd, IntoRawFd, OwnedFd, RawFd};
 use std::ptr;
 
-use rustix::fs::{AtFlags, StatxFlags, fstat, statx};
+use emberfs_types::{FileId, VolumeId};
+use rustix::fs::{AtFlags, StatxFlags, statx};
 use rustix::io::{DupFlags, fcntl_dupfd_cloexec};
 use rustix::mm::{Advice, MapFlags, ProtFlags, madvise, mmap_anonymous, munmap};
 use rustix::process::{Resource, getrlimit};
@@ -209,31 +210,41 @@ static ON_LOAD: extern "C" fn() = {
 /// it and reused the number. The library identifies it by its inode, and uses it only while that
 /// matches.
 #[derive(Clone, Copy, Debug)]
-pub struct LibrarySocket {
+pub struct HiddenDescriptor {
     number: RawFd,
     inode: u32,
 }
 
-impl LibrarySocket {
-    /// Takes over a socket.
-    pub fn new(socket: OwnedFd) -> Option<Self> {
-        let inode = fstat(&socket).ok()?.st_ino as u32;
-        Some(Self { number: socket.into_raw_fd(), inode })
+impl HiddenDescriptor {
+    /// Takes over a socket, or the pseudo file of a lock owner.
+    pub fn new(fd: OwnedFd) -> Option<Self> {
+        Some(Self { inode: Self::inode_of(fd.as_fd())?, number: fd.into_raw_fd() })
     }
 
-    /// The socket, if the process still has it.
+    fn inode_of(fd: BorrowedFd) -> Option<u32> {
+        let flags = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;
+        let found = statx(fd, c"", flags, StatxFlags::INO).ok()?;
+        let mode = u32::from(found.stx_mode);
+        let is_pseudo = mode == libc::S_IFREG
+            && FileId::from_number(found.stx_ino).volume == VolumeId::RESERVED;
+        (mode & libc::S_IFMT == libc::S_IFSOCK || is_pseudo).then_some(found.stx_ino as u32)
+    }
+
+    /// The low half of the inode's number.
+    pub const fn inode(self) -> u32 {
+        self.inode
+    }
+
+    /// The descriptor, if the process still has it.
     pub fn get(&self) -> Option<BorrowedFd<'_>> {
         // SAFETY: if the number is closed or reused, the one call made on it here only looks.
         let fd = unsafe { BorrowedFd::borrow_raw(self.number) };
-        let flags = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;
-        let found = statx(fd, c"", flags, StatxFlags::INO).ok()?;
-        let is_socket = u32::from(found.stx_mode) & libc::S_IFMT == libc::S_IFSOCK;
-        (is_socket && found.stx_ino as u32 == self.inode).then_some(fd)
+        (Self::inode_of(fd) == Some(self.inode)).then_some(fd)
     }
 
     pub fn close(self) {
         if self.get().is_some() {
-            // SAFETY: the number has just been seen to be the socket that `new` took over.
+            // SAFETY: the number has just been seen to be the descriptor that `new` took over.
             unsafe { rustix::io::close(self.number) };
         }
     }

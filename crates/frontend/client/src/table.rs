@@ -24,6 +24,7 @@ use crate::process::Process;
 /// Higher descriptors are used through the kernel.
 pub const DESCRIPTORS_MAX: usize = 1 << 16;
 const LAZY_FILES_MAX: usize = 1 << 14;
+pub const KEPT_PATH_MAX: usize = 512;
 /// Files that share one of these locks wait for each other's writes, so there are many.
 const OFFSET_LOCKS: usize = 1 << 10;
 
@@ -50,7 +51,8 @@ pub struct Table {
     end: AtomicUsize,
     entries: [Entry; DESCRIPTORS_MAX],
     files: [LazyFile; LAZY_FILES_MAX],
-    pub has_private_files: AtomicBool,
+    /// How many calls each thread is [inside](crate::nesting).
+    pub depths: [AtomicU32; crate::nesting::DEPTHS],
     offset_locks: [OffsetLock; OFFSET_LOCKS],
 }
 
@@ -62,8 +64,6 @@ pub struct Entry {
     /// For a real descriptor: its [`FileId::number`] when last seen, and its [`OpenId`] or zero.
     file: AtomicU64,
     open: AtomicU64,
-    /// The number of its file while a real descriptor is [private](crate::offsets), or zero.
-    private_file: AtomicU64,
     pub grant: Grant,
 }
 
@@ -96,10 +96,17 @@ pub struct LazyFile {
     is_directory: AtomicBool,
     /// For a directory, the length of the path from the top of the mount by which it was reached.
     pub path_len: AtomicUsize,
+    /// The path that a file was opened by, with a NUL after it. It is empty if that was too long, or
+    /// started at a descriptor.
+    path: [AtomicU8; KEPT_PATH_MAX],
+    /// Whether the upgrade is to try that path.
+    pub wants_path: AtomicBool,
     pub created: AtomicBool,
     /// As the node said when it opened the file. An upgrade can fail while there is no connection.
     pub fail_stop: AtomicBool,
     pub may_hold_flock: AtomicBool,
+    /// The last `flock` that succeeded was an exclusive one.
+    pub has_exclusive_flock: AtomicBool,
     pub grant: Grant,
 }
 
@@ -216,14 +223,6 @@ impl Entry {
         self.open.store(open.0, SeqCst);
     }
 
-    pub fn private_file(&self) -> Option<FileId> {
-        Some(self.private_file.load(SeqCst)).filter(|&number| number != 0).map(FileId::from_number)
-    }
-
-    pub fn set_private_file(&self, file: Option<FileId>) {
-        self.private_file.store(file.map_or(0, FileId::number), SeqCst);
-    }
-
     /// The lazy file that the entry stands for.
     pub fn lazy(&self, process: &'static Process) -> Option<Lazy> {
         loop {
@@ -242,9 +241,7 @@ impl Entry {
 
     /// Forgets what the entry was, and gives back its reference if it had one.
     pub fn detach(&self, process: &'static Process) -> Option<Lazy> {
-        let lazy = self.replace_state(process, UNKNOWN);
-        self.set_private_file(None);
-        lazy
+        self.replace_state(process, UNKNOWN)
     }
 
     /// Makes the entry stand for a lazy file.
@@ -259,7 +256,7 @@ impl Table {
         self.entries.get(usize::try_from(fd).ok()?)
     }
 
-    /// The entry for a descriptor that is about to be a placeholder, or private.
+    /// The entry for a descriptor that is about to be a placeholder.
     pub fn placeholder_entry(&self, fd: RawFd) -> Option<&Entry> {
         let entry = self.entry(fd)?;
         self.end.fetch_max(usize::try_from(fd).map_or(0, |fd| fd + 1), SeqCst);
@@ -268,11 +265,6 @@ impl Table {
 
     pub fn has_lazy_files(&self) -> bool {
         self.lazy_count.load(SeqCst) > 0
-    }
-
-    /// The entries of all the descriptors that have been placeholders, or private.
-    pub fn used_entries(&self) -> &[Entry] {
-        &self.entries[..self.end.load(SeqCst)]
     }
 
     pub fn offset_lock(&self, file: FileId) -> &OffsetLock {
@@ -317,7 +309,10 @@ impl Lazy {
         new.path_len.store(opened.path_len, Relaxed);
         new.fail_stop.store(opened.fail_stop, Relaxed);
         new.created.store(opened.created, Relaxed);
+        new.path[0].store(0, Relaxed);
+        new.wants_path.store(false, Relaxed);
         new.may_hold_flock.store(false, Relaxed);
+        new.has_exclusive_flock.store(false, Relaxed);
         new.references.store(1, SeqCst);
         Some(Self { process, index: index as u32 })
     }
@@ -332,8 +327,6 @@ impl Lazy {
             {
                 replace(fd);
                 entry.set_real(self.file(), self.open());
-                table.has_private_files.store(true, SeqCst);
-                entry.set_private_file(Some(self.file()));
                 entry.state.store(UNKNOWN, SeqCst);
                 self.references.fetch_sub(1, SeqCst);
             }
@@ -353,6 +346,17 @@ impl LazyFile {
     pub fn key(&self) -> ChannelKey {
         let (index, device) = (self.mount.load(Relaxed).into(), self.device.load(Relaxed));
         ChannelKey::of(MountId { index, device }, self.file().volume)
+    }
+
+    pub fn keep_path(&self, path: &[u8]) {
+        if path.len() < KEPT_PATH_MAX {
+            let bytes = path.iter().chain(&[0]);
+            self.path.iter().zip(bytes).for_each(|(kept, &byte)| kept.store(byte, Relaxed));
+        }
+    }
+
+    pub fn kept_path(&self) -> [u8; KEPT_PATH_MAX] {
+        self.path.each_ref().map(|byte| byte.load(Relaxed))
     }
 
     pub fn is_directory(&self) -> bool {

@@ -17,6 +17,7 @@ use rustix::io::Errno as Raw;
 
 use crate::connection::{Retry, conclude};
 use crate::descriptors::{self, is_placeholder, lazy, replace};
+use crate::mounts::ShortPath;
 use crate::paths::At;
 use crate::process::Process;
 use crate::sys::{self, BlockedSignals, NoCancellation};
@@ -58,16 +59,18 @@ pub fn upgrade_path(At(dir, path): At) -> Result<(), Errno> {
     if matches!(names.next(), Some(b"proc" | b"dev"))
         && names.any(|name| matches!(name, b"fd" | b"fdinfo"))
     {
-        upgrade_all();
+        upgrade_those(|lazy| {
+            lazy.wants_path.store(true, SeqCst);
+            true
+        });
     }
     Ok(())
 }
 
 /// Upgrades every descriptor. Those that fail stay lazy, and a child that
-/// inherits them gets `EBADF`. Afterwards, none of the others is private (see `offsets`).
+/// inherits them gets `EBADF`.
 pub fn upgrade_all() {
     upgrade_those(|_| true);
-    crate::offsets::share_all();
 }
 
 /// Upgrades what the process may be unable to upgrade with other credentials: the directories, which
@@ -97,9 +100,16 @@ fn upgrade_those(mut is_wanted: impl FnMut(&Lazy) -> bool) {
     }
 }
 
-#[cold]
 pub fn upgrade_file(lazy: &Lazy) -> Result<(), Errno> {
+    upgrade_file_after(lazy, |_| {})
+}
+
+/// Upgrades a file, and calls `first` with the real descriptor before the program can use that. It is
+/// not called if the file has been upgraded already.
+#[cold]
+pub fn upgrade_file_after(lazy: &Lazy, first: impl FnOnce(BorrowedFd)) -> Result<(), Errno> {
     let _guards = (BlockedSignals::new(), NoCancellation::new());
+    let _offset = lazy.process.table.offset_lock(lazy.file()).take();
     if !lazy.begin_upgrade() {
         return Ok(());
     }
@@ -118,6 +128,7 @@ pub fn upgrade_file(lazy: &Lazy) -> Result<(), Errno> {
     let result = real.map(|real| {
         let _ = fcntl_setfl(&real, status_flags(lazy));
         let _ = seek(&real, SeekFrom::Start(lazy.take_offset()));
+        first(real.as_fd());
         lazy.replace_placeholders(|fd| {
             if is_placeholder(sys::borrow(fd)) {
                 replace(&real, fd);
@@ -145,7 +156,18 @@ pub fn open_real_file(process: &Process, lazy: &LazyFile) -> Result<OwnedFd, Err
     let probe = Probe::Upgrade { file: lazy.file(), open: lazy.open() };
     let connection = || process.with_connection(lazy.key(), |it| Some(it.serial));
     let open = |flags| process.mounts.open_probe(mount, &[probe], flags);
-    let (before, mut opened) = (connection(), open(flags));
+    let before = connection();
+    // The probe fails if the process is fenced. A walk of the path would use up that error unseen.
+    let may_walk = lazy.wants_path.load(SeqCst) && open(OFlags::PATH | OFlags::CLOEXEC).is_ok();
+    let named = may_walk.then(|| find_by_kept_path(lazy)).flatten();
+    let by_name = named.and_then(|named| {
+        // After this lookup, the node takes the thread's next open of the file for the upgrade.
+        open(OFlags::PATH | OFlags::CLOEXEC).ok()?;
+        let number = rustix::path::DecInt::from_fd(&named);
+        let link = b"/proc/thread-self/fd/".iter().chain(number.as_bytes()).copied();
+        rustix::fs::open(ShortPath::<32>::collect(link)?.as_bytes(), flags, Mode::empty()).ok()
+    });
+    let mut opened = by_name.map_or_else(|| open(flags), Ok);
     let may_have_restarted = before.is_none() || before != connection();
     if opened.is_ok() && may_have_restarted && open(OFlags::PATH | OFlags::CLOEXEC).is_ok() {
         // The file is still lazy: one daemon answered the lookup, and the next took the open for an
@@ -162,6 +184,16 @@ pub fn open_real_file(process: &Process, lazy: &LazyFile) -> Result<OwnedFd, Err
         real => real,
     }
     .map_err(failure)
+}
+
+/// Finds a file under the path that it was opened by, if it is still there. A descriptor that is opened
+/// from the result shows that path in `/proc`, and not the reserved name.
+#[inline(never)]
+fn find_by_kept_path(lazy: &LazyFile) -> Option<OwnedFd> {
+    let path = lazy.kept_path();
+    let path = CStr::from_bytes_until_nul(&path).ok()?;
+    let found = open(path, OFlags::PATH | OFlags::CLOEXEC, Mode::empty()).ok()?;
+    is_on(found.as_fd(), lazy.key().mount.device, lazy.file().number()).then_some(found)
 }
 
 /// Opens a lazy directory by its current path, so that the kernel's dentry tree has it in the right
@@ -205,7 +237,13 @@ fn open_directory(lazy: &Lazy, flags: OFlags) -> Result<OwnedFd, Errno> {
         located??;
         let path = CStr::from_bytes_until_nul(&path).expect("it ends in a NUL");
         match open(path, flags | OFlags::CLOEXEC, Mode::empty()) {
-            Ok(real) if is_on(real.as_fd(), key.mount.device, file.number()) => return Ok(real),
+            Ok(real) if is_on(real.as_fd(), key.mount.device, file.number()) => {
+                // A removed directory has a reserved name, which the kernel drops at its next lookup.
+                if path.to_bytes().ends_with(&Probe::Upgrade { file, open: lazy.open() }.name()) {
+                    let _ = open(path, OFlags::PATH | OFlags::CLOEXEC, Mode::empty());
+                }
+                return Ok(real);
+            }
             Ok(_) => error = Errno::ESTALE,
             Err(raw) => error = Errno(raw.raw_os_error()),
         }
@@ -226,6 +264,17 @@ pub fn before_thread() {
     if let Some(process) = Process::get() {
         process.has_threads.store(true, SeqCst);
     }
+}
+
+/// Upgrades the files that have an exclusive `flock`. If that fails, the process must start no child.
+/// The lock may be lost, and only a real descriptor shows the node that the child relies on it.
+pub fn before_child() -> Result<(), Errno> {
+    let Some(process) = Process::get().filter(|it| it.table.has_lazy_files()) else {
+        return Ok(());
+    };
+    let files = process.table.candidates().filter_map(lazy);
+    (files.filter(|it| it.has_exclusive_flock.load(SeqCst)))
+        .try_for_each(|it| upgrade_file(&it).map_err(|errno| report(&it, errno)))
 }
 
 /// Readies the process for a child that may run in its memory.

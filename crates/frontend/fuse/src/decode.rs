@@ -35,7 +35,7 @@ impl<'a> Arguments<'a> {
         Ok(value)
     }
 
-    fn string(&mut self) -> Result<&'a [u8], Errno> {
+    pub fn string(&mut self) -> Result<&'a [u8], Errno> {
         let len = self.0.iter().position(|&byte| byte == 0).ok_or(Errno::EINVAL)?;
         let string = &self.0[..len];
         self.0 = &self.0[len + 1..];
@@ -51,13 +51,15 @@ impl<'a> Arguments<'a> {
     }
 }
 
-/// Decodes a request about `file`. An unsupported opcode gives `ENOSYS`. The kernel then falls back
-/// or fails the call itself, and does not send that opcode again.
+/// Decodes a request about `file`. `resolve` gives the file of any other node id in it. An unsupported
+/// opcode gives `ENOSYS`. The kernel then falls back or fails the call itself, and does not send that
+/// opcode again.
 pub fn decode(
     opcode: u32,
     file: FileId,
     mut args: Arguments,
     handles: &mut Handles,
+    resolve: impl Fn(u64) -> Result<FileId, Errno>,
 ) -> Result<Decoded, Errno> {
     let named = |op, reply_kind| Decoded::Single(op, None, reply_kind);
     let through = |fh, op, reply_kind| Decoded::Single(op, Some(Handle(fh)), reply_kind);
@@ -81,17 +83,17 @@ pub fn decode(
             named(Op::Create(create(opcode, args)?), ReplyKind::Entry)
         }
         opcode::LINK => {
-            let target = in_volume_of(file, args.take()?)?;
+            let target = in_volume_of(file, resolve(args.take()?)?)?;
             named(Op::Link { name: args.name()?, target }, ReplyKind::Entry)
         }
         opcode::UNLINK | opcode::RMDIR => {
             let directory = opcode == opcode::RMDIR;
             named(Op::Remove { name: args.name()?, directory }, ReplyKind::Empty)
         }
-        opcode::RENAME => named(rename(file, args.take()?, 0, args)?, ReplyKind::Empty),
+        opcode::RENAME => named(rename(file, resolve(args.take()?)?, 0, args)?, ReplyKind::Empty),
         opcode::RENAME2 => {
             let abi::Rename2In { to_dir, flags, .. } = args.take()?;
-            named(rename(file, to_dir, flags, args)?, ReplyKind::Empty)
+            named(rename(file, resolve(to_dir)?, flags, args)?, ReplyKind::Empty)
         }
 
         opcode::OPEN => Decoded::Opening(Opening::existing(file, args.take()?, handles.allocate())),
@@ -160,8 +162,7 @@ pub fn decode(
     })
 }
 
-fn in_volume_of(file: FileId, node: u64) -> Result<InodeId, Errno> {
-    let other = FileId::from_number(node);
+fn in_volume_of(file: FileId, other: FileId) -> Result<InodeId, Errno> {
     if other.volume == file.volume { Ok(other.inode) } else { Err(Errno::EXDEV) }
 }
 
@@ -212,7 +213,7 @@ fn create(opcode: u32, mut args: Arguments) -> Result<Create, Errno> {
     })
 }
 
-fn rename(dir: FileId, to_dir: u64, flags: u32, mut args: Arguments) -> Result<Op, Errno> {
+fn rename(dir: FileId, to_dir: FileId, flags: u32, mut args: Arguments) -> Result<Op, Errno> {
     let mode = match flags {
         0 => RenameMode::Replace,
         libc::RENAME_NOREPLACE => RenameMode::NoReplace,

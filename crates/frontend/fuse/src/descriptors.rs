@@ -1,15 +1,16 @@
 //! Finds out whether a process has inherited an open file, which the kernel never tells the daemon.
 //!
-//! Nothing here makes a request to the mount. But it can wait for a process that is in `execve`, which
-//! may be waiting for the mount, so no engine thread may call it.
+//! This can wait for a prober, or for a process that is in `execve`. Either may be waiting for the
+//! mount, so no engine thread may call it.
 
 use std::path::Path;
+use std::process::Command;
 use std::{fs, io};
 
 use emberfs_types::FileId;
 use rustix::fs::{AtFlags, CWD, Statx, StatxFlags, statx};
 
-use crate::sys;
+use crate::{Identity, identity, sys};
 
 /// A process's descriptors for the files of one mount.
 #[derive(Debug)]
@@ -32,6 +33,21 @@ impl Descriptors {
 
     fn on(&self, file: FileId) -> impl Iterator<Item = (u32, u32)> {
         self.open.iter().flatten().filter(move |it| it.1 == file).map(|&(fd, _)| (self.pid, fd))
+    }
+
+    /// Has a prober find out which open files the process has on `files`. That fails if the node may
+    /// not trace the process.
+    pub fn identify(
+        &self,
+        files: &[FileId],
+        mount: &Path,
+        prober: Command,
+    ) -> Option<Vec<Identity>> {
+        let mut open = self.open.clone()?;
+        open.retain(|(_, file)| files.contains(file));
+        let top = statx(CWD, mount, AtFlags::STATX_DONT_SYNC, StatxFlags::INO).ok()?;
+        let device = rustix::fs::makedev(top.stx_dev_major, top.stx_dev_minor);
+        identity::probe(prober, (self.pid, device), &open)
     }
 
     /// Whether the process may share an open file through which `taker`, unless it has exited, once

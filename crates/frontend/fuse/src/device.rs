@@ -4,6 +4,7 @@ use std::io::{self, IoSlice};
 use std::ops::Range;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use emberfs_types::{Errno, IO_MAX};
 use rustix::fs::{Mode, OFlags};
@@ -35,12 +36,17 @@ pub struct PendingReply {
     device: Device,
     unique: u64,
     body: Result<Vec<u8>, Errno>,
+    /// This is set once the kernel has the reply.
+    pub(crate) is_delivered: Option<Arc<AtomicBool>>,
 }
 
 impl PendingReply {
     /// Ends the request.
     pub fn deliver(self) {
         self.device.reply(self.unique, self.body.as_deref().map_err(|&errno| errno));
+        if let Some(flag) = self.is_delivered {
+            flag.store(true, Ordering::SeqCst);
+        }
     }
 }
 
@@ -96,7 +102,12 @@ impl Device {
 
     /// Prepares what [`Self::reply`] would send, for later delivery.
     pub fn wrap(&self, unique: u64, body: Result<&[u8], Errno>) -> PendingReply {
-        PendingReply { device: self.clone(), unique, body: body.map(<[u8]>::to_vec) }
+        PendingReply {
+            device: self.clone(),
+            unique,
+            body: body.map(<[u8]>::to_vec),
+            is_delivered: None,
+        }
     }
 
     /// Asks the kernel to requeue the requests that were read but not answered. Returns false if

@@ -12,6 +12,8 @@ use crate::page_cache::LOOKUP_DIRECTORY_ID;
 pub enum ReplyKind {
     Empty,
     Entry,
+    /// An entry with this node id.
+    Directory(u64),
     Attributes,
     OpenFile(Handle),
     EntryAndOpenFile(Handle),
@@ -54,6 +56,9 @@ pub fn encode<'a>(reply_kind: ReplyKind, reply: &'a Reply, out: &'a mut Vec<u8>)
         (ReplyKind::Data | ReplyKind::Xattr { .. }, Reply::Data(data)) => return data,
         (ReplyKind::Offset, Reply::Offset(offset)) => put(out, offset),
         (ReplyKind::Entry, Reply::Found(file, inode)) => put(out, &entry(*file, inode)),
+        (ReplyKind::Directory(node), Reply::Found(file, inode)) => {
+            put(out, &abi::EntryOut { node, ..entry(*file, inode) });
+        }
         (ReplyKind::Attributes, Reply::Found(file, inode)) => {
             put(out, &abi::AttrOut { attr: attributes(*file, inode), ..Default::default() });
         }

@@ -19,6 +19,7 @@ use rustix::net::RecvFlags;
 use rustix::process::{getegid, geteuid};
 use zerocopy::IntoBytes;
 
+use crate::Gate;
 use crate::abi::{self, feature, opcode};
 use crate::device::Device;
 
@@ -38,6 +39,8 @@ const FEATURES: u64 = feature::POSIX_LOCKS
 pub struct Options {
     /// What `/proc/self/mountinfo` shows as the mount's source.
     pub source: String,
+    /// The gate that is to watch the mount. This needs root.
+    pub gate: Option<Gate>,
 }
 
 /// Why there is no mount.
@@ -77,6 +80,9 @@ pub fn mount(path: &Path, options: &Options) -> Result<OwnedFd, MountError> {
     if is_fuse_root(path).map_err(failed)? {
         return Err(MountError::Busy(path.to_owned()));
     }
+    if options.gate.is_some() {
+        return attach(path, options, MoveMountFlags::empty()).map_err(failed);
+    }
     let mount = if geteuid().is_root() { mount_directly } else { mount_through_helper };
     let device = mount(path, &options.source).map_err(failed)?;
     let agreed = handshake(&device).map_err(failed).flatten();
@@ -90,6 +96,12 @@ pub fn mount(path: &Path, options: &Options) -> Result<OwnedFd, MountError> {
 /// As [`mount()`], for a path on which a mount of ours has died. The new mount goes beneath that
 /// before it is removed, so no call finds the bare directory. This needs root, and Linux 6.5.
 pub fn replace_mount(path: &Path, options: &Options) -> io::Result<OwnedFd> {
+    let device = attach(path, options, MoveMountFlags::MOVE_MOUNT_BENEATH)?;
+    unmount(path).map(|()| device)
+}
+
+/// Makes a mount that nobody can reach, readies it, and only then attaches it at `path`.
+fn attach(path: &Path, options: &Options, flags: MoveMountFlags) -> io::Result<OwnedFd> {
     let device = Device::open()?;
     let context = fsopen("fuse", FsOpenFlags::FSOPEN_CLOEXEC)?;
     let settings = format!("subtype=emberfs,{}", root_settings(&device));
@@ -106,11 +118,13 @@ pub fn replace_mount(path: &Path, options: &Options) -> io::Result<OwnedFd> {
         | MountAttrFlags::MOUNT_ATTR_NOATIME;
     let detached = fsmount(&context, FsMountFlags::FSMOUNT_CLOEXEC, attributes)?;
     handshake(&device)?.map_err(io::Error::other)?;
-    let flags = MoveMountFlags::MOVE_MOUNT_F_EMPTY_PATH
-        | MoveMountFlags::MOVE_MOUNT_T_SYMLINKS
-        | MoveMountFlags::MOVE_MOUNT_BENEATH;
+    if let Some(gate) = &options.gate {
+        gate.watch(detached.as_fd(), &Device::new(device.try_clone()?)?)?;
+    }
+    let flags =
+        flags | MoveMountFlags::MOVE_MOUNT_F_EMPTY_PATH | MoveMountFlags::MOVE_MOUNT_T_SYMLINKS;
     move_mount(&detached, "", rustix::fs::CWD, path, flags)?;
-    unmount(path).map(|()| device)
+    Ok(device)
 }
 
 /// Removes the mount at once, even if it is in use or nothing serves it. Files that are still open

@@ -20,6 +20,7 @@ use emberfs_types::{
 use crate::abi;
 use crate::decode::permissions;
 use crate::encode::ReplyKind;
+use crate::page_cache::Use;
 
 /// How often the name may come and go under one `open` before it gives up with `ESTALE`.
 const ATTEMPTS_MAX: u8 = 100;
@@ -124,6 +125,16 @@ impl Opening {
     /// The descriptor's handle, if the open ends once its present call has succeeded.
     pub fn handle(&self) -> Option<Handle> {
         matches!(self.step, Step::Create | Step::Open(_)).then_some(self.handle)
+    }
+
+    /// What the descriptor will be used for, if that keeps a program from being run or written.
+    pub fn exclusive_use(&self) -> Option<Use> {
+        match self.access() {
+            X_OK => Some(Use::Execute),
+            // The fourth access mode allows neither reading nor writing.
+            _ if self.flags & libc::O_ACCMODE == libc::O_ACCMODE => None,
+            access => (access & W_OK != 0).then_some(Use::Write),
+        }
     }
 
     /// Makes the open return a handle that the engine already has.

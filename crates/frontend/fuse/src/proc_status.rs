@@ -33,6 +33,15 @@ impl ProcStatus {
         Self::parse(&text).ok_or_else(|| io::ErrorKind::InvalidData.into())
     }
 
+    /// Whether a thread is ending, and has let go of its table of descriptors. If it is closing a file,
+    /// it was the table's last user.
+    pub fn has_left_its_descriptors(tid: u32) -> bool {
+        fs::read(format!("/proc/{tid}/status")).is_ok_and(|text| {
+            let mut lines = text.split_inclusive(|&byte| byte == b'\n').skip(1);
+            lines.find_map(|line| value(line, b"FDSize:")) == Some("0")
+        })
+    }
+
     /// `None` if the text is cut short.
     pub fn parse(text: &[u8]) -> Option<Self> {
         // The fields come in this order. A thread chooses its name, but cannot put a newline in it.
@@ -56,6 +65,22 @@ impl ProcStatus {
     }
 }
 
+/// The pids of a process's ancestors. `None` if it or one of them has just ended, or if they are many.
+pub fn ancestors(mut pid: u32) -> Option<Vec<u32>> {
+    const ANCESTORS_MAX: usize = 32;
+    let mut pids = Vec::new();
+    while pids.len() < ANCESTORS_MAX {
+        let text = fs::read(format!("/proc/{pid}/status")).ok()?;
+        let mut lines = text.split_inclusive(|&byte| byte == b'\n').skip(1);
+        pid = lines.find_map(|line| value(line, b"PPid:"))?.parse().ok()?;
+        if pid == 0 {
+            return Some(pids);
+        }
+        pids.push(pid);
+    }
+    None
+}
+
 /// The value in a complete line that starts with `name`.
 fn value<'a>(line: &'a [u8], name: &[u8]) -> Option<&'a str> {
     Some(str::from_utf8(line.strip_prefix(name)?.strip_suffix(b"\n")?).ok()?.trim())
@@ -64,6 +89,13 @@ fn value<'a>(line: &'a [u8], name: &[u8]) -> Option<&'a str> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn the_ancestors_of_a_process_begin_with_its_parent() {
+        let mut child = std::process::Command::new("true").spawn().unwrap();
+        assert_eq!(ancestors(child.id()).unwrap()[0], std::process::id());
+        child.wait().unwrap();
+    }
 
     #[test]
     fn a_status_that_is_cut_short_is_not_believed() {

@@ -11,7 +11,7 @@ use emberfs_client::calls;
 use emberfs_types::Errno;
 use libc::AT_FDCWD;
 
-use crate::hook::{is_plausible, upgrade_at};
+use crate::hook::{Failure, Next, is_plausible, look_up_at_load, pass_on, upgrade_at};
 use crate::trampoline::{Arguments, Prepare, forward};
 
 const fn integer(argument: usize) -> c_int {
@@ -25,11 +25,6 @@ const fn pointer<T>(argument: usize) -> *const T {
 /// Argument `N` is a descriptor.
 fn descriptor<const N: usize>(arguments: &Arguments) -> Result<(), Errno> {
     calls::upgrade(integer(arguments[N]).max(-1))
-}
-
-/// Argument `N` is a descriptor that the kernel will write at its offset, without the library's lock.
-fn written<const N: usize>(arguments: &Arguments) -> Result<(), Errno> {
-    descriptor::<N>(arguments).map(|()| calls::share(integer(arguments[N])))
 }
 
 /// Argument `N` is a path.
@@ -46,17 +41,22 @@ fn everything(_: &Arguments) {
     calls::upgrade_all();
 }
 
-forward!(try descriptor::<0>;
+pass_on!(descriptor::<0>;
     fstatfs fstatfs64 fstatvfs fstatvfs64
     fgetxattr fsetxattr flistxattr fremovexattr sync_file_range readahead getdirentries
     getdirentries64);
 // These fail on a file in any case, but programs tell files from sockets and terminals by the error.
-forward!(try descriptor::<0>; send recv getsockopt getsockname getpeername tcgetattr);
-forward!(try |arguments| descriptor::<0>(arguments).and_then(|()| descriptor::<1>(arguments)); tee);
-forward!(try descriptor::<0>; vmsplice);
-forward!(try written::<0>; dprintf vdprintf __dprintf_chk __vdprintf_chk);
-forward!(try written::<1>; backtrace_symbols_fd);
-forward!(try descriptor::<2>; epoll_ctl);
+pass_on!(descriptor::<0>; send recv getsockopt getsockname getpeername tcgetattr);
+pass_on!(|arguments| descriptor::<0>(arguments).and_then(|()| descriptor::<1>(arguments)); tee);
+pass_on!(descriptor::<0>; vmsplice);
+// A trampoline cannot tell when its function has returned, so the number stays real, as a stream's does.
+forward!(@ Prepare::Fallible(|arguments| {
+    calls::stream_opened(integer(arguments[0]));
+    descriptor::<0>(arguments)
+}); dprintf __dprintf_chk);
+pass_on!(descriptor::<0>; vdprintf __vdprintf_chk);
+pass_on!(descriptor::<1>; backtrace_symbols_fd);
+pass_on!(descriptor::<2>; epoll_ctl);
 
 forward!(path::<0>;
     truncate truncate64 statfs statfs64 statvfs statvfs64 mknod mkfifo realpath
@@ -65,27 +65,48 @@ forward!(path::<0>;
     mkostemps64 mkdtemp mktemp ftok glob glob64 ftw ftw64 setmntent catopen swapon
     swapoff acct utmpname utmpxname updwtmp updwtmpx);
 forward!(path::<1>; inotify_add_watch __xmknod);
-forward!(try path_at; mknodat mkfifoat name_to_handle_at open_tree fspick futimesat scandirat scandirat64);
+pass_on!(path_at; mknodat mkfifoat name_to_handle_at open_tree fspick futimesat scandirat scandirat64);
 // `dlopen` goes by its caller's address, which the trampoline keeps.
 forward!(path::<0>; chdir nftw nftw64 dlopen);
-forward!(try descriptor::<0>; fchdir);
+pass_on!(descriptor::<0>; fchdir);
 
 forward!(everything;
-    _Fork execve execv execvp execvpe execl execlp execle fexecve execveat posix_spawn posix_spawnp
-    posix_spawn_file_actions_init system popen wordexp freopen freopen64 sendmmsg fanotify_mark
-    open_by_handle_at);
-forward!(|_| calls::before_vfork(); vfork);
+    execve execv execvp execvpe execl execlp execle fexecve execveat posix_spawn_file_actions_init
+    freopen freopen64 sendmmsg fanotify_mark open_by_handle_at);
+// The handler for `fork` upgrades the other files.
+forward!(@ Prepare::Fallible(|_| calls::before_child()); fork daemon forkpty);
+forward!(@ Prepare::Fallible(|_| before_spawn()); _Fork system wordexp);
+forward!(@ Prepare::Fallible(|_| calls::before_child().map(|()| calls::before_vfork())); vfork);
+forward!(@ Prepare::Replaceable(|_| Ok(before_spawn().err().map(|_| failed_spawn as *const c_void)));
+    posix_spawn posix_spawnp);
+forward!(@ Prepare::Replaceable(|_| Ok(before_spawn().err().map(|_| failed_popen as *const c_void))); popen);
 forward!(|_| calls::before_thread(); pthread_create thrd_create);
-forward!(|_| { calls::before_thread(); calls::before_vfork(); }; clone);
+forward!(@ Prepare::Fallible(|_| before_clone()); clone);
 // These make their calls later, from threads of the C library's own.
 forward!(|_| calls::use_real_descriptors();
     aio_read aio_read64 aio_write aio_write64 aio_fsync aio_fsync64 lio_listio lio_listio64);
 
+fn before_spawn() -> Result<(), Errno> {
+    calls::before_child().map(|()| calls::upgrade_all())
+}
+
+fn before_clone() -> Result<(), Errno> {
+    calls::before_thread();
+    calls::before_child().map(|()| calls::before_vfork())
+}
+
+const extern "C" fn failed_spawn() -> libc::c_int {
+    libc::EIO
+}
+
+extern "C" fn failed_popen() -> *mut c_void {
+    crate::hook::Failure::with(libc::EIO)
+}
+
 /// The descriptors that a message passes to another process.
 unsafe fn passed_descriptors(arguments: &Arguments) -> Result<(), Errno> {
     let message = pointer::<libc::msghdr>(arguments[1]);
-    let is_needed = calls::has_lazy_files() || calls::has_private_files();
-    if !is_needed || !is_plausible(message, size_of::<libc::msghdr>()) {
+    if !calls::has_lazy_files() || !is_plausible(message, size_of::<libc::msghdr>()) {
         return Ok(());
     }
     unsafe {
@@ -95,9 +116,7 @@ unsafe fn passed_descriptors(arguments: &Arguments) -> Result<(), Errno> {
                 let len = header.cmsg_len.min((*message).msg_controllen);
                 let len = len.saturating_sub(libc::CMSG_LEN(0) as usize);
                 for fd in slice::from_raw_parts(libc::CMSG_DATA(next), len).as_chunks().0 {
-                    let fd = c_int::from_ne_bytes(*fd).max(-1);
-                    calls::upgrade(fd)?;
-                    calls::share(fd);
+                    calls::upgrade(c_int::from_ne_bytes(*fd).max(-1))?;
                 }
             }
             next = libc::CMSG_NXTHDR(message, next);
@@ -106,7 +125,7 @@ unsafe fn passed_descriptors(arguments: &Arguments) -> Result<(), Errno> {
     Ok(())
 }
 
-forward!(try passed_descriptors; sendmsg);
+pass_on!(passed_descriptors; sendmsg);
 
 /// A descriptor that cannot be upgraded gets `POLLNVAL`, and the others are still polled.
 unsafe fn polled_descriptors(arguments: &Arguments) {
@@ -118,7 +137,7 @@ unsafe fn polled_descriptors(arguments: &Arguments) {
     }
 }
 
-forward!(polled_descriptors; poll ppoll __poll_chk __ppoll_chk);
+pass_on!(|arguments| { polled_descriptors(arguments); Ok(()) }; poll ppoll __poll_chk __ppoll_chk);
 
 unsafe fn selected_descriptors(arguments: &Arguments) -> Result<(), Errno> {
     let sets = arguments[1..4].iter().map(|&set| pointer::<u64>(set));
@@ -134,7 +153,7 @@ unsafe fn selected_descriptors(arguments: &Arguments) -> Result<(), Errno> {
     Ok(())
 }
 
-forward!(try selected_descriptors; select pselect);
+pass_on!(selected_descriptors; select pselect);
 
 /// `syscall()` upgrades everything, unless the call is one that is known to need less.
 fn system_call(arguments: &Arguments) -> Result<(), Errno> {
@@ -164,12 +183,9 @@ fn system_call(arguments: &Arguments) -> Result<(), Errno> {
         | libc::SYS_fstat
         | libc::SYS_getdents64
         | libc::SYS_lseek
-        | libc::SYS_read => calls::upgrade(fd)?,
-        libc::SYS_write => written::<1>(arguments)?,
-        libc::SYS_clone | libc::SYS_clone3 => {
-            calls::before_thread();
-            calls::before_vfork();
-        }
+        | libc::SYS_read
+        | libc::SYS_write => calls::upgrade(fd)?,
+        libc::SYS_clone | libc::SYS_clone3 => before_clone()?,
         // Without the C library's wrappers, all of these change one thread alone.
         libc::SYS_setfsuid | libc::SYS_setfsgid => {
             calls::leave_paths_to_kernel();
@@ -203,13 +219,44 @@ fn system_call(arguments: &Arguments) -> Result<(), Errno> {
     Ok(())
 }
 
+static SYSCALL: Next = Next::new("syscall\0");
+look_up_at_load!(SYSCALL);
+
+/// `syscall()`, as one call that a signal handler is known to interrupt.
+unsafe extern "C-unwind" fn whole_system_call(
+    number: usize,
+    first: usize,
+    second: usize,
+    third: usize,
+    fourth: usize,
+    fifth: usize,
+    sixth: usize,
+) -> isize {
+    type Function = unsafe extern "C-unwind" fn(usize, ...) -> isize;
+    let next = unsafe { std::mem::transmute::<*mut c_void, Option<Function>>(SYSCALL.get()) };
+    calls::in_call(|| {
+        let prepared = system_call(&[number, first, second, third, fourth, fifth]);
+        match prepared.and(next.ok_or(Errno::ENOSYS)) {
+            Ok(next) => unsafe { next(number, first, second, third, fourth, fifth, sixth) },
+            Err(errno) => Failure::with(errno.0),
+        }
+    })
+}
+
 /// The mount refuses transfers, so the library makes them even for `syscall()`.
 fn system_call_or_transfer(arguments: &Arguments) -> Result<Option<*const c_void>, Errno> {
     match arguments[0].cast_signed() as libc::c_long {
         libc::SYS_sendfile | libc::SYS_splice | libc::SYS_copy_file_range => {
             Ok(Some(crate::transfer::by_number as *const c_void))
         }
-        _ => system_call(arguments).map(|()| None),
+        // These do not come back to the frame that made them.
+        libc::SYS_clone | libc::SYS_clone3 | libc::SYS_rt_sigreturn => {
+            system_call(arguments).map(|()| None)
+        }
+        #[cfg(target_arch = "x86_64")]
+        libc::SYS_vfork => system_call(arguments).map(|()| None),
+        libc::SYS_futex => Ok(None),
+        _ => Ok(Some(whole_system_call as *const c_void)),
     }
 }
 

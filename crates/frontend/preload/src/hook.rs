@@ -35,12 +35,24 @@ macro_rules! hook {
                         Err(errno) => $crate::hook::Failure::with(errno.0),
                     }
                 };
-                $body
+                emberfs_client::calls::in_call(|| $body)
             }
         }
     };
 }
 pub(crate) use hook;
+
+/// Defines C functions of up to six integer arguments, which `$prepare` is given before they go on to
+/// the C library. They fail if it does.
+macro_rules! pass_on {
+    ($prepare:expr; $($name:ident)+) => {$(
+        $crate::hook::hook!($name(a: usize, b: usize, c: usize, d: usize, e: usize, f: usize) -> isize, |next| {
+            let prepare: unsafe fn(&$crate::trampoline::Arguments) -> Result<(), Errno> = $prepare;
+            prepare(&[a, b, c, d, e, f]).map_or_else(|errno| $crate::hook::Failure::with(errno.0), |()| next())
+        });
+    )+};
+}
+pub(crate) use pass_on;
 
 /// Looks a [`Next`] up as the library is loaded. Later, `dlsym` could wait for a `dlopen` that waits
 /// for the caller, and would clear the program's `dlerror`.
@@ -68,17 +80,6 @@ pub trait Need {
 impl Need for c_int {
     unsafe fn upgrade(self) -> Result<(), Errno> {
         calls::upgrade(self.max(-1))
-    }
-}
-
-/// A descriptor that the kernel will write, at its own offset if the flag is set.
-pub struct Written(pub c_int, pub bool);
-
-impl Need for Written {
-    unsafe fn upgrade(self) -> Result<(), Errno> {
-        calls::upgrade(self.0.max(-1))?;
-        self.1.then(|| calls::share(self.0));
-        Ok(())
     }
 }
 

@@ -9,7 +9,7 @@ use emberfs_types::Errno;
 use libc::{iovec, off_t};
 use rustix::mm::{MapFlags, ProtFlags};
 
-use crate::hook::{Written, buffer, count, descriptor, fail, hook, is_plausible, status};
+use crate::hook::{buffer, count, descriptor, fail, hook, is_plausible, status};
 
 /// The offset of `read` and `write`: wherever the descriptor is.
 const HERE: Option<off_t> = None;
@@ -111,7 +111,7 @@ hook!(writev(fd: c_int, vector: *const iovec, len: c_int) -> isize, needs [fd],
     |next| count(|| write_pieces(fd, vector, len, HERE, 0), next));
 hook!(pwritev | pwritev64(fd: c_int, vector: *const iovec, len: c_int, offset: off_t) -> isize, needs [fd],
     |next| count(|| write_pieces(fd, vector, len, Some(offset), 0), next));
-hook!(pwritev2 | pwritev64v2(fd: c_int, vector: *const iovec, len: c_int, offset: off_t, flags: c_int) -> isize, needs [Written(fd, offset == -1)],
+hook!(pwritev2 | pwritev64v2(fd: c_int, vector: *const iovec, len: c_int, offset: off_t, flags: c_int) -> isize, needs [fd],
     |next| count(|| write_pieces(fd, vector, len, optional(offset), flags), next));
 
 hook!(fsync | fdatasync(fd: c_int) -> c_int, needs [fd], |next| status(|| calls::sync(descriptor(fd)?), next));
@@ -160,7 +160,8 @@ unsafe extern "C" fn mmap(
     offset: off_t,
 ) -> *mut c_void {
     let file = descriptor(fd).filter(|_| flags & libc::MAP_ANONYMOUS == 0);
-    let mapped = file.map_or(Ok(()), |_| calls::upgrade(fd)).and_then(|()| {
+    let map = || {
+        file.map_or(Ok(()), |_| calls::upgrade(fd))?;
         if file.is_some_and(calls::refresh) && flags & libc::MAP_SHARED != 0 {
             // A mount that 0.2 made may allow the mapping, but it could show stale data.
             return Err(Errno(libc::ENODEV));
@@ -171,7 +172,8 @@ unsafe extern "C" fn mmap(
         let file = descriptor(fd).unwrap_or(rustix::fs::CWD);
         unsafe { rustix::mm::mmap(at, len, access, raw_flags, file, offset.cast_unsigned()) }
             .map_err(|error| Errno(error.raw_os_error()))
-    });
+    };
+    let mapped = if file.is_some() { calls::in_call(map) } else { map() };
     mapped.unwrap_or_else(|errno| {
         fail(errno.0);
         libc::MAP_FAILED

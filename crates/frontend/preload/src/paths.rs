@@ -65,8 +65,8 @@ hook!(linkat(from_dir: c_int, from: Path, to_dir: c_int, to: Path, flags: c_int)
     status(|| calls::link(from?, at(to_dir, to)?, flags != 0), next)
 });
 
-/// The kernel refuses to rename a directory that it remembers in another place, until a `stat` has
-/// shown it the new one. The program's own no longer reach it.
+/// Beside a daemon of 0.2, the kernel refuses to rename a directory that it remembers in another place,
+/// until a `stat` has shown it the new one. The program's own no longer reach it.
 unsafe fn rename_at(names: [(c_int, Path); 2], flags: c_uint, next: impl Fn() -> c_int) -> c_int {
     let [from, to] = names.map(|(dir, path)| unsafe { at(dir, path) });
     let served =

@@ -26,12 +26,8 @@ pub enum Prepare {
     Replaceable(unsafe fn(&Arguments) -> Result<Option<*const c_void>, Errno>),
 }
 
-/// Defines C functions that call `$prepare` with their arguments, and go on in the C library. With
-/// `try`, they fail if it does.
+/// Defines C functions that call `$prepare` with their arguments, and go on in the C library.
 macro_rules! forward {
-    (try $prepare:expr; $($name:ident)+) => {
-        forward!(@ $crate::trampoline::Prepare::Fallible($prepare); $($name)+);
-    };
     (@ $prepare:expr; $($name:ident)+) => {$(
         const _: () = {
             static FORWARD: $crate::trampoline::Forward = $crate::trampoline::Forward {

@@ -11,10 +11,10 @@ use std::os::fd::BorrowedFd;
 use emberfs_client::{Served, calls};
 use emberfs_types::{Errno, IO_MAX};
 use libc::off_t;
-use rustix::fs::{FileType, OFlags, fstat};
+use rustix::fs::{AtFlags, FileType, OFlags, StatxFlags, statx};
 use rustix::mm::{MapFlags, ProtFlags, mmap_anonymous, munmap};
 
-use crate::hook::{Written, count, descriptor, hook, is_plausible};
+use crate::hook::{count, descriptor, hook, is_plausible};
 
 /// A longer transfer is copied through a mapping of its own.
 const ON_STACK_MAX: usize = 32 << 10;
@@ -52,8 +52,12 @@ fn checked(result: isize) -> Result<usize, Errno> {
 fn kind(fd: BorrowedFd) -> Option<FileType> {
     match calls::is_lazy_directory(std::os::fd::AsRawFd::as_raw_fd(&fd)) {
         Some(true) => Some(FileType::Directory),
-        _ if calls::is_on_mount(fd) => Some(FileType::RegularFile),
-        _ => Some(FileType::from_raw_mode(fstat(fd).ok()?.st_mode)),
+        Some(false) => Some(FileType::RegularFile),
+        None => {
+            let flags = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;
+            let found = statx(fd, c"", flags, StatxFlags::TYPE).ok()?;
+            Some(FileType::from_raw_mode(found.stx_mode.into()))
+        }
     }
 }
 
@@ -169,7 +173,7 @@ unsafe fn send_file(to: c_int, from: c_int, offset: *mut off_t, len: usize) -> S
     (kinds(from, to)?[0] == FileType::RegularFile).then(|| unsafe { copy(from, to, len, true) })?
 }
 
-hook!(sendfile | sendfile64(to: c_int, from: c_int, offset: *mut off_t, len: usize) -> isize, needs [from, Written(to, true)],
+hook!(sendfile | sendfile64(to: c_int, from: c_int, offset: *mut off_t, len: usize) -> isize, needs [from, to],
     |next| count(|| send_file(to, from, offset, len), next));
 
 /// A splice from a pipe is left to the kernel, which alone can leave in the pipe what it fails to write.
@@ -181,7 +185,7 @@ unsafe fn splice_ends((from, to): (End, End), len: usize, flags: c_uint) -> Serv
 
 hook!(splice(
     from: c_int, from_offset: *mut off_t, to: c_int, to_offset: *mut off_t, len: usize, flags: c_uint
-) -> isize, needs [from, Written(to, to_offset.is_null())],
+) -> isize, needs [from, to],
     |next| count(|| splice_ends(ends((from, from_offset), (to, to_offset))?, len, flags), next));
 
 unsafe fn copy_range((from, to): (End, End), len: usize) -> Served<usize> {
@@ -196,7 +200,12 @@ unsafe fn copy_range((from, to): (End, End), len: usize) -> Served<usize> {
     };
     let (source, target) = (describe(from)?, describe(to)?);
     let (start, destination) = unsafe { (from.position(), to.position()) };
+    // The kernel has its own errors for ranges that wrap around, or that pass the largest offset.
+    for position in [start, destination] {
+        position.cast_unsigned().checked_add(len as u64)?;
+    }
     let len = len.min(usize::try_from(source.st_size - start).unwrap_or(0));
+    destination.checked_add(len.max(1).cast_signed() as off_t)?;
     let is_same = (source.st_dev, source.st_ino) == (target.st_dev, target.st_ino);
     if is_same && start.abs_diff(destination) < len as u64 {
         return Some(Err(Errno::EINVAL));
@@ -206,7 +215,7 @@ unsafe fn copy_range((from, to): (End, End), len: usize) -> Served<usize> {
 
 hook!(copy_file_range(
     from: c_int, from_offset: *mut off_t, to: c_int, to_offset: *mut off_t, len: usize, flags: c_uint
-) -> isize, needs [from, Written(to, to_offset.is_null())], |next| count(
+) -> isize, needs [from, to], |next| count(
     || copy_range(ends((from, from_offset), (to, to_offset)).filter(|_| flags == 0)?, len), next));
 
 /// `syscall()`, with the number of one of the three transfers.

@@ -187,6 +187,8 @@ pub struct Authenticator {
     view: Option<(View, OwnedFd)>,
     /// The most recently checked comes first.
     probed: Vec<Probed>,
+    /// Whether the process had `CAP_FSETID` with these ids, and when that reading expires.
+    keeps_set_id: Option<(Ids, bool, Instant)>,
 }
 
 impl Authenticator {
@@ -200,7 +202,7 @@ impl Authenticator {
         // If the pid still means this process, it did when the directory was opened.
         (fstat(&pidfd).ok()?.st_ino == process.started).then_some(())?;
         let (view, probed) = (None, Vec::new());
-        Some(Self { process, tenant, pidfd, dir, status, timers, view, probed })
+        Some(Self { process, tenant, pidfd, dir, status, timers, view, probed, keeps_set_id: None })
     }
 
     /// Notes that the process has reached the top of the mount as `caller`.
@@ -214,6 +216,21 @@ impl Authenticator {
             let (until, channels) = (Instant(0), Vec::new());
             self.probed.insert(0, Probed { identity, umask, version: 0, until, channels });
         }
+    }
+
+    /// Whether the process is root, and may write a file without clearing its set-id bits.
+    pub fn may_keep_set_id(&mut self, now: Instant) -> bool {
+        let ids = sys::ids(self.pidfd.as_fd()).ok();
+        if ids.is_some_and(|ids| ids[FS_UID] != 0) {
+            return false;
+        }
+        if !self.keeps_set_id.is_some_and(|(known, _, until)| Some(known) == ids && now < until) {
+            self.keeps_set_id = self.read_status().map(|(Identity { ids, effective, .. }, _)| {
+                let may = ids[FS_UID] == 0 && effective.contains(CapabilitySet::FSETID);
+                (ids, may, now + RECHECK_AFTER)
+            });
+        }
+        self.keeps_set_id.is_some_and(|(_, may, _)| may)
     }
 
     /// The credentials for a call that was published before `now`.
@@ -241,7 +258,7 @@ impl Authenticator {
         let view = view.filter(|_| is_usual).ok_or(Outcome::Declined)?;
         let groups = Some(if uid == 0 { Vec::new() } else { groups.clone() });
         Ok(Credentials {
-            caller: Caller { process: self.process, uid, gid, groups },
+            caller: Caller { process: self.process, uid, gid, groups, ..Caller::default() },
             is_really_root: ids[0] == 0 && permitted.contains(ROOT_CAPABILITIES),
             is_real: (ids[0], ids[4]) == (uid, gid),
             umask: hints.umask.unwrap_or(*umask),

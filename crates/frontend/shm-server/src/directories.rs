@@ -3,12 +3,12 @@
 //! The kernel remembers the path of each directory that is in use, for `getcwd` and `..`. So a lazy
 //! directory is upgraded through its current path, which [`Walker::locate`] computes from the open
 //! handle. For the same reason, a directory that the kernel may know is renamed or removed only
-//! through the kernel.
+//! through the kernel. One that has been removed is found under a reserved name in its last parent.
 
 use std::hash::BuildHasher;
 use std::sync::{Mutex, MutexGuard};
 
-use emberfs_shm::READ_MAX;
+use emberfs_shm::{OpenId, Probe, READ_MAX};
 use emberfs_types::{Cookie, Entry, Errno, FileId, InodeId, Name, Op, Reply, with_dots};
 use rustc_hash::{FxBuildHasher, FxHashMap};
 
@@ -27,6 +27,8 @@ pub struct Directories(Mutex<State>);
 struct State {
     /// The name under which each directory was last looked up. It is checked before it is used.
     names: FxHashMap<FileId, Name>,
+    /// The last parent of each removed directory that has been located.
+    removed: FxHashMap<FileId, FileId>,
     shown_to_kernel: Vec<u64>,
 }
 
@@ -40,7 +42,8 @@ impl Directories {
     /// If an earlier daemon has served the mount, the kernel may know any directory.
     pub fn new(has_predecessor: bool) -> Self {
         let shown_to_kernel = vec![if has_predecessor { u64::MAX } else { 0 }; FILTER_WORDS];
-        Self(State { names: FxHashMap::default(), shown_to_kernel }.into())
+        let (names, removed) = Default::default();
+        Self(State { names, removed, shown_to_kernel }.into())
     }
 
     fn state(&self) -> MutexGuard<'_, State> {
@@ -57,6 +60,18 @@ impl Directories {
         }
     }
 
+    fn note_removed(&self, dir: FileId, parent: FileId) {
+        let removed = &mut self.state().removed;
+        if removed.len() == NAMES_MAX {
+            removed.clear();
+        }
+        removed.insert(dir, parent);
+    }
+
+    pub fn was_removed_from(&self, dir: FileId, parent: FileId) -> bool {
+        self.state().removed.get(&dir) == Some(&parent)
+    }
+
     pub fn note_shown_to_kernel(&self, dir: FileId) {
         let (word, bit) = filter_bit(dir);
         self.state().shown_to_kernel[word] |= bit;
@@ -69,16 +84,29 @@ impl Directories {
 }
 
 impl Walker {
-    /// The path of a directory below the mount, given that of its volume. `ENOENT` if it was removed.
-    pub async fn locate(&self, mut dir: FileId, volume: String) -> Result<Conclusion, Stop> {
+    /// The path of an open directory below the mount, given that of its volume. `ENOENT` if its parent
+    /// has been removed too.
+    pub async fn locate(
+        &self,
+        (mut dir, open): (FileId, OpenId),
+        volume: String,
+    ) -> Result<Conclusion, Stop> {
+        // A fenced process must fail here. The kernel's walk would use up its error unseen.
+        if dir.inode == InodeId::ROOT {
+            self.call(dir, None, Op::GetAttr).await?;
+        }
         let mut path = Vec::new();
         while dir.inode != InodeId::ROOT {
             let (_, inode) = found(self.call(dir, None, Op::GetAttr).await?);
-            if inode.links == 0 {
+            let parent = FileId { inode: inode.parent, ..dir };
+            if inode.links > 0 {
+                path = [b"/", self.name_in(parent, dir).await?.as_bytes(), &path].concat();
+            } else if path.is_empty() {
+                self.directories.note_removed(dir, parent);
+                path = [&b"/"[..], &Probe::Upgrade { file: dir, open }.name()].concat();
+            } else {
                 return Err(Stop::Fail(Errno::ENOENT));
             }
-            let parent = FileId { inode: inode.parent, ..dir };
-            path = [b"/", self.name_in(parent, dir).await?.as_bytes(), &path].concat();
             if volume.len() + path.len() >= libc::PATH_MAX as usize {
                 return Err(Stop::Fail(Errno::ENAMETOOLONG));
             }

@@ -7,17 +7,18 @@
 //! the name in a pseudo directory, for which the kernel checks nothing. This is only the fallback,
 //! because the kernel accepts the size in a reply to a create even if it knows a newer one.
 
-use emberfs_fuse::Origin;
+use emberfs_fuse::{Origin, ProcStatus};
 use emberfs_shm::{LockProbe, OpenId, Probe};
 use emberfs_types::{
-    Answer, Call, CallId, Caller, Errno, FileId, Handle, Inode, InodeId, Kind, Lock, LockMode,
-    LockOwner, Op, ProcessId, R_OK, Reply, ShardId, Timestamp, VolumeId, W_OK,
+    Answer, Arrival, Call, CallId, Caller, Errno, FileId, Handle, Inode, InodeId, Kind, Lock,
+    LockMode, LockOwner, Op, ProcessId, R_OK, Recipient, Reply, ShardId, Timestamp, VolumeId, W_OK,
 };
 use rustc_hash::FxHashMap;
 
-use crate::Server;
 use crate::channel::{Channel, ChannelId};
+use crate::files::checked;
 use crate::open_files::{OpenFile, State};
+use crate::{Awaited, Server};
 
 /// The limit on one process's pending upgrades. Beyond it, the oldest is forgotten.
 const UPGRADES_MAX: usize = 64;
@@ -34,6 +35,8 @@ pub enum Intercepted {
     Answered(Answer),
     /// It goes on to the engine, changed. The descriptor that it opens is to have this handle.
     Upgrade(Handle),
+    /// It waits for calls that the server has made, and then comes from [`Server::next_closed`].
+    Held,
 }
 
 /// The upgrades that are under way.
@@ -114,8 +117,26 @@ impl Server {
         let answer = match (&call.op, call.handle) {
             (Op::Lookup(name), _) => {
                 self.upgrades.retain(process, |&(_, thread)| thread != Some(origin.thread));
-                let probe = Probe::from_name(name.as_bytes()).filter(|_| call.file == FileId::ROOT);
-                probe.and_then(|probe| self.look_up(probe, call, origin))
+                match Probe::from_name(name.as_bytes()) {
+                    // The kernel then has the directory under its last parent, so `..` is right.
+                    Some(Probe::Upgrade { file, open })
+                        if self.directories.was_removed_from(file, call.file)
+                            && self.lazy_file(process, file, open).is_some() =>
+                    {
+                        (call.file, call.op) = (file, Op::GetAttr);
+                        call.caller.recipient = Recipient::Upgrade;
+                        None
+                    }
+                    Some(probe) if call.file == FileId::ROOT => self.look_up(probe, call, origin),
+                    _ => None,
+                }
+            }
+            // This may be the kernel's check of the top directory, on the way to a reserved name.
+            (Op::GetAttr, None)
+                if call.file == FileId::ROOT && self.open_files.count(process) > 0 =>
+            {
+                call.caller.recipient = Recipient::Upgrade;
+                None
             }
             (Op::Open { .. }, _) => {
                 let expected = self.upgrades.expected.get(&process).cloned().unwrap_or_default();
@@ -130,7 +151,7 @@ impl Server {
                 Some(handle),
             ) => {
                 if is_close(lock) {
-                    self.handle_close(process, handle)
+                    self.handle_close(id, call, handle)
                 } else {
                     let probe = LockProbe::from_range(lock.start, lock.end);
                     probe.map(|probe| self.register(probe, call, handle, lock))
@@ -161,9 +182,10 @@ impl Server {
         }
     }
 
-    /// Whether a process has a channel.
-    pub fn serves(&self, process: ProcessId) -> bool {
-        self.by_process.contains_key(&process)
+    /// The processes whose next close of some file is only the end of an upgrade. A daemon without
+    /// their records would take it for a real one, and drop their `fcntl` locks on that file.
+    pub fn upgrading(&self) -> impl Iterator<Item = ProcessId> {
+        self.open_files.upgrading()
     }
 
     /// Whether an open file is a lazy one of this process, which no other can share.
@@ -197,6 +219,7 @@ impl Server {
                 if self.lazy_file(process, file, open).is_some_and(|it| !it.is_directory) {
                     self.upgrades.expect(process, open, Some(origin.thread));
                     (call.file, call.op) = (file, Op::GetAttr);
+                    call.caller.recipient = Recipient::Upgrade;
                     return None;
                 }
             }
@@ -228,6 +251,7 @@ impl Server {
         self.upgrades.forget(process, open);
         self.upgrades.opening.insert(id, (process, open));
         (call.file, call.handle, call.op) = (file, None, Op::GetAttr);
+        call.caller.recipient = Recipient::Upgrade;
         Some(Intercepted::Upgrade(lazy.handle))
     }
 
@@ -253,12 +277,48 @@ impl Server {
                 if is_close(lock) =>
             {
                 if let Some(channel) = self.probed_channel(inode as u32, &call.caller) {
-                    channel.lock_owner = Some(lock.owner);
+                    // A later close may be by a thread that has a table of descriptors to itself.
+                    channel.lock_owner.get_or_insert(lock.owner);
+                }
+                if self.unlock_at_exit(id, call.caller.process, origin.thread, *lock) {
+                    return Intercepted::Held;
                 }
                 Ok(Reply::Done)
             }
             _ => Err(Errno::EPERM),
         })
+    }
+
+    /// If a process is ending, does for its lazy files what the kernel does for real ones: `unlock`
+    /// goes to each, before anybody can reap the process. Returns whether there were any.
+    fn unlock_at_exit(
+        &mut self,
+        id: CallId,
+        process: ProcessId,
+        thread: u32,
+        unlock: Lock,
+    ) -> bool {
+        let locked = self.open_files.lazy_and_locked(process);
+        if locked.is_empty() || !ProcStatus::has_left_its_descriptors(thread) {
+            return false;
+        }
+        self.exits.insert(id, locked.len());
+        for OpenFile { file, handle, .. } in locked {
+            let (op, arrival) = (Op::Lock { lock: unlock, wait: false }, Arrival::Waiting);
+            let call = Call { caller: checked(process), file, handle: Some(handle), op, arrival };
+            self.submit(Awaited::Exit(id), call);
+        }
+        true
+    }
+
+    /// Whether a call stands for the close of a lazy file by a process that is ending.
+    pub fn is_unlock_at_exit(&self, id: CallId) -> bool {
+        !self.exits.is_empty() && matches!(self.awaited.get(&id), Some(Awaited::Exit(_)))
+    }
+
+    /// The next close that was [held](Intercepted::Held), and is now to succeed.
+    pub fn next_closed(&mut self) -> Option<CallId> {
+        self.closed.pop()
     }
 
     /// Registers a real descriptor for the access that the kind of the lock proves.
@@ -293,12 +353,16 @@ impl Server {
     /// Revokes a process's access to a descriptor that it has closed. Waiting for the release would
     /// be too late if another process shares the open file, such as the parent of a child that
     /// drops its privileges.
-    fn handle_close(&mut self, process: ProcessId, handle: Handle) -> Option<Answer> {
+    fn handle_close(&mut self, id: CallId, call: &Call, handle: Handle) -> Option<Answer> {
+        let (process, file) = (call.caller.process, call.file);
         for open in self.open_files.sharing(handle, process) {
             let entry = self.open_files.get(process, open).expect("it was just listed");
             match entry.state {
-                State::Upgraded => {
+                State::Upgraded(slot) => {
                     entry.state = State::Real;
+                    if let Some((records, slot)) = self.open_files.upgrades.as_mut().zip(slot) {
+                        records.end(slot, process, file, id);
+                    }
                     return Some(Ok(Reply::Done));
                 }
                 State::Real if entry.may_log => {
@@ -313,6 +377,7 @@ impl Server {
                 State::Lazy(_) | State::Closed(_) => {}
             }
         }
-        None
+        let records = self.open_files.upgrades.as_mut()?;
+        records.ends_inherited(process, file, id).then_some(Ok(Reply::Done))
     }
 }

@@ -77,7 +77,7 @@ impl Server {
         mut job: Job,
         answer: Option<(Answer, &mut dyn Source)>,
     ) {
-        let (answer, source) = answer.unzip();
+        let (answer, mut source) = answer.unzip();
         let (process, exited) = (self.channel(id).process, self.channel(id).exited);
         let conclusion = match job.advance(answer) {
             // The engine has already handled the process's exit, and would never free the state of
@@ -104,6 +104,10 @@ impl Server {
         };
         let opened = job.opened();
         self.channel(id).dentries = job.take_dentries();
+        let is_created = matches!(conclusion, Conclusion::Opened { created: true, .. });
+        let may_log = is_created
+            && (source.as_mut().zip(opened))
+                .is_some_and(|(source, (file, _))| source.allow_logging(file));
         let attach = |server: &mut Self| {
             if let Some(source) = source {
                 server.attach_for_path((id, slot), job.credentials(), &job.steps, source);
@@ -131,7 +135,7 @@ impl Server {
                 // writes (R6).
                 let token = (created && access & W_OK != 0).then(|| {
                     self.permits.want(file.volume, self.now);
-                    self.allow_logging(id, file, open)
+                    self.allow_logging(id, (file, open), may_log)
                 });
                 attach(self);
                 self.reply(id, slot, &Outcome::Opened { file, inode, open, created, token }, &[]);

@@ -24,13 +24,14 @@ pub enum Probe {
     /// reach the mount.
     Authenticate { channel: u32 },
     /// Opened in the top directory, or created in [`Self::Directory`]. It gives a real descriptor for
-    /// a file that the process has opened through its log.
+    /// a file that the process has opened through its log. For a removed directory it is opened in that
+    /// directory's last parent.
     Upgrade { file: FileId, open: OpenId },
     /// An empty directory in the top directory, in which any user may create the other probes. The
     /// kernel checks no permission on a file that it believes to be new.
     Directory,
     /// Created in [`Self::Directory`] and closed. The close tells the node the kernel's token for the
-    /// process as an owner of `fcntl` locks.
+    /// process as an owner of `fcntl` locks. A close by a process that is ending releases those locks.
     LockOwner { channel: u32 },
 }
 

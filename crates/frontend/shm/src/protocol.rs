@@ -97,6 +97,10 @@ pub enum FileCall {
     TestLock { mode: LockMode, start: u64, end: u64 },
     /// `flock`.
     Flock { mode: LockMode, wait: bool },
+    /// `fsync`, through a descriptor that has had a token. Gives [`Outcome::Written`] with a token if
+    /// writes to this file may still be logged, since a revocation ends all of a process's tokens.
+    /// Since version 2.
+    SyncAndRenew,
 }
 
 impl FileCall {

@@ -56,6 +56,8 @@ pub struct Sender {
     turn: Mutex<()>,
     /// One bit for each slot in use.
     slots: AtomicU8,
+    /// Those of them that are [never given out again](Waiter::retire_slot).
+    retired: AtomicU8,
 }
 
 const _: () = assert!(SLOTS == u8::BITS as usize);
@@ -65,7 +67,12 @@ impl Sender {
     pub fn map(file: BorrowedFd) -> io::Result<Self> {
         let access = ProtFlags::READ | ProtFlags::WRITE;
         let memory = Memory::map(file, LOG_BYTES, access, MapFlags::POPULATE)?;
-        Ok(Self { memory, turn: Mutex::new(()), slots: AtomicU8::new(0) })
+        Ok(Self {
+            memory,
+            turn: Mutex::new(()),
+            slots: AtomicU8::new(0),
+            retired: AtomicU8::new(0),
+        })
     }
 
     /// Publishes a write that nobody will wait for, if the log is still in `generation`.
@@ -197,12 +204,14 @@ impl SlotGuard<'_> {
 
 impl Drop for SlotGuard<'_> {
     fn drop(&mut self) {
-        self.sender.slots.fetch_and(!(1 << self.slot.0), Release);
+        self.sender
+            .slots
+            .fetch_and(!(1 << self.slot.0) | self.sender.retired.load(Relaxed), Release);
     }
 }
 
 /// Holds the slot in which a request will be answered. Whoever gives up on the answer must first
-/// close the log, or it could be taken for the answer to a later request.
+/// close the log or retire the slot, or it could be taken for the answer to a later request.
 #[derive(Debug)]
 pub struct Waiter<'a> {
     claim: SlotGuard<'a>,
@@ -223,6 +232,14 @@ impl Waiter<'_> {
     /// The slot that the answer comes in.
     pub const fn slot(&self) -> Slot {
         self.claim.slot
+    }
+
+    /// Keeps the slot from ever being used again. Returns false if half of the slots are retired already.
+    pub fn retire_slot(&self) -> bool {
+        let add = |retired: u8| {
+            ((retired.count_ones() as usize) < SLOTS / 2).then_some(retired | 1 << self.slot().0)
+        };
+        self.claim.sender.retired.fetch_update(Relaxed, Relaxed, add).is_ok()
     }
 
     /// Publishes a further request in the same slot. The last one must have been answered.

@@ -5,7 +5,7 @@
 //! ```text
 //! config                       the format, and what is needed to check a key
 //! manifests/VOLUME/BACKUP      names every object that the backup needs; written last
-//! newest/VOLUME/BACKUP         a receipt, which shows if the newest manifest is lost
+//! receipts/VOLUME/BACKUP       shows if the manifest is lost
 //! data/VOLUME/BACKUP_N         a pack of file contents, or a sorted table of the index
 //! locks/VOLUME/BACKUP_PARENT   a backup that is running
 //! damaged/VOLUME/BACKUP_N      an object that has been found damaged
@@ -39,5 +39,5 @@ pub use error::{Error, Result};
 pub use manifest::{BackupId, Origin, Summary};
 pub use prune::{Pruned, Retention};
 pub use repository::{Access, Repository};
-pub use restore::{RestoreOptions, RestorePlan};
+pub use restore::{MaybeMoved, RestoreOptions, RestorePlan, Restored};
 pub use verify::Verified;

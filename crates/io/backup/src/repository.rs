@@ -223,26 +223,30 @@ impl Repository {
         Ok(volumes)
     }
 
-    /// The volumes at or below `path`, and those above it, whose newest backup has lost its manifest.
+    /// The backups that have lost their manifests, of the volumes at, below and above `path`.
     pub(crate) fn lost_backups(&self, path: &[u8]) -> Result<Vec<(VolumeStore<'_>, BackupId)>> {
-        let mut receipts = self.volumes_with("newest", path)?;
+        let mut receipts = self.volumes_with("receipts", path)?;
         let names: Vec<_> = components(path).collect();
         for depth in 0..names.len() {
-            let prefix = self.volume(&names[..depth].join(&b'/')).prefix;
-            let listed = self.storage.list(&format!("newest{prefix}"))?;
-            let ids = listed.iter().filter_map(|it| it.name.rsplit('/').next().map(Into::into));
-            receipts.insert(prefix, ids.collect());
+            let volume = self.volume(&names[..depth].join(&b'/'));
+            let ids = volume.receipts()?.iter().map(ToString::to_string).collect();
+            receipts.insert(volume.prefix, ids);
         }
-        // A manifest is written before its receipt, so it must be listed after it.
+        // A receipt is written after its manifest, and deleted before it. So the manifests must be
+        // listed between two listings of the receipts.
         let volumes = self.volumes_above(path)?.into_iter().chain(self.volumes_below(path)?);
-        let newest: BTreeMap<_, _> =
-            volumes.map(|(it, ids)| (it.prefix, ids.last().copied())).collect();
-        let lost = receipts.into_iter().filter_map(|(prefix, ids)| {
-            let id = ids.iter().filter_map(|id| id.parse().ok()).max()?;
-            let is_lost = newest.get(&prefix).copied().flatten() < Some(id);
-            is_lost.then_some((VolumeStore { repository: self, prefix }, id))
-        });
-        Ok(lost.collect())
+        let manifests: BTreeMap<_, _> = volumes.map(|(it, ids)| (it.prefix, ids)).collect();
+        let mut lost = Vec::new();
+        for (prefix, ids) in receipts {
+            let mut ids: Vec<BackupId> = ids.iter().filter_map(|id| id.parse().ok()).collect();
+            ids.retain(|id| manifests.get(&prefix).is_none_or(|found| !found.contains(id)));
+            if !ids.is_empty() {
+                let volume = VolumeStore { repository: self, prefix };
+                let remaining = volume.receipts()?.into_iter().filter(|id| ids.contains(id));
+                lost.extend(remaining.map(|id| (volume.clone(), id)));
+            }
+        }
+        Ok(lost)
     }
 
     pub(crate) fn is_above(&self, volume: &VolumeStore<'_>, path: &[u8]) -> bool {
@@ -296,14 +300,23 @@ impl VolumeStore<'_> {
         self.storage().put(&cipher.object, object)
     }
 
-    /// Records that a backup is complete, so that the loss of its manifest will show. Only the newest
-    /// has a receipt, because `prune` may remove any other.
+    /// The backups that are known to have been complete, oldest first.
+    pub fn receipts(&self) -> Result<Vec<BackupId>> {
+        let listed = self.storage().list(&format!("receipts{}", self.prefix))?;
+        Ok(listed.iter().filter_map(|it| it.name.rsplit('/').next()?.parse().ok()).collect())
+    }
+
+    /// Records that a backup is complete, so that the loss of its manifest will show.
     pub fn put_receipt(&self, id: BackupId) -> Result<()> {
-        let name = format!("newest{}/{id}", self.prefix);
-        self.storage().put(&name, Vec::new())?;
-        let listed = self.storage().list(&format!("newest{}", self.prefix))?;
-        let mut earlier = listed.iter().filter(|it| it.name < name);
-        earlier.try_for_each(|it| self.storage().delete(&it.name))
+        self.storage().put(&self.receipt_name(id), Vec::new())
+    }
+
+    pub fn delete_receipt(&self, id: BackupId) -> Result<()> {
+        self.storage().delete(&self.receipt_name(id))
+    }
+
+    fn receipt_name(&self, id: BackupId) -> String {
+        format!("receipts{}/{id}", self.prefix)
     }
 
     pub fn object_name(&self, id: ObjectId) -> String {

@@ -14,8 +14,8 @@ const USERS: [&str; 5] = ["a", "b", "c", "d", "e"];
 
 /// Each user has a directory, with an inbox that holds the user's name.
 fn volume() -> MemoryMedium {
-    let inode =
-        |kind, size| Inode { size, links: 1, ..Inode::empty(kind, 0o700, Timestamp::default()) };
+    let time = Timestamp { seconds: 1, nanos: 0 };
+    let inode = |kind, size| Inode { size, links: 1, ..Inode::empty(kind, 0o700, time) };
     let mut edits = vec![Edit::of([Change::PutInode(InodeId::ROOT, inode(Kind::Directory, 0))])];
     for (number, user) in (1..).zip(USERS) {
         let [home, inbox] = [0, 1].map(|it| InodeId(10 * number + it));
@@ -46,7 +46,7 @@ fn volume() -> MemoryMedium {
 
 #[test]
 fn a_lost_row_costs_a_backup_only_its_neighbours_and_no_restore_hides_the_loss() {
-    let (sound, mut partial) = (volume(), 0);
+    let sound = volume();
     let keys: Vec<_> = sound.keys().into_iter().filter(|key| key[0] == b'v').collect();
     for around in keys.windows(3) {
         let dir = tempfile::tempdir().unwrap();
@@ -61,6 +61,8 @@ fn a_lost_row_costs_a_backup_only_its_neighbours_and_no_restore_hides_the_loss()
             let options = BackupOptions {
                 full: false,
                 same_history_only: true,
+                reads_all_reused: false,
+                keeps_receipts: true,
                 bytes_per_second: u64::MAX,
                 skips_damage: &|_| true,
             };
@@ -82,9 +84,7 @@ fn a_lost_row_costs_a_backup_only_its_neighbours_and_no_restore_hides_the_loss()
         let hurt = sound.fork();
         let (after, before) = (Some(around[0].clone()), Some(around[2].clone()));
         hurt.lose_rows(&Gap { after, before }).unwrap();
-        // Only the loss of the top directory's own inode stops the backup.
-        let Ok(summary) = back_up(&hurt) else { continue };
-        partial += 1;
+        let summary = back_up(&hurt).unwrap();
         assert!(summary.unreadable_bytes > 0);
         let (is_whole, inboxes) = restore("partial");
         assert!(!is_whole && inboxes >= USERS.len() - 2, "{around:?}: {is_whole}, {inboxes}");
@@ -92,19 +92,4 @@ fn a_lost_row_costs_a_backup_only_its_neighbours_and_no_restore_hides_the_loss()
         assert_eq!(back_up(&sound).unwrap().unreadable_bytes, 0);
         assert_eq!(restore("repaired"), (true, USERS.len()));
     }
-    assert_eq!(partial, keys.len() - 3, "lost rows have stopped the backups");
-}
-
-#[test]
-#[should_panic(expected = "no backup can read the volume")]
-fn known_bug_the_loss_of_the_top_directorys_inode_stops_the_backups() {
-    let disk = volume();
-    let keys = disk.keys();
-    // A key has a `v`, the volume's four bytes, and then its table.
-    let top = keys.iter().position(|key| key[0] == b'v' && key[5] == b'i').unwrap();
-    let (after, before) = (Some(keys[top - 1].clone()), Some(keys[top + 1].clone()));
-    disk.lose_rows(&Gap { after, before }).unwrap();
-    let mut snapshot = VolumeSnapshot::open(disk.snapshot(), VOLUME).unwrap().unwrap();
-    snapshot.pass_over_lost_rows(|_| true);
-    assert!(snapshot.inodes(InodeId(0)).is_ok(), "no backup can read the volume");
 }

@@ -9,6 +9,8 @@
 //! - Ordinary records may not fill the ring: space is reserved for no-op records and the other
 //!   entries. Those in turn leave enough space to copy live entries forward. So a volume that
 //!   releases nothing costs only its own bytes.
+//! - Only a later entry shows that an entry was flushed, and so that harm to it is damage and not a
+//!   crash. When none follows by itself, a *flush marker* is appended (R17).
 
 use std::io;
 use std::ops::Range;
@@ -106,6 +108,8 @@ pub struct Log<M> {
     anchor: Anchor,
     anchor_page: Range<u64>,
     reclaim: Reclaim,
+    /// As [`Self::run`], for the daemon whose entries were recovered whole.
+    previous_run: Option<u64>,
     /// Addresses: the end of the flushed entries, the start of the open batch, the next entry, and
     /// the first byte that may not be written yet.
     confirmed: u64,
@@ -116,6 +120,8 @@ pub struct Log<M> {
     written: JournalMark,
     batched: JournalMark,
     flushed: JournalMark,
+    /// The volume of the last entry, unless that is a flush marker.
+    unmarked: Option<VolumeId>,
 }
 
 impl<M: Medium> Log<M> {
@@ -148,6 +154,7 @@ impl<M: Medium> Log<M> {
             Some(_) => (anchor.tail(), Recovery::default()),
         };
 
+        let previous_run = fresh.is_none().then(|| run_id(salt, &anchor));
         // Both anchors name this run, so that losing either cannot bring an earlier run back.
         anchor.run = (format::checksum(seed, &[anchor.as_bytes()]) as u32).into();
         anchor.resumed = end.address.into();
@@ -169,12 +176,14 @@ impl<M: Medium> Log<M> {
             anchor,
             anchor_page: 0..0,
             reclaim: Reclaim::Idle,
+            previous_run,
             confirmed: end.address,
             batch: head.address,
             head,
             written: JournalMark(0),
             batched: JournalMark(0),
             flushed: JournalMark(0),
+            unmarked: None,
         };
         Ok((log, recovery))
     }
@@ -246,6 +255,29 @@ impl<M: Medium> Log<M> {
         }
     }
 
+    /// Where the entries end, if no flush marker follows them yet.
+    pub(crate) fn unmarked_end(&self) -> Option<u64> {
+        self.unmarked.map(|_| self.head.address)
+    }
+
+    /// Appends a flush marker if one is needed, everything before it is durable, and there is room.
+    /// Returns whether it must be flushed.
+    pub fn mark_flushed(&mut self) -> bool {
+        let has_room = HEADER + PAGE + self.geometry.reserve <= self.free();
+        let Some(volume) = self.unmarked.filter(|_| self.flushed == self.written && has_room)
+        else {
+            return false;
+        };
+        // A truncation that removes nothing, which every release can read.
+        let (kind, volume, index) = (kind::TRUNCATE.into(), volume.0.into(), u64::MAX.into());
+        self.write(Header { kind, volume, index, ..Header::default() }, &[]);
+        self.unmarked = None;
+        if self.ring.medium.is_volatile() {
+            (self.written, self.confirmed) = (self.flushed, self.head.address);
+        }
+        self.written > self.flushed
+    }
+
     /// Whether [`Self::begin_flush`] has anything to do.
     pub(crate) fn has_work(&self) -> bool {
         self.written > self.batched
@@ -258,6 +290,15 @@ impl<M: Medium> Log<M> {
 
     pub(crate) fn confirmed(&self) -> u64 {
         self.confirmed
+    }
+
+    /// Names this journal and this opening of it.
+    pub(crate) fn run(&self) -> u64 {
+        run_id(self.ring.salt, &self.anchor)
+    }
+
+    pub(crate) fn previous_run(&self) -> Option<u64> {
+        self.previous_run
     }
 
     /// Where the open batch's entries end, or 0 if it has none.
@@ -281,6 +322,7 @@ impl<M: Medium> Log<M> {
         self.ring.write(&header, body);
         self.live.apply(&header);
         self.head = header.end();
+        self.unmarked = Some(VolumeId(header.volume.get()));
         self.written.0 += 1;
     }
 
@@ -334,6 +376,10 @@ impl<M: Medium> Log<M> {
             }
         }
     }
+}
+
+fn run_id(salt: u64, anchor: &Anchor) -> u64 {
+    format::checksum(salt, &[anchor.run.as_bytes()])
 }
 
 /// The address up to which the head may write: the page that holds a durable anchor's tail, one lap

@@ -14,6 +14,11 @@ pub trait Medium {
     /// Copies out the bytes from `offset` on.
     fn read(&self, offset: u64, into: &mut [u8]);
 
+    /// Whether the disk failed to read any of these bytes, which then read as zeros.
+    fn is_unreadable(&self, _bytes: Range<u64>) -> bool {
+        false
+    }
+
     /// Copies bytes in. They may reach the disk at any time from now, and in any order.
     fn write(&mut self, offset: u64, bytes: &[u8]);
 

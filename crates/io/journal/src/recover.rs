@@ -18,7 +18,7 @@ pub struct Recovery {
     /// What there is of each volume.
     pub copies: BTreeMap<VolumeId, JournalCopy>,
     /// Set if confirmed entries are known to be missing, in which case records may have gaps. Damage
-    /// to the very last entries cannot be told from a crash, so no copy is trusted at start (R13).
+    /// to entries that nothing follows cannot be told from a crash, so no copy is trusted at start (R13).
     pub damage: Option<Damaged>,
 }
 
@@ -144,7 +144,8 @@ impl Replay<'_> {
             let metadata = live.metadata(volume).and_then(|address| bodies.remove(&address));
             let metadata = metadata.map(|it| CopyMetadata::decode(&it.body)).transpose()?;
             let records = addresses.filter_map(|address| bodies.remove(&address)).collect();
-            Ok((volume, JournalCopy { sealed, metadata: metadata.map(Box::new), records }))
+            let metadata = metadata.map(Box::new);
+            Ok((volume, JournalCopy { sealed, metadata, records, caught_up: None }))
         });
         copies.collect()
     }
@@ -161,10 +162,32 @@ pub(crate) fn replay(
         replay.apply(&header, Some(body));
     }
     let confirmed = confirmed(ring, anchor, replay.end.address);
-    if confirmed > replay.end.address {
+    if confirmed > replay.end.address || is_cut_short(ring, replay.end) {
         return Err(OpenError::Damaged(salvage(ring, anchor, replay, confirmed)?));
     }
     Ok((replay.end, Recovery { copies: replay.into_copies()?, damage: None }))
+}
+
+/// Whether the chain may end at `end` only because the disk could not read what follows.
+pub(crate) fn is_cut_short(ring: &Ring<impl Medium>, end: Cursor) -> bool {
+    let is_unreadable = |address: u64| {
+        let next = ring.header(address).filter(|header| header.previous == end.previous);
+        let parts = ring.locate(address..address + next.map_or(HEADER, |header| header.size()));
+        parts.into_iter().any(|bytes| ring.medium.is_unreadable(bytes))
+    };
+    is_unreadable(end.address) || is_unreadable(end.address.next_multiple_of(PAGE))
+}
+
+/// What a journal holds. Unlike [`Log::open`](crate::Log::open), this writes nothing.
+pub fn read_journal(medium: impl Medium) -> Result<Recovery, OpenError> {
+    let Start::Anchored { salt, anchor } = find_start(&medium)? else {
+        return Ok(Recovery { damage: Some(Damaged::Whole), ..Recovery::default() });
+    };
+    let ring = Ring::new(medium, salt);
+    match replay(&ring, anchor, &mut Live::new(ring.capacity, anchor.tail())) {
+        Ok((_, recovery)) | Err(OpenError::Damaged(recovery)) => Ok(recovery),
+        Err(error) => Err(error),
+    }
 }
 
 /// How far the journal had been flushed, going by the anchor and by good entries beyond `end`.

@@ -25,6 +25,7 @@ use crate::mapping::Mapping;
 use crate::{Medium, OpenError};
 
 const RECOVERY_TABLE: &str = "ledger";
+const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
 const MAGIC: &[u8; 16] = b"emberfs ledger\n\0";
 /// Covers the layout. Raising it would make a reload into the new release fail.
 const VERSION: u32 = 4;
@@ -47,7 +48,7 @@ impl MappedRecoveryTable {
 
     /// As [`Self::open`], for a recovery table of another size.
     pub fn with_slots(dir: &Path, slots: u32) -> Result<Self, OpenError> {
-        Self::open_in_boot(dir, slots, fs::read("/proc/sys/kernel/random/boot_id")?.trim_ascii())
+        Self::open_in_boot(dir, slots, fs::read(BOOT_ID)?.trim_ascii())
     }
 
     /// Another handle on the same recovery table, for another shard. A slot may be used through only one
@@ -55,6 +56,17 @@ impl MappedRecoveryTable {
     #[must_use]
     pub fn share(&self) -> Self {
         Self(self.0.share())
+    }
+
+    /// Whether `dir` has a recovery table that was made since the last boot.
+    pub fn exists(dir: &Path) -> bool {
+        let is_current = || {
+            let boot = fs::read(BOOT_ID)?;
+            let mut found = vec![0; boot.trim_ascii().len()];
+            fs::File::open(dir.join(RECOVERY_TABLE))?.read_exact_at(&mut found, 20)?;
+            io::Result::Ok(found == boot.trim_ascii())
+        };
+        is_current().unwrap_or(false)
     }
 
     /// Removes the recovery table in `dir`, if there is one.

@@ -11,11 +11,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use emberfs_types::{Position, Undecodable, VolumeId};
 
 use crate::format::{Anchor, HEADER, Header, Ring, kind};
-use crate::recover::{Replay, chain};
+use crate::recover::{Replay, chain, is_cut_short};
 use crate::{Damaged, Medium, PAGE, Recovery};
 
 /// Continues a replay that has stopped short of `confirmed`, the address up to which the journal
-/// is known to have been flushed.
+/// is known to have been flushed, or at a page that could not be read.
 pub(crate) fn salvage(
     ring: &Ring<impl Medium>,
     anchor: Anchor,
@@ -48,6 +48,10 @@ pub(crate) fn salvage(
             }
             replay.apply(&header, body);
         }
+    }
+    // Any volume may have had entries in what could not be read, and beyond it.
+    if is_cut_short(ring, replay.end) {
+        (places, resumed) = (places + 1, Some(BTreeSet::new()));
     }
 
     let position_at = |address| {

@@ -8,6 +8,7 @@
 //! The flusher either waits for a batch to become durable, or only submits it. In that case a thread
 //! that polls anyway *collects* the result, which saves waking the flusher twice.
 
+use std::fs::File;
 use std::io;
 use std::ops::Range;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
@@ -15,18 +16,23 @@ use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicI32, AtomicU64, AtomicUsize};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, mpsc};
 use std::thread::{self, JoinHandle};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use emberfs_types::{Index, Journal, JournalEntry, JournalFull, JournalMark, VolumeId};
+use emberfs_types::{CaughtUp, Index, Journal, JournalEntry, JournalFull, JournalMark, VolumeId};
 use rustix::event::{EventfdFlags, eventfd};
+use rustix::fs::{MemfdFlags, memfd_create};
 use rustix::thread::{Pid, gettid};
 
 use crate::aio::Aio;
 use crate::mapping::Mapping;
-use crate::{Flush, Log, Medium};
+use crate::{Flush, Log, Medium, Recovery, RestartProof};
 
 /// The flusher waits for a larger write than this, since the kernel might do only a part of it.
 const SUBMIT_MAX: u64 = 64 << 20;
+
+/// How long the journal must be idle before it gets a flush marker. A busy one needs none, and a
+/// commit that comes meanwhile would wait behind the marker's flush.
+const MARKER_DELAY: Duration = Duration::from_millis(10);
 
 /// One shard's handle on the node's journal.
 ///
@@ -72,6 +78,7 @@ struct State {
     log: Log<Mapping>,
     /// Where the confirmed address is kept for fault tests.
     flushed_marker: Option<Mapping>,
+    proof: Option<RestartProof<Mapping>>,
     /// The batch whose result has yet to be collected, and its length. The flusher counts as busy.
     submitted: Option<(Flush, u64)>,
     /// How long to pretend that the disk is slow.
@@ -116,7 +123,14 @@ impl FileJournal {
             completions: eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?,
             wakers: Mutex::default(),
             is_flusher_busy: AtomicBool::new(false),
-            state: State { log, flushed_marker, submitted: None, delay: Duration::ZERO }.into(),
+            state: State {
+                log,
+                flushed_marker,
+                proof: None,
+                submitted: None,
+                delay: Duration::ZERO,
+            }
+            .into(),
         });
         let (theirs, (started, id)) = (shared.clone(), mpsc::channel());
         let run = move || {
@@ -126,6 +140,21 @@ impl FileJournal {
         let thread = Some(thread::Builder::new().name("flusher".into()).spawn(run)?);
         let id = id.recv().expect("the thread has started");
         Self::attach(Arc::new(Flusher { shared, id, thread }))
+    }
+
+    /// Makes the memory for a [`RestartProof`], with room for 32,767 copies. It is not closed on `exec`.
+    pub fn new_proof() -> io::Result<File> {
+        let file = File::from(memfd_create("emberfs-restart-proof", MemfdFlags::empty())?);
+        file.set_len(1 << 20)?;
+        Ok(file)
+    }
+
+    /// Keeps a proof in `file` from now on, as [`RestartProof::resume`] describes. Call it before
+    /// anything is appended.
+    pub fn resume_proof(&self, file: File, recovery: &mut Recovery) -> io::Result<()> {
+        let mut state = self.shared.lock();
+        state.proof = Some(RestartProof::resume(Mapping::volatile(file)?, &state.log, recovery));
+        Ok(())
     }
 
     /// Another handle on the same journal, for another shard.
@@ -180,8 +209,8 @@ impl FileJournal {
         let (flush, len) = state.submitted.as_ref().expect("a result belongs to a batch").clone();
         match result {
             Ok(written) if written as u64 == len => shared.confirm(&mut state, &flush),
-            Ok(_) => return shared.fail(&io::ErrorKind::WriteZero.into()),
-            Err(error) => return shared.fail(&error),
+            Ok(_) => return shared.fail(&mut state, &io::ErrorKind::WriteZero.into()),
+            Err(error) => return shared.fail(&mut state, &error),
         }
         state.submitted = None;
         shared.is_flusher_busy.store(false, Relaxed);
@@ -265,6 +294,12 @@ impl Journal for FileJournal {
         self.shared.lock().log.release(volume, index);
     }
 
+    fn note_caught_up(&mut self, volume: VolumeId, caught_up: Option<CaughtUp>) {
+        if let Some(proof) = &mut self.shared.lock().proof {
+            proof.note_caught_up(volume, caught_up);
+        }
+    }
+
     fn fill(&self) -> f64 {
         f64::from_bits(self.shared.fill.load(Relaxed))
     }
@@ -290,8 +325,14 @@ impl Shared {
 
     fn confirm(&self, state: &mut State, flush: &Flush) {
         state.log.confirm(flush);
+        if self.is_volatile {
+            state.log.mark_flushed();
+        }
         if let Some(marker) = &mut state.flushed_marker {
             marker.write(0, &state.log.confirmed().to_le_bytes());
+        }
+        if let Some(proof) = &mut state.proof {
+            proof.note_flush(&state.log);
         }
         self.publish_fill(&state.log);
         self.flushed.store(flush.mark.0, SeqCst);
@@ -311,7 +352,7 @@ impl Shared {
                     self.lock().submitted = None;
                 }
                 if let Err(error) = disk(&flush) {
-                    return self.fail(&error);
+                    return self.fail(&mut self.lock(), &error);
                 }
                 self.confirm(&mut self.lock(), &flush);
                 self.wake_shards(|waker| waker.is_armed.swap(false, SeqCst));
@@ -325,8 +366,25 @@ impl Shared {
             }
             let is_wanted = || self.is_flusher_busy.load(Relaxed).then_some(());
             if emberfs_spin::poll(spin, thread::yield_now, is_wanted).is_none() {
-                thread::park();
+                self.sleep();
             }
+        }
+    }
+
+    /// Parks the flusher. If the journal then stays idle, it appends a flush marker.
+    fn sleep(&self) {
+        let Some(end) = self.lock().log.unmarked_end() else { return thread::park() };
+        let began = Instant::now();
+        while let Some(left) = MARKER_DELAY.checked_sub(began.elapsed()) {
+            if self.is_flusher_busy.load(Relaxed) && self.lock().submitted.is_none() {
+                return;
+            }
+            thread::park_timeout(left);
+        }
+        let mut state = self.lock();
+        let is_idle = state.log.unmarked_end() == Some(end) && !self.is_flusher_busy.load(Relaxed);
+        if is_idle && state.log.mark_flushed() {
+            self.is_flusher_busy.store(true, Relaxed);
         }
     }
 
@@ -343,7 +401,8 @@ impl Shared {
     }
 
     /// The flusher stays busy after this, so no other batch begins.
-    fn fail(&self, error: &io::Error) {
+    fn fail(&self, state: &mut State, error: &io::Error) {
+        state.proof.iter_mut().for_each(RestartProof::withdraw);
         self.failure.store(error.raw_os_error().unwrap_or(libc::EIO), SeqCst);
         self.wake_shards(|_| true);
     }

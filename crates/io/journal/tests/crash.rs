@@ -135,7 +135,15 @@ impl Model {
                 let membership = Membership::from(&placement);
                 let (unclean_elections, integrity) = Default::default();
                 JournalEntry::CopyMetadata(
-                    CopyMetadata { placement, membership, unclean_elections, integrity }.into(),
+                    CopyMetadata {
+                        placement,
+                        membership,
+                        unclean_elections,
+                        integrity,
+                        lineage: Vec::new(),
+                        has_fork_mark: false,
+                    }
+                    .into(),
                 )
             }
             8..18 if volume.0 > 0 || rng.random_bool(0.1) => {
@@ -312,7 +320,7 @@ fn a_stuck_volume_costs_only_its_own_bytes() {
         let records = (1..=stuck).map(|index| record(1, index, 4000)).collect();
         assert_eq!(
             recovery.copies[&VolumeId::ROOT],
-            JournalCopy { sealed: Epoch(7), metadata: None, records }
+            JournalCopy { sealed: Epoch(7), records, ..JournalCopy::default() }
         );
     }
 }
@@ -383,7 +391,14 @@ fn a_copy_keeps_knowing_what_damage_may_have_cost_it() {
         let placement = Placement { volume, ..Placement::default() };
         let integrity = Integrity { is_complete: true, ..Integrity::default() };
         let (membership, unclean_elections) = (Membership::from(&placement), Vec::new());
-        let metadata = CopyMetadata { placement, membership, unclean_elections, integrity };
+        let metadata = CopyMetadata {
+            placement,
+            membership,
+            unclean_elections,
+            integrity,
+            lineage: Vec::new(),
+            has_fork_mark: false,
+        };
         log.append(volume, &JournalEntry::CopyMetadata(metadata.into())).unwrap();
     }
     for (volume, index) in [(1, 1), (1, 2), (0, 1), (0, 2)] {
@@ -412,7 +427,14 @@ fn a_copy_remembers_the_damaged_records_that_began_or_ended_an_epoch() {
     let placement = Placement::default();
     let (membership, unclean_elections) = (Membership::from(&placement), Vec::new());
     let (volume, integrity) = (placement.volume, Integrity::default());
-    let metadata = CopyMetadata { placement, membership, unclean_elections, integrity };
+    let metadata = CopyMetadata {
+        placement,
+        membership,
+        unclean_elections,
+        integrity,
+        lineage: Vec::new(),
+        has_fork_mark: false,
+    };
     log.append(volume, &JournalEntry::CopyMetadata(metadata.into())).unwrap();
     let mut positions = Vec::new();
     for (index, epoch) in (1..).zip([1, 1, 2, 2, 2, 2]) {
@@ -453,4 +475,97 @@ fn the_format_does_not_change_without_its_version() {
     let mut bytes = vec![0; 4 * PAGE as usize];
     log.medium().read(0, &mut bytes);
     assert_eq!(crc_fast::checksum(crc_fast::CrcAlgorithm::Crc32Iscsi, &bytes), 4_020_216_516);
+}
+
+/// The damage that is reported after the last record is flushed, `then` is done, and the record is damaged.
+fn damage_to_the_last_flush(then: impl Fn(&mut Log<SimMedium>)) -> Option<Damaged> {
+    let (mut log, ..) = open(SimMedium::new(SIZE), 1);
+    assert!(append(&mut log, 0, 1, 1000));
+    assert!(!log.mark_flushed(), "a marker must not vouch for what is not flushed");
+    settle(&mut log);
+    then(&mut log);
+    let mut disk = log.medium().crashed(1);
+    assert_eq!(open(disk.clone(), 2).1, [1]);
+    disk.damage(RING_START + 500);
+    open(disk, 2).2
+}
+
+#[test]
+fn a_flush_marker_shows_that_the_last_record_was_damaged_and_not_torn() {
+    let mark = |log: &mut Log<SimMedium>| {
+        assert!(log.mark_flushed());
+        settle(log);
+        assert!(!log.mark_flushed());
+    };
+    assert_eq!(damage_to_the_last_flush(mark), Some(Damaged::Entries(1)));
+}
+
+#[test]
+#[should_panic(expected = "the damage was taken for a crash")]
+fn known_bug_damage_to_a_flush_just_before_a_crash_is_reported() {
+    assert!(damage_to_the_last_flush(|_| {}).is_some(), "the damage was taken for a crash");
+}
+
+/// A disk with one page that cannot be read.
+struct BadPage(SimMedium, u64);
+
+impl Medium for BadPage {
+    fn size(&self) -> u64 {
+        self.0.size()
+    }
+
+    fn is_volatile(&self) -> bool {
+        false
+    }
+
+    fn read(&self, offset: u64, into: &mut [u8]) {
+        self.0.read(offset, into);
+    }
+
+    fn is_unreadable(&self, bytes: std::ops::Range<u64>) -> bool {
+        bytes.start.max(self.1) < bytes.end.min(self.1 + PAGE)
+    }
+
+    fn write(&mut self, _: u64, _: &[u8]) {
+        panic!("a journal with unreadable pages must be left as it is");
+    }
+
+    fn flush(&mut self, _: std::ops::Range<u64>) -> std::io::Result<()> {
+        Ok(())
+    }
+}
+
+#[test]
+fn an_unreadable_page_never_shortens_a_log_unnoticed_and_costs_nothing_if_it_is_unused() {
+    let (mut log, ..) = open(SimMedium::new(SIZE), 1);
+    let placement = Placement::default();
+    let (membership, unclean_elections) = (Membership::from(&placement), Vec::new());
+    let (volume, integrity) =
+        (placement.volume, Integrity { is_complete: true, ..Integrity::default() });
+    let metadata = CopyMetadata {
+        placement,
+        membership,
+        unclean_elections,
+        integrity,
+        lineage: Vec::new(),
+        has_fork_mark: false,
+    };
+    log.append(volume, &JournalEntry::CopyMetadata(metadata.into())).unwrap();
+    for batch in [1..=1, 2..=2, 3..=5] {
+        settle(&mut log);
+        batch.for_each(|index| assert!(append(&mut log, 0, index, 3 * PAGE as usize - 64)));
+    }
+    settle(&mut log);
+    let used = RING_START..RING_START + 17 * PAGE;
+    for page in (0..SIZE).step_by(PAGE as usize) {
+        let mut disk = log.medium().clone();
+        disk.write(page, &[0; PAGE as usize]);
+        let recovery = emberfs_journal::read_journal(BadPage(disk, page)).unwrap();
+        assert_eq!(recovery.damage.is_some(), used.contains(&page), "at {page}");
+        let copy = &recovery.copies[&volume];
+        let integrity = copy.metadata.as_ref().map(|it| it.integrity).unwrap_or_default();
+        let end = integrity.damaged_through.max(copy.records.last().map(|it| it.position));
+        assert!(!integrity.is_complete || end == Some(record(1, 5, 0).position), "at {page}");
+        assert!(used.contains(&page) || (integrity.is_complete && copy.records.len() == 5));
+    }
 }

@@ -3,8 +3,13 @@
 use std::path::Path;
 use std::time::Duration;
 
-use emberfs_journal::{FileJournal, FlushMethod, OpenError, Options, Recovery, lose_unflushed};
-use emberfs_types::{Epoch, Index, Journal, JournalEntry, Position, Record, VolumeId};
+use emberfs_journal::{
+    Damaged, FileJournal, FlushMethod, OpenError, Options, Recovery, lose_unflushed,
+};
+use emberfs_types::{
+    CaughtUp, CopyMetadata, Epoch, Index, Integrity, Journal, JournalEntry, Membership, Placement,
+    Position, Record, VolumeId,
+};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
 /// Runs a test on tmpfs, and on a disk with each way of flushing.
@@ -236,4 +241,166 @@ fn mount_privately(image: &Path, on: &Path) {
         mkfs.ext4 -qF -b4096 -E lazy_itable_init=0,lazy_journal_init=0 "$0" && mount -o loop "$0" "$1""#;
     let made = std::process::Command::new("sh").args(["-c", script]).args([image, on]).status();
     assert!(made.unwrap().success());
+}
+
+/// Where the body of `record(index)` begins in a journal's file.
+fn offset_of(journal: &[u8], index: u64) -> usize {
+    let start = &record(index).body[..64];
+    (0..journal.len()).step_by(64).find(|&at| journal[at..].starts_with(start)).unwrap()
+}
+
+#[test]
+fn damage_to_the_last_flush_of_an_idle_journal_is_reported() {
+    on_each_medium(|dir, options| {
+        let (mut journal, _) = FileJournal::open(dir, options).unwrap();
+        (1..=2).for_each(|index| commit(&mut journal, index));
+        let path = dir.join("journal");
+        let is_followed = |bytes: Vec<u8>| {
+            let end = offset_of(&bytes, 2) + record(2).body.len();
+            bytes[end..].iter().any(|&byte| byte != 0)
+        };
+        let began = std::time::Instant::now();
+        while !is_followed(std::fs::read(&path).unwrap()) {
+            assert!(began.elapsed() < Duration::from_secs(30), "nothing follows the last flush");
+            std::thread::sleep(Duration::from_millis(20));
+        }
+        drop(journal);
+        let mut bytes = std::fs::read(&path).unwrap();
+        let at = offset_of(&bytes, 2);
+        bytes[at + 100] ^= 1;
+        std::fs::write(&path, bytes).unwrap();
+
+        let (_, recovery) = FileJournal::open(dir, options).unwrap();
+        assert_eq!(recovery.damage, Some(Damaged::Entries(1)));
+        assert_eq!(recovery.copies[&VolumeId::ROOT].records, [record(1)]);
+    });
+}
+
+#[test]
+fn a_journal_that_can_be_read_again_gives_its_records_back_to_a_copy_that_has_only_waited() {
+    let write = |dir: &Path, options, is_complete, records| {
+        let placement = Placement::default();
+        let (membership, unclean_elections) = (Membership::from(&placement), Vec::new());
+        let integrity = Integrity { is_complete, ..Integrity::default() };
+        let metadata = CopyMetadata {
+            placement,
+            membership,
+            unclean_elections,
+            integrity,
+            lineage: Vec::new(),
+            has_fork_mark: false,
+        };
+        let (mut journal, _) = FileJournal::open(dir, options).unwrap();
+        journal.append(VolumeId::ROOT, &JournalEntry::CopyMetadata(metadata.into())).unwrap();
+        (1..=records).for_each(|index| commit(&mut journal, index));
+    };
+    let options = Options { size: Options::SIZE_MIN, ..Options::default() };
+    for (has_caught_up, held, expected) in [(false, 1, 3), (true, 1, 1), (false, 4, 4)] {
+        let [dir, earlier] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        write(earlier.path(), options, true, 3);
+        write(dir.path(), options, has_caught_up, held);
+        let kept = dir.path().join("journal.unreadable-1");
+        std::fs::rename(earlier.path().join("journal"), &kept).unwrap();
+        for _ in 0..2 {
+            let (_, recovery) = FileJournal::open(dir.path(), options).unwrap();
+            let integrity = recovery.copies[&VolumeId::ROOT].metadata.as_ref().unwrap().integrity;
+            assert_eq!((records(&recovery).len(), integrity.is_complete), (expected, expected < 4));
+            assert!(!kept.exists());
+        }
+    }
+}
+
+/// Puts a journal in `dir` whose copy has this mark and these records.
+fn write_marked(dir: &Path, integrity: Integrity, records: &[u64]) {
+    let placement = Placement::default();
+    let (membership, unclean_elections) = (Membership::from(&placement), Vec::new());
+    let metadata = CopyMetadata {
+        placement,
+        membership,
+        unclean_elections,
+        integrity,
+        lineage: Vec::new(),
+        has_fork_mark: false,
+    };
+    let options = Options { size: Options::SIZE_MIN, ..Options::default() };
+    let (mut journal, _) = FileJournal::open(dir, options).unwrap();
+    journal.append(VolumeId::ROOT, &JournalEntry::CopyMetadata(metadata.into())).unwrap();
+    for &index in records {
+        commit(&mut journal, index);
+    }
+}
+
+/// A copy keeps its mark if a later record shows where its log ended.
+#[test]
+fn a_journal_that_can_be_read_again_fills_the_gap_that_it_left_or_is_set_aside() {
+    let options = Options { size: Options::SIZE_MIN, ..Options::default() };
+    let complete = Integrity { is_complete: true, ..Integrity::default() };
+    let damaged = Integrity { damaged_through: Some(record(3).position), ..complete };
+    // The last copy has gone on without records 2 and 3, after an accepted loss.
+    for (integrity, held, expected) in
+        [(damaged, &[1, 3][..], 3), (damaged, &[1], 3), (complete, &[1], 1)]
+    {
+        let [dir, earlier] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        write_marked(earlier.path(), complete, &[1, 2, 3]);
+        write_marked(dir.path(), integrity, held);
+        let kept = dir.path().join("journal.unreadable-1");
+        std::fs::rename(earlier.path().join("journal"), &kept).unwrap();
+        for _ in 0..2 {
+            let (_, recovery) = FileJournal::open(dir.path(), options).unwrap();
+            assert!(records(&recovery).iter().cloned().eq((1..=expected).map(record)), "a gap");
+            let names = std::fs::read_dir(dir.path()).unwrap().map(|it| it.unwrap().file_name());
+            let old = names.filter(|name| name.to_string_lossy().starts_with("journal.old-"));
+            assert_eq!(old.count(), usize::from(expected < 3), "the only copy was deleted");
+            assert!(!kept.exists());
+        }
+    }
+}
+
+#[test]
+fn a_restart_is_proved_only_with_the_journal_that_the_last_daemon_left() {
+    const CAUGHT_UP: Option<CaughtUp> = Some(CaughtUp { epoch: Epoch(3), durable: Index(1) });
+    let dir = tempfile::tempdir_in("/dev/shm").unwrap();
+    let dir = dir.path();
+    let options = Options { size: Options::SIZE_MIN, faults: true, ..Options::default() };
+    let (proof, path) = (FileJournal::new_proof().unwrap(), dir.join("journal"));
+    let start = || {
+        let (journal, mut recovery) = FileJournal::open(dir, options).unwrap();
+        journal.resume_proof(proof.try_clone().unwrap(), &mut recovery).unwrap();
+        (journal, recovery.copies.get(&VolumeId::ROOT).and_then(|copy| copy.caught_up))
+    };
+    let proved = || start().1;
+    // Runs a daemon that catches up, and returns the journal from before its last flush.
+    let run = |index| {
+        let (mut journal, _) = start();
+        commit(&mut journal, index);
+        journal.note_caught_up(VolumeId::ROOT, CAUGHT_UP);
+        let image = std::fs::read(&path).unwrap();
+        commit(&mut journal, index + 1);
+        image
+    };
+    run(1);
+    lose_unflushed(dir, 1).unwrap();
+    assert_eq!([proved(), proved()], [CAUGHT_UP; 2]);
+    start().0.note_caught_up(VolumeId::ROOT, None);
+    assert_eq!(proved(), None);
+
+    // An image from earlier in the same run, which stays unproved at later starts.
+    std::fs::write(&path, run(3)).unwrap();
+    assert_eq!([proved(), proved()], [None; 2]);
+
+    // An image from an earlier run, which is longer than the journal that has replaced it.
+    let shorter = run(4);
+    let longer = std::fs::read(&path).unwrap();
+    std::fs::write(&path, shorter).unwrap();
+    start().0.note_caught_up(VolumeId::ROOT, CAUGHT_UP);
+    std::fs::write(&path, longer).unwrap();
+    assert_eq!(proved(), None);
+
+    // Damage to the last flush, which the journal alone takes for a crash.
+    run(6);
+    let mut damaged = std::fs::read(&path).unwrap();
+    let at = damaged.windows(64).rposition(|it| *it == record(7).body[..64]).unwrap();
+    damaged[at] ^= 1;
+    std::fs::write(&path, damaged).unwrap();
+    assert_eq!(proved(), None);
 }

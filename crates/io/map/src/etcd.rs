@@ -39,9 +39,10 @@ use etcd_client::{
 use tokio::runtime::{self, Runtime};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
+use tracing::warn;
 
 use crate::format::Era;
-use crate::{Entry, Error, EtcdSettings, Map, Swap, Watch, format};
+use crate::{Entry, Error, EtcdSettings, Map, SealKey, Swap, Watch, format};
 
 /// How long a member may take over a read before the next one is asked too.
 const HEDGE_READ: Duration = Duration::from_millis(50);
@@ -71,6 +72,7 @@ pub struct Etcd {
     answered_last: Arc<AtomicUsize>,
     prefix: String,
     cluster: Option<ClusterId>,
+    seal_key: Option<SealKey>,
     /// What the last look for a restore found, and when that began.
     era: Arc<Mutex<Option<(Era, std::time::Instant)>>>,
 }
@@ -151,12 +153,48 @@ impl Etcd {
             answered_last: Arc::default(),
             prefix: settings.prefix.trim_end_matches('/').into(),
             cluster: None,
+            seal_key: None,
             era: Arc::default(),
         })
     }
 
-    pub(crate) fn for_cluster(self, cluster: Option<ClusterId>) -> Self {
-        Self { cluster, ..self }
+    pub(crate) fn for_cluster(
+        self,
+        cluster: Option<ClusterId>,
+        settings: &EtcdSettings,
+    ) -> Result<Self, Error> {
+        let seal_key = settings.seal_key.as_deref().map(SealKey::read).transpose()?;
+        if seal_key.is_some_and(|key| cluster != Some(key.cluster_id())) {
+            return Err(Error::Settings("`seal_key` is not the key of `cluster_id`".into()));
+        }
+        Ok(Self { cluster, seal_key, ..self })
+    }
+
+    /// Encodes an entry that is to replace a genuine one, `stored`, if there is any.
+    fn encode(&self, entry: impl Into<Entry>, era: Era, stored: Option<&[u8]>) -> Vec<u8> {
+        let encoded = format::encode(entry, era, self.cluster);
+        format::seal(format::keep_unknown(encoded, stored), self.seal_key)
+    }
+
+    /// The entry under a key, or `None` if it is forged. One that has been copied from another
+    /// volume's or node's key is forged too.
+    fn decode(&self, stored: &KeyValue, era: Era) -> Result<Option<Entry>, Error> {
+        let (key, bytes) = (String::from_utf8_lossy(stored.key()), stored.value());
+        let is_in_place = |entry: &Entry| {
+            key.starts_with(&self.table(NEWS))
+                || key
+                    == match entry {
+                        Entry::Placement(it) => self.key(VOLUMES, it.volume.0),
+                        Entry::Member(it) => self.key(NODES, it.node.0),
+                    }
+        };
+        let decode = || format::decode(bytes, era, self.cluster);
+        let entry = format::is_genuine(bytes, self.seal_key)?.then(decode).transpose()?;
+        let entry = entry.filter(is_in_place);
+        if entry.is_none() {
+            warn!(%key, "ignoring an entry of the map that no node or command of this cluster wrote");
+        }
+        Ok(entry)
     }
 
     fn table(&self, table: &str) -> String {
@@ -233,16 +271,12 @@ impl Etcd {
         })
     }
 
-    /// A volume's entry, and the bytes in which it is stored.
-    fn current(&self, volume: VolumeId) -> Result<Option<(Placement, Vec<u8>)>, Error> {
+    /// A volume's entry, and the bytes that are stored for it. A forged entry has only the bytes.
+    fn current(&self, volume: VolumeId) -> Result<(Option<Placement>, Option<Vec<u8>>), Error> {
         let reply = self.get(self.key(VOLUMES, volume.0).as_bytes(), &GetOptions::new())?;
-        let Some(bytes) = reply.kvs().first().map(KeyValue::value) else {
-            return Ok(None);
-        };
-        Ok(Some((
-            format::decode_as(bytes, self.present_era()?, self.cluster, Entry::placement)?,
-            bytes.into(),
-        )))
+        let Some(stored) = reply.kvs().first() else { return Ok((None, None)) };
+        let entry = self.decode(stored, self.present_era()?)?;
+        Ok((entry.and_then(Entry::placement), Some(stored.value().into())))
     }
 
     /// Stores `new`, with its news, if the volume's entry is `old`.
@@ -253,19 +287,22 @@ impl Etcd {
             None => vec![self.news_for_all()],
         };
         let era = self.known_era()?;
-        let puts =
-            puts([key.clone()].into_iter().chain(news), &format::encode(new, era, self.cluster));
-        let mut expected = old.map(|old| format::encode(old, era, self.cluster));
+        let keys: Vec<_> = [key.clone()].into_iter().chain(news).collect();
+        let mut expected = old.map(|old| self.encode(old, era, None));
         let (sender, answers) = mpsc::channel();
         // How many sendings may have taken effect.
         let mut in_doubt = 0;
         let mut problem = self.last_to_answer().failed("a write is in doubt");
         for wait_max in HEDGE_WRITE {
+            let value = self.encode(new, era, old.and(expected.as_deref()));
             let unchanged = match expected {
                 Some(bytes) => Compare::value(key.clone(), CompareOp::Equal, bytes),
                 None => Compare::version(key.clone(), CompareOp::Equal, 0),
             };
-            self.send(Txn::new().when([unchanged]).and_then(puts.clone()), sender.clone());
+            self.send(
+                Txn::new().when([unchanged]).and_then(puts(keys.clone(), &value)),
+                sender.clone(),
+            );
             match answers.recv_timeout(wait_max) {
                 Ok(Ok(true)) => return Ok(Swap::Won),
                 Ok(Ok(false)) => {}
@@ -277,7 +314,7 @@ impl Etcd {
             }
             // Another era, or another version of emberfs, may have spelled the same entry differently.
             let found;
-            (found, expected) = self.current(new.volume)?.unzip();
+            (found, expected) = self.current(new.volume)?;
             if found.as_ref() == old {
                 continue;
             }
@@ -325,7 +362,7 @@ impl Etcd {
             }
             let era = self.present_era()?;
             for entry in page.kvs() {
-                entries.push(format::decode(entry.value(), era, self.cluster)?);
+                entries.extend(self.decode(entry, era)?);
             }
             match page.kvs().last() {
                 Some(last) if page.more() => from = [last.key(), &[0]].concat(),
@@ -337,7 +374,7 @@ impl Etcd {
 
 impl Map for Etcd {
     fn read(&self, volume: VolumeId) -> Result<Option<Placement>, Error> {
-        Ok(self.current(volume)?.map(|(placement, _)| placement))
+        Ok(self.current(volume)?.0)
     }
 
     fn swap(&self, old: &Placement, new: &Placement) -> Result<Swap, Error> {
@@ -354,23 +391,21 @@ impl Map for Etcd {
 
     fn set_member(&self, node: &emberfs_types::Member) -> Result<(), Error> {
         let key = self.key(NODES, node.node.0);
-        let puts = puts(
-            [key.clone(), self.news_for_all()],
-            &format::encode(node, self.known_era()?, self.cluster),
-        );
+        let era = self.known_era()?;
         // Each further round means that somebody else has written the entry.
         loop {
             let reply = self.get(key.as_bytes(), &GetOptions::new())?;
             let stored = reply.kvs().first();
-            let decode =
-                |it: &KeyValue| format::decode_as(it.value(), Era(0), self.cluster, Entry::member);
-            let found = stored.map(decode).transpose()?;
-            if found.is_some_and(|found| found.version > node.version || found == *node) {
+            let found = stored.map(|it| self.decode(it, Era(0))).transpose()?;
+            let found = found.flatten().and_then(Entry::member);
+            if found.as_ref().is_some_and(|found| found.version > node.version || found == node) {
                 return Ok(());
             }
             let since = stored.map_or(0, KeyValue::mod_revision);
             let unchanged = Compare::mod_revision(key.clone(), CompareOp::Equal, since);
-            let txn = Txn::new().when([unchanged]).and_then(puts.clone());
+            let value = self.encode(node, era, found.and(stored).map(KeyValue::value));
+            let puts = puts([key.clone(), self.news_for_all()], &value);
+            let txn = Txn::new().when([unchanged]).and_then(puts);
             if self.call(async |mut client| client.txn(txn).await)?.succeeded() {
                 return Ok(());
             }

@@ -11,6 +11,7 @@ mod embedded;
 mod etcd;
 mod format;
 mod restore;
+mod seal;
 mod service;
 
 use std::io;
@@ -24,6 +25,7 @@ use serde::{Deserialize, Serialize};
 pub use embedded::Embedded;
 pub use etcd::Etcd;
 pub use restore::KnownEntries;
+pub use seal::SealKey;
 pub use service::{REQUEST_TIMEOUT, Service, WatchScope};
 
 /// Why the map gave no answer. A swap or a creation that fails may still have happened.
@@ -198,6 +200,8 @@ pub struct EtcdSettings {
     pub user: Option<String>,
     /// A file that holds the user's password.
     pub password_file: Option<PathBuf>,
+    /// A file that holds the cluster's [`SealKey`]. A cluster that release 0.2 founded has none.
+    pub seal_key: Option<PathBuf>,
 }
 
 impl Location {
@@ -210,7 +214,9 @@ impl Location {
     pub fn open_for(&self, cluster: Option<ClusterId>) -> Result<Arc<dyn Map>, Error> {
         match self {
             Self::Embedded(dir) => Ok(Arc::new(Embedded::open(dir)?.for_cluster(cluster))),
-            Self::Etcd(settings) => Ok(Arc::new(Etcd::open(settings)?.for_cluster(cluster))),
+            Self::Etcd(settings) => {
+                Ok(Arc::new(Etcd::open(settings)?.for_cluster(cluster, settings)?))
+            }
         }
     }
 }

@@ -49,6 +49,12 @@ impl KnownEntries {
         lock(&self.placements).insert(entry.volume, entry);
     }
 
+    /// Writes a volume's entry back, if this node has kept one. Returns whether it did.
+    pub(crate) fn put_back(&self, map: &dyn Map, volume: VolumeId) -> bool {
+        let known = lock(&self.placements).get(&volume).cloned();
+        known.is_some_and(|known| put_back(map, &known).is_ok())
+    }
+
     /// Takes in what the map says of some nodes, and puts right what is out of date in it.
     pub(crate) fn keep_members(&self, heard: &mut [Member]) {
         let (mut members, mut is_news) = (lock(&self.members), false);
@@ -88,7 +94,7 @@ impl Gaps {
                     if self
                         .placements
                         .get(&found.volume)
-                        .is_some_and(|it| found.mended(it).is_none())
+                        .is_some_and(|it| corrected(found, it).is_none())
                     {
                         self.placements.remove(&found.volume);
                     }
@@ -103,6 +109,20 @@ impl Gaps {
     }
 }
 
+/// The entry to store in place of `found`, if the node knows better.
+///
+/// The map has each epoch before any node does. So later copies in a later epoch show that it has gone
+/// back, even if nothing else does. The copies correct any lesser difference by themselves.
+fn corrected(found: &Placement, known: &Placement) -> Option<Placement> {
+    let has_forgotten_a_move = known.epoch > found.epoch
+        && known.version > found.version
+        && known.copies != found.copies
+        && known.has_three_copies()
+        && !found.is_removed();
+    let moved = || Placement { is_restored: false, ..known.clone() };
+    found.mended(known).or_else(|| (has_forgotten_a_move && !found.is_restored).then(moved))
+}
+
 /// Each further round means that another node has written the entry.
 fn put_back(map: &dyn Map, known: &Placement) -> Result<(), Error> {
     warn!(volume = %known.volume, "the map has forgotten what this node knows; putting it back");
@@ -110,7 +130,7 @@ fn put_back(map: &dyn Map, known: &Placement) -> Result<(), Error> {
         let is_done = match map.read(known.volume)? {
             // This node's word may be out of date too.
             None => map.create(&Placement { is_restored: true, ..known.clone() })?,
-            Some(found) => match found.mended(known) {
+            Some(found) => match corrected(&found, known) {
                 Some(mended) => map.swap(&found, &mended)? == Swap::Won,
                 None => true,
             },

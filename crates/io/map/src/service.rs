@@ -158,6 +158,11 @@ impl Service {
         self.shared.is_down.load(Relaxed)
     }
 
+    /// Whether the service follows the map, and has put back all that the node knew better.
+    pub fn has_listed(&self) -> bool {
+        self.shared.lock().open && !self.is_down()
+    }
+
     /// Whether the map had raised an alarm at the last look, as etcd does when it is full.
     pub fn refuses_writes(&self) -> bool {
         self.shared.refuses_writes.load(Relaxed)
@@ -258,6 +263,8 @@ impl Shared {
             drop(requests);
             match self.attempt(request, in_doubt) {
                 Ok(event) => return Some(event),
+                // Its entry has been deleted, or replaced by a forged one.
+                Err(Error::NoVolume(volume)) if self.known.put_back(&*self.map, volume) => {}
                 Err(error) if !in_doubt => warn!(volume = %volume_of(request), "{error}"),
                 Err(_) => {}
             }

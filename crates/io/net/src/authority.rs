@@ -224,3 +224,13 @@ fn authority_params(cluster: &str) -> CertificateParams {
     params.not_after = now + AUTHORITY_LIFE;
     params
 }
+
+#[test]
+#[should_panic(expected = "etcd would refuse the list")]
+fn known_bug_the_revocations_of_twenty_renewals_of_a_fleet_do_not_fit_in_etcd() {
+    let mut authority = Authority::generate("mail").unwrap();
+    authority.add_key("mail").unwrap();
+    let serials = (0..20 * 1200).map(|_| random_serial()).collect();
+    let list = authority.sign_revocations("mail", 0, &serials).unwrap();
+    assert!(list.len() < 3 << 19, "etcd would refuse the list of {} bytes", list.len());
+}

@@ -172,7 +172,10 @@ impl Decoder {
         if header[4..] != checksum(self.checked, version, body).to_le_bytes() {
             return Err(BadFrame::Checksum);
         }
-        self.version.raise(version)?;
+        if version > self.version.get() {
+            self.version.check_peer(version)?;
+            self.version.raise(version)?;
+        }
         match postcard::take_from_bytes(body) {
             Ok((message, [])) => Ok(message),
             _ => Err(BadFrame::Malformed),

@@ -97,7 +97,7 @@ impl Identity {
         match heard.get(MAGIC.len()) {
             Some(&QUERY_VERSION) if heard.len() < HELLO_BYTES => {}
             Some(&QUERY_VERSION) => return Err(Refusal::Protocol),
-            Some(&version) => self.version.check(Version(version))?,
+            Some(&version) => self.version.check_peer(Version(version))?,
             None => {}
         }
         let Ok(hello) = Layout::ref_from_bytes(heard) else { return Ok(None) };

@@ -9,8 +9,12 @@ use std::io;
 use std::ops::RangeInclusive;
 use std::sync::atomic::{AtomicU8, Ordering::SeqCst};
 use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
 
 use emberfs_types::Version;
+
+/// How long a refusal is reported. Peers try again much sooner.
+const REFUSAL_LIFETIME: Duration = Duration::from_mins(1);
 
 type Record = Box<dyn Fn(Version) -> io::Result<()> + Send>;
 
@@ -22,6 +26,8 @@ struct Shared {
     current: AtomicU8,
     supported: RangeInclusive<Version>,
     record: Mutex<Record>,
+    /// The version of the last peer that this build had to refuse, and when.
+    refused: Mutex<Option<(Version, Instant)>>,
 }
 
 /// Why a node cannot run at a cluster version.
@@ -48,7 +54,12 @@ impl ClusterVersion {
         record: impl Fn(Version) -> io::Result<()> + Send + 'static,
     ) -> Self {
         let record = Mutex::new(Box::new(record) as Record);
-        Self(Arc::new(Shared { current: current.0.into(), supported, record }))
+        Self(Arc::new(Shared {
+            current: current.0.into(),
+            supported,
+            record,
+            refused: Mutex::default(),
+        }))
     }
 
     /// The newest version that may be sent or stored.
@@ -61,6 +72,20 @@ impl ClusterVersion {
         let supported = &self.0.supported;
         let unsupported = || VersionError::Unsupported(version, supported.clone());
         supported.contains(&version).then_some(()).ok_or_else(unsupported)
+    }
+
+    /// As [`Self::check`], for the version that a peer uses.
+    pub(crate) fn check_peer(&self, version: Version) -> Result<(), VersionError> {
+        self.check(version).inspect_err(|_| {
+            *self.0.refused.lock().expect("copying does not panic") =
+                Some((version, Instant::now()));
+        })
+    }
+
+    /// The version that peers have lately used, if it is too new for this build.
+    pub fn refused(&self) -> Option<Version> {
+        let (version, at) = (*self.0.refused.lock().expect("copying does not panic"))?;
+        (at.elapsed() < REFUSAL_LIFETIME && version > *self.0.supported.end()).then_some(version)
     }
 
     /// Makes the cluster version at least `version`. If that changes it, this waits for the disk.

@@ -31,6 +31,8 @@ const RETRY_AFTER: Duration = Duration::from_secs(5);
 pub struct Cleaner {
     /// The segments that are being passed over, and until when.
     postponed: BTreeMap<u64, Instant>,
+    /// How much has been copied out of each segment that a snapshot may still keep on the disk.
+    copied: BTreeMap<u64, u64>,
 }
 
 impl Cleaner {
@@ -41,14 +43,26 @@ impl Cleaner {
             (space_monitor.sizes.segment, space_monitor.free() / 2)
         };
         self.postponed.retain(|_, until| *until > Instant::now());
-        let is_possible =
-            |(id, usage): &(u64, Usage)| usage.used <= room && !self.postponed.contains_key(id);
+        // Cleaning a segment that a snapshot keeps costs room until the snapshot ends. But some
+        // snapshot may always be open, so such segments must be cleaned too, a few at a time.
+        let segments = shared.disk.segments();
+        self.copied.retain(|&id, _| segments.exists(id));
+        let copied: u64 = self.copied.values().sum();
+        let is_possible = |(id, usage): &(u64, Usage)| {
+            usage.used <= room
+                && !self.postponed.contains_key(id)
+                && (copied < room / 2 || !segments.is_in_snapshot(*id))
+        };
         let candidates = candidates(shared.disk.closed_segments(), segment_bytes, is_tight);
-        let Some((victim, _)) = candidates.into_iter().find(is_possible) else { return false };
+        let Some((victim, usage)) = candidates.into_iter().find(is_possible) else { return false };
 
         match shared.disk.owners(victim) {
             Err(damage) => shared.report(StoreEvent::Damaged(damage)),
             Ok(owners) => relocate(shared, victim, owners, is_tight),
+        }
+        let left = shared.disk.closed_segments().into_iter().find(|&(id, _)| id == victim);
+        if left.is_none_or(|(_, left)| left.used == 0) {
+            self.copied.insert(victim, usage.used);
         }
         // If it is now empty, it is no longer a candidate anyway.
         self.postponed.insert(victim, Instant::now() + RETRY_AFTER);

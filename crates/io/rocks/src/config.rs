@@ -42,6 +42,8 @@ pub struct Sizes {
     /// A segment is closed once it is this long.
     pub segment: u64,
     pub ballast: u64,
+    /// The part of `low` that is kept in a file, so that no other program can take it.
+    pub reserve: u64,
     /// With less than this available, space is tight.
     pub tight: u64,
     /// The lowest rate, in bytes per second, to which digestion is slowed while space is tight.
@@ -64,9 +66,12 @@ impl Sizes {
         // A full replica must digest its journal. If a commit then needs it, it is also sent what it
         // has missed, of which a primary keeps as much again.
         let low = (2 * config.log_bytes as u64 + slack).min(disk / 2);
+        let ballast = (disk / 16).min(64 * MIB);
         Self {
             segment: (disk / 128).clamp(MIB, 64 * MIB),
-            ballast: (disk / 16).min(64 * MIB),
+            ballast,
+            // New contents leave half a ballast free, and another program may have won the ballast's room.
+            reserve: (low - slack) / 2 + ballast / 2,
             tight: low + 4 * slack,
             digest_rate_min: (slack / 32).max(4 * MIB),
             full: low - slack / 2,

@@ -9,7 +9,7 @@ use std::fs::File;
 use std::io;
 use std::ops::Range;
 use std::path::Path;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed, Ordering::SeqCst};
 use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
@@ -24,7 +24,7 @@ use rocksdb::{DB, DBRawIterator, ErrorKind, ReadOptions, WriteBatch, WriteOption
 use crate::config::{Config, Sizes, index_options};
 use crate::freeing::HeldTables;
 use crate::non_blocking::InMemory;
-use crate::segments::{Pin, Segments, Usage};
+use crate::segments::{Pin, Segments, SnapshotPin, Usage};
 use crate::spare_manifest::SpareManifest;
 use crate::{OpenError, lock, spare_tables, summary, sys};
 
@@ -125,6 +125,17 @@ impl Disk {
         summary::read(&self.0.index, segment)
     }
 
+    pub(crate) fn index_path(&self) -> &Path {
+        self.0.index.path()
+    }
+
+    /// A snapshot whose blobs are read from the disk, and not from the page cache.
+    pub(crate) fn uncached_snapshot(&self) -> Snapshot {
+        let mut snapshot = self.snapshot();
+        snapshot.is_uncached = true;
+        snapshot
+    }
+
     pub(crate) fn is_read_only(&self) -> bool {
         self.0.is_read_only
     }
@@ -209,11 +220,11 @@ impl Medium for Disk {
     }
 
     fn snapshot(&self) -> Snapshot {
-        let pin = self.0.segments.pin();
-        Snapshot {
-            rows: OwnedSnapshot::new(Arc::clone(&self.0), |open| open.index.snapshot()),
-            _pin: pin,
-        }
+        let pin = self.0.segments.pin_for_snapshot();
+        let rows = OwnedSnapshot::new(Arc::clone(&self.0), |open| open.index.snapshot());
+        // A batch writes only to the tail, and moves that only after its rows have been written.
+        pin.store(lock(&self.0.table).tail.segment, SeqCst);
+        Snapshot { rows, pin, is_uncached: false }
     }
 
     fn batch(&self) -> impl Batch {
@@ -287,7 +298,8 @@ self_cell::self_cell! {
 /// The store as it was at one moment.
 pub struct Snapshot {
     rows: OwnedSnapshot,
-    _pin: Pin,
+    pub(crate) pin: SnapshotPin,
+    is_uncached: bool,
 }
 
 impl View for Snapshot {
@@ -304,7 +316,11 @@ impl View for Snapshot {
     }
 
     fn load(&self, address: Address, into: &mut [u8]) -> bool {
-        self.rows.borrow_owner().load(address, into)
+        let open = self.rows.borrow_owner();
+        if self.is_uncached {
+            open.segments.evict_if_false(address, into);
+        }
+        open.load(address, into)
     }
 }
 

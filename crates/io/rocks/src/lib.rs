@@ -5,6 +5,7 @@
 //! index/spare/ a second copy of its manifest, and of the end of each of its tables
 //! segments/    the contents of files, appended once and never compacted with the index
 //! ballast      space that is reserved for when the disk is full
+//! reserve      more, for digesting the journal then
 //! ```
 //!
 //! RocksDB's write-ahead log is off, because the journal serves that purpose. This is the only
@@ -27,6 +28,7 @@ mod spare_manifest;
 mod spare_tables;
 mod summary;
 mod sys;
+mod verify;
 mod workers;
 mod writeback;
 
@@ -81,10 +83,16 @@ impl From<emberfs_store::OpenError> for OpenError {
 /// It is left for the operator to delete, since it may hold the last copy of some data.
 pub fn set_aside(dir: &Path) -> io::Result<PathBuf> {
     let aside = next_aside(dir);
-    space::release_ballast(dir);
+    release_room(dir);
     fs::rename(dir, &aside)?;
     sync_parent(&aside)?;
     Ok(aside)
+}
+
+/// Frees the space that a closed store holds back for a full disk. It is taken again once the disk has room.
+pub fn release_room(dir: &Path) {
+    space::release_ballast(dir);
+    drop(fs::remove_file(dir.join(space::RESERVE)));
 }
 
 /// An unused name beside the store in `dir`, for something that is damaged.

@@ -12,7 +12,7 @@ use rocksdb::properties;
 use crate::cleaner::{Cleaner, TIGHT_GARBAGE_SHARE};
 use crate::segments::Usage;
 use crate::service::Shared;
-use crate::{Config, lock};
+use crate::{Config, lock, verify};
 
 pub const TICK: Duration = Duration::from_millis(250);
 
@@ -86,12 +86,23 @@ pub fn scrub(shared: &Shared, config: &Config) {
     let rate = config.scrub_bytes_per_second as f64;
     let (mut sweep, mut pause) = (Sweep::default(), config.scrub_rest);
     while rate > 0.0 && shared.sleep(pause) {
-        let step = sweep.scrub(&shared.disk.snapshot(), STEP);
+        let step = sweep.scrub(&shared.disk.uncached_snapshot(), STEP);
         lock(&shared.counters).scrubbed_bytes += step.bytes as u64;
         report(shared, &step);
         pause = Duration::from_secs_f64(step.bytes as f64 / rate);
         if step.ended {
             pause += config.scrub_rest;
+            let mut keys = Vec::new()..vec![u8::MAX];
+            while !keys.is_empty() {
+                match verify::step(shared.disk.index_path(), &mut keys) {
+                    Ok(bytes) if shared.sleep(Duration::from_secs_f64(bytes as f64 / rate)) => {}
+                    Ok(_) => return,
+                    Err(damage) => {
+                        shared.report(StoreEvent::Damaged(damage));
+                        break;
+                    }
+                }
+            }
         }
     }
 }

@@ -6,17 +6,18 @@
 //! so an abandoned scrub never blocks another.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, Sender, TryRecvError};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use emberfs_store::{Medium, Scrub};
+use emberfs_store::Scrub;
 use emberfs_types::{Damage, Index, Record, StoreEvent, VolumeId};
 use serde::{Deserialize, Serialize};
 
 use crate::disk::Snapshot;
-use crate::lock;
 use crate::service::Shared;
+use crate::{lock, verify};
 
 const AT_ONCE: usize = 16;
 const PROGRESS_EVERY: Duration = Duration::from_millis(500);
@@ -45,7 +46,8 @@ pub enum ScrubResult {
     Reading(u64),
     /// It is done.
     Done(Scrub),
-    /// The copy was incomplete, or had already digested past that position.
+    /// The copy was incomplete, or had already digested past that position, or the snapshot was
+    /// filling the disk.
     Missed,
     /// Another scrub has taken its place.
     Superseded,
@@ -92,7 +94,7 @@ impl PendingScrubs {
                 shared.report_scrub_result(order.id, ScrubResult::Missed);
             } else if copy.digested.index == order.at && copy.is_readable() {
                 // The queue is closed only if its thread has panicked.
-                drop(self.snapshots.send((order, shared.disk.snapshot())));
+                drop(self.snapshots.send((order, shared.disk.uncached_snapshot())));
             } else {
                 return true;
             }
@@ -129,7 +131,8 @@ fn read_one(shared: &Shared, order: ScrubRequest, snapshot: &Snapshot, cancelled
     let rate = f64::from(order.mb_per_second.max(1)) * f64::from(1 << 20);
     let (started, mut reported) = (Instant::now(), Instant::now());
     let (mut bytes_read, mut cost, mut paid) = (0, 0, 0);
-    let go_on = |bytes: usize| {
+    let (pin, mut is_in_the_way) = (Arc::downgrade(&snapshot.pin), false);
+    let mut go_on = |bytes: usize| {
         bytes_read += bytes as u64;
         cost += bytes as u64 + ROW_COST;
         if cost < paid + STRIDE {
@@ -141,12 +144,27 @@ fn read_one(shared: &Shared, order: ScrubRequest, snapshot: &Snapshot, cancelled
             shared.report_scrub_result(order.id, ScrubResult::Reading(bytes_read));
         }
         let due = Duration::from_secs_f64(cost as f64 / rate);
-        cancelled.try_recv() == Err(TryRecvError::Empty)
+        is_in_the_way = shared.is_in_the_way(&pin);
+        !is_in_the_way
+            && cancelled.try_recv() == Err(TryRecvError::Empty)
             && shared.sleep(due.saturating_sub(started.elapsed()))
     };
     let repair = |block| shared.report(StoreEvent::Damaged(Damage::Block(order.volume, block)));
-    let finding = match Scrub::take(snapshot, order.volume, go_on, repair) {
+    let mut take = || {
+        let mut keys = emberfs_store::keys_of(order.volume);
+        while !keys.is_empty() {
+            // In strides, so that progress is still reported at a low rate.
+            let (bytes, stride) =
+                (verify::step(shared.disk.index_path(), &mut keys)?, STRIDE as usize);
+            if !(0..bytes).step_by(stride).all(|at| go_on(stride.min(bytes - at))) {
+                return Ok(None);
+            }
+        }
+        Scrub::take(snapshot, order.volume, &mut go_on, repair)
+    };
+    let finding = match take() {
         Ok(Some(scrub)) => ScrubResult::Done(scrub),
+        Ok(None) if is_in_the_way => ScrubResult::Missed,
         Ok(None) => ScrubResult::Superseded,
         Err(damage) => {
             shared.report(StoreEvent::Damaged(damage));

@@ -17,7 +17,7 @@ use std::collections::BTreeMap;
 use std::path::Path;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::mpsc::{self, Receiver, Sender, SyncSender};
-use std::sync::{Arc, Condvar, Mutex};
+use std::sync::{Arc, Condvar, Mutex, Weak};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 use std::{fs, io};
@@ -125,13 +125,16 @@ impl Service {
         if let Err(error) = spare_manifest::restore(&dir.join(INDEX)) {
             tracing::warn!(%error, "cannot restore the manifest of the index");
         }
+        let sizes = space_monitor.sizes;
         let open = || {
-            let disk = Disk::open(dir, INDEX, &config, space_monitor.sizes)?;
+            let disk = Disk::open(dir, INDEX, &config, sizes)?;
             Ok::<_, OpenError>((Writer::open(disk.clone())?, disk))
         };
         let (writer, disk) = match (!rebuild::is_rebuild_requested(dir)).then(open) {
             None | Some(Err(OpenError::Damaged(_))) => {
-                rebuild::rebuild(dir, &config, space_monitor.sizes)?;
+                // The index is copied, and the disk may be full.
+                space_monitor.release_all();
+                rebuild::rebuild(dir, &config, sizes)?;
                 open()?
             }
             Some(opened) => opened?,
@@ -328,6 +331,13 @@ impl Shared {
             self.report(StoreEvent::Space(level));
         }
         space
+    }
+
+    /// Whether a snapshot must be given up, because the disk is about to be full, and the snapshot
+    /// keeps a segment that could otherwise be deleted.
+    pub fn is_in_the_way(&self, snapshot: &Weak<AtomicU64>) -> bool {
+        let is_nearly_full = lock(&self.space_monitor).is_nearly_full();
+        is_nearly_full && self.disk.segments().is_held_up_by(snapshot)
     }
 
     /// Sleeps, and says whether to go on afterwards. Stopping the service ends the sleep.

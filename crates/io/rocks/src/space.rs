@@ -11,12 +11,15 @@
 //!    digest the whole journal, and the records that a primary has kept for this node.
 //! 4. If another program fills the disk, the ballast file is deleted. New contents never get the
 //!    last half of the ballast's space, because the index and the cleaner need it in order to
-//!    reclaim more.
+//!    reclaim more. The space for digesting one journal is kept in a second file, the *reserve*,
+//!    which is shortened only as jobs need it. The deletions that would free space are behind
+//!    those jobs.
 
 use std::fs::{self, File};
 use std::io;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use emberfs_types::SpaceLevel;
 use rustix::fs::{FallocateFlags, fallocate, statvfs};
@@ -25,9 +28,14 @@ use serde::{Deserialize, Serialize};
 use crate::config::{Config, Sizes};
 
 const BALLAST: &str = "ballast";
+pub const RESERVE: &str = "reserve";
 
 /// While space is tight, digestion is held to the rate that would use up what is left in this time.
 const RUNWAY: Duration = Duration::from_secs(2);
+
+/// How long the ballast is kept on a full disk, unless a job needs it. A program that is still filling
+/// the disk would take its room too, and most stop at their first `ENOSPC`.
+const BALLAST_DELAY: Duration = Duration::from_secs(1);
 
 /// The disk under a shared area, in bytes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -52,6 +60,10 @@ pub struct SpaceMonitor {
     reclaimable: u64,
     level: SpaceLevel,
     has_ballast: bool,
+    /// Since when less than a ballast's size has been free.
+    short_since: Option<Instant>,
+    /// The length of the reserve.
+    reserved: u64,
     pretends_full: bool,
 }
 
@@ -60,6 +72,7 @@ impl SpaceMonitor {
         let disk = statvfs(dir)?;
         let total = disk.f_blocks * disk.f_frsize;
         let (sizes, has_ballast) = (Sizes::new(config, total), dir.join(BALLAST).exists());
+        let reserved = fs::metadata(dir.join(RESERVE)).map_or(0, |file| file.blocks() * 512);
         let (free, reclaimable, level, pretends_full) = Default::default();
         Ok(Self {
             dir: dir.to_owned(),
@@ -69,18 +82,26 @@ impl SpaceMonitor {
             reclaimable,
             level,
             has_ballast,
+            // A disk that is full at the start has been so for a while, and opening needs room.
+            short_since: Instant::now().checked_sub(BALLAST_DELAY),
+            reserved,
             pretends_full,
         })
     }
 
     /// Measures the free space, and allocates or releases the ballast.
     pub fn refresh(&mut self) -> Space {
-        let Sizes { ballast, full, low, ample, .. } = self.sizes;
+        let Sizes { ballast, reserve, full, low, ample, .. } = self.sizes;
         self.measure();
-        if self.has_ballast && self.free < ballast {
+        self.short_since =
+            (self.free < ballast).then(|| self.short_since.unwrap_or_else(Instant::now));
+        if self.has_ballast && self.short_since.is_some_and(|it| it.elapsed() >= BALLAST_DELAY) {
             self.release_ballast();
-        } else if !self.has_ballast && self.free > ample + ballast {
+        } else if !self.has_ballast && self.free + self.reserved > ample + ballast {
             self.allocate_ballast();
+        }
+        if self.reserved != reserve && self.has_ballast && self.spare() > ample {
+            self.resize_reserve(reserve);
         }
         // Each level has some hysteresis, so that the disk does not flap between two.
         let spare = self.spare();
@@ -97,9 +118,10 @@ impl SpaceMonitor {
     }
 
     /// The free space for clients. It excludes the ballast's space, even while the ballast is
-    /// released.
+    /// released. It includes the reserve, for which the levels allow.
     fn spare(&self) -> u64 {
-        self.free.saturating_sub(if self.has_ballast { 0 } else { self.sizes.ballast })
+        let reserved = if self.pretends_full { 0 } else { self.reserved };
+        (self.free + reserved).saturating_sub(if self.has_ballast { 0 } else { self.sizes.ballast })
     }
 
     pub fn pretend_full(&mut self, is_full: bool) {
@@ -113,6 +135,11 @@ impl SpaceMonitor {
     /// Whether reclaiming space is urgent.
     pub fn is_tight(&self) -> bool {
         self.spare() < self.sizes.tight
+    }
+
+    /// Whether the disk is half way from low to full.
+    pub fn is_nearly_full(&self) -> bool {
+        self.spare() < self.sizes.full.midpoint(self.sizes.low)
     }
 
     /// How long to wait before storing so many bytes of new contents. Once space is low nothing
@@ -131,13 +158,52 @@ impl SpaceMonitor {
         self.free
     }
 
-    /// Whether this many bytes of new contents may be written. It may let go of the ballast.
+    /// Whether this many bytes of new contents may be written. It may let go of the ballast, and of
+    /// some of the reserve.
     pub fn make_room(&mut self, bytes: u64) -> bool {
         let needed = bytes + self.sizes.ballast / 2;
         if self.free < needed {
             self.release_ballast();
         }
+        if self.free < needed && self.reserved > 0 && !self.pretends_full {
+            let lacking = (needed - self.free).next_multiple_of(self.sizes.ballast / 16 + 1);
+            self.resize_reserve(self.reserved.saturating_sub(lacking));
+        }
         self.free >= needed
+    }
+
+    /// Gives a job that has run out of room the ballast, or else a step of the reserve.
+    pub fn release_more(&mut self) {
+        if self.has_ballast {
+            self.release_ballast();
+        } else if self.reserved > 0 {
+            self.resize_reserve(self.reserved.saturating_sub(self.sizes.ballast / 8));
+        }
+    }
+
+    pub fn release_all(&mut self) {
+        self.release_ballast();
+        if self.reserved > 0 {
+            self.resize_reserve(0);
+        }
+    }
+
+    fn resize_reserve(&mut self, len: u64) {
+        let is_growing = len > self.reserved;
+        let file =
+            File::options().write(true).create(true).truncate(false).open(self.dir.join(RESERVE));
+        let resized = file.and_then(|file| {
+            if is_growing {
+                Ok(fallocate(file, FallocateFlags::empty(), 0, len)?)
+            } else {
+                file.set_len(len)
+            }
+        });
+        if let Err(error) = resized {
+            tracing::warn!(%error, "cannot hold back room for digesting the journal");
+        }
+        self.reserved = len;
+        self.measure();
     }
 
     pub fn release_ballast(&mut self) {

@@ -4,6 +4,10 @@
 //! is nearly all the keys of the node: those at the end of a table, which say where its rows are, and
 //! those of a small table, whose few rows lie far apart. A table never changes, so these are copied.
 //!
+//! The rows of any table that lies over an older one are far apart too. A block of it would cost all the
+//! older table's rows in between. So unless space is short, the rest of such a table is copied as well,
+//! to a file of its own.
+//!
 //! ```text
 //! ┌──────────────┬────────────┬────────────────────────────────┐
 //! │ checksum u32 │ offset u64 │ the table from that offset on  │
@@ -17,11 +21,18 @@ use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 use emberfs_store::checksum;
-use rocksdb::DB;
+use rocksdb::{DB, LiveFile};
 
 use crate::spare_manifest::SPARE_MANIFEST;
 
 pub const SPARES: &str = "spare";
+
+/// The extension of the copy of the rest of a recent table.
+const START: &str = "start";
+
+/// Such copies are kept only while this share of the disk is free, or this many bytes.
+const FREE_SHARE: u64 = 3;
+const FREE_BYTES: u64 = 8 << 30;
 
 /// A copy has this name, in the directory of the index, until it is flushed.
 const DRAFT: &str = "spare.new";
@@ -36,28 +47,49 @@ pub fn refresh(index: &DB, bytes_min: usize) -> io::Result<()> {
     let spares = index.path().join(SPARES);
     fs::create_dir_all(&spares)?;
     let tables = index.live_files().map_err(io::Error::other)?;
-    let mut missing: BTreeMap<_, _> =
-        tables.iter().map(|table| (table.name.trim_start_matches('/'), table.size)).collect();
+    let disk = rustix::fs::statvfs(index.path())?;
+    let has_room =
+        disk.f_bavail >= disk.f_blocks / FREE_SHARE || disk.f_bavail * disk.f_frsize >= FREE_BYTES;
+    let bottom = tables.iter().map(|table| table.level).max().filter(|&level| level > 0);
+    // By the name of the copy: its table, and its part of that.
+    let mut missing = BTreeMap::new();
+    for table in &tables {
+        let name = Path::new(table.name.trim_start_matches('/'));
+        let end = table.size.saturating_sub((table.size / SHARE).max(bytes_min));
+        missing.insert(name.to_owned(), (name, end..table.size));
+        let is_recent =
+            || Some(table.level) != bottom && tables.iter().any(|it| lies_over(table, it));
+        if has_room && end > 0 && is_recent() {
+            missing.insert(name.with_extension(START), (name, 0..end));
+        }
+    }
     for spare in fs::read_dir(&spares)? {
         let spare = spare?;
         let name = spare.file_name();
-        if name != SPARE_MANIFEST && name.to_str().and_then(|it| missing.remove(it)).is_none() {
+        if name != SPARE_MANIFEST && missing.remove(Path::new(&name)).is_none() {
             fs::remove_file(spare.path())?;
         }
     }
     let has_new = !missing.is_empty();
-    for (name, size) in missing {
-        let len = (size / SHARE).max(bytes_min).min(size);
-        let (offset, mut end) = ((size - len) as u64, vec![0; len]);
-        File::open(index.path().join(name))?.read_exact_at(&mut end, offset)?;
-        let spare = checksum::prepend(&[&offset.to_le_bytes()[..], &end].concat());
+    for (name, (table, part)) in missing {
+        let (offset, mut bytes) = (part.start as u64, vec![0; part.len()]);
+        File::open(index.path().join(table))?.read_exact_at(&mut bytes, offset)?;
+        let spare = checksum::prepend(&[&offset.to_le_bytes()[..], &bytes].concat());
         write_spare(index.path(), name, &spare)?;
     }
     if has_new { File::open(spares)?.sync_all() } else { Ok(()) }
 }
 
+/// Whether `table` is newer than `other`, and their keys overlap.
+fn lies_over(table: &LiveFile, other: &LiveFile) -> bool {
+    // Within level 0, a later table has a greater number as its name.
+    (table.level, other.name.len(), &other.name) < (other.level, table.name.len(), &table.name)
+        && table.start_key <= other.end_key
+        && other.start_key <= table.end_key
+}
+
 /// Creates or replaces a spare copy atomically. The caller flushes the directory.
-pub fn write_spare(index: &Path, name: &str, bytes: &[u8]) -> io::Result<()> {
+pub fn write_spare(index: &Path, name: impl AsRef<Path>, bytes: &[u8]) -> io::Result<()> {
     let draft = index.join(DRAFT);
     let mut file = File::create(&draft)?;
     let written = file.write_all(bytes).and_then(|()| file.sync_data());
@@ -73,7 +105,7 @@ pub fn restore(index: &Path) -> io::Result<()> {
         if let Some((offset, bytes)) = parse(&contents)
             && spare.file_name() != SPARE_MANIFEST
         {
-            overwrite(&index.join(spare.file_name()), offset, bytes)?;
+            overwrite(&index.join(spare.file_name()).with_extension("sst"), offset, bytes)?;
         }
     }
     Ok(())

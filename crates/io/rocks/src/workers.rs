@@ -1,13 +1,16 @@
 //! The threads that take jobs from a queue. Each ends when its queue is closed and empty.
 
-use std::sync::Mutex;
+use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::mpsc::{Receiver, Sender};
+use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender};
+use std::sync::{Arc, Mutex, Weak};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use emberfs_store::{Exports, Fault, INLINE_MAX, Medium, read_patch};
-use emberfs_types::{Damage, ExportId, Fetch, Record, StoreEvent, StoreJob, VolumeId, Wanted};
+use emberfs_types::{
+    Damage, ExportId, Fetch, Index, Record, StoreEvent, StoreJob, VolumeId, Wanted,
+};
 
 use crate::disk::Snapshot;
 use crate::scrubs::PendingScrubs;
@@ -44,8 +47,12 @@ pub fn digest(
     mut scrub: PendingScrubs,
 ) {
     let run = |job, scrub: &mut PendingScrubs| -> Result<(), Stopped> {
+        let behind = match job {
+            StoreJob::DigestAhead(.., behind) => behind,
+            _ => Index(u64::MAX),
+        };
         match job {
-            StoreJob::Digest(volume, records) => {
+            StoreJob::Digest(volume, records) | StoreJob::DigestAhead(volume, records, _) => {
                 let sizes = || records.iter().map(|record| record.body.len() as u64);
                 let blobs = sizes().filter(|&size| size > INLINE_MAX as u64).sum();
                 hold_to_limit(shared, sizes().sum())?;
@@ -53,7 +60,8 @@ pub fn digest(
                 // A service that is stopping finishes its jobs without pauses.
                 _ = pause.is_zero() || shared.sleep(pause);
                 let digest = |records: &[Record]| {
-                    with_room(shared, blobs, || lock(&shared.writer).digest(volume, records))
+                    let digest = || lock(&shared.writer).digest_ahead(volume, records, behind);
+                    with_room(shared, blobs, digest)
                 };
                 // The digest of the whole batch, below, skips these records, and reports any damage
                 // that they hit.
@@ -97,7 +105,10 @@ pub fn digest(
                 let repair = || lock(&shared.writer).repair(volume, &suspects, patch.as_ref());
                 let event = with_room(shared, bytes, repair)?.unwrap_or_else(StoreEvent::Damaged);
                 lock(&shared.counters).imported_bytes += bytes;
-                if patch.is_some() { forward(once_durable, event)? } else { shared.report(event) }
+                shared.report(event);
+            }
+            StoreJob::FlushPatches(volume) => {
+                forward(once_durable, StoreEvent::PatchesFlushed(volume))?;
             }
             StoreJob::ReadPatch(volume, id, request) => {
                 forward(exports, ExportJob::Patch(shared.disk.snapshot(), volume, id, request))?;
@@ -143,9 +154,25 @@ pub fn checkpoint(shared: &Shared, once_durable: &Receiver<StoreEvent>) {
 
 pub fn export(shared: &Shared, jobs: &Receiver<ExportJob>) {
     let mut exports = Exports::default();
-    for job in jobs {
+    let mut pins = BTreeMap::<ExportId, Weak<_>>::new();
+    loop {
+        // Digestion may be waiting for this room, with the job that would end the export behind it.
+        pins.retain(|&id, pin| {
+            if shared.is_in_the_way(pin) {
+                tracing::warn!("ending an export, because its snapshot is filling the disk");
+                exports.end(id);
+                shared.report(StoreEvent::ExportFailed(id));
+            }
+            pin.strong_count() > 0
+        });
+        let job = match jobs.recv_timeout(if pins.is_empty() { Duration::MAX } else { RETRY }) {
+            Ok(job) => job,
+            Err(RecvTimeoutError::Timeout) => continue,
+            Err(RecvTimeoutError::Disconnected) => return,
+        };
         match job {
             ExportJob::Begin(id, snapshot, volume, wanted) => {
+                pins.insert(id, Arc::downgrade(&snapshot.pin));
                 exports.begin(id, snapshot, volume, wanted);
             }
             ExportJob::Next(id) => {
@@ -217,7 +244,7 @@ fn with_room<T>(
             match job() {
                 Ok(done) => return Ok(Ok(done)),
                 Err(Fault::Damaged(damage)) => return Ok(Err(damage)),
-                Err(Fault::Full) => lock(&shared.space_monitor).release_ballast(),
+                Err(Fault::Full) => lock(&shared.space_monitor).release_more(),
             }
         }
         lock(&shared.counters).waits_for_room += 1;

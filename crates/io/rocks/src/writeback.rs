@@ -15,11 +15,16 @@ use crate::{lock, sys};
 /// The most bytes that are sent to the disk at once.
 pub const STEP: u64 = 256 << 10;
 
+/// A sync of a file also sends what has been written to it meanwhile, and sends that all at once. So
+/// digestion waits for the sync to end once it has written this much.
+const DURING_SYNC_MAX: u64 = 4 * STEP;
+
 /// What has been written to segments and is not yet durable.
 pub struct Writeback {
     dir: File,
     state: Mutex<State>,
     changed: Condvar,
+    synced: Condvar,
     /// Held while syncing, so that a second caller cannot return before the first has finished.
     syncing: Mutex<()>,
 }
@@ -30,6 +35,8 @@ struct State {
     /// Whether one of those is new, so that its name is not durable either.
     created: bool,
     stopped: bool,
+    /// While a sync is in progress, how much has been written since it began.
+    during_sync: Option<u64>,
 }
 
 struct Dirty {
@@ -48,7 +55,8 @@ impl Dirty {
 
 impl Writeback {
     pub fn new(dir: File) -> Self {
-        Self { dir, state: Mutex::default(), changed: Condvar::new(), syncing: Mutex::default() }
+        let (state, changed, synced, syncing) = Default::default();
+        Self { dir, state, changed, synced, syncing }
     }
 
     /// Notes a write. This must come before any row points to it.
@@ -60,6 +68,8 @@ impl Writeback {
         if bytes.start / STEP < bytes.end / STEP {
             self.changed.notify_one();
         }
+        state.during_sync = state.during_sync.map(|it| it + bytes.end - bytes.start);
+        drop(self.synced.wait_while(state, |it| it.during_sync > Some(DURING_SYNC_MAX)));
     }
 
     /// Sends steps to the disk as they fill, until stopped.
@@ -87,17 +97,24 @@ impl Writeback {
 
     /// Makes every write that has been noted durable.
     pub fn sync(&self) {
+        self.sync_with(File::sync_data);
+    }
+
+    fn sync_with(&self, sync_data: impl Fn(&File) -> io::Result<()>) {
         let _only = lock(&self.syncing);
         let (dirty, created) = {
             let mut state = lock(&self.state);
+            state.during_sync = Some(0);
             (std::mem::take(&mut state.dirty), std::mem::take(&mut state.created))
         };
         for mut dirty in dirty.into_values() {
             while let Some(step) = dirty.take_step() {
                 or_stop(sys::write_back(&dirty.file, &step));
             }
-            or_stop(dirty.file.sync_data());
+            or_stop(sync_data(&dirty.file));
         }
+        lock(&self.state).during_sync = None;
+        self.synced.notify_all();
         if created {
             or_stop(self.dir.sync_all());
         }
@@ -111,4 +128,28 @@ fn or_stop(written: io::Result<()>) {
         tracing::error!(%error, "the disk failed to write a segment of the shared area");
         std::process::abort();
     }
+}
+
+#[test]
+fn digestion_adds_little_to_a_segment_while_it_is_being_synced() {
+    use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+
+    let file = Arc::new(tempfile::tempfile().unwrap());
+    let (writeback, steps) = (Writeback::new(file.try_clone().unwrap()), AtomicU64::new(0));
+    let during_sync = AtomicU64::new(0);
+    writeback.wrote(0, &file, 0..STEP);
+    std::thread::scope(|scope| {
+        writeback.sync_with(|_| {
+            scope.spawn(|| {
+                for step in 1..=64 {
+                    writeback.wrote(0, &file, step * STEP..(step + 1) * STEP);
+                    steps.store(step, SeqCst);
+                }
+            });
+            std::thread::sleep(std::time::Duration::from_millis(200));
+            during_sync.store(steps.load(SeqCst), SeqCst);
+            Ok(())
+        });
+    });
+    assert!(during_sync.load(SeqCst) * STEP <= DURING_SYNC_MAX);
 }

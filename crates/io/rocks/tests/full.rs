@@ -6,7 +6,7 @@ use std::fs::{self, File};
 use std::io::Write;
 use std::path::Path;
 
-use emberfs_types::{InodeId, Kind, SpaceLevel, StoreEvent, StoreJob, Wanted};
+use emberfs_types::{ExportId, InodeId, Kind, SpaceLevel, StoreEvent, StoreJob, Wanted};
 use rig::support::{History, VOLUME};
 use rig::{MIB, Mounted, Store, eventually};
 
@@ -82,6 +82,96 @@ fn deleting_works_on_a_disk_that_something_else_has_filled() {
 }
 
 #[test]
+fn a_whole_journal_is_digested_on_a_disk_that_something_else_has_filled() {
+    let disk = Mounted::tmpfs(48 * MIB);
+    let (mut store, mut history) = (Store::start(&disk.path()), History::default());
+    let file = history.create(Kind::File);
+    store.digest(&history);
+    hog(&disk.path().join("hog"));
+    wait_until_low(&mut store);
+    (0..64).for_each(|_| history.append(file, 64 << 10));
+    store.digest(&history);
+    history.remove(file);
+    store.digest(&history);
+    store.check(&history);
+}
+
+#[test]
+fn a_whole_journal_is_digested_although_something_else_has_taken_the_ballasts_room_too() {
+    let disk = Mounted::tmpfs(48 * MIB);
+    let (mut store, mut history) = (Store::start(&disk.path()), History::default());
+    let file = history.create(Kind::File);
+    store.digest(&history);
+    hog(&disk.path().join("hog"));
+    wait_until_low(&mut store);
+    eventually(|| !disk.path().join("shared/ballast").exists());
+    hog(&disk.path().join("second hog"));
+    (0..60).for_each(|_| history.append(file, 64 << 10));
+    store.digest(&history);
+    history.remove(file);
+    store.digest(&history);
+    store.check(&history);
+}
+
+/// Replaces the contents of a file `rounds` times, at a pace that the store can keep.
+fn overwrite(store: &mut Store, history: &mut History, rounds: usize) {
+    for _ in 0..rounds {
+        let file = history.create(Kind::File);
+        (0..16).for_each(|_| history.append(file, 64 << 10));
+        store.digest(history);
+        history.remove(file);
+        store.digest(history);
+        store.checkpoint();
+    }
+}
+
+#[test]
+fn a_snapshot_does_not_keep_what_was_written_after_it() {
+    let disk = Mounted::tmpfs(48 * MIB);
+    let (mut store, mut history) = (Store::start(&disk.path()), History::default());
+    overwrite(&mut store, &mut history, 1);
+    let snapshot = store.service.snapshots().take(VOLUME).unwrap();
+    overwrite(&mut store, &mut history, 100);
+    assert!(snapshot.is_some());
+    eventually(|| store.service.space().available > 20 << 20);
+}
+
+#[test]
+fn an_export_whose_snapshot_fills_the_disk_is_ended() {
+    let disk = Mounted::tmpfs(48 * MIB);
+    let (mut store, mut history) = (Store::start(&disk.path()), History::default());
+    let files = fill(&mut store, &mut history, 50_000);
+    store.service.submit(StoreJob::BeginExport(ExportId(1), VOLUME, Wanted::default()));
+    for file in files {
+        history.remove(file);
+        let file = history.create(Kind::File);
+        history.append(file, 50_000);
+    }
+    store.digest(&history);
+    store.wait_for(&StoreEvent::ExportFailed(ExportId(1)));
+    store.check(&history);
+}
+
+#[test]
+fn segments_are_cleaned_while_one_snapshot_follows_another() {
+    let disk = Mounted::tmpfs(48 * MIB);
+    let (mut store, mut history) = (Store::start(&disk.path()), History::default());
+    let files = fill(&mut store, &mut history, 8000);
+    let snapshots = store.service.snapshots();
+    let mut open = snapshots.take(VOLUME).unwrap();
+    for &file in files.iter().filter(|file| file.0 % 3 > 0) {
+        history.remove(file);
+    }
+    store.digest(&history);
+    eventually(|| {
+        open = snapshots.take(VOLUME).unwrap();
+        store.service.space().available > 12 << 20
+    });
+    assert!(open.is_some());
+    store.check(&history);
+}
+
+#[test]
 fn jobs_wait_out_a_disk_with_no_room_at_all_and_lose_nothing() {
     let disk = Mounted::tmpfs(48 * MIB);
     let (mut store, mut history) = (Store::start(&disk.path()), History::default());
@@ -90,6 +180,7 @@ fn jobs_wait_out_a_disk_with_no_room_at_all_and_lose_nothing() {
     store.digest(&history);
 
     let (ballast, hoard) = (disk.path().join("shared/ballast"), disk.path().join("hog"));
+    fs::remove_file(disk.path().join("shared/reserve")).unwrap();
     hog(&hoard);
     // The warning may be from a look taken while the disk was filling, which kept the ballast.
     wait_until_low(&mut store);

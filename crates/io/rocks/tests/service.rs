@@ -385,6 +385,89 @@ fn a_flipped_byte_in_a_table_costs_only_its_block_until_that_is_repaired() {
 }
 
 #[test]
+fn a_flipped_byte_in_a_recent_table_costs_no_row() {
+    let (_disk, store, history) = with_a_damaged_recent_table(|_| {});
+    assert!(!store.stored[&VOLUME].has_lost_rows, "sound rows count as lost");
+    store.check(&history);
+}
+
+#[test]
+#[should_panic(expected = "sound rows count as lost")]
+fn known_bug_a_recent_table_without_its_spare_copy_costs_only_its_own_rows() {
+    let remove_spares = |dir: &Path| {
+        for spare in files(dir, "index/spare", ".start") {
+            fs::remove_file(spare).unwrap();
+        }
+    };
+    let (_disk, store, _) = with_a_damaged_recent_table(remove_spares);
+    let is_lost = |inode: &u64| store.reader.inode(VOLUME, InodeId(*inode)).is_err();
+    let lost: Vec<_> = (1..=20_000).filter(is_lost).collect();
+    assert!(lost.windows(2).all(|it| it[0] + 1 < it[1]), "sound rows count as lost");
+}
+
+/// Each block of the recent table spans ten of the old one's, whose rows are sound.
+fn with_a_damaged_recent_table(then: impl Fn(&Path)) -> (Mounted, Store, History) {
+    let disk = Mounted::tmpfs(256 * MIB);
+    let (mut history, boxes) = mailboxes(20_000, 10);
+    let mut store = Store::with_cache(&disk.path(), 256 * MIB).unwrap();
+    store.digest(&history);
+    store.checkpoint();
+    boxes.iter().step_by(10).for_each(|&file| history.append(file, 10));
+    store.digest(&history);
+    store.checkpoint();
+    drop(store);
+    let recent = files(&disk.path(), "index", ".sst").pop().unwrap();
+    flip(&recent, fs::metadata(&recent).unwrap().len() / 4);
+    then(&disk.path());
+    request_rebuild(&disk.path().join("shared")).unwrap();
+    let store = Store::start(&disk.path());
+    (disk, store, history)
+}
+
+/// What `fsck` finds of a store's copy.
+fn fsck(service: &Service, at: Index) -> ScrubResult {
+    service.scrub(ScrubRequest { id: 1, volume: VOLUME, at, mb_per_second: 1000 });
+    let mut found = None;
+    eventually(|| {
+        found = service.try_recv_scrub_result().map(|(_, result)| result);
+        !matches!(found, None | Some(ScrubResult::Reading(_)))
+    });
+    found.unwrap()
+}
+
+#[test]
+fn fsck_and_the_scrub_find_damage_to_a_table_whose_blocks_are_cached() {
+    let (dir, (history, _)) = (tempfile::tempdir().unwrap(), mailboxes(5000, 10));
+    let mut store = Store::with_cache(dir.path(), 256 * MIB).unwrap();
+    store.digest(&history);
+    store.checkpoint();
+    assert!(matches!(fsck(&store.service, history.end()), ScrubResult::Done(_)));
+    flip(&files(dir.path(), "index", ".sst")[0], 20_000);
+    store.wait_for(&StoreEvent::Damaged(Damage::Store));
+    assert_eq!(fsck(&store.service, history.end()), ScrubResult::Ruined);
+}
+
+/// Changing a loop device's image behind its file system leaves the page cache as it was.
+#[test]
+fn fsck_finds_damage_to_a_block_that_is_in_the_page_cache() {
+    let image = tempfile::NamedTempFile::new().unwrap();
+    image.as_file().set_len(64 << 20).unwrap();
+    run(Command::new("mkfs.ext4").arg("-qF").arg(image.path()));
+    let (disk, (history, _)) = (Mounted::image(image.path()), mailboxes(1, 3000));
+    let mut store = Store::start(&disk.path());
+    store.digest(&history);
+    store.checkpoint();
+    let message = fs::read(&files(&disk.path(), "segments", "")[0]).unwrap();
+    let bytes = fs::read(image.path()).unwrap();
+    flip(
+        image.path(),
+        1024 * bytes.chunks(1024).position(|it| *it == message[..1024]).unwrap() as u64,
+    );
+    let ScrubResult::Done(scrub) = fsck(&store.service, history.end()) else { panic!() };
+    assert_eq!(scrub.damaged_blocks, 1);
+}
+
+#[test]
 fn an_error_in_reading_the_index_that_passes_costs_nothing() {
     let (dir, (history, boxes)) = (tempfile::tempdir().unwrap(), mailboxes(5000, 10));
     let table = one_large_table(dir.path(), &history);

@@ -2,9 +2,10 @@
 //!
 //! Every fourth block of each file is left alone, so a node that fetched whole files would move a
 //! third too much. The reads that test it are sent before it wakes, through descriptors that it
-//! opened before it was paused.
+//! opened before it was paused. All its processes are paused, and half the reads use `sendfile`.
 
 use std::fs::File;
+use std::io::{self, Read};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -25,6 +26,8 @@ const RUNS_PER_FILE: u64 = 256;
 const FILE_BYTES: usize = (RUNS_PER_FILE * (RUN + 1)) as usize * BLOCK;
 /// Descriptors that are kept open through the pause.
 const KEPT_OPEN: u64 = 256;
+/// One `sendfile` is made for so many bytes of those before the pause. The kernel would read ahead as far.
+const SPREAD: usize = 64 << 10;
 const CATCH_UP_TIMEOUT: Duration = Duration::from_mins(10);
 
 /// Measures how a paused node with a stale cache rejoins, on a cluster of its own.
@@ -95,9 +98,17 @@ fn measure(cluster: &Cluster, files: u64) -> Result<Report> {
     let open = |number: u64| Ok((number, File::open(sleeper.join(number.to_string()))?));
     let spread = (0..files).step_by(files.div_ceil(KEPT_OPEN) as usize);
     let kept_open = spread.map(open).collect::<Result<Vec<_>>>()?;
+    // A kernel that cached these blocks could give them again without asking.
+    in_parallel(kept_open.len() as u64, |at| {
+        let file = &kept_open[at as usize].1;
+        (0..FILE_BYTES as u64)
+            .step_by(SPREAD)
+            .try_for_each(|at| send(file, &mut [0; BLOCK], at))?;
+        Ok(())
+    })?;
 
     let received_before = received_bytes(cluster, 1)?;
-    cluster.pause(1)?;
+    cluster.pause_whole(1)?;
     let successor = cluster.mount(cluster.wait_for_takeover(2, 1)?.primary.0);
     eprintln!("node 1 is paused; overwriting {changed} blocks");
     in_parallel(files, |number| {
@@ -111,13 +122,17 @@ fn measure(cluster: &Cluster, files: u64) -> Result<Report> {
     eprintln!("waking node 1");
     let caught_up = AtomicBool::new(false);
     let (reads, waking) = thread::scope(|scope| {
-        let reader = scope.spawn(|| read_until(&caught_up, &kept_open));
+        let (caught_up, kept_open) = (&caught_up, &kept_open);
+        let readers = [File::read_exact_at, send]
+            .map(|read| scope.spawn(move || read_until(caught_up, kept_open, read)));
         thread::sleep(Duration::from_millis(100));
         let waking = wake(cluster);
         caught_up.store(true, Relaxed);
-        (reader.join().expect("the reader does not panic"), waking)
+        (readers.map(|it| it.join().expect("no reader panics")), waking)
     });
-    let ((first_answer, errors), (woken, in_sync)) = (reads?, waking?);
+    let [read, sent] = reads;
+    let (read, sent, (woken, in_sync)) = (read?, sent?, waking?);
+    let (first_answer, errors) = (read.0.max(sent.0), read.1 + sent.1);
     let moved = received_bytes(cluster, 1)? - received_before;
 
     eprintln!("checking every byte of node 1's copy");
@@ -147,7 +162,7 @@ fn received_bytes(cluster: &Cluster, node: u32) -> Result<u64> {
 /// Resumes node 1. Gives when it did, and when all three nodes held it to be in sync.
 fn wake(cluster: &Cluster) -> Result<(Instant, Instant)> {
     let woken = Instant::now();
-    cluster.resume(1)?;
+    cluster.resume_whole(1)?;
     loop {
         match cluster.wait_until_healthy() {
             Err(_) if woken.elapsed() < CATCH_UP_TIMEOUT => {}
@@ -156,14 +171,27 @@ fn wake(cluster: &Cluster) -> Result<(Instant, Instant)> {
     }
 }
 
+/// Reads with `sendfile`. A mount without the gate refuses that, and is then read plainly.
+fn send(file: &File, bytes: &mut [u8], mut offset: u64) -> io::Result<()> {
+    let (mut reader, writer) = io::pipe()?;
+    match rustix::fs::sendfile(writer, file, Some(&mut offset), bytes.len()) {
+        Err(rustix::io::Errno::INVAL) => file.read_exact_at(bytes, offset),
+        sent => sent.map_err(io::Error::from).and_then(|_| reader.read_exact(bytes)),
+    }
+}
+
 /// Reads overwritten blocks. Gives the time of the first answer, and how many reads failed.
-fn read_until(stop: &AtomicBool, files: &[(u64, File)]) -> Result<(Instant, u64)> {
+fn read_until(
+    stop: &AtomicBool,
+    files: &[(u64, File)],
+    read: fn(&File, &mut [u8], u64) -> io::Result<()>,
+) -> Result<(Instant, u64)> {
     let (mut first_answer, mut errors) = (None, 0);
     while !stop.load(Relaxed) {
         let (number, file) = &files[rand::random_range(0..files.len())];
         let block = rand::random_range(0..RUNS_PER_FILE) * (RUN + 1) + rand::random_range(0..RUN);
         let mut found = [0; BLOCK];
-        if file.read_exact_at(&mut found, block * BLOCK as u64).is_err() {
+        if read(file, &mut found, block * BLOCK as u64).is_err() {
             errors += 1;
         } else if *blocks(*number, Version::New, block, 1) == found {
             first_answer.get_or_insert_with(Instant::now);
@@ -171,7 +199,7 @@ fn read_until(stop: &AtomicBool, files: &[(u64, File)]) -> Result<(Instant, u64)
             bail!("node 1 served a stale or wrong block {block} of file {number}");
         }
         // Few enough not to count beside the bytes that catching up moves.
-        thread::sleep(Duration::from_millis(2));
+        thread::sleep(Duration::from_millis(4));
     }
     Ok((first_answer.context("node 1 answered no read while it caught up")?, errors))
 }

@@ -9,8 +9,9 @@ const DEADLINE: Nanos = 5_000_000_000;
 impl Checker<'_> {
     pub(super) fn check_calls(&mut self) {
         let faults = &self.history.faults;
-        let of_nodes = faults.iter().filter(|fault| !matches!(fault.kind, FaultKind::Frozen(_)));
-        let first_fault = of_nodes.map(|fault| fault.start).min().unwrap_or(Nanos::MAX);
+        for op in self.needless_errors(&self.outages()) {
+            self.violation(&[Rule::Available], "a call fails for no reason", &[op]);
+        }
         for (op, Operation { by, start, end, step, outcome }) in self.ops.iter().enumerate() {
             let was_stopped = || {
                 faults.iter().any(|fault| {
@@ -30,9 +31,6 @@ impl Checker<'_> {
                 Action::Open | Action::Stat | Action::Rename | Action::Unlink
             );
             match outcome {
-                Outcome::Failed(_) if self.end(op) < first_fault => {
-                    self.violation(&[Rule::Available], "a call fails for no reason", &[op]);
-                }
                 Outcome::Exists => {
                     self.violation(&[Rule::Once], "a name that is made only once exists", &[op]);
                 }

@@ -8,6 +8,7 @@
 
 mod calls;
 mod cells;
+mod errors;
 mod evidence;
 mod locks;
 mod logs;
@@ -22,6 +23,7 @@ use crate::{
     Action, Cell, FaultKind, File, History, Nanos, Operation, Outcome, Place, Report, Rule, Stamp,
     Violation,
 };
+pub use errors::{Outage, needless_errors};
 use evidence::{Proof, Reason};
 
 /// An operation, by its place in the history.

@@ -22,7 +22,7 @@ use emberfs_types::{AdminOp, FileId, NodeId, Placement};
 use rustix::process::{Pid, Signal, kill_process};
 use signal_hook::consts::{SIGINT, SIGTERM};
 
-use super::process::{self, Process};
+use super::process::{self, Process, Store};
 use super::{Layout, Options, prepare};
 use emberfs::cluster_spec::ClusterSpec;
 use emberfs::files;
@@ -91,7 +91,7 @@ struct Cluster {
 
 struct Node {
     id: NodeId,
-    supervisor: Option<Child>,
+    supervisor: Option<(Child, Store)>,
     /// Whether its daemon was running when last looked at.
     up: bool,
 }
@@ -105,7 +105,7 @@ impl Node {
     }
 
     fn is_supervised(&mut self) -> bool {
-        self.supervisor.take_if(|child| !matches!(child.try_wait(), Ok(None)));
+        self.supervisor.take_if(|(child, _)| !matches!(child.try_wait(), Ok(None)));
         self.supervisor.is_some()
     }
 
@@ -166,7 +166,7 @@ impl Cluster {
 impl Drop for Cluster {
     fn drop(&mut self) {
         for node in &self.nodes {
-            if let Some(supervisor) = &node.supervisor {
+            if let Some((supervisor, _)) = &node.supervisor {
                 let _ = kill_process(Pid::from_child(supervisor), Signal::TERM);
             }
             for process in Process::all(&self.layout, node.id) {

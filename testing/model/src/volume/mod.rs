@@ -58,6 +58,8 @@ pub struct Volume {
     /// Whether there are leases. They only ever delay a takeover, so without them the commit
     /// protocol has all the same behaviours, and can be followed further.
     pub leases: bool,
+    /// Whether a daemon can restart with a proof that its disk has not gone back.
+    pub proofs: bool,
     /// What is wrong with the protocol, if anything.
     pub flaw: Option<Flaw>,
 }
@@ -119,6 +121,9 @@ impl Volume {
             offer(Step::Release);
         }
         if state.faults < self.faults && state.map > 0 {
+            if self.proofs {
+                offer(Step::Restart(Disk::Proved));
+            }
             faults(state, me, offer);
         }
     }

@@ -11,6 +11,8 @@ use super::{Flaw, Volume};
 pub enum Disk {
     /// All that it had flushed.
     Same,
+    /// The same, and a restart proof that says so.
+    Proved,
     /// Nothing.
     Empty,
     /// This much of what the primary of this epoch once sent.
@@ -249,13 +251,18 @@ impl Volume {
         }
         let (log, committed) = match disk {
             // What it has digested is in the shared area, flushed in the journal or not.
-            Disk::Same => (old.log.prefix(old.flushed.max(old.committed)), old.committed),
+            Disk::Same | Disk::Proved => {
+                (old.log.prefix(old.flushed.max(old.committed)), old.committed)
+            }
             Disk::Empty => (Log::default(), 0),
             Disk::Old(epoch, len) => (state.epoch_owners[epoch].log.prefix(len), 0),
         };
+        // A copy with a proof goes on without reading the map.
+        let is_proved = disk == Disk::Proved && old.recovery == RecoveryState::CaughtUp;
+        let map = if is_proved { old.epoch } else { map };
         let recovery = match map {
             0 => RecoveryState::Bootstrapping,
-            _ if self.has_bug(Bug::EmptyDiskVotes) => RecoveryState::CaughtUp,
+            _ if is_proved || self.has_bug(Bug::EmptyDiskVotes) => RecoveryState::CaughtUp,
             // Only a message made after the start can name the new incarnation.
             _ => RecoveryState::Recovering { goal: state.epoch_owners[map].log.len },
         };
@@ -267,7 +274,7 @@ impl Volume {
             flushed: log.len,
             committed,
             promise: Some(map).filter(|_| map > 0 && !self.has(Flaw::ForgetPromises)),
-            is_lost: old.is_lost || disk != Disk::Same,
+            is_lost: old.is_lost || !matches!(disk, Disk::Same | Disk::Proved),
             said: old.said,
         };
     }

@@ -25,7 +25,7 @@ impl Primary {
         let (context, until) = self.cacheable_context(caller, env)?;
         let Plan { answer, commit_dependency, .. } =
             self.fs.resolve(env.area, &context, dir.inode, name).ok()?;
-        let must_go = matches!(&answer, Ok(Reply::Found(_, file)) if self.is_abandoned(name, file, env.shared));
+        let must_go = matches!(&answer, Ok(Reply::Found(_, file)) if self.is_abandoned((dir.inode, name), file, env.shared));
         (commit_dependency <= self.commits.committed() && !must_go).then_some((answer, until))
     }
 

@@ -52,8 +52,10 @@ impl Primary {
         env: &mut Env<'_, J, S>,
     ) {
         // The fragments of a write that is then parked would be written in vain.
-        let would_wait =
-            fragment.start == 0 && (self.parked.has_large_write() || !self.takes_large_writes(env));
+        let would_wait = fragment.start == 0
+            && (self.parked.first_large_write().is_some()
+                || !self.takes_large_writes(env)
+                || self.awaits_turn(env.shared.now, env));
         if would_wait || !self.has_unwanted_room(fragment.len(), env) {
             return;
         }

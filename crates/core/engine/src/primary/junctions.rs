@@ -1,24 +1,40 @@
 //! The primary's part in keeping the records of the mount points inside its volume.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
+use emberfs_fs::{Context, Miss, Plan, WayStep, WayTarget};
+use emberfs_lease::Access;
 use emberfs_types::{
-    Change, Edit, InodeId, Journal, Junction, JunctionStage, MetaKey, Ownership, SharedArea,
-    Timestamp, Version, VolumeId,
+    Caller, Change, Edit, FileId, InodeId, Journal, Junction, JunctionStage, MetaKey, Name, Op,
+    Ownership, Placement, Reply, SessionId, SharedArea, Timestamp, Version, VolumeId,
 };
 
 use super::{Env, Primary};
-use crate::namespace::Namespace;
+use crate::namespace::{Namespace, steps};
 use crate::{Shared, Unfinished};
 
 /// A step of `volume create` or `volume remove` that is older than this was probably cut short.
 const STEP_MAX: Duration = Duration::from_secs(2);
+
+/// How long a primary listens to the map before it takes an accepted loss for mended.
+const MENDING_TIME: Duration = Duration::from_secs(10);
 
 /// How many records are adopted in one tick.
 const ADOPTED_MAX: usize = 64;
 
 /// No path has more directories. This bounds the record that a forged entry can cause.
 const ABOVE_MAX: usize = 4096;
+
+/// How far a primary has come with the volumes that the map has inside its own.
+#[derive(Default)]
+pub(super) struct Adoption {
+    is_done: bool,
+    /// The volumes that cover no directory here. A restored map has brought their entries back.
+    declined: BTreeSet<VolumeId>,
+    /// Whether the next tick needs what is being fetched.
+    pub awaits_fetch: bool,
+}
 
 impl Primary {
     /// See [`emberfs_fs::Volume::close_until_started`].
@@ -28,37 +44,135 @@ impl Primary {
 
     /// Notes that the map has a volume inside this one, which a command of version 1 may have made.
     pub fn note_mounted(&mut self, volume: VolumeId) {
-        self.has_adopted_junctions &= self.fs.junctions().contains_key(&volume);
+        self.adoption.declined.remove(&volume);
+        self.adoption.is_done &= self.fs.junctions().contains_key(&volume);
     }
 
     /// Pins the directories above the volumes that were made at version 1, which kept no records.
-    /// The map is trusted for that, since a false pin only refuses a change.
-    pub fn adopt_junctions<J: Journal, S>(&mut self, map: &Namespace, env: &mut Env<'_, J, S>) {
-        if self.has_adopted_junctions || env.shared.version < Version::V2 || !self.is_staying() {
+    /// The map is trusted for that, since a false pin only refuses a change. An accepted loss can
+    /// take a record too, and the directories with it.
+    pub fn adopt_junctions<J: Journal, S: SharedArea>(
+        &mut self,
+        map: &Namespace,
+        env: &mut Env<'_, J, S>,
+    ) {
+        self.adoption.awaits_fetch = false;
+        if env.shared.version < Version::V2 || !self.is_staying() {
             return;
+        }
+        if self.adoption.is_done {
+            return self.end_mending(map, env);
         }
         let unrecorded = map.rows().filter(|(volume, row)| {
             row.parent_dir().is_some_and(|dir| dir.volume == self.volume)
                 && !row.is_removed()
                 && !self.fs.junctions().contains_key(volume)
+                && !self.adoption.declined.contains(volume)
         });
-        let unrecorded: Vec<_> = unrecorded.take(ADOPTED_MAX).collect();
-        self.has_adopted_junctions = unrecorded.is_empty();
-        for (volume, row) in unrecorded {
-            let inside = row.way().iter().map(|it| it.dir).filter(|dir| dir.volume == self.volume);
-            let junction = Junction {
-                stage: JunctionStage::Live,
-                since: env.shared.wall,
-                above: inside.rev().take(ABOVE_MAX).map(|dir| dir.inode).collect(),
-                ownership: Ownership::ROOT,
-            };
-            let edit = Edit::of([Change::put_meta(MetaKey::Junction(volume), &junction)]);
-            if !env.replicator.can_append(self.volume, edit.encode().len()) {
-                return;
+        let unrecorded: Vec<_> = unrecorded.take(ADOPTED_MAX).map(|(volume, _)| volume).collect();
+        self.adoption.is_done = unrecorded.is_empty();
+        for volume in unrecorded {
+            match self.adopt(&map.placement(volume).expect("it has a row"), map, env) {
+                Ok(true) => env.shared.wake_soon(),
+                Ok(false) => return,
+                Err(Miss::Damaged(damage)) if env.replicator.is_unrepairable(damage) => {
+                    self.adoption.declined.insert(volume);
+                }
+                Err(miss) => {
+                    self.adoption.awaits_fetch = matches!(miss, Miss::Cold(_));
+                    return self.handle_miss(miss, env);
+                }
             }
-            self.append(edit, None, env);
-            env.shared.wake_soon();
         }
+    }
+
+    /// Records one volume's mount point, or declines to. Returns false if that must be tried again.
+    fn adopt<J: Journal, S: SharedArea>(
+        &mut self,
+        entry: &Placement,
+        map: &Namespace,
+        env: &mut Env<'_, J, S>,
+    ) -> Result<bool, Miss> {
+        if self.fs.unmended_loss().is_some() && !self.mend_way(entry, map, env)? {
+            return Ok(false);
+        }
+        let covered = match entry.junction.clone() {
+            Some((dir, name)) => {
+                self.plan_as_root(SessionId(0), dir.inode, &Op::Lookup(name), env)?.answer.ok()
+            }
+            None => None,
+        };
+        if !matches!(covered, Some(Reply::Found(_, it)) if it.closed_for() == Some(entry.volume)) {
+            self.adoption.declined.insert(entry.volume);
+            return Ok(true);
+        }
+        let inside = entry.way.iter().map(|it| it.dir).filter(|dir| dir.volume == self.volume);
+        let junction = Junction {
+            stage: JunctionStage::Live,
+            since: env.shared.wall,
+            above: inside.rev().take(ABOVE_MAX).map(|dir| dir.inode).collect(),
+            ownership: Ownership::ROOT,
+        };
+        let edit = Edit::of([Change::put_meta(MetaKey::Junction(entry.volume), &junction)]);
+        Ok(self.try_append(edit, env))
+    }
+
+    /// Records that a loss has been mended. From then on no entry of the map can change a directory,
+    /// and until then a successor goes on with the work.
+    fn end_mending<J: Journal, S>(&mut self, map: &Namespace, env: &mut Env<'_, J, S>) {
+        if let Some(loss) = self.fs.unmended_loss()
+            && env.shared.now - self.promoted >= MENDING_TIME
+            && map.is_attached(VolumeId::ROOT)
+        {
+            self.try_append(Edit::of([Change::put_meta(MetaKey::Mended, &loss)]), env);
+        }
+    }
+
+    fn try_append<J: Journal, S>(&mut self, edit: Edit, env: &mut Env<'_, J, S>) -> bool {
+        let has_room = env.replicator.can_append(self.volume, edit.encode().len());
+        if has_room {
+            self.append(edit, None, env);
+        }
+        has_room
+    }
+
+    /// Makes the directories on the way to a volume what the map says, after an accepted loss. Without
+    /// them, no listing would lead to the volume. Returns false if that must be tried again.
+    fn mend_way<J: Journal, S: SharedArea>(
+        &mut self,
+        entry: &Placement,
+        map: &Namespace,
+        env: &mut Env<'_, J, S>,
+    ) -> Result<bool, Miss> {
+        let top = self.fs.inode(env.area, InodeId::ROOT)?.expect("it always exists");
+        if top.closed_for().is_some() {
+            return Ok(false);
+        }
+        let (volume, caller) = (self.volume, &Caller::default());
+        let fixed = steps(entry).zip(entry.way.iter().skip(1));
+        let fixed = fixed.filter(|(_, it)| it.dir.volume == volume);
+        let fixed = fixed.map(|((dir, name, _), &it)| (dir, name, WayTarget::Fixed(it)));
+        let covered = entry.junction.clone();
+        let covered = covered.map(|(dir, name)| (dir, name, WayTarget::Covered(entry.volume)));
+        for (dir, name, target) in fixed.chain(covered).take(ABOVE_MAX) {
+            let Some(shown) = map.attributes(dir).filter(|_| dir.volume == volume) else {
+                continue;
+            };
+            let ownership = Ownership { uid: shown.uid, gid: shown.gid, mode: shown.mode };
+            let step = WayStep { dir: dir.inode, ownership, name, target };
+            let context =
+                Context { caller, session: top.writer, now: env.shared.wall, space_low: false };
+            let Plan { edit, touches, .. } = self.fs.plan_mending(env.area, &context, &step)?;
+            let Some(edit) = edit else { continue };
+            let now = env.shared.now;
+            let held = touches
+                .iter()
+                .filter(|&&it| !self.leases.clear(now, it, SessionId(0), Access::Change));
+            if held.count() > 0 || !self.try_append(edit, env) {
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
 
     /// The mount points whose creation or removal has stopped half-way.
@@ -89,7 +203,13 @@ impl Primary {
                 JunctionStage::Reopened | JunctionStage::Released => true,
             };
             if !is_settled && is_old(since, shared.wall) {
-                let path = map.placement(volume).map(|it| it.path);
+                // An operator would act on the path, so it is not given if it leads to another volume.
+                let is_taken = |(dir, name): &(FileId, Name)| {
+                    map.target(*dir, name).is_some_and(|it| it.volume != volume)
+                };
+                let entry =
+                    map.placement(volume).filter(|it| !it.junction.as_ref().is_some_and(is_taken));
+                let path = entry.map(|it| it.path);
                 found.push(Unfinished { volume, stage: Some(stage), path });
             }
         }

@@ -6,6 +6,10 @@
 //! So a large write is parked while a window of records is uncommitted. While a journal is nearly
 //! full, large writes also enter only at long intervals. If the disks cannot take one in time, it
 //! fails without having changed anything, which fences nobody.
+//!
+//! [Pacing](super::pacing) gives every process the same rate, and its pauses have a limit. So
+//! hundreds of large writers would raise the price of a byte until mail was slowed too. When there
+//! are many, their writes therefore enter in turns, which come more slowly as the pressure rises.
 
 use std::time::Duration;
 
@@ -15,10 +19,14 @@ use emberfs_types::{Instant, Journal, Op};
 use super::{Env, Job, Primary};
 
 /// A write of this size is large.
-const LARGE_WRITE: usize = 256 << 10;
+pub(super) const LARGE_WRITE: usize = 256 << 10;
 
 /// The window while commits are slow. With less, smaller writes would keep it full.
 const SLOW_WINDOW: usize = 1 << 20;
+
+/// That window also applies from this pressure on. Slow disks commit quickly while large writes are
+/// held back, and every volume would then fill its whole window at the end of a checkpoint.
+const SLOW_PRESSURE: f64 = 0.85;
 
 /// From this pressure on, the space that is left in the journals is kept for small changes.
 const PRESSURE_MAX: f64 = 0.95;
@@ -31,6 +39,9 @@ const INTERVAL: Duration = Duration::from_secs(2);
 /// A write that still has to wait after this long fails. If it entered later, its commit could miss
 /// the call's deadline, and that would end its node's session.
 const QUEUED_MAX: Duration = Duration::from_secs(3);
+
+/// No write waits for its turn among many for longer than this, so that none fails because of it.
+const TURN_MAX: Duration = Duration::from_millis(2500);
 
 pub(crate) fn is_large_write(op: &Op) -> bool {
     matches!(op, Op::Write(write) if write.data.len() >= LARGE_WRITE)
@@ -45,13 +56,22 @@ impl Job {
 
 impl Primary {
     pub(super) fn takes_large_writes<J: Journal, S>(&self, env: &Env<'_, J, S>) -> bool {
-        let window =
-            if self.commits.are_slow(env.shared.now) { SLOW_WINDOW } else { WINDOW as usize };
+        let pressure = env.replicator.pressure(self.volume);
+        let is_slow = self.commits.are_slow(env.shared.now) || pressure >= SLOW_PRESSURE;
+        let window = if is_slow { SLOW_WINDOW } else { WINDOW as usize };
         let is_due = || {
             env.shared.now - self.last_large_write >= INTERVAL && !env.replicator.is_nearly_full()
         };
-        env.replicator.uncommitted(self.volume) < window
-            && (env.replicator.pressure(self.volume) < PRESSURE_MAX || is_due())
+        env.replicator.uncommitted(self.volume) < window && (pressure < PRESSURE_MAX || is_due())
+    }
+
+    /// Whether a large write that has `arrived` must wait for its turn. While commits are slow, the
+    /// window holds large writes back, and they need all their time for that.
+    pub(super) fn awaits_turn<J: Journal, S>(&self, arrived: Instant, env: &Env<'_, J, S>) -> bool {
+        let now = env.shared.now;
+        now - arrived < TURN_MAX
+            && !self.commits.are_slow(now)
+            && env.shared.pacer.spaces_large_writes(now, env.replicator.pressure(self.volume))
     }
 
     /// A write whose fragments are already in the stream does not wait.
@@ -60,7 +80,9 @@ impl Primary {
         job: &Job,
         env: &Env<'_, J, S>,
     ) -> bool {
-        job.is_large_write() && !self.has_sent_ahead(job) && !self.takes_large_writes(env)
+        job.is_large_write()
+            && !self.has_sent_ahead(job)
+            && (!self.takes_large_writes(env) || self.awaits_turn(job.arrived, env))
     }
 
     pub(super) fn has_waited_too_long<J: Journal, S>(

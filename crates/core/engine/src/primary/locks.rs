@@ -23,7 +23,8 @@ use emberfs_types::{
 
 use super::execute::{Outcome, Urgency};
 use super::{Env, Job, Primary, Session};
-use crate::message::{Grant, RequestId};
+use crate::Shared;
+use crate::message::{CallRequest, Grant, Probe, RequestId, Response, ToSession};
 
 /// The largest size of the metadata entry for one file's locks.
 const LOCKS_ENTRY_MAX: usize = 64 << 10;
@@ -94,10 +95,13 @@ impl Primary {
         }
         let holder = Holder { session: job.session, process: job.request.caller.process };
         let token = (job.node, job.request.request_id);
-        let granted = match self.locks.table.set(inode, holder, lock) {
-            Err(Errno::EAGAIN) if wait => {
-                self.locks.table.wait(inode, holder, lock, token).map(|()| false)
-            }
+        let holds_another = job.request.is_by_holder;
+        let granted = match self.locks.table.set_holding(inode, holder, lock, holds_another) {
+            Err(Errno::EAGAIN) if wait => self
+                .locks
+                .table
+                .wait_holding(inode, holder, lock, holds_another, token)
+                .map(|()| false),
             set => set.map(|_| true),
         };
         match granted {
@@ -108,6 +112,23 @@ impl Primary {
         self.locks.unsettled.insert(inode);
         self.settle_locks(env);
         None
+    }
+
+    /// Passes a search for a deadlock on to the nodes whose `fcntl` locks keep a call waiting.
+    pub(super) fn pass_probes(
+        &self,
+        wait: (NodeId, RequestId),
+        probes: &[Probe],
+        shared: &mut Shared,
+    ) {
+        let Some(LockWait { job, .. }) = self.locks.waits.get(&wait) else { return };
+        let CallRequest { inode, op: Op::Lock { lock, .. }, .. } = job.request else { return };
+        for (id, owner) in self.locks.table.blocking_owners(inode, job.session, lock) {
+            if let Some((&node, _)) = self.sessions.iter().find(|(_, it)| it.id == id) {
+                let probes = ToSession::Probes { inode, owner, probes: probes.to_vec() };
+                self.respond(node, Response::In(id, probes), shared);
+            }
+        }
     }
 
     fn refuse_lock<J: Journal, S>(&mut self, job: &Job, errno: Errno, env: &mut Env<'_, J, S>) {
@@ -320,6 +341,6 @@ impl Primary {
         let file = self.fs.inode(env.area, job.request.inode).ok()??;
         let file = (file.kind == Kind::File).then_some(Inode { writer: job.session, ..file })?;
         self.reaper.spare(job.request.inode);
-        self.grant(job, job.request.inode, file, GrantReason::Lock, env.shared)
+        self.grant(job, job.request.inode, file, GrantReason::Lock, env)
     }
 }

@@ -2,19 +2,40 @@
 //!
 //! A holder's own node fences its processes. An fsync on another node has only the primary to go by,
 //! which knows that a write lease was never returned, but not whether anything was written under it.
-//! So it fails every fsync that waited for that lease. If none did it fails the next one, unless the
-//! file has been changed since.
+//! So it fails every fsync that waited for that lease. Unless the file has been changed since, it also
+//! fails the next one, and the first from each node that had the file open. That node then fails one for
+//! each of its other processes (`route/owed_errors.rs`).
+//!
+//! A metadata entry passes that on to later primaries. Leases themselves are not recorded. So if a
+//! holder is lost together with the primary, every file that it was the last to change is suspect.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use emberfs_fs::Miss;
-use emberfs_types::{InodeId, Instant, Journal, NodeId, SessionId, SharedArea};
+use emberfs_types::{
+    Change, Edit, InodeId, Instant, Journal, MetaKey, NodeId, SessionId, SharedArea, Undecodable,
+    Version, read_meta,
+};
 
-use super::{Env, Job, Primary};
+use super::replay::Owed;
+use super::{Env, Job, Primary, Session};
 use crate::message::RequestId;
 
 /// As many as can be leased at once. Beyond that, those of the earliest loss are forgotten.
 const FILES_MAX: usize = 1 << 16;
+
+/// The most files and sessions that the metadata entry names. Further files are known by their session.
+const RECORDED_FILES_MAX: usize = 2048;
+const SESSIONS_MAX: usize = 64;
+
+/// The most nodes that it names as untold for one file.
+const UNTOLD_MAX: usize = 8;
+
+/// A file, its holder, whether an fsync has failed for it, and the nodes that are still untold.
+type RecordedFile = (InodeId, NodeId, SessionId, bool, Vec<NodeId>);
+
+/// The files with their holders, and the holders whose files are not known.
+type Entry = (Vec<RecordedFile>, Vec<(NodeId, SessionId)>);
 
 struct LostLease {
     node: NodeId,
@@ -22,22 +43,141 @@ struct LostLease {
     at: Instant,
     /// The fsyncs that have failed for it, and must fail again if they are resent.
     failed: BTreeSet<(NodeId, RequestId)>,
+    /// Whether any has failed, under this primary or an earlier one.
+    is_reported: bool,
+    /// The nodes that may have had the file open, and have had no fsync fail since.
+    untold: BTreeSet<NodeId>,
+}
+
+impl LostLease {
+    const fn new(node: NodeId, session: SessionId, at: Instant, untold: BTreeSet<NodeId>) -> Self {
+        Self { node, session, at, failed: BTreeSet::new(), is_reported: false, untold }
+    }
 }
 
 #[derive(Default)]
-pub(super) struct LostLeases(BTreeMap<InodeId, LostLease>);
+pub(super) struct LostLeases {
+    files: BTreeMap<InodeId, LostLease>,
+    /// The sessions that were lost with leases on unknown files, and when.
+    sessions: BTreeMap<SessionId, (NodeId, Instant)>,
+    /// The sessions that may have had write leases from the previous primary.
+    pub inherited: BTreeSet<SessionId>,
+    is_unrecorded: bool,
+}
+
+impl LostLeases {
+    /// Loads the metadata entry.
+    pub fn restore(&mut self, entry: &[u8]) -> Result<(), Undecodable> {
+        let ((files, sessions), at): (Entry, _) = (read_meta(entry)?, Instant::default());
+        for (inode, node, session, is_reported, untold) in files {
+            let lost = LostLease::new(node, session, at, untold.into_iter().collect());
+            self.files.insert(inode, LostLease { is_reported, ..lost });
+        }
+        self.sessions.extend(sessions.into_iter().map(|(node, session)| (session, (node, at))));
+        Ok(())
+    }
+
+    fn entry(&self) -> Entry {
+        let recorded = |(&inode, lost): (&InodeId, &LostLease)| {
+            let untold = lost.untold.iter().copied().take(UNTOLD_MAX).collect();
+            (inode, lost.node, lost.session, lost.is_reported, untold)
+        };
+        let mut unreported = self.files.iter().filter(|(_, lost)| !lost.is_reported);
+        // A file that is left out is suspect again if its session is, so each later primary would report it.
+        let reported = self.files.iter().filter(|(_, lost)| {
+            let is_needed = !lost.untold.is_empty() || self.sessions.contains_key(&lost.session);
+            lost.is_reported && is_needed && lost.untold.len() <= UNTOLD_MAX
+        });
+        let named =
+            unreported.by_ref().chain(reported).take(RECORDED_FILES_MAX).map(recorded).collect();
+        let mut sessions: BTreeMap<_, _> =
+            unreported.map(|(_, lost)| (lost.session, lost.node)).collect();
+        sessions.extend(self.sessions.iter().map(|(&session, &(node, _))| (session, node)));
+        let newest = sessions.into_iter().rev().take(SESSIONS_MAX);
+        (named, newest.map(|(session, node)| (node, session)).collect())
+    }
+
+    /// Whether a session may have writes under the previous primary's leases that have not arrived.
+    fn may_owe(&self, session: &Session) -> bool {
+        self.inherited.contains(&session.id)
+            && (session.may_have_replay() || session.owed == Owed::PassedOver)
+    }
+}
 
 impl Primary {
-    /// Notes that the writes under a session's leases may never arrive.
-    pub(super) fn lose_write_leases(&mut self, node: NodeId, session: SessionId, at: Instant) {
-        let lost = &mut self.lost_leases.0;
+    /// Notes that the writes under the leases of a node's session may never arrive.
+    pub(super) fn lose_write_leases<J: Journal, S>(
+        &mut self,
+        node: NodeId,
+        env: &mut Env<'_, J, S>,
+    ) {
+        let (lost, at, holder) = (&mut self.lost_leases, env.shared.now, &self.sessions[&node]);
+        let session = holder.id;
         for inode in self.leases.written_by(session) {
-            lost.insert(inode, LostLease { node, session, at, failed: BTreeSet::new() });
+            let openers = self.sessions.iter().filter(|(_, it)| it.open_files.may_have(inode));
+            let untold = openers.map(|(&node, _)| node).collect();
+            lost.files.insert(inode, LostLease::new(node, session, at, untold));
+            lost.is_unrecorded = true;
         }
-        while lost.len() > FILES_MAX {
-            let earliest = lost.values().map(|it| it.at).min();
-            lost.retain(|_, it| Some(it.at) != earliest);
+        if lost.may_owe(holder) {
+            lost.sessions.insert(session, (node, at));
+            lost.is_unrecorded = true;
         }
+        while lost.files.len() > FILES_MAX {
+            let earliest = lost.files.values().map(|it| it.at).min();
+            lost.files.retain(|_, it| Some(it.at) != earliest);
+        }
+        if lost.sessions.len() > SESSIONS_MAX {
+            lost.sessions.pop_first();
+        }
+        self.record_lost_leases(env);
+    }
+
+    /// Brings the metadata entry up to date. Returns false if the journal has no room.
+    pub(super) fn record_lost_leases<J: Journal, S>(&mut self, env: &mut Env<'_, J, S>) -> bool {
+        if !self.lost_leases.is_unrecorded || env.shared.version < Version::V2 {
+            return true;
+        }
+        let edit = Edit::of([Change::put_meta(MetaKey::LostLeases, &self.lost_leases.entry())]);
+        if self.has_reserve(edit.encode().len(), env) {
+            self.append(edit, None, env);
+            self.lost_leases.is_unrecorded = false;
+        }
+        !self.lost_leases.is_unrecorded
+    }
+
+    pub(super) fn may_have_leased_writes(&self, session: &Session) -> bool {
+        self.leases.written_by(session.id).next().is_some() || self.lost_leases.may_owe(session)
+    }
+
+    /// Whether the successor in a handover will know of every lost lease. It takes no session to owe
+    /// writes, so each that may must first replay them, or expire.
+    pub(super) fn has_settled_lost_leases<J: Journal, S>(
+        &mut self,
+        env: &mut Env<'_, J, S>,
+    ) -> bool {
+        !self.sessions.values().any(|it| self.lost_leases.may_owe(it))
+            && self.record_lost_leases(env)
+    }
+
+    /// Whether an fsync must wait to learn if a silent node has writes to replay. Other calls pass such
+    /// a node over, but an fsync would then succeed without those writes.
+    pub(super) fn awaits_holder<J: Journal, S: SharedArea>(
+        &self,
+        job: &Job,
+        env: &Env<'_, J, S>,
+    ) -> Result<bool, Miss> {
+        let inode = job.request.inode;
+        for holder in
+            self.sessions.values().filter(|it| it.id != job.session && self.lost_leases.may_owe(it))
+        {
+            if self.locks.was_next_holder(inode, holder.id)
+                || self.fs.inode(env.area, inode)?.is_some_and(|file| file.writer == holder.id)
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// Whether an fsync must fail, because a write that it covers may have been lost with a lease.
@@ -46,15 +186,40 @@ impl Primary {
         Job { node, request, arrived, .. }: &Job,
         env: &Env<'_, J, S>,
     ) -> Result<bool, Miss> {
-        let lost = self.lost_leases.0.get_mut(&request.inode);
-        let Some(lost) = lost.filter(|lost| lost.node != *node) else { return Ok(false) };
+        let (LostLeases { files, sessions, is_unrecorded, .. }, inode) =
+            (&mut self.lost_leases, request.inode);
+        if sessions.is_empty() && !files.contains_key(&inode) {
+            return Ok(false);
+        }
+        let writer = self.fs.inode(env.area, inode)?.map(|file| file.writer);
+        let was_holder =
+            |it: SessionId| Some(it) == writer || self.locks.was_next_holder(inode, it);
+        if let Some((&session, &(node, at))) = sessions.iter().rfind(|(it, _)| was_holder(**it))
+            && files.get(&inode).is_none_or(|lost| lost.session != session && lost.at <= at)
+        {
+            if files.len() >= FILES_MAX {
+                return Ok(true);
+            }
+            let untold = self.sessions.keys().copied().collect();
+            files.insert(inode, LostLease::new(node, session, at, untold));
+        }
+        let Some(lost) = files.get_mut(&inode).filter(|lost| lost.node != *node) else {
+            return Ok(false);
+        };
         let call = (*node, request.request_id);
         let fails = *arrived <= lost.at
             || lost.failed.contains(&call)
-            || (lost.failed.is_empty()
-                && (self.fs.inode(env.area, request.inode)?)
-                    .is_some_and(|file| file.writer == lost.session));
+            || ((!lost.is_reported || lost.untold.contains(node)) && writer == Some(lost.session));
+        if fails {
+            *is_unrecorded |= lost.untold.remove(node) || !lost.is_reported;
+            lost.is_reported = true;
+        }
         lost.failed.extend(fails.then_some(call));
         Ok(fails)
     }
+}
+
+#[test]
+fn golden() {
+    emberfs_golden::Golden::new("lost-leases").postcard::<Entry>("entry").check();
 }

@@ -11,7 +11,7 @@ use std::time::Duration;
 use emberfs_lease::Access;
 use emberfs_types::{InodeId, Instant, Journal, SessionId, SharedArea};
 
-use super::{Env, Primary};
+use super::{Env, Job, Primary};
 use crate::Shared;
 use crate::message::{Response, ToSession};
 
@@ -24,6 +24,10 @@ const IDLE: Duration = Duration::from_millis(200);
 
 /// How long an unclaimed orphan is kept, for a caller that looked up its name just before it went.
 const GRACE: Duration = Duration::from_millis(200);
+
+/// For this long after a disk has run short of room, a change that needs room waits instead of
+/// failing. Reclaiming can pause for as long, and the change must still commit before its deadline.
+const ROOM_WAIT: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
 pub(super) struct Reaper {
@@ -92,6 +96,14 @@ impl Primary {
         for inode in due {
             self.reaper.reclaimable.remove(&inode);
         }
+    }
+
+    /// Whether a change that the disks have no room for should be parked. A disk does not know of
+    /// the space that orphans will free, or removals that are still in its journal, and the primary
+    /// does not know of other volumes'. So the change waits whether or not this volume has any.
+    pub(super) fn may_have_room_soon<J: Journal, S>(&self, job: &Job, env: &Env<'_, J, S>) -> bool {
+        let ran_short = env.replicator.ran_short_of_space(self.volume);
+        ran_short.is_some_and(|at| env.shared.now - at.min(job.arrived) < ROOM_WAIT)
     }
 
     /// Starts a round, or asks again those who have not answered.

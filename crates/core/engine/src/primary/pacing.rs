@@ -15,8 +15,11 @@
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use emberfs_types::{Instant, NodeId, ProcessId};
+use emberfs_types::{CALL_DEADLINE, Instant, NodeId, ProcessId};
 use rustc_hash::FxHashMap;
+
+use super::large_writes::LARGE_WRITE;
+use crate::TICK;
 
 /// The price of a byte at no pressure, which is 4 GB/s, and how often it doubles on the way to full.
 const NANOS_PER_BYTE: f64 = 0.25;
@@ -40,6 +43,12 @@ pub(crate) const PAUSE_MAX: Duration = Duration::from_secs(1);
 /// would outrun a slow disk.
 const PAUSE_MAX_PER_MIB: Duration = Duration::from_secs(3);
 
+/// With this many large writers, their writes take turns from this pressure on. A round of turns
+/// then grows to 3 s at a pressure of 0.8, at which ordinary mail is not yet paced.
+const CROWD: usize = 16;
+const SPACED_FROM: f64 = 0.5;
+const ROUND_PER_PRESSURE: Duration = Duration::from_secs(10);
+
 /// Whose debt a record adds to.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub(crate) struct Debtor {
@@ -58,11 +67,22 @@ pub(crate) struct Pacer(Arc<Mutex<Debts>>);
 struct Debts {
     /// The bytes that each writer had yet to pay for, when it last wrote.
     owed: FxHashMap<Debtor, (f64, Instant)>,
+    /// When each writer last made a large write.
+    large: FxHashMap<Debtor, Instant>,
+    next_large: Instant,
     /// When idle writers are next forgotten.
     sweep_at: Instant,
 }
 
 impl Pacer {
+    /// Whether a large write must wait for its turn, because there are many large writers.
+    pub fn spaces_large_writes(&self, now: Instant, pressure: f64) -> bool {
+        pressure > SPACED_FROM && {
+            let debts = self.0.lock().expect("a panic has stopped the node");
+            debts.large.len() >= CROWD && now < debts.next_large
+        }
+    }
+
     /// Charges for a record, and says how long its writer must pause.
     pub fn charge(&self, now: Instant, writer: Debtor, bytes: usize, pressure: f64) -> Duration {
         if pressure <= 0.0 {
@@ -70,10 +90,19 @@ impl Pacer {
         }
         let nanos = NANOS_PER_BYTE * (DOUBLINGS * pressure).exp2() / (1.0 - pressure).max(ROOM_MIN);
         let paid_in = |span: Duration| span.as_nanos() as f64 / nanos;
-        let Debts { owed, sweep_at } = &mut *self.0.lock().expect("a panic has stopped the node");
+        let Debts { owed, large, next_large, sweep_at } =
+            &mut *self.0.lock().expect("a panic has stopped the node");
         if now >= *sweep_at {
             owed.retain(|_, (_, since)| now - *since < 2 * PAUSE_MAX);
+            large.retain(|_, since| now - *since < CALL_DEADLINE);
             *sweep_at = now + PAUSE_MAX;
+        }
+        if bytes >= LARGE_WRITE {
+            large.insert(writer, now);
+            let round = ROUND_PER_PRESSURE.mul_f64((pressure - SPACED_FROM).max(0.0));
+            // Parked writes are looked at only once a tick, so a turn may be taken that much later.
+            let began = Instant(now.0.saturating_sub(TICK.as_nanos() as u64));
+            *next_large = (*next_large).clamp(began, now) + round / large.len() as u32;
         }
         let (debt, since) = owed.entry(writer).or_default();
         *debt = (*debt - paid_in(now - *since)).max(0.0) + (bytes + RECORD_BYTES) as f64;

@@ -7,15 +7,21 @@ use std::time::Duration;
 use emberfs_types::{CALL_DEADLINE, EioCause, Instant, Journal, NodeId, SessionId, SharedArea};
 
 use super::{Env, Job, Primary};
-use crate::message::{Attempt, Dedup};
+use crate::message::{Attempt, Dedup, RequestId};
 
 /// A parked call fails this long after it arrived. That is late enough for an unreachable holder's
 /// leases to have expired, and early enough for the route to learn that nothing was changed.
-const PARKED_MAX: Duration = CALL_DEADLINE.saturating_sub(Duration::from_millis(150));
+pub(super) const PARKED_MAX: Duration = CALL_DEADLINE.saturating_sub(Duration::from_millis(150));
+
+/// How often a read that has met a damaged block is tried, if no repair ends meanwhile. Each try
+/// loads all its data, so trying at every tick would take the processor that the repair needs.
+const RETRY_DAMAGED: Duration = Duration::from_millis(250);
 
 #[derive(Default)]
 pub(super) struct Parked {
     jobs: Vec<Job>,
+    /// The reads among them that wait for a repair, and when each is next tried.
+    damaged: BTreeMap<(SessionId, RequestId), Instant>,
     /// Each node's last request for a session, if the journal had no space for it.
     openings: BTreeMap<NodeId, (Attempt, Option<SessionId>)>,
     /// Since when the journal has been full. A change's timeout counts from then, because the
@@ -28,12 +34,17 @@ impl Parked {
         self.jobs.is_empty()
     }
 
-    pub fn has_large_write(&self) -> bool {
-        self.jobs.iter().any(Job::is_large_write)
+    /// When the oldest large write arrived.
+    pub fn first_large_write(&self) -> Option<Instant> {
+        self.jobs.iter().find(|job| job.is_large_write()).map(|job| job.arrived)
     }
 
     pub fn push_opening(&mut self, node: NodeId, request: (Attempt, Option<SessionId>)) {
         self.openings.insert(node, request);
+    }
+
+    pub fn await_repair(&mut self, job: &Job, now: Instant) {
+        self.damaged.insert((job.session, job.request.request_id), now + RETRY_DAMAGED);
     }
 
     /// Notes that the journal has just taken a record.
@@ -63,9 +74,16 @@ impl Primary {
     pub fn retry_parked<J: Journal, S: SharedArea>(&mut self, env: &mut Env<'_, J, S>) {
         let is_full = !self.can_append(0, env);
         self.parked.full_since = is_full.then(|| self.parked.full_since.unwrap_or(env.shared.now));
+        self.parked.damaged.retain(|_, retry_at| env.shared.now < *retry_at);
         while self.pass_over_parked(env) {}
-        self.fs.forget_fetched(!self.parked.jobs.is_empty());
+        if !self.adoption.awaits_fetch {
+            self.fs.forget_fetched(!self.parked.jobs.is_empty());
+        }
         self.send_recalls(env.shared);
+    }
+
+    pub fn handle_repaired(&mut self) {
+        self.parked.damaged.clear();
     }
 
     /// Whether a job that cannot be done may be answered with an error.
@@ -86,7 +104,9 @@ impl Primary {
             is_any_early |= job.request.after > session.leased;
             let is_leased = job.request.dedup == Dedup::Leased;
             let is_logged = job.request.returned && !is_leased;
-            let Some(job) = self.execute(job, env) else {
+            let awaits_repair =
+                self.parked.damaged.contains_key(&(job.session, job.request.request_id));
+            let Some(job) = (if awaits_repair { Some(job) } else { self.execute(job, env) }) else {
                 // The writer's route sends its next logged write only now, and that write is older
                 // than most parked calls, so the volume keeps its place in the queue for space.
                 env.shared

@@ -11,22 +11,27 @@ use std::time::Duration;
 
 use emberfs_types::planted::{Bug, is_planted};
 use emberfs_types::{
-    Answer, Change, Edit, Index, Instant, Journal, LEASE_TERM, MetaKey, NodeId, Reply, SessionId,
-    SharedArea, Undecodable, read_meta,
+    Answer, Change, Edit, Index, InodeId, Instant, Journal, LEASE_TERM, MetaKey, NodeId, Op, Reply,
+    SessionId, SharedArea, Undecodable, Version, read_meta,
 };
 
 use super::replay::Owed;
 use super::{Env, Job, Primary};
+use crate::Shared;
 use crate::message::{
-    Attempt, CallReply, CallRequest, Dedup, InSession, Request, RequestId, Response, SLOTS,
+    Attempt, CallReply, CallRequest, Dedup, Grant, InSession, Request, RequestId, Response, SLOTS,
     ToSession,
 };
+use crate::open_files::KnownOpen;
+use crate::stalls::LATE;
 
 /// This extra slot of the reply cache holds the session's count of leased writes.
 const LEASED_SLOT: u16 = SLOTS;
 /// This extra slot says whether the next primary must give the session a grace period to reclaim
 /// its callbacks.
 const CALLBACK_HOLDER_SLOT: u16 = SLOTS + 1;
+/// This extra slot says that the node has closed the session, and owed it no leased write. Since version 2.
+const CLOSED_SLOT: u16 = SLOTS + 2;
 
 /// How long sessions get to renew after this node has itself been paused.
 const WAKING_GRACE: Duration = Duration::from_millis(400);
@@ -34,6 +39,7 @@ const WAKING_GRACE: Duration = Duration::from_millis(400);
 /// The most calls of one session that are parked or waiting. More are dropped, and sent again.
 const IN_PROGRESS_MAX: usize = 4 * SLOTS as usize;
 
+#[expect(clippy::struct_excessive_bools, reason = "they are independent facts")]
 pub(super) struct Session {
     pub id: SessionId,
     attempt: Option<Attempt>,
@@ -48,13 +54,18 @@ pub(super) struct Session {
     /// How many of its leased writes have been applied.
     pub leased: u64,
     pub owed: Owed,
-    /// A leased write has been refused, or the node has closed the session. The session then only
-    /// waits to be replaced or to expire.
+    /// A leased write has been refused, or the node has closed the session, or the volume may have gone
+    /// back in time since it was opened. The session then only waits to be replaced or to expire.
     pub refused: bool,
     /// What the stream says in [`CALLBACK_HOLDER_SLOT`].
     pub is_recorded_holder: bool,
+    /// Whether the stream has [`CLOSED_SLOT`].
+    pub is_recorded_closed: bool,
     /// The calls that have been accepted and not yet answered.
     pub in_progress: BTreeSet<RequestId>,
+    /// Until when those of them that are [guarded](InSession::GuardedCall) may be executed.
+    pub deadlines: BTreeMap<RequestId, Instant>,
+    pub open_files: KnownOpen,
 }
 
 /// The last call made through a slot.
@@ -79,7 +90,10 @@ impl Session {
             owed,
             refused: false,
             is_recorded_holder: false,
+            is_recorded_closed: false,
             in_progress,
+            deadlines: BTreeMap::new(),
+            open_files: KnownOpen::default(),
         }
     }
 
@@ -88,6 +102,8 @@ impl Session {
             self.leased = read_meta(meta)?;
         } else if slot == CALLBACK_HOLDER_SLOT {
             self.is_recorded_holder = read_meta(meta)?;
+        } else if slot == CLOSED_SLOT {
+            self.is_recorded_closed = read_meta(meta)?;
         } else {
             let (request_id, answer) = read_meta(meta)?;
             self.reply_cache.insert(slot, CachedReply { request_id, answer });
@@ -140,6 +156,7 @@ impl Primary {
         self.sessions.get_mut(&node).filter(|session| session.id == id && !session.refused)
     }
 
+    #[expect(clippy::too_many_lines, reason = "it has an arm for each request")]
     pub fn handle<J: Journal, S: SharedArea>(
         &mut self,
         node: NodeId,
@@ -154,27 +171,30 @@ impl Primary {
             }
             Request::OpenAfterLoss { attempt, replaces, sent } => {
                 if self.sessions.get(&node).is_some_and(|session| session.id == replaces) {
-                    self.lose_write_leases(node, replaces, now);
+                    self.lose_write_leases(node, env);
                 }
                 self.open(node, attempt, Some(replaces), env);
                 return self.report_opening(node, sent, env);
             }
+            Request::Abandon(id) => return self.abandon(node, id, env),
             Request::In(id, request) => (id, request),
             Request::Search => return,
         };
+        let is_unconfirmed = self.unconfirmed.is_overdue(now);
         let Some(session) = self.session_mut(node, id) else {
             if matches!(request, InSession::Renew { .. }) {
                 self.respond(node, Response::In(id, ToSession::Ended), env.shared);
             }
             return;
         };
+        let job = |request| Job { node, session: id, request, arrived: now };
         match request {
             InSession::Renew { sent, heard, history, replay, waiting, callbacks } => {
                 let lease = env.replicator.lease(volume);
                 // A node that cannot receive cannot return leases, so its session expires like that
-                // of an unreachable node. But while this primary has no lease it sends no replies, so
-                // their absence proves nothing.
-                if Some(heard) > session.heard || now >= lease {
+                // of an unreachable node. But while this primary has no lease, or cannot confirm it,
+                // it sends no replies, so their absence proves nothing.
+                if Some(heard) > session.heard || now >= lease || is_unconfirmed {
                     session.heard = session.heard.max(Some(heard));
                     session.expires = now + LEASE_TERM;
                 }
@@ -202,17 +222,28 @@ impl Primary {
                     });
                     let (stuck, space) = (self.commits.stuck_for(now), self.space());
                     let renewed = ToSession::Renewed { sent, term, stuck, history, space };
-                    self.respond(node, Response::In(id, renewed), env.shared);
+                    let response = if env.shared.version >= Version::V2 {
+                        Response::InAt(id, renewed, now + env.replicator.skipped_time())
+                    } else {
+                        Response::In(id, renewed)
+                    };
+                    self.confirm_renewal(node, response, env);
                 }
             }
-            InSession::Call(request) => {
-                self.accept(Job { node, session: id, request, arrived: now }, env);
-            }
+            InSession::Call(request) => self.accept(job(request), env),
             InSession::CallByHolder(request) => {
-                let request = CallRequest { is_by_holder: true, ..request };
-                self.accept(Job { node, session: id, request, arrived: now }, env);
+                self.accept(job(CallRequest { is_by_holder: true, ..request }), env);
             }
-            InSession::Close => session.refused = true,
+            InSession::GuardedCall { call, is_by_holder, until } => {
+                self.accept_guarded(job(CallRequest { is_by_holder, ..call }), Some(until), env);
+            }
+            InSession::CallOnPremise { mut call, is_by_holder, until, premise } => {
+                (call.is_by_holder, call.caller.premise) = (is_by_holder, Some(premise));
+                self.accept_guarded(job(*call), until, env);
+            }
+            InSession::Probes(wait, probes) => self.pass_probes((node, wait), &probes, env.shared),
+            InSession::OpenFiles(report) => session.open_files.take_report(report),
+            InSession::Close => self.close(node, env),
             InSession::DropCallbacks(at, inodes) => {
                 for inode in inodes {
                     self.drop_callbacks(node, inode, at, env.shared);
@@ -239,6 +270,62 @@ impl Primary {
         }
     }
 
+    /// Notes the files that an answer opens or leases for another node.
+    pub(super) fn note_opened(
+        &mut self,
+        job: &Job,
+        answer: &Answer,
+        grants: &[Grant],
+        shared: &Shared,
+    ) {
+        if job.node == shared.config.node || shared.version < Version::V2 {
+            return;
+        }
+        let opened = match (&job.request.op, answer) {
+            (Op::Open { .. } | Op::Create(_), Ok(Reply::Found(file, _))) => Some(file.inode),
+            _ => None,
+        };
+        let session = self.sessions.get_mut(&job.node).expect("jobs end with their session");
+        for inode in grants.iter().map(|grant| grant.inode).chain(opened) {
+            session.open_files.note(inode, job.request.request_id);
+        }
+    }
+
+    /// Whether an fsync on another node could have to cover a change to the file that is made now.
+    pub fn may_be_open_elsewhere(&self, inode: InodeId, shared: &Shared) -> bool {
+        let mut others = self.sessions.iter().filter(|&(&node, _)| node != shared.config.node);
+        shared.version >= Version::V2 && others.any(|(_, it)| it.open_files.may_have(inode))
+    }
+
+    fn abandon<J: Journal, S>(&mut self, node: NodeId, id: SessionId, env: &mut Env<'_, J, S>) {
+        if let Some(session) = self.session_mut(node, id) {
+            session.refused = true;
+        }
+        // Without its lease this node may have a successor, which could have been sent the requests.
+        if self.holds_lease(env) {
+            self.respond(node, Response::Abandoned(id), env.shared);
+        }
+    }
+
+    fn accept_guarded<J: Journal, S: SharedArea>(
+        &mut self,
+        job: Job,
+        until: Option<Instant>,
+        env: &mut Env<'_, J, S>,
+    ) {
+        let Some(until) = until else { return self.accept(job, env) };
+        let (node, request_id) = (job.node, job.request.request_id);
+        let session = self.sessions.get_mut(&node).expect("the caller found the session");
+        let deadline = session.deadlines.entry(request_id).or_default();
+        *deadline = until.max(*deadline);
+        self.accept(job, env);
+        if let Some(session) =
+            self.sessions.get_mut(&node).filter(|it| !it.in_progress.contains(&request_id))
+        {
+            session.deadlines.remove(&request_id);
+        }
+    }
+
     fn accept<J: Journal, S: SharedArea>(&mut self, job: Job, env: &mut Env<'_, J, S>) {
         let session = self.sessions.get_mut(&job.node).expect("the caller found the session");
         let request_id = job.request.request_id;
@@ -250,6 +337,7 @@ impl Primary {
         }
         let earlier = session.earlier_answer(&job.request);
         if let Some(answer) = earlier.filter(|_| !is_planted(Bug::ApplyResendTwice)) {
+            self.note_opened(&job, &answer, &[], env.shared);
             let reply = ToSession::CallReply(CallReply::plain(&job.request, answer));
             let response = Response::In(job.session, reply);
             match self.awaited_by(&job) {
@@ -265,9 +353,7 @@ impl Primary {
             }
         } else if session.in_progress.len() < IN_PROGRESS_MAX {
             session.in_progress.insert(request_id);
-            if let Some(job) = self.throttle_hot_file(job, env) {
-                self.start(job, env);
-            }
+            self.confirm_call(job, env);
         }
     }
 
@@ -297,6 +383,7 @@ impl Primary {
                 let session = Session::new(id, Some(attempt), env.shared.now + LEASE_TERM);
                 self.sessions.insert(node, Session { keeps_orphans, ..session });
                 self.reaper.start_over();
+                env.shared.stop_logging_in(self.volume);
                 id
             }
         };
@@ -357,6 +444,24 @@ impl Primary {
         self.sessions[&node].is_recorded_holder || !callbacks
     }
 
+    /// Takes a node's word that it has left its session. That still has to expire, and a successor would
+    /// take its silence for the loss of any write lease that it may have had.
+    fn close<J: Journal, S>(&mut self, node: NodeId, env: &mut Env<'_, J, S>) {
+        let session = &self.sessions[&node];
+        let records = env.shared.version >= Version::V2
+            && node != env.shared.config.node
+            && !session.is_recorded_closed
+            && !self.may_have_leased_writes(session)
+            && self.has_reserve(0, env);
+        let session = self.sessions.get_mut(&node).expect("the caller found the session");
+        session.refused = true;
+        if records {
+            session.is_recorded_closed = true;
+            let change = Change::put_meta(MetaKey::CachedReply(node, CLOSED_SLOT), &true);
+            self.append(Edit::of([change]), None, env);
+        }
+    }
+
     /// Ends a node's session, if it has one. Returns false if the journal has no space to record
     /// that.
     fn end_session<J: Journal, S: SharedArea>(
@@ -364,8 +469,12 @@ impl Primary {
         node: NodeId,
         env: &mut Env<'_, J, S>,
     ) -> bool {
+        if !self.record_lost_leases(env) {
+            return false;
+        }
         let Some(session) = self.sessions.get(&node) else { return true };
         let slots = session.reply_cache.keys().copied().chain([LEASED_SLOT, CALLBACK_HOLDER_SLOT]);
+        let slots = slots.chain(session.is_recorded_closed.then_some(CLOSED_SLOT));
         let metadata =
             slots.map(|slot| MetaKey::CachedReply(node, slot)).chain([MetaKey::Session(node)]);
         let edit = Edit::of(metadata.map(Change::RemoveMeta));
@@ -391,13 +500,16 @@ impl Primary {
         let mut expired = Vec::new();
         for (&node, session) in &self.sessions {
             if session.expires <= env.shared.now {
-                expired.push((node, session.id));
+                expired.push(node);
             } else {
                 env.shared.wake_at(session.expires);
             }
         }
-        for (node, id) in expired {
-            self.lose_write_leases(node, id, env.shared.now);
+        for node in expired {
+            if self.holds_callbacks(node) || self.leases.is_recalling() {
+                self.outage_until = env.shared.now + LATE;
+            }
+            self.lose_write_leases(node, env);
             if !self.end_session(node, env) {
                 env.shared.wake_soon();
             }
@@ -428,7 +540,9 @@ fn golden() {
         .postcard::<Quota>("quota")
         .postcard::<emberfs_types::Junction>("junction")
         .postcard::<CopyMetadata>("copy metadata")
+        .postcard::<Vec<emberfs_types::EpochId>>("lineage")
         .text("reserved slots", &format!("{LEASED_SLOT} {CALLBACK_HOLDER_SLOT}"))
         .bytes("extended attributes", xattrs.encode())
         .check();
+    emberfs_golden::Golden::new("closed-session").text("slot", &CLOSED_SLOT.to_string()).check();
 }

@@ -59,6 +59,11 @@ impl Cache {
         self.files.contains_key(&inode)
     }
 
+    /// The leased files.
+    pub fn inodes(&self) -> impl Iterator<Item = InodeId> {
+        self.files.keys().copied()
+    }
+
     pub fn is_wanted_back(&self, inode: InodeId) -> bool {
         self.files.get(&inode).is_some_and(|file| file.wanted_back)
     }

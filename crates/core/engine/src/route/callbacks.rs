@@ -38,6 +38,10 @@ impl Callbacks {
         self.files.insert(inode);
     }
 
+    pub fn assume_foreign_changes(&mut self) {
+        self.with_foreign_change.clone_from(&self.files);
+    }
+
     pub fn extend_until(&mut self, until: Instant) {
         self.until = self.until.max(until);
     }

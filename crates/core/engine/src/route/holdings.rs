@@ -14,6 +14,8 @@ use crate::pending_changes::ChangeNumber;
 pub struct Tenure {
     pub since: ChangeNumber,
     pub taker: ProcessId,
+    /// Who opened the descriptor through which it was taken, if this daemon knows.
+    pub opener: Option<ProcessId>,
 }
 
 struct Holding {
@@ -31,11 +33,17 @@ pub struct Holdings {
 }
 
 impl Holdings {
-    pub fn locked(&mut self, call: &Call, lock: Lock, since: ChangeNumber) {
+    pub fn locked(
+        &mut self,
+        call: &Call,
+        lock: Lock,
+        opener: Option<ProcessId>,
+        since: ChangeNumber,
+    ) {
         let (taker, handle) = (call.caller.process, call.handle);
-        let first = Holding { tenure: Tenure { since, taker }, handle, ranges: Vec::new() };
+        let first = Holding { tenure: Tenure { since, taker, opener }, handle, ranges: Vec::new() };
         let holding = self.locks.entry((call.file.inode, lock.owner)).or_insert(first);
-        (holding.tenure.taker, holding.handle) = (taker, handle);
+        (holding.tenure.taker, holding.tenure.opener, holding.handle) = (taker, opener, handle);
         let (start, end) = range(lock);
         let touches = |it: &mut (u64, u64)| it.0 <= end + 1 && start <= it.1 + 1;
         let joined = (holding.ranges.extract_if(.., touches))
@@ -61,6 +69,10 @@ impl Holdings {
         holding.ranges.iter().any(|it| it.0 <= end && start <= it.1).then_some(holding.tenure)
     }
 
+    pub fn ranges(&self, inode: InodeId, owner: LockOwner) -> Option<&[(u64, u64)]> {
+        Some(&self.locks.get(&(inode, owner))?.ranges)
+    }
+
     /// Whether all of the owner's locks on a file lie within `lock`.
     pub fn is_within(&self, inode: InodeId, lock: Lock) -> bool {
         let (start, end) = range(lock);
@@ -76,7 +88,8 @@ impl Holdings {
     }
 
     pub fn made_lock_file(&mut self, call: &Call, name: &Name, file: InodeId, since: ChangeNumber) {
-        let tenure = Tenure { since, taker: call.caller.process };
+        let taker = call.caller.process;
+        let tenure = Tenure { since, taker, opener: Some(taker) };
         self.lock_files.insert((call.file.inode, name.clone()), (file, tenure));
     }
 

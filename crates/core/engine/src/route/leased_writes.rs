@@ -28,6 +28,11 @@ pub(super) struct LeasedWrites {
 }
 
 impl LeasedWrites {
+    /// For a session whose `count` leased writes have all been committed.
+    pub fn after(count: u64) -> Self {
+        Self { count, ..Self::default() }
+    }
+
     pub fn is_empty(&self) -> bool {
         self.uncommitted.is_empty()
     }

@@ -124,7 +124,8 @@ impl Route {
         self.give_back(written, shared);
     }
 
-    /// Takes the leases that came with an answer, and caches what they cover of it.
+    /// Takes the leases that came with an answer, and caches what they cover of it. A node whose
+    /// clock may stop could not tell when they end, so it returns them all.
     pub(super) fn take_grants(
         &mut self,
         grants: Vec<Grant>,
@@ -136,6 +137,7 @@ impl Route {
         }
         let mut declined = Vec::new();
         let mut covered = None;
+        let current = current.filter(|_| shared.config.trusts_clock && !shared.is_stopping);
         for grant in grants {
             if self.cache.accept(&grant, current.is_some(), shared.now) {
                 covered = covered.or(current.filter(|(call, _)| call.file.inode == grant.inode));
@@ -171,6 +173,11 @@ impl Route {
     pub(super) fn return_idle_leases(&mut self, shared: &mut Shared) {
         let idle = self.cache.unused_for(IDLE, shared.now);
         self.give_back(idle, shared);
+    }
+
+    pub fn return_all_leases(&mut self, shared: &mut Shared) {
+        let all = self.cache.inodes().collect();
+        self.give_back(all, shared);
     }
 
     fn give_back(&mut self, mut inodes: Vec<InodeId>, shared: &mut Shared) {

@@ -125,7 +125,8 @@ impl Route {
     ) {
         let undo = unlocking(&pending.call, lock);
         if pending.interrupted {
-            self.finish(pending, Err(Errno::EINTR), writers, shared);
+            let answer = pending.interruption();
+            self.finish(pending, answer, writers, shared);
         } else {
             pending.has_raced = false;
             self.queued.push_back(pending);

@@ -7,7 +7,8 @@
 //!
 //! A *release* is an unlock, a downgrade, or the removal or disowning of a lock file. It is *held*
 //! in the queue while a [pending change](crate::pending_changes) that began during the lock's tenure
-//! is the releaser's, is the taker's, or has been abandoned. If the releaser may be dying, the daemon
+//! is the releaser's, is the taker's, or has been abandoned by a process that may have relied on the
+//! lock. If the releaser may be dying, the daemon
 //! first drains its logs, so that no change of its own is still on its way to an engine.
 
 use std::time::Duration;
@@ -84,17 +85,13 @@ impl Route {
             pending.hold = Some(Hold::Draining(drain.id, tenure));
         } else {
             if shares_lock {
-                changes.abandon(process);
+                changes.abandon(process, Some(call.file));
             }
             pending.hold = tenure.map(|tenure| Hold::Changes(tenure, changes.next()));
         }
         if id.is_some() && is_change(&call.op) && !matches!(call.arrival, Arrival::Logged(_)) {
-            pending.number = Some(changes.begin(PendingChange {
-                process,
-                volume: self.volume,
-                may_outlive_process: role == PageCacheRole::Bypassed,
-                is_abandoned: false,
-            }));
+            let may_outlive_process = role == PageCacheRole::Bypassed;
+            pending.number = Some(changes.begin(process, self.volume, may_outlive_process));
         }
     }
 
@@ -111,7 +108,7 @@ impl Route {
         let Some(Hold::Draining(_, tenure)) = self.queued[at].hold else { return };
         let Pending { ref call, role, .. } = self.queued[at];
         if is_close(call, role) {
-            shared.pending_changes.abandon(drain.process);
+            shared.pending_changes.abandon(drain.process, Some(call.file));
         }
         let next = shared.pending_changes.next();
         self.queued[at].hold = tenure.map(|tenure| Hold::Changes(tenure, next));
@@ -204,9 +201,11 @@ impl Route {
 
     /// Keeps a change pending although its caller is about to get `EIO`. The session in which it
     /// was sent has ended here, but the primary may not know that yet.
-    pub(super) fn keep_in_doubt(&mut self, pending: &mut Pending, now: Instant) {
-        if self.session.id().is_none() {
-            self.in_doubt.extend(pending.number.take().map(|it| (it, now + SESSION_EXPIRY)));
+    pub(super) fn keep_in_doubt(&mut self, pending: &mut Pending, shared: &mut Shared) {
+        if let Some(number) = pending.number.take_if(|_| self.session.id().is_none()) {
+            self.in_doubt.push_back((number, shared.now + SESSION_EXPIRY));
+            // The error may well make the process exit.
+            shared.find_ancestors(pending.call.caller.process);
         }
     }
 
@@ -224,14 +223,20 @@ impl Route {
 impl Pending {
     /// Whether the call must stay in the queue. A hold that has ended is forgotten.
     pub(super) fn is_held(&mut self, shared: &Shared) -> bool {
-        if let Some(Hold::Changes(Tenure { since, taker }, until)) = self.hold {
+        if let Some(Hold::Changes(Tenure { since, taker, opener }, until)) = self.hold {
             let call = &self.call;
             let is_holder = |it: ProcessId| it == taker || it == call.caller.process;
             // Waiting can fail any other call, and a stranger in another volume must not cause that.
             let cannot_fail = is_unlock(call) || self.id.is_none();
             let concerns = |it: &PendingChange| {
+                // Pid 0 stands for all the processes that the node cannot see.
+                let holders = opener
+                    .filter(|it| it.pid != 0 && taker.pid != 0)
+                    .map(|opener| [opener, taker, call.caller.process]);
                 is_holder(it.process)
-                    || (it.is_abandoned && (cannot_fail || it.volume == call.file.volume))
+                    || (it.is_abandoned
+                        && (cannot_fail || it.volume == call.file.volume)
+                        && holders.is_none_or(|holders| it.may_rely_on(call.file, &holders)))
             };
             if !shared.pending_changes.any(since..until, concerns) {
                 self.hold = None;

@@ -3,16 +3,19 @@
 //! A `flock` or open-file-description lock belongs to every process that shares the open file. In
 //! `( flock 9; ... ) 9>lock` the taker exits at once, and those who rely on the lock never use its
 //! descriptor. The kernel does not say who they are, and more can be forked after the loss. So for as
-//! long as such a file stays open, each process's first call on the volume waits until the daemon has
+//! long as such a file stays open, each process's first call waits until the daemon has
 //! inspected that process's descriptors.
 
 use std::collections::{BTreeMap, VecDeque};
 
-use emberfs_types::{Call, FileId, Handle, LockOwner, ProcessId, RecoveryTable, Version, VolumeId};
+use emberfs_types::{
+    Call, FileId, Handle, Instant, LockOwner, ProcessId, RecoveryTable, Version, VolumeId,
+};
 
-use super::{Locker, RecoveryEntry, Scope, Slot, Writers};
+use super::lock_holders::{Shareable, Standing};
+use super::{Locker, RecoveryEntry, Slot, Writers};
 
-/// An open file that has lost its lock.
+/// An open file that has lost its lock, or may have.
 #[derive(Clone, Copy, Debug)]
 pub struct LostLock {
     /// The open file.
@@ -22,6 +25,17 @@ pub struct LostLock {
     /// The process that took the lock, unless it is known to have exited, or may have closed this open
     /// file. Its descriptors for the file could then be of a later one.
     pub taker: Option<ProcessId>,
+    /// The owner of an `fcntl` lock. Unless that is the open file itself, nobody inherits the lock.
+    pub owner: Option<u64>,
+}
+
+impl LostLock {
+    fn entry(self) -> RecoveryEntry {
+        let (volume, locker) = (self.file.volume, Locker::new(self.taker, Some(self.handle)));
+        self.owner.map_or(RecoveryEntry::LostLock(volume, locker), |owner| {
+            RecoveryEntry::LostRangeLock(volume, locker, owner)
+        })
+    }
 }
 
 /// Asks which of some open files a process has a descriptor for.
@@ -31,67 +45,57 @@ pub struct Inspection {
     pub process: ProcessId,
     /// The open files.
     pub locks: Vec<LostLock>,
-    pub(crate) volume: VolumeId,
-    /// The number of the latest loss that this covers.
-    upto: u64,
+    pub(super) volume: VolumeId,
+    /// The number of the latest lock that this covers.
+    pub(super) upto: u64,
 }
 
 #[derive(Default)]
 pub(super) struct Heirs {
-    /// Each with the number of its loss.
+    /// Each with its number among the node's shareable locks.
     lost: BTreeMap<(VolumeId, Handle), (LostLock, u64, Option<Slot>)>,
-    losses: u64,
     /// Each process's own name as an owner of `fcntl` locks, once the kernel has shown it.
     pub owners: BTreeMap<ProcessId, LockOwner>,
     /// The open files with a lock, held or lost, whose taker has closed a descriptor for them.
     pub left: BTreeMap<Handle, Option<Slot>>,
-    /// The latest loss for which each process has been inspected, and whether it is being so now.
-    inspected: BTreeMap<(ProcessId, VolumeId), (u64, bool)>,
-    wanted: VecDeque<Inspection>,
-}
-
-impl Heirs {
-    /// The lost locks for which a process has yet to be inspected. A taker is fenced without that.
-    fn unchecked(&self, process: ProcessId, volume: VolumeId) -> impl Iterator<Item = LostLock> {
-        let done = self.inspected.get(&(process, volume)).map_or(0, |&(done, _)| done);
-        (self.lost.range((volume, Handle(0))..=(volume, Handle(u64::MAX))))
-            .filter(move |(_, (lock, number, _))| *number > done && lock.taker != Some(process))
-            .map(|(_, &(lock, ..))| LostLock {
-                taker: lock.taker.filter(|_| !self.left.contains_key(&lock.handle)),
-                ..lock
-            })
-    }
-
-    pub fn forget(&mut self, process: ProcessId) {
-        self.owners.remove(&process);
-        let all = (process, VolumeId(0))..=(process, VolumeId(u32::MAX));
-        self.inspected.extract_if(all, |_, _| true).for_each(drop);
-    }
+    pub wanted: VecDeque<Inspection>,
 }
 
 impl<L: RecoveryTable> Writers<L> {
     /// Notes that an open file has lost its lock. `slot` is its entry, if an earlier daemon made one.
-    pub(super) fn track_lost_lock(
-        &mut self,
-        handle: Handle,
-        taker: Option<ProcessId>,
-        slot: Option<Slot>,
-    ) {
+    pub(super) fn track_lost_lock(&mut self, locker: Locker, slot: Option<Slot>) {
+        let Locker { process: taker, handle, mut owner, .. } = locker;
+        let handle = handle.unwrap_or_default();
         let Some(&(file, _)) = self.handles.get(&handle) else { return self.free(slot) };
-        let entry = RecoveryEntry::LostLock(file.volume, Locker::new(taker, Some(handle)));
-        let slot = slot.or_else(|| self.store(&entry, Version::V2));
-        self.heirs.losses += 1;
-        let lost = (LostLock { handle, file, taker }, self.heirs.losses, slot);
-        let older = self.heirs.lost.insert((file.volume, handle), lost);
-        self.free(older.and_then(|(.., slot)| slot));
+        let older = self.heirs.lost.remove(&(file.volume, handle));
+        // If an open file has lost several locks, one of them may be its own.
+        let is_second = older.as_ref().is_some_and(|(older, ..)| older.owner != owner);
+        owner.take_if(|_| is_second);
+        let lock = LostLock { handle, file, taker, owner };
+        let newer = (is_second || slot.is_none()).then(|| self.store(&lock.entry(), Version::V2));
+        let (slot, spare) = match newer.flatten() {
+            Some(newer) => (Some(newer), slot),
+            None => (slot, None),
+        };
+        let number = self.add_shareable(lock, true);
+        self.heirs.lost.insert((file.volume, handle), (lock, number, slot));
+        self.free(spare);
+        if let Some((_, number, slot)) = older {
+            self.lock_holders.remove_shareable(file.volume, number);
+            self.free(slot);
+        }
+    }
+
+    pub(super) fn add_shareable(&self, lock: LostLock, is_lost: bool) -> u64 {
+        let has_left = self.heirs.left.contains_key(&lock.handle);
+        self.lock_holders.add_shareable(Shareable { lock, is_lost, has_left })
     }
 
     pub(super) fn store_lost_locks(&mut self) {
         let unstored = self.heirs.lost.values().filter(|(.., slot)| slot.is_none());
-        for LostLock { handle, file, taker } in unstored.map(|it| it.0).collect::<Vec<_>>() {
-            let entry = RecoveryEntry::LostLock(file.volume, Locker::new(taker, Some(handle)));
-            let slot = self.store(&entry, Version::V2);
-            self.heirs.lost.entry((file.volume, handle)).and_modify(|lost| lost.2 = slot);
+        for lock in unstored.map(|it| it.0).collect::<Vec<_>>() {
+            let slot = self.store(&lock.entry(), Version::V2);
+            self.heirs.lost.entry((lock.file.volume, lock.handle)).and_modify(|it| it.2 = slot);
         }
     }
 
@@ -108,6 +112,10 @@ impl<L: RecoveryTable> Writers<L> {
             let newer = self.store(&RecoveryEntry::OwnLock(key.0.volume, locker), Version::V2);
             let lock = self.locks.get_mut(&key).expect("it was just found");
             lock.0 = locker;
+            if let Some(number) = self.held.get_mut(&lock.1.0).and_then(|(_, number)| number.take())
+            {
+                self.lock_holders.remove_shareable(key.0.volume, number);
+            }
             if let Some(newer) = newer {
                 // The new slot takes over what is counted by the old one.
                 let older = std::mem::replace(&mut lock.1, newer);
@@ -142,37 +150,49 @@ impl<L: RecoveryTable> Writers<L> {
                 self.put(slot, &entry);
             }
             self.heirs.left.insert(handle, slot);
+            self.lock_holders.note_left(volume, handle);
         }
     }
 
     pub(super) fn close_lost_lock(&mut self, volume: VolumeId, handle: Handle) {
         let left = self.heirs.left.remove(&handle);
         self.free(left.flatten());
-        let Some((.., slot)) = self.heirs.lost.remove(&(volume, handle)) else { return };
+        let Some((_, number, slot)) = self.heirs.lost.remove(&(volume, handle)) else { return };
+        self.lock_holders.remove_shareable(volume, number);
         self.free(slot);
-        if self.heirs.lost.is_empty() {
-            self.heirs.inspected.clear();
-        }
     }
 
-    /// Whether a process may have inherited a lost lock on the volume, and has not been inspected.
-    pub fn may_be_heir(&self, process: ProcessId, volume: VolumeId) -> bool {
-        !self.heirs.lost.is_empty() && self.heirs.unchecked(process, volume).next().is_some()
+    /// What a process's locks mean for a call. This asks for the inspection, if it must wait for one.
+    pub fn standing(&mut self, call: &Call, now: Instant) -> Standing {
+        let process = call.caller.process;
+        let standing = self.lock_holders.standing(process, call.file.volume, now);
+        if let Standing::Uninspected(volume) = standing {
+            self.heirs.wanted.extend(self.lock_holders.inspect(process, volume));
+        }
+        standing
     }
 
-    /// Whether a call must wait for an inspection of its process, which this asks for.
-    pub fn awaits_inspection(&mut self, call: &Call) -> bool {
-        let (process, volume) = (call.caller.process, call.file.volume);
-        if !self.may_be_heir(process, volume) {
-            return false;
-        }
-        let heirs = &mut self.heirs;
-        let (_, is_under_way) = heirs.inspected.entry((process, volume)).or_default();
-        if !std::mem::replace(is_under_way, true) {
-            let locks = heirs.unchecked(process, volume).collect();
-            heirs.wanted.push_back(Inspection { process, locks, volume, upto: heirs.losses });
-        }
-        true
+    /// Asks for an inspection, if a change that `arrived` after the lock numbered `last_lock` may rely
+    /// on a lock in another volume that has not been confirmed since.
+    pub fn rule_out_inheritance(
+        &mut self,
+        call: &Call,
+        last_lock: u64,
+        arrived: Instant,
+    ) -> Standing {
+        let (process, holders) = (call.caller.process, &self.lock_holders);
+        let other =
+            holders.unconfirmed_and_unchecked(process, call.file.volume, last_lock, arrived);
+        other.map_or(Standing::Clear, |other| {
+            self.heirs.wanted.extend(holders.inspect(process, other));
+            Standing::Uninspected(other)
+        })
+    }
+
+    /// Whether a process has, or may have, lost a lock for which it is not yet fenced on a volume.
+    pub fn is_in_doubt(&self, process: ProcessId, volume: VolumeId, now: Instant) -> bool {
+        self.lock_holders.standing(process, volume, now) != Standing::Clear
+            || self.missing_fence(process, volume, false).is_some()
     }
 
     pub fn pop_inspection(&mut self) -> Option<Inspection> {
@@ -181,13 +201,6 @@ impl<L: RecoveryTable> Writers<L> {
 
     /// Takes the open files that a process was found to have. Returns whether it is now fenced.
     pub fn inspected(&mut self, inspection: &Inspection, found: &[Handle]) -> bool {
-        let &Inspection { process, volume, upto, .. } = inspection;
-        let Some(state) = self.heirs.inspected.get_mut(&(process, volume)) else { return false };
-        *state = (upto, false);
-        let is_heir = found.iter().any(|&handle| self.heirs.lost.contains_key(&(volume, handle)));
-        if is_heir {
-            self.fence(Scope::Process(process, volume), false);
-        }
-        is_heir
+        self.lock_holders.inspected(inspection, found)
     }
 }

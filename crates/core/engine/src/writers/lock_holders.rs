@@ -1,35 +1,194 @@
-//! Who holds locks in which volumes, across all of a node's shards.
+//! Who relies on locks in which volumes, across all of a node's shards.
 //!
 //! A lock in one volume can guard files in another. So while the session that holds a process's lock
-//! may have expired, that process's changes to other volumes wait. Once the lock is lost, its next
-//! change fails, in whichever volume that is.
+//! may have expired, that process's calls on other volumes wait. Once the lock is lost, the process is
+//! fenced in every volume. A change that has been sent already is stopped by its [`Guard`].
+//!
+//! A lock of an open file is also that of whoever has inherited the file. Nobody is inspected for that
+//! until such a lock is lost, or its session may have expired. If the clock may stop, that is so before
+//! every change.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
 
-use emberfs_types::{Instant, ProcessId, VolumeId};
+use emberfs_types::{Handle, Instant, LockOwner, NodeId, ProcessId, VolumeId};
+
+use super::{Inspection, LostLock};
+use crate::message::{Probe, WaitId};
+
+/// A route takes a probe at its next renewal. One that is dropped is sent again.
+const PROBE_LIFE: Duration = Duration::from_secs(1);
+const PROBES_MAX: usize = 4096;
 
 /// Clones share the table.
 #[derive(Clone, Default)]
-pub(crate) struct LockHolders(Arc<Mutex<Table>>);
+pub(crate) struct LockHolders {
+    table: Arc<Mutex<Table>>,
+    /// The greatest handle of any shard.
+    newest: Arc<AtomicU64>,
+}
 
 #[derive(Default)]
 struct Table {
+    /// The last number that was given to a session, a shareable lock or a loss.
+    serial: u64,
     /// How many locks and lock files each process has in each volume.
     held: BTreeMap<(ProcessId, VolumeId), u32>,
-    /// Until when each volume's session is sure to last.
-    sessions: BTreeMap<VolumeId, Instant>,
-    /// The processes that have lost a lock, in which volume, and have had no change refused since.
-    untold: BTreeSet<(ProcessId, VolumeId)>,
+    /// The number of each volume's session, and until when it is sure to last.
+    sessions: BTreeMap<VolumeId, (u64, Instant)>,
+    /// When the last answered renewal of each was sent.
+    renewed: BTreeMap<VolumeId, Instant>,
+    /// As `sessions`, for those that their routes have given up and not yet replaced.
+    ended: BTreeMap<VolumeId, (u64, Instant)>,
+    /// How many guards rest on each session.
+    guards: BTreeMap<u64, u32>,
+    /// How many volumes may yet make a guarded change of an earlier daemon.
+    earlier_guards: u32,
+    /// The locks that other processes than their takers may share.
+    shareable: BTreeMap<VolumeId, Shareables>,
+    inspected: BTreeMap<(ProcessId, VolumeId), Inspected>,
+    losers: BTreeMap<ProcessId, Loser>,
+    /// The searches for deadlocks that have reached each owner, and when.
+    probes: BTreeMap<(LockOwner, WaitId), (Instant, Probe)>,
+}
+
+#[derive(Default)]
+struct Shareables {
+    by_number: BTreeMap<u64, Shareable>,
+    lost: usize,
+}
+
+pub(super) struct Shareable {
+    pub lock: LostLock,
+    pub is_lost: bool,
+    /// The taker has closed a descriptor for the open file.
+    pub has_left: bool,
+}
+
+#[derive(Default)]
+struct Inspected {
+    /// The number of the last lock that the process has been inspected for.
+    upto: u64,
+    is_under_way: bool,
+    /// The numbers of the locks, not lost, that it was found to share.
+    shares: Vec<u64>,
+}
+
+/// A process that has lost a lock.
+#[derive(Clone, Copy)]
+pub(super) struct Loser {
+    number: u64,
+    /// The handles up to this one were open at the time, if that is known.
+    pub upto: Option<Handle>,
+    /// It has had a change refused since.
+    pub is_told: bool,
+    /// The volume in which it was fenced at the time.
+    fenced_in: Option<VolumeId>,
+}
+
+/// What a process's locks mean for its calls on a volume.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Standing {
+    Clear,
+    /// It must first be inspected for the locks of this volume.
+    Uninspected(VolumeId),
+    /// It has a lock in another volume, which may have passed on since this time.
+    Unsure(Instant),
+}
+
+/// The sessions whose locks a change to another volume may rely on. The change's primary is told until
+/// when all of them are sure to last, and makes the change only before then. None of them is replaced
+/// before then either, for as long as the guard exists.
+#[derive(Debug)]
+pub(crate) struct Guard {
+    process: ProcessId,
+    /// A loss with a later number than this ends the guard for good.
+    since: u64,
+    /// Each session's volume and number, and whether the process is known to have a lock in it.
+    sessions: Vec<(VolumeId, u64, bool)>,
+}
+
+/// For how long a [`Guard`] is known to hold.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct GuardTerm {
+    pub until: Instant,
+    /// If the clock may stop, when the earliest renewal that this rests on was sent. Otherwise never.
+    pub renewed: Instant,
+    /// A volume whose last renewal was too early to count.
+    pub awaits_renewal: Option<VolumeId>,
 }
 
 fn all_of(process: ProcessId) -> std::ops::RangeInclusive<(ProcessId, VolumeId)> {
     (process, VolumeId(0))..=(process, VolumeId(u32::MAX))
 }
 
+impl Table {
+    const fn take_number(&mut self) -> u64 {
+        self.serial += 1;
+        self.serial
+    }
+
+    fn session(&self, volume: VolumeId) -> (u64, Instant) {
+        self.sessions.get(&volume).copied().unwrap_or_default()
+    }
+
+    /// The locks for which a process has yet to be inspected. A taker is known without that.
+    fn unchecked(&self, process: ProcessId, volume: VolumeId) -> impl Iterator<Item = &Shareable> {
+        let done = self.inspected.get(&(process, volume)).map_or(0, |it| it.upto);
+        let locks = self.shareable.get(&volume).into_iter();
+        let locks = locks.flat_map(move |it| it.by_number.range(done + 1..));
+        locks.map(|(_, it)| it).filter(move |it| it.lock.taker != Some(process))
+    }
+
+    fn is_confirmed(&self, volume: VolumeId, time: Instant) -> bool {
+        self.renewed.get(&volume).is_some_and(|&sent| sent > time)
+    }
+
+    fn may_share_lost(&self, process: ProcessId, volume: VolumeId) -> bool {
+        self.shareable.get(&volume).is_some_and(|it| it.lost > 0)
+            && self.unchecked(process, volume).any(|it| it.is_lost)
+    }
+
+    fn shares(&self, process: ProcessId, volume: VolumeId) -> bool {
+        let both = self.inspected.get(&(process, volume)).zip(self.shareable.get(&volume));
+        both.is_some_and(|(found, all)| {
+            found.shares.iter().any(|it| all.by_number.contains_key(it))
+        })
+    }
+
+    fn drop_guard(&mut self, session: u64) {
+        let count = self.guards.get_mut(&session).expect("every guard is counted");
+        *count -= 1;
+        if *count == 0 {
+            self.guards.remove(&session);
+        }
+    }
+
+    fn inspect(&mut self, process: ProcessId, volume: VolumeId) -> Option<Inspection> {
+        let state = self.inspected.entry((process, volume)).or_default();
+        (!std::mem::replace(&mut state.is_under_way, true)).then_some(())?;
+        let lock =
+            |it: &Shareable| LostLock { taker: it.lock.taker.filter(|_| !it.has_left), ..it.lock };
+        let mut locks: Vec<_> = self.unchecked(process, volume).map(lock).collect();
+        locks.sort_by_key(|lock| lock.handle);
+        Some(Inspection { process, locks, volume, upto: self.serial })
+    }
+}
+
 impl LockHolders {
     fn lock(&self) -> MutexGuard<'_, Table> {
-        self.0.lock().expect("a panic ends the daemon")
+        self.table.lock().expect("a panic ends the daemon")
+    }
+
+    pub fn note_handle(&self, handle: Handle) {
+        self.newest.fetch_max(handle.0, SeqCst);
+    }
+
+    pub fn newest(&self) -> Handle {
+        Handle(self.newest.load(SeqCst))
     }
 
     pub fn add(&self, holder: (ProcessId, VolumeId)) {
@@ -45,33 +204,310 @@ impl LockHolders {
         }
     }
 
+    /// Whether a process has taken a lock or a lock file in any volume.
+    pub fn holds_any(&self, process: ProcessId) -> bool {
+        self.lock().held.range(all_of(process)).next().is_some()
+    }
+
+    pub fn holds_outside(&self, process: ProcessId, volume: VolumeId) -> bool {
+        self.lock().held.range(all_of(process)).any(|(&(_, other), _)| other != volume)
+    }
+
+    /// Keeps the probes that have reached an owner, for the routes in which it waits.
+    pub fn add_probes(&self, owner: LockOwner, probes: Vec<Probe>, now: Instant) {
+        let all = &mut self.lock().probes;
+        all.retain(|_, (arrived, _)| now - *arrived < PROBE_LIFE);
+        for probe in probes.into_iter().take(PROBES_MAX.saturating_sub(all.len())) {
+            all.insert((owner, probe.origin), (now, probe));
+        }
+    }
+
+    /// The probes that have reached an owner at `since` or later. A local primary passes one on within the turn.
+    pub fn probes(&self, owner: LockOwner, since: Instant) -> Vec<Probe> {
+        let table = self.lock();
+        let own = table
+            .probes
+            .range((owner, (NodeId(0), VolumeId(0), 0))..)
+            .take_while(|(key, _)| key.0 == owner);
+        own.filter(|(_, (arrived, _))| *arrived >= since).map(|(_, &(_, probe))| probe).collect()
+    }
+
+    /// Returns the lock's number.
+    pub(super) fn add_shareable(&self, lock: Shareable) -> u64 {
+        let mut table = self.lock();
+        let number = table.take_number();
+        let all = table.shareable.entry(lock.lock.file.volume).or_default();
+        all.lost += usize::from(lock.is_lost);
+        all.by_number.insert(number, lock);
+        number
+    }
+
+    pub fn remove_shareable(&self, volume: VolumeId, number: u64) {
+        let mut table = self.lock();
+        let all = table.shareable.get_mut(&volume).expect("a lock is removed once");
+        all.lost -= usize::from(all.by_number.remove(&number).is_some_and(|it| it.is_lost));
+        if all.by_number.is_empty() {
+            table.shareable.remove(&volume);
+            table.inspected.retain(|&(_, other), _| other != volume);
+        }
+    }
+
+    pub fn note_left(&self, volume: VolumeId, handle: Handle) {
+        let mut table = self.lock();
+        for it in
+            table.shareable.get_mut(&volume).into_iter().flat_map(|it| it.by_number.values_mut())
+        {
+            it.has_left |= it.lock.handle == handle;
+        }
+    }
+
+    /// Notes that a renewal which was `sent` at this time has been answered.
+    pub fn note_renewal(&self, volume: VolumeId, sent: Instant) {
+        let mut table = self.lock();
+        let renewed = table.renewed.entry(volume).or_default();
+        *renewed = sent.max(*renewed);
+    }
+
+    /// The other volumes in which a process has or shares a lock, and whose sessions are not known to have
+    /// lasted beyond `time`. That takes no clock that runs through a pause.
+    pub fn unconfirmed(
+        &self,
+        process: ProcessId,
+        volume: VolumeId,
+        time: Instant,
+    ) -> Vec<VolumeId> {
+        let table = self.lock();
+        let held = table.held.range(all_of(process)).map(|(&(_, other), _)| other);
+        let shared = table.shareable.keys().copied().filter(|&it| table.shares(process, it));
+        held.chain(shared).filter(|&it| it != volume && !table.is_confirmed(it, time)).collect()
+    }
+
+    /// Another such volume, with a lock up to the number `last_lock` for which the process has yet to be
+    /// inspected.
+    pub fn unconfirmed_and_unchecked(
+        &self,
+        process: ProcessId,
+        volume: VolumeId,
+        last_lock: u64,
+        time: Instant,
+    ) -> Option<VolumeId> {
+        let table = self.lock();
+        let is_unchecked = |other, all: &Shareables| {
+            let done = table.inspected.get(&(process, other)).map_or(0, |it| it.upto);
+            let locks = all.by_number.range(done + 1..).take_while(|(it, _)| **it <= last_lock);
+            locks.map(|(_, it)| it.lock.taker).any(|taker| taker != Some(process))
+        };
+        let mut others = table.shareable.iter().filter(|(it, _)| **it != volume);
+        others
+            .find(|&(&other, all)| !table.is_confirmed(other, time) && is_unchecked(other, all))
+            .map(|(&other, _)| other)
+    }
+
+    /// A number that no earlier lock exceeds.
+    pub fn serial(&self) -> u64 {
+        self.lock().serial
+    }
+
     pub fn renew_session(&self, volume: VolumeId, until: Instant) {
-        self.lock().sessions.insert(volume, until);
+        let mut table = self.lock();
+        if let Some((_, earlier)) = table.sessions.get_mut(&volume) {
+            *earlier = until.max(*earlier);
+        } else {
+            let number = table.take_number();
+            table.sessions.insert(volume, (number, until));
+            table.ended.remove(&volume);
+        }
     }
 
     pub fn end_session(&self, volume: VolumeId) {
-        self.lock().sessions.remove(&volume);
+        let mut table = self.lock();
+        table.renewed.remove(&volume);
+        if let Some(session) =
+            table.sessions.remove(&volume).filter(|it| table.guards.contains_key(&it.0))
+        {
+            table.ended.insert(volume, session);
+        }
     }
 
-    /// Whether a process has a lock outside `volume` that may have passed to another node by now.
-    pub fn may_have_lost(&self, process: ProcessId, volume: VolumeId, now: Instant) -> bool {
+    /// Whether a volume's last session may be replaced, which passes its locks on at once.
+    pub fn may_replace_session(&self, volume: VolumeId, now: Instant) -> bool {
         let table = self.lock();
-        table.held.range(all_of(process)).any(|(&(_, other), _)| {
-            other != volume && table.sessions.get(&other).is_none_or(|&until| now >= until)
-        })
+        let is_needed =
+            |&(number, until): &(u64, Instant)| now < until && table.guards.contains_key(&number);
+        table.earlier_guards == 0 && !table.ended.get(&volume).is_some_and(is_needed)
     }
 
-    pub fn lose(&self, process: ProcessId, volume: VolumeId) {
-        self.lock().untold.insert((process, volume));
+    /// Counts the volumes that may yet make a guarded change of an earlier daemon.
+    pub fn count_earlier_guards(&self, change: i32) {
+        let count = &mut self.lock().earlier_guards;
+        *count = count.strict_add_signed(change);
     }
 
-    /// Whether a process has lost a lock outside `volume`, and has not been told.
-    pub fn has_lost(&self, process: ProcessId, volume: VolumeId) -> bool {
-        self.lock().untold.range(all_of(process)).any(|&(_, other)| other != volume)
+    pub fn standing(&self, process: ProcessId, volume: VolumeId, now: Instant) -> Standing {
+        let table = self.lock();
+        let lapse = |other| Some(table.session(other).1).filter(|&it| other != volume && now >= it);
+        if let Some(since) = table.held.range(all_of(process)).find_map(|(&(_, it), _)| lapse(it)) {
+            return Standing::Unsure(since);
+        }
+        for &other in table.shareable.keys() {
+            match lapse(other) {
+                Some(since) if table.shares(process, other) => return Standing::Unsure(since),
+                Some(_) if table.unchecked(process, other).next().is_some() => {
+                    return Standing::Uninspected(other);
+                }
+                _ if table.may_share_lost(process, other) => return Standing::Uninspected(other),
+                _ => {}
+            }
+        }
+        Standing::Clear
     }
 
-    /// Notes that a process has had a change refused, or has exited.
+    /// Until when every lock of another volume that a process could have inherited is sure to be held.
+    pub fn shareable_held_until(&self, volume: VolumeId) -> Instant {
+        let table = self.lock();
+        let others = table.shareable.iter().filter(|&(&other, _)| other != volume);
+        let until = |(&other, all): (&VolumeId, &Shareables)| {
+            if all.lost > 0 { Instant::default() } else { table.session(other).1 }
+        };
+        others.map(until).min().unwrap_or(Instant::NEVER)
+    }
+
+    /// The inspection of a process for a volume's locks, unless one is under way.
+    pub fn inspect(&self, process: ProcessId, volume: VolumeId) -> Option<Inspection> {
+        self.lock().inspect(process, volume)
+    }
+
+    /// Takes the open files that a process was found to have. Returns whether one has lost its lock.
+    pub fn inspected(&self, inspection: &Inspection, found: &[Handle]) -> bool {
+        let &Inspection { process, volume, upto, .. } = inspection;
+        let table = &mut *self.lock();
+        let both = table.inspected.get_mut(&(process, volume)).zip(table.shareable.get(&volume));
+        let Some((state, all)) = both else { return false };
+        let mut is_heir = false;
+        state.shares.retain(|number| all.by_number.contains_key(number));
+        for (&number, it) in all.by_number.iter().filter(|(_, it)| found.contains(&it.lock.handle))
+        {
+            is_heir |= it.is_lost;
+            state.shares.extend((!it.is_lost).then_some(number));
+        }
+        (state.upto, state.is_under_way) = (upto, false);
+        if is_heir {
+            let (number, upto) = (table.take_number(), Some(self.newest()));
+            table.losers.insert(process, Loser { number, upto, is_told: false, fenced_in: None });
+        }
+        is_heir
+    }
+
+    /// Notes that a process has lost a lock, for which it is being fenced in `volume`.
+    pub(super) fn lose(
+        &self,
+        process: ProcessId,
+        volume: VolumeId,
+        upto: Option<Handle>,
+        is_told: bool,
+    ) {
+        let mut table = self.lock();
+        let mut loser =
+            Loser { number: table.take_number(), upto, is_told, fenced_in: Some(volume) };
+        if let Some(earlier) = table.losers.get(&process) {
+            loser.upto = upto.max(earlier.upto);
+            loser.is_told &= earlier.is_told;
+            loser.fenced_in.take_if(|_| earlier.fenced_in != Some(volume));
+        }
+        table.losers.insert(process, loser);
+    }
+
+    /// A process's loss of a lock, unless that has fenced it in `volume` from the start.
+    pub(super) fn loss(&self, process: ProcessId, volume: VolumeId) -> Option<Loser> {
+        self.lock().losers.get(&process).copied().filter(|it| it.fenced_in != Some(volume))
+    }
+
+    /// Notes that a process has had a change refused.
     pub fn note_told(&self, process: ProcessId) {
-        self.lock().untold.extract_if(all_of(process), |_| true).for_each(drop);
+        if let Some(loser) = self.lock().losers.get_mut(&process) {
+            loser.is_told = true;
+        }
+    }
+
+    /// Forgets a process that has exited.
+    pub fn forget(&self, process: ProcessId) {
+        let mut table = self.lock();
+        table.losers.remove(&process);
+        table.inspected.extract_if(all_of(process), |_, _| true).for_each(drop);
+    }
+
+    /// The guard of a call that is about to be sent to `volume`, if it needs one.
+    pub(super) fn begin_guard(
+        &self,
+        process: ProcessId,
+        volume: VolumeId,
+        is_change: bool,
+    ) -> Option<Guard> {
+        let table = &mut *self.lock();
+        let held = table.held.range(all_of(process)).map(|(&(_, it), _)| (it, true));
+        let shareable = table.shareable.keys().map(|&it| (it, false));
+        let sessions = held.chain(shareable).filter(|&(other, _)| other != volume);
+        let sessions: Vec<_> =
+            sessions.map(|(it, holds)| (it, table.session(it).0, holds)).collect();
+        for &(_, session, _) in &sessions {
+            *table.guards.entry(session).or_default() += 1;
+        }
+        // Another shard may have lost the lock since the change was admitted.
+        let has_lost = is_change
+            && table
+                .losers
+                .get(&process)
+                .is_some_and(|it| !it.is_told && it.fenced_in != Some(volume));
+        let since = if has_lost { 0 } else { table.serial };
+        (has_lost || !sessions.is_empty()).then_some(Guard { process, since, sessions })
+    }
+
+    /// Until when a guarded change may be made, as far as is known now. A process that `may_be_gone`
+    /// cannot be cleared by an inspection, since it has closed its descriptors.
+    pub(super) fn guarded_until(
+        &self,
+        guard: &mut Guard,
+        (may_be_gone, now): (bool, Instant),
+        since: Option<Instant>,
+        wanted: &mut impl Extend<Inspection>,
+    ) -> GuardTerm {
+        let (mut table, process) = (self.lock(), guard.process);
+        if table.losers.get(&process).is_some_and(|it| it.number > guard.since) {
+            return GuardTerm::default();
+        }
+        let mut term =
+            GuardTerm { until: Instant::NEVER, renewed: Instant::NEVER, awaits_renewal: None };
+        guard.sessions.retain_mut(|&mut (volume, session, ref mut holds)| {
+            let (current, mut until) = table.session(volume);
+            let renewed = table.renewed.get(&volume).copied().unwrap_or_default();
+            let is_too_early = since.is_some_and(|since| renewed < since);
+            if current != session || is_too_early || table.may_share_lost(process, volume) {
+                until = Instant::default();
+            }
+            *holds |= table.shares(process, volume);
+            if now >= until && !*holds && !may_be_gone {
+                if table.unchecked(process, volume).next().is_none() {
+                    table.drop_guard(session);
+                    return false;
+                }
+                wanted.extend(table.inspect(process, volume));
+            }
+            term.until = term.until.min(until);
+            if since.is_some() {
+                term.renewed = term.renewed.min(renewed);
+            }
+            if is_too_early && current == session {
+                term.awaits_renewal = Some(volume);
+            }
+            true
+        });
+        term
+    }
+
+    pub(super) fn end_guard(&self, guard: Guard) {
+        let mut table = self.lock();
+        for (_, session, _) in guard.sessions {
+            table.drop_guard(session);
+        }
     }
 }

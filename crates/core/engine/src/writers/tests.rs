@@ -1,7 +1,7 @@
 //! What a restarted daemon finds in the recovery table.
 
 use emberfs_journal::MemoryRecoveryTable;
-use emberfs_types::{Caller, Create, Kind, Write};
+use emberfs_types::{Create, Kind, Write};
 
 use super::*;
 
@@ -135,7 +135,8 @@ fn an_inspection_leaves_out_a_process_lock_and_distrusts_a_taker_that_has_closed
         } else {
             writers.end_session(VolumeId::ROOT);
         }
-        assert!(writers.awaits_inspection(&call(OTHER, 1, Op::GetAttr)));
+        let standing = writers.standing(&call(OTHER, 1, Op::GetAttr), Instant::default());
+        assert_eq!(standing, Standing::Uninspected(VolumeId::ROOT));
         let locks = writers.pop_inspection().unwrap().locks;
         let takers: Vec<_> = locks.iter().map(|lock| (lock.handle.0, lock.taker)).collect();
         assert_eq!(takers, [(1, Some(WRITER)), (2, None)]);
@@ -152,13 +153,111 @@ fn a_new_mount_reports_the_leased_writes_that_were_lost_with_the_old_one() {
 }
 
 #[test]
-#[should_panic(expected = "its children are suspected")]
-fn known_bug_the_children_of_an_idle_holder_of_an_fcntl_lock_on_the_mount_are_taken_for_heirs() {
+fn a_lost_leased_write_is_remembered_through_several_mounts() {
+    let mut writers = start(MemoryRecoveryTable::new(SLOTS), Version::V2);
+    let slot = writers.reserve().unwrap();
+    writers.leased(slot, Unconfirmed::of(&call(WRITER, 2, write())));
+    for _ in 0..3 {
+        assert!(end_mount(&mut writers.recovery_table, |_| false), "the table would be discarded");
+        writers = start(writers.recovery_table, Version::V2);
+        assert!(writers.has_lost_leased(VolumeId::ROOT));
+    }
+}
+
+#[test]
+fn a_lost_leased_write_is_remembered_through_restarts_until_a_session_has_been_opened() {
+    let mut writers = start(MemoryRecoveryTable::new(SLOTS), Version::V2);
+    let slot = writers.reserve().unwrap();
+    writers.leased(slot, Unconfirmed::of(&call(WRITER, 2, write())));
+    for _ in 0..3 {
+        writers = start(writers.recovery_table, Version::V2);
+        assert!(writers.has_lost_leased(VolumeId::ROOT));
+    }
+    writers.begin_session(VolumeId::ROOT);
+    assert!(!start(writers.recovery_table, Version::V2).has_lost_leased(VolumeId::ROOT));
+}
+
+#[test]
+fn an_inspection_names_the_owner_of_an_fcntl_lock_that_may_be_an_open_files() {
     let mut writers = start(MemoryRecoveryTable::new(SLOTS), Version::V2);
     writers.opened(Handle(1), FileId::ROOT);
     let slot = writers.reserve_for_lock(0).unwrap();
     let locking = Call { handle: Some(Handle(1)), ..call(WRITER, 1, write()) };
     writers.locked(slot, &locking, LockOwner::Range(7), PageCacheRole::Uncached);
-    writers.end_session(VolumeId::ROOT);
-    assert!(!writers.may_be_heir(OTHER, VolumeId::ROOT), "its children are suspected");
+    for _ in 0..2 {
+        writers = start(writers.recovery_table, Version::V2);
+        let standing = writers.standing(&call(OTHER, 1, Op::GetAttr), Instant::default());
+        assert_eq!(standing, Standing::Uninspected(VolumeId::ROOT));
+        assert_eq!(writers.pop_inspection().unwrap().locks[0].owner, Some(7));
+    }
+}
+
+/// A change by `WRITER` to a volume other than the root volume, through handle 1.
+fn change_elsewhere() -> Call {
+    let file = FileId::root_of(VolumeId(1));
+    Call { file, handle: Some(Handle(1)), ..call(WRITER, 1, write()) }
+}
+
+/// Starts the two shards of a node.
+fn start_both(table: &MemoryRecoveryTable) -> [Writers<MemoryRecoveryTable>; 2] {
+    let state = crate::NodeState::new(0, table);
+    [VolumeId::ROOT, VolumeId(1)].map(|volume| {
+        let (free, holders) = (state.free_slots.clone(), state.lock_holders.clone());
+        let mut writers =
+            Writers::recover(table.clone(), ShardId::of(volume), free, holders).unwrap();
+        writers.set_version(Version::V2);
+        writers
+    })
+}
+
+/// The table that two shards have written, each in its own copy.
+fn merged([first, second]: [Writers<MemoryRecoveryTable>; 2]) -> MemoryRecoveryTable {
+    let mut table = MemoryRecoveryTable::new(SLOTS);
+    for (volume, writers) in [(VolumeId::ROOT, first), (VolumeId(1), second)] {
+        for slot in 0..SLOTS {
+            let is_its = |it: &Vec<u8>| {
+                postcard::from_bytes::<RecoveryEntry>(it).unwrap().volume() == volume
+            };
+            writers.recovery_table.get(slot).filter(is_its).inspect(|entry| table.put(slot, entry));
+        }
+    }
+    table
+}
+
+fn lock_root(writers: &mut Writers<MemoryRecoveryTable>) {
+    let slot = writers.reserve_for_lock(0).unwrap();
+    writers.locked(slot, &call(WRITER, 1, write()), LockOwner::Range(7), PageCacheRole::Bypassed);
+}
+
+#[test]
+fn a_restarted_daemon_passes_no_lock_on_while_a_change_under_it_may_be_on_its_way() {
+    let (started, other) = (Instant(1), VolumeId(1));
+    for is_answered in [false, true] {
+        let [mut locks, mut data] = start_both(&MemoryRecoveryTable::new(SLOTS));
+        lock_root(&mut locks);
+        let mut guarded = data.begin_guard(&change_elsewhere()).unwrap();
+        data.record_guard(other, &mut guarded);
+        if is_answered {
+            data.end_guard(other, guarded);
+        }
+        let [locks, mut data] = start_both(&merged([locks, data]));
+        data.note_start(started);
+        data.end_stale_guards(other, started);
+        assert_eq!(locks.lock_holders.may_replace_session(VolumeId::ROOT, started), is_answered);
+        assert_eq!(data.volumes().any(|it| it == other), !is_answered);
+        data.end_stale_guards(other, started + emberfs_types::LEASE_TERM);
+        assert!(locks.lock_holders.may_replace_session(VolumeId::ROOT, started));
+    }
+}
+
+#[test]
+fn a_former_holders_descriptors_in_other_volumes_stay_fenced_through_restarts() {
+    let [mut locks, mut data] = start_both(&MemoryRecoveryTable::new(SLOTS));
+    data.opened(Handle(1), change_elsewhere().file);
+    lock_root(&mut locks);
+    let [mut locks, data] = start_both(&merged([locks, data]));
+    assert_eq!(locks.admit(&call(WRITER, 1, write())), Err(EioCause::Fenced));
+    let [_, mut data] = start_both(&merged([locks, data]));
+    assert_eq!(data.admit(&Call { handle: None, ..change_elsewhere() }), Ok(()));
+    assert_eq!(data.admit(&change_elsewhere()), Err(EioCause::Fenced));
 }

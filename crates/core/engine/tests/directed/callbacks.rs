@@ -136,6 +136,30 @@ fn a_callback_outlasts_a_takeover() {
 }
 
 #[test]
+fn a_new_primary_invalidates_many_files_a_few_at_a_time_and_those_in_use_first() {
+    let mut rig = Rig::new();
+    let holders: Vec<_> = (0..300).map(|_| callbacks(&mut rig).1).collect();
+    rig.run(A_WHILE);
+    rig.refresh_all(D);
+    rig.hand_over(A, B);
+    rig.run(A_WHILE);
+    let (read, written) = (holders[150], rig.open(B, holders[151].file));
+    rig.call(read, Op::Read { offset: 0, len: 1 }).unwrap();
+    let sync = rig.begin(written, Op::Sync);
+    rig.run(A_WHILE);
+    assert_eq!(rig.answer(sync), None);
+
+    let mut told = rig.refresh_all(D);
+    assert!(told.len() < 100 && told.contains(&read.file) && told.contains(&written.file));
+    rig.finish(sync).unwrap();
+    for _ in 0..10 {
+        rig.run(A_WHILE / 10);
+        told.extend(rig.refresh_all(D));
+    }
+    assert!(holders.iter().all(|holder| told.contains(&holder.file)));
+}
+
+#[test]
 fn a_new_primary_answers_no_change_before_it_knows_who_has_callbacks() {
     let mut rig = Rig::new();
     let (first, _) = callbacks(&mut rig);
@@ -203,4 +227,20 @@ fn at_version_1_a_truncation_that_is_only_for_the_end_cuts_nothing_off() {
     let cut = Op::SetAttr(emberfs_types::SetAttr { size: Some(1), ..Default::default() });
     let answer = rig.call_as(PageCacheRole::OnlyAtEnd, writer, cut);
     assert!(matches!(answer, Ok(emberfs_types::Reply::Found(_, file)) if file.size > 1));
+}
+
+#[test]
+#[should_panic(expected = "the wait has begun again")]
+fn known_bug_a_handover_does_not_restart_the_wait_for_a_node_that_is_unreachable() {
+    let mut rig = Rig::of_guests();
+    let writer = rig.create(C);
+    let reader = Open { node: D, ..writer };
+    rig.call_as(PageCacheRole::Cached, reader, Op::Open { access: 4 }).unwrap();
+    rig.run(Duration::from_secs(1));
+    rig.lose(|from, to, _| from == D || to == D);
+    let change = rig.begin(writer, write("new"));
+    let sync = rig.begin(writer, Op::Sync);
+    rig.run(Duration::from_millis(1800));
+    rig.hand_over(A, B);
+    assert!(rig.finish(change).and(rig.finish(sync)).is_ok(), "the wait has begun again");
 }

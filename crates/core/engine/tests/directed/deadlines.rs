@@ -267,20 +267,28 @@ fn the_pieces_of_a_large_read_have_five_seconds_together() {
     assert_in_time(&rig, began);
 }
 
-/// The library also cuts a `writev` of over 1 MiB at the end of each buffer.
 #[test]
-#[should_panic(expected = "it took")]
-fn known_bug_the_short_pieces_of_a_large_write_through_the_library_have_five_seconds_together() {
-    let mut rig = Rig::new();
-    let open = rig.create(D);
+fn the_pieces_of_a_write_that_meet_two_unreachable_holders_have_five_seconds_together() {
+    let mut rig = Rig::with_journal(32 << 20);
+    let open = rig.create(A);
+    rig.call(open, durable()).unwrap();
+    let data = vec![1; 1 << 20].into();
+    let piece = Op::Write(Write { offset: None, data, sync: true, drop_setid: false });
+    for holder in [D, C] {
+        let reader = rig.open(holder, open.file);
+        rig.call_as(PageCacheRole::Cached, reader, Op::Read { offset: 0, len: 1 }).unwrap();
+    }
     let began = rig.now();
-    rig.lose(|_, _, message| message.contains("CallRequest"));
-    let first = rig.begin(open, durable());
-    rig.run(Duration::from_secs(3));
-    rig.heal();
-    assert!(rig.finish(first).is_ok());
     rig.lose(|from, to, _| from == D || to == D);
-    assert_eq!(rig.call(open, durable()), Err(Errno::EIO));
+    let first = rig.begin(open, piece.clone());
+    let answer = (0..100).find_map(|_| {
+        rig.run(Duration::from_millis(50));
+        rig.refresh(C);
+        rig.answer(first)
+    });
+    answer.unwrap().unwrap();
+    rig.lose(|from, to, _| from == C || to == C);
+    _ = rig.call(open, piece);
     assert_in_time(&rig, began);
 }
 
@@ -318,8 +326,7 @@ fn prompt_calls_do_not_keep_an_ended_stall_on_record_for_the_next_daemon() {
 }
 
 #[test]
-#[should_panic(expected = "the takeover failed a call")]
-fn known_bug_a_call_that_was_already_slow_outlasts_a_takeover() {
+fn a_call_that_was_already_slow_outlasts_a_takeover() {
     let mut rig = Rig::new();
     let open = rig.create(D);
     rig.lose(|_, _, message| message.contains("CallRequest"));
@@ -327,4 +334,21 @@ fn known_bug_a_call_that_was_already_slow_outlasts_a_takeover() {
     rig.run(Duration::from_millis(1200));
     rig.lose(|from, to, _| from == A || to == A);
     assert!(rig.finish(call).is_ok(), "the takeover failed a call");
+}
+
+#[test]
+fn a_call_that_has_waited_for_a_takeover_also_waits_for_the_new_primarys_backlog() {
+    for (backlog_ends, is_served) in [(4200, true), (6000, false)] {
+        let mut rig = Rig::new();
+        let open = rig.create(D);
+        rig.lose(|from, to, message| from == A || to == A || message.contains("CallRequest"));
+        let (began, call) = (rig.now(), rig.begin_mounted(open, durable()));
+        while rig.answer(call).is_none() && rig.now() - began < Duration::from_millis(backlog_ends)
+        {
+            rig.run(Duration::from_millis(10));
+        }
+        rig.lose(|from, to, _| from == A || to == A);
+        assert_eq!(rig.finish(call).is_ok(), is_served);
+        assert_in_time(&rig, began);
+    }
 }

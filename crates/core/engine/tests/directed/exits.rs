@@ -58,6 +58,27 @@ fn a_write_that_was_logged_after_a_lost_one_is_not_made_when_its_process_exits()
     assert_eq!(contents(&mut rig, other), "other ");
 }
 
+#[test]
+fn a_killed_processs_fsync_does_not_use_up_the_error_for_a_lost_write() {
+    for is_sent in [true, false] {
+        let mut rig = Rig::new();
+        let writer = rig.create(A);
+        let killed = rig.open(A, writer.file);
+        rig.call(writer, Op::Sync).unwrap();
+        isolate(&mut rig, A);
+        rig.call(writer, append("lost")).unwrap();
+        rig.run(if is_sent { 2 * SECOND } else { 7 * SECOND / 2 });
+        rig.begin(killed, Op::Sync);
+        rig.exit(killed);
+        rig.run(if is_sent { 3 * SECOND / 2 } else { MOMENT });
+        rig.heal();
+        rig.run(2 * SECOND);
+        let later = rig.open(A, writer.file);
+        assert_eq!(contents(&mut rig, later), "");
+        assert_eq!(rig.call(later, Op::Sync), Err(Errno::EIO), "{is_sent}");
+    }
+}
+
 fn name(text: &str) -> Name {
     Name::new(text.as_bytes()).unwrap()
 }
@@ -283,6 +304,34 @@ fn a_lock_that_is_granted_to_a_dying_waiter_ends_with_it() {
 
 /// The kernel names an owner by the address of its table of descriptors, which the next `fork` reuses.
 #[test]
+fn a_killed_process_gets_no_lock_in_the_next_session_after_its_release_has_timed_out() {
+    for (is_flock, is_sent) in [(true, true), (true, false), (false, true), (false, false)] {
+        let mut rig = Rig::new();
+        let (killed, other) = (rig.create(D), rig.create(D));
+        let owner = if is_flock { LockOwner::Flock(killed.handle) } else { LockOwner::Range(1) };
+        // The timeout of an earlier call makes the route fail the release at once.
+        rig.lose(|_, _, message| message.contains("Lookup"));
+        let earlier = rig.begin(process(D, other.pid), Op::Lookup(name("absent")));
+        rig.run(3 * SECOND / 2);
+        isolate(&mut rig, D);
+        if !is_sent {
+            rig.begin(killed, set(owner, LockMode::Shared, false));
+        }
+        rig.begin(killed, set(owner, LockMode::Exclusive, false));
+        assert_eq!(rig.finish(earlier), Err(Errno::EIO));
+        close(&mut rig, killed, 1);
+        rig.begin(killed, Op::Release);
+        rig.exit(killed);
+        rig.heal();
+        rig.run(SECOND);
+        let next = rig.open(B, killed.file);
+        let owner = if is_flock { LockOwner::Flock(next.handle) } else { LockOwner::Range(2) };
+        let taken = rig.call(next, set(owner, LockMode::Exclusive, false));
+        assert_eq!(taken, Ok(Reply::Done), "{is_flock} {is_sent}");
+    }
+}
+
+#[test]
 fn the_end_of_a_dead_owners_request_spares_a_later_process_with_the_same_owner() {
     for case in 0..16 {
         let [first_waits, second_waits, is_closed, is_heard_late] =
@@ -328,18 +377,111 @@ fn the_late_release_of_a_dead_owners_lock_spares_a_later_process_with_the_same_o
     }
 }
 
+/// Runs two shards side by side.
+fn run_both(locks: &mut Rig, data: &mut Rig, span: Duration) {
+    let until = locks.now().max(data.now()) + span;
+    while locks.now().min(data.now()) < until {
+        let behind = if locks.now() < data.now() { &mut *locks } else { &mut *data };
+        behind.run(Duration::from_millis(1));
+    }
+}
+
+/// The rebooted node cannot know whether a change under that lock is parked in another volume.
+#[test]
+fn a_lock_does_not_pass_early_because_its_holders_machine_has_rebooted() {
+    let mut rig = Rig::new();
+    let (_, next) = holder_and_next(&mut rig);
+    rig.reboot(D);
+    let visit = rig.begin(process(D, 1000), Op::GetAttr);
+    assert_still_waiting(&mut rig, next, 2 * SECOND + SECOND / 2);
+    rig.finish(visit).expect("the rebooted node is served in time");
+    assert_eq!(rig.finish(next), Ok(Reply::Done));
+}
+
 /// The lock's session expires, so there is no release to hold.
 #[test]
-#[should_panic(expected = "the lock has passed while a change is in doubt")]
-fn known_bug_a_lock_that_is_taken_away_does_not_wait_for_a_change_to_another_volume() {
+fn a_change_to_another_volume_is_not_made_after_its_lock_has_been_taken_away() {
+    for writer in ["taker", "heir", "killed heir", "stranger"] {
+        let mut locks = Rig::new();
+        let mut data = locks.second_shard();
+        let flock = |by: Open, wait| set(LockOwner::Flock(by.handle), LockMode::Exclusive, wait);
+        let taker = locks.create(D);
+        locks.call(taker, flock(taker, false)).unwrap();
+        let next = locks.open(B, taker.file);
+        let next = locks.begin(next, flock(next, true));
+        let by = if writer == "taker" { taker } else { process(D, 1000) };
+        data.inherited.extend((writer == "heir").then_some((by.pid, taker.handle)));
+        isolate(&mut locks, D);
+        run_both(&mut locks, &mut data, 2 * SECOND);
+        let (open, change) = begin_delayed_append(&mut data, by);
+        if writer == "killed heir" {
+            data.exit(open);
+        }
+        run_both(&mut locks, &mut data, 2 * SECOND);
+        assert_eq!(locks.answer(next), Some(Ok(Reply::Done)));
+        data.heal();
+        run_both(&mut locks, &mut data, SECOND);
+        let reader = data.open(B, open.file);
+        let is_stranger = writer == "stranger";
+        assert_eq!(contents(&mut data, reader), if is_stranger { "late" } else { "" }, "{writer}");
+        assert_eq!(data.finish(change).is_ok(), is_stranger, "{writer}");
+    }
+}
+
+#[test]
+fn a_change_that_is_parked_in_another_volume_outlasts_a_takeover_of_its_lock_but_not_its_loss() {
+    for lost in [A, D] {
+        let mut locks = Rig::new();
+        let mut data = locks.second_shard();
+        let (holder, _) = holder_and_next(&mut locks);
+        let writer = Open { pid: holder.pid, ..data.create(D) };
+        isolate(&mut locks, lost);
+        run_both(&mut locks, &mut data, SECOND);
+        // The change waits for this reader's lease, and no resend reaches the primary meanwhile.
+        let reader = data.open(B, writer.file);
+        data.lose(|from, _, message| {
+            (from == B && message.contains("Return(")) || message.contains("repeated: true")
+        });
+        let change = data.begin(writer, append("late"));
+        run_both(&mut locks, &mut data, 5 * SECOND / 2);
+        data.heal();
+        run_both(&mut locks, &mut data, 2 * SECOND);
+        assert_eq!(data.answer(change).unwrap().is_ok(), lost == A);
+        assert_eq!(contents(&mut data, reader), if lost == A { "late" } else { "" });
+    }
+}
+
+#[test]
+fn a_session_that_is_given_up_keeps_its_locks_while_a_change_under_them_can_be_made() {
     let mut locks = Rig::new();
     let mut data = locks.second_shard();
     let (holder, next) = holder_and_next(&mut locks);
-    locks.lose(|from, to, _| from == D || to == D);
-    locks.run(2 * SECOND);
-    begin_delayed_append(&mut data, holder);
-    data.run(2 * SECOND);
-    assert_still_waiting(&mut locks, next, 2 * SECOND);
+    // Another process's change will time out, which ends the session.
+    let (_, other) = begin_delayed_append(&mut locks, process(D, 1000));
+    run_both(&mut locks, &mut data, 3 * SECOND);
+    let (writer, change) = begin_delayed_append(&mut data, holder);
+    run_both(&mut locks, &mut data, 3 * SECOND / 2);
+    assert_eq!(locks.answer(other), Some(Err(Errno::EIO)));
+    assert_eq!(locks.answer(next), None, "the lock has passed while a change is in doubt");
+    run_both(&mut locks, &mut data, 3 * SECOND);
+    assert_eq!(locks.answer(next), Some(Ok(Reply::Done)));
+    data.heal();
+    assert_eq!(data.finish(change), Err(Errno::EIO));
+    let reader = data.open(B, writer.file);
+    assert_eq!(contents(&mut data, reader), "");
+}
+
+#[test]
+fn two_sessions_that_are_given_up_do_not_wait_for_each_others_changes() {
+    let mut locks = Rig::new();
+    let mut data = locks.second_shard();
+    let [(first, first_next), (second, second_next)] = [&mut locks, &mut data].map(holder_and_next);
+    run_both(&mut locks, &mut data, MOMENT);
+    begin_delayed_append(&mut data, first);
+    begin_delayed_append(&mut locks, second);
+    run_both(&mut locks, &mut data, 9 * SECOND / 2);
+    assert_eq!(locks.answer(first_next), Some(Ok(Reply::Done)));
+    assert_eq!(data.answer(second_next), Some(Ok(Reply::Done)));
 }
 
 #[test]
@@ -404,15 +546,52 @@ fn a_logged_write_that_fails_after_its_process_has_exited_leaves_no_process_fenc
     assert_eq!(rig.status(A).fenced_processes, 0);
 }
 
-/// The node cannot tell a stranger from a child of the holder, whose change the lock file does guard.
 #[test]
-#[should_panic(expected = "a stranger has failed the removal")]
-fn known_bug_a_killed_strangers_stalled_change_does_not_fail_the_removal_of_a_lock_file() {
+fn a_killed_strangers_stalled_change_does_not_fail_the_removal_of_a_lock_file() {
     let mut rig = Rig::new();
-    let holder = process(D, 1001);
+    let (holder, stranger) = (process(D, 1001), process(D, 1000));
     rig.call(holder, create(LOCK_FILE)).unwrap();
-    let (stranger, _) = begin_delayed_append(&mut rig, process(D, 1000));
+    rig.ancestors.insert(stranger.pid, vec![999]);
+    rig.use_library(stranger);
+    begin_delayed_append(&mut rig, stranger);
     rig.exit(stranger);
     let removal = Op::Remove { name: name(LOCK_FILE), directory: false };
     rig.call(holder, removal).expect("a stranger has failed the removal");
+}
+
+#[test]
+fn a_killed_process_delays_only_the_locks_of_its_ancestors_and_those_that_it_shared() {
+    for kin in ["stranger", "other holder", "child of taker", "child of opener", "sharer"] {
+        let mut rig = Rig::new();
+        let flock = |by: Open, mode, wait| set(LockOwner::Flock(by.handle), mode, wait);
+        let opener = rig.create(D);
+        let (taker, killed) = (Open { pid: 1001, ..opener }, process(D, 1000));
+        rig.call(taker, flock(taker, LockMode::Exclusive, false)).unwrap();
+        let next = rig.open(B, taker.file);
+        let next = rig.begin(next, flock(next, LockMode::Exclusive, true));
+        let parent = match kin {
+            "child of taker" => taker.pid,
+            "child of opener" => opener.pid,
+            _ => 2000,
+        };
+        rig.ancestors.insert(killed.pid, vec![parent, 999]);
+        rig.use_library(killed);
+        let own = Open { pid: killed.pid, ..rig.create(D) };
+        rig.call(own, lock(1, false)).unwrap();
+        begin_delayed_append(&mut rig, killed);
+        match kin {
+            "other holder" => _ = close(&mut rig, own, 1),
+            "sharer" => _ = close(&mut rig, Open { pid: killed.pid, ..opener }, 1),
+            _ => {}
+        }
+        rig.run(MOMENT);
+        rig.exit(killed);
+        rig.begin(taker, flock(taker, LockMode::Unlocked, false));
+        rig.run(SECOND);
+        assert_eq!(
+            rig.answer(next).is_some(),
+            ["stranger", "other holder"].contains(&kin),
+            "{kin}"
+        );
+    }
 }

@@ -3,11 +3,11 @@
 use std::time::Duration;
 
 use emberfs_types::{
-    Errno, FileId, Handle, Lock, LockMode, LockOwner, Name, NodeId, Op, PageCacheRole, RenameMode,
-    Reply, SetAttr, SetTime,
+    Errno, FileId, Handle, Lock, LockMode, LockOwner, Name, NodeId, Op, PageCacheRole, Recipient,
+    RenameMode, Reply, SetAttr, SetTime,
 };
 
-use crate::rig::{A, B, D, Open, Rig, create, write};
+use crate::rig::{A, B, C, D, Open, Rig, create, write};
 
 const READ: Op = Op::Read { offset: 0, len: 100 };
 const SHORT: Duration = Duration::from_millis(100);
@@ -191,6 +191,20 @@ fn whoever_has_inherited_a_lost_lock_is_fenced_even_if_forked_after_the_loss() {
     }
 }
 
+#[test]
+#[should_panic(expected = "a neighbour's call has failed")]
+fn known_bug_a_process_that_is_slow_to_inspect_fails_its_neighbours_in_a_directory() {
+    let mut rig = Rig::new();
+    let taker = rig.create(D);
+    rig.call(taker, lock(LockOwner::Flock(taker.handle), LockMode::Exclusive)).unwrap();
+    isolate(&mut rig, D);
+    rejoin(&mut rig);
+    rig.uninspectable.push(1000);
+    let mut make = |pid, name| rig.call_as(PageCacheRole::Uncached, process(D, pid), create(name));
+    assert_eq!(make(1000, "a"), Err(Errno::EIO));
+    make(1001, "b").expect("a neighbour's call has failed");
+}
+
 /// A writer on `D` that has earned the write lease, and another process with its file open on `B`.
 fn lease_holder(rig: &mut Rig) -> (Open, Open) {
     let writer = rig.create(D);
@@ -226,6 +240,23 @@ fn an_fsync_on_another_node_fails_if_a_leased_write_is_lost_with_its_holder() {
 }
 
 #[test]
+fn an_fsync_on_another_node_fails_if_the_holder_of_a_leased_write_reboots_at_once() {
+    for has_new_primary in [false, true] {
+        let mut rig = Rig::new();
+        let (writer, syncer) = lease_holder(&mut rig);
+        isolate(&mut rig, D);
+        rig.call(writer, write("new")).unwrap();
+        rig.reboot(D);
+        // A new primary gives the old session a new term, so that it is replaced before it expires.
+        rig.lose(move |from, to, _| has_new_primary && (from == A || to == A));
+        rig.run(SHORT);
+        let visit = rig.begin(Open { file: FileId::ROOT, ..writer }, Op::GetAttr);
+        rig.finish(visit).expect("the rebooted node is served in time");
+        assert_eq!(rig.call(syncer, Op::Sync), Err(Errno::EIO));
+    }
+}
+
+#[test]
 fn an_fsync_on_another_node_fails_if_the_holder_gives_up_its_session_and_a_leased_write() {
     let mut rig = Rig::new();
     let (writer, syncer) = lease_holder(&mut rig);
@@ -239,17 +270,237 @@ fn an_fsync_on_another_node_fails_if_the_holder_gives_up_its_session_and_a_lease
 }
 
 #[test]
+fn an_fsync_on_another_node_misses_no_write_that_is_lost_with_the_primary() {
+    for case in ["idle", "just opened", "opened under a lease", "after a handover"] {
+        let mut rig = Rig::new();
+        let mut writer = rig.create(A);
+        let mut syncer = rig.open(B, writer.file);
+        match case {
+            "idle" => rig.run(LONG),
+            "opened under a lease" => {
+                rig.call(syncer, Op::Release).unwrap();
+                rig.run(LONG / 7);
+                rig.lose(|_, _, message| message.contains("OpenFiles"));
+                syncer = rig.open(B, writer.file);
+            }
+            "after a handover" => {
+                rig.lose(|_, _, message| message.contains("OpenFiles"));
+                rig.hand_over(A, C);
+                writer = rig.open(C, writer.file);
+            }
+            _ => {}
+        }
+        // This takes back any lease, so that the next write need not wait for the other node.
+        rig.call(writer, write("old")).unwrap();
+        rig.run(SHORT);
+        isolate(&mut rig, writer.node);
+        let lost = rig.begin(writer, write("new"));
+        let answer = rig.call(syncer, Op::Sync);
+        assert_eq!(rig.call(syncer, READ), Ok(Reply::Data("old".into())));
+        let has_returned = rig.answer(lost).is_some_and(|it| it.is_ok());
+        assert!(
+            answer.is_err() || !has_returned,
+            "{case}: the fsync has succeeded over a lost write"
+        );
+    }
+}
+
+#[test]
 #[should_panic(expected = "the fsync has succeeded over a lost write")]
-fn known_bug_an_fsync_on_another_node_misses_a_write_that_is_lost_with_the_primary() {
+fn known_bug_an_fsync_through_a_later_descriptor_misses_a_write_that_was_lost_with_the_primary() {
     let mut rig = Rig::new();
     let writer = rig.create(A);
-    let syncer = rig.open(B, writer.file);
     rig.run(LONG);
     isolate(&mut rig, A);
     rig.call(writer, write("lost")).unwrap();
+    let syncer = rig.open(B, writer.file);
     let answer = rig.call(syncer, Op::Sync);
     assert_eq!(rig.call(syncer, READ), Ok(Reply::Data("".into())));
     assert!(answer.is_err(), "the fsync has succeeded over a lost write");
+}
+
+#[test]
+#[should_panic(expected = "the fsync has succeeded over a lost write")]
+fn known_bug_an_fsync_on_a_node_that_was_away_misses_a_write_that_was_lost_with_the_primary() {
+    let mut rig = Rig::new();
+    let writer = rig.create(A);
+    let syncer = rig.open(D, writer.file);
+    isolate(&mut rig, D);
+    rig.run(LONG);
+    isolate(&mut rig, A);
+    rig.call(writer, write("lost")).unwrap();
+    rig.run(LONG);
+    let answer = rig.call(syncer, Op::Sync);
+    assert_eq!(rig.call(syncer, READ), Ok(Reply::Data("".into())));
+    assert!(answer.is_err(), "the fsync has succeeded over a lost write");
+}
+
+#[test]
+fn an_fsync_after_another_has_failed_misses_no_write_that_was_lost_with_its_lease() {
+    let mut rig = Rig::new();
+    let (writer, first) = lease_holder(&mut rig);
+    isolate(&mut rig, D);
+    rig.call(writer, write("lost")).unwrap();
+    rig.run(LONG);
+    assert_eq!(rig.call(first, Op::Sync), Err(Errno::EIO));
+    let second = Open { pid: 1000, ..first };
+    assert!(rig.call(second, Op::Sync).is_err(), "the fsync has succeeded over a lost write");
+}
+
+#[test]
+fn each_process_that_had_the_file_open_is_told_once_of_a_write_that_was_lost_with_its_lease() {
+    let mut rig = Rig::new();
+    let (writer, first) = lease_holder(&mut rig);
+    let others = [B, C, C].map(|node| rig.open(node, writer.file));
+    rig.run(LONG);
+    let leased = rig.status(D).counters.leased_writes;
+    for _ in 0..4 {
+        rig.call(writer, write("old")).unwrap();
+        rig.run(SHORT);
+    }
+    assert!(rig.status(D).counters.leased_writes > leased);
+    isolate(&mut rig, D);
+    rig.call(writer, write("lost")).unwrap();
+    rig.run(LONG);
+    for syncer in [first].into_iter().chain(others) {
+        assert_eq!(rig.call(syncer, Op::Sync), Err(Errno::EIO));
+        rig.call(syncer, Op::Sync).expect("it has been told");
+    }
+    let later = rig.open(B, writer.file);
+    rig.call(later, Op::Sync).expect("the loss was reported before it had the file open");
+}
+
+/// Has `D` get the write lease on a file, and be lost with a write that has returned under it.
+fn lose_leased_write(rig: &mut Rig, file: FileId) {
+    let writer = rig.open(D, file);
+    rig.run(LONG);
+    let leased = rig.status(D).counters.leased_writes;
+    for _ in 0..4 {
+        rig.call(writer, write("old")).unwrap();
+        rig.run(SHORT);
+    }
+    assert!(rig.status(D).counters.leased_writes > leased);
+    isolate(rig, D);
+    rig.call(writer, write("lost")).unwrap();
+}
+
+#[test]
+fn fsyncs_that_are_sent_together_are_each_told_once_of_a_write_that_was_lost_with_its_lease() {
+    for have_waited in [false, true] {
+        let mut rig = Rig::new();
+        let file = rig.create(A).file;
+        let syncers = [B; 4].map(|node| rig.open(node, file));
+        lose_leased_write(&mut rig, file);
+        if !have_waited {
+            rig.run(LONG);
+        }
+        for id in syncers.map(|syncer| rig.begin(syncer, Op::Sync)) {
+            assert_eq!(rig.finish(id), Err(Errno::EIO));
+        }
+        for syncer in syncers {
+            rig.call(syncer, Op::Sync).expect("it has been told");
+        }
+    }
+}
+
+#[test]
+fn each_process_is_told_again_when_a_file_loses_another_write_with_its_lease() {
+    let mut rig = Rig::new();
+    let file = rig.create(A).file;
+    let syncers = [B; 4].map(|node| rig.open(node, file));
+    for _ in 0..2 {
+        lose_leased_write(&mut rig, file);
+        rejoin(&mut rig);
+        for syncer in syncers {
+            assert_eq!(rig.call(syncer, Op::Sync), Err(Errno::EIO));
+            rig.call(syncer, Op::Sync).expect("it has been told");
+        }
+    }
+}
+
+#[test]
+fn an_fsync_of_a_directory_on_another_node_misses_no_name_that_is_lost_with_the_primary() {
+    let mut rig = Rig::new();
+    let syncer = process(B, 999);
+    rig.call(syncer, Op::Open { access: 4 }).unwrap();
+    rig.create(A);
+    rig.run(LONG);
+    isolate(&mut rig, A);
+    let lost = rig.begin(process(A, 1000), create("lost"));
+    rig.call(syncer, Op::Sync).unwrap();
+    assert!(rig.finish(lost).is_err(), "the fsync has succeeded over a lost name");
+}
+
+#[test]
+fn no_write_to_a_file_is_logged_while_another_node_has_it_open() {
+    let mut rig = Rig::new();
+    let writer = rig.create(A);
+    rig.run(SHORT);
+    assert!(rig.allow_logging(writer));
+    // A lookup would bring a lease, under which the primary would not hear of the open.
+    rig.call(Open { file: writer.file, ..process(B, 999) }, Op::GetAttr).unwrap();
+    rig.stopped_logging.clear();
+    let syncer = rig.open(B, writer.file);
+    assert_eq!(rig.stopped_logging, [A]);
+    assert!(!rig.allow_logging(writer));
+    rig.call(syncer, Op::Release).unwrap();
+    rig.run(LONG);
+    assert!(rig.allow_logging(writer));
+}
+
+#[test]
+fn a_write_returns_before_its_commit_again_once_no_other_node_has_the_file_open() {
+    let mut rig = Rig::new();
+    let writer = rig.create(A);
+    let other = rig.open(B, writer.file);
+    rig.call(other, Op::Release).unwrap();
+    rig.run(LONG);
+    let id = rig.begin(writer, write("new"));
+    assert!(rig.answer(id).is_some());
+}
+
+#[test]
+fn an_fsync_on_another_node_fails_if_a_lease_holder_is_lost_together_with_the_primary() {
+    for has_waited in [true, false] {
+        let mut rig = Rig::new();
+        let (writer, syncer) = lease_holder(&mut rig);
+        rig.lose(|from, to, _| [A, D].iter().any(|it| [from, to].contains(it)));
+        rig.call(writer, write("new")).unwrap();
+        if !has_waited {
+            rig.run(LONG);
+        }
+        assert_eq!(rig.call(syncer, Op::Sync), Err(Errno::EIO), "{has_waited}");
+        assert_eq!(rig.call(syncer, READ), Ok(Reply::Data("old".into())));
+    }
+}
+
+#[test]
+fn a_holder_that_was_lost_with_the_primary_fails_no_fsync_after_each_later_handover() {
+    let mut rig = Rig::new();
+    let (writer, syncer) = lease_holder(&mut rig);
+    rig.lose(|from, to, _| [A, D].iter().any(|it| [from, to].contains(it)));
+    rig.call(writer, write("new")).unwrap();
+    rig.run(LONG);
+    assert_eq!(rig.call(syncer, Op::Sync), Err(Errno::EIO));
+    rig.call(syncer, Op::Sync).unwrap();
+    rig.heal();
+    rig.run(LONG);
+    rig.hand_over(rig.entry().primary, A);
+    rig.call(syncer, Op::Sync).expect("the loss is reported again");
+}
+
+#[test]
+fn a_handover_just_after_a_takeover_does_not_forget_a_lease_holder_that_has_yet_to_answer() {
+    let mut rig = Rig::new();
+    let (writer, syncer) = lease_holder(&mut rig);
+    rig.lose(|from, to, _| [A, D].iter().any(|it| [from, to].contains(it)));
+    rig.call(writer, write("new")).unwrap();
+    rig.run(Duration::from_millis(3500));
+    let successor = rig.entry().primary;
+    rig.begin_handing_on();
+    rig.run(LONG);
+    assert!(![A, successor].contains(&rig.entry().primary), "the handover has not ended");
+    assert!(rig.call(syncer, Op::Sync).is_err(), "the fsync has succeeded over a lost write");
 }
 
 #[test]
@@ -269,6 +520,160 @@ fn a_lock_holders_change_to_another_volume_waits_for_the_fate_of_its_lock() {
         rejoin(&mut locks);
         assert_eq!(data.finish(change).is_err(), is_lost);
     }
+}
+
+/// The second shard's clock stands still while the first lets the lock pass on.
+#[test]
+fn a_guests_change_to_another_volume_waits_until_its_lock_has_been_confirmed() {
+    for is_lost in [false, true] {
+        let mut locks = Rig::of_guests();
+        let mut data = locks.second_shard();
+        let holder = locks.create(D);
+        let writer = Open { pid: holder.pid, ..data.create(D) };
+        locks.call(holder, lock(LockOwner::Range(1), LockMode::Exclusive)).unwrap();
+        data.run(Duration::from_secs(1));
+        let change = data.begin(writer, write("new"));
+        data.run(SHORT);
+        assert_eq!(data.answer(change), None);
+        isolate(&mut locks, if is_lost { D } else { B });
+        rejoin(&mut locks);
+        assert_eq!(data.finish(change).is_err(), is_lost);
+    }
+}
+
+#[test]
+fn an_heir_in_a_guest_cannot_write_to_another_volume_after_its_clock_has_stood_still() {
+    let mut locks = Rig::of_guests();
+    let mut data = locks.second_shard();
+    let taker = locks.create(D);
+    locks.call(taker, lock(LockOwner::Flock(taker.handle), LockMode::Exclusive)).unwrap();
+    let heir = Open { pid: 1000, ..data.create(D) };
+    data.inherited = vec![(heir.pid, taker.handle)];
+    isolate(&mut locks, D);
+    assert!(data.call(heir, write("x")).is_err(), "the heir has written without its lock");
+}
+
+fn run_both(locks: &mut Rig, data: &mut Rig, span: Duration) {
+    for _ in 0..span.as_millis() {
+        locks.run(Duration::from_millis(1));
+        data.run(Duration::from_millis(1));
+    }
+}
+
+/// Two volumes of guests whose clocks agree, and a process on `D` with a `flock` in the first and a file
+/// in the second.
+fn guest_with_lock() -> (Rig, Rig, Open, Open) {
+    let mut locks = Rig::of_guests();
+    let mut data = locks.second_shard();
+    let holder = locks.create(D);
+    let writer = Open { pid: holder.pid, ..data.create(D) };
+    locks.call(holder, lock(LockOwner::Flock(holder.handle), LockMode::Exclusive)).unwrap();
+    data.run(locks.now() - data.now());
+    locks.run(data.now() - locks.now());
+    run_both(&mut locks, &mut data, SHORT * 5);
+    (locks, data, holder, writer)
+}
+
+#[test]
+fn in_a_guest_an_heir_waits_for_one_renewal_and_a_stranger_for_none() {
+    let (mut locks, mut data, taker, writer) = guest_with_lock();
+    data.inherited = vec![(1000, taker.handle)];
+    data.call(Open { pid: 1001, ..writer }, write("stranger")).unwrap();
+    let change = data.begin(Open { pid: 1000, ..writer }, write("heir"));
+    data.run(SHORT);
+    assert_eq!(data.answer(change), None);
+    run_both(&mut locks, &mut data, SHORT * 4);
+    assert!(data.answer(change).is_some_and(|it| it.is_ok()));
+}
+
+#[test]
+fn a_guest_lets_no_process_log_writes() {
+    for (mut rig, may_log) in [(Rig::new(), true), (Rig::of_guests(), false)] {
+        rig.create(A);
+        assert_eq!(rig.has_permit(A), may_log);
+    }
+}
+
+/// The lock passes on during the pause, which is too short to end the session with the other volume.
+#[test]
+fn a_call_that_a_guest_resends_after_a_pause_does_not_outlast_its_lock() {
+    for op in [write("late"), READ] {
+        let (mut locks, mut data, _, writer) = guest_with_lock();
+        let next = data.open(B, writer.file);
+        data.run(locks.now() - data.now());
+        locks.run(data.now() - locks.now());
+        data.lose(|from, _, message| from == D && message.contains("Call"));
+        let call = data.begin(writer, op);
+        run_both(&mut locks, &mut data, SHORT * 4);
+        isolate(&mut locks, D);
+        run_both(&mut locks, &mut data, SHORT * 12);
+        (locks.paused, data.paused) = (vec![D], vec![D]);
+        run_both(&mut locks, &mut data, SHORT * 20);
+        data.call(next, write("next")).unwrap();
+        (locks.paused, data.paused) = (Vec::new(), Vec::new());
+        run_both(&mut locks, &mut data, SHORT * 2);
+        data.heal();
+        assert_eq!(data.finish(call), Err(Errno::EIO));
+        assert_eq!(data.call(next, READ), Ok(Reply::Data("next".into())));
+    }
+}
+
+/// With the map down, nobody replaces the paused primary.
+#[test]
+fn a_primary_whose_clock_has_stood_still_makes_no_change_whose_lock_has_passed_on() {
+    for is_lost in [true, false] {
+        let (mut locks, mut data, _, writer) = guest_with_lock();
+        (data.paused, data.map_is_up) = (vec![A], false);
+        let change = data.begin(writer, write("late"));
+        run_both(&mut locks, &mut data, SHORT * 3);
+        if is_lost {
+            isolate(&mut locks, D);
+        }
+        run_both(&mut locks, &mut data, SHORT * 31);
+        data.paused.clear();
+        run_both(&mut locks, &mut data, SHORT * 10);
+        assert_eq!(data.finish(change).is_err(), is_lost);
+        let reader = data.open(B, writer.file);
+        let contents = if is_lost { "" } else { "late" };
+        assert_eq!(data.call(reader, READ), Ok(Reply::Data(contents.into())));
+    }
+}
+
+#[test]
+#[should_panic(expected = "the change has been made without its lock")]
+fn known_bug_a_change_on_its_way_outlasts_its_lock_if_the_clocks_of_all_copies_stop_together() {
+    let (mut locks, mut data, _, writer) = guest_with_lock();
+    data.paused = vec![A, B, C];
+    let change = data.begin(writer, write("late"));
+    run_both(&mut locks, &mut data, SHORT * 3);
+    isolate(&mut locks, D);
+    run_both(&mut locks, &mut data, SHORT * 31);
+    data.paused.clear();
+    assert!(data.finish(change).is_err(), "the change has been made without its lock");
+}
+
+/// The kernel keeps a directory locked while a call waits, so each such wait is also a stranger's.
+#[test]
+fn lock_holders_on_the_mount_wait_only_once_for_a_volume_that_stays_unreachable() {
+    let mut locks = Rig::new();
+    let mut data = locks.second_shard();
+    let [first, second] = [(); 2].map(|()| {
+        let holder = locks.create(D);
+        locks.call(holder, lock(LockOwner::Range(1), LockMode::Exclusive)).unwrap();
+        Open { pid: holder.pid, ..data.create(D) }
+    });
+    data.run(Duration::from_secs(3));
+    assert_eq!(data.call_as(PageCacheRole::Uncached, first, write("new")), Err(Errno::EIO));
+    let change = data.begin_mounted(second, write("new"));
+    assert_eq!(data.answer(change), Some(Err(Errno::EIO)), "it holds up the directory again");
+
+    // The session has lasted after all. Its next lapse is waited for anew.
+    locks.run(data.now() - locks.now());
+    data.call_as(PageCacheRole::Uncached, second, write("new")).unwrap();
+    data.run(Duration::from_secs(3));
+    let change = data.begin_mounted(second, write("new"));
+    locks.run(data.now() - locks.now());
+    data.finish(change).unwrap();
 }
 
 #[test]
@@ -300,8 +705,7 @@ fn a_sync_succeeds_only_once_every_kind_of_write_that_has_returned_is_committed(
 }
 
 #[test]
-#[should_panic(expected = "the heir has written without its lock")]
-fn known_bug_a_process_that_inherited_a_lost_lock_is_not_fenced_in_other_volumes() {
+fn a_process_that_inherited_a_lost_lock_is_fenced_in_other_volumes() {
     let mut locks = Rig::new();
     let mut data = locks.second_shard();
     let taker = locks.create(D);
@@ -312,6 +716,61 @@ fn known_bug_a_process_that_inherited_a_lost_lock_is_not_fenced_in_other_volumes
     rejoin(&mut locks);
     data.inherited = vec![(heir.pid, taker.handle)];
     assert!(data.call(heir, write("x")).is_err(), "the heir has written without its lock");
+}
+
+/// A logged write returns at once, so its process could close the lock's descriptor before it is inspected.
+#[test]
+fn no_write_is_logged_while_a_lock_that_could_be_inherited_has_lapsed_or_is_lost() {
+    let mut locks = Rig::new();
+    let mut data = locks.second_shard();
+    let run = |locks: &mut Rig, data: &mut Rig, span: std::time::Duration| {
+        for _ in 0..span.as_millis() / 10 {
+            locks.run(std::time::Duration::from_millis(10));
+            data.run(std::time::Duration::from_millis(10));
+        }
+    };
+    data.create(A);
+    let taker = locks.create(A);
+    locks.call(taker, lock(LockOwner::Flock(taker.handle), LockMode::Exclusive)).unwrap();
+    run(&mut locks, &mut data, LONG);
+    assert!(data.has_permit(A));
+    isolate(&mut locks, A);
+    run(&mut locks, &mut data, emberfs_types::LEASE_TERM + SHORT);
+    assert!(!data.has_permit(A), "the lock may have passed on");
+    run(&mut locks, &mut data, 2 * emberfs_types::LEASE_TERM);
+    locks.heal();
+    run(&mut locks, &mut data, 2 * emberfs_types::LEASE_TERM);
+    assert!(!data.has_permit(A), "the lock is lost, and its file is still open");
+    locks.call(taker, Op::Release).unwrap();
+    run(&mut locks, &mut data, SHORT);
+    assert!(data.has_permit(A));
+}
+
+/// The data's shard has no turn at the end, so the permit that it gave last is still on the control page.
+#[test]
+#[should_panic(expected = "the lock has passed on")]
+fn known_bug_a_permit_to_log_does_not_outlast_a_lock_whose_session_is_given_up() {
+    let mut locks = Rig::new();
+    let mut data = locks.second_shard();
+    data.create(A);
+    locks.hand_over(A, B);
+    let flock = |open: Open| lock(LockOwner::Flock(open.handle), LockMode::Exclusive);
+    let taker = locks.create(A);
+    locks.call(taker, flock(taker)).unwrap();
+    let next = locks.open(C, taker.file);
+    locks.lose(|from, _, message| from == A && message.contains("Call("));
+    let late = locks.begin(Open { file: FileId::ROOT, ..taker }, create("late"));
+    let mut has_permit = false;
+    while locks.answer(late).is_none() {
+        while data.now() < locks.now() {
+            data.run(std::time::Duration::from_millis(1));
+        }
+        has_permit = data.has_permit(A);
+        locks.run(std::time::Duration::from_millis(1));
+    }
+    assert!(has_permit);
+    locks.run(SHORT);
+    assert_eq!(locks.call(next, flock(next)), Err(Errno::EAGAIN), "the lock has passed on");
 }
 
 #[test]
@@ -325,6 +784,22 @@ fn a_failed_upgrade_before_a_fork_does_not_use_up_the_error_of_a_reader_under_th
     assert_eq!(rig.call_as(PageCacheRole::Uncached, reader, Op::GetAttr), Err(Errno::EIO));
     assert_eq!(rig.call(reader, Op::GetAttr), Err(Errno::EIO));
     rig.call(reader, Op::GetAttr).expect("it has been told");
+}
+
+#[test]
+fn a_failed_upgrade_does_not_use_up_the_error_of_a_read_through_the_kernel() {
+    let mut rig = Rig::new();
+    let reader = rig.create(D);
+    rig.call(reader, lock(LockOwner::Range(1), LockMode::Shared)).unwrap();
+    isolate(&mut rig, D);
+    rejoin(&mut rig);
+    let reader = Open { handle: Handle(2000), ..reader };
+    let answers =
+        [Recipient::Upgrade, Recipient::Kernel(1), Recipient::Kernel(1)].map(|recipient| {
+            rig.recipient = recipient;
+            rig.call_as(PageCacheRole::Uncached, reader, Op::GetAttr).is_ok()
+        });
+    assert_eq!(answers, [false, false, true]);
 }
 
 #[test]
@@ -354,8 +829,26 @@ fn the_logged_write_of_a_holder_that_exits_is_not_made_after_its_lock_has_passed
 }
 
 #[test]
-#[should_panic(expected = "it has written without its lock")]
-fn known_bug_an_error_in_one_volume_uses_up_the_fence_of_a_lost_lock_in_the_others() {
+fn a_logged_write_that_is_in_doubt_does_not_count_as_the_report_of_a_lost_lock() {
+    let mut locks = Rig::new();
+    let mut data = locks.second_shard();
+    let holder = locks.create(A);
+    locks.call(holder, lock(LockOwner::Range(1), LockMode::Exclusive)).unwrap();
+    // The write will wait at the primary for this reader's lease.
+    let reader = locks.open(B, holder.file);
+    for _ in 0..2 {
+        locks.call(reader, READ).unwrap();
+    }
+    isolate(&mut locks, A);
+    locks.log(holder, write("lost"));
+    rejoin(&mut locks);
+    data.run(locks.now() - data.now());
+    let writer = Open { pid: holder.pid, handle: Handle(2000), ..data.create(A) };
+    assert_eq!(data.call(writer, write("late")), Err(Errno::EIO));
+}
+
+#[test]
+fn an_error_in_one_volume_does_not_use_up_the_fence_of_a_lost_lock_in_the_others() {
     let mut locks = Rig::new();
     let mut data = locks.second_shard();
     let holder = locks.create(D);
@@ -368,8 +861,7 @@ fn known_bug_an_error_in_one_volume_uses_up_the_fence_of_a_lost_lock_in_the_othe
 }
 
 #[test]
-#[should_panic(expected = "the reader has not been told")]
-fn known_bug_two_hidden_failures_use_up_the_error_of_a_reader_on_the_mount() {
+fn two_hidden_failures_do_not_use_up_the_error_of_a_reader_on_the_mount() {
     let mut rig = Rig::new();
     let reader = rig.create(D);
     rig.call(reader, lock(LockOwner::Range(1), LockMode::Shared)).unwrap();
@@ -377,14 +869,17 @@ fn known_bug_two_hidden_failures_use_up_the_error_of_a_reader_on_the_mount() {
     rejoin(&mut rig);
     // Two threads revalidate a name, and the kernel then looks it up again for each.
     let top = Open { handle: Handle(2000), ..process(D, reader.pid) };
-    let mut look_up = || rig.call_as(PageCacheRole::Uncached, top, Op::Lookup(name("absent")));
-    let [.., seen] = [look_up(), look_up(), look_up()];
+    let mut look_up = |thread| {
+        rig.recipient = Recipient::Kernel(thread);
+        rig.call_as(PageCacheRole::Uncached, top, Op::Lookup(name("absent")))
+    };
+    let [.., seen, next] = [1, 2, 1, 1].map(&mut look_up);
+    assert_eq!(next, Err(Errno::ENOENT), "it may carry on");
     assert_eq!(seen, Err(Errno::EIO), "the reader has not been told");
 }
 
 #[test]
-#[should_panic(expected = "the fsync has succeeded over a lost write")]
-fn known_bug_a_handover_forgets_a_write_lease_that_was_lost_with_its_holder() {
+fn a_handover_remembers_a_write_lease_that_was_lost_with_its_holder() {
     let mut rig = Rig::new();
     let (writer, syncer) = lease_holder(&mut rig);
     isolate(&mut rig, D);
@@ -392,4 +887,139 @@ fn known_bug_a_handover_forgets_a_write_lease_that_was_lost_with_its_holder() {
     rig.run(LONG);
     rig.hand_over(A, B);
     assert!(rig.call(syncer, Op::Sync).is_err(), "the fsync has succeeded over a lost write");
+    rig.run(LONG / 7);
+    rig.hand_over(B, C);
+    rig.call(syncer, Op::Sync).expect("the loss has been reported");
+}
+
+#[test]
+fn a_read_in_another_volume_shows_nothing_that_was_written_after_its_lock_had_passed() {
+    for is_sent_first in [false, true] {
+        let mut locks = Rig::new();
+        let mut data = locks.second_shard();
+        let holder = locks.create(D);
+        let reader = Open { pid: holder.pid, ..data.create(D) };
+        let next = data.open(B, reader.file);
+        locks.call(holder, lock(LockOwner::Range(1), LockMode::Shared)).unwrap();
+        isolate(&mut locks, D);
+        data.lose(|from, _, message| from == D && message.contains("op: Read"));
+        data.run(Duration::from_secs(2));
+        let early = is_sent_first.then(|| data.begin(reader, READ));
+        data.run(Duration::from_millis(1500));
+        data.call(next, write("next")).unwrap();
+        data.heal();
+        let read = early.unwrap_or_else(|| data.begin(reader, READ));
+        assert_eq!(data.finish(read), Err(Errno::EIO), "{is_sent_first}");
+    }
+}
+
+#[test]
+fn a_takeover_fails_no_fsync_for_a_session_that_was_closing_for_lack_of_use() {
+    let mut rig = Rig::new();
+    let writer = rig.create(D);
+    rig.call(writer, write("mail")).unwrap();
+    rig.call(writer, Op::Release).unwrap();
+    rig.run(Duration::from_secs(31));
+    isolate(&mut rig, A);
+    rig.run(LONG);
+    let syncer = rig.open(B, writer.file);
+    rig.call(syncer, Op::Sync).expect("nothing has been lost");
+}
+
+#[test]
+#[should_panic(expected = "nobody has been told of the lost write")]
+fn known_bug_a_killed_fsync_at_another_machines_primary_does_not_use_up_the_error() {
+    for is_syncing in [false, true] {
+        let mut rig = Rig::new();
+        let (writer, killed) = lease_holder(&mut rig);
+        rig.use_library(killed);
+        isolate(&mut rig, D);
+        rig.call(writer, write("lost")).unwrap();
+        let sync = is_syncing.then(|| rig.begin(killed, Op::Sync));
+        rig.run(SHORT);
+        assert_eq!(sync.and_then(|id| rig.answer(id)), None, "it waits for the lease");
+        rig.exit(killed);
+        rig.run(LONG);
+        let later = rig.open(B, writer.file);
+        assert_eq!(rig.call(later, READ), Ok(Reply::Data("old".into())));
+        let is_told = rig.call(later, Op::Sync).is_err();
+        assert!(is_told || is_syncing, "the loss is missed even without the killed fsync");
+        assert!(is_told, "nobody has been told of the lost write");
+    }
+}
+
+#[test]
+#[should_panic(expected = "the fsync has succeeded over a lost write")]
+fn known_bug_a_report_that_is_lost_on_its_way_lets_no_other_fsync_miss_a_lost_write() {
+    let mut rig = Rig::new();
+    let file = rig.create(A).file;
+    let [first, second] = [B; 2].map(|node| rig.open(node, file));
+    lose_leased_write(&mut rig, file);
+    rig.run(LONG);
+    let is_first = std::cell::Cell::new(true);
+    rig.lose(move |from, to, message| {
+        from == D || to == D || (message.contains("answer: Err") && is_first.take())
+    });
+    let resent = rig.begin(first, Op::Sync);
+    rig.run(SHORT / 10);
+    assert_eq!(rig.answer(resent), None);
+    let answer = rig.call(second, Op::Sync);
+    assert_eq!(rig.finish(resent), Err(Errno::EIO));
+    assert_eq!(rig.call(second, READ), Ok(Reply::Data("old".into())));
+    assert!(answer.is_err(), "the fsync has succeeded over a lost write");
+}
+
+/// The metadata entry names at most 2,048 files whose loss has been reported.
+#[test]
+#[should_panic(expected = "the loss is reported again")]
+fn known_bug_a_lost_holder_of_thousands_of_files_fails_no_fsync_after_a_later_handover() {
+    let mut rig = Rig::large();
+    let (writer, _) = lease_holder(&mut rig);
+    let mut files = Vec::new();
+    for _ in 0..2049 {
+        let open = rig.create(D);
+        rig.call(open, write("old")).unwrap();
+        rig.call(open, Op::Release).unwrap();
+        files.push(open.file);
+    }
+    rig.call(writer, write("old")).unwrap();
+    rig.lose(|from, to, _| [A, D].iter().any(|it| [from, to].contains(it)));
+    rig.run(LONG);
+    let sync = |rig: &mut Rig, file| {
+        let open = rig.open(B, file);
+        let answer = rig.call(open, Op::Sync);
+        rig.call(open, Op::Release).unwrap();
+        answer
+    };
+    for &file in &files {
+        assert_eq!(sync(&mut rig, file), Err(Errno::EIO));
+    }
+    sync(&mut rig, files[2048]).expect("the loss has been reported");
+    rig.begin_handing_on();
+    rig.run(LONG);
+    sync(&mut rig, files[0]).expect("the entry names this file");
+    sync(&mut rig, files[2048]).expect("the loss is reported again");
+}
+
+/// A takeover keeps the old session alive for longer than the node remembers that it has lost its table.
+#[test]
+#[should_panic(expected = "the fsync has succeeded over a lost write")]
+fn known_bug_a_second_start_during_a_takeover_does_not_hide_a_lost_leased_write() {
+    for starts_again in [false, true] {
+        let mut rig = Rig::new();
+        let (writer, syncer) = lease_holder(&mut rig);
+        isolate(&mut rig, D);
+        rig.call(writer, write("lost")).unwrap();
+        rig.reboot(D);
+        isolate(&mut rig, A);
+        rig.run(emberfs_types::LEASE_TERM + SHORT);
+        if starts_again {
+            rig.restart_after_reboot(D);
+        }
+        rig.call(process(D, 1000), Op::GetAttr).unwrap();
+        let is_told = rig.call(syncer, Op::Sync).is_err();
+        assert_eq!(rig.call(syncer, READ), Ok(Reply::Data("old".into())));
+        assert!(is_told || starts_again, "the loss is missed even without the second start");
+        assert!(is_told, "the fsync has succeeded over a lost write");
+    }
 }

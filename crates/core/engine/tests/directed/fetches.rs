@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use emberfs_types::{Block, Errno, FileId, Name, Op, Reply};
+use emberfs_types::{Block, Errno, FileId, Name, NodeId, Op, Reply};
 
 use crate::rig::{A, B, C, D, Open, Rig, create, write};
 
@@ -31,6 +31,23 @@ fn a_read_that_waits_for_the_disk_delays_no_fsync_even_of_its_own_file() {
     assert_eq!(rig.answer(reading), None);
     rig.unreadable.clear();
     assert_eq!(rig.finish(reading), Ok(Reply::Data("cld".into())));
+}
+
+/// The kernel cuts a read of 1 MiB into a full request and a short one, unless its buffer is aligned.
+#[test]
+fn the_waits_of_separate_reads_through_the_mount_do_not_add_up() {
+    for lens in [&[(1 << 20) - 48, 48][..], &[128 << 10]] {
+        let (mut rig, open) = cold_file(0);
+        for wait in [2300, 1000, 1000, 1000, 1000] {
+            rig.unreadable = vec![A];
+            for (number, &len) in lens.iter().enumerate() {
+                let reading = rig.begin_mounted(open, Op::Read { offset: 0, len });
+                rig.run(Duration::from_millis(if number == 0 { wait } else { 0 }));
+                rig.unreadable.clear();
+                assert_eq!(rig.finish(reading), Ok(Reply::Data("old".into())));
+            }
+        }
+    }
 }
 
 #[test]
@@ -87,8 +104,7 @@ fn known_bug_a_shared_area_that_hung_while_it_was_idle_delays_no_call() {
 }
 
 #[test]
-#[should_panic(expected = "one hung disk failed a call")]
-fn known_bug_a_primary_whose_reads_hang_under_a_leased_write_fails_no_call() {
+fn a_primary_whose_reads_hang_under_a_leased_write_fails_no_call() {
     let (mut rig, open) = cold_file(8 << 10);
     rig.unreadable.clear();
     let far = rig.open(D, open.file);
@@ -108,16 +124,51 @@ fn known_bug_a_primary_whose_reads_hang_under_a_leased_write_fails_no_call() {
 }
 
 #[test]
-#[should_panic(expected = "the volume was not handed over")]
-fn known_bug_a_node_that_stops_hands_over_to_the_sound_replica() {
+#[should_panic(expected = "one hung disk failed a call")]
+fn known_bug_a_primary_whose_reads_hang_under_a_logged_write_fails_no_call() {
+    let (mut rig, open) = cold_file(8 << 10);
+    rig.unreadable.clear();
+    // These push the file out of the primary's cache.
+    for _ in 0..400 {
+        rig.create(A);
+    }
+    rig.run(MOMENT);
+    rig.unreadable = vec![A];
+    rig.log(open, write("new"));
+    assert!(rig.call(open, Op::Sync).is_ok(), "one hung disk failed a call");
+}
+
+#[test]
+fn a_node_that_stops_hands_over_to_the_sound_replica() {
+    assert_eq!(successor_of_a_node_that_stops(&[C]), B, "the volume was not handed over");
+}
+
+#[test]
+fn a_node_that_stops_hands_over_even_if_both_replicas_are_damaged() {
+    assert_ne!(successor_of_a_node_that_stops(&[B, C]), A, "the volume was not handed over");
+}
+
+fn successor_of_a_node_that_stops(damaged: &[NodeId]) -> NodeId {
     let mut rig = Rig::new();
     let open = rig.create(A);
     rig.call(open, write("old")).unwrap();
     rig.run(Duration::from_secs(1));
-    rig.backlogged = vec![C];
-    rig.report_damage(C, Block { inode: open.file.inode, start: 0, end: 3 });
+    rig.backlogged = damaged.to_vec();
+    for &node in damaged {
+        rig.report_damage(node, Block { inode: open.file.inode, start: 0, end: 3 });
+    }
     rig.run(MOMENT);
     rig.begin_stopping(A);
     rig.run(Duration::from_secs(1));
-    assert_eq!(rig.entry().primary, B, "the volume was not handed over");
+    rig.entry().primary
+}
+
+#[test]
+fn a_primary_that_cannot_decode_its_metadata_says_so() {
+    let mut rig = Rig::new();
+    rig.create(A);
+    assert_eq!(rig.status(A).undecodable, []);
+    rig.is_garbled.set(true);
+    rig.hand_over(A, B);
+    assert_eq!(rig.status(B).undecodable, [emberfs_types::VolumeId::ROOT]);
 }

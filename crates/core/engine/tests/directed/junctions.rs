@@ -109,6 +109,15 @@ fn the_way_to_a_volume_that_was_made_at_version_1_is_pinned_by_the_primary() {
 }
 
 #[test]
+fn an_entry_that_covers_no_directory_pins_nothing() {
+    let mut rig = Rig::new();
+    let [mail, _] = make_way(&mut rig);
+    rig.tell(A, entry(&rig, mail));
+    rig.run(Duration::from_millis(500));
+    call(&mut rig, FileId::ROOT, rename("mail", "old", RenameMode::Replace)).unwrap();
+}
+
+#[test]
 fn a_node_takes_back_a_volume_whose_removal_is_corrected_in_a_later_epoch() {
     let mut rig = Rig::new();
     let [mail, _] = make_way(&mut rig);
@@ -150,4 +159,41 @@ fn known_bug_a_forged_entry_redirects_a_directory_that_has_no_volume_below_it() 
     let mut rig = Rig::new();
     let [mail, _] = make_way(&mut rig);
     assert_eq!(look_up_after_false_way(&mut rig), mail, "the path leads elsewhere");
+}
+
+/// Tells `D` of two entries in this order, and then of the removal of the one that is out of date.
+fn hear_restored_map(rig: &mut Rig, entries: [&Placement; 2], stale: &Placement) {
+    let removal = Placement { copies: Vec::new(), epoch: stale.epoch.next(), ..stale.clone() };
+    for entry in entries.into_iter().chain([&removal]) {
+        rig.tell(D, entry.clone());
+        rig.run(Duration::from_millis(10));
+    }
+}
+
+#[test]
+fn the_names_and_modes_of_an_entry_that_a_restored_map_has_brought_back_go_with_it() {
+    let mut rig = Rig::new();
+    let archive = make_dir(&mut rig, FileId::ROOT, "archive");
+    let mail = make_dir(&mut rig, FileId::ROOT, "mail");
+    let stale = entry(&rig, archive);
+    let mut live = Placement { volume: VolumeId(2), path: "/archive/ada".into(), ..stale.clone() };
+    live.way[1].mode = 0o700;
+    hear_restored_map(&mut rig, [&stale, &live], &stale);
+
+    let found = call(&mut rig, FileId::ROOT, Op::Lookup(name("mail")));
+    assert!(matches!(found, Ok(Reply::Found(dir, _)) if dir == mail), "{found:?}");
+    let found = call(&mut rig, archive, Op::GetAttr);
+    assert!(matches!(found, Ok(Reply::Found(_, dir)) if dir.mode == 0o700), "{found:?}");
+}
+
+#[test]
+fn a_volume_gets_its_path_back_from_a_predecessor_that_a_restored_map_has_brought_back() {
+    let mut rig = Rig::new();
+    let mail = make_dir(&mut rig, FileId::ROOT, "mail");
+    let stale = entry(&rig, mail);
+    let live = Placement { volume: VolumeId(2), ..stale.clone() };
+    hear_restored_map(&mut rig, [&live, &stale], &stale);
+    // Only the map refuses this, since the directory has no such name.
+    let remove = Op::Remove { name: name("ada"), directory: true };
+    assert_eq!(call(&mut rig, mail, remove), Err(Errno::EBUSY));
 }

@@ -90,12 +90,76 @@ fn large_writes_that_slow_disks_cannot_take_in_time_fail_alone() {
 }
 
 #[test]
+fn a_write_whose_commit_is_late_does_not_end_the_session_while_it_has_time() {
+    let mut rig = Rig::with_journal(128 * MIB);
+    let (mut burst, inbox) = (Burst::new(&mut rig, 4, MIB), rig.create(D));
+    burst.writers.retain(|(open, _)| open.node == D);
+    rig.flush_per_byte = Duration::from_micros(2);
+    // It is late in reaching the stream, and then takes over two seconds to commit.
+    rig.lose(|_, _, message| message.contains("CallRequest"));
+    (0..1500).for_each(|_| burst.step(&mut rig));
+    rig.heal();
+    (0..1000).for_each(|_| burst.step(&mut rig));
+    assert!(rig.call(inbox, write("mail")).is_ok() && burst.failures() == 0);
+}
+
+#[test]
+fn slow_disks_get_no_flood_of_large_writes_when_a_checkpoint_ends() {
+    let mut rig = Rig::with_journal(128 * MIB);
+    let (mut lone, mut burst) = (Burst::new(&mut rig, 1, MIB), Burst::new(&mut rig, 8, MIB));
+    rig.digests = false;
+    while rig.copy(A).pressure < 0.85 {
+        lone.step(&mut rig);
+    }
+    rig.run(Duration::from_secs(4));
+    rig.hung = vec![A, B, C];
+    let before = rig.status(A).replication.journal_fill;
+    (0..100).for_each(|_| burst.step(&mut rig));
+    let entered = (rig.status(A).replication.journal_fill - before) * 128.0;
+    assert!(entered < 2.5, "{entered} MiB are ahead of mail");
+}
+
+#[test]
 fn large_writes_leave_the_last_of_the_journal_to_mail() {
     let mut rig = Rig::with_journal(32 * MIB);
     let mut burst = Burst::new(&mut rig, 8, MIB / 2);
     rig.digests = false;
     burst.run_beside_mail(&mut rig, Duration::from_secs(7), Duration::from_millis(100));
     assert!(burst.failures() > 0, "the journal never filled");
+}
+
+/// Their pauses have a limit, so together they used to raise the price of a byte until mail was paced too.
+#[test]
+fn a_crowd_of_large_writers_does_not_slow_mail_while_digestion_lags() {
+    let written = mail_beside_a_crowd(Duration::from_nanos(40));
+    assert!(written > 350 * MIB, "the disks are left idle");
+}
+
+/// Even one write from each in every 2.5 s is twice what these disks can digest.
+#[test]
+#[should_panic(expected = "mail has fallen behind")]
+fn known_bug_a_crowd_of_large_writers_on_slow_disks_does_not_slow_mail() {
+    mail_beside_a_crowd(Duration::from_nanos(100));
+}
+
+/// Returns how much the 200 large writers wrote.
+fn mail_beside_a_crowd(digest_per_byte: Duration) -> usize {
+    let mut rig = Rig::with_journal(128 * MIB);
+    let (mut burst, inbox) = (Burst::new(&mut rig, 200, MIB / 4), rig.create(A));
+    rig.digest_per_byte = digest_per_byte;
+    let data = Bytes::from(vec![1; 8 << 10]);
+    let mail = Op::Write(Write { offset: Some(0), data, sync: false, drop_setid: false });
+    let (mut due, end) = (rig.now(), rig.now() + Duration::from_secs(15));
+    while due < end {
+        let delivery = rig.begin(inbox, mail.clone());
+        due = due + Duration::from_millis(24);
+        while rig.answer(delivery).is_none() || rig.now() < due {
+            burst.step(&mut rig);
+        }
+        assert!(rig.now() - due < Duration::from_millis(500), "mail has fallen behind");
+    }
+    assert_eq!(burst.failures(), 0);
+    burst.answers.len() * MIB / 4
 }
 
 #[test]

@@ -267,8 +267,7 @@ fn a_lock_file_that_has_another_name_too_is_not_taken_by_a_hard_link() {
 }
 
 #[test]
-#[should_panic(expected = "its holder is well")]
-fn known_bug_a_lock_file_with_no_recorded_holder_is_not_taken_by_a_hard_link() {
+fn a_lock_file_with_no_recorded_holder_is_not_taken_by_a_hard_link() {
     let mut rig = Rig::new();
     let holder = process(D, 1000);
     let Ok(Reply::Found(lock, _)) = rig.call(holder, create("temp")) else { panic!("no file") };
@@ -286,8 +285,7 @@ fn link_to_lasting_file(rig: &mut Rig) -> Op {
 }
 
 #[test]
-#[should_panic(expected = "the lock file has outlived its holder")]
-fn known_bug_a_file_that_is_linked_as_a_lock_again_goes_when_its_holder_exits() {
+fn a_file_that_is_linked_as_a_lock_again_goes_when_its_holder_exits() {
     let mut rig = Rig::new();
     let (holder, link) = (process(D, 1000), link_to_lasting_file(&mut rig));
     for op in [link.clone(), remove(LOCK), link] {
@@ -300,8 +298,7 @@ fn known_bug_a_file_that_is_linked_as_a_lock_again_goes_when_its_holder_exits() 
 }
 
 #[test]
-#[should_panic(expected = "its holder is well")]
-fn known_bug_a_file_that_is_linked_as_a_lock_again_is_not_taken_for_its_last_holders() {
+fn a_file_that_is_linked_as_a_lock_again_is_not_taken_for_its_last_holders() {
     let mut rig = Rig::new();
     let (first, second, link) =
         (process(D, 1000), process(D, 1001), link_to_lasting_file(&mut rig));
@@ -311,4 +308,29 @@ fn known_bug_a_file_that_is_linked_as_a_lock_again_is_not_taken_for_its_last_hol
     assert_eq!(look_up(&mut rig, second, LOCK), Err(Errno::ENOENT));
     rig.call(second, link).unwrap();
     look_up(&mut rig, process(A, 999), LOCK).expect("its holder is well");
+}
+
+#[test]
+fn a_file_that_is_linked_as_a_lock_again_belongs_to_its_latest_holder_alone() {
+    for (node, first_exits) in [(B, true), (D, true), (B, false), (D, false)] {
+        let mut rig = Rig::new();
+        let (first, second, link) =
+            (process(D, 1000), process(node, 1001), link_to_lasting_file(&mut rig));
+        rig.call(first, link.clone()).unwrap();
+        rig.call(second, remove(LOCK)).unwrap();
+        rig.call(second, link).unwrap();
+        rig.exit(if first_exits { first } else { second });
+        rig.run(SHORT);
+        let is_there = look_up(&mut rig, process(A, 999), LOCK).is_ok();
+        assert_eq!(is_there, first_exits, "{node}");
+    }
+}
+
+#[test]
+fn a_lock_file_that_has_been_copied_by_a_hard_link_still_ends_with_its_holders_session() {
+    let mut rig = Rig::new();
+    let Ok(Reply::Found(lock, _)) = rig.call(process(D, 1000), create(LOCK)) else { panic!() };
+    copy_and_exit(&mut rig, process(B, 1001), lock);
+    lose_session(&mut rig, D);
+    assert_eq!(look_up(&mut rig, process(A, 999), LOCK), Err(Errno::ENOENT));
 }

@@ -1,6 +1,8 @@
 //! File locks, where a route has more than one call in flight for one owner, or a lock is passed on
 //! ahead of the stream.
 
+use std::cell::Cell;
+use std::rc::Rc;
 use std::time::Duration;
 
 use emberfs_types::{CallId, Errno, LEASE_TERM, Lock, LockMode, LockOwner, Op, Reply};
@@ -309,4 +311,201 @@ fn one_users_waits_for_locks_stop_neither_changes_nor_other_users_waits() {
     let wait = rig.begin_mounted(other, wait_for_lock(2));
     rig.call(other, unlock(1)).unwrap();
     assert_eq!(rig.finish(wait), Ok(Reply::Done));
+}
+
+#[test]
+fn a_dozen_user_ids_do_not_deny_another_user_its_wait_for_a_lock() {
+    let mut rig = Rig::large();
+    let holder = rig.create(D);
+    rig.call(holder, lock(1)).unwrap();
+    let mut owners = 2..;
+    for uid in 1001..1014 {
+        rig.uid = uid;
+        owners.find(|&owner| {
+            let wait = rig.begin_mounted(holder, wait_for_lock(owner));
+            rig.answer(wait).is_some()
+        });
+    }
+    rig.uid = 2000;
+    let wait = rig.begin_mounted(holder, wait_for_lock(0));
+    assert_eq!(rig.answer(wait), None, "its wait is refused");
+
+    let other = rig.create(B);
+    rig.call(other, lock(1)).unwrap();
+    let waiter = rig.open(D, other.file);
+    let wait = rig.begin_mounted(waiter, wait_for_lock(0));
+    rig.run(SETTLE * 5);
+    assert_eq!(rig.answer(wait), None);
+    rig.call(other, unlock(1)).unwrap();
+    assert_eq!(rig.finish(wait), Ok(Reply::Done));
+}
+
+/// Each of `users` waits for one lock until it is refused. Returns the holder's file, and the waits.
+fn crowd_of_waiters(rig: &mut Rig, users: u32) -> (Open, Vec<CallId>) {
+    let holder = rig.create(D);
+    rig.call(holder, lock(1)).unwrap();
+    let mut owners = 2..;
+    let mut waits = Vec::new();
+    for uid in (1001..).take(users as usize) {
+        rig.uid = uid;
+        owners.find(|&owner| {
+            let wait = rig.begin_mounted(holder, wait_for_lock(owner));
+            waits.extend(rig.answer(wait).is_none().then_some(wait));
+            rig.answer(wait).is_some()
+        });
+    }
+    rig.uid = 2000;
+    (holder, waits)
+}
+
+/// Each poll goes through thousands of waits, in the thread that serves the other calls too.
+#[test]
+fn waits_that_poll_are_few_and_ask_seldom_however_many_users_wait() {
+    let mut rig = Rig::large();
+    let (holder, waits) = crowd_of_waiters(&mut rig, 24);
+    rig.run(SETTLE / 10);
+    let polls = Rc::new(Cell::new(0));
+    let count = polls.clone();
+    rig.lose(move |_, _, message| {
+        count.set(count.get() + message.matches("wait: false").count());
+        false
+    });
+    rig.run(SETTLE * 3);
+    rig.heal();
+    assert!((1..=200).contains(&polls.get()), "{} polls in 3 s", polls.get());
+    assert!(waits.len() <= 3072 + 128, "{} waits", waits.len());
+    rig.run(SETTLE * 3);
+    assert!(waits.iter().all(|&wait| rig.answer(wait).is_none()));
+
+    // A wait that ends makes room for another.
+    let last = waits[waits.len() - 1];
+    rig.interrupt(D, last);
+    assert_eq!(rig.finish(last), Err(Errno::EINTR));
+    let wait = rig.begin_mounted(holder, wait_for_lock(0));
+    assert_eq!(rig.answer(wait), None);
+}
+
+#[test]
+#[should_panic(expected = "its wait is refused")]
+fn known_bug_two_dozen_user_ids_do_not_deny_another_user_its_wait_for_a_lock() {
+    let mut rig = Rig::large();
+    let (holder, _) = crowd_of_waiters(&mut rig, 24);
+    let wait = rig.begin_mounted(holder, wait_for_lock(0));
+    assert_eq!(rig.answer(wait), None, "its wait is refused");
+}
+
+/// The request that cancels the wait is lost, so the session times out.
+#[test]
+fn a_deadlocked_wait_whose_session_ends_does_not_report_a_signal() {
+    let mut rigs = two_volumes();
+    let held = [0, 1].map(|at| rigs[at].create(D));
+    for (at, &open) in held.iter().enumerate() {
+        rigs[at].call(open, lock(at as u64)).unwrap();
+        rigs[at].lose(|_, _, message| message.contains("wait: false"));
+    }
+    let waits = [0, 1].map(|at| {
+        let open = Open { pid: held[1 - at].pid, ..rigs[at].open(D, held[at].file) };
+        run_both(&mut rigs, Duration::ZERO);
+        rigs[at].begin(open, wait_for_lock(1 - at as u64))
+    });
+    run_both(&mut rigs, SETTLE * 7);
+    let answers = [0, 1].map(|at| rigs[at].answer(waits[at]));
+    assert!(answers.contains(&Some(Err(Errno::EDEADLK))), "{answers:?}");
+    assert!(!answers.contains(&Some(Err(Errno::EINTR))), "{answers:?}");
+}
+
+fn run_both(rigs: &mut [Rig; 2], span: Duration) {
+    let until = rigs[0].now().max(rigs[1].now()) + span;
+    while let Some(rig) = rigs.iter_mut().filter(|it| it.now() < until).min_by_key(|it| it.now()) {
+        rig.run(Duration::from_millis(1));
+    }
+}
+
+fn two_volumes() -> [Rig; 2] {
+    let first = Rig::new();
+    let second = first.second_shard();
+    [first, second]
+}
+
+/// Each process holds a file in one volume, and waits for the next process's file in the other.
+#[test]
+fn one_wait_of_a_deadlock_over_two_volumes_fails_and_none_of_a_chain() {
+    for nodes in [&[D, D][..], &[A, A], &[A, D], &[A, B, C, D]] {
+        for is_cycle in [true, false] {
+            let mut rigs = two_volumes();
+            let held: Vec<_> =
+                (0..).zip(nodes).map(|(at, &node)| rigs[at % 2].create(node)).collect();
+            for (at, &open) in held.iter().enumerate() {
+                rigs[at % 2].call(open, lock(at as u64)).unwrap();
+            }
+            let mut waits = Vec::new();
+            for (at, own) in held.iter().enumerate().skip(usize::from(!is_cycle)) {
+                let next = (at + 1) % held.len();
+                let open = Open { pid: own.pid, ..rigs[next % 2].open(own.node, held[next].file) };
+                run_both(&mut rigs, Duration::ZERO);
+                waits.push((next % 2, rigs[next % 2].begin(open, wait_for_lock(at as u64))));
+            }
+            run_both(&mut rigs, SETTLE * 3);
+            let answers: Vec<_> =
+                waits.iter().filter_map(|&(rig, id)| rigs[rig].answer(id)).collect();
+            assert_eq!(answers, vec![Err(Errno::EDEADLK); usize::from(is_cycle)], "{nodes:?}");
+        }
+    }
+}
+
+/// The writer waits for a reader, which may be waiting for the lock in the other volume.
+#[test]
+fn a_reader_that_holds_a_lock_in_another_volume_does_not_queue_behind_a_writer() {
+    let [mut first, mut second] = two_volumes();
+    let holder = first.create(D);
+    first.call(holder, lock(1)).unwrap();
+    let reader = second.create(B);
+    second.call(reader, set(LockOwner::Range(2), LockMode::Shared)).unwrap();
+    let [writer, stranger] = [C, D].map(|node| second.open(node, reader.file));
+    second.begin(writer, wait_for_lock(3));
+    second.run(SETTLE / 10);
+    let share = |owner| set(LockOwner::Range(owner), LockMode::Shared);
+    assert_eq!(second.call(stranger, share(4)), Err(Errno::EAGAIN));
+    assert_eq!(second.call(Open { pid: holder.pid, ..stranger }, share(1)), Ok(Reply::Done));
+}
+
+/// The writer may be waiting for a reader that in turn waits for the inherited lock.
+#[test]
+#[should_panic(expected = "it queues")]
+fn known_bug_a_reader_that_has_inherited_a_flock_does_not_queue_behind_a_writer() {
+    let mut rig = Rig::new();
+    let taker = rig.create(D);
+    rig.call(taker, set(LockOwner::Flock(taker.handle), LockMode::Exclusive)).unwrap();
+    let reader = rig.create(B);
+    rig.call(reader, set(LockOwner::Range(2), LockMode::Shared)).unwrap();
+    let [writer, heir] = [C, D].map(|node| rig.open(node, reader.file));
+    rig.inherited = vec![(heir.pid, taker.handle)];
+    rig.begin(writer, wait_for_lock(3));
+    rig.run(SETTLE / 10);
+    let outcome = rig.call(heir, set(LockOwner::Range(4), LockMode::Shared));
+    assert_eq!(outcome, Ok(Reply::Done), "it queues");
+}
+
+/// A probe is passed on 16 times at most. The shorter cycle shows that only the length matters.
+#[test]
+#[should_panic(expected = "the deadlock of 18 waits is not reported")]
+fn known_bug_a_deadlock_of_eighteen_waits_over_two_volumes_is_reported() {
+    for count in [16, 18] {
+        let mut rigs = two_volumes();
+        let held: Vec<_> = (0..count).map(|at| rigs[at % 2].create([A, B, C, D][at % 4])).collect();
+        for (at, &open) in held.iter().enumerate() {
+            rigs[at % 2].call(open, lock(at as u64)).unwrap();
+        }
+        let mut waits = Vec::new();
+        for (at, own) in held.iter().enumerate() {
+            let next = (at + 1) % count;
+            let open = Open { pid: own.pid, ..rigs[next % 2].open(own.node, held[next].file) };
+            run_both(&mut rigs, Duration::ZERO);
+            waits.push((next % 2, rigs[next % 2].begin(open, wait_for_lock(at as u64))));
+        }
+        run_both(&mut rigs, SETTLE * 10);
+        let answers: Vec<_> = waits.iter().filter_map(|&(rig, id)| rigs[rig].answer(id)).collect();
+        assert!(!answers.is_empty(), "the deadlock of {count} waits is not reported");
+        assert_eq!(answers, [Err(Errno::EDEADLK)]);
+    }
 }

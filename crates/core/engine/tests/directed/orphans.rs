@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use emberfs_types::{AdminOp, FileId, Name, Op, Reply};
+use emberfs_types::{AdminOp, Errno, FileId, Name, Op, Reply, SpaceLevel};
 
-use crate::rig::{A, D, Open, Rig, create};
+use crate::rig::{A, B, D, Open, Rig, create, write};
 
 #[test]
 fn a_deaf_node_that_keeps_opening_sessions_does_not_hold_up_reclaiming() {
@@ -42,4 +42,44 @@ fn a_removed_file_is_reclaimed_although_the_return_of_a_lease_on_it_was_lost() {
     let report = Op::Admin(AdminOp::SetQuota { bytes: None, files: None });
     let Ok(Reply::Space(space)) = rig.call(root, report) else { panic!("no report") };
     assert_eq!(space.used.files, 1, "only {:?} is left", kept.file);
+}
+
+#[test]
+fn a_write_waits_for_the_space_of_files_that_a_new_primary_has_yet_to_reclaim() {
+    let mut rig = Rig::new();
+    let (kept, gone) = (rig.create(A), rig.create(A));
+    let root = Open { file: FileId::ROOT, ..gone };
+    rig.call(gone, Op::Release).unwrap();
+    rig.hand_over(A, B);
+    let name = Name::new(gone.pid.to_string().as_bytes()).unwrap();
+    rig.call(root, Op::Remove { name, directory: false }).unwrap();
+    rig.report_space(SpaceLevel::Low);
+    rig.run(Duration::from_millis(300));
+
+    let waiting = rig.begin(kept, write("mail"));
+    rig.run(Duration::from_millis(2300));
+    let report = Op::Admin(AdminOp::SetQuota { bytes: None, files: None });
+    let Ok(Reply::Space(space)) = rig.call(root, report) else { panic!("no report") };
+    assert_eq!(space.used.files, 1, "the removed file has not been reclaimed");
+    rig.report_space(SpaceLevel::Ample);
+    rig.finish(waiting).expect("there was room as soon as the removed file had been reclaimed");
+}
+
+#[test]
+fn disks_that_stay_full_refuse_writes_in_time_and_hold_up_no_removal() {
+    let mut rig = Rig::new();
+    let (kept, gone) = (rig.create(D), rig.create(D));
+    rig.report_space(SpaceLevel::Low);
+    rig.run(Duration::from_millis(300));
+    let (waiting, began) = (rig.begin(kept, write("mail")), rig.now());
+    let name = Name::new(gone.pid.to_string().as_bytes()).unwrap();
+    rig.call(Open { file: FileId::ROOT, ..gone }, Op::Remove { name, directory: false }).unwrap();
+    assert!(rig.now() - began < Duration::from_millis(100));
+    assert_eq!(rig.finish(waiting), Err(Errno::ENOSPC));
+
+    // Calls may be queued behind each other in the kernel, so only the first may wait.
+    rig.report_space(SpaceLevel::Full);
+    let began = rig.now();
+    assert_eq!(rig.call(kept, write("mail")), Err(Errno::ENOSPC));
+    assert!(rig.now() - began < Duration::from_millis(100));
 }

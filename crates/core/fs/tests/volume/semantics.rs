@@ -1,7 +1,10 @@
 //! What the model leaves out: times, limits and a full disk.
 
-use emberfs_fs::{FILE_MAX, LINK_MAX};
-use emberfs_types::{Errno, Kind, Op, Reply, SetAttr, SetTime, Timestamp};
+use emberfs_fs::{Context, FILE_MAX, LINK_MAX, WayStep, WayTarget};
+use emberfs_types::{
+    Ancestor, Epoch, Errno, FileId, InodeId, Kind, Op, Ownership, Reply, SetAttr, SetTime,
+    Timestamp, VolumeId,
+};
 
 use crate::fixture::*;
 
@@ -82,6 +85,24 @@ fn a_file_can_reach_the_greatest_size_and_no_further() {
 }
 
 #[test]
+fn a_file_with_holes_counts_only_its_data_however_it_is_overwritten_or_punched() {
+    let mut primary = Primary::new();
+    let file = primary.make(ROOT, "file", Kind::File);
+    primary.run(file, &truncate(1000)).unwrap();
+    for round in 0..10 {
+        primary.run(file, &write(Some(round), "0123456789")).unwrap();
+        assert_eq!(primary.stat(file).stored, 10 + round);
+    }
+    for offset in 0..10 {
+        let punch = Op::Allocate { offset, len: 1, zero: true, grow: false, drop_setid: false };
+        primary.run(file, &punch).unwrap();
+        assert_eq!(primary.stat(file).stored, 18 - offset);
+    }
+    primary.run(file, &truncate(15)).unwrap();
+    assert_eq!(primary.stat(file).stored, 5);
+}
+
+#[test]
 fn links_are_limited() {
     let mut primary = Primary::new();
     let file = primary.make(ROOT, "file", Kind::File);
@@ -122,4 +143,59 @@ fn a_full_disk_refuses_growth_and_allows_deleting() {
     for (inode, op, expected) in cases {
         assert_eq!(primary.run(inode, &op).map(drop), expected, "{op:?}");
     }
+}
+
+/// Makes one step of the way to a volume, and returns whether that changed anything.
+fn mend(primary: &mut Primary, dir: InodeId, target: WayTarget) -> bool {
+    let caller = &process(1);
+    let context = Context { caller, session: SESSION, now: primary.now, space_low: false };
+    let ownership = Ownership { uid: 1, gid: 2, mode: 0o750 };
+    let step = WayStep { dir, ownership, name: name("way"), target };
+    let edit = primary.volume.plan_mending(&primary.area, &context, &step).unwrap().edit;
+    edit.inspect(|edit| primary.append(caller, edit)).is_some()
+}
+
+fn fixed(inode: InodeId) -> WayTarget {
+    let (dir, time) = (FileId { volume: VOLUME, inode }, Timestamp::default());
+    WayTarget::Fixed(Ancestor { dir, mode: 0o750, uid: 1, gid: 2, time })
+}
+
+#[test]
+fn renames_on_the_way_to_a_volume_that_a_loss_has_undone_are_repeated() {
+    let mut primary = Primary::new();
+    let outer = primary.make(ROOT, "way", Kind::Directory);
+    let inner = primary.make(outer, "inner", Kind::Directory);
+    primary.digest_all();
+    // The lost history had turned the two inside out.
+    assert!(!mend(&mut primary, inner, fixed(outer)), "a directory would contain itself");
+    assert!(mend(&mut primary, ROOT, fixed(inner)) && mend(&mut primary, inner, fixed(outer)));
+    for (dir, expected) in [(ROOT, Some(inner)), (inner, Some(outer)), (outer, None)] {
+        let names = primary.list(dir, 10).into_iter().map(|(name, entry)| (name, entry.inode));
+        assert!(names.eq(expected.map(|it| (name("way"), it))));
+        let (found, count) = (primary.stat(dir), u32::from(expected.is_some()));
+        assert_eq!((found.size, found.links), (count.into(), 2 + count));
+    }
+    assert_eq!((primary.stat(outer).parent, primary.stat(ROOT).mode), (inner, 0o750));
+}
+
+#[test]
+fn a_lost_way_to_a_volume_is_made_again_and_hides_no_file() {
+    let mut primary = Primary::new();
+    let older = primary.make(ROOT, "way", Kind::File);
+    primary.volume.note_losses(vec![Epoch(2)]);
+    let (lost, inner) = (InodeId(older.0 + 5), VolumeId(9));
+    assert!(!mend(&mut primary, ROOT, fixed(InodeId(1 << 38))), "no file had that number");
+    assert!(mend(&mut primary, ROOT, fixed(lost)));
+    assert!(mend(&mut primary, lost, WayTarget::Covered(inner)));
+    primary.digest_all();
+    assert!(!mend(&mut primary, ROOT, fixed(lost)));
+    assert!(!mend(&mut primary, lost, WayTarget::Covered(inner)));
+
+    let (id, dir) = found(primary.run(ROOT, &lookup("way")));
+    assert_eq!((id, dir.mode, dir.gid, dir.size, dir.links), (lost, 0o750, 2, 1, 3));
+    assert_eq!(found(primary.run(lost, &lookup("way"))).1.closed_for(), Some(inner));
+    let aside = lookup(&format!("EMBERFS-DISPLACED-{}", older.0));
+    assert_eq!(found(primary.run(ROOT, &aside)).0, older);
+    let top = primary.stat(ROOT);
+    assert_eq!((top.size, top.links, primary.volume.space().used.files), (2, 3, 3));
 }

@@ -54,7 +54,10 @@ fn ramp(value: f64, from: f64, to: f64) -> f64 {
 
 impl VolumeCopy {
     pub fn can_append(&self, cx: &Cx<'_>, len: usize) -> bool {
-        self.has_reserve(cx, len) && self.fits_journal(cx, len) && cx.journal.fill() <= FILL_MAX
+        self.has_reserve(cx, len)
+            && self.fits_journal(cx, len)
+            && cx.journal.fill() <= FILL_MAX
+            && !self.serving().is_some_and(|it| it.has_spent_last_room(cx))
     }
 
     /// A primary that is leaving a sick disk needs a few records to hand over. The replicas commit
@@ -76,7 +79,7 @@ impl VolumeCopy {
     pub fn bottleneck(&self, cx: &Cx<'_>) -> (NodeId, f64) {
         let own = (cx.config.node, ramp(cx.journal.fill(), FILL_EASY, FILL_STOP));
         let Some(leading) = self.serving() else { return own };
-        let keeping_up = || leading.peers.iter().filter(|peer| !peer.is_degraded);
+        let keeping_up = || leading.pacing_peers().filter(|peer| !peer.is_degraded);
         // A commit needs one replica, so the least loaded one counts in full.
         let needed = keeping_up()
             .map(|peer| (peer.node, self.pressure_from(cx, peer)))

@@ -29,7 +29,7 @@ impl VolumeCopy {
         // A checkpoint may be reported before the snapshot that it covers.
         let durable = self.area.durable.min(self.area.digested);
         self.committed = self.committed.max(durable);
-        self.note_checkpoint(durable);
+        self.note_checkpoint(cx, durable);
         self.log.release(cx, durable);
     }
 

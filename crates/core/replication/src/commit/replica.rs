@@ -6,7 +6,9 @@
 //! truncates its log only at a record that conflicts with the primary's (R4).
 
 use emberfs_types::planted::{Bug, is_planted};
-use emberfs_types::{Edit, Epoch, Index, Instant, MembershipVersion, NodeId, Position, Record};
+use emberfs_types::{
+    Edit, Epoch, EpochId, Index, Instant, MembershipVersion, NodeId, Position, Record,
+};
 
 use crate::commit::backpressure::FILL_EASY;
 use crate::context::Cx;
@@ -39,6 +41,11 @@ impl Following {
     /// The commit index that results once this copy has made its records durable.
     pub fn decisive(&self) -> Index {
         self.decisive.min(self.matched)
+    }
+
+    /// Whether the primary's log has connected to this copy's.
+    pub const fn has_matched(&self) -> bool {
+        self.round.is_some()
     }
 
     /// Notes that a snapshot has brought the copy to `index`. The next turn acknowledges that to
@@ -90,11 +97,18 @@ impl VolumeCopy {
         true
     }
 
-    pub fn handle_append(&mut self, cx: &mut Cx<'_>, from: NodeId, append: Append) {
+    pub fn handle_append(
+        &mut self,
+        cx: &mut Cx<'_>,
+        from: NodeId,
+        append: Append,
+        lineage: &[EpochId],
+    ) {
         if !self.recognize(cx, from, append.epoch) {
             return;
         }
         if let Some(update) = &append.update {
+            self.learn_lineage(lineage);
             self.handle_membership_update(cx, update);
         }
         if self.has_diverged() {

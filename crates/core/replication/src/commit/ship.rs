@@ -8,8 +8,8 @@
 use std::time::Duration;
 
 use emberfs_types::{
-    Epoch, Index, Instant, LEASE_TERM, Membership, MembershipVersion, NodeId, Position, Record,
-    VolumeId, less_drift,
+    Epoch, EpochId, Index, Instant, LEASE_TERM, Membership, MembershipVersion, NodeId, Position,
+    Record, VolumeId, less_drift,
 };
 use smallvec::SmallVec;
 
@@ -51,6 +51,7 @@ pub(crate) struct Stream<'a> {
     pub everywhere: Index,
     pub membership: &'a Membership,
     pub unclean_elections: &'a [Position],
+    pub lineage: &'a [EpochId],
 }
 
 /// The primary's view of one replica.
@@ -62,6 +63,8 @@ pub(crate) struct Peer {
     /// When the last heartbeat was sent that the replica answered with a promise, whether or not it
     /// had been admitted.
     pub consented: Instant,
+    /// When the last heartbeat was sent that asked it for a confirmation.
+    pub asked: Instant,
     pub is_admitted: bool,
     pub is_trusted: bool,
     /// The membership version that the replica has persisted.
@@ -97,6 +100,7 @@ impl Peer {
             node,
             promised: Instant(0),
             consented: Instant(0),
+            asked: Instant(0),
             is_admitted: false,
             is_trusted: false,
             membership_version: None,
@@ -293,7 +297,12 @@ impl Peer {
                 })
             }),
         };
-        cx.send(self.node, stream.volume, Topic::Append(append));
+        let topic = if append.update.is_some() && !stream.lineage.is_empty() {
+            Topic::AppendWithLineage(append.into(), stream.lineage.to_vec())
+        } else {
+            Topic::Append(append)
+        };
+        cx.send(self.node, stream.volume, topic);
     }
 }
 
@@ -307,7 +316,13 @@ mod tests {
     #[test]
     fn records_flow_to_a_newcomer_that_remembers_a_later_round() {
         let now = Instant(0);
-        let log = Log::recover(VolumeId::ROOT, JournalCopy::default(), Position::default(), now);
+        let log = Log::recover(
+            VolumeId::ROOT,
+            JournalCopy::default(),
+            Position::default(),
+            Index(0),
+            now,
+        );
         let (mut peer, mut round) = (Peer::new(NodeId(2), Index(0), now), 3);
         for _ in 0..2 {
             // A replica answers a probe with the greatest round that it has seen.

@@ -13,6 +13,7 @@ use std::time::Duration;
 
 use emberfs_types::{Epoch, Incarnation, Instant, LEASE_TERM, NodeId};
 
+use crate::commit::primary::Leading;
 use crate::context::Cx;
 use crate::copy::{Role, VolumeCopy};
 use crate::message::Health;
@@ -35,11 +36,17 @@ pub(crate) struct Link {
     pub heard: Option<Instant>,
     /// When the peer sent its latest heartbeat, by the peer's clock.
     pub echo: Option<Instant>,
+    /// By how many nanoseconds at most the peer's clock is ahead of ours, with the skipped time added.
+    pub lead_max: Option<i128>,
     /// When the peer last answered one of our heartbeats.
     pub answered: Option<Instant>,
     pub health: Health,
+    /// When the peer last reported that its disk had run short of room.
+    pub ran_short: Option<Instant>,
     /// Whether to send the peer a heartbeat now, ahead of the schedule.
     pub is_urgent: bool,
+    /// Whether the peer has answered a heartbeat since it was last sent one for a confirmation.
+    pub may_confirm: bool,
 }
 
 impl Link {
@@ -75,6 +82,16 @@ impl Promise {
         if self.epoch <= epoch {
             self.until = self.until.min(now);
         }
+    }
+}
+
+impl Leading {
+    /// Whether to ask `node` to renew the lease. A primary whose records do not get through lets its
+    /// lease expire and is replaced (R7). A learner is exempt, because it answers nothing before its
+    /// first heartbeat.
+    pub fn renews_with(&self, cx: &Cx<'_>, node: NodeId) -> bool {
+        (self.is_learner(node) || self.peer(node).is_some_and(|peer| peer.is_reached(cx.now)))
+            && !self.should_abandon_lease(cx)
     }
 }
 

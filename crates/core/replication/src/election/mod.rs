@@ -6,6 +6,7 @@
 //! pre-vote claims an epoch in the map, and `adopt` in `map.rs` makes it a candidate once the map
 //! shows that claim.
 
+pub(crate) mod confirmation;
 pub(crate) mod handover;
 pub(crate) mod heartbeat;
 pub(crate) mod pre_vote;

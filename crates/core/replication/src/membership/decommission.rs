@@ -4,8 +4,8 @@
 //! this node. The node asks the primary. The primary agrees only while it holds the lease and three
 //! sound copies have everything that this copy has. If the primary is behind this copy, or its
 //! epoch began before this copy's last committed record, then committed data has been lost
-//! elsewhere, and this copy is kept. Only the operator's order to remove the volume erases a copy
-//! without asking.
+//! elsewhere, and this copy is kept. So is one that belongs to a fork (see [`super::lineage`]). Only
+//! the operator's order to remove the volume erases a copy without asking.
 //!
 //! The first step marks the copy incomplete (R14). It is therefore never read, and the node can
 //! rejoin at any moment.
@@ -13,14 +13,19 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use emberfs_types::{Index, InodeId, Instant, Integrity, NodeId, Position, StoreJob, StoredCopy};
+use emberfs_types::{
+    Index, InodeId, Instant, Integrity, NodeId, Position, StoreJob, StoredCopy, Version,
+};
 
 use crate::commit::primary::Leading;
 use crate::context::Cx;
 use crate::copy::VolumeCopy;
 use crate::digest::Area;
 use crate::election::handover::is_fit;
-use crate::message::{Condition, DecommissionReply, DecommissionRequest, RecoveryState, Topic};
+use crate::membership::lineage::excludes;
+use crate::message::{
+    Condition, DecommissionReply, DecommissionRequest, FormerLog, RecoveryState, Topic,
+};
 use crate::repair::Repairs;
 use crate::resync::import::Imports;
 
@@ -39,8 +44,10 @@ pub(crate) enum Erasure {
     },
     Permitted,
     Erasing,
-    /// The copy has been erased, or is to be kept.
+    /// The copy has been erased, or was empty.
     Ended,
+    /// The primary has said that the volume may lack records of this copy.
+    Kept,
 }
 
 impl VolumeCopy {
@@ -52,7 +59,12 @@ impl VolumeCopy {
         } else if self.is_area_busy() || self.area.staged.is_some() {
             return Instant::NEVER;
         }
-        let holds = self.committed.max(self.area.incomplete.unwrap_or_default());
+        self.set_forked(self.members.has_fork_mark);
+        // A copy that has lost its shared area may have nothing but records beyond a gap. They take up
+        // journal space until it is erased, and any of them may have been committed.
+        let stranded = self.log.last_detached().filter(|_| self.log.last().index == Index(0));
+        let committed = stranded.unwrap_or_else(|| self.committed_position());
+        let holds = committed.index.max(self.area.incomplete.unwrap_or_default());
         let is_removed = self.members.current().is_removed();
         self.erasure = match self.erasure {
             Erasure::None if holds.max(self.log.last().index) == Index(0) => Erasure::Ended,
@@ -64,14 +76,32 @@ impl VolumeCopy {
                 // The map notifies only current members of a new primary, so read it.
                 self.map.read_by(cx.now);
                 cx.links.entry(self.map.entry().primary).or_default();
-                let request =
-                    DecommissionRequest { serial, holds, committed: self.committed_position() };
-                cx.send(self.map.entry().primary, self.volume, Topic::DecommissionRequest(request));
+                let request = DecommissionRequest { serial, holds, committed };
+                let topic = if cx.version >= Version::V2 {
+                    Topic::DecommissionRequestWithLog(request, self.former_log())
+                } else {
+                    Topic::DecommissionRequest(request)
+                };
+                cx.send(self.map.entry().primary, self.volume, topic);
                 Erasure::Asking { serial, again: cx.now + ASK_EVERY }
             }
             waiting => waiting,
         };
         if let Erasure::Asking { again, .. } = self.erasure { again } else { Instant::NEVER }
+    }
+
+    fn former_log(&self) -> FormerLog {
+        let beyond_gap = self.log.last_detached().max(self.integrity.damaged_through);
+        let end = self.log.last().max(beyond_gap.unwrap_or_default());
+        FormerLog { end, established: self.established_epoch() }
+    }
+
+    /// Whether this copy has left the volume, and is kept because no other may have some of its records.
+    pub fn is_kept(&self, cx: &Cx<'_>) -> bool {
+        let holds_records = self.log.last().index > Index(0);
+        self.has_left(cx)
+            && !self.members.current().is_removed()
+            && (self.has_diverged() || (self.erasure == Erasure::Kept && holds_records))
     }
 
     /// Whether this copy needs heartbeats with `node` in order to send it a decommission request.
@@ -80,10 +110,11 @@ impl VolumeCopy {
     }
 
     pub fn handle_decommission_request(
-        &self,
+        &mut self,
         cx: &mut Cx<'_>,
         from: NodeId,
         request: DecommissionRequest,
+        log: Option<FormerLog>,
     ) {
         if self.members.current().is_removed() {
             return cx.send(from, self.volume, Topic::Membership(self.members.current().clone()));
@@ -95,17 +126,27 @@ impl VolumeCopy {
         let Position { epoch, index } = request.committed;
         let is_fork =
             (epoch < self.epoch && index >= leading.no_op) || self.is_abandoned(request.committed);
-        let reply = if is_fork || self.committed < request.holds {
-            DecommissionReply::Keep
-        } else if self.condition() == Condition::Sound
+        // A copy that has been away since before an accepted loss may have lost writes in its journal,
+        // unless it says that its log ends within the one that was kept.
+        let has_missed_loss = (self.members.accepted_losses())
+            .any(|(kept, no_op)| epoch < no_op.epoch && log.is_none_or(|it| kept < it.end));
+        let established = log.and_then(|it| it.established);
+        let reply =
+            if established.and_then(|it| excludes(&self.members.lineage.0, it)) == Some(true) {
+                let volume = self.volume.0;
+                tracing::error!(volume, node = %from, "a former member keeps a fork of the volume");
+                DecommissionReply::Forked
+            } else if is_fork || has_missed_loss || self.committed < request.holds {
+                DecommissionReply::Keep
+            } else if self.condition() == Condition::Sound
             // Only a forged entry of the map can have left the volume with fewer copies.
             && self.others(cx.config.node).collect::<BTreeSet<_>>().len() >= 2
             && replicas.all(|it| is_fit(cx, it, Condition::Sound) && it.flushed >= request.holds)
-        {
-            DecommissionReply::Erase
-        } else {
-            return;
-        };
+            {
+                DecommissionReply::Erase
+            } else {
+                return self.consult(cx, from);
+            };
         cx.send(from, self.volume, Topic::DecommissionReply(request.serial, reply));
     }
 
@@ -113,14 +154,24 @@ impl VolumeCopy {
         if matches!(self.erasure, Erasure::Asking { serial, .. } if serial == asked) {
             self.erasure = match reply {
                 DecommissionReply::Erase => Erasure::Permitted,
-                DecommissionReply::Keep => Erasure::Ended,
+                DecommissionReply::Keep | DecommissionReply::Forked => Erasure::Kept,
             };
+            if reply == DecommissionReply::Keep {
+                let volume = self.volume.0;
+                tracing::warn!(
+                    volume,
+                    "keeping a former copy, which may have writes that were lost"
+                );
+            }
+            self.set_forked(reply == DecommissionReply::Forked);
         }
     }
 
     fn begin_erasing(&mut self, cx: &mut Cx<'_>, holds: Index) -> Erasure {
         self.log.clear();
+        self.log.drop_detached();
         self.set_integrity(Integrity::default());
+        self.set_forked(false);
         self.forget_history(cx, Index(0), 0);
         self.area = Area::new(StoredCopy { incomplete: Some(holds), ..StoredCopy::default() });
         (self.committed, self.everywhere) = (Index(0), Index(0));

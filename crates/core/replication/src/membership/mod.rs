@@ -1,5 +1,7 @@
 //! Changing which nodes hold the copies of a volume, by joint consensus.
 
+mod consult;
 pub(crate) mod decommission;
+pub(crate) mod lineage;
 pub(crate) mod replace;
 pub(crate) mod versions;

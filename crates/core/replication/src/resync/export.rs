@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use emberfs_types::{Chunk, ExportId, Instant, NodeId, ShardId, StoreJob};
+use emberfs_types::{Chunk, ExportId, Index, Instant, NodeId, ShardId, StoreJob};
 
 use crate::context::Cx;
 use crate::copy::{Role, VolumeCopy};
@@ -67,9 +67,16 @@ impl VolumeCopy {
         // until the importer has its snapshot. The request proves that the stream is committed that
         // far.
         self.learn_epoch(cx, fetch.epoch);
+        // What the importer has staged was committed too, but an accepted loss may have given it up.
+        let staged = fetch.wanted.resume.unwrap_or_default().newest;
         if matches!(&self.role, Role::Leading(leading) if !leading.is_serving) {
-            self.committed = self.committed.max(self.log.boundary_at_or_after(fetch.at_least));
+            let proved = if self.log.holds(staged) { staged.index } else { Index(0) };
+            self.committed =
+                self.committed.max(self.log.boundary_at_or_after(fetch.at_least)).max(proved);
         }
+        // A snapshot that is older than the staged part would make the importer start afresh.
+        let wanted =
+            fetch.at_least.max(self.log.boundary_at_or_before(staged.index.min(self.committed)));
         let is_source = self.area.is_readable() && !self.is_ahead_of_commit();
         match self.exports.running.get_mut(&from) {
             Some(export) if export.transfer > transfer => {}
@@ -94,7 +101,7 @@ impl VolumeCopy {
                 cx.send(from, self.volume, Topic::NoExport(transfer));
             }
             // It soon will have been digested, and the importer will ask again.
-            _ if self.area.offered < fetch.at_least && !self.imports.is_active() => {}
+            _ if self.area.offered < wanted && !self.imports.is_active() => {}
             _ if self.area.offered < fetch.at_least => {
                 cx.send(from, self.volume, Topic::NoExport(transfer));
             }

@@ -11,14 +11,18 @@
 //! - Enough other copies have renewed the lease since then, or all the copies have.
 //! - The primary has read the map continuously since one of the above, with no gap long enough for
 //!   a restore. Only this case depends on time. It lets one returning replica restore the quorum.
+//!
+//! None of that is needed if only the daemon has restarted, and it can prove that the disk has not
+//! gone back. The copy then counts as it did before, like one whose node was paused.
 
 use std::time::Duration;
 
-use emberfs_types::{Instant, NodeId};
+use emberfs_types::{CaughtUp, Instant, NodeId, Version};
 
 use crate::commit::primary::Leading;
 use crate::context::Cx;
 use crate::copy::{Role, VolumeCopy};
+use crate::message::RecoveryState;
 
 /// Restoring the map makes it unavailable for longer than this.
 const RESTORE_MIN: Duration = Duration::from_secs(2);
@@ -70,6 +74,31 @@ impl Leading {
 }
 
 impl VolumeCopy {
+    /// Lets a new copy count at once if it had caught up under the last daemon, and both its journal
+    /// and its shared area have all that they had then.
+    pub fn resume_if_intact(&mut self) {
+        let is_intact = self.noted.is_some_and(|it| self.area.digested >= it.durable)
+            && self.area.incomplete.is_none()
+            && !self.has_lost_store
+            && self.high_water_mark() == Some(self.log.last())
+            && !self.has_diverged();
+        if is_intact {
+            self.recovery = RecoveryState::CaughtUp;
+            self.map.skip_first_read();
+        }
+    }
+
+    /// Keeps what [`Self::resume_if_intact`] needs. At version 1 the next daemon may be of release
+    /// 0.2, which would go on without keeping it.
+    pub fn note_caught_up(&mut self, cx: &mut Cx<'_>) {
+        let durable = self.area.durable.min(self.area.digested);
+        let counts = self.recovery == RecoveryState::CaughtUp && cx.version >= Version::V2;
+        let caught_up = counts.then_some(CaughtUp { epoch: self.epoch, durable });
+        if std::mem::replace(&mut self.noted, caught_up) != caught_up {
+            cx.journal.note_caught_up(self.volume, caught_up);
+        }
+    }
+
     /// Admits every restarted replica for which that is now safe. Returns when to call it again.
     pub fn admit_restarted_replicas(&mut self, cx: &mut Cx<'_>) -> Instant {
         let Role::Leading(leading) = &mut self.role else { return Instant::NEVER };

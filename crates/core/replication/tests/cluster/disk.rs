@@ -3,9 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use emberfs_types::{
-    Block, Chunk, Damage, DamageReport, ExportId, Index, InodeId, Journal, JournalCopy,
-    JournalEntry, JournalFull, JournalMark, Patch, Position, Record, Staged, StoreEvent, StoreJob,
-    StoredCopy, VolumeId, Wanted,
+    Block, CaughtUp, Chunk, Damage, DamageReport, ExportId, Index, InodeId, Journal, JournalCopy,
+    JournalEntry, JournalFull, JournalMark, Patch, Position, Record, ResumePoint, Staged,
+    StoreEvent, StoreJob, StoredCopy, VolumeId, Wanted,
 };
 
 const OVERHEAD: usize = 64;
@@ -26,6 +26,8 @@ pub struct FakeJournal {
     released: BTreeMap<VolumeId, Index>,
     used: usize,
     pub written: JournalMark,
+    /// What the restart proof says. Only [`World::kill_daemon`](crate::world::World::kill_daemon) keeps it.
+    pub caught_up: BTreeMap<VolumeId, CaughtUp>,
 }
 
 fn size(entry: &JournalEntry) -> usize {
@@ -75,6 +77,7 @@ impl FakeJournal {
     pub fn crash(&mut self, survivors: usize) {
         self.flush(JournalMark(self.written.0 - (self.pending.len() - survivors) as u64));
         self.pending.clear();
+        self.caught_up.clear();
         self.released.clear();
         self.reclaim();
     }
@@ -112,6 +115,11 @@ impl Journal for FakeJournal {
         self.reclaim();
     }
 
+    fn note_caught_up(&mut self, volume: VolumeId, caught_up: Option<CaughtUp>) {
+        self.caught_up.remove(&volume);
+        self.caught_up.extend(caught_up.map(|it| (volume, it)));
+    }
+
     fn fill(&self) -> f64 {
         if self.is_jammed { 1.0 } else { (self.used as f64 / self.capacity as f64).min(1.0) }
     }
@@ -139,10 +147,19 @@ pub struct Contents {
     /// The files that an import or the last inspection found damaged.
     suspects: BTreeSet<InodeId>,
     staged_batches: VecDeque<StagedRows>,
+    is_refusing: bool,
 }
 
 /// The prints that follow so many.
 type StagedRows = (usize, Vec<Print>);
+
+/// What a chunk says of its export.
+#[derive(serde::Serialize, serde::Deserialize)]
+struct Header {
+    is_first: bool,
+    is_resumable: bool,
+    resumed: Option<ResumePoint>,
+}
 
 /// Every file is one block.
 pub fn block(inode: InodeId) -> Block {
@@ -183,6 +200,7 @@ impl Contents {
 
     fn unstage(&mut self) -> StoredCopy {
         let staged = self.stored.staged.expect("there is something to unstage");
+        self.stored.resume = None;
         for _ in 0..BATCHES_PER_STEP {
             if let Some(staged_rows) =
                 self.staged_batches.pop_front().filter(|_| staged == Staged::Whole)
@@ -212,7 +230,9 @@ pub struct FakeStore {
     /// Bytes added to each chunk that it exports, as if files were large.
     pub padding: usize,
     pub are_exports_hung: bool,
-    exports: BTreeMap<ExportId, (VolumeId, Contents, Wanted)>,
+    pub are_patch_flushes_hung: bool,
+    /// Each with whether it has made no chunk yet.
+    exports: BTreeMap<ExportId, (VolumeId, Contents, Wanted, bool)>,
 }
 
 impl FakeStore {
@@ -230,9 +250,10 @@ impl FakeStore {
 
     pub fn run(&mut self, job: StoreJob) -> Vec<StoreEvent> {
         match job {
-            StoreJob::Digest(volume, records) => {
+            StoreJob::Digest(volume, records) | StoreJob::DigestAhead(volume, records, _) => {
                 let copy = self.now.entry(volume).or_default();
                 assert!(copy.stored.is_readable(), "digesting into an unreadable copy");
+                copy.stored.resume = None;
                 for record in &records {
                     assert_eq!(record.position.index, copy.stored.digested.index.next());
                     copy.prints.push(print(record));
@@ -248,7 +269,7 @@ impl FakeStore {
             StoreJob::BeginExport(id, volume, wanted) => {
                 let snapshot = self.now.entry(volume).or_default().clone();
                 assert!(snapshot.stored.is_readable(), "exporting an unreadable copy");
-                self.exports.insert(id, (volume, snapshot, wanted));
+                self.exports.insert(id, (volume, snapshot, wanted, true));
                 Vec::new()
             }
             StoreJob::Export(_) | StoreJob::ReadPatch(..) if self.are_exports_hung => Vec::new(),
@@ -257,12 +278,13 @@ impl FakeStore {
                 vec![StoreEvent::PatchRead(volume, id, Some(patch))]
             }
             StoreJob::Repair(volume, suspects, patch) => {
-                let is_patched = patch.is_some();
                 let report = self.now.entry(volume).or_default().repair(&suspects, patch);
-                if is_patched {
-                    self.durable = self.now.clone();
-                }
                 vec![StoreEvent::Inspected(volume, report.into())]
+            }
+            StoreJob::FlushPatches(_) if self.are_patch_flushes_hung => Vec::new(),
+            StoreJob::FlushPatches(volume) => {
+                self.durable = self.now.clone();
+                vec![StoreEvent::PatchesFlushed(volume)]
             }
             StoreJob::Export(id) => self.export(id),
             StoreJob::EndExport(id) => {
@@ -291,31 +313,56 @@ impl FakeStore {
     }
 
     fn export(&mut self, id: ExportId) -> Vec<StoreEvent> {
-        let (volume, snapshot, wanted) = self.exports.get_mut(&id).expect("the export is open");
-        let start = wanted.since.0 as usize;
+        let (volume, snapshot, wanted, is_new) =
+            self.exports.get_mut(&id).expect("the export is open");
+        let epochs = snapshot.prints.chunk_by(|a, b| a.0.epoch == b.0.epoch).rev().skip(1);
+        let epoch_ends: Vec<_> = epochs.map(|prints| prints[prints.len() - 1].0).collect();
+        let is_first = std::mem::take(is_new);
+        let is_usable = |it: &ResumePoint| it.is_within(snapshot.stored.digested, &epoch_ends);
+        let resumed = wanted.resume.filter(|it| is_first && it.batches > 0 && is_usable(it));
+        let start = resumed.map_or(wanted.since.0, |it| it.inode.0) as usize;
         let end = snapshot.prints.len().min(start + RECORDS_PER_CHUNK);
         let last = end == snapshot.prints.len();
         let sent =
             snapshot.damaged.iter().filter(|file| (start + 1..=end).contains(&(file.0 as usize)));
         let damaged = sent.map(|&file| Damage::Block(*volume, block(file))).collect();
         wanted.since = Index(end as u64);
-        let mut body = postcard::to_stdvec(&(start, &snapshot.prints[start..end])).unwrap();
+        let header = Header { is_first, is_resumable: wanted.resume.is_some(), resumed };
+        let rows = (start, &snapshot.prints[start..end]);
+        let mut body = postcard::to_stdvec(&(header, rows)).unwrap();
         body.resize(body.len() + self.padding, 0);
-        let epochs = snapshot.prints.chunk_by(|a, b| a.0.epoch == b.0.epoch).rev().skip(1);
-        let epoch_ends = epochs.map(|prints| prints[prints.len() - 1].0).collect();
         let snapshot = snapshot.stored.digested;
         let chunk = Chunk { snapshot, epoch_ends, last, damaged, body: body.into() };
         vec![StoreEvent::Exported(id, chunk)]
     }
 
     fn import(&mut self, volume: VolumeId, chunk: &Chunk) -> Vec<StoreEvent> {
-        let staged_rows: StagedRows = postcard::from_bytes(&chunk.body).unwrap();
+        let (header, staged_rows): (Header, StagedRows) =
+            postcard::from_bytes(&chunk.body).unwrap();
         let copy = self.now.entry(volume).or_default();
         let newest = copy.stored.digested.index.max(copy.stored.incomplete.unwrap_or_default());
         assert!(chunk.snapshot.index >= newest, "importing a snapshot that is too old");
-        let is_first = staged_rows.0 as u64 == copy.stored.digested.index.0;
+        // Only a source that could not resume is refused, with all of its chunks.
+        if header.is_first {
+            copy.is_refusing = header.resumed.is_none() && copy.stored.resume.is_some();
+        }
+        if copy.is_refusing {
+            return vec![StoreEvent::ImportFailed(volume, copy.stored)];
+        }
         let part = Some(Staged::Part(chunk.snapshot.index));
-        assert_eq!(copy.stored.staged, part.filter(|_| !is_first), "two imports are mixed");
+        if header.resumed.is_some() {
+            assert_eq!(copy.stored.resume, header.resumed, "resuming what is not staged");
+        } else {
+            let is_first = staged_rows.0 as u64 == copy.stored.digested.index.0;
+            assert_eq!(copy.stored.staged, part.filter(|_| !is_first), "two imports are mixed");
+        }
+        copy.stored.resume = header.is_resumable.then(|| ResumePoint {
+            batches: copy.stored.resume.map_or(1, |it| it.batches + 1),
+            newest: chunk.snapshot,
+            inode: InodeId((staged_rows.0 + staged_rows.1.len()) as u64),
+            offset: 0,
+            since: chunk.snapshot.index,
+        });
         copy.staged_batches.push_back(staged_rows);
         for damage in &chunk.damaged {
             let Damage::Block(_, block) = damage else { unreachable!("only blocks are damaged") };

@@ -8,3 +8,6 @@ mod oracle;
 mod random;
 mod scenarios;
 mod world;
+
+/// The cluster version at which nodes start. `version_1.rs` runs the same tests at the oldest.
+const VERSION: emberfs_types::Version = emberfs_types::Version::NEWEST;

@@ -163,6 +163,11 @@ impl History {
         StoreJob::Digest(VOLUME, self.records[index.0 as usize..].to_vec())
     }
 
+    /// The same, while another copy has only the records up to `behind`.
+    pub fn ahead_of(&self, behind: Index, index: Index) -> StoreJob {
+        StoreJob::DigestAhead(VOLUME, self.records[index.0 as usize..].to_vec(), behind)
+    }
+
     /// Checks that `area` holds exactly what the first `records` records say.
     pub fn check(&self, area: &Reader<impl Medium>, records: usize) {
         let mut model = Model::default();

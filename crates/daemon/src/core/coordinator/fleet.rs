@@ -32,6 +32,11 @@ impl Members {
         members.map(|member| member.node).collect()
     }
 
+    /// Those of them in a node's group.
+    pub fn expected_beside(&self, node: NodeId) -> impl Iterator<Item = NodeId> {
+        self.group_of(node).filter(|&peer| self.fleet.state(peer) != Some(MemberState::Forgotten))
+    }
+
     /// A node and the peers among whom its copies are placed.
     pub fn group_of(&self, node: NodeId) -> impl Iterator<Item = NodeId> {
         let group = self.fleet.group(node);
@@ -44,6 +49,7 @@ impl Coordinator {
         let configured = self.about.config.peers.clone();
         self.members.by_node.extend(members.iter().map(|member| (member.node, member.clone())));
         self.members.fleet = Fleet::new(self.members.by_node.values());
+        self.report_unheard();
         self.common.mailboxes.tell_all(move |shard| {
             for member in members {
                 if !configured.contains_key(&member.node) {
@@ -90,7 +96,7 @@ impl Coordinator {
     }
 
     /// The copies of all shards, in order of volume.
-    fn copies(&self) -> Vec<VolumeStatus> {
+    pub(super) fn copies(&self) -> Vec<VolumeStatus> {
         let by_shard = self.common.mailboxes.ask_all(|shard| shard.engine().copies());
         let mut copies: Vec<_> = by_shard.into_iter().flatten().collect();
         copies.sort_unstable_by_key(|copy| copy.volume);

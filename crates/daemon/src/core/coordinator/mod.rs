@@ -8,6 +8,8 @@ mod fleet;
 mod helpers;
 mod keys;
 mod liveness;
+mod map_cache;
+mod map_checks;
 mod scrubs;
 mod stopping;
 mod volumes;
@@ -21,7 +23,7 @@ use std::time::Duration;
 use emberfs_net::{Lane, Query, Tls};
 use emberfs_rocks::ScrubResult;
 use emberfs_shm::now;
-use emberfs_types::{Event, Instant, MapRequest, NodeId, Placement, ShardId};
+use emberfs_types::{Event, Instant, MapEvent, MapRequest, NodeId, Placement, ShardId};
 use rustix::event::{PollFd, PollFlags, poll};
 
 use super::Common;
@@ -30,6 +32,7 @@ use super::shard::{Input, Shard};
 use super::wire::{Control, Wire};
 use crate::admin::{Outcome, Request};
 use crate::backup::Backups;
+use crate::daemon::{self, MAP_CACHE_VARIABLE};
 use crate::moves::MoveFeed;
 use crate::process::StopSignals;
 use crate::{Config, Error};
@@ -38,8 +41,10 @@ use fleet::Members;
 use helpers::{Resolver, Responder};
 use keys::Keys;
 use liveness::Probes;
+use map_cache::{Heard, MapCache};
+use map_checks::MapChecks;
 use scrubs::Scrubs;
-use stopping::Stopping;
+use stopping::{StopOrder, Stopping};
 use volumes::Volumes;
 
 /// How often moves are planned, and timeouts checked.
@@ -68,6 +73,9 @@ pub enum Notice {
     Resolved(NodeId, Vec<SocketAddr>),
     /// What this node's store has found in the scrub with this id.
     ScrubResult(u64, ScrubResult),
+    /// The index must be rebuilt. The node first hands its volumes over, since a primary that
+    /// restarts must hear from every copy (R13).
+    StoreDamaged,
 }
 
 pub struct Coordinator {
@@ -76,6 +84,7 @@ pub struct Coordinator {
     inbox: Inbox<Notice>,
     signals: StopSignals,
     map: emberfs_map::Service,
+    map_cache: MapCache,
     move_feed: MoveFeed,
     resolver: Resolver,
     responder: Responder,
@@ -84,9 +93,11 @@ pub struct Coordinator {
     lookups: Lookups,
     members: Members,
     probes: Probes,
+    map_checks: MapChecks,
     scrubs: Scrubs,
     volumes: Volumes,
     backups: Backups,
+    stop_order: Option<StopOrder>,
     stopping: Option<Stopping>,
 }
 
@@ -107,6 +118,11 @@ impl Coordinator {
             inbox,
             signals,
             map,
+            map_cache: MapCache::open(
+                daemon::inherited(MAP_CACHE_VARIABLE)?,
+                &about.config.qualified_name(),
+                common.version.get(),
+            ),
             move_feed,
             resolver: Resolver::start(mailbox.clone())?,
             responder: Responder::start(mailbox.clone())?,
@@ -114,9 +130,11 @@ impl Coordinator {
             lookups: Lookups::default(),
             members: Members::new(&about.config),
             probes: Probes::default(),
+            map_checks: MapChecks::default(),
             scrubs: Scrubs::default(),
             volumes: Volumes::default(),
             backups: Backups::start(&about.config, common.store.snapshots())?,
+            stop_order: None,
             stopping: None,
             about,
         };
@@ -141,6 +159,9 @@ impl Coordinator {
             self.lookups.answer_due(now, mailboxes);
             let must_stop = self.signals.take() || self.common.store.wants_reopening();
             if must_stop && self.stopping.is_none() {
+                self.stop_order.get_or_insert_with(StopOrder::new);
+            }
+            if self.stop_order.take_if(|order| order.is_due(&self.common)).is_some() {
                 self.stopping = Some(Stopping::begin(&self.common));
             }
             if let Some(stopping) = &mut self.stopping {
@@ -151,6 +172,7 @@ impl Coordinator {
                 tick_at = now + TICK;
                 self.common.record_wait(None);
                 self.continue_probes(now);
+                self.ask_for_map_checks();
                 self.announce_revocations(now);
                 self.plan(now);
                 self.finish_junctions(now);
@@ -178,8 +200,16 @@ impl Coordinator {
             if let Some(revocations) = self.map.try_recv_revocations() {
                 self.learn_revocations(revocations);
             } else if let Some(members) = self.map.try_recv_members() {
+                for member in &members {
+                    self.map_cache.add(&Heard::Node(member.clone()));
+                }
                 self.learn_members(members);
             } else if let Some(event) = self.map.try_recv() {
+                if let MapEvent::Seen(entry) | MapEvent::Read(entry) | MapEvent::Swapped(entry) =
+                    &event
+                {
+                    self.map_cache.add(&Heard::Volume(entry.clone()));
+                }
                 self.move_feed.note(&event);
                 self.lookups.handle_map(&event);
                 self.common.mailboxes.broadcast(|| Input::Event(Event::Map(event.clone())));
@@ -188,7 +218,7 @@ impl Coordinator {
                     self.common.mailboxes.tell(ShardId::of(volume), note);
                 }
             } else {
-                return;
+                return self.fall_back_on_cache();
             }
         }
     }
@@ -197,6 +227,9 @@ impl Coordinator {
         match notice {
             Notice::Admin(request, reply) => self.administer(request, reply),
             Notice::Control(from, control) => self.handle_control(from, control),
+            Notice::StoreDamaged => {
+                self.stopping.get_or_insert_with(|| Stopping::begin(&self.common));
+            }
             Notice::Query(query) => self.responder.answer(query),
             Notice::AskMap(request) => self.map.submit(request),
             Notice::Remember(entry) => self.map.remember(*entry),
@@ -224,6 +257,8 @@ impl Coordinator {
             Control::Backup(message) => self.backups.receive(*message),
             Control::Found(id, finding) => self.scrubs.note_finding(id, from, finding),
             Control::Finalized => {}
+            Control::CheckMap => self.answer_map_check(from),
+            Control::CheckedMap => self.settle_map_check(from),
             Control::HasRevocations(number, count) => self.compare_revocations(from, number, count),
             Control::WantsRevocations => self.send_revocations(from),
             Control::Revocations(list) => self.adopt_revocations(&list),
@@ -238,7 +273,8 @@ impl Coordinator {
         self.common.mailboxes.tell(ShardId::FIRST, move |shard| send(shard, me, to, control));
     }
 
-    fn give_up_on(&self, node: NodeId) {
+    fn give_up_on(&mut self, node: NodeId) {
+        self.settle_map_check(node);
         self.common.mailboxes.tell_all(move |shard| shard.engine().give_up_on(node));
     }
 }

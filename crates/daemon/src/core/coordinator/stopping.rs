@@ -1,6 +1,9 @@
 //! Graceful shutdown, in which no call fails and no node waits for a lease to expire.
 //!
-//! Locks end with the daemon's sessions, so the node first lets its processes release theirs. Then it
+//! A takeover needs this node's vote, and its calls have no time to spare for a restart, so the node
+//! serves on until that has ended.
+//!
+//! Not every lock can be handed on to the next daemon, so the node first lets its processes release theirs. Then it
 //! stops accepting calls, finishes those in progress, and hands over the volumes that it leads.
 //! Safety does not depend on this: any work that is unfinished at a timeout is left as a crash would
 //! leave it.
@@ -21,6 +24,30 @@ const LOCK_TIMEOUT: Duration = Duration::from_secs(1);
 /// How often handovers are ordered again, since a volume that is changing its copies refuses one.
 const HANDOVER_RETRY: Duration = Duration::from_millis(200);
 const TIMEOUT: Duration = Duration::from_secs(2);
+
+/// How long a stop waits for a takeover, and then for the calls that were queued behind that.
+const TAKEOVER_TIMEOUT: Duration = Duration::from_secs(4);
+const QUEUE_PERIOD: Duration = Duration::from_millis(500);
+
+/// An order to stop, which has not been acted on.
+pub struct StopOrder {
+    given: Instant,
+    not_before: Instant,
+}
+
+impl StopOrder {
+    pub(in crate::core) fn new() -> Self {
+        Self { given: now(), not_before: now() }
+    }
+
+    pub(in crate::core) fn is_due(&mut self, common: &Common) -> bool {
+        let is_any = |test: fn(&mut Shard) -> bool| common.mailboxes.ask_all(test).contains(&true);
+        if is_any(|it| it.engine().is_amid_takeover()) && is_any(|it| it.engine().hears_a_peer()) {
+            self.not_before = now() + QUEUE_PERIOD;
+        }
+        now() >= self.not_before.min(self.given + TAKEOVER_TIMEOUT)
+    }
+}
 
 pub struct Stopping {
     /// From this time on, some calls have been left for the next daemon.
@@ -60,9 +87,12 @@ impl Stopping {
                 mailboxes.ask(ShardId::of(volume), move |it| it.engine().placement(volume));
             placement.is_some_and(|placement| placement.primary == me)
         });
-        if !leaving.is_empty() && now() - self.last_ordered >= HANDOVER_RETRY {
+        // The node may also have won an election since the last order.
+        if now() - self.last_ordered >= HANDOVER_RETRY {
             self.last_ordered = now();
-            mailboxes.ask_all(|shard| shard.engine().hand_over_all());
+            leaving.extend(mailboxes.ask_all(|shard| shard.engine().hand_over_all()).concat());
+            leaving.sort_unstable();
+            leaving.dedup();
         }
         let settled = mailboxes.ask_all(|it| it.engine().is_settled() && it.library().is_settled());
         let now = now();

@@ -15,6 +15,7 @@ use emberfs_types::{
 };
 
 use super::Coordinator;
+use super::map_cache::Heard;
 use crate::admin::{Outcome, Response};
 use crate::core::shard::Shard;
 use crate::core::wire::Control;
@@ -84,7 +85,8 @@ impl Coordinator {
         nodes
     }
 
-    pub(super) fn obey_removal(&self, from: NodeId, volume: VolumeId) {
+    pub(super) fn obey_removal(&mut self, from: NodeId, volume: VolumeId) {
+        self.map_cache.add(&Heard::Removal(volume));
         let remove = move |shard: &mut Shard| shard.engine().remove_volume(volume);
         if !self.common.mailboxes.ask_all(remove).contains(&false) {
             self.send(from, Control::Removed(volume));

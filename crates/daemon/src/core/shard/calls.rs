@@ -5,12 +5,12 @@ use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::SeqCst;
 
 use emberfs_engine::{Admitted, Drain};
-use emberfs_fuse::CallbackView;
+use emberfs_fuse::{CallbackView, StallView};
 use emberfs_shm::now;
 use emberfs_shm_server::{Intercepted, Loss, Server};
 use emberfs_types::{
     Answer, Call, CallId, EioCause, Errno, FileId, Instant, Invalidation, LockMode, Op,
-    PageCacheRole, ShardId, VolumeId,
+    PageCacheRole, ProcessId, ShardId, VolumeId,
 };
 
 use super::volume_admin::VolumeAdmin;
@@ -40,6 +40,7 @@ impl Shard {
         }
         match self.library.intercept(id, &mut call, origin) {
             Intercepted::Answered(answer) => _ = self.answer_mount(id, answer),
+            Intercepted::Held => _ = self.admit_library_calls(),
             Intercepted::Upgrade(handle) => {
                 self.common.mount.session().adopt(id, call.file, handle);
                 self.admit(id, call);
@@ -59,6 +60,14 @@ impl Shard {
     /// Leaves requests for new locks to the next daemon.
     pub(in crate::core) const fn begin_stopping(&mut self) {
         self.is_stopping = true;
+    }
+
+    /// As [`Engine::kept_sessions`](emberfs_engine::Engine::kept_sessions), with the library's calls.
+    /// There are none if the next daemon could drop a lock without fencing its holder.
+    pub(in crate::core) fn kept_sessions(&self) -> Option<Vec<emberfs_engine::KeptSession>> {
+        let kept = self.engine.kept_sessions().filter(|_| self.library.is_settled())?;
+        let is_at_risk = self.library.upgrading().any(|it| self.engine.is_lock_holder(it));
+        Some(if is_at_risk { Vec::new() } else { kept })
     }
 
     /// A process that holds one lock is still given others, because it may need them before it
@@ -143,18 +152,13 @@ impl Shard {
     }
 
     fn role(&self, id: CallId, call: &Call) -> PageCacheRole {
-        if Server::owns(id) {
+        // The engine must take this for the kernel's close, and so first wait for the process's calls.
+        if self.library.is_unlock_at_exit(id) {
+            return PageCacheRole::Uncached;
+        } else if Server::owns(id) {
             return PageCacheRole::Bypassed;
         }
-        let mut session = self.common.mount.session();
-        match session.role(id, call) {
-            // With a callback, each of this process's writes through the library would need an
-            // invalidation.
-            PageCacheRole::Cached if self.library.serves(call.caller.process) => {
-                session.skip_callback(id)
-            }
-            role => role,
-        }
+        self.common.mount.session().role(id, call)
     }
 
     /// Sends an answer to the mount, the library or the admin client. Returns whether that gave the
@@ -163,6 +167,9 @@ impl Shard {
         self.activity.end(id, answer.is_err(), now);
         if Server::owns(id) {
             self.library.handle_answer(id, answer, &mut self.engine);
+            while let Some(close) = self.library.next_closed() {
+                self.answer_mount(close, Ok(emberfs_types::Reply::Done));
+            }
             false
         } else if VolumeAdmin::owns(id) {
             self.engine.handle_exit(self.volume_admin.finish(id, answer));
@@ -191,6 +198,10 @@ impl Shard {
         }
         self.tend_at = self.now;
         let mut session = self.common.mount.session();
+        // A primary reports a file that may have missed changes as one that may have shrunk.
+        if invalidation.shrunk && !self.engine.trusts_clock() {
+            session.page_cache().doubt_size(invalidation.file);
+        }
         session.page_cache().invalidate(invalidation, poller.is_polling());
         mount::report_invalidations(&mut session, &self.common.mailboxes);
     }
@@ -213,9 +224,12 @@ impl Shard {
             return;
         }
         let mut session = self.common.mount.session();
+        let crowds_due =
+            session.abandon_overdue(self.id, self.now, &mut EngineStalls(&mut self.engine));
         let (next, again) = session.tick(self.now, &EngineCallbacks(&self.engine, self.id));
         mount::report_invalidations(&mut session, &self.common.mailboxes);
-        self.tend_at = next.min(self.doubts.tidy(self.now, |id| session.owes_answer(id)));
+        self.tend_at =
+            next.min(crowds_due).min(self.doubts.tidy(self.now, |id| session.owes_answer(id)));
         drop(session);
         for (id, call) in again {
             self.hand_in_from_mount(id, call);
@@ -237,6 +251,18 @@ impl CallbackView for EngineCallbacks<'_> {
 
     fn until(&self, volume: VolumeId) -> Instant {
         self.0.callbacks_until(volume)
+    }
+}
+
+struct EngineStalls<'a>(&'a mut Engine);
+
+impl StallView for EngineStalls<'_> {
+    fn is_silent(&self, volume: VolumeId) -> bool {
+        self.0.is_primary_silent(volume)
+    }
+
+    fn fence(&mut self, process: ProcessId, volume: VolumeId) {
+        self.0.handle_abandoned(process, volume);
     }
 }
 

@@ -1,30 +1,33 @@
 //! Looks at processes' descriptors for the engine, to find those that have inherited a lost lock.
 //!
-//! That can block, so it is done on a thread of its own, which starts when it is first needed. The
-//! engine asks about a process once at a time, which bounds the queue.
+//! That can block, so it is done on other threads. A user can make it slow, with many processes or many
+//! descriptors, and so each user has a queue. A prober takes far longer than a listing of descriptors,
+//! and so those who need one queue apart. The engine asks about a process once at a time, which bounds
+//! the queues.
 
 use std::collections::BTreeMap;
+use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
+use std::process::Command;
 use std::sync::Arc;
-use std::thread;
 
-use crossbeam_channel::{Sender, unbounded};
-use emberfs_engine::Inspection;
-use emberfs_fuse::{Descriptors, Processes};
-use emberfs_types::Handle;
+use emberfs_engine::{Inspection, LostLock};
+use emberfs_fuse::{Descriptors, ProcStatus, Processes};
 
 use super::Shard;
+use super::lanes::Lanes;
 use crate::Error;
 use crate::core::Common;
 
 pub struct Inspector {
     mount: PathBuf,
-    queue: Option<Sender<Inspection>>,
+    /// For listing descriptors and for probers, once they have been needed.
+    lanes: Option<(Lanes, Lanes)>,
 }
 
 impl Inspector {
     pub const fn new(mount: PathBuf) -> Self {
-        Self { mount, queue: None }
+        Self { mount, lanes: None }
     }
 }
 
@@ -33,35 +36,57 @@ impl Shard {
         inspection.locks.retain(|lock| {
             lock.taker.is_none_or(|taker| !self.library.has_lazy(taker, lock.handle))
         });
-        if self.inspector.queue.is_none() {
-            let (sender, receiver) = unbounded::<Inspection>();
-            let (id, common) = (self.id, Arc::downgrade(&self.common));
-            let mount = self.inspector.mount.clone();
-            thread::Builder::new().name("inspector".into()).spawn(move || {
-                while let Ok(inspection) = receiver.recv()
-                    && let Some(common) = common.upgrade()
-                {
-                    let found = inherited(&inspection, &mount, &common);
-                    common.mailboxes.tell(id, move |shard: &mut Shard| {
-                        shard.engine.handle_inspected(&inspection, &found);
-                    });
+        let (listing, probing) = match &mut self.inspector.lanes {
+            Some(lanes) => &*lanes,
+            none => none.insert((Lanes::new()?, Lanes::new()?)),
+        };
+        let (id, common) = (self.id, Arc::downgrade(&self.common));
+        let (mount, probing) = (self.inspector.mount.clone(), probing.clone());
+        let user = ProcStatus::read(inspection.process.pid).map_or(u32::MAX, |it| it.ids[0]);
+        listing.push(user, move || {
+            let own = Descriptors::of(inspection.process.pid, &mount);
+            let Some(mut found) =
+                common.upgrade().map(|it| suspected(&inspection, &own, &mount, &it))
+            else {
+                return;
+            };
+            let is_clear = found.is_empty();
+            let conclude = move || {
+                let files: Vec<_> = found.iter().map(|lock| lock.file).collect();
+                if !is_clear && let Some(open) = own.identify(&files, &mount, prober()) {
+                    found.retain(|lock| open.iter().any(|it| it.has_lock(lock.handle, lock.owner)));
                 }
-            })?;
-            self.inspector.queue = Some(sender);
-        }
-        _ = self.inspector.queue.as_ref().map(|queue| queue.send(inspection));
+                let found: Vec<_> = found.iter().map(|lock| lock.handle).collect();
+                let Some(common) = common.upgrade() else { return };
+                common.mailboxes.tell(id, move |shard: &mut Shard| {
+                    shard.engine.handle_inspected(&inspection, &found);
+                });
+            };
+            if is_clear { conclude() } else { probing.push(user, conclude) }
+        });
         Ok(())
     }
 }
 
-fn inherited(inspection: &Inspection, mount: &Path, common: &Common) -> Vec<Handle> {
-    let own = Descriptors::of(inspection.process.pid, mount);
+/// The locks that a process with `own` descriptors may share, as far as can be told without a prober.
+fn suspected(
+    inspection: &Inspection,
+    own: &Descriptors,
+    mount: &Path,
+    common: &Common,
+) -> Vec<LostLock> {
     let (mut takers, mut found) = (BTreeMap::new(), Vec::new());
     for lock in inspection.locks.iter().filter(|lock| own.may_share(lock.file, None)) {
         let is_alive = |&it: &_| it != Processes::UNKNOWN && common.mount.processes().watch(it);
         let taker = (lock.taker.filter(is_alive))
             .map(|it| &*takers.entry(it).or_insert_with(|| Descriptors::of(it.pid, mount)));
-        found.extend(own.may_share(lock.file, taker).then_some(lock.handle));
+        found.extend(own.may_share(lock.file, taker).then_some(*lock));
     }
     found
+}
+
+fn prober() -> Command {
+    let mut prober = Command::new("/proc/self/exe");
+    prober.arg0("emberfs-prober").args(std::env::args_os().skip(1));
+    prober
 }

@@ -14,6 +14,7 @@
 mod calls;
 mod doubts;
 mod inspector;
+mod lanes;
 mod syncs;
 mod volume_admin;
 
@@ -382,13 +383,31 @@ impl Shard {
                     Output::Forward(id, call, role) => was_called |= self.forward(id, *call, role),
                     Output::Invalidation(invalidation) => self.invalidate(invalidation, poller),
                     Output::Drain(drain) => self.drain(drain),
+                    Output::Renew(volume) => {
+                        let renew = move |shard: &mut Self| shard.engine.renew_session(volume);
+                        self.common.mailboxes.tell(ShardId::of(volume), renew);
+                    }
                     Output::Inspect(inspection) => self.inspect(inspection)?,
+                    Output::FindAncestors(process) => {
+                        if let Some(pids) = emberfs_fuse::ancestors(process.pid) {
+                            self.engine.handle_ancestors(process, pids);
+                        }
+                    }
+                    Output::StopLogging => self.library.stop_logging(),
                     Output::LockPassed => poller.note_handoff(self.now),
                     Output::Send(to, message) => self.send(to, message),
                     Output::Store(job) => self.jobs.push(job),
                     Output::Map(request) => self.notify(Notice::AskMap(request)),
                     Output::Remember(entry) => self.notify(Notice::Remember(entry)),
-                    Output::StoreDamaged => return Err(Error::StoreDamaged),
+                    Output::StoreDamaged => {
+                        if !self
+                            .common
+                            .is_store_damaged
+                            .swap(true, std::sync::atomic::Ordering::Relaxed)
+                        {
+                            self.notify(Notice::StoreDamaged);
+                        }
+                    }
                 }
             }
             if !self.admit_library_calls() {

@@ -5,7 +5,7 @@
 //! file to the cached size, with a request that looks like `ftruncate`. But the caller sleeps in its
 //! system call until we reply, so `/proc` shows the call and its arguments.
 //!
-//! Only a call that is listed here is trusted. The caller's memory is never read, because the caller
+//! Only a call that is listed here is trusted. The daemon never reads the caller's memory, because the caller
 //! could make that wait for ever.
 
 use std::fs;
@@ -60,16 +60,20 @@ const SPLICES: &[libc::c_long] = &[
     libc::SYS_fadvise64,
 ];
 
-/// Inspects a thread that has sent a request. Gives `None` if the thread is not asleep yet.
-pub fn inspect(tid: u32) -> Option<Syscall> {
+/// The number of a thread's system call, and then its six arguments, its stack pointer and its program
+/// counter. Gives `None` if the thread is not asleep yet.
+pub fn registers(tid: u32) -> Option<(Option<libc::c_long>, Vec<u64>)> {
     let call = fs::read_to_string(format!("/proc/{tid}/syscall")).unwrap_or_default();
     let mut fields = call.split_whitespace();
     let number = fields.next().and_then(|number| number.parse::<libc::c_long>().ok());
     let hex = |field: &str| u64::from_str_radix(field.strip_prefix("0x")?, 16).ok();
-    // Six arguments, the stack pointer and the program counter.
-    let registers: Vec<_> = fields.filter_map(hex).collect();
+    (!call.starts_with("running")).then(|| (number, fields.filter_map(hex).collect()))
+}
+
+/// Inspects a thread that has sent a request. Gives `None` if the thread is not asleep yet.
+pub fn inspect(tid: u32) -> Option<Syscall> {
+    let (number, registers) = registers(tid)?;
     Some(match (number, &registers[..]) {
-        _ if call.starts_with("running") => return None,
         // A thread of the kernel has no stack or program, and shows the call that started it.
         (_, [.., 0, 0]) if name_of(tid).starts_with(b"io") => Syscall::Unknown,
         (_, [.., 0, 0]) => Syscall::Kernel,

@@ -5,10 +5,11 @@ use std::os::fd::RawFd;
 use std::os::unix::net::UnixStream;
 use std::path::Path;
 
-use emberfs_types::{FileId, Instant, VolumeId};
+use emberfs_types::{FileId, Handle, Instant, VolumeId};
 use serde::{Deserialize, Serialize};
 
 use super::invalidator::process::resume;
+use super::programs::{Programs, Use};
 
 /// Where the invalidator listens, in a node's runtime directory.
 pub const SOCKET: &str = "invalidator.sock";
@@ -57,6 +58,15 @@ pub enum Command {
     SetAppended(FileId, bool),
     /// The answer to [`Report::Extended`]. A daemon of 0.2 serves lookups only in the top directory.
     UseLookupDirectory,
+    /// The answer to [`Report::Gated`]. The daemon relies on the gate, so no size need be poisoned.
+    UseGate,
+    /// A handle has begun to write or to execute a file, or has been closed.
+    SetUse(Handle, Option<(FileId, Use)>),
+    /// Asks whether a thread has counted the range of its lock from the end of the file.
+    InspectLock {
+        tid: u32,
+        unique: u64,
+    },
 }
 
 /// A request, and the daemon's descriptor through which it must be answered.
@@ -83,6 +93,14 @@ pub enum Report {
     Extended,
     /// Before that, each file that was spared at a deadline while there was no daemon.
     Spared(FileId),
+    /// On a mount with a gate, each [`Command::SetUse`] that is still in force follows.
+    InUse(Handle, FileId, Use),
+    /// This ends that list.
+    Gated,
+    LockInspected {
+        unique: u64,
+        may_be_from_end: bool,
+    },
 }
 
 /// What a daemon of 0.2 is told of a system call.
@@ -113,12 +131,14 @@ pub struct InvalidatorLink {
     pub(super) connection: Connection,
     /// The files that earlier daemons have tracked, with whether each has pages.
     pub(super) inherited: Vec<(FileId, bool)>,
+    /// If the mount has a gate, the files that are being written or executed.
+    pub(super) programs: Option<Programs>,
 }
 
 impl InvalidatorLink {
     /// Connects, and waits for the invalidator. One that has been killed keeps its socket until its own
     /// requests to the mount have been answered, so somebody must fail those if this takes long.
-    pub fn connect(runtime_dir: &Path) -> io::Result<Self> {
+    pub fn connect(runtime_dir: &Path, has_gate: bool) -> io::Result<Self> {
         let mut stream = UnixStream::connect(runtime_dir.join(SOCKET))?;
         let pid = rustix::net::sockopt::socket_peercred(&stream)?.pid.as_raw_pid().cast_unsigned();
         resume(pid);
@@ -128,7 +148,15 @@ impl InvalidatorLink {
         {
             inherited.push(file);
         }
-        Ok(Self { connection: Connection::new(stream, pid)?, inherited })
+        let mut programs = has_gate.then(Programs::default);
+        while let Some(programs) = &mut programs {
+            match stream.read_exact(&mut frame).map(|()| postcard::from_bytes(&frame))? {
+                Ok(Report::InUse(handle, file, held)) => programs.insert(handle, file, held),
+                Ok(Report::Gated) => break,
+                _ => {}
+            }
+        }
+        Ok(Self { connection: Connection::new(stream, pid)?, inherited, programs })
     }
 }
 

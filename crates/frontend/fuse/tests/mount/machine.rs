@@ -1,6 +1,6 @@
 //! A real mount, served by a thread that can be told to stall, meddle and die.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::os::fd::{AsFd, OwnedFd};
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -8,8 +8,8 @@ use std::sync::{Arc, Mutex};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
-use emberfs_fuse::{Handles, MountError, Options, Processes, Request, Session, Space};
-use emberfs_types::{Answer, Call, Errno};
+use emberfs_fuse::{Handles, MountError, Options, Processes, Request, Session, Space, StallView};
+use emberfs_types::{Answer, Call, Errno, ProcessId, ShardId, VolumeId};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use tempfile::TempDir;
 
@@ -25,24 +25,37 @@ struct Shared {
     calls: Mutex<Vec<Call>>,
     answerer: Mutex<Answerer>,
     stop: AtomicBool,
+    has_fenced: AtomicBool,
+    answers_waiting: AtomicBool,
+}
+
+impl StallView for &Shared {
+    fn is_silent(&self, _: VolumeId) -> bool {
+        true
+    }
+
+    fn fence(&mut self, _: ProcessId, _: VolumeId) {
+        self.has_fenced.store(true, Ordering::SeqCst);
+    }
 }
 
 pub struct Machine {
     pub device: OwnedFd,
     dir: TempDir,
+    runtime_dir: TempDir,
     shared: Arc<Shared>,
     daemon: Option<JoinHandle<()>>,
 }
 
 impl Machine {
     pub fn new() -> Self {
-        let options = Options { source: "test".into() };
+        let options = Options { source: "test".into(), gate: None };
         Self::serving(Arc::new(Mutex::new(Files::new())), &options).unwrap()
     }
 
     /// Another mount of the same files, of which this one's kernel state knows nothing.
     pub fn neighbour(&self) -> Self {
-        let options = Options { source: "neighbour".into() };
+        let options = Options { source: "neighbour".into(), gate: None };
         Self::serving(self.shared.files.clone(), &options).unwrap()
     }
 
@@ -51,8 +64,16 @@ impl Machine {
         let device = emberfs_fuse::mount(dir.path(), options)?;
         let answerer: Mutex<Answerer> =
             Mutex::new(Box::new(|files, call| Some(files.execute(call))));
-        let shared = Shared { files, calls: Mutex::default(), answerer, stop: false.into() };
-        let mut machine = Self { device, dir, shared: Arc::new(shared), daemon: None };
+        let shared = Shared {
+            files,
+            calls: Mutex::default(),
+            answerer,
+            stop: false.into(),
+            has_fenced: false.into(),
+            answers_waiting: false.into(),
+        };
+        let runtime_dir = TempDir::new().unwrap();
+        let mut machine = Self { device, dir, runtime_dir, shared: Arc::new(shared), daemon: None };
         machine.start();
         Ok(machine)
     }
@@ -66,6 +87,16 @@ impl Machine {
         answerer: impl FnMut(&mut Files, &Call) -> Option<Answer> + Send + 'static,
     ) {
         *self.shared.answerer.lock().unwrap() = Box::new(answerer);
+    }
+
+    /// Whether a change has been abandoned.
+    pub fn has_fenced(&self) -> bool {
+        self.shared.has_fenced.load(Ordering::SeqCst)
+    }
+
+    /// Makes the calls that are left waiting after all, or stops making them.
+    pub fn answer_waiting(&self, answers: bool) {
+        self.shared.answers_waiting.store(answers, Ordering::SeqCst);
     }
 
     /// The calls made since the last time.
@@ -90,7 +121,8 @@ impl Machine {
         self.serve(Session::resume_without_resending(self.device.as_fd()).unwrap());
     }
 
-    fn serve(&mut self, session: Session) {
+    fn serve(&mut self, mut session: Session) {
+        session.keep_directories_in(self.runtime_dir.path()).unwrap();
         let shared = self.shared.clone();
         shared.stop.store(false, Ordering::SeqCst);
         self.daemon = Some(thread::spawn(move || daemon(session, &shared)));
@@ -114,17 +146,24 @@ impl Drop for Machine {
 
 fn daemon(mut session: Session, shared: &Shared) {
     let (mut processes, mut handles) = (Processes::new().unwrap(), Handles::default());
-    let (mut reader, mut waiting) = (session.reader(), BTreeSet::new());
+    let (mut reader, mut waiting) = (session.reader(), BTreeMap::new());
     while !shared.stop.load(Ordering::SeqCst) {
+        session.abandon_overdue(ShardId::FIRST, emberfs_shm::now(), &mut &*shared);
         let receive = |raw| session.receive(raw, &mut processes, &mut handles);
         let (id, mut next) = match reader.read().map(|raw| raw.and_then(receive)) {
             Ok(Some(Request::Call(id, call))) => (id, Some(call)),
-            Ok(Some(Request::Interrupt(id))) if waiting.remove(&id) => {
+            Ok(Some(Request::Interrupt(id))) if waiting.remove(&id).is_some() => {
                 (id, session.answer(id, Err(Errno::EINTR)))
             }
             Ok(Some(Request::StatFs(id, _))) => {
                 session.answer_statfs(id, SPACE, emberfs_types::VolumeSpace::default());
                 continue;
+            }
+            Ok(_)
+                if shared.answers_waiting.load(Ordering::SeqCst)
+                    && let Some((id, call)) = waiting.pop_first() =>
+            {
+                (id, session.answer(id, shared.files.lock().unwrap().execute(&call)))
             }
             Ok(_) => {
                 let pause = Timespec { tv_sec: 0, tv_nsec: 10_000_000 };
@@ -136,10 +175,10 @@ fn daemon(mut session: Session, shared: &Shared) {
         assert_eq!(id.0 >> 63, 0);
         while let Some(call) = next.take() {
             let answer = shared.answerer.lock().unwrap()(&mut shared.files.lock().unwrap(), &call);
-            shared.calls.lock().unwrap().push(call);
+            shared.calls.lock().unwrap().push(call.clone());
             match answer {
                 Some(answer) => next = session.answer(id, answer),
-                None => drop(waiting.insert(id)),
+                None => drop(waiting.insert(id, call)),
             }
         }
         session.take_replies().for_each(emberfs_fuse::PendingReply::deliver);

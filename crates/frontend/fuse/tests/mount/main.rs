@@ -2,8 +2,10 @@
 
 mod caches;
 mod calls;
+mod crowds;
 mod files;
 mod machine;
+mod moves;
 mod processes;
 mod restarts;
 

@@ -92,7 +92,7 @@ fn an_outage_fails_calls_and_keeps_releases_for_the_next_daemon() {
 
 #[test]
 fn a_dead_mount_is_replaced_and_a_live_one_is_not() {
-    let options = Options { source: "test".into() };
+    let options = Options { source: "test".into(), gate: None };
     let machine = Machine::new();
     assert!(matches!(mount(&machine.path(""), &options), Err(MountError::Busy(_))));
 

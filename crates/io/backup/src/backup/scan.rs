@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use emberfs_store::{DataRange, View, VolumeSnapshot};
-use emberfs_types::{Index, InodeId, Kind, Timestamp};
+use emberfs_types::{Index, Inode, InodeId, Kind, Timestamp};
 
 use super::upload::Uploader;
 use crate::index::{Attributes, Cursor, Extent, Key, Part, Value};
@@ -20,6 +20,8 @@ use crate::{Error, Result, crypto};
 const JOINED_MAX: u64 = 16 << 10;
 /// How many unreadable bytes stand for lost rows, whose true extent nobody knows.
 const LOST_ROWS_BYTES: u64 = 4096;
+/// The version of an inode some of whose rows are lost. The next backup does not take it for unchanged.
+const INCOMPLETE: Index = Index(u64::MAX);
 
 pub struct Scan<'a, 'u, 'scope, V> {
     pub snapshot: &'a VolumeSnapshot<V>,
@@ -41,6 +43,13 @@ impl<V: View + Sync> Scan<'_, '_, '_, V> {
         if self.snapshot.may_lack_inodes() {
             self.uploader.count_unreadable(LOST_ROWS_BYTES);
         }
+        if self.snapshot.may_lack_top()
+            && self.snapshot.inodes(InodeId::ROOT)?.first().is_none_or(|it| it.0 != InodeId::ROOT)
+        {
+            // Its names lead to everything else. A restore closes it to all but the restoring user.
+            let top = Inode::empty(Kind::Directory, 0o700, Timestamp::default());
+            self.incomplete(InodeId::ROOT, &Attributes::new(&top, Index(0)))?;
+        }
         loop {
             let inodes = self.snapshot.inodes(first)?;
             let Some((last, ..)) = inodes.last() else { return Ok(last_change) };
@@ -58,8 +67,12 @@ impl<V: View + Sync> Scan<'_, '_, '_, V> {
         let (key, value) = (Key::attributes(id), Value::Attributes(*attributes));
         while self.parent.next_if(|old| *old < key)?.is_some() {}
         let old = self.parent.next_if(|old| *old == key)?.map(|(_, old)| old);
+        // The parent has made up the attributes of a top directory whose inode was lost.
+        let is_alike = |old: Attributes| {
+            old.ctime == attributes.ctime || (id == InodeId::ROOT && old.version == INCOMPLETE)
+        };
         if Some(attributes.version) <= self.shared_up_to
-            && !matches!(old, Some(Value::Attributes(old)) if old.ctime == attributes.ctime)
+            && !matches!(old, Some(Value::Attributes(old)) if is_alike(old))
             && (old.is_some() || self.is_parent_whole)
         {
             return Err(Error::OtherHistory);
@@ -84,8 +97,7 @@ impl<V: View + Sync> Scan<'_, '_, '_, V> {
 
     /// Marks an inode some of whose rows are lost. A directory keeps the entries that are left.
     fn incomplete(&mut self, id: InodeId, attributes: &Attributes) -> Result<()> {
-        // With this version, the next backup does not take the inode for unchanged.
-        let marked = Attributes { version: Index(u64::MAX), ..*attributes };
+        let marked = Attributes { version: INCOMPLETE, ..*attributes };
         self.uploader.put(Key::attributes(id), Value::Attributes(marked))?;
         if attributes.is(Kind::Directory) {
             self.directory(id)?;

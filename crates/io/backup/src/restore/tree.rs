@@ -21,7 +21,7 @@ const WAITING_MAX: usize = 1 << 19;
 /// Limits on the path of a directory below the target. Any user can make a deeper tree, whose restore
 /// would overflow the stack, and take time and memory that grow with the square of its depth.
 const PATH_BYTES_MAX: usize = 64 << 10;
-const DEPTH_MAX: usize = 2048;
+pub const DEPTH_MAX: usize = 2048;
 
 /// What a directory holds.
 #[derive(Default)]

@@ -7,6 +7,10 @@
 //! A restore keeps the cluster's id, unless the operator gives a new token. It also keeps the
 //! revision, but starts a new Raft log. Each revision takes one entry of that log, so the *surplus*
 //! of log entries over revisions can fall only through a restore.
+//!
+//! Other entries, such as those of health probes, make the surplus grow again after a restore. So
+//! the stored surplus is raised as the true one grows, and they must make up for all their kind since
+//! the era began. That makes a miss unlikely. Only a new token, which the runbook asks for, rules it out.
 
 use std::sync::MutexGuard;
 use std::time::{Duration, Instant, SystemTime};
@@ -25,7 +29,11 @@ const FRESH: Duration = Duration::from_secs(1);
 /// A look is repeated if it began an era, or if two members answered it.
 const LOOKS_MAX: usize = 8;
 
-/// What etcd was like when the era began.
+/// How far the surplus grows before the stored one is raised. That also takes growth by an eighth,
+/// so that an etcd which is probed for years gets few writes.
+const RAISE_BY_MIN: i64 = 64;
+
+/// What etcd was like at some time in the era.
 #[derive(Serialize, Deserialize)]
 struct Stamp {
     era: Era,
@@ -71,6 +79,11 @@ impl Etcd {
                     if it.cluster == cluster && entries - revision_of(&found) >= it.surplus =>
                 {
                     *self.last_look() = Some((it.era, began));
+                    let growth = entries - revision_of(&found) - it.surplus;
+                    if growth >= RAISE_BY_MIN.max(it.surplus / 8) {
+                        // The answer stands even if etcd is full, or this client may only read.
+                        _ = self.stamp(it.era, cluster, entries, stored);
+                    }
                     return Ok(it.era);
                 }
                 Some(over) => {
@@ -80,16 +93,28 @@ impl Etcd {
                     following(over.era)
                 }
             };
-            // And before this one, so that is at most the surplus.
-            let surplus = entries - revision_of(&self.get(key.as_bytes(), &GetOptions::new())?);
-            let stamp = serde_json::to_vec(&Stamp { era, cluster, surplus }).expect("plain data");
-            let since = stored.map_or(0, KeyValue::mod_revision);
-            let txn = Txn::new()
-                .when([Compare::mod_revision(key.clone(), CompareOp::Equal, since)])
-                .and_then([TxnOp::put(key.clone(), stamp, None)]);
-            self.call(async |mut client| client.txn(txn).await)?;
+            self.stamp(era, cluster, entries, stored)?;
         }
         Err(self.last_to_answer().failed("cannot tell whether it has been restored"))
+    }
+
+    /// Replaces the `stored` stamp, unless another client has done so.
+    fn stamp(
+        &self,
+        era: Era,
+        cluster: u64,
+        entries: i64,
+        stored: Option<&KeyValue>,
+    ) -> Result<(), Error> {
+        let key = self.era_key();
+        // The entries were counted before this revision, so this is at most the surplus.
+        let surplus = entries - revision_of(&self.get(key.as_bytes(), &GetOptions::new())?);
+        let stamp = serde_json::to_vec(&Stamp { era, cluster, surplus }).expect("plain data");
+        let since = stored.map_or(0, KeyValue::mod_revision);
+        let txn = Txn::new()
+            .when([Compare::mod_revision(key.clone(), CompareOp::Equal, since)])
+            .and_then([TxnOp::put(key.clone(), stamp, None)]);
+        self.call(async |mut client| client.txn(txn).await).map(drop)
     }
 }
 

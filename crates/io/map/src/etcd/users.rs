@@ -33,6 +33,23 @@ impl Etcd {
         }))
     }
 
+    /// The client URLs of the members of etcd that none of the configured URLs has led to.
+    pub fn other_members(&self) -> Result<Vec<String>, Error> {
+        // A read finds a member that is up.
+        self.revocations()?;
+        let listed = self.call(async |mut client| client.member_list().await)?;
+        let id_of = |member: &std::sync::Arc<super::Member>| {
+            let status = member.call(async |mut client| client.status().await);
+            Some(self.runtime.block_on(status).ok()?.header()?.member_id())
+        };
+        let reached: BTreeSet<_> = self.members.iter().filter_map(id_of).collect();
+        let is_configured = |url: &String| self.members.iter().any(|it| it.url == *url);
+        let others = (listed.members().iter()).filter(|it| {
+            !reached.contains(&it.id()) && !it.client_urls().iter().any(is_configured)
+        });
+        Ok(others.filter_map(|it| it.client_urls().first().cloned()).collect())
+    }
+
     /// Removes these users, whose open connections lose their rights too.
     pub fn remove_users(&self, users: &[String]) -> Result<(), Error> {
         let listed = self.users()?;

@@ -16,7 +16,7 @@ use tokio::time::timeout;
 
 use super::{Etcd, NEWS, NODES, PAGE, VOLUMES, revision_of};
 use crate::format::Era;
-use crate::{Entry, Error, Watch, format};
+use crate::{Entry, Error, Watch};
 
 pub(super) struct Watcher {
     map: Etcd,
@@ -31,6 +31,8 @@ pub(super) struct Watcher {
     revocations: Vec<Vec<u8>>,
     /// The revision last reported of each volume. News on one key can overtake that on the other.
     latest: BTreeMap<VolumeId, i64>,
+    /// Forged news may come with a forged entry, which only a new listing puts right.
+    has_met_forgery: bool,
 }
 
 /// What the listing has yet to report: the members, and the volumes from the greatest number down.
@@ -94,6 +96,7 @@ impl Watcher {
             unlisted: Some(Unlisted { members, from, below: None }),
             bookmarks,
             latest: BTreeMap::new(),
+            has_met_forgery: false,
         })
     }
 
@@ -107,8 +110,11 @@ impl Watcher {
     }
 
     fn unless_overtaken(&mut self, news: &KeyValue) -> Result<Option<Entry>, Error> {
-        let (entry, revision) =
-            (format::decode(news.value(), self.era, self.map.cluster)?, news.mod_revision());
+        let Some(entry) = self.map.decode(news, self.era)? else {
+            self.has_met_forgery = true;
+            return Err(Error::Damaged("it is forged".into()));
+        };
+        let revision = news.mod_revision();
         if let Some(mark) = self.bookmarks.iter_mut().find(|it| it.key.as_bytes() == news.key()) {
             (mark.revision, mark.last) = (revision, Some((revision, news.value().into())));
         }
@@ -158,6 +164,7 @@ impl Watch for Watcher {
 
     fn resume(&mut self) -> Result<bool, Error> {
         if self.is_listing()
+            || self.has_met_forgery
             || is_for_no_node(&self.bookmarks)
             || self.map.look_for_restore()? != self.era
         {

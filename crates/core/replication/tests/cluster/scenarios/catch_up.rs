@@ -116,6 +116,8 @@ fn a_copy_that_cannot_be_read_passes_on_the_records_that_only_it_has() {
     assert!(status(&world, B).incomplete);
     world.node(B).job_time = ms(2);
     world.start(A);
+    // Some 190 jobs follow the hung one, and take the fake disk up to 1.2 s.
+    world.end_hang_by(B, hang_ends.saturating_sub(ms(1200)));
     world
         .run_until(hang_ends.saturating_sub(world.now), |world| !status(world, B).incomplete)
         .unwrap();
@@ -240,6 +242,21 @@ fn a_repair_waits_for_room() {
 }
 
 #[test]
+fn a_repair_waits_for_room_while_writes_go_on() {
+    let mut world = running();
+    let full = Event::Store(StoreEvent::Space(SpaceLevel::Full));
+    world.act(B, |core, now| core.handle_event(now, full));
+    world.run(ms(600));
+    world.damage(B, V, InodeId(1));
+    assert!(longest_stall(&mut world, ms(500)) < ms(50));
+    assert_eq!(status(&world, B).damaged_files, 1);
+    assert!(stored(&mut world, B).is_readable());
+    world.set_space_low(B, false);
+    world.run(ms(5000));
+    expect_identical_copies(&mut world);
+}
+
+#[test]
 fn a_file_with_no_sound_copy_left_does_not_keep_the_rest_from_being_copied() {
     let mut world = running();
     world.isolate(C);
@@ -325,6 +342,42 @@ fn an_import_does_not_replace_the_last_sound_copy_of_a_block_in_a_log_of_an_earl
 }
 
 #[test]
+fn an_import_does_not_replace_the_last_sound_copy_of_a_block_in_a_log_of_the_same_epoch() {
+    let mut world = with_last_sound_copy_in_a_log(false);
+    world.start(C);
+    world.run(ms(10_000));
+    assert!(status(&world, C).bytes_imported > 0);
+    expect_identical_copies(&mut world);
+}
+
+#[test]
+fn a_copy_that_has_backed_off_from_a_repair_tries_again_as_soon_as_it_has_imported() {
+    // It waits 4 s between attempts, so it returns at several points of that.
+    for phase in [0, 1000, 2000, 3000].map(ms) {
+        let mut world = running();
+        for node in FOUNDERS {
+            world.damage(node, V, InodeId(1));
+        }
+        world.run(ms(20_000));
+        world.isolate(C);
+        let store = &mut world.node(A).disk.store;
+        for state in [&mut store.now, &mut store.durable] {
+            state.get_mut(&V).unwrap().damaged.clear();
+        }
+        world.run(ms(10_000) + phase);
+        world.write_interval = None;
+        world.cuts.clear();
+        let has_imported = |world: &mut World| {
+            let copy = status(world, C);
+            copy.bytes_imported > 0 && copy.last == status(world, A).last && !copy.incomplete
+        };
+        world.run_until(ms(3000), has_imported).unwrap();
+        world.run(ms(200));
+        assert_eq!(status(&world, C).damaged_files, 0, "{phase:?}");
+    }
+}
+
+#[test]
 fn a_disk_that_is_short_of_space_keeps_the_last_sound_copy_of_a_block_in_its_log() {
     for level in [SpaceLevel::Low, SpaceLevel::Full] {
         let mut world = with_last_sound_copy_in_a_log(false);
@@ -404,6 +457,8 @@ fn a_replaced_copy_outlasts_restarts_of_the_members_and_is_erased_once_they_are_
     let mut world = with_last_sound_copy_in_a_log(false);
     world.act(A, |core, now| core.replace_copy(now, V, C, D)).unwrap().unwrap();
     world.run_until(ms(10_000), |world| world.map[&V].copies == [A, B, D]).unwrap();
+    // Otherwise it would supply the block.
+    world.node(C).disk.store.are_exports_hung = true;
     world.start(C);
     for node in [D, B, A] {
         world.crash(node);
@@ -417,6 +472,52 @@ fn a_replaced_copy_outlasts_restarts_of_the_members_and_is_erased_once_they_are_
         world.node(node).disk.store.now.get_mut(&V).unwrap().damaged.clear();
     }
     world.run_until(ms(10_000), |world| stored(world, C).incomplete.is_some()).unwrap();
+}
+
+#[test]
+fn a_thousand_blocks_that_are_lost_everywhere_do_not_keep_another_from_being_repaired() {
+    let mut world = running();
+    for node in FOUNDERS {
+        world.node(node).disk.store.now.get_mut(&V).unwrap().damaged.extend((2..1500).map(InodeId));
+    }
+    for node in FOUNDERS {
+        world.scrub(node);
+    }
+    world.run(ms(20_000));
+    for (file, is_awaited) in [(InodeId(1), true), (InodeId(2000), false)] {
+        world.node(A).disk.store.now.get_mut(&V).unwrap().damaged.insert(file);
+        let damage = emberfs_types::Damage::Block(V, crate::disk::block(file));
+        world.act(A, |core, now| {
+            if is_awaited {
+                core.handle_damage(now, damage);
+            } else {
+                core.handle_event(now, Event::Store(StoreEvent::Damaged(damage)));
+            }
+        });
+        world.run(ms(200));
+        assert!(!world.node(A).disk.store.now[&V].damaged.contains(&file), "{file} is damaged");
+    }
+}
+
+#[test]
+fn a_repair_waits_for_no_earlier_patch_to_be_flushed_but_soundness_does() {
+    let mut world = running();
+    world.node(A).disk.store.are_patch_flushes_hung = true;
+    for file in (1..4).map(InodeId) {
+        world.damage(A, V, file);
+        world.run(ms(200));
+        assert!(!world.node(A).disk.store.now[&V].damaged.contains(&file), "{file} is damaged");
+        assert_eq!(status(&world, A).damaged_files, 1);
+    }
+}
+
+#[test]
+fn a_primary_with_a_hundred_damaged_blocks_hands_over() {
+    let mut world = running();
+    world.node(A).disk.store.now.get_mut(&V).unwrap().damaged.extend((1..=100).map(InodeId));
+    world.each(|world, node| world.node(node).disk.store.are_exports_hung = true);
+    world.scrub(A);
+    expect_primary(&mut world, &[B, C], ms(400));
 }
 
 #[test]
@@ -447,19 +548,75 @@ fn a_learner_repairs_its_damage_before_it_replaces_a_sound_replica() {
 }
 
 #[test]
-#[should_panic(expected = "is damaged")]
-fn known_bug_a_replica_that_was_replaced_while_it_was_down_is_asked_for_a_lost_block() {
+fn a_replica_that_was_replaced_while_it_was_down_is_asked_for_a_lost_block() {
     let mut world = with_last_sound_copy_in_a_log(false);
     world.act(A, |core, now| core.replace_copy(now, V, C, D)).unwrap().unwrap();
     world.run_until(ms(10_000), |world| world.map[&V].copies == [A, B, D]).unwrap();
     world.start(C);
     world.run(ms(60_000));
     expect_identical_copies(&mut world);
+    assert_eq!(world.map[&V].copies, [A, B, D]);
+    assert!(stored(&mut world, C).incomplete.is_some(), "the old copy has not been erased");
 }
 
 #[test]
-#[should_panic(expected = "a primary in time")]
-fn known_bug_a_heavily_damaged_primary_hands_over_although_it_is_replacing_a_copy() {
+fn a_former_member_that_is_short_of_space_is_asked_for_a_lost_block() {
+    let mut world = with_last_sound_copy_in_a_log(false);
+    world.act(A, |core, now| core.replace_copy(now, V, C, D)).unwrap().unwrap();
+    world.run_until(ms(10_000), |world| world.map[&V].copies == [A, B, D]).unwrap();
+    world.start(C);
+    world.set_space_low(C, true);
+    world.run(ms(60_000));
+    expect_identical_copies(&mut world);
+}
+
+/// It would have to import the later changes first, and has no room for them.
+#[test]
+#[should_panic(expected = "is damaged")]
+fn known_bug_a_former_member_whose_disk_is_full_is_asked_for_a_lost_block() {
+    use emberfs_types::{Event, SpaceLevel, StoreEvent};
+    let mut world = with_last_sound_copy_in_a_log(false);
+    world.act(A, |core, now| core.replace_copy(now, V, C, D)).unwrap().unwrap();
+    world.run_until(ms(10_000), |world| world.map[&V].copies == [A, B, D]).unwrap();
+    world.start(C);
+    let full = Event::Store(StoreEvent::Space(SpaceLevel::Full));
+    world.act(C, |core, now| core.handle_event(now, full));
+    world.run(ms(60_000));
+    expect_identical_copies(&mut world);
+}
+
+#[test]
+fn a_former_member_that_is_asked_for_a_block_counts_for_nothing_and_holds_nothing_up() {
+    let mut world = with_last_sound_copy_in_a_log(false);
+    world.act(A, |core, now| core.replace_copy(now, V, C, D)).unwrap().unwrap();
+    world.run_until(ms(10_000), |world| world.map[&V].copies == [A, B, D]).unwrap();
+    world.node(C).disk.store.are_exports_hung = true;
+    world.start(C);
+    world.run(ms(10_000));
+    let primary = status(&world, A);
+    assert!(
+        stored(&mut world, C).digested.index.0 + 500 > primary.committed.0,
+        "C does not follow"
+    );
+    assert_eq!((primary.joining, primary.replicas.len()), (None, 2));
+
+    for node in [B, D] {
+        world.pause(node);
+    }
+    world.run(ms(100));
+    let committed = status(&world, A).committed;
+    world.run(ms(500));
+    assert_eq!(status(&world, A).committed, committed);
+    for node in [B, D] {
+        world.resume(node);
+    }
+    world.run(ms(1000));
+    world.act(A, |core, now| core.hand_over(now, V, B)).unwrap().unwrap();
+    expect_primary(&mut world, &[B], ms(1000));
+}
+
+#[test]
+fn a_heavily_damaged_primary_hands_over_although_it_is_replacing_a_copy() {
     let mut world = running();
     world.node(D).job_time = ms(1000);
     world.act(A, |core, now| core.replace_copy(now, V, C, D)).unwrap().unwrap();

@@ -108,6 +108,15 @@ fn a_crash_at_any_moment_of_unjamming_loses_nothing() {
 }
 
 #[test]
+fn a_volume_that_cannot_commit_takes_only_a_quarter_of_its_primarys_journal() {
+    let mut world = super::running();
+    world.isolate(A);
+    world.run(ms(2000));
+    let fill = world.act(A, |core, _| core.journal_mut().fill()).unwrap();
+    assert!((0.2..0.4).contains(&fill), "{fill}");
+}
+
+#[test]
 fn other_primaries_leave_a_slow_node_room_for_its_own_volume() {
     let mut world = running_with(Setup { volumes: 3, ..Setup::default() });
     world.node(A).job_time = ms(500);

@@ -1,7 +1,7 @@
 //! Handing over, and replacing copies.
 
 use emberfs_replication::{Notice, Refusal};
-use emberfs_types::{Epoch, InodeId, Journal, LEASE_TERM, Placement};
+use emberfs_types::{Epoch, InodeId, Journal, LEASE_TERM};
 
 use super::{V, expect_identical_copies, expect_primary, longest_stall, running, status};
 use crate::world::{A, B, C, D, E, FOUNDERS, Setup, World, ms};
@@ -167,9 +167,7 @@ fn a_lease_that_rests_on_the_outgoing_copy_outlives_its_replacement() {
 #[test]
 fn a_volume_that_is_removed_from_the_map_falls_silent() {
     let mut world = running();
-    world.has_lost_a_disk = true;
-    let placement = world.map[&V].clone();
-    world.store_in_map(Placement { epoch: Epoch(2), copies: Vec::new(), ..placement });
+    super::remove_volume(&mut world, &FOUNDERS);
     world.run(ms(10));
     assert_eq!(world.primary(V), None);
     world.messages = 0;

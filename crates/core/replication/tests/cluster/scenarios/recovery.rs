@@ -221,6 +221,93 @@ fn a_volume_whose_copies_have_lost_data_waits_for_the_operator() {
     }
 }
 
+#[test]
+fn an_accepted_loss_passes_over_a_copy_that_cannot_be_read() {
+    // The other two are empty, or have marks and are far behind.
+    for are_empty in [true, false] {
+        let mut world = World::unstarted(1, Setup::default());
+        world.version = emberfs_types::Version::V2;
+        world.each(World::start);
+        world.run(ms(1000));
+        let images = [A, B].map(|node| world.image(node));
+        world.run(ms(10_000));
+        world.each(World::crash);
+        let stored = &mut world.node(C).disk.store.now.entry(V).or_default().stored;
+        stored.incomplete = Some(stored.digested.index);
+        for (node, old) in [A, B].into_iter().zip(images) {
+            world.replace_disk(node, if are_empty { world.empty_disk() } else { old });
+        }
+        world.each(World::start);
+        world.run(ms(10_000));
+        assert_eq!(world.primary(V), None);
+        let waiting_for = status(&world, A).waiting_for;
+        let Some(WaitingFor::Loss(loss)) = waiting_for else { panic!("{waiting_for:?}") };
+        assert!(loss.best_node != C && loss.nodes.contains(&C), "{loss:?}");
+        world.oracles.get_mut(&V).unwrap().stream.truncate(loss.best.index.0 as usize);
+        assert!(world.accept_loss(A, V));
+        expect_primary(&mut world, &[A, B], ms(2000));
+        world.run(ms(1000));
+        assert!(status(&world, C).diverged);
+    }
+}
+
+#[test]
+fn two_lost_shared_areas_need_the_operator_only_if_the_third_copy_is_behind() {
+    for is_behind in [false, true] {
+        let mut world = running();
+        if is_behind {
+            world.crash(C);
+        }
+        world.run(ms(1000));
+        world.write_interval = None;
+        world.run(ms(5000));
+        for node in [A, B] {
+            world.crash(node);
+            let mut disk = world.empty_disk();
+            disk.journal = world.image(node).journal;
+            // Other volumes' records have long since overwritten the released ones.
+            disk.journal.durable.get_mut(&V).unwrap().records.clear();
+            world.replace_disk(node, disk);
+        }
+        world.each(World::start);
+        if is_behind {
+            world.run(ms(10_000));
+            assert!(matches!(status(&world, C).waiting_for, Some(WaitingFor::Loss(_))));
+        } else {
+            expect_primary(&mut world, &[C], LEASE_TERM + ms(1000));
+            expect_identical_copies(&mut world);
+        }
+    }
+}
+
+/// A record that every copy has flushed is committed even before those copies have caught up.
+#[test]
+fn a_copy_that_is_being_refilled_never_vouches_for_less_than_it_has_acknowledged() {
+    let mut world = running();
+    world.write_interval = None;
+    world.run(ms(5000));
+    for node in [B, C] {
+        world.crash(node);
+        world.node(node).disk.store = world.empty_disk().store;
+        // Records can now be kept only in the new shared area.
+        world.set_jammed(node, true);
+    }
+    world.has_lost_a_disk = true;
+    world.append(A, V);
+    world.confirmations.clear();
+    let end = status(&world, A).last;
+    for node in [B, C] {
+        world.start(node);
+        world.run_until(ms(5000), |world| status(world, node).last == end).unwrap();
+        world.node(node).is_disk_hung = true;
+    }
+    world.run(ms(1000));
+    assert!([B, C].iter().all(|&node| status(&world, node).durable == end.index));
+    assert!(world.confirmations.is_empty(), "neither journal shows the confirmed record");
+    world.node(B).is_disk_hung = false;
+    world.run_until(ms(100), |world| !world.confirmations.is_empty()).unwrap();
+}
+
 /// RocksDB opens an older state without complaint if the end of its manifest is lost.
 #[test]
 fn shared_areas_that_have_gone_back_are_noticed_even_if_the_volume_was_idle() {
@@ -313,6 +400,40 @@ fn filling_one_gap_does_not_cost_the_records_beyond_the_next() {
     expect_identical_copies(&mut world);
 }
 
+/// `A` was deposed with a third record that was never committed. Only `B` still has the fourth,
+/// and only its log can be completed, since `C` lacks the first.
+#[test]
+fn a_deposed_primarys_records_do_not_displace_those_beyond_a_gap() {
+    for gap in [1, 2] {
+        let mut world = World::unstarted(1, Setup::default());
+        world.backdate(Epoch(2));
+        world.has_lost_a_disk = true;
+        let stream = [(1, 1), (1, 2), (2, 3), (2, 4)].map(|(epoch, at)| record(epoch, at, 8));
+        lay_down(&mut world, A, (2..=3).map(|index| record(1, index, 8)));
+        lay_down(&mut world, B, [&stream[1..gap], &stream[gap + 1..]].concat());
+        lay_down(&mut world, C, stream[1..3].to_vec());
+        for node in [A, B] {
+            world.node(node).disk.store.run(StoreJob::Digest(V, stream[..1].to_vec()));
+        }
+        for node in [B, C] {
+            let copy = world.node(node).disk.journal.durable.get_mut(&V).unwrap();
+            let integrity = &mut copy.metadata.as_mut().unwrap().integrity;
+            integrity.damaged_through = Some(stream[3].position);
+            integrity.damaged_epoch_bounds[0] = (gap == 1).then_some(stream[1].position);
+        }
+        for record in &stream {
+            world.oracles.get_mut(&V).unwrap().record_committed(print(record));
+        }
+        world.start(A);
+        world.start(B);
+        world.run(2 * LEASE_TERM);
+        world.start(C);
+        expect_primary(&mut world, &[B, C], LEASE_TERM + ms(500));
+        world.run(ms(1000));
+        expect_identical_copies(&mut world);
+    }
+}
+
 /// Only `B`'s log can be completed: `C` lacks a record that both others have digested.
 #[test]
 fn a_log_that_has_lost_the_first_two_records_of_an_epoch_refuses_a_deposed_primarys() {
@@ -372,4 +493,63 @@ fn known_bug_a_copy_that_was_down_when_its_volume_was_made_cannot_stand_in_for_t
     world.crash(A);
     world.start(C);
     expect_primary(&mut world, &[B], ms(20_000));
+}
+
+#[test]
+fn a_former_member_that_has_nothing_of_an_accepted_loss_frees_its_copy() {
+    let mut world = super::running_at(emberfs_types::Version::V2);
+    world.crash(C);
+    world.act(A, |core, now| core.replace_copy(now, V, C, crate::world::D)).unwrap().unwrap();
+    world.run_until(ms(10_000), |world| !world.map[&V].copies.contains(&C)).unwrap();
+    world.run(ms(1000));
+    world.each(World::crash);
+    for node in [B, crate::world::D] {
+        world.replace_disk(node, world.empty_disk());
+        world.start(node);
+    }
+    world.start(A);
+    world.run(ms(8000));
+    assert!(world.accept_loss(A, V));
+    world.start(C);
+    world.run(ms(20_000));
+    assert!(world.node(C).disk.store.now[&V].prints.is_empty(), "the copy is kept");
+}
+
+#[test]
+fn a_former_member_that_has_lost_its_shared_area_frees_its_journal() {
+    let mut world = running();
+    world.run(ms(5000));
+    world.crash(C);
+    world.act(A, |core, now| core.replace_copy(now, V, C, crate::world::D)).unwrap().unwrap();
+    world.run_until(ms(10_000), |world| !world.map[&V].copies.contains(&C)).unwrap();
+    let empty = world.empty_disk().store;
+    world.replace_store(C, empty);
+    world.start(C);
+    let fill = |world: &mut World| world.act(C, |core, _| core.journal_mut().fill()).unwrap();
+    assert!(fill(&mut world) > 0.0);
+    world.run(ms(20_000));
+    assert!(fill(&mut world) <= 0.0, "its records stay in the journal");
+}
+
+#[test]
+#[should_panic(expected = "its records stay in the journal")]
+fn known_bug_a_former_primary_with_uncommitted_records_and_no_shared_area_frees_its_journal() {
+    let mut world = running();
+    world.run(ms(5000));
+    world.isolate(A);
+    world.run(ms(100));
+    world.crash(A);
+    world.cuts.clear();
+    expect_primary(&mut world, &[B, C], LEASE_TERM + ms(1000));
+    world.run(ms(1000));
+    let primary = world.primary(V).unwrap();
+    world.act(primary, |core, now| core.replace_copy(now, V, A, crate::world::D)).unwrap().unwrap();
+    world.run_until(ms(10_000), |world| !world.map[&V].copies.contains(&A)).unwrap();
+    let empty = world.empty_disk().store;
+    world.replace_store(A, empty);
+    world.start(A);
+    let fill = |world: &mut World| world.act(A, |core, _| core.journal_mut().fill()).unwrap();
+    assert!(fill(&mut world) > 0.0);
+    world.run(ms(60_000));
+    assert!(fill(&mut world) <= 0.0, "its records stay in the journal");
 }

@@ -1,9 +1,10 @@
 //! A map that is restored from a backup, and an operator who gives up on the wrong node.
 
 use emberfs_replication::{RoleName, WaitingFor};
-use emberfs_types::{Epoch, LEASE_TERM, NodeId, Placement};
+use emberfs_types::{LEASE_TERM, NodeId, Placement};
 
-use super::{V, expect_identical_copies, expect_primary, running, status};
+use super::{V, expect_identical_copies, expect_primary, running, running_at, status};
+use crate::oracle::Oracle;
 use crate::world::{A, B, C, D, E, FOUNDERS, NODES, Setup, World, ms};
 
 #[track_caller]
@@ -130,6 +131,21 @@ fn a_former_primary_that_wakes_under_a_restored_snapshot_gets_no_followers() {
         world.start(node);
     }
     expect_to_wait_for_the_operator(&mut world, B);
+}
+
+#[test]
+fn a_primary_whose_clock_may_stop_confirms_a_restored_snapshot_only_after_a_new_promise() {
+    let mut world = running();
+    world.act(A, |core, _| core.set_trusts_clock(false));
+    world.isolate(A);
+    world.run(ms(10));
+    // To a clock that has stood still, the restore takes no time.
+    world.restore(Placement { is_restored: true, ..world.map[&V].clone() });
+    world.run(ms(1500));
+    assert!(world.map[&V].is_restored);
+    world.cuts.clear();
+    world.run(ms(1500));
+    assert!(!world.map[&V].is_restored);
 }
 
 #[test]
@@ -335,8 +351,7 @@ fn a_removed_volume_stays_removed() {
     let mut world = running();
     let backup = world.map[&V].clone();
     world.isolate(C);
-    world.has_lost_a_disk = true;
-    world.store_in_map(Placement { epoch: Epoch(2), copies: Vec::new(), ..backup.clone() });
+    super::remove_volume(&mut world, &[A, B]);
     world.run(ms(1000));
     world.each(World::crash);
     world.cuts.clear();
@@ -397,4 +412,249 @@ fn the_latest_owner_and_mode_of_the_top_directory_outlast_a_restore() {
     world.each(World::start);
     world.run(LEASE_TERM + ms(3000));
     assert_eq!(world.map[&V].way, setting(0o755, 2));
+}
+
+#[test]
+fn copies_that_have_all_restarted_wait_while_three_other_nodes_could_hold_the_volume() {
+    let outsiders = [D, E, NodeId(6)];
+    let set_unheard = |world: &mut World, unheard: &[NodeId]| {
+        for node in FOUNDERS {
+            world.act(node, |core, now| core.set_unheard(now, unheard.into()));
+        }
+    };
+    let mut world = running();
+    set_unheard(&mut world, &outsiders);
+    world.crash(A);
+    expect_primary(&mut world, &[B, C], LEASE_TERM + ms(100));
+
+    world.each(World::crash);
+    world.each(World::start);
+    set_unheard(&mut world, &outsiders);
+    expect_no_primary(&mut world);
+    assert_eq!(status(&world, A).waiting_for, Some(WaitingFor::Copies(outsiders.into())));
+    set_unheard(&mut world, &outsiders[1..]);
+    expect_primary(&mut world, &FOUNDERS, ms(1000));
+}
+
+/// The three disks and the map are then exactly as they once truly were.
+#[test]
+#[should_panic(expected = "confirmed writes are lost without a warning")]
+fn known_bug_two_disks_that_go_back_while_the_third_is_behind_lose_confirmed_writes() {
+    let mut world = running();
+    world.crash(C);
+    world.run(ms(100));
+    let images = [A, B].map(|node| world.image(node));
+    world.run(ms(1000));
+    world.each(World::crash);
+    for (node, old) in [A, B].into_iter().zip(images) {
+        world.replace_disk(node, old);
+    }
+    world.each(World::start);
+    world.run(ms(1000));
+    let kept = status(&world, A).last.max(status(&world, B).last).index.0 as usize;
+    let stream = &mut world.oracles.get_mut(&V).unwrap().stream;
+    assert!(kept < stream.len());
+    stream.truncate(kept);
+    let serves = world.run_until(ms(15_000), |world| world.primary(V).is_some());
+    assert_eq!(serves, None, "confirmed writes are lost without a warning");
+}
+
+/// The copies that the volume has moved to are down. They are too few to be waited for, or have been given up.
+#[test]
+fn a_fork_that_began_while_the_true_copies_were_down_is_kept_and_reported() {
+    let mut world = with_fork();
+    world.replace_disk(A, world.empty_disk());
+    world.each(World::start);
+    expect_primary(&mut world, &[A, D, E], LEASE_TERM + ms(2000));
+    for _ in 0..2 {
+        world.run(ms(20_000));
+        for node in [B, C] {
+            let is_kept = world.node(node).disk.store.now[&V].stored.is_readable();
+            assert!(is_kept, "the writes of the fork are erased");
+            assert_eq!(world.act(node, |core, now| core.status(now).forks), Some(vec![V]));
+            world.crash(node);
+            world.start(node);
+        }
+    }
+}
+
+/// `A` is a member in both histories. An import would mix the two.
+#[test]
+fn a_member_that_has_taken_part_in_a_fork_keeps_it_and_does_not_follow_the_true_primary() {
+    let mut world = with_fork();
+    let forked = world.node(A).disk.store.now.get(&V).map(|it| it.prints.clone());
+    for node in [A, D, E] {
+        world.start(node);
+    }
+    expect_primary(&mut world, &[D, E], LEASE_TERM + ms(2000));
+    world.run(ms(20_000));
+    assert!(status(&world, A).diverged && !status(&world, A).trusted);
+    assert_eq!(world.act(A, |core, now| core.status(now).forks), Some(vec![V]));
+    assert_eq!(world.node(A).disk.store.now.get(&V).map(|it| it.prints.clone()), forked);
+}
+
+/// The primary remembers 64 epochs, so after these it can no longer show that the copies are forked.
+#[test]
+fn a_fork_that_has_been_reported_is_not_forgotten_after_many_epochs() {
+    let mut world = with_fork();
+    world.each(World::start);
+    expect_primary(&mut world, &[D, E], LEASE_TERM + ms(2000));
+    world.run(ms(20_000));
+    let prints = |world: &mut World| {
+        FOUNDERS.map(|node| world.node(node).disk.store.now.get(&V).map(|it| it.prints.clone()))
+    };
+    let forked = prints(&mut world);
+    for _ in 0..70 {
+        let primary = world.primary(V).unwrap();
+        world.kill_daemon(primary);
+        world.start(primary);
+        world.run(ms(100));
+        expect_primary(&mut world, &[D, E], ms(15_000));
+        world.run(ms(200));
+    }
+    for _ in 0..2 {
+        world.run(ms(10_000));
+        assert_eq!(prints(&mut world), forked);
+        for node in FOUNDERS {
+            assert_eq!(world.act(node, |core, now| core.status(now).forks), Some(vec![V]));
+            world.crash(node);
+            world.start(node);
+        }
+    }
+}
+
+/// Elections do not compare histories, so a fork's member can win one, and mark the true copies.
+#[test]
+fn true_copies_that_have_the_mark_of_a_fork_elect_a_primary_after_a_restart_and_lose_it() {
+    fn mark(world: &mut World, node: NodeId) -> &mut bool {
+        let copy = world.node(node).disk.journal.durable.get_mut(&V).unwrap();
+        &mut copy.metadata.as_mut().unwrap().has_fork_mark
+    }
+    let mut world = running_at(emberfs_types::Version::V2);
+    world.run(ms(1000));
+    for node in FOUNDERS {
+        world.crash(node);
+        *mark(&mut world, node) = true;
+        world.start(node);
+    }
+    expect_primary(&mut world, &FOUNDERS, ms(15_000));
+    world.run(ms(5000));
+    for node in FOUNDERS {
+        assert!(status(&world, node).trusted);
+        world.crash(node);
+        assert!(!*mark(&mut world, node));
+    }
+}
+
+/// The volume has moved to `A`, `D` and `E`. The founders have then served a fork, and all nodes are down.
+fn with_fork() -> World {
+    let mut world = running_at(emberfs_types::Version::V2);
+    world.isolate(C);
+    world.run(ms(100));
+    let images = [A, B].map(|node| world.image(node));
+    let backup = move_replicas_unheard(&mut world);
+    for node in FOUNDERS {
+        world.crash(node);
+    }
+    expect_primary(&mut world, &[D, E], LEASE_TERM + ms(1000));
+    for _ in 0..2 {
+        world.start(A);
+        world.run(ms(5000));
+        let primary = world.primary(V).unwrap();
+        world.crash(primary);
+        expect_primary(&mut world, &[A, D, E], LEASE_TERM + ms(1000));
+        world.start(primary);
+        world.run(ms(5000));
+    }
+    world.each(World::crash);
+    world.run(LEASE_TERM);
+    let (right, truth) = (world.map[&V].clone(), world.oracles.remove(&V).unwrap());
+
+    world.oracles.insert(V, Oracle::default());
+    for (node, old) in [A, B].into_iter().zip(images) {
+        world.replace_disk(node, old);
+    }
+    world.cuts.clear();
+    world.map.insert(V, backup);
+    for node in FOUNDERS {
+        world.start(node);
+    }
+    expect_primary(&mut world, &FOUNDERS, LEASE_TERM + ms(2000));
+    world.run(ms(1000));
+    world.each(World::crash);
+    world.run(LEASE_TERM);
+
+    // The true copies return, and put their entry back.
+    world.oracles.insert(V, truth);
+    world.map.insert(V, right);
+    world
+}
+
+/// The fork's membership has the later epoch, so the true copies adopt it and take themselves to have left.
+#[test]
+#[should_panic(expected = "the true copies are shut out")]
+fn known_bug_a_fork_that_has_reached_a_later_epoch_does_not_shut_out_the_true_copies() {
+    let mut world = with_fork_at(emberfs_types::Version::V2, 8);
+    for node in [A, D, E] {
+        world.start(node);
+    }
+    let is_led = |world: &mut World| world.primary(V).is_some_and(|it| [D, E].contains(&it));
+    assert!(world.run_until(ms(60_000), is_led).is_some(), "the true copies are shut out");
+}
+
+/// Epochs have no ids at version 1, and `finalize` gives none to those that are past.
+#[test]
+#[should_panic(expected = "the writes of the fork are erased")]
+fn known_bug_a_fork_that_began_before_the_cluster_was_finalized_is_kept() {
+    let mut world = with_fork_at(emberfs_types::Version::OLDEST, 0);
+    world.version = emberfs_types::Version::V2;
+    let is_kept = |world: &mut World, node| {
+        world.node(node).disk.store.now.get(&V).is_some_and(|it| it.stored.is_readable())
+    };
+    assert!(is_kept(&mut world, B) && is_kept(&mut world, C));
+    world.replace_disk(A, world.empty_disk());
+    world.each(World::start);
+    expect_primary(&mut world, &[A, D, E], LEASE_TERM + ms(2000));
+    world.run(ms(20_000));
+    assert!(is_kept(&mut world, B) && is_kept(&mut world, C), "the writes of the fork are erased");
+}
+
+/// As [`with_fork`], at any version, and with so many further elections in the fork.
+fn with_fork_at(version: emberfs_types::Version, elections: usize) -> World {
+    let elect = |world: &mut World, members: &[NodeId], count| {
+        for _ in 0..count {
+            let primary = world.primary(V).unwrap();
+            world.crash(primary);
+            expect_primary(world, members, LEASE_TERM + ms(1000));
+            world.start(primary);
+            world.run(ms(5000));
+        }
+        world.each(World::crash);
+        world.run(LEASE_TERM);
+    };
+    let mut world = running_at(version);
+    world.isolate(C);
+    world.run(ms(100));
+    let images = [A, B].map(|node| world.image(node));
+    let backup = move_replicas_unheard(&mut world);
+    world.crash(B);
+    world.crash(C);
+    elect(&mut world, &[A, D, E], 3);
+    let right = world.map.insert(V, backup).unwrap();
+    let truth = world.oracles.insert(V, Oracle::default()).unwrap();
+
+    for (node, old) in [A, B].into_iter().zip(images) {
+        world.replace_disk(node, old);
+    }
+    world.cuts.clear();
+    for node in FOUNDERS {
+        world.start(node);
+    }
+    expect_primary(&mut world, &FOUNDERS, LEASE_TERM + ms(2000));
+    world.run(ms(1000));
+    elect(&mut world, &FOUNDERS, elections);
+
+    world.oracles.insert(V, truth);
+    world.map.insert(V, right);
+    world
 }

@@ -303,3 +303,45 @@ fn a_map_restored_during_a_claim_is_put_right_by_the_winner() {
     world.run(ms(3000));
     assert_eq!((world.map[&V].epoch, world.map[&V].primary), (Epoch(2), B));
 }
+
+/// TCP delivers what a cut has held back, and each peer's messages arrive on their own connection.
+#[test]
+fn a_former_primary_does_not_depose_its_successor_on_pre_votes_that_were_held_back() {
+    let mut world = running();
+    world.tap = Some(Vec::new());
+    world.cuts.extend([(B, A), (C, A)]);
+    expect_primary(&mut world, &[B, C], LEASE_TERM + ms(500));
+    world.run(ms(300));
+    let (epoch, voter) = (world.map[&V].epoch, if world.primary(V) == Some(B) { C } else { B });
+    for (from, to, message) in world.tap.take().unwrap() {
+        if (from, to) == (voter, A) {
+            world.act(A, |core, now| core.handle_message(now, from, message));
+        }
+    }
+    world.run(ms(5));
+    world.cuts.clear();
+    assert!(longest_stall(&mut world, ms(4000)) < ms(100));
+    assert_eq!(world.map[&V].epoch, epoch);
+}
+
+/// The old primary waits only 150 ms for the news that the election is over.
+#[test]
+#[should_panic(expected = "the successor has been deposed")]
+fn known_bug_a_former_primary_whose_connections_recover_apart_does_not_depose_its_successor() {
+    let mut world = running();
+    world.tap = Some(Vec::new());
+    world.cuts.extend([(B, A), (C, A)]);
+    expect_primary(&mut world, &[B, C], LEASE_TERM + ms(500));
+    world.run(ms(300));
+    let (epoch, voter) = (world.map[&V].epoch, if world.primary(V) == Some(B) { C } else { B });
+    for (from, to, message) in world.tap.take().unwrap() {
+        if (from, to) == (voter, A) {
+            world.act(A, |core, now| core.handle_message(now, from, message));
+        }
+    }
+    world.cuts.remove(&(voter, A));
+    world.run(ms(200));
+    world.cuts.clear();
+    world.run(ms(4000));
+    assert_eq!(world.map[&V].epoch, epoch, "the successor has been deposed");
+}

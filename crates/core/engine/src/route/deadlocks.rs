@@ -1,0 +1,67 @@
+//! Finds the deadlocks of `fcntl` locks that span volumes, by chasing edges.
+//!
+//! A primary sees only the cycles within its volume. Any other cycle has a waiter that holds a lock in
+//! another volume. Such a waiter sends a *probe* now and then. Its primary passes that on to the owners
+//! whose locks are in the way, and their nodes pass it on along those owners' own waits. A wait whose probe
+//! comes back ends with `EDEADLK`. It passes on no probe of a lesser origin, so only one wait of a cycle ends.
+//!
+//! A probe follows only a wait that began before it arrived, of an owner that still had the lock then. So
+//! every step is true for as long as nobody interrupts a wait. As on Linux, the threads of a process are one owner.
+
+use std::time::Duration;
+
+use emberfs_types::{Lock, LockOwner, Op, RecoveryTable, Version};
+
+use super::Route;
+use crate::Shared;
+use crate::message::{InSession, Probe};
+use crate::writers::Writers;
+
+/// How long a call waits before each probe of its own.
+const PROBE_EVERY: Duration = Duration::from_millis(500);
+
+/// A longer cycle is not found. Linux follows ten waits.
+const HOPS_MAX: u8 = 16;
+
+impl Route {
+    pub(super) fn search_for_deadlocks<L: RecoveryTable>(
+        &mut self,
+        writers: &Writers<L>,
+        shared: &mut Shared,
+    ) {
+        if shared.version < Version::V2 {
+            return;
+        }
+        let (holders, now, mut messages) = (&writers.lock_holders, shared.now, Vec::new());
+        for (&request_id, sent) in
+            self.sent.iter_mut().filter(|(_, it)| it.pending.waits_for_lock())
+        {
+            let Op::Lock { lock: Lock { owner: owner @ LockOwner::Range(_), .. }, .. } =
+                sent.pending.call.op
+            else {
+                continue;
+            };
+            let origin = (shared.config.node, self.volume, request_id);
+            let mut probes = holders.probes(owner, std::mem::replace(&mut sent.probes_taken, now));
+            if probes.iter().any(|it| it.origin == origin) {
+                // Only the primary knows whether the lock has been granted meanwhile.
+                (sent.pending.interrupted, sent.pending.is_deadlocked) = (true, true);
+                messages.push(InSession::Call(sent.request(request_id)));
+                continue;
+            }
+            let sends_probes = holders.holds_outside(sent.pending.call.caller.process, self.volume);
+            probes.retain(|it| it.hops < HOPS_MAX && !(sends_probes && it.origin < origin));
+            for probe in &mut probes {
+                probe.hops += 1;
+            }
+            if sends_probes && now - sent.probed >= PROBE_EVERY {
+                sent.probed = now;
+                probes.push(Probe { origin, hops: 0 });
+            }
+            messages.extend((!probes.is_empty()).then(|| InSession::Probes(request_id, probes)));
+        }
+        for message in messages {
+            self.tell(message, shared);
+        }
+    }
+}

@@ -1,0 +1,181 @@
+//! Hands a session that holds locks from a daemon that stops in good order to the next one.
+//!
+//! The primary sees only a pause in the renewals. If the session has expired meanwhile, the next daemon
+//! is told so, and fences the holders as any daemon would. A session is handed on only if the whole
+//! node has no change under way, and has returned its file leases, so the next daemon need not know of
+//! anything but the locks.
+
+use emberfs_types::{
+    Arrival, Call, Caller, FileId, Handle, InodeId, Lock, LockMode, LockOwner, Name, Op, ProcessId,
+    RecoveryTable, SessionId, VolumeId,
+};
+use serde::{Deserialize, Serialize};
+
+use super::Route;
+use super::leased_writes::LeasedWrites;
+use super::session::Session;
+use crate::Shared;
+use crate::message::RequestId;
+use crate::pending_changes::ChangeNumber;
+use crate::writers::{Slot, Writers};
+
+/// What the next daemon needs in order to go on with a session.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct KeptSession {
+    pub(crate) volume: VolumeId,
+    id: SessionId,
+    next_request_id: RequestId,
+    leased_writes: u64,
+    pub(crate) locks: Vec<KeptLock>,
+    pub(crate) lock_files: Vec<KeptLockFile>,
+}
+
+/// A lock file whose holder is alive.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct KeptLockFile {
+    pub dir: InodeId,
+    pub name: Name,
+    pub file: InodeId,
+    pub holder: ProcessId,
+}
+
+/// One owner's locks on one file.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct KeptLock {
+    pub inode: InodeId,
+    pub owner: LockOwner,
+    pub taker: ProcessId,
+    pub handle: Handle,
+    /// The taker's children do not inherit it.
+    pub is_own: bool,
+    pub ranges: Vec<(u64, u64)>,
+}
+
+impl Route {
+    /// Whether no call is under way or in doubt.
+    pub fn is_at_rest(&self) -> bool {
+        !self.has_calls() && self.in_doubt.is_empty() && self.leased.is_empty()
+    }
+
+    /// The session, if it holds locks and can be handed on. The route must not be used afterwards.
+    pub fn kept_session<L: RecoveryTable>(&self, writers: &Writers<L>) -> Option<KeptSession> {
+        let Session::Ready(id) = self.session else { return None };
+        (self.cache.len() == 0).then_some(())?;
+        let mut locks = writers.locks_to_keep(self.volume)?;
+        let lock_files = writers.lock_files_to_keep(self.volume)?;
+        // One that another local process has overridden is not its holder's any more.
+        let is_held = |it: &KeptLockFile| {
+            self.holdings.lock_file(it.dir, &it.name).is_some_and(|held| held.taker == it.holder)
+        };
+        (locks.len() + lock_files.len() > 0 && lock_files.iter().all(is_held)).then_some(())?;
+        for lock in &mut locks {
+            lock.ranges = self.holdings.ranges(lock.inode, lock.owner)?.to_vec();
+        }
+        let (next_request_id, leased_writes) = (self.next_request_id, self.leased.count());
+        Some(KeptSession {
+            volume: self.volume,
+            id,
+            next_request_id,
+            leased_writes,
+            locks,
+            lock_files,
+        })
+    }
+
+    /// Goes on with an earlier daemon's session. `slots` hold the entries of its locks and then of its
+    /// lock files, in their order.
+    pub fn resume<L: RecoveryTable>(
+        &mut self,
+        kept: KeptSession,
+        slots: Vec<Slot>,
+        since: ChangeNumber,
+        writers: &mut Writers<L>,
+    ) {
+        self.session = Session::Unconfirmed(kept.id);
+        self.next_request_id = kept.next_request_id;
+        self.leased = LeasedWrites::after(kept.leased_writes);
+        // The primary still has the callbacks, so it will not report again what it told the last daemon.
+        self.callbacks.assume_foreign_changes();
+        let call_on = |inode, process, handle| {
+            let (caller, file) =
+                (Caller { process, ..Caller::default() }, FileId { volume: kept.volume, inode });
+            Call { caller, file, handle, op: Op::GetAttr, arrival: Arrival::Waiting }
+        };
+        let mut slots = slots.into_iter();
+        for (KeptLock { inode, owner, taker, handle, is_own, ranges }, slot) in
+            kept.locks.into_iter().zip(&mut slots)
+        {
+            let call = call_on(inode, taker, Some(handle));
+            writers.track_lock(slot, &call, owner, is_own);
+            for (start, end) in ranges {
+                let lock = Lock { owner, mode: LockMode::Exclusive, start, end, pid: taker.pid };
+                self.holdings.locked(&call, lock, None, since);
+            }
+        }
+        for (KeptLockFile { dir, name, file, holder }, slot) in
+            kept.lock_files.into_iter().zip(slots)
+        {
+            let call = call_on(dir, holder, None);
+            writers.track_lock_file(slot, &call, &name, FileId { inode: file, ..call.file });
+            self.holdings.made_lock_file(&call, &name, file, since);
+        }
+    }
+
+    /// Undoes [`Self::resume`], if that was called.
+    pub fn end_kept_session<L: RecoveryTable>(
+        &mut self,
+        writers: &mut Writers<L>,
+        shared: &mut Shared,
+    ) {
+        if self.session.id().is_some() {
+            self.end_session(writers, shared);
+        }
+    }
+}
+
+#[test]
+fn a_kept_lock_keeps_its_entry_in_the_recovery_table() {
+    use emberfs_types::{Instant, PageCacheRole, ShardId, Version};
+
+    use crate::writers::{FreeSlots, LockHolders};
+
+    let recover = |table, offered: &[KeptSession]| {
+        let free = FreeSlots::of(&table);
+        Writers::recover_keeping(table, ShardId::FIRST, free, LockHolders::default(), offered)
+            .unwrap()
+    };
+    let (mut writers, _) = recover(emberfs_journal::MemoryRecoveryTable::new(64), &[]);
+    writers.set_version(Version::V2);
+    let (file, handle, caller) = (FileId::from_number(2), Handle(1), Caller::default());
+    writers.opened_by(caller.process, handle, file);
+    let call =
+        Call { caller, file, handle: Some(handle), op: Op::GetAttr, arrival: Arrival::Waiting };
+    let slot = writers.reserve().unwrap();
+    writers.locked(slot, &call, LockOwner::Range(1), PageCacheRole::Bypassed);
+    let (volume, locks) = (file.volume, writers.locks_to_keep(file.volume).unwrap());
+    let id = SessionId::default();
+    let offered = KeptSession {
+        volume,
+        id,
+        next_request_id: 1,
+        leased_writes: 0,
+        locks,
+        lock_files: Vec::new(),
+    };
+
+    let entries = |table: &dyn RecoveryTable| (0..64).map(|it| table.get(it)).collect::<Vec<_>>();
+    let table = writers.into_recovery_table();
+    let before = entries(&table);
+    let (mut writers, mut kept) = recover(table, &[offered]);
+    let (session, slots) = kept.pop().unwrap();
+    let since = crate::pending_changes::PendingChanges::default().next();
+    Route::new(volume, Instant(0), 1).resume(session, slots, since, &mut writers);
+    assert!(writers.may_hold_lock(file, LockOwner::Range(1)));
+    assert_eq!(entries(&writers.into_recovery_table()), before);
+}
+
+#[test]
+fn golden() {
+    type File = (emberfs_types::Instant, Vec<KeptSession>);
+    emberfs_golden::Golden::new("kept-sessions").postcard::<File>("sessions").check();
+}

@@ -1,0 +1,56 @@
+//! Confirms that a primary has no successor, without a clock, like Raft's `ReadIndex` (R10).
+//!
+//! A clock that stands still while its machine is paused makes an expired lease look valid. Such a
+//! primary takes a [`Ticket`] when a call arrives, and sends a heartbeat at once. The ticket is
+//! confirmed when enough replicas have given a lease promise in answer to a heartbeat that was sent
+//! after it was taken. Only the order of those events matters.
+//!
+//! The messages are the ordinary heartbeats and promises, so replicas of any release take part. One
+//! extra heartbeat at a time is on its way to each replica, and it serves every ticket taken
+//! meanwhile. If it is lost, the next periodic one confirms them.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use emberfs_types::{Instant, LEASE_TERM, VolumeId, less_drift};
+
+use crate::commit::primary::Leading;
+
+/// The least step between two timestamps.
+pub(crate) const STEP: Duration = Duration::from_nanos(1);
+
+/// A point in the order of a shard's heartbeats. It is later than the `sent` of every heartbeat
+/// before it, even if the clock has not moved.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Ticket(pub(crate) Instant);
+
+#[derive(Default)]
+pub(crate) struct Confirmations {
+    /// The greatest `sent` of any heartbeat so far.
+    last_sent: Instant,
+    /// The latest ticket of each volume that has an unconfirmed one.
+    pub wanted: BTreeMap<VolumeId, Ticket>,
+}
+
+impl Confirmations {
+    pub fn take_ticket(&mut self, volume: VolumeId) -> Ticket {
+        let ticket = Ticket(self.last_sent + STEP);
+        self.wanted.insert(volume, ticket);
+        ticket
+    }
+
+    /// The `sent` of a heartbeat that leaves now.
+    pub fn stamp(&mut self, now: Instant) -> Instant {
+        self.last_sent = self.wanted.values().fold(now.max(self.last_sent), |at, it| at.max(it.0));
+        self.last_sent
+    }
+}
+
+impl Leading {
+    /// Whether every set of voters has renewed the lease since the ticket was taken.
+    pub fn is_confirmed(&self, ticket: Ticket) -> bool {
+        let promised =
+            |outsider| self.reached_without(outsider, Instant::NEVER, |peer| Some(peer.promised));
+        self.least_over_sets(promised) >= ticket.0 + less_drift(LEASE_TERM)
+    }
+}

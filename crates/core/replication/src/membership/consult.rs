@@ -1,0 +1,74 @@
+//! Lets a former member supply what every member has lost (R18).
+//!
+//! A patch needs both copies at one position. So when a former member asks whether it may erase its
+//! copy, a primary with unrepairable damage *consults* it: it has that node follow as a learner, which
+//! keeps its sound version as it catches up, and then asks it for patches like any replica. The node
+//! never counts toward a quorum, and gives way to any handover or replacement.
+
+use std::time::Duration;
+
+use emberfs_types::{NodeId, SpaceLevel};
+
+use crate::commit::primary::Leading;
+use crate::commit::ship::Peer;
+use crate::context::Cx;
+use crate::copy::{Role, VolumeCopy};
+use crate::election::handover::is_fit;
+use crate::membership::replace::Replacement;
+use crate::message::Condition;
+
+/// How often one node is consulted at most.
+const CONSULT_EVERY: Duration = Duration::from_mins(1);
+
+/// Whether a node's disk can take an import at all. One that is slow or short of space can.
+pub(super) fn can_catch_up(cx: &Cx<'_>, node: NodeId) -> bool {
+    let health = cx.health_of(node);
+    health.space < SpaceLevel::Full && !health.stalled
+}
+
+impl Leading {
+    /// The peers whose disks may hold writers back, which the consultant's must not.
+    pub fn pacing_peers(&self) -> impl Iterator<Item = &Peer> {
+        self.peers.iter().filter(|peer| Some(peer.node) != self.consultant())
+    }
+
+    /// The former member that is being consulted.
+    pub fn consultant(&self) -> Option<NodeId> {
+        self.replacement.as_ref().filter(|it| it.is_consultation()).map(|it| it.incoming)
+    }
+
+    /// That node, once it has caught up and can be asked for patches.
+    pub fn ready_consultant(&self, cx: &Cx<'_>) -> Option<NodeId> {
+        let is_ready = |peer: &Peer| is_fit(cx, peer, Condition::Damaged);
+        self.consultant().filter(|&node| self.peer(node).is_some_and(is_ready))
+    }
+
+    pub fn end_consultation(&mut self) {
+        if self.consultant().is_some() {
+            self.drop_learner();
+        }
+    }
+}
+
+impl VolumeCopy {
+    /// Begins to consult a former member, if that may help and nothing else is under way.
+    pub fn consult(&mut self, cx: &mut Cx<'_>, node: NodeId) {
+        let Role::Leading(leading) = &mut self.role else { return };
+        if self.repairs.unrepairable().is_none()
+            || leading.busy_with().is_some()
+            || leading.consulted.get(&node).is_some_and(|&at| cx.now - at < CONSULT_EVERY)
+            || !can_catch_up(cx, node)
+        {
+            return;
+        }
+        leading.consulted.insert(node, cx.now);
+        // It will be erased afterwards, so its acknowledgements must never count in this epoch.
+        if !leading.departed.contains(&node) {
+            leading.departed.push(node);
+        }
+        leading.peers.push(Peer::new(node, self.log.last().index, cx.now));
+        leading.replacement = Some(Replacement::consultation(node, cx.now));
+        cx.links.entry(node).or_default().is_urgent = true;
+        tracing::info!(volume = self.volume.0, %node, "repair: asking a former member");
+    }
+}

@@ -1,0 +1,211 @@
+//! The change log: which keys were changed by the records that another copy has yet to receive.
+//!
+//! A copy that is behind may hold the last sound version of what this one has lost (R18). It may keep
+//! that version only if no later record has changed it. Stamps are too coarse to show that: a lost range
+//! has the index of the loss, and an extent has that of the last write which a digest merged into it.
+//! The change log has the exact keys and indexes.
+//!
+//! Each digest adds one row, which says what records it covers. Only an unbroken series of rows is
+//! used, so a row that was lost, trimmed or never written costs precision and nothing else.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use emberfs_types::{Change, Damage, Index, InodeId, VolumeId};
+use serde::{Deserialize, Serialize};
+
+use crate::key::{self, Key};
+use crate::lost::LostRanges;
+use crate::{Batch, Rows, View};
+
+/// Lost ranges are not split into more parts than this, since a chunk may have to name them all.
+const PARTS_MAX: usize = 4096;
+
+/// What a change is made to.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+enum Target {
+    Row(Key),
+    Bytes(InodeId, u64, u64),
+    File(InodeId),
+}
+
+impl Target {
+    fn keys(&self, volume: VolumeId) -> Vec<Range<Key>> {
+        match *self {
+            Self::Row(ref key) => vec![key::only(key)],
+            Self::Bytes(inode, start, end) => vec![key::bytes(volume, inode, &(start..end))],
+            Self::File(inode) => key::files(volume, &(inode..inode.next())).into(),
+        }
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+struct Logged {
+    index: Index,
+    target: Target,
+    is_removal: bool,
+}
+
+/// A row of the log. Its key has the index of the last record that it covers.
+#[derive(Serialize, Deserialize)]
+pub struct Row {
+    /// It covers the records after this one.
+    after: Index,
+    /// The last change to each target, oldest first.
+    changes: Vec<Logged>,
+}
+
+/// Collects one digest's row.
+pub struct Recorder {
+    after: Index,
+    count: usize,
+    /// The last change to each target: its place among the changes, its record, and whether it removes.
+    changes: BTreeMap<Target, (usize, Index, bool)>,
+}
+
+impl Recorder {
+    /// Starts a row for the records after `after`.
+    pub const fn new(after: Index) -> Self {
+        Self { after, count: 0, changes: BTreeMap::new() }
+    }
+
+    /// Notes a change by the record at `index`, which has `len` bytes of data.
+    pub fn note(&mut self, volume: VolumeId, index: Index, change: &Change, len: usize) {
+        if index <= self.after {
+            return;
+        }
+        let entry = |dir, name| Target::Row(key::entry(volume, dir, name));
+        let (target, is_removal) = match *change {
+            Change::PutInode(id, _) => (Target::Row(key::inode(volume, id)), false),
+            Change::RemoveInode { inode, .. } => (Target::File(inode), true),
+            Change::PutEntry { dir, ref name, .. } => (entry(dir, name), false),
+            Change::RemoveEntry { dir, ref name } => (entry(dir, name), true),
+            Change::Write { inode, offset, .. } => {
+                (Target::Bytes(inode, offset, offset + len as u64), false)
+            }
+            Change::Punch { inode, start, end } => (Target::Bytes(inode, start, end), true),
+            Change::PutMeta(meta, _) => (Target::Row(key::meta(volume, meta)), false),
+            Change::RemoveMeta(meta) => (Target::Row(key::meta(volume, meta)), true),
+            Change::Fragmented(_) => return,
+        };
+        self.count += 1;
+        self.changes.insert(target, (self.count, index, is_removal));
+    }
+
+    /// Adds the row to `batch`, if it covers any record up to `through`.
+    pub fn write(self, batch: &mut impl Batch, volume: VolumeId, through: Index) {
+        if through > self.after {
+            let mut changes = Vec::from_iter(self.changes);
+            changes.sort_unstable_by_key(|&(_, (place, ..))| place);
+            let logged = |(target, (_, index, is_removal))| Logged { index, target, is_removal };
+            let row = Row { after: self.after, changes: changes.into_iter().map(logged).collect() };
+            batch.put(&key::changes(volume, through), &key::encode(&row));
+        }
+    }
+}
+
+/// Removes the rows that end after `after`, and no later than `through`.
+pub fn trim(
+    view: &impl View,
+    batch: &mut impl Batch,
+    volume: VolumeId,
+    after: Index,
+    through: Index,
+) -> Result<(), Damage> {
+    if after < through {
+        key::clear(view, batch, key::borrow(&rows(volume, after, through)), |_, _, _| Ok(()))?;
+    }
+    Ok(())
+}
+
+fn rows(volume: VolumeId, after: Index, through: Index) -> Range<Key> {
+    let beyond = |index| key::following(&key::changes(volume, index));
+    beyond(after)..beyond(through)
+}
+
+/// Shows `visit` the changes after `since`, oldest first, for as long as the log is unbroken. Returns
+/// the last record that this has covered.
+fn replay(
+    view: &impl View,
+    volume: VolumeId,
+    since: Index,
+    mut visit: impl FnMut(Logged),
+) -> Result<Index, Damage> {
+    let keys = rows(volume, since, Index(u64::MAX));
+    let (mut rows, mut reached) = (view.scan(key::borrow(&keys)), since);
+    while let Some((key, value)) = rows.next()? {
+        let Row { after, changes } = key::decode(value)?;
+        if after > reached {
+            break;
+        }
+        changes.into_iter().filter(|change| change.index > since).for_each(&mut visit);
+        reached = Index(key::number_of(key)?);
+    }
+    Ok(reached)
+}
+
+/// The `lost` ranges, with stamps that are as exact as the log allows for a copy that has digested up
+/// to `since`. Keys that the log shows to have been removed are left out.
+pub fn refine(
+    view: &impl View,
+    volume: VolumeId,
+    lost: &LostRanges,
+    since: Index,
+) -> Result<LostRanges, Damage> {
+    let mut exact = LostRanges::default();
+    exact.extend(lost.iter().filter(|it| it.1 > since).map(|(keys, _)| (keys.clone(), since)));
+    if exact.is_empty() {
+        return Ok(lost.clone());
+    }
+    let mut is_too_fine = false;
+    let reached = replay(view, volume, since, |Logged { index, target, is_removal }| {
+        for keys in target.keys(volume).iter().filter(|_| !is_too_fine) {
+            for (part, stamp) in lost.within(keys).filter(|&(_, stamp)| stamp > since) {
+                // What was written after the loss is stored.
+                if is_removal || index > stamp {
+                    exact.remove(&part);
+                } else {
+                    exact.insert(part, index);
+                }
+            }
+        }
+        is_too_fine |= exact.len() > PARTS_MAX;
+    })?;
+    if is_too_fine {
+        return Ok(lost.clone());
+    }
+    exact.extend(lost.iter().filter(|it| it.1 <= since || it.1 > reached).cloned());
+    Ok(exact)
+}
+
+/// The bytes that were written after some index.
+pub struct Writes {
+    /// The log is unbroken up to this record.
+    reached: Index,
+    by_file: BTreeMap<InodeId, Vec<Range<u64>>>,
+}
+
+impl Writes {
+    pub fn read(view: &impl View, volume: VolumeId, since: Index) -> Result<Self, Damage> {
+        let mut by_file = BTreeMap::<_, Vec<_>>::new();
+        let reached = replay(view, volume, since, |change| {
+            if let Target::Bytes(inode, start, end) = change.target {
+                by_file.entry(inode).or_default().push(start..end);
+            }
+        })?;
+        Ok(Self { reached, by_file })
+    }
+
+    /// The parts of these stored `bytes`, which have this `stamp`, that are known to be older.
+    pub fn older_parts(&self, inode: InodeId, bytes: Range<u64>, stamp: Index) -> Vec<Range<u64>> {
+        let mut parts = Vec::from_iter((stamp <= self.reached).then(|| bytes.clone()));
+        let writes = self.by_file.get(&inode).into_iter().flatten();
+        for write in writes.filter(|it| it.start < bytes.end && bytes.start < it.end) {
+            let around = |it: Range<u64>| {
+                [it.start..it.end.min(write.start), it.start.max(write.end)..it.end]
+            };
+            parts = parts.into_iter().flat_map(around).filter(|it| !it.is_empty()).collect();
+        }
+        parts
+    }
+}

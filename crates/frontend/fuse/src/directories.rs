@@ -1,0 +1,524 @@
+//! Lets a lookup succeed although another machine has moved the directory that it finds.
+//!
+//! The kernel keeps one dentry for each directory. If a lookup finds the directory under another
+//! parent, the kernel must move that dentry, and only *tries* for the locks that this needs. If anyone
+//! holds them, even the caller, the lookup fails with `ESTALE`, and the kernel repeats the whole system
+//! call, but only once.
+//!
+//! So the first *attempt* gets the directory's own node id, and moves the dentry if it can. The repeated
+//! call gets a *substitute*: a new node id for the same directory, which has no dentry to move. The
+//! next call makes another attempt. Once one succeeds, processes that were already inside the directory
+//! see its new parent as `..`, which they never would if the substitute stayed.
+//!
+//! The kernel does not say whether an attempt has failed, or whether a lookup only revalidates a
+//! dentry. A thread's next request shows enough:
+//!
+//! - After a successful lookup, it nearly always names the node that was found.
+//! - After a revalidation that found another node id, it is the same lookup again. Every other lookup
+//!   follows a request for its parent's attributes. So a substitute that is answered like that shows
+//!   that the attempt had succeeded.
+//!
+//! A wrong guess costs a lookup, leaves the `ESTALE`, or gives a substitute needlessly. That matters to
+//! a process that keeps it, since the kernel has a path and a table of locks for each node id. But every
+//! node id always means the right directory.
+
+use std::fs::{self, File};
+use std::hash::BuildHasher;
+use std::io;
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::path::Path;
+use std::time::Duration;
+
+use emberfs_shm::now;
+use emberfs_types::{Answer, Errno, FileId, InodeId, Instant, Kind, Reply, VolumeId};
+use rustc_hash::{FxBuildHasher, FxHashMap};
+use zerocopy::{FromBytes, IntoBytes};
+
+use crate::abi::{self, opcode};
+use crate::decode::Arguments;
+
+/// A file in the runtime directory, from which the next daemon learns what the kernel has cached.
+const TABLE: &str = "directories";
+/// An entry of that file: a node id, its directory, its parent, and the last parent that was certain.
+type Record = [u64; 4];
+
+/// A substitute's id is this, its directory's volume, and a serial number.
+const SUBSTITUTE: u64 = FileId { volume: VolumeId::RESERVED, inode: InodeId(1 << 43) }.number();
+const SERIAL_BITS: u32 = 23;
+
+/// Further directories are not followed. The kernel needs over 4 GiB to cache as many.
+const NODES_MAX: usize = 1 << 22;
+/// Beyond this many threads, or attempts, all are forgotten.
+const RECENT_MAX: usize = 1 << 14;
+/// How far up a directory's ancestors are followed.
+const DEPTH_MAX: usize = 2048;
+/// How long the repetition of a system call may go on, as far as other directories than the one that
+/// caused it are concerned.
+const REPEAT_MAX: Duration = Duration::from_secs(1);
+
+/// The directories that the kernel has cached, and where it believes them to be.
+#[derive(Debug, Default)]
+pub struct Directories {
+    nodes: FxHashMap<u64, Node>,
+    /// The substitute for a directory under a parent.
+    substitutes: FxHashMap<(u64, u64), u64>,
+    serial: u64,
+    /// How many requests there have been.
+    requests: u64,
+    threads: FxHashMap<u32, Thread>,
+    /// The attempts at names where the kernel has been given nothing else since.
+    attempts: FxHashMap<Dentry, Attempt>,
+    /// The unanswered requests that can give a directory a dentry.
+    asked: FxHashMap<u64, Dentry>,
+    /// The unanswered requests that set a directory's attributes, each with its node.
+    setting: FxHashMap<u64, u64>,
+    top_owner: Owner,
+    table: Option<File>,
+    free_slots: Vec<usize>,
+}
+
+#[derive(Debug)]
+struct Node {
+    /// The directory's own node id.
+    dir: u64,
+    parent: u64,
+    /// The last parent that was certain.
+    former: u64,
+    /// How often the kernel has been given it, less what it has forgotten.
+    lookups: u64,
+    slot: usize,
+    owner: Owner,
+}
+
+/// Whether the kernel takes a directory for root's. Under a new daemon it may.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+enum Owner {
+    #[default]
+    Root,
+    /// It has been told of another owner, but perhaps only after it had checked a call that is yet to come.
+    FormerlyRoot,
+    Other,
+}
+
+/// A parent's node id, and the hash of a name.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Dentry(u64, u64);
+
+/// The attempts to move one directory to one name.
+#[derive(Debug)]
+struct Attempt {
+    dir: u64,
+    /// The thread that has made them, unless several have.
+    only_by: Option<u32>,
+    /// The number of the request that showed that one had ended. Since then the name has had either
+    /// this directory's dentry, or its substitute's, or none.
+    ended: Option<u64>,
+}
+
+/// A reply that named a directory.
+#[derive(Clone, Copy, Debug)]
+struct Given {
+    dentry: Dentry,
+    node: u64,
+    dir: u64,
+    is_attempt: bool,
+}
+
+#[derive(Debug, Default)]
+struct Thread {
+    /// The numbers of its last two requests.
+    requests: [u64; 2],
+    /// The reply to its last request, if that named a directory.
+    last: Option<Given>,
+    /// The last two that did, which are a rename's source and target.
+    recent: [Option<Given>; 2],
+    /// Its latest attempts, each as a directory and a parent.
+    attempts: [(u64, u64); 4],
+    /// The directories that it has found most recently, and under which names.
+    walked: [Option<(Dentry, u64)>; 8],
+    repeating: Option<Repeating>,
+    /// The nodes that its rename will move, each with its new parent.
+    moves: [Option<(u64, u64)>; 2],
+}
+
+/// A system call that the kernel may be repeating.
+#[derive(Clone, Copy, Debug)]
+struct Repeating {
+    /// The directory whose attempt seems to have failed.
+    cause: u64,
+    until: Instant,
+    /// Whether it has come back to the names of its first try. Until then, it may be another call.
+    is_certain: bool,
+}
+
+impl Thread {
+    /// Notes that a lookup has found `dir`. Returns whether it may be part of a system call's last try.
+    fn walk(&mut self, dentry: Dentry, dir: u64, must_move: bool) -> bool {
+        let before = self.walked.iter().flatten().find(|it| it.0 == dentry).map(|it| it.1);
+        self.walked.rotate_right(1);
+        self.walked[0] = Some((dentry, dir));
+        let Some(repeating) = &mut self.repeating else { return false };
+        // If things have moved between the tries, the rest of the path leads through other names.
+        repeating.is_certain |=
+            before.is_some_and(|it| it != dir || (it == repeating.cause && !must_move));
+        (repeating.is_certain || before.is_some()) && now() < repeating.until
+    }
+}
+
+/// Forgets the directories of an earlier mount.
+pub fn discard_directories(runtime_dir: &Path) -> io::Result<()> {
+    match fs::remove_file(runtime_dir.join(TABLE)) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+        result => result,
+    }
+}
+
+/// A file in the volume of `node`, for one who has no [`Directories`].
+pub const fn in_same_volume(node: u64) -> FileId {
+    if is_substitute(node) {
+        FileId::root_of(VolumeId(((node & !SUBSTITUTE) >> SERIAL_BITS) as u32))
+    } else {
+        FileId::from_number(node)
+    }
+}
+
+const fn is_substitute(node: u64) -> bool {
+    node & SUBSTITUTE == SUBSTITUTE
+}
+
+impl Directories {
+    /// Takes over from the last daemon, and keeps a table for the next.
+    pub fn open(runtime_dir: &Path) -> io::Result<Self> {
+        let path = runtime_dir.join(TABLE);
+        let table =
+            File::options().write(true).create(true).truncate(false).mode(0o600).open(&path)?;
+        // The kernel may still use a substitute that could not be recorded, so its id is not used again.
+        let mut this = Self { table: Some(table), serial: now().0 >> 10, ..Self::default() };
+        for (slot, record) in fs::read(&path)?.chunks_exact(size_of::<Record>()).enumerate() {
+            let [node, dir, parent, former] = Record::read_from_bytes(record).expect("it is whole");
+            let known = Node { dir, parent, former, lookups: 1, slot, owner: Owner::Root };
+            if node == 0 {
+                this.free_slots.push(slot);
+            } else if let Some(twice) = this.nodes.insert(node, known) {
+                this.free_slots.push(twice.slot);
+            } else if node != dir {
+                this.substitutes.insert((dir, parent), node);
+            }
+        }
+        Ok(this)
+    }
+
+    /// The file that a node id stands for.
+    pub fn resolve(&self, node: u64) -> Result<FileId, Errno> {
+        let number =
+            if is_substitute(node) { self.nodes.get(&node).map(|it| it.dir) } else { Some(node) };
+        number.map(FileId::from_number).ok_or(Errno::ESTALE)
+    }
+
+    fn owner(&mut self, node: u64) -> Option<&mut Owner> {
+        let top = (node == FileId::ROOT.number()).then_some(&mut self.top_owner);
+        top.or_else(|| self.nodes.get_mut(&node).map(|it| &mut it.owner))
+    }
+
+    /// Whether the kernel may have checked the change of attributes that has just arrived against root as
+    /// the directory's owner. It checks the next such change only after this one.
+    pub fn may_have_seemed_roots(&mut self, node: u64) -> bool {
+        let Some(owner) = self.owner(node) else { return false };
+        let may_have = *owner != Owner::Other || is_substitute(node);
+        if *owner == Owner::FormerlyRoot {
+            *owner = Owner::Other;
+        }
+        may_have
+    }
+
+    /// Notes the owner that an answer gives the kernel.
+    fn note_owner(&mut self, unique: u64, answer: &Answer) {
+        let set = self.setting.remove(&unique);
+        if let Ok(Reply::Found(file, inode)) = answer
+            && let Some(owner) = self.owner(file.number())
+        {
+            *owner = match *owner {
+                _ if inode.uid == 0 => Owner::Root,
+                Owner::Root | Owner::FormerlyRoot if set != Some(file.number()) => {
+                    Owner::FormerlyRoot
+                }
+                _ => Owner::Other,
+            };
+        }
+    }
+
+    /// Must see every request, in order.
+    pub fn note_request(&mut self, header: &abi::InHeader, mut args: Arguments) {
+        let mut dentries = [None; 2];
+        match header.opcode {
+            opcode::FORGET => return self.forget(header.node, args.take().unwrap_or(0)),
+            opcode::BATCH_FORGET => {
+                _ = args.take::<u64>();
+                while let Ok([node, lookups]) = args.take::<[u64; 2]>() {
+                    self.forget(node, lookups);
+                }
+                return;
+            }
+            // No thread waits for these.
+            opcode::INTERRUPT | opcode::RELEASE | opcode::RELEASEDIR => return,
+            opcode::SETATTR => _ = self.setting.insert(header.unique, header.node),
+            opcode::LOOKUP | opcode::MKDIR => {
+                if header.opcode == opcode::MKDIR {
+                    _ = args.take::<abi::MkdirIn>();
+                }
+                dentries[0] = dentry(header.node, &mut args);
+                self.asked.extend(dentries[0].map(|it| (header.unique, it)));
+            }
+            opcode::RENAME | opcode::RENAME2 => {
+                let to_dir = args.take().unwrap_or(0);
+                if header.opcode == opcode::RENAME2 {
+                    _ = args.take::<u64>();
+                }
+                dentries = [dentry(header.node, &mut args), dentry(to_dir, &mut args)];
+                dentries.iter().flatten().for_each(|it| _ = self.attempts.remove(it));
+            }
+            _ => {}
+        }
+        let Some(mut thread) = self.threads.remove(&header.pid) else { return };
+        self.requests += 1;
+        match thread.last.take() {
+            Some(last) if header.opcode == opcode::LOOKUP && dentries[0] == Some(last.dentry) => {
+                self.note_revalidated(header.pid, &mut thread, last);
+            }
+            Some(last) => self.note_looked_up(&mut thread, last, header.node),
+            None => {}
+        }
+        thread.requests = [thread.requests[1], self.requests];
+        if !matches!(header.opcode, opcode::LOOKUP | opcode::GETATTR | opcode::READLINK) {
+            thread.repeating = None;
+        }
+        // The target moves in an exchange, and otherwise ceases to exist.
+        thread.moves = thread.recent.map(|given| match (given?, dentries) {
+            (given, [Some(from), Some(to)]) if given.dentry == from => Some((given.node, to.0)),
+            (given, [Some(from), Some(to)]) if given.dentry == to => Some((given.node, from.0)),
+            _ => None,
+        });
+        self.threads.insert(header.pid, thread);
+    }
+
+    /// The kernel had a dentry with another node id than it was `given`, and has dropped it.
+    fn note_revalidated(&mut self, tid: u32, thread: &mut Thread, given: Given) {
+        let Given { dentry: Dentry(parent, _), node, dir, .. } = given;
+        thread.recent = [None, thread.recent[0]];
+        // The thread found that dentry at some time after the request before its lookup.
+        if node != dir
+            && let Some(&Attempt { dir: tried, only_by, ended: Some(ended) }) =
+                self.attempts.get(&given.dentry)
+            && tried == dir
+            && ended <= thread.requests[0]
+            && self.nodes.get(&dir).is_some_and(|it| it.parent == parent)
+        {
+            self.attempts.remove(&given.dentry);
+            self.settle(dir, parent);
+            thread.repeating.take_if(|it| it.cause == dir && only_by == Some(tid));
+        }
+    }
+
+    /// The kernel has done what it could with `given`, and the thread's next request names `next`.
+    fn note_looked_up(&mut self, thread: &mut Thread, given: Given, next: u64) {
+        let Given { dentry: Dentry(parent, _), node, dir, is_attempt } = given;
+        let mut has_failed = false;
+        if is_attempt {
+            thread.attempts.rotate_left(1);
+            thread.attempts[3] = (dir, parent);
+            has_failed = next != node;
+            if let Some(attempt) = self.attempts.get_mut(&given.dentry).filter(|it| it.dir == dir) {
+                attempt.ended.get_or_insert(self.requests);
+            }
+            // This attempt may have come late, and undone another.
+            if let Some(known) = self.nodes.get_mut(&dir)
+                && known.parent != parent
+                && known.former == known.parent
+            {
+                known.former = parent;
+                self.store(dir);
+            }
+        } else if node != dir {
+            for attempt in thread.attempts.iter_mut().filter(|it| **it == (dir, parent)) {
+                (*attempt, has_failed) = ((0, 0), true);
+            }
+        }
+        let is_substitute = node != dir;
+        if has_failed {
+            let (until, is_certain) = (now() + REPEAT_MAX, is_substitute);
+            thread.repeating = Some(Repeating { cause: dir, until, is_certain });
+        } else if let Some(repeating) = &mut thread.repeating {
+            repeating.is_certain |= is_substitute;
+        }
+    }
+
+    /// Must see the answer to every request. Returns the node id to reply with, if the answer gives a
+    /// directory a dentry.
+    pub fn note_answer(&mut self, unique: u64, tid: u32, answer: &Answer) -> Option<u64> {
+        let node = self.choose_node(unique, tid, answer);
+        self.note_owner(unique, answer);
+        node
+    }
+
+    fn choose_node(&mut self, unique: u64, tid: u32, answer: &Answer) -> Option<u64> {
+        let dentry = self.asked.remove(&unique);
+        if let (Some(dentry), Ok(Reply::Found(file, _))) = (dentry, answer)
+            && self.attempts.get(&dentry).is_some_and(|it| it.dir != file.number())
+        {
+            self.attempts.remove(&dentry);
+        }
+        let (dentry, dir) = match (dentry, answer) {
+            (Some(dentry), Ok(Reply::Found(file, inode)))
+                if inode.kind == Kind::Directory && file.volume != VolumeId::RESERVED =>
+            {
+                (dentry, file.number())
+            }
+            (None, Ok(_)) => {
+                let moves = std::mem::take(&mut self.threads.get_mut(&tid)?.moves);
+                moves.into_iter().flatten().for_each(|(node, parent)| self.settle(node, parent));
+                return None;
+            }
+            _ => return None,
+        };
+        let parent = dentry.0;
+        let mut thread = self.threads.remove(&tid).unwrap_or_default();
+        let must_move =
+            self.nodes.get(&dir).is_some_and(|it| [it.parent, it.former] != [parent; 2]);
+        let was_tried = self.nodes.get(&dir).is_some_and(|it| it.parent == parent);
+        let is_repeating = thread.walk(dentry, dir, must_move);
+        let needs_substitute = must_move
+            && ((was_tried && thread.attempts.contains(&(dir, parent)))
+                || is_repeating
+                // The kernel would give `ELOOP`, and not repeat the call.
+                || self.may_be_above(dir, parent));
+        let node = if needs_substitute { self.substitute(dir, parent) } else { dir };
+        self.count(node, dir, parent);
+
+        let given = Given { dentry, node, dir, is_attempt: must_move && node == dir };
+        (thread.last, thread.recent) = (Some(given), [thread.recent[1], Some(given)]);
+        if self.threads.len() == RECENT_MAX {
+            self.threads.clear();
+        }
+        if self.attempts.len() == RECENT_MAX {
+            self.attempts.clear();
+        }
+        if given.is_attempt {
+            let first = Attempt { dir, only_by: Some(tid), ended: None };
+            self.attempts.entry(dentry).or_insert(first).only_by.take_if(|it| *it != tid);
+        }
+        self.threads.insert(tid, thread);
+        Some(node)
+    }
+
+    /// Whether the kernel may have `dir` among the ancestors of `node`.
+    fn may_be_above(&self, dir: u64, node: u64) -> bool {
+        let steps: [fn(&Node) -> u64; 2] = [|it| it.parent, |it| it.former];
+        steps.into_iter().any(|step| {
+            let ancestors = std::iter::successors(Some(node), |it| self.nodes.get(it).map(step));
+            ancestors.take(DEPTH_MAX).any(|it| it == dir)
+        })
+    }
+
+    /// A node id for `dir` that has no dentry under any other parent, or its own if there is no room.
+    fn substitute(&mut self, dir: u64, parent: u64) -> u64 {
+        if let Some(&node) = self.substitutes.get(&(dir, parent)) {
+            return node;
+        }
+        let volume = u64::from(FileId::from_number(dir).volume.0);
+        while self.nodes.len() < NODES_MAX {
+            self.serial = (self.serial + 1) % (1 << SERIAL_BITS);
+            let node = SUBSTITUTE | volume << SERIAL_BITS | self.serial;
+            if !self.nodes.contains_key(&node) {
+                self.substitutes.insert((dir, parent), node);
+                return node;
+            }
+        }
+        dir
+    }
+
+    /// Notes that the kernel is being given `node` under `parent`.
+    fn count(&mut self, node: u64, dir: u64, parent: u64) {
+        let len = self.nodes.len();
+        match self.nodes.get_mut(&node) {
+            Some(known) => {
+                known.lookups += 1;
+                if known.parent == parent {
+                    return;
+                }
+                // It may have left its former parent, so to be back there is not certain either.
+                known.former = if known.former == parent { known.parent } else { known.former };
+                known.parent = parent;
+            }
+            None if len < NODES_MAX => {
+                let slot = self.free_slots.pop().unwrap_or(len);
+                let known =
+                    Node { dir, parent, former: parent, lookups: 1, slot, owner: Owner::Other };
+                self.nodes.insert(node, known);
+            }
+            None => return,
+        }
+        self.store(node);
+    }
+
+    /// Notes that the dentry of `node` is certainly under `parent`.
+    fn settle(&mut self, node: u64, parent: u64) {
+        let Some(known) = self.nodes.get_mut(&node) else { return };
+        let left = (known.dir, known.parent);
+        (known.parent, known.former) = (parent, parent);
+        if self.substitutes.get(&left) == Some(&node) {
+            self.substitutes.remove(&left);
+            self.substitutes.insert((known.dir, parent), node);
+        }
+        self.store(node);
+    }
+
+    fn forget(&mut self, node: u64, lookups: u64) {
+        let Some(known) = self.nodes.get_mut(&node) else { return };
+        known.lookups = known.lookups.saturating_sub(lookups);
+        if known.lookups == 0 {
+            let Node { dir, parent, slot, .. } = *known;
+            self.nodes.remove(&node);
+            if self.substitutes.get(&(dir, parent)) == Some(&node) {
+                self.substitutes.remove(&(dir, parent));
+            }
+            self.free_slots.push(slot);
+            self.write(slot, Record::default());
+        }
+    }
+
+    fn store(&self, node: u64) {
+        let Node { dir, parent, former, slot, .. } = self.nodes[&node];
+        self.write(slot, [node, dir, parent, former]);
+    }
+
+    /// If the file system is full, the next daemon may give `ESTALE` for this directory.
+    fn write(&self, slot: usize, record: Record) {
+        if let Some(table) = &self.table {
+            _ = table.write_at(record.as_bytes(), (slot * size_of::<Record>()) as u64);
+        }
+    }
+}
+
+pub fn dentry(parent: u64, args: &mut Arguments) -> Option<Dentry> {
+    Some(Dentry(parent, FxBuildHasher.hash_one(args.string().ok()?)))
+}
+
+#[test]
+fn a_directory_seems_roots_until_the_kernel_has_surely_checked_against_another_owner() {
+    let (mut directories, dir) = (Directories::default(), FileId::ROOT);
+    let owned_by = |uid| {
+        let inode =
+            emberfs_types::Inode::empty(Kind::Directory, 0, emberfs_types::Timestamp::default());
+        Ok(Reply::Found(dir, emberfs_types::Inode { uid, ..inode }))
+    };
+    directories.note_answer(1, 0, &owned_by(0));
+    assert!(directories.may_have_seemed_roots(dir.number()));
+    directories.note_answer(2, 0, &owned_by(1000));
+    assert!(directories.may_have_seemed_roots(dir.number()), "the check may have come first");
+    assert!(!directories.may_have_seemed_roots(dir.number()));
+
+    directories.note_answer(3, 0, &owned_by(0));
+    directories.setting.insert(4, dir.number());
+    directories.note_answer(4, 0, &owned_by(1000));
+    assert!(!directories.may_have_seemed_roots(dir.number()), "its own chown has told the kernel");
+}

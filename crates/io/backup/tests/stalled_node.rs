@@ -1,0 +1,65 @@
+//! A node that stalls between taking a snapshot and beginning its backup.
+
+use std::time::Duration;
+
+use chrono::{TimeDelta, Utc};
+use emberfs_backup::{Access, BackupOptions, Origin, Progress, Repository, Secret};
+use emberfs_store::{Medium, MemoryMedium, VolumeSnapshot, Worker};
+use emberfs_types::{
+    Change, Edit, Epoch, Index, Inode, InodeId, Kind, NodeId, Position, Record, StoreJob,
+    Timestamp, VolumeId,
+};
+
+/// A disk with a volume that has only its top directory.
+fn empty(volume: VolumeId) -> MemoryMedium {
+    let time = Timestamp { seconds: 1, nanos: 0 };
+    let top = Inode { links: 1, ..Inode::empty(Kind::Directory, 0o755, time) };
+    let record = Record {
+        position: Position { epoch: Epoch(1), index: Index(1) },
+        body: Edit::of([Change::PutInode(InodeId::ROOT, top)]).encode(),
+    };
+    let disk = MemoryMedium::new();
+    Worker::open(disk.clone()).unwrap().run(StoreJob::Digest(volume, vec![record]));
+    disk.sync();
+    disk
+}
+
+/// A backup is dated when it begins, and not when its snapshot was taken.
+#[test]
+#[should_panic(expected = "the new volume is taken for a removed one")]
+fn known_bug_a_stalled_backup_does_not_make_a_new_volume_look_removed() {
+    let dir = tempfile::tempdir().unwrap();
+    let access = Access::from_env(dir.path().display().to_string(), Secret::generate());
+    Repository::init(&access, || Ok(())).unwrap();
+    let repository = Repository::open(&access).unwrap();
+    let snapshot =
+        |volume| VolumeSnapshot::open(empty(volume).snapshot(), volume).unwrap().unwrap();
+    let back_up = |volume, path: &str, snapshot| {
+        let (cluster, path) = ("mail".into(), path.into());
+        let origin = Origin { cluster, node: NodeId(1), volume, path, ancestors: vec![] };
+        let options = BackupOptions {
+            full: false,
+            same_history_only: true,
+            reads_all_reused: false,
+            keeps_receipts: true,
+            bytes_per_second: u64::MAX,
+            skips_damage: &|_| false,
+        };
+        repository.back_up(&origin, snapshot, options, &Progress::default()).unwrap()
+    };
+    let is_restored = || {
+        let plan = repository.plan_restore(b"/", None).unwrap();
+        plan.backups().iter().any(|it| it.origin.path == "/new")
+    };
+
+    back_up(VolumeId::ROOT, "/", snapshot(VolumeId::ROOT));
+    let before_the_stall = snapshot(VolumeId::ROOT);
+    let new = back_up(VolumeId(1), "/new", snapshot(VolumeId(1)));
+    assert!(is_restored());
+    // Dates are in milliseconds, so the stall must last into a later one.
+    while Utc::now() < new.id.time() + TimeDelta::milliseconds(1) {
+        std::thread::sleep(Duration::from_millis(1));
+    }
+    back_up(VolumeId::ROOT, "/", before_the_stall);
+    assert!(is_restored(), "the new volume is taken for a removed one");
+}

@@ -1,0 +1,49 @@
+# A late reply to `chmod` or `link` took the kernel's size back
+
+Found by a tester of the mount and the library.
+
+## How it showed
+
+A tester found this on the bare mount, with no fault. A process with little processor time called `chmod` or `link` on a file while another machine appended to it and fsynced. On the first machine,
+`copy_file_range` then gave a false end of file, mappings showed zeros, and `RWF_APPEND` overwrote the fsynced record in 5 of 40 rounds.
+
+## Cause
+
+The kernel takes the size from the reply to `SETATTR` or `LINK` whatever it has heard since, and does so only when the caller next runs. That could be after an invalidation had raised the size. Only truncations were guarded.
+
+## Fix
+
+The daemon follows each such reply (`fuse/src/page_cache/late_replies.rs`).
+
+- A size that is reported before the reply goes into the reply.
+- A later invalidation waits until the caller has taken the reply. Its next request shows that, and so does its state or its processor time in `/proc`.
+- If that takes over 500 ms, or a truncation crosses the reply, the size is corrected once the caller has run. Every write at an offset to that open file is then inspected, so no append lands at an old size.
+
+We turned down a barrier on the inode's lock, which these calls hold. A write can hold that lock while it waits for another machine's invalidation, so two machines could wait for each other.
+
+**What remains.** In the last case the kernel has the old size for a moment after the caller has run, which a mapping, `FIONREAD` or `copy_file_range` can show. A caller outside the daemon's pid namespace is taken to run
+as soon as it has its reply. The reply to a `CREATE` that finds an existing file is applied in the same way, and is not followed. We found these by reading. Only the first has a test, `known_bug_a_chmod_whose_caller_is_starved…`.
+
+## Test
+
+`the_reply_to_a_chmod_has_any_size_that_was_reported_before_it` and `an_invalidation_waits_until_the_reply_to_a_chmod_has_been_taken` in `page_cache/tracker.rs`, and the case M5r. The tester's scripts for `chmod`, `link` and `RWF_APPEND` now pass.
+
+## Cost
+
+Another machine's write or `fsync` waits for up to 500 ms for a process here that is changing the same file's attributes and gets no processor.
+
+## Attack
+
+A second tester reran the scripts, which passed. A fuzzer then grew and truncated files from other machines, beside slow callers of ten kinds, and made 2,130 checks by `FIONREAD`, `SEEK_END`, `copy_file_range`, mappings and `RWF_APPEND`.
+No data was lost. A slow `open` with `O_CREAT` was also overtaken by another machine's append 90 times, and its caller never saw an old size afterwards. Other processes were not watched during that `open`. The tester found two smaller faults, which need no failure of a node.
+
+- **The fix added a needless error.** After a truncation elsewhere had crossed such a reply, `copy_file_range` gave `EPERM`. Beside a loop of `fchmod` that happened in about 70 of 100 rounds, and before the fix in none.
+- **`fallocate` has a like gap, which is older.** While a process repeated it, `FIONREAD` gave the size from before another machine's fsynced truncation, in 100 of 100 rounds. The size was right again once those calls had ended.
+
+**Repair of the first.** The gate now doubts the size only if a crossed reply gave a smaller one than had been reported, since a greater one cannot cut a copy short. The test is `a_crossed_reply_puts_the_size_in_doubt_only_if…`.
+The gap beside `fallocate` is open, and no fix was tried.
+
+Another engineer also tried to overwrite a record with `RWF_APPEND` after a slow `O_CREAT` of a new file, and could not. We wrote a change that follows those replies too, and left it out, since no case failed without it.
+
+A third tester attacked that repair on real nodes. The script for `EPERM` had none in 100 rounds, and that for `RWF_APPEND` lost none of 40 records. Another machine then truncated and grew files at random, beside loops of `fchmod` and `futimens`.
+All 448 calls with `RWF_APPEND` added their byte at the end. Of 472 calls of `copy_file_range`, 462 gave the right length and none a wrong one. The other 10 still gave `EPERM`, with no fault. By reading, that is the refusal which the repair keeps for a file that has grown.

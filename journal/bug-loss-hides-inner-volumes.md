@@ -1,0 +1,59 @@
+# V1. After `accept-loss`, listings and restores left out the volumes inside
+
+Found by a tester of the operator's tools.
+
+## How it showed
+
+The root volume lost its disks, and the loss was accepted. The volumes below it were sound and could be reached by path, but no listing led to them. `backup restore /` left them out as removed, and succeeded.
+So it did in a new cluster whose schedule had backed up its empty root before the restore.
+
+## Cause
+
+The loss took the directories that lead to those volumes, and nothing made them again. A restore takes a later backup without the mount point as proof that a volume was removed, and it accepted another cluster's backup as such proof.
+
+## Fix
+
+The primary of a volume that has had an accepted loss makes the missing directories again, with the numbers, owners and modes that the map has for them (`mend_way` in `engine/src/primary/junctions.rs`).
+If a file of the earlier history has one of the names, the map would hide it, so it is renamed to `EMBERFS-DISPLACED-` and its inode number. A directory that exists under an earlier name is moved.
+Ten seconds after the last of that, a record says that the loss has been mended. Until then a successor goes on with the work, and from then on no entry of the map changes a directory.
+
+A restore takes a missing mount point as proof of a removal only in a backup of the same cluster. Another cluster's later backup replaces the volume only if it has files at that path.
+
+**What remains.** If the loss reaches back before a `volume remove`, that volume's closed directory returns. It gives `EIO`, and `status` reports it, until the operator removes it again. The map alone
+may not open it, because a forged removal would then uncover a live volume.
+
+## Test
+
+The cases V1a to V1e, which are the testers' scripts, and `an_entry_that_covers_no_directory_pins_nothing` in the engine. `a_lost_way_to_a_volume…` and `renames_on_the_way_to_a_volume…` are in the `fs` crate.
+The case V1f shows what remains. The script for a takeover during the mending needs 300 volumes and a race, so it was rerun, and is not among the tests.
+
+## Cost
+
+The directories are made again only at protocol version 2. That version gains a metadata entry.
+
+## Attack
+
+A second tester attacked the first form of this fix on six real nodes, and broke it in five ways. Each repeated, and passed with its trigger left out.
+
+1. **Another cluster's backup.** A new cluster kept a former volume's mail in a plain directory, and backed it up to the same repository. A restore of one mailbox then gave the lost cluster's older mail, and succeeded. The fix caused this.
+2. **A loss that reaches back before a rename.** `mend` left the directory under its earlier name. So it had two names, the map hid a surviving directory for good, and a restore of the path left the volume out and succeeded.
+   If the loss reached back before a volume's removal, that volume's closed directory returned and gave `EIO`. `status` reported it under the path of the volume's successor.
+3. **A takeover during the mending.** With 300 volumes, the primary was killed as soon as it answered. Its successor was not allowed to displace a file, and recorded the way as mended. The directory gave `ESTALE`, and `status` said healthy.
+4. **An entry from a restored map.** A volume that had ever had a loss made the removed directories of that entry again.
+5. **Owners and modes.** A top directory that restarted empty kept showing the map's owner and mode, but was backed up and restored as root's with mode 755.
+
+These held: a loss that reached back before `mkdir`, with older files and directories in the way; 300 volumes without a takeover; a takeover after the mending; and two total losses in a row of two nested volumes.
+A daemon that was killed within 0.3 s of `accept-loss` forgot the consent, and the volume asked for it again. A loss at protocol version 1 was not tried.
+
+All five are mended as described above, except that a removed volume's directory still returns. An entry is now adopted only if it covers a closed directory. The tester's scripts pass.
+
+A third tester attacked the repairs on six real nodes, and found three bugs, which are open. Each showed in at least two runs, and not with its trigger left out.
+
+1. **An entry that arrives after the mending has ended is never mended.** The root volume's disks were emptied, and etcd was restored from a snapshot older than `/mail/a`. That volume's nodes were started 13 s after `accept-loss`.
+   Its files could be read by name, but `ls /mail` gave `ESTALE`, no listing led to them, and `status` was healthy. The first form of the fix mended this, so it is a regression.
+2. **The mending believes a restored map.** The map had the entry of a removed volume whose nodes were down. The mending moved `/archive` back to `/mail`, changed its mode from 700 to 755, displaced the true `/mail`,
+   and closed the removed volume's directory again. All of the changes that it undid had survived the loss. The first form of the fix did only the last of these. Nothing changed if those nodes were started before `accept-loss`.
+3. **A loss that release 0.2 accepted is not mended by `finalize`.** That release does not record the end of the log that it kept, which is how `accepted_losses` knows a loss. `/mail` kept giving `ESTALE`, and `status` was healthy.
+
+These held, in one run each. A loss that this release accepted at protocol version 1 was mended at `finalize`. A cluster of 0.2 with 151 volumes was finalized just after a restart, and listed the same numbers, owners and modes afterwards.
+Its root volume's log grew by 152 records for the 150 volumes inside it. A directory above 15 of them could be renamed once they had been removed.

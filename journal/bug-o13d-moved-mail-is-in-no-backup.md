@@ -1,0 +1,36 @@
+# O13d. A moved mailbox comes back without its newest mail
+
+Found by a tester of the operator's tools.
+
+## How it showed
+
+A tester of the operator's tools found it. `/a` was backed up, a message was delivered to `/a/ada`, and `/b` was backed up. The mailbox then moved to `/b`, and `/a` was
+backed up again. A restore succeeded without the message. The same order could occur inside one `backup run`, which promises all that was written before it began.
+
+## Cause
+
+The message was in no volume at the moment of that volume's snapshot. [The search for moved files](bug-o13b-mailbox-moved-between-backups.md) finds only what some backup holds.
+
+## Fix
+
+`backup run` on several volumes now takes two rounds, and the second begins when the first has ended. A file that left its source before the source's first snapshot is in the destination's second.
+One that left later is in the source's first, where the restore looks for it. A file that moves twice during one run can still be missed.
+
+**The tester's own order, with separate commands or the schedule, is not fixed.** No restore can mend it, since the repository has no byte of the message. Nor can the source's backup, since the message is gone from there.
+Only a backup of the destination can, and `mv` does not tell the file system which volume that is. So each backup of a volume that has lost a file would have to back up all the others, and a mail volume always has lost one.
+The schedule closes the gap within one interval. The restore now says since when a file that was made and then moved may be missing, and the README lists the bug.
+
+## Test
+
+`a_file_that_moves_between_volumes_during_a_run_is_in_its_backups` and `a_restore_says_since_when_a_moved_file_may_be_in_no_backup`. What remains is
+`known_bug_a_file_that_was_made_and_moved_between_two_backups_is_restored`.
+
+## Cost
+
+`backup run` on several volumes makes two backups of each. The second uploads only the changes, but reads the reused objects again, so the command takes up to twice as long. Scheduled backups are as they were.
+
+## Attack
+
+A second tester moved 40 files back and forth between two volumes during 12 runs, each into a new repository. One restore lacked three files, as is possible for a file that moves twice, and it printed the note. The others lacked none.
+
+The tester also found a cost. `prune` counts both backups of a run, so `--keep-last 2` kept only the newest run, and deleted the one before it, which it had kept before this fix.

@@ -1,0 +1,32 @@
+# A reload during a takeover makes calls take over 5 s
+
+Found by the tester who made [the first check of the promises](promise-check-1.md).
+
+## How it showed
+
+In [the first check of the promises](promise-check-1.md), two calls took 5.1 and 5.4 s. Their node was reloaded a second after their volume's primary had been cut off.
+A plan that does that nine times (`testing/audit/plans/y-reloads.plan`) gave 19 calls of 5.0 to 6.3 s, and one volume was down for two lease terms in a row.
+
+## Cause
+
+A daemon began to stop at once. Its waits for locks and for its calls, and the restart, came on top of the time that those calls had already waited for the takeover.
+It could also leave without voting, or win the election and leave without handing over, since it listed the volumes that it led only once.
+
+## Fix
+
+A daemon that is told to stop serves on while one of its volumes has just lost its primary, or while its calls wait for a silent one, and for half a second more. That takes 4 s at most, and
+a node that hears no peer does not wait. While it stops, it looks for volumes to hand over every 200 ms (`coordinator/stopping.rs`).
+
+A primary that fails within the 0.6 s before a stop, or during it, is noticed too late. That takeover then needs the restarted daemon, and calls can fail meanwhile.
+
+## Test
+
+`a_replica_that_is_told_to_stop_during_a_takeover_finishes_it_first` fails without the fix. In one run of the plan after the fix, the longest call took 4.08 s.
+
+## Cost
+
+A reload or a stop can take 4 s longer.
+
+## Attack
+
+A second engineer stopped three nodes at once, in turn, and both replicas during a takeover. The stops took 0.2 to 3.4 s, and the supervisor had to kill no daemon. Nothing was found.

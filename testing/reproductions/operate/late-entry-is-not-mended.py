@@ -1,0 +1,27 @@
+#!/usr/bin/env python3
+"""The root volume's disks and etcd are lost together. A volume that is newer than etcd's snapshot is written back over 10 s after `accept-loss`, and is never listed. Control: `control` starts its nodes first."""
+from rig import *
+
+def case():
+    etcd = Etcd()
+    cluster = Cluster(etcd, 6)
+    cluster.start(), cluster.wait_healthy()
+    must(f"{etcd.ctl} snapshot save map.db")
+    must("mkdir m1/mail; emberfs volume create m1/mail/a --primary 4 --replicas 5,6")
+    save("m4/mail/a/message", b"mail")
+    cluster.stop(), must("rm -rf data[123] run[123]"), etcd.restore("map.db"), cluster.start(1, 2, 3)
+    if "control" in sys.argv: cluster.start(4, 5, 6), time.sleep(5)
+    def recover():
+        run("emberfs confirm-map m1 --without 4,5,6", 10)
+        if "control" not in sys.argv: run("emberfs give-up 6 m1 --yes || emberfs give-up 6 m1", 10)
+        return run("emberfs accept-loss m3 --yes", 10)[0] == 0
+    until("the loss", recover, 60)
+    until("the root volume", lambda: run("ls m1")[0] == 0)
+    time.sleep(13)
+    if "control" not in sys.argv: cluster.start(4, 5, 6)
+    time.sleep(5), run("emberfs confirm-map m4")
+    time.sleep(5), eventually(lambda: cluster.status()[0] == 0, 15), cluster.status(show=True)
+    run("cat m4/mail/a/message; ls m4/mail", show=True)
+    return ["no listing leads to /mail/a"] * ("message" not in run("find m4", show=True)[1])
+
+main(case)
