@@ -53,6 +53,7 @@ A third tester attacked the repairs on six real nodes, and found three bugs, whi
    Its files could be read by name, but `ls /mail` gave `ESTALE`, no listing led to them, and `status` was healthy. The first form of the fix mended this, so it is a regression.
 2. **The mending believes a restored map.** The map had the entry of a removed volume whose nodes were down. The mending moved `/archive` back to `/mail`, changed its mode from 700 to 755, displaced the true `/mail`,
    and closed the removed volume's directory again. All of the changes that it undid had survived the loss. The first form of the fix did only the last of these. Nothing changed if those nodes were started before `accept-loss`.
+   This is mended, since [every node now remembers a removal](bug-restored-map-keeps-old-names.md#repair-every-node-remembers-a-removal) (the case V1h).
 3. **A loss that release 0.2 accepted is not mended by `finalize`.** That release does not record the end of the log that it kept, which is how `accepted_losses` knows a loss. `/mail` kept giving `ESTALE`, and `status` was healthy.
 
 These held, in one run each. A loss that this release accepted at protocol version 1 was mended at `finalize`. A cluster of 0.2 with 151 volumes was finalized just after a restart, and listed the same numbers, owners and modes afterwards.

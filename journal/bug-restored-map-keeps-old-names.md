@@ -16,8 +16,7 @@ Likewise, if the old entry was heard after a new volume at the same path, its re
 
 A node counts how many entries give each name and each set of attributes, and a removal withdraws that entry's claims (`engine/src/namespace.rs`). A volume that was displaced from its path gets it back.
 
-A node still believes the old entry until the removal has been written back to the map, which any node that knew of it does as it starts. The runbook has the operator start the nodes before `confirm-map`.
-If they stay down, the old name stays wrong meanwhile. That is open, and the case V2a shows it. The parent's primary can tell that such an entry is false, but nothing passes that on to the other nodes yet.
+At first a node still believed the old entry until one of the volume's own nodes had written the removal back to the map. [The repair](#repair-every-node-remembers-a-removal) below ends that.
 
 ## Test
 
@@ -40,9 +39,28 @@ Two things broke when the removed volume's three nodes were down, and the operat
 The second is mended, since a primary now adopts an entry only if it covers a closed directory. So is the lasting part of the first: `volume create` compares each name on its way with a listing, and refuses if
 they differ (the case V2b).
 
-A second tester attacked these repairs, and found that **`volume create` checks the names on its way, but not their owners and modes. That is open.** After a volume below `/mail` had been removed, `/mail` was given a new owner and the mode 700.
+A second tester attacked these repairs, and found that **`volume create` checks the names on its way, but not their owners and modes.** After a volume below `/mail` had been removed, `/mail` was given a new owner and the mode 700.
 Then etcd was restored, and a volume was created in `/mail` while the removed volume's nodes were down. With every node up again, `/mail` still had its old owner and the mode 755, another user could read a file in it, and `status` was healthy.
 That showed in two runs of two, and also before the repair. It did not show without the new volume, or with a current snapshot.
 
 The check refused none of the valid ways that were tried, which included a renamed directory and one inside another volume. [The page on V1](bug-loss-hides-inner-volumes.md#attack) has the attack on adoption,
 and two bugs that need both a restored map and an accepted loss.
+
+## Repair: every node remembers a removal
+
+V2a, V2c and V1h had one cause. Only a volume's copies kept its removal on their disks, so while they were down, nothing contradicted the restored entry.
+
+The directories above a removed volume stay pinned until every node has confirmed the order to remove it. Each node now writes that order to `removed.jsonl` before it confirms (`map/src/removals.rs`).
+When it lists the map, it turns the volume's entry into a removal before its engines hear of it, and writes that back before it checks in. So `confirm-map` cannot confirm such an entry, whichever nodes are down.
+
+A node that has joined or lost its disk since had no order, and version 1 has none. So a node also keeps the removals that it sees in the map. One of those may be forged, so it replaces only a restored entry of an
+earlier epoch, and is dropped once the copies have corrected it. It erases nothing, as no removal in the map does.
+
+We considered a tombstone in the parent's stream instead. Its primary could act on that only after its election, and by then other nodes would have resolved paths through the old entry.
+
+If the write fails, the node confirms all the same and repeats it every 5 s, because a volume must be removable from full disks. The old entry can still be believed if no node that is up has the removal on its disk.
+Those nodes must then all have lost or never written that file, while the operator has confirmed the map without the others.
+
+**Test.** The cases V2a, V2c and V1h were expected failures. In V2d, the nodes that come up have been rebuilt since the removal. `removals.rs` has tests of the file and of the rule for forged removals.
+
+**Cost.** `volume remove` waits for two more flushes on each node, which run side by side. A node keeps about 60 bytes and the path for each removed volume, on its disk and in memory, and has one more thread.

@@ -2,6 +2,7 @@
 """While the nodes of a removed volume are down, a restored map sends its old path to a renamed directory. A new volume made that permanent.
 
 With `control` as a third argument, the snapshot is saved after the changes. With `lasting`, only what remains once every node is up counts.
+With `emptied`, the nodes that come up have each been rebuilt since the removal.
 """
 from rig import *
 
@@ -16,6 +17,12 @@ def case():
     until("the pins to go", lambda: run("mv m1/mail m1/archive")[0] == 0)
     must("mkdir m1/mail")
     save("m1/mail/message", b"mail")
+    for n in (1, 2, 3) if "emptied" in sys.argv[3:] else ():
+        cluster.stop(n)
+        must(f"rm -rf data{n} run{n}")
+        cluster.start(n)
+        until("the removal to be kept", lambda: run(f"test -s data{n}/removed.jsonl")[0] == 0)
+        cluster.wait_healthy(n)
     if "control" in sys.argv[3:]:
         must(f"{etcd.ctl} snapshot save map.db")
     cluster.stop()

@@ -10,6 +10,7 @@
 mod embedded;
 mod etcd;
 mod format;
+mod removals;
 mod restore;
 mod seal;
 mod service;

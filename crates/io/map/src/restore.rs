@@ -3,7 +3,7 @@
 //!
 //! A node keeps the entry of each volume that it has held, as that volume's copies know it. It also
 //! keeps every node's entry, because a node that the operator has forgotten must stay out,
-//! whichever of the other nodes is up.
+//! whichever of the other nodes is up. The same goes for [removals](crate::removals).
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
@@ -14,6 +14,7 @@ use std::sync::{Mutex, MutexGuard};
 use emberfs_types::{Member, NodeId, Placement, VolumeId};
 use tracing::warn;
 
+use crate::removals::{Removal, Removals};
 use crate::{Entry, Error, Map, Swap};
 
 /// What a node remembers of the map.
@@ -23,16 +24,19 @@ pub struct KnownEntries {
     members: Mutex<BTreeMap<NodeId, Member>>,
     /// Where the members are kept. The placements are in the journal.
     file: Option<PathBuf>,
+    pub(crate) removals: Removals,
 }
 
 /// The entries that a listing has not shown to be as good as the node's own.
 pub(crate) struct Gaps {
     placements: BTreeMap<VolumeId, Placement>,
     members: BTreeMap<NodeId, Member>,
+    removals: BTreeMap<VolumeId, Removal>,
 }
 
 impl KnownEntries {
-    /// Starts from the entries in the node's journal, and from the members that `file` holds.
+    /// Starts from the entries in the node's journal, and from the members that `file` holds. The
+    /// removals are kept beside that file.
     pub fn open(held: impl IntoIterator<Item = Placement>, file: PathBuf) -> Self {
         let members = read(&file).unwrap_or_else(|error| {
             warn!(file = %file.display(), "the other nodes are known only from the map: {error}");
@@ -41,6 +45,7 @@ impl KnownEntries {
         Self {
             placements: Mutex::new(held.into_iter().map(|it| (it.volume, it)).collect()),
             members: Mutex::new(members.into_iter().map(|it| (it.node, it)).collect()),
+            removals: Removals::open(file.with_file_name("removed.jsonl")),
             file: Some(file),
         }
     }
@@ -77,12 +82,17 @@ impl KnownEntries {
 
     /// Everything, since a listing has yet to begin.
     pub(crate) fn gaps(&self) -> Gaps {
-        Gaps { placements: lock(&self.placements).clone(), members: lock(&self.members).clone() }
+        Gaps {
+            placements: lock(&self.placements).clone(),
+            members: lock(&self.members).clone(),
+            removals: self.removals.all(),
+        }
     }
 }
 
 impl Gaps {
-    pub fn strike_out(&mut self, listed: &[Entry]) {
+    /// Also turns the entries of removed volumes into removals, so that the node never believes them.
+    pub fn strike_out(&mut self, listed: &mut [Entry]) {
         for entry in listed {
             match entry {
                 Entry::Member(found) => {
@@ -91,6 +101,10 @@ impl Gaps {
                     }
                 }
                 Entry::Placement(found) => {
+                    match self.removals.get(&found.volume).and_then(|it| it.replacing(found)) {
+                        Some(removed) => *found = removed,
+                        None => _ = self.removals.remove(&found.volume),
+                    }
                     if self
                         .placements
                         .get(&found.volume)
@@ -105,7 +119,8 @@ impl Gaps {
 
     pub fn fill(&self, map: &dyn Map) -> Result<(), Error> {
         self.members.values().try_for_each(|member| map.set_member(member))?;
-        self.placements.values().try_for_each(|known| put_back(map, known))
+        self.placements.values().try_for_each(|known| put_back(map, known))?;
+        self.removals.values().try_for_each(|removal| removal.put_back(map))
     }
 }
 

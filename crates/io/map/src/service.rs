@@ -137,6 +137,7 @@ impl Service {
         service.spawn("map-watch", Shared::follow)?;
         service.spawn("map-alarm", Shared::watch_alarms)?;
         service.spawn("map-timer", Shared::expire)?;
+        service.spawn("map-removals", Shared::save_removals)?;
         for _ in 0..WORKERS {
             service.spawn("map-request", Shared::serve)?;
         }
@@ -189,6 +190,12 @@ impl Service {
     /// Keeps a volume's entry as its copy here knows it, in case the map forgets.
     pub fn remember(&self, entry: Placement) {
         self.shared.known.keep_placement(entry);
+    }
+
+    /// Keeps the operator's order to remove a volume, in case the map forgets. Does not wait for the
+    /// disk, and returns false until the order may be confirmed.
+    pub fn remember_removal(&self, volume: VolumeId, path: Option<String>) -> bool {
+        self.shared.known.removals.keep_order(volume, path)
     }
 
     /// The next event, if one is ready. Takes no lock and makes no system call.
@@ -324,6 +331,13 @@ impl Shared {
         }
     }
 
+    fn save_removals(&self) {
+        const RETRY_AFTER: Duration = Duration::from_secs(5);
+        while !self.lock().stopped {
+            self.known.removals.save(RETRY_AFTER);
+        }
+    }
+
     fn follow(&self) {
         let mut watch = None;
         while !self.lock().stopped {
@@ -368,9 +382,9 @@ impl Shared {
     fn list(&self, node: Option<NodeId>) -> Result<Box<dyn Watch>, Error> {
         let (mut watch, mut gaps) = (self.map.watch(node)?, self.known.gaps());
         loop {
-            let page = watch.next(WATCH_SLICE)?;
+            let mut page = watch.next(WATCH_SLICE)?;
             self.relay_revocations(watch.take_revocations());
-            gaps.strike_out(&page);
+            gaps.strike_out(&mut page);
             self.relay(page);
             if !watch.is_listing() {
                 gaps.fill(&*self.map)?;
@@ -398,6 +412,9 @@ impl Shared {
         self.known.keep_members(&mut members);
         if !members.is_empty() && self.members.send(members).is_ok() {
             (self.wake)();
+        }
+        for entry in &placements {
+            self.known.removals.keep_seen(entry);
         }
         placements.sort_by_key(|placement| Reverse(placement.path.len()));
         for placement in placements {

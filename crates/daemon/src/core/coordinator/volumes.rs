@@ -88,7 +88,10 @@ impl Coordinator {
     pub(super) fn obey_removal(&mut self, from: NodeId, volume: VolumeId) {
         self.map_cache.add(&Heard::Removal(volume));
         let remove = move |shard: &mut Shard| shard.engine().remove_volume(volume);
-        if !self.common.mailboxes.ask_all(remove).contains(&false) {
+        let is_taken = !self.common.mailboxes.ask_all(remove).contains(&false);
+        let entry = move |shard: &mut Shard| shard.engine().placement(volume);
+        let path = self.common.mailboxes.ask(ShardId::FIRST, entry).map(|it| it.path);
+        if volume != VolumeId::ROOT && self.map.remember_removal(volume, path) && is_taken {
             self.send(from, Control::Removed(volume));
         }
     }

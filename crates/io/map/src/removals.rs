@@ -1,0 +1,250 @@
+//! A node's durable record of the volumes that have been removed.
+//!
+//! A restored map brings a removed volume's entry back, and with it the old names, owners and modes
+//! of the directories above that volume. Those directories are free to change only once every node
+//! has confirmed the removal. So every node writes the removal down before it confirms, and no node
+//! that has kept its disk believes the entry again, whichever other nodes are down.
+//!
+//! The file has one line of JSON for each removal. Like the map's entries, they are never dropped.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io::{self, ErrorKind, Write};
+use std::path::{Path, PathBuf};
+use std::sync::{Condvar, Mutex, MutexGuard};
+use std::time::Duration;
+
+use emberfs_types::{Epoch, Placement, VolumeId};
+use serde::{Deserialize, Serialize};
+use tracing::warn;
+
+use crate::{Error, Map, Swap};
+
+/// The epoch of a false removal once the copies have corrected it. No entry is older.
+const VOID: Epoch = Epoch(0);
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Removal {
+    volume: VolumeId,
+    /// Unknown if the node had not heard of the volume. The number alone could be given again, if the
+    /// root volume and the map both go back.
+    path: Option<String>,
+    /// The epoch of the entry that showed the removal, if the node has had no order.
+    seen_in: Option<Epoch>,
+}
+
+impl Removal {
+    /// The entry to store in place of `found`, if that is the removed volume's and is not a removal.
+    /// A removal that only the map has shown may be forged, so it replaces only an older entry that a
+    /// restore has brought back. Like any removal in the map, it erases no copy (R21).
+    pub fn replacing(&self, found: &Placement) -> Option<Placement> {
+        let is_stale = !found.is_removed()
+            && self.path.as_ref().is_none_or(|path| *path == found.path)
+            && self.seen_in.is_none_or(|epoch| found.is_restored && found.epoch < epoch);
+        let (epoch, copies) = (found.epoch.next(), Vec::new());
+        is_stale.then(|| Placement { epoch, copies, is_restored: false, ..found.clone() })
+    }
+
+    /// Makes the map show the removal. A volume that the map lacks gets an entry too, or a node that
+    /// has missed the order could put the volume back.
+    pub fn put_back(&self, map: &dyn Map) -> Result<(), Error> {
+        let volume = self.volume;
+        loop {
+            let is_done = match map.read(volume)? {
+                None if self.seen_in.is_some() => true,
+                None => {
+                    let path = self.path.clone().unwrap_or_default();
+                    map.create(&Placement {
+                        volume,
+                        path,
+                        epoch: Epoch(1),
+                        ..Placement::default()
+                    })?
+                }
+                Some(found) => match self.replacing(&found) {
+                    Some(removed) => {
+                        warn!(%volume, "the map has a volume that was removed; removing it again");
+                        map.swap(&found, &removed)? == Swap::Won
+                    }
+                    None => true,
+                },
+            };
+            if is_done {
+                return Ok(());
+            }
+        }
+    }
+}
+
+/// The removals that a node knows of. One thread writes them, so that no other waits for the disk.
+#[derive(Default)]
+pub(crate) struct Removals {
+    state: Mutex<State>,
+    added: Condvar,
+    file: Option<PathBuf>,
+}
+
+#[derive(Default)]
+struct State {
+    all: BTreeMap<VolumeId, Removal>,
+    /// Those that are not on the disk yet, oldest first.
+    unsaved: Vec<Removal>,
+    /// How many of those a write has failed for.
+    failed: usize,
+}
+
+impl Removals {
+    pub fn open(file: PathBuf) -> Self {
+        let bytes = fs::read(&file).unwrap_or_else(|error| {
+            if error.kind() != ErrorKind::NotFound {
+                warn!(file = %file.display(), "removals are known only from the map: {error}");
+            }
+            Vec::new()
+        });
+        // A crash can leave part of a line, for a removal that had not been confirmed.
+        let lines = bytes.split(|&byte| byte == b'\n').flat_map(serde_json::from_slice::<Removal>);
+        let all = lines.map(|it| (it.volume, it)).collect();
+        let state = Mutex::new(State { all, ..State::default() });
+        Self { state, added: Condvar::new(), file: Some(file) }
+    }
+
+    pub fn all(&self) -> BTreeMap<VolumeId, Removal> {
+        self.lock().all.clone()
+    }
+
+    /// Takes the operator's order, and returns whether it may be confirmed. It may also if the write
+    /// has failed, since a volume must be removable from full disks. The write is then repeated.
+    pub fn keep_order(&self, volume: VolumeId, path: Option<String>) -> bool {
+        let mut state = self.lock();
+        let known = state.all.get(&volume).filter(|it| it.seen_in.is_none());
+        if known.is_none_or(|it| path.is_some() && it.path != path) {
+            self.add(&mut state, Removal { volume, path, seen_in: None });
+        }
+        state.unsaved[state.failed..].iter().all(|it| it.volume != volume)
+    }
+
+    /// Takes an entry of the map. That is how a node learns of the removals from before it joined or
+    /// lost its disk, and of those at version 1, which has no orders.
+    pub fn keep_seen(&self, entry: &Placement) {
+        let mut state = self.lock();
+        let is_later = |epoch| epoch < entry.epoch && (entry.is_removed() || epoch != VOID);
+        let known = state.all.get(&entry.volume);
+        if known.map_or(entry.is_removed(), |it| it.seen_in.is_some_and(is_later)) {
+            let seen_in = Some(if entry.is_removed() { entry.epoch } else { VOID });
+            let path = Some(entry.path.clone());
+            self.add(&mut state, Removal { volume: entry.volume, path, seen_in });
+        }
+    }
+
+    fn add(&self, state: &mut State, removal: Removal) {
+        state.all.insert(removal.volume, removal.clone());
+        state.unsaved.push(removal);
+        self.added.notify_one();
+    }
+
+    /// Waits for a new removal, but no longer than `timeout`, and writes all that are not on the disk.
+    pub fn save(&self, timeout: Duration) {
+        let is_idle = |state: &mut State| state.unsaved.len() == state.failed;
+        let (state, _) =
+            self.added.wait_timeout_while(self.lock(), timeout, is_idle).expect(UNPOISONED);
+        let unsaved = state.unsaved.clone();
+        drop(state);
+        let file = self.file.as_ref().filter(|_| !unsaved.is_empty());
+        let outcome = file.map_or(Ok(()), |file| append(file, &unsaved));
+        let mut state = self.lock();
+        if let Err(error) = outcome {
+            if std::mem::replace(&mut state.failed, unsaved.len()) == 0 {
+                warn!("cannot keep the list of removed volumes: {error}");
+            }
+        } else {
+            state.unsaved.drain(..unsaved.len());
+            state.failed = 0;
+        }
+    }
+
+    fn lock(&self) -> MutexGuard<'_, State> {
+        self.state.lock().expect(UNPOISONED)
+    }
+}
+
+const UNPOISONED: &str = "nothing panics while it holds the removals";
+
+/// Each line begins with its line break, so that none is joined to what a failed write has left.
+fn append(path: &Path, removals: &[Removal]) -> io::Result<()> {
+    let mut lines = Vec::new();
+    for removal in removals {
+        lines.push(b'\n');
+        serde_json::to_writer(&mut lines, removal)?;
+    }
+    let mut file = File::options().append(true).create(true).open(path)?;
+    file.write_all(&lines)?;
+    file.sync_all()?;
+    path.parent().map_or(Ok(()), |dir| File::open(dir)?.sync_all())
+}
+
+#[test]
+fn golden() {
+    emberfs_golden::Golden::new("removals").json::<Removal>("line").check();
+}
+
+#[cfg(test)]
+mod tests {
+    use emberfs_types::NodeId;
+
+    use super::*;
+    use crate::Embedded;
+
+    fn live(volume: u32, path: &str, epoch: u64) -> Placement {
+        let (volume, epoch, copies) =
+            (VolumeId(volume), Epoch(epoch), [1, 2, 3].map(NodeId).into());
+        Placement { volume, path: path.into(), epoch, copies, ..Placement::default() }
+    }
+
+    #[test]
+    fn an_order_is_confirmed_once_it_is_on_the_disk_and_outlives_a_torn_line() {
+        let dir = tempfile::tempdir().unwrap();
+        let file = dir.path().join("removed");
+        for volume in [1, 2].map(VolumeId) {
+            let removals = Removals::open(file.clone());
+            assert!(!removals.keep_order(volume, Some("/a".into())));
+            removals.save(Duration::ZERO);
+            assert!(removals.keep_order(volume, None));
+            File::options().append(true).open(&file).unwrap().write_all(b"\n{\"vol").unwrap();
+        }
+        let map = Embedded::open(&dir.path().join("map")).unwrap();
+        map.create(&live(1, "/a", 4)).unwrap();
+        let all = Removals::open(file).all();
+        all.values().try_for_each(|it| it.put_back(&map)).unwrap();
+        assert_eq!(map.list().unwrap().iter().filter(|it| it.is_removed()).count(), 2);
+        assert_eq!(all[&VolumeId(1)].replacing(&live(1, "/another", 4)), None);
+    }
+
+    #[test]
+    fn a_disk_that_fails_holds_up_no_order_and_gets_it_later() {
+        let dir = tempfile::tempdir().unwrap();
+        let file = dir.path().join("data/removed");
+        let removals = Removals::open(file.clone());
+        removals.keep_order(VolumeId(1), None);
+        removals.save(Duration::ZERO);
+        assert!(removals.keep_order(VolumeId(1), None));
+        fs::create_dir(dir.path().join("data")).unwrap();
+        removals.save(Duration::ZERO);
+        assert_eq!(Removals::open(file).all().len(), 1);
+    }
+
+    #[test]
+    fn a_removal_without_an_order_replaces_only_an_older_entry_of_a_restored_map() {
+        let removals = Removals::default();
+        removals.keep_seen(&Placement { copies: Vec::new(), ..live(1, "/a", 5) });
+        let is_replaced = |epoch, is_restored| {
+            let found = Placement { is_restored, ..live(1, "/a", epoch) };
+            removals.all()[&VolumeId(1)].replacing(&found).is_some()
+        };
+        assert!(is_replaced(4, true));
+        assert!(!is_replaced(4, false) && !is_replaced(6, true));
+        removals.keep_seen(&live(1, "/a", 4));
+        assert!(is_replaced(4, true), "a late notification counts for nothing");
+        removals.keep_seen(&live(1, "/a", 6));
+        assert!(!is_replaced(4, true), "the removal has been corrected");
+    }
+}
