@@ -23,7 +23,7 @@ The schedule closes the gap within one interval. The restore now says since when
 ## Test
 
 `a_file_that_moves_between_volumes_during_a_run_is_in_its_backups` and `a_restore_says_since_when_a_moved_file_may_be_in_no_backup`. What remains is
-`known_bug_a_file_that_was_made_and_moved_between_two_backups_is_restored`.
+`known_bug_a_file_that_was_made_and_moved_between_two_backups_is_restored`, and the case O13e, in which files move more than once during a run.
 
 ## Cost
 
@@ -33,4 +33,10 @@ The schedule closes the gap within one interval. The restore now says since when
 
 A second tester moved 40 files back and forth between two volumes during 12 runs, each into a new repository. One restore lacked three files, as is possible for a file that moves twice, and it printed the note. The others lacked none.
 
-The tester also found a cost. `prune` counts both backups of a run, so `--keep-last 2` kept only the newest run, and deleted the one before it, which it had kept before this fix.
+The tester also found a cost. `prune` counts both backups of a run, so `--keep-last 2` kept only the newest run, and deleted the one before it, which it had kept before this fix. [That is mended](bug-v5-prune-counts-a-run-twice.md).
+
+## What else was considered
+
+No fixed number of rounds catches a file that keeps moving, since it can stay in each volume between two of that volume's snapshots. Repeating rounds until no volume has lost a file would never end on a
+volume that holds mail. A fix needs either one moment for all the snapshots, which stops every volume's writers together, or a volume that keeps each deleted file until all the others have been backed up,
+which fills its disk whenever one of them cannot be. Both risk more than the bug does, so neither was built.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""`backup run` on several volumes makes two backups of each, so `prune --keep-last 2` keeps only one run.
+"""`backup run` on several volumes makes two backups of each, and `prune --keep-last 2` kept only one run.
 
 With `control` as a third argument, each run has one volume.
 """

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
-use emberfs_backup::{Access, Repository, Summary};
+use emberfs_backup::{Access, Repository, Summary, in_run};
 use emberfs_daemon::admin::{self, Request, Response};
 use emberfs_daemon::backup::{Message, Order, Report, Stage};
 use serde_json::{Value, json};
@@ -61,10 +61,10 @@ impl Options {
         let access = is_explicit.then(|| location.access(Some(&self.paths[0]))).transpose()?;
         access.iter().try_for_each(Access::expect_self_contained)?;
         access.as_ref().map(Repository::open).transpose()?;
-        let mut waiting = VecDeque::new();
+        let (mut waiting, run) = (VecDeque::new(), rand::random());
         for (volume, path) in self.volumes()? {
             let order = Order {
-                id: 0,
+                id: run,
                 volume: admin::locate(&path)?.volume,
                 report_to: status::ask(&path)?.node,
                 attempt: 0,
@@ -222,7 +222,7 @@ impl Task {
     }
 
     fn give(&mut self) -> Result<()> {
-        self.order.id = rand::random();
+        self.order.id = in_run(self.order.id, rand::random());
         let (primary, message) = (admin::locate(&self.path)?.primary, self.order.clone());
         admin::ask(&self.path, &Request::Backup(primary, Message::Request(message).into()))?;
         (self.given, self.is_given) = (Instant::now(), true);

@@ -40,7 +40,8 @@ const INBOX_MAX: usize = 1024;
 /// A request to back up one volume.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Order {
-    /// A random id, with which the client asks for reports.
+    /// A random id, with which the client asks for reports. It also names the backup's
+    /// [run](emberfs_backup::in_run).
     pub id: u64,
     /// The volume.
     pub volume: VolumeId,

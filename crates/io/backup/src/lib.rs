@@ -36,7 +36,7 @@ mod verify;
 pub use backup::{BackupOptions, Progress};
 pub use crypto::Secret;
 pub use error::{Error, Result};
-pub use manifest::{BackupId, Origin, Summary};
+pub use manifest::{BackupId, Origin, Summary, in_run};
 pub use prune::{Pruned, Retention};
 pub use repository::{Access, Repository};
 pub use restore::{MaybeMoved, RestoreOptions, RestorePlan, Restored};

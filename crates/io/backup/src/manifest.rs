@@ -13,6 +13,15 @@ use crate::index::Run;
 
 const TIME_FORMAT: &str = "%Y%m%dT%H%M%S%.3fZ";
 
+/// How many of the low bits of an id's random number are a backup's own. The others name its run.
+const OWN_BITS: u32 = 40;
+
+/// The number `own`, made to belong to the same run as `run`. The backups that one command makes of
+/// a volume are a *run*, which `prune` keeps and counts as one.
+pub const fn in_run(run: u64, own: u64) -> u64 {
+    (run >> OWN_BITS << OWN_BITS) | (own % (1 << OWN_BITS))
+}
+
 /// Names a backup. Later backups of a volume have greater ids.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct BackupId {
@@ -25,6 +34,17 @@ impl BackupId {
     pub(crate) fn new(now: DateTime<Utc>, parent: Option<Self>) -> Self {
         let earliest = parent.map_or(i64::MIN, |parent| parent.unix_millis + 1);
         Self { unix_millis: now.timestamp_millis().max(earliest), random: rand::random() }
+    }
+
+    /// This id, in the same [run](in_run) as that number.
+    pub(crate) const fn joining(self, run: u64) -> Self {
+        Self { random: in_run(run, self.random), ..self }
+    }
+
+    /// What the backups of one run have in common. If two runs agree by chance, `prune` only keeps more.
+    pub(crate) const fn run(self) -> u64 {
+        let run = in_run(self.random, 0);
+        if run == 0 { self.unix_millis.cast_unsigned() } else { run }
     }
 
     /// When the backup's snapshot was taken.

@@ -41,6 +41,7 @@ fn known_bug_a_stalled_backup_does_not_make_a_new_volume_look_removed() {
             full: false,
             same_history_only: true,
             reads_all_reused: false,
+            run: 0,
             keeps_receipts: true,
             bytes_per_second: u64::MAX,
             skips_damage: &|_| false,

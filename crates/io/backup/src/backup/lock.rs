@@ -27,15 +27,15 @@ pub struct Lock {
 impl Lock {
     /// Starts a backup whose parent is the volume's newest. Each later backup has a later id, so a
     /// date far in the future would pass to them all. The store's time is then taken instead.
-    pub fn take(volume: &VolumeStore<'_>, time: DateTime<Utc>) -> Result<Self> {
-        let lock = Self::take_at(volume, time)?;
+    pub fn take(volume: &VolumeStore<'_>, time: DateTime<Utc>, run: u64) -> Result<Self> {
+        let lock = Self::take_at(volume, time, run)?;
         let stored = volume.storage().modified(&lock.name(volume))?;
         if time - stored <= SKEW_MAX {
             return Ok(lock);
         }
         tracing::warn!("this node's clock says {time}, but the backup store's says {stored}");
         lock.release(volume)?;
-        Self::take_at(volume, stored)
+        Self::take_at(volume, stored, run)
     }
 
     /// Fails if the backup has the store's date, and holds a change that is much later. The store's
@@ -51,10 +51,10 @@ impl Lock {
         Ok(())
     }
 
-    fn take_at(volume: &VolumeStore<'_>, time: DateTime<Utc>) -> Result<Self> {
+    fn take_at(volume: &VolumeStore<'_>, time: DateTime<Utc>, run: u64) -> Result<Self> {
         let mut parent = volume.backups()?.pop();
         loop {
-            let lock = Self { backup: BackupId::new(time, parent), parent };
+            let lock = Self { backup: BackupId::new(time, parent).joining(run), parent };
             volume.storage().put(&lock.name(volume), Vec::new())?;
             // A `prune` that has not seen the lock keeps the newest backup, and may delete any other.
             parent = volume.backups()?.pop();
@@ -134,7 +134,8 @@ mod tests {
         let access = Access::from_env(dir.path().to_str().unwrap().into(), Secret::generate());
         Repository::init(&access, || Ok(())).unwrap();
         let repository = Repository::open(&access).unwrap();
-        let lock = Lock::take(&repository.volume(b"/"), Utc::now() + TimeDelta::days(30)).unwrap();
+        let lock =
+            Lock::take(&repository.volume(b"/"), Utc::now() + TimeDelta::days(30), 0).unwrap();
         assert!(lock.backup.time() < Utc::now() + SKEW_MAX);
     }
 }
