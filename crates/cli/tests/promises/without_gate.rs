@@ -6,13 +6,15 @@
 mod kernel;
 
 use std::fs::{self, File};
-use std::io::{self, IoSlice, Seek};
+use std::io::{self, IoSlice, Read, Seek};
+use std::os::unix::net::UnixStream;
+use std::thread;
 
 use emberfs_harness::{Cluster, sendfile_from_pages as send, wait_for};
 use nix::fcntl::{FcntlArg, fcntl};
 use rustix::io::{ReadWriteFlags, pwritev2};
 
-use self::kernel::{open, sendfile};
+use self::kernel::{open, overwrite, sendfile};
 use crate::{EMBERFS, across_resume, inbox, read, save, start};
 
 const HAS_GATE: bool = false;
@@ -143,4 +145,39 @@ fn known_bug_a_reload_gives_the_mount_no_gate() {
     let cluster = cluster(3);
     cluster.reload(2).and_then(|()| cluster.wait_until_healthy()).unwrap();
     emberfs_harness::sendfile(&open(&cluster, 2), 0, 5).expect("sendfile is refused");
+}
+
+/// Sends a file that has had pages on node 2, and has node 1 overwrite it while the call waits for its
+/// socket. Gives whether the call sent parts of both versions.
+fn is_torn_after(meanwhile: impl FnOnce(&Cluster)) -> bool {
+    const LEN: usize = 1 << 20;
+    let cluster = cluster(3);
+    let (file, other) = (open(&cluster, 2), open(&cluster, 1));
+    overwrite(&other, 0, &"a".repeat(LEN));
+    sendfile(&file, 0).unwrap();
+    meanwhile(&cluster);
+    wait_for("the node to be back", || file.metadata().ok()).unwrap();
+    let (writer, mut reader) = UnixStream::pair().unwrap();
+    rustix::net::sockopt::set_socket_send_buffer_size(&writer, 1 << 14).unwrap();
+    let mut sent = vec![0];
+    thread::scope(|scope| {
+        scope.spawn(|| rustix::fs::sendfile(writer, &file, Some(&mut 0), LEN));
+        let len = reader.read(&mut sent).unwrap();
+        sent.truncate(len);
+        overwrite(&other, 0, &"b".repeat(LEN));
+        reader.read_to_end(&mut sent).unwrap();
+    });
+    sent.contains(&b'a') && sent.contains(&b'b')
+}
+
+/// The new daemon cannot tell these pages from those that a daemon of 0.2 gave to `sendfile`.
+#[test]
+fn pages_from_before_a_reload_do_not_let_sendfile_send_part_of_a_write() {
+    assert!(!is_torn_after(|cluster| cluster.reload(2).unwrap()));
+}
+
+#[test]
+#[should_panic(expected = "part of a write")]
+fn known_bug_sendfile_from_a_mapped_file_sends_part_of_a_write() {
+    assert!(!is_torn_after(|_| {}), "part of a write");
 }
