@@ -20,7 +20,7 @@ the kernel marks the inode that it had found as dead. If the other machine's ren
 The mount follows each thread's lookups (`fuse/src/lookups.rs`).
 
 - An `rmdir` or `rename` names the directory that the kernel expects it to remove, as its *premise*. If that directory would outlive the call, the primary changes nothing and gives `ESTALE`.
-- A rename's second lookup gives `ESTALE` if it finds the file of the first, unless that has several links and has not changed in between.
+- A rename's second lookup gives `ESTALE` if it finds the file of the first, unless both names are shown to have led to it at once.
 
 On that error the kernel repeats the system call with fresh lookups.
 
@@ -51,4 +51,4 @@ A third tester reran both scripts on real nodes. All 200 calls of `ln -f` succee
 In three runs of three, 455 to 668 of the 7,759 to 12,137 winners got `ENOENT` when they gave the token back. No winner got an error without the other link (8,860 wins), or before the repair (11,967 wins).
 By reading, if the file was renamed there, back and there again between the four lookups, its two names were taken for links. The kernel then reported success, and renamed nothing.
 
-A wrong answer is worse than a needless error, so the repair is gone, and the `ESTALE` is open as V4. `known_bug_a_rename_between_two_links…` shows it.
+A wrong answer is worse than a needless error, so that repair is gone. [V4](bug-v4-ln-f-gives-estale.md) has the one that replaced it.

@@ -852,3 +852,8 @@ It showed its bug only on a busy machine. On a quiet one, writes and fsyncs mix 
 arrive one by one, and it runs for 15 s in place of 6. The longest calls then take 10 s. The limit is still 5 s, so the case demands more of a fix than it did.
 
 A second engineer read this change and those for V2 and V4. M8c and V2 are as strict, though M8c no longer has a crowd that starts together. V4's test guards less, as an expected failure does.
+
+## Two links of one file (V4)
+
+`a_rename_between_two_links_succeeds_while…` is a regression test again. Its stand-in for the engine used to answer every lookup with one file. It now holds two names for that file, because the mount asks for both at once.
+The file's time still changes with every answer, and the three renames must still succeed.

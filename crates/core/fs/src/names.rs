@@ -23,6 +23,20 @@ impl<A: SharedArea> Transaction<'_, A> {
         Ok(self.found(&file))
     }
 
+    pub fn lookup_link(
+        &mut self,
+        dir: &File,
+        name: &Name,
+        other_dir: InodeId,
+        other_name: &Name,
+    ) -> Outcome<Reply> {
+        let other_dir = &self.file(other_dir)?;
+        match (self.search(dir, name)?, self.search(other_dir, other_name)?) {
+            (Some(file), Some(other)) if file.id == other.id => Ok(self.found(&file)),
+            _ => Err(Errno::ESTALE.into()),
+        }
+    }
+
     pub fn create(&mut self, dir: &File, create: &Create) -> Outcome<Reply> {
         if create.kind == Kind::Symlink {
             require(!create.target.is_empty(), Errno::ENOENT)?;

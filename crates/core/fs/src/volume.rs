@@ -376,6 +376,9 @@ fn execute(txn: &mut Transaction<'_, impl SharedArea>, inode: InodeId, op: &Op) 
         }
         Op::List { after, limit } => txn.list(file, *after, *limit as usize),
         Op::Lookup(name) => txn.lookup(file, name),
+        Op::LookupLink { name, other_dir, other_name } => {
+            txn.lookup_link(file, name, *other_dir, other_name)
+        }
         Op::Create(create) => txn.create(file, create),
         Op::Link { name, target } => txn.link(file, name, *target),
         Op::Remove { name, directory } => txn.remove(file, name, *directory),

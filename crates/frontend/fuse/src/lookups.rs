@@ -9,8 +9,11 @@
 //!   so if another machine has made the same rename between the two lookups. The second then fails with
 //!   `ESTALE`, upon which the kernel starts again. Only a rename makes two lookups in a row, since every
 //!   step of a path begins with a request for its directory's attributes.
+//!
+//! No series of lookups can show that two names were links of one file at once, if the file keeps changing.
+//! So the primary is then asked for both in one call.
 
-use emberfs_types::{Answer, Errno, FileId, Kind, Reply, Timestamp, VolumeId};
+use emberfs_types::{Answer, Call, Errno, FileId, Kind, Name, Op, Reply, Timestamp, VolumeId};
 use rustc_hash::FxHashMap;
 
 use crate::abi::{self, opcode};
@@ -23,9 +26,17 @@ const THREADS_MAX: usize = 1 << 14;
 #[derive(Debug, Default)]
 pub struct Lookups {
     /// The unanswered lookups, by request.
-    asked: FxHashMap<u64, Dentry>,
+    asked: FxHashMap<u64, Asked>,
     threads: FxHashMap<u32, Thread>,
     older: FxHashMap<u32, Thread>,
+}
+
+#[derive(Debug)]
+struct Asked {
+    dentry: Dentry,
+    call: Option<Call>,
+    /// The file that the primary is being asked to find under this name and under the source's.
+    confirming: Option<FileId>,
 }
 
 #[derive(Debug, Default)]
@@ -36,12 +47,14 @@ struct Thread {
     is_in_a_row: bool,
 }
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Debug)]
 struct Found {
     dentry: Dentry,
     file: FileId,
     is_directory: bool,
     changed: Timestamp,
+    /// Its directory and its name, if it has other links.
+    link: Option<(FileId, Name)>,
 }
 
 impl Lookups {
@@ -54,7 +67,8 @@ impl Lookups {
         let victim = match header.opcode {
             // The node's own names lead to any file.
             opcode::LOOKUP if in_same_volume(header.node).volume != VolumeId::RESERVED => {
-                self.asked.extend(dentry(header.node, &mut args).map(|it| (header.unique, it)));
+                let dentry = dentry(header.node, &mut args)?;
+                self.asked.insert(header.unique, Asked { dentry, call: None, confirming: None });
                 return None;
             }
             // No thread waits for these.
@@ -76,26 +90,64 @@ impl Lookups {
         };
         let thread = self.thread(header.pid)?;
         thread.is_in_a_row = false;
-        thread.found.filter(|it| it.is_directory && Some(it.dentry) == victim).map(|it| it.file)
+        let found = thread.found.as_ref();
+        found.filter(|it| it.is_directory && Some(it.dentry) == victim).map(|it| it.file)
+    }
+
+    /// Must see the call that a request has become.
+    pub fn note_call(&mut self, unique: u64, call: &Call) {
+        if let Some(asked) = self.asked.get_mut(&unique) {
+            asked.call = Some(call.clone());
+        }
+    }
+
+    /// The source of a thread's rename, if a lookup of its target has found the same file.
+    fn same_source(&mut self, tid: u32, target: Dentry, file: FileId) -> Option<&Found> {
+        let source = self.thread(tid).filter(|it| it.is_in_a_row)?.found.as_ref();
+        source.filter(|it| it.file == file && it.dentry != target)
+    }
+
+    /// Gives a further call, if that must decide whether a rename's source and target are links of one file.
+    pub fn confirm(&mut self, unique: u64, tid: u32, answer: &Answer) -> Option<Call> {
+        let Ok(Reply::Found(file, inode)) = answer else { return None };
+        let asked = self.asked.get(&unique).filter(|it| it.confirming.is_none())?;
+        let source = self.same_source(tid, asked.dentry, *file)?;
+        let (dir, other_name) = source.link.clone().filter(|_| source.changed != inode.ctime)?;
+        let asked = self.asked.get_mut(&unique)?;
+        let call = asked.call.as_ref().filter(|it| it.file.volume == dir.volume)?;
+        let Op::Lookup(name) = call.op.clone() else { return None };
+        asked.confirming = Some(*file);
+        Some(Call { op: Op::LookupLink { name, other_dir: dir.inode, other_name }, ..call.clone() })
     }
 
     /// Must see the answer to every request, and may turn it into an error.
     pub fn check_answer(&mut self, unique: u64, tid: u32, answer: &mut Answer) {
-        let Some(dentry) = self.asked.remove(&unique) else { return };
+        let Some(Asked { dentry, call, confirming }) = self.asked.remove(&unique) else { return };
         let mut found = None;
         if let Ok(Reply::Found(file, inode)) = *answer {
             let (is_directory, changed) = (inode.kind == Kind::Directory, inode.ctime);
-            let source = self.thread(tid).filter(|it| it.is_in_a_row).and_then(|it| it.found);
-            // A rename changes the time of a file, so two links with one time were both there at once.
-            if source.is_some_and(|it| {
-                (it.file == file && it.dentry != dentry)
-                    && (is_directory || inode.links < 2 || it.changed != changed)
-            }) {
+            let has_links = !is_directory && inode.links >= 2;
+            let misleads = match confirming {
+                Some(source) => source != file,
+                // A rename changes the time of a file, so two links with one time were both there at once.
+                None => (self.same_source(tid, dentry, file))
+                    .is_some_and(|it| !has_links || it.changed != changed),
+            };
+            if misleads {
                 // The source is kept, since the kernel asks again if this was a revalidation.
                 *answer = Err(Errno::ESTALE);
                 return;
             }
-            found = Some(Found { dentry, file, is_directory, changed });
+            let link = match call {
+                Some(Call { file: dir, op: Op::Lookup(name), .. }) if has_links => {
+                    Some((dir, name))
+                }
+                _ => None,
+            };
+            found = Some(Found { dentry, file, is_directory, changed, link });
+        } else if confirming.is_some() {
+            // Here too the source is kept.
+            return;
         }
         if self.threads.len() == THREADS_MAX {
             self.older = std::mem::take(&mut self.threads);

@@ -4,7 +4,7 @@ use emberfs_types::{
     Create, Errno, FileId, InodeId, Kind, Name, Op, Premise, RenameMode, Reply, SetAttr,
 };
 
-use crate::rig::{A, B, D, Open, Rig, create};
+use crate::rig::{A, B, D, Open, Rig, create, write};
 
 fn name(text: &str) -> Name {
     Name::new(text.as_bytes()).unwrap()
@@ -55,4 +55,34 @@ fn a_change_that_was_allowed_for_roots_sake_fails_once_the_file_has_another_owne
     rig.call(file, give_away).unwrap();
     let open_up = Op::SetAttr(SetAttr { mode: Some(0o777), ..SetAttr::default() });
     assert_eq!(rig.call(file, open_up), Err(Errno::ESTALE));
+}
+
+#[test]
+fn two_names_count_as_links_only_while_both_lead_to_the_file() {
+    let both =
+        Op::LookupLink { name: name("held"), other_dir: InodeId::ROOT, other_name: name("free") };
+    for node in [A, D] {
+        let mut rig = Rig::new();
+        let file = rig.create(B);
+        let [here, there] =
+            [node, B].map(|node| Open { file: FileId::ROOT, ..rig.open(node, file.file) });
+        let link = |to| Op::Link { name: name(to), target: file.file.inode };
+        rig.call(there, link("free")).unwrap();
+        assert_eq!(rig.call(here, both.clone()), Err(Errno::ESTALE));
+        rig.call(there, rename("free", "held")).unwrap();
+        assert_eq!(rig.call(here, both.clone()), Err(Errno::ESTALE));
+        rig.call(there, link("free")).unwrap();
+        rig.call(file, write("more")).unwrap();
+        assert!(matches!(rig.call(here, both.clone()), Ok(Reply::Found(it, _)) if it == file.file));
+
+        make_directory(&mut rig, there, "other");
+        let mode = RenameMode::Exchange;
+        let swap =
+            Op::Rename { name: name("other"), to_dir: InodeId::ROOT, to_name: name("free"), mode };
+        rig.call(there, swap.clone()).unwrap();
+        assert_eq!(rig.call(here, both.clone()), Err(Errno::ESTALE));
+        rig.call(there, swap).unwrap();
+        rig.set_version(emberfs_types::Version::OLDEST);
+        assert_eq!(rig.call(here, both.clone()), Err(Errno::ESTALE), "0.2 could not decode it");
+    }
 }

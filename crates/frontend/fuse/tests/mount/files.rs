@@ -24,12 +24,25 @@ impl Files {
         self.add(InodeId::ROOT, name, inode(Kind::File, mode, uid), contents);
     }
 
+    /// Gives a file in the top directory another name there, if that is free.
+    pub fn link(&mut self, name: &str, to_name: &str) {
+        let [from, to] =
+            [name, to_name].map(|it| (InodeId::ROOT, Name::new(it.as_bytes()).unwrap()));
+        let file = self.names[&from];
+        self.names.entry(to).or_insert(file);
+    }
+
     pub fn execute(&mut self, call: &Call) -> Answer {
         let id = call.file.inode;
         let (attributes, contents) = &mut self.inodes[id.0 as usize - 1];
         Ok(match &call.op {
             Op::Lookup(name) => {
                 self.found(*self.names.get(&(id, name.clone())).ok_or(Errno::ENOENT)?)
+            }
+            Op::LookupLink { name, other_dir, other_name } => {
+                let file = self.names.get(&(id, name.clone()));
+                let other = self.names.get(&(*other_dir, other_name.clone()));
+                self.found(*file.filter(|_| file == other).ok_or(Errno::ESTALE)?)
             }
             Op::GetAttr | Op::Open { .. } => self.found(id),
             Op::Read { offset, len } => {

@@ -276,15 +276,13 @@ fn a_directory_that_is_moved_away_just_before_it_would_be_replaced_stays_usable(
 }
 
 #[test]
-#[should_panic(expected = "StaleNetworkFileHandle")]
-fn known_bug_a_rename_between_two_links_succeeds_while_another_machine_changes_the_file() {
+fn a_rename_between_two_links_succeeds_while_another_machine_changes_the_file() {
     let here = Machine::new();
     fs::write(here.path("log"), "").unwrap();
     let mut seconds = 0;
     here.answer_with(move |files, call| {
-        let Op::Lookup(_) = call.op else { return Some(files.execute(call)) };
-        let op = Op::Lookup(Name::new(&b"log"[..]).unwrap());
-        let mut answer = files.execute(&Call { op, ..call.clone() });
+        files.link("log", "current");
+        let mut answer = files.execute(call);
         if let Ok(Reply::Found(_, inode)) = &mut answer {
             seconds += 1;
             (inode.links, inode.ctime.seconds) = (2, seconds);
@@ -313,4 +311,29 @@ fn a_rename_of_one_of_two_links_fails_if_another_machine_makes_it_between_its_lo
     });
     let error = fs::rename(here.path("incoming"), here.path("active")).unwrap_err();
     assert_eq!(error.raw_os_error(), Some(libc::ENOENT));
+}
+
+/// The file is under whichever name is looked up, and never under both.
+#[test]
+fn a_file_that_other_machines_rename_back_and_forth_is_not_taken_for_two_links() {
+    let here = Machine::new();
+    fs::write(here.path("free"), "").unwrap();
+    let mut seconds = 0;
+    here.answer_with(move |files, call| {
+        if let Op::Lookup(name) = &call.op {
+            let (from, to) =
+                if name.as_bytes() == b"free" { ("held", "free") } else { ("free", "held") };
+            _ = files.execute(&renaming(call, from, to));
+        }
+        let mut answer = files.execute(call);
+        if let Ok(Reply::Found(_, inode)) = &mut answer {
+            seconds += 1;
+            (inode.links, inode.ctime.seconds) = (2, seconds);
+        }
+        Some(answer)
+    });
+    for _ in 0..3 {
+        let error = fs::rename(here.path("free"), here.path("held")).expect_err("it has not won");
+        assert_eq!(error.raw_os_error(), Some(libc::ESTALE));
+    }
 }
