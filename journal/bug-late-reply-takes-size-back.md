@@ -22,7 +22,7 @@ The daemon follows each such reply (`fuse/src/page_cache/late_replies.rs`).
 We turned down a barrier on the inode's lock, which these calls hold. A write can hold that lock while it waits for another machine's invalidation, so two machines could wait for each other.
 
 **What remains.** In the last case the kernel has the old size for a moment after the caller has run, which a mapping, `FIONREAD` or `copy_file_range` can show. A caller outside the daemon's pid namespace is taken to run
-as soon as it has its reply. The reply to a `CREATE` that finds an existing file is applied in the same way, and is not followed. We found these by reading. Only the first has a test, `known_bug_a_chmod_whose_caller_is_starved…`.
+as soon as it has its reply. We found these by reading. Only the first has a test, `known_bug_a_chmod_whose_caller_is_starved…`.
 
 ## Test
 

@@ -6,6 +6,8 @@
 //! *crossed*, and the size is corrected once the caller has run.
 //!
 //! These calls hold the inode's lock until they have taken their reply, so a file has one at a time.
+//! The kernel treats the reply to `O_CREAT` in the same way, but without that lock. If such a reply meets
+//! another, only one is followed, and it counts as crossed.
 
 use std::fs;
 use std::sync::Arc;
@@ -26,6 +28,7 @@ pub struct LateReplies {
 }
 
 #[derive(Debug, Default)]
+#[expect(clippy::struct_excessive_bools, reason = "they are independent")]
 pub struct LateReply {
     unique: u64,
     tid: u32,
@@ -36,6 +39,8 @@ pub struct LateReply {
     /// The reply itself waits for an invalidation.
     pub is_held: bool,
     pub is_crossed: bool,
+    /// Its call does not hold the inode's lock.
+    pub is_creation: bool,
     /// The greatest size that has been reported since the request.
     pub greatest: u64,
     /// An earlier reply that was crossed has given too small a size.

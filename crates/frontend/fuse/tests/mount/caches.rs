@@ -7,6 +7,7 @@ use std::io::{Seek, SeekFrom, Write};
 use std::os::unix::fs::{FileExt, symlink};
 use std::process::Command;
 
+use emberfs_types::{Call, Invalidation, Op, Position, Reply};
 use memmap2::MmapOptions;
 
 use crate::errno;
@@ -110,4 +111,41 @@ fn a_program_runs_as_it_now_is() {
         fs::copy(program, there.path("program")).unwrap();
         assert_eq!(Command::new(here.path("program")).status().unwrap().success(), succeeds);
     }
+}
+
+/// Another machine gives an open file the name that is being created, and then appends to it.
+#[test]
+fn a_create_that_finds_an_open_file_does_not_take_its_size_back() {
+    let (here, _there, file) = warm("");
+    let mut is_open = false;
+    here.answer_with(move |files, call| {
+        if matches!(call.op, Op::Create(_)) {
+            files.link("file", "new");
+        } else if is_open && call.op == Op::GetAttr {
+            // Its answer would correct the size.
+            return None;
+        }
+        let answer = files.execute(call);
+        if let (Op::Open { .. }, &Ok(Reply::Found(file, _))) = (&call.op, &answer) {
+            let (offset, data, sync, drop_setid) = (None, "more".into(), true, false);
+            let op = Op::Write(emberfs_types::Write { offset, data, sync, drop_setid });
+            files.execute(&Call { op, ..call.clone() }).unwrap();
+            let (shrunk, foreign, position) = (false, true, Position::default());
+            let change =
+                Invalidation { file, size: 4, shrunk, foreign, start: 0, end: 4, position };
+            files.unreported.push(change);
+            is_open = true;
+        }
+        Some(answer)
+    });
+    here.take_calls();
+    let size = std::thread::scope(|scope| {
+        scope.spawn(|| File::options().append(true).create(true).open(here.path("new")).unwrap());
+        here.await_call(|call| matches!(call.op, Op::Open { .. }));
+        here.await_call(|call| call.op == Op::GetAttr);
+        let size = rustix::io::ioctl_fionread(&file);
+        here.answer_waiting(true);
+        size
+    });
+    assert_eq!(size, Ok(4));
 }

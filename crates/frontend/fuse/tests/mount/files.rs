@@ -4,18 +4,21 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use emberfs_types::{
-    Answer, Call, Entry, Errno, FileId, Inode, InodeId, Kind, Name, Op, Reply, Timestamp,
+    Answer, Call, Entry, Errno, FileId, Inode, InodeId, Invalidation, Kind, Name, Op, Reply,
+    Timestamp,
 };
 
 pub struct Files {
     inodes: Vec<(Inode, Vec<u8>)>,
     names: BTreeMap<(InodeId, Name), InodeId>,
+    /// The changes of which the mount is to be told, ahead of the next answer.
+    pub unreported: Vec<Invalidation>,
 }
 
 impl Files {
     pub fn new() -> Self {
         let root = (inode(Kind::Directory, 0o777, 0), Vec::new());
-        Self { inodes: vec![root], names: BTreeMap::new() }
+        Self { inodes: vec![root], names: BTreeMap::new(), unreported: Vec::new() }
     }
 
     /// Makes a file in the top directory, behind the kernel's back.

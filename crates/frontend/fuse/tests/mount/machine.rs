@@ -175,6 +175,10 @@ fn daemon(mut session: Session, shared: &Shared) {
         assert_eq!(id.0 >> 63, 0);
         while let Some(call) = next.take() {
             let answer = shared.answerer.lock().unwrap()(&mut shared.files.lock().unwrap(), &call);
+            let changes = std::mem::take(&mut shared.files.lock().unwrap().unreported);
+            for change in changes {
+                session.page_cache().invalidate(change, false);
+            }
             shared.calls.lock().unwrap().push(call.clone());
             match answer {
                 Some(answer) => next = session.answer(id, answer),
