@@ -56,6 +56,9 @@ A second engineer moved 300 directories on real nodes, and then opened, locked a
 Three unprivileged processes also read through moving directories, by path and by old descriptors, while their daemon was killed twice and reloaded twice. None of 17,000 reads reached a wrong or a forbidden directory.
 Two calls gave `ESTALE`. They were not traced, but a new daemon does not know which calls are being repeated.
 
+[The second check of the promises](promise-check-2.md) saw two more just after a kill of the daemon, under a supervisor of 0.2. `known_bug_a_moved_directory_is_not_found…` gets the error with no supervisor at all, by ending the daemon between
+the kernel's two tries. So we take that for the cause, although those two calls were not traced. A new daemon could give a substitute to every call that may be a second try. We did not build that, since a needless substitute gives wrong answers to `getcwd` and `flock`.
+
 ## Locks on directories under the library
 
 The library now refuses `flock` on a directory with `ENOLCK` (`a_lock_on_a_directory_is_refused`). An `fcntl` lock on a directory can only be a read lock, which conflicts with nothing, so that is left alone.

@@ -47,3 +47,15 @@ Another engineer also tried to overwrite a record with `RWF_APPEND` after a slow
 
 A third tester attacked that repair on real nodes. The script for `EPERM` had none in 100 rounds, and that for `RWF_APPEND` lost none of 40 records. Another machine then truncated and grew files at random, beside loops of `fchmod` and `futimens`.
 All 448 calls with `RWF_APPEND` added their byte at the end. Of 472 calls of `copy_file_range`, 462 gave the right length and none a wrong one. The other 10 still gave `EPERM`, with no fault. By reading, that is the refusal which the repair keeps for a file that has grown.
+
+## Beside `fallocate`
+
+**This is open.** The kernel accepts no smaller size from the moment that an `fallocate` takes the inode's lock until it has its reply. The daemon hears of the call only after that moment, so it cannot make a pause between two calls.
+It acknowledges the truncation, and has the size corrected by the first lookup that falls into such a pause. No write is misplaced meanwhile, since the primary checks every offset after another machine's change.
+
+| idea | why it was not built |
+| --- | --- |
+| Delay the acknowledgement until the kernel has the size. | The `fallocate` can itself be waiting for that acknowledgement, which was [F5](bug-f5-fallocate-stalls-takeover.md). Beside a loop of such calls, the other machine's `fsync` would wait without limit. |
+| Have the invalidator change an attribute, so that the kernel takes the size under the inode's lock. | That is the barrier which we turned down above, because two machines could wait for each other. |
+
+`known_bug_a_truncation_beside_an_fallocate…` shows the early acknowledgement.

@@ -33,7 +33,7 @@ On that error the kernel repeats the system call with fresh lookups.
 
 The kernel repeats a call only once. So a call that loses such a race twice in a row fails with `ESTALE`, and has changed nothing. The daemon keeps about 60 bytes for each thread that has lately made a lookup.
 A premise reaches another node only at version 2, which has one more message for it. Callers outside the daemon's pid namespace cannot be told apart, so the race remains if another of them makes a request in the middle of
-the call. It also remains for a call whose lookups an earlier daemon answered.
+the call (`known_bug_a_caller_outside_the_pid_namespace…`). It also remains for a call whose lookups an earlier daemon answered.
 
 ## Attack
 

@@ -26,6 +26,7 @@ That needless error remains on a node without `CAP_DAC_READ_SEARCH`, while the n
 
 `a_former_owner_cannot_change_an_open_directory` and `a_new_owner_can_change_an_open_file` fail at 3d6dfa5. The cases
 M4a and M4b pass. `a_new_owner_can_change_an_open_directory` was an expected failure until directories had callbacks.
+`known_bug_a_new_owner_of_an_open_directory…` shows what remains on a node that is cut off. The kernel refuses that call without a request, so the node cannot give `EIO` in its place.
 
 ## Cost
 

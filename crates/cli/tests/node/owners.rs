@@ -6,7 +6,7 @@ use std::os::unix::fs::{MetadataExt, PermissionsExt, chown};
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
 
-use emberfs_harness::{Cluster, deliver, wait_for};
+use emberfs_harness::{Cluster, Direction, deliver, wait_for};
 
 use crate::small_cluster;
 
@@ -178,6 +178,21 @@ fn a_new_owner_can_change_an_open_directory() {
     let cluster = small_cluster().start().unwrap();
     fs::create_dir(cluster.mount(1).join("box")).unwrap();
     assert_eq!(change_as_new_owner(&cluster), 0, "the new owner is refused");
+}
+
+/// The kernel refuses the call without a request, where the node would have given `EIO`.
+#[test]
+#[should_panic(expected = "the new owner is refused")]
+fn known_bug_a_new_owner_of_an_open_directory_is_refused_on_a_node_that_is_cut_off() {
+    let cluster = small_cluster().start().unwrap();
+    let path = cluster.mount(1).join("box");
+    fs::create_dir(&path).unwrap();
+    let mut mallory = Mallory::start(Rights::Plain, &cluster.mount(2));
+    assert_eq!(mallory.run("fd = os.open('box', os.O_RDONLY)"), 0);
+    cluster.cut(2, None, Direction::Both).unwrap();
+    let give = || chown(&path, Some(MALLORY), None).and_then(|()| File::open(&path)?.sync_all());
+    wait_for("the chown", || give().ok()).unwrap();
+    assert_ne!(mallory.run("os.fchmod(fd, 0o700)"), libc::EPERM, "the new owner is refused");
 }
 
 #[test]

@@ -155,3 +155,22 @@ impl Lookups {
         self.threads.insert(tid, Thread { found, is_in_a_row: true });
     }
 }
+
+/// All callers outside our pid namespace have the id 0, so another's request seems to end the row.
+#[test]
+#[should_panic(expected = "both renames succeed")]
+fn known_bug_a_caller_outside_the_pid_namespace_can_lose_a_race_to_rename() {
+    let mut lookups = Lookups::default();
+    let inode = emberfs_types::Inode::empty(Kind::File, 0, Timestamp::default());
+    let mut ask = |opcode, name: &[u8]| {
+        let (node, file) = (FileId::ROOT.number(), FileId::from_number(7));
+        let header = abi::InHeader { opcode, node, ..Default::default() };
+        let mut answer = Ok(Reply::Found(file, inode));
+        lookups.note_request(&header, Arguments(name));
+        lookups.check_answer(header.unique, header.pid, &mut answer);
+        answer
+    };
+    ask(opcode::LOOKUP, b"free\0").unwrap();
+    ask(opcode::GETATTR, b"").unwrap();
+    assert_eq!(ask(opcode::LOOKUP, b"held\0"), Err(Errno::ESTALE), "both renames succeed");
+}

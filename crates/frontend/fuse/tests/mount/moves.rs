@@ -178,6 +178,29 @@ fn a_new_daemon_knows_where_the_kernel_has_each_directory() {
     rename(&here, "1/second", "2/second");
 }
 
+/// The new daemon does not know that the kernel is already repeating the call.
+#[test]
+#[should_panic(expected = "StaleNetworkFileHandle")]
+fn known_bug_a_moved_directory_is_not_found_if_the_daemon_dies_between_the_kernels_two_tries() {
+    let (mut here, there) = machines();
+    let _held = Held::rename(&here);
+    rename(&there, "0/folder", "1/folder");
+    let is_folder = |call: &Call| matches!(&call.op, Op::Lookup(it) if it.as_bytes() == b"folder");
+    let mut lookups = 0;
+    here.answer_with(move |files, call| {
+        lookups += u32::from(is_folder(call));
+        let waits = matches!(call.op, Op::Rename { .. }) || (is_folder(call) && lookups == 2);
+        (!waits).then(|| files.execute(call))
+    });
+    let path = here.path("1/folder/cur/mail");
+    let reading = std::thread::spawn(|| fs::read(path));
+    here.await_call(is_folder);
+    here.await_call(is_folder);
+    here.kill();
+    here.start();
+    reading.join().unwrap().unwrap();
+}
+
 /// The failed `mkdir` makes no request for the directory that it finds, just as if its lookup had failed.
 #[test]
 fn a_call_that_ends_at_one_moved_directory_does_not_get_the_next_a_substitute() {
