@@ -857,3 +857,8 @@ A second engineer read this change and those for V2 and V4. M8c and V2 are as st
 
 `a_rename_between_two_links_succeeds_while…` is a regression test again. Its stand-in for the engine used to answer every lookup with one file. It now holds two names for that file, because the mount asks for both at once.
 The file's time still changes with every answer, and the three renames must still succeed.
+
+## The expected failure M5f
+
+It raced two threads for up to 30 s, so a run could miss its bug. It now holds the invalidator at its `F_SETFL` with `ptrace`, and sets `O_APPEND` just then. The demand is the same: the flag must hold, so the next write must append.
+The case passed with a trial build whose gate left that descriptor's flags alone.

@@ -2,49 +2,62 @@
 """gate-undoes-a-flag.py BINARIES NEW_SCRATCH_DIRECTORY
 
 On the bare mount, one thread makes the first `sendfile` from a descriptor while another sets `O_APPEND` on it.
-The flag must stay set."""
-import subprocess
+The flag must stay set. So that the two always meet, the second thread traces the invalidator, and sets its flag
+just as the gate is about to set flags of its own."""
+import os, subprocess
 from small_cluster import *
 
 PROGRAM = r'''
 #define _GNU_SOURCE
+#include <dirent.h>
 #include <fcntl.h>
 #include <pthread.h>
-#include <stdio.h>
 #include <stdlib.h>
+#include <sys/ptrace.h>
 #include <sys/sendfile.h>
-#include <time.h>
+#include <sys/syscall.h>
+#include <sys/wait.h>
 #include <unistd.h>
-int fd, sink; volatile int done;
+int fd; _Atomic int done;
 void *send_it(void *unused) {
-    sendfile(sink, fd, &(off_t){0}, 6);
+    sendfile(open("/dev/null", O_WRONLY), fd, &(off_t){0}, 6);
     done = 1;
     return 0;
 }
-long now() { struct timespec t; clock_gettime(CLOCK_MONOTONIC, &t); return t.tv_sec * 1000000000L + t.tv_nsec; }
-int main(int count, char **arguments) {
-    sink = open("/dev/null", O_WRONLY);
-    fd = open(arguments[1], O_RDWR | O_CREAT, 0666);
-    if (write(fd, "first\n", 6) != 6 || fsync(fd) || close(fd)) return 2;
-    long round = 0;
-    for (long end = now() + 30e9; now() < end; round++) {
-        pthread_t thread;
-        fd = open(arguments[1], O_RDWR), done = 0;
-        pthread_create(&thread, 0, send_it, 0);
-        /* Only this thread sets flags. It switches O_APPEND on and off, to meet the gate. */
-        for (int flags = O_APPEND; !done; flags ^= O_APPEND) {
-            if (fcntl(fd, F_SETFL, flags)) return 2;
-            for (long until = now() + 2000; now() < until;);
-            if (flags && !(fcntl(fd, F_GETFL) & O_APPEND)) {
-                char bytes[13] = "";
-                if (write(fd, "later\n", 6) != 6 || fsync(fd) || pread(fd, bytes, 12, 0) < 0) return 2;
-                printf("round %ld: O_APPEND was set, and is gone. After a write the file holds: %s", round, bytes);
-                return 1;
-            }
-        }
-        pthread_join(thread, 0), close(fd);
+/* Returns how many threads were not traced yet. Those that they start are traced with them. */
+int trace(const char *threads) {
+    int count = 0;
+    DIR *dir = opendir(threads);
+    for (struct dirent *it; (it = readdir(dir));)
+        count += !ptrace(PTRACE_SEIZE, atoi(it->d_name), 0, PTRACE_O_TRACECLONE | PTRACE_O_TRACESYSGOOD);
+    closedir(dir);
+    return count;
+}
+/* The end of this thread lets the invalidator go. The end of the process would first wait for the mount. */
+void *set_flag(void *threads) {
+    if (!trace(threads)) return "cannot trace";
+    while (trace(threads));
+    pthread_t thread;
+    pthread_create(&thread, 0, send_it, 0);
+    int is_set = 0;
+    while (!done) {
+        int status, tid = waitpid(-1, &status, __WALL | WNOHANG);
+        if (tid <= 0) usleep(100);
+        if (tid <= 0 || !WIFSTOPPED(status)) continue;
+        struct __ptrace_syscall_info call = {0};
+        ptrace(PTRACE_GET_SYSCALL_INFO, tid, sizeof call, &call);
+        if (call.op == PTRACE_SYSCALL_INFO_ENTRY && call.entry.nr == SYS_fcntl && call.entry.args[1] == F_SETFL && !is_set)
+            is_set = !fcntl(fd, F_SETFL, O_APPEND);
+        int is_signal = !(status >> 16) && WSTOPSIG(status) != (SIGTRAP | 0x80);
+        ptrace(PTRACE_SYSCALL, tid, 0, is_signal ? WSTOPSIG(status) : 0);
     }
-    printf("%ld rounds were right\n", round);
+    return !is_set && fcntl(fd, F_SETFL, O_APPEND) ? "cannot set the flag" : 0;
+}
+int main(int count, char **arguments) {
+    pthread_t thread;
+    void *error;
+    fd = atoi(arguments[1]);
+    return pthread_create(&thread, 0, set_flag, arguments[2]) || pthread_join(thread, &error) || error;
 }'''
 
 
@@ -52,9 +65,12 @@ def case():
     cluster = Cluster()
     program = cluster.dir + "/program"
     subprocess.run(["cc", "-O1", "-pthread", "-xc", "-o", program, "-"], input=PROGRAM.encode(), check=True)
-    status = subprocess.run([program, cluster.mount(2) + "/file"]).returncode
-    assert status in (0, 1)
-    return status and "a write overwrote an fsynced record"
+    file = os.open(cluster.mount(2) + "/file", os.O_RDWR | os.O_CREAT)
+    os.pwrite(file, b"first\n", 0), os.fsync(file)
+    subprocess.run([program, str(file), f"/proc/{cluster.pids(2)['invalidator']}/task"], pass_fds=[file], check=True)
+    os.write(file, b"later\n"), os.fsync(file)
+    held = os.pread(file, 100, 0)
+    return held != b"first\nlater\n" and f"a write overwrote an fsynced record, and the file holds {held}"
 
 
 main(case)
