@@ -18,7 +18,7 @@ When a session expires, the primary notes the files whose write leases it held (
 does the same when a node says, as it opens a new session, that it lost leased writes with the old one. Every `fsync`
 from another node that waited for such a lease fails. If none waited, the next one fails, unless the file has been
 changed since. So does the first from each other node that had the file open, and that node then fails one for each of its
-processes that uses an older descriptor (`engine/src/route/owed_errors.rs`).
+processes that uses an older descriptor (`engine/src/writers/owed_errors.rs`).
 
 A metadata entry passes those files on to later primaries. A tester found that a handover just after a takeover forgot the holders that had yet to answer, so a handover now waits until they have answered or expired.
 The same tester found that a session which was closing for lack of use counted as such a holder, so a takeover failed the `fsync`s of its files needlessly. The primary now records that a session has been closed with no write lease

@@ -28,5 +28,5 @@ None. A process that dies just as its `fsync` fails still counts as told, as it 
 A tester cut a real primary off with unsynced appends, and killed processes in `fsync` at three moments of the outage, with and without the library. In all 12 tries, a new process's `fsync` got `EIO` after the node had rejoined.
 That was not run without the fix, so it may have missed the moment that matters.
 
-**Still open.** The fix does not cover an `fsync` that has reached a primary on another machine. A process under the library was killed while its call waited there for a lost write lease. That used up the error for the first `fsync` afterwards,
-so one on a new descriptor succeeded, in two runs of two. Older descriptors still got `EIO`. `known_bug_a_killed_fsync_at_another_machines_primary…` shows it.
+**One case was left.** The fix did not cover an `fsync` that has reached a primary on another machine. A process under the library was killed while its call waited there for a lost write lease. That used up the error for the first `fsync` afterwards,
+so one on a new descriptor succeeded, in two runs of two. Older descriptors still got `EIO`. That has [since been fixed](bug-v7-crash-forgets-owed-errors.md).

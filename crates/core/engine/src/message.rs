@@ -145,6 +145,9 @@ pub(crate) enum InSession {
     },
     /// Searches for a deadlock from this wait for a lock. Since version 2.
     Probes(RequestId, Vec<Probe>),
+    /// Acknowledges [`ToSession::LostLease`]: one process has its error, and the node will tell the
+    /// others. Since version 2.
+    LossNoted(InodeId, SessionId),
 }
 
 /// The leased writes of earlier epochs that are not known to be committed, and so must be replayed.
@@ -158,10 +161,6 @@ pub(crate) struct ReplayQueue {
 
 /// Numbers a route's calls, in the order that they were first sent.
 pub(crate) type RequestId = u64;
-
-/// The answer to an fsync that may miss a write which was lost with its lease. The caller gets `EIO`.
-/// Since version 2.
-pub(crate) const LOST_LEASED_WRITE: emberfs_types::Errno = emberfs_types::Errno::ENXIO;
 
 /// How many changes a session may have in flight, waits for locks included.
 pub(crate) const SLOTS: u16 = 4096;
@@ -271,6 +270,8 @@ pub(crate) enum ToSession {
         owner: emberfs_types::LockOwner,
         probes: Vec<Probe>,
     },
+    /// Fails an fsync, because this session was lost with the file's write lease. Since version 2.
+    LostLease(CallReply, SessionId),
 }
 
 /// Names a wait for a lock among all nodes and volumes.

@@ -4,7 +4,8 @@
 //! which knows that a write lease was never returned, but not whether anything was written under it.
 //! So it fails every fsync that waited for that lease. Unless the file has been changed since, it also
 //! fails the next one, and the first from each node that had the file open. That node then fails one for
-//! each of its other processes (`route/owed_errors.rs`).
+//! each of its other processes (`writers/owed_errors.rs`). An error counts as given only once its node has
+//! acknowledged it, since the reply may be lost, and its caller or its daemon may have died.
 //!
 //! A metadata entry passes that on to later primaries. Leases themselves are not recorded. So if a
 //! holder is lost together with the primary, every file that it was the last to change is suspect.
@@ -13,13 +14,13 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use emberfs_fs::Miss;
 use emberfs_types::{
-    Change, Edit, InodeId, Instant, Journal, MetaKey, NodeId, SessionId, SharedArea, Undecodable,
-    Version, read_meta,
+    Change, Edit, EioCause, InodeId, Instant, Journal, MetaKey, NodeId, SessionId, SharedArea,
+    Undecodable, Version, read_meta,
 };
 
 use super::replay::Owed;
 use super::{Env, Job, Primary, Session};
-use crate::message::RequestId;
+use crate::message::{CallReply, RequestId, Response, ToSession};
 
 /// As many as can be leased at once. Beyond that, those of the earliest loss are forgotten.
 const FILES_MAX: usize = 1 << 16;
@@ -42,10 +43,10 @@ struct LostLease {
     session: SessionId,
     at: Instant,
     /// The fsyncs that have failed for it, and must fail again if they are resent.
-    failed: BTreeSet<(NodeId, RequestId)>,
-    /// Whether any has failed, under this primary or an earlier one.
+    failed: BTreeSet<(SessionId, RequestId)>,
+    /// Whether any node has acknowledged such a failure, under this primary or an earlier one.
     is_reported: bool,
-    /// The nodes that may have had the file open, and have had no fsync fail since.
+    /// The nodes that may have had the file open, and have acknowledged none since.
     untold: BTreeSet<NodeId>,
 }
 
@@ -180,16 +181,15 @@ impl Primary {
         Ok(false)
     }
 
-    /// Whether an fsync must fail, because a write that it covers may have been lost with a lease.
-    pub(super) fn may_miss_leased_write<J: Journal, S: SharedArea>(
+    /// The lost holder of a lease, if an fsync must fail because it may cover writes under that lease.
+    pub(super) fn missed_lease<J: Journal, S: SharedArea>(
         &mut self,
-        Job { node, request, arrived, .. }: &Job,
+        Job { node, session: caller, request, arrived }: &Job,
         env: &Env<'_, J, S>,
-    ) -> Result<bool, Miss> {
-        let (LostLeases { files, sessions, is_unrecorded, .. }, inode) =
-            (&mut self.lost_leases, request.inode);
+    ) -> Result<Option<SessionId>, Miss> {
+        let (LostLeases { files, sessions, .. }, inode) = (&mut self.lost_leases, request.inode);
         if sessions.is_empty() && !files.contains_key(&inode) {
-            return Ok(false);
+            return Ok(None);
         }
         let writer = self.fs.inode(env.area, inode)?.map(|file| file.writer);
         let was_holder =
@@ -198,24 +198,51 @@ impl Primary {
             && files.get(&inode).is_none_or(|lost| lost.session != session && lost.at <= at)
         {
             if files.len() >= FILES_MAX {
-                return Ok(true);
+                return Ok(Some(session));
             }
             let untold = self.sessions.keys().copied().collect();
             files.insert(inode, LostLease::new(node, session, at, untold));
         }
         let Some(lost) = files.get_mut(&inode).filter(|lost| lost.node != *node) else {
-            return Ok(false);
+            return Ok(None);
         };
-        let call = (*node, request.request_id);
+        let call = (*caller, request.request_id);
         let fails = *arrived <= lost.at
             || lost.failed.contains(&call)
             || ((!lost.is_reported || lost.untold.contains(node)) && writer == Some(lost.session));
-        if fails {
-            *is_unrecorded |= lost.untold.remove(node) || !lost.is_reported;
+        lost.failed.extend(fails.then_some(call));
+        Ok(fails.then_some(lost.session))
+    }
+
+    pub(super) fn report_lost_lease<J: Journal, S>(
+        &mut self,
+        job: &Job,
+        holder: SessionId,
+        env: &mut Env<'_, J, S>,
+    ) {
+        let Job { node, session, ref request, .. } = *job;
+        if env.shared.version < Version::V2 {
+            self.handle_loss_noted(node, request.inode, holder);
+            return self.fail(job, EioCause::Fenced, env);
+        }
+        let errno = EioCause::Fenced.report(self.file(request.inode), request.caller.process.pid);
+        let report = ToSession::LostLease(CallReply::plain(request, Err(errno)), holder);
+        env.shared.counters.executed += 1;
+        self.respond_after(self.commits.min_dependency(), node, Response::In(session, report), env);
+    }
+
+    /// Takes a node's word that it is telling its processes of a lost lease.
+    pub(super) fn handle_loss_noted(&mut self, node: NodeId, inode: InodeId, holder: SessionId) {
+        let LostLeases { files, sessions, is_unrecorded, .. } = &mut self.lost_leases;
+        // The report may have come from an earlier primary.
+        if let Some(&(lost_node, at)) = sessions.get(&holder).filter(|_| files.len() < FILES_MAX) {
+            let untold = || self.sessions.keys().copied().collect();
+            files.entry(inode).or_insert_with(|| LostLease::new(lost_node, holder, at, untold()));
+        }
+        if let Some(lost) = files.get_mut(&inode).filter(|lost| lost.session == holder) {
+            *is_unrecorded |= lost.untold.remove(&node) || !lost.is_reported;
             lost.is_reported = true;
         }
-        lost.failed.extend(fails.then_some(call));
-        Ok(fails)
     }
 }
 

@@ -242,6 +242,7 @@ impl Primary {
                 self.accept_guarded(job(*call), until, env);
             }
             InSession::Probes(wait, probes) => self.pass_probes((node, wait), &probes, env.shared),
+            InSession::LossNoted(inode, holder) => self.handle_loss_noted(node, inode, holder),
             InSession::OpenFiles(report) => session.open_files.take_report(report),
             InSession::Close => self.close(node, env),
             InSession::DropCallbacks(at, inodes) => {

@@ -372,15 +372,19 @@ fn each_process_that_had_the_file_open_is_told_once_of_a_write_that_was_lost_wit
 
 /// Has `D` get the write lease on a file, and be lost with a write that has returned under it.
 fn lose_leased_write(rig: &mut Rig, file: FileId) {
-    let writer = rig.open(D, file);
+    lose_leased_write_of(rig, D, file);
+}
+
+fn lose_leased_write_of(rig: &mut Rig, node: NodeId, file: FileId) {
+    let writer = rig.open(node, file);
     rig.run(LONG);
-    let leased = rig.status(D).counters.leased_writes;
+    let leased = rig.status(node).counters.leased_writes;
     for _ in 0..4 {
         rig.call(writer, write("old")).unwrap();
         rig.run(SHORT);
     }
-    assert!(rig.status(D).counters.leased_writes > leased);
-    isolate(rig, D);
+    assert!(rig.status(node).counters.leased_writes > leased);
+    isolate(rig, node);
     rig.call(writer, write("lost")).unwrap();
 }
 
@@ -401,6 +405,43 @@ fn fsyncs_that_are_sent_together_are_each_told_once_of_a_write_that_was_lost_wit
             rig.call(syncer, Op::Sync).expect("it has been told");
         }
     }
+}
+
+#[test]
+fn each_process_is_told_once_of_a_lost_leased_write_although_its_daemon_crashes() {
+    for is_report_lost in [false, true] {
+        let mut rig = Rig::new();
+        let file = rig.create(A).file;
+        let [first, second, third] = [D; 3].map(|node| rig.open(node, file));
+        lose_leased_write_of(&mut rig, C, file);
+        rig.run(LONG);
+        if is_report_lost {
+            rig.lose(|from, to, it| from == C || to == C || it.contains("answer: Err"));
+            rig.begin(first, Op::Sync);
+            rig.run(SHORT);
+            rig.crash(D);
+            isolate(&mut rig, C);
+        }
+        for syncer in [first, second, third] {
+            assert_eq!(rig.call(syncer, Op::Sync), Err(Errno::EIO));
+            rig.crash(D);
+            rig.call(syncer, Op::Sync).expect("it has been told");
+        }
+    }
+}
+
+#[test]
+fn a_lost_leased_write_is_reported_once_although_the_acknowledgement_is_lost() {
+    let mut rig = Rig::new();
+    let file = rig.create(A).file;
+    let syncer = rig.open(B, file);
+    lose_leased_write(&mut rig, file);
+    rig.run(LONG);
+    rig.lose(|_, _, message| message.contains("LossNoted"));
+    assert_eq!(rig.call(syncer, Op::Sync), Err(Errno::EIO));
+    rig.run(SHORT);
+    isolate(&mut rig, A);
+    rig.call(syncer, Op::Sync).expect("it has been told");
 }
 
 #[test]
@@ -927,8 +968,7 @@ fn a_takeover_fails_no_fsync_for_a_session_that_was_closing_for_lack_of_use() {
 }
 
 #[test]
-#[should_panic(expected = "nobody has been told of the lost write")]
-fn known_bug_a_killed_fsync_at_another_machines_primary_does_not_use_up_the_error() {
+fn a_killed_fsync_at_another_machines_primary_does_not_use_up_the_error() {
     for is_syncing in [false, true] {
         let mut rig = Rig::new();
         let (writer, killed) = lease_holder(&mut rig);
@@ -949,8 +989,7 @@ fn known_bug_a_killed_fsync_at_another_machines_primary_does_not_use_up_the_erro
 }
 
 #[test]
-#[should_panic(expected = "the fsync has succeeded over a lost write")]
-fn known_bug_a_report_that_is_lost_on_its_way_lets_no_other_fsync_miss_a_lost_write() {
+fn a_report_that_is_lost_on_its_way_lets_no_other_fsync_miss_a_lost_write() {
     let mut rig = Rig::new();
     let file = rig.create(A).file;
     let [first, second] = [B; 2].map(|node| rig.open(node, file));
