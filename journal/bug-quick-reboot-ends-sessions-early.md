@@ -22,19 +22,23 @@ A file in `data_dir` shows whether the last run ended in good order. If it did n
 in its first lease term, by the end of which every guard has run out. If a session is still there afterwards, because a new primary has extended it, the daemon reports that leased writes
 may have been lost. So a quick reboot now has the same outcome as a slow one. The pending report has an entry in the recovery table.
 
-Two cases are not covered, and each needs a further fault. A node whose `data_dir` was also emptied can restart again within those 3 s, which looks like the restart of a new node.
-And a daemon can be restarted after those 3 s, while a takeover has kept an old session alive. `known_bug_a_second_start_during_a_takeover…` shows the lost write that this hides.
+Two cases were not covered at first, and each needed a further fault. A node whose `data_dir` was also emptied can restart again within those 3 s, which looks like the restart of a new node.
+And a daemon can be restarted after those 3 s, while a takeover has kept an old session alive. In both, the later daemon took its table for the whole truth.
+
+So the recovery table now has a random id, in the file `table-id` in `data_dir`. The supervisor removes that file when it finds the table lost, and the next daemon draws a new id. Each session records the id with which it was opened.
+A primary that is asked to replace a session with another id refuses while the asking daemon is under a lease term old, and afterwards reports the session's write leases as lost. That holds through any number of restarts and takeovers.
+A session that was opened at version 1 has no id, and still depends on the supervisor's word.
 
 ## Test
 
 In the engine's directed tests, `an_fsync_on_another_node_fails_if_the_holder_of_a_leased_write_reboots_at_once` and `a_lock_does_not_pass_early_because_its_holders_machine_has_rebooted`.
 In `writers/tests.rs`, `a_lost_leased_write_is_remembered_through_restarts…`. On real nodes, `a_daemon_is_told_if_its_node_has_crashed…`. The tester's two scripts now pass.
-The simulator's reboots now take this path.
+The simulator's reboots now take this path. The id is tested by `a_second_start_during_a_takeover…`, which was an expected failure, and `a_lock_does_not_pass_early_because_its_holders_node_starts_again…`.
 
 ## Cost
 
 Calls on a node that is back within 3 s of a crash wait for the rest of that time. If the primary crashed too, the first `fsync` on another node of a file that this node was the last to change
-can fail once, as it already did after a slower reboot. A start flushes `data_dir` once more. The fix needs version 2 and a new supervisor.
+can fail once, as it already did after a slower reboot. A start flushes `data_dir` once more. The record that opens a session is about 20 bytes longer. The fix needs version 2 and a new supervisor.
 
 ## Attack
 

@@ -166,7 +166,9 @@ fn no_file_is_missing_while_a_new_supervisor_replaces_a_dead_mount() {
 fn a_daemon_is_told_if_its_node_has_crashed_and_lost_the_recovery_table() {
     let cluster = small_cluster().start().unwrap();
     let runtime_dir = config(&cluster, 2).runtime_dir();
+    let table_id = || fs::read(config(&cluster, 2).data_dir.join("table-id")).unwrap();
     for (has_crashed, is_table_lost) in [(false, true), (true, false), (true, true)] {
+        let earlier_id = table_id();
         if has_crashed {
             let (processes, exists) = (cluster.processes(2).unwrap(), |pid| {
                 Path::new(&format!("/proc/{pid}/exe")).exists()
@@ -182,6 +184,7 @@ fn a_daemon_is_told_if_its_node_has_crashed_and_lost_the_recovery_table() {
         }
         wait_for("the node to start", || cluster.start(2).ok()).unwrap();
         assert_eq!(is_told_of_lost_table(&cluster), has_crashed && is_table_lost);
+        assert_eq!(table_id() != earlier_id, has_crashed && is_table_lost);
     }
 }
 

@@ -81,16 +81,31 @@ pub(crate) enum Request {
     /// Looks for the primary. Like any request, it is answered by a node that knows of a later
     /// epoch.
     Search,
-    /// As [`Self::Open`], by a node that has lost leased writes with the session that it replaces.
-    /// Since version 2.
-    OpenAfterLoss {
+    /// As [`Self::Open`], with what the node knows of the session that it replaces. Since version 2.
+    OpenAfter {
         attempt: Attempt,
-        replaces: SessionId,
+        replaces: Option<SessionId>,
         sent: Instant,
+        past: Past,
     },
     /// As [`InSession::Close`], and is answered with [`Response::Abandoned`]. Since version 2.
     Abandon(SessionId),
 }
+
+/// What a node that opens a session knows of its last one.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Past {
+    /// See [`Recovered::table_id`](crate::Recovered::table_id). The node knows nothing of a session that
+    /// was opened with another id.
+    pub table_id: u64,
+    /// The daemon has not yet run for a lease term, so an earlier one's guarded changes may still be made.
+    pub is_recent: bool,
+    /// Leased writes were lost with that session.
+    pub has_lost_writes: bool,
+}
+
+/// A request to open a session: its attempt, the session that it replaces, and the node's table id.
+pub(crate) type Opening = (Attempt, Option<SessionId>, Option<u64>);
 
 /// A request within a session.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -12,11 +12,11 @@
 //! records that open and close sessions also use the reserve, and go first, because a node can do
 //! nothing without a session.
 
-use emberfs_types::{Instant, Journal, NodeId, Op, SessionId, SharedArea, Xattrs};
+use emberfs_types::{Instant, Journal, NodeId, Op, SharedArea, Xattrs};
 
 use super::{Env, Job, Primary};
 use crate::Shared;
-use crate::message::Attempt;
+use crate::message::Opening;
 
 /// Room asked of the journal for a record, beyond the data that it carries: enough for any one
 /// call's inodes, names, link target and cached reply.
@@ -62,12 +62,7 @@ impl Primary {
     }
 
     /// Puts a node that has no session at the head of the queue.
-    pub(super) fn queue_opening(
-        &mut self,
-        node: NodeId,
-        request: (Attempt, Option<SessionId>),
-        shared: &mut Shared,
-    ) {
+    pub(super) fn queue_opening(&mut self, node: NodeId, request: Opening, shared: &mut Shared) {
         self.parked.push_opening(node, request);
         shared.shortages.entry(self.volume).or_insert(Shortage { since: shared.now, len: 0 });
     }

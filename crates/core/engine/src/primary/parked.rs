@@ -7,7 +7,7 @@ use std::time::Duration;
 use emberfs_types::{CALL_DEADLINE, EioCause, Instant, Journal, NodeId, SessionId, SharedArea};
 
 use super::{Env, Job, Primary};
-use crate::message::{Attempt, Dedup, RequestId};
+use crate::message::{Dedup, Opening, RequestId};
 
 /// A parked call fails this long after it arrived. That is late enough for an unreachable holder's
 /// leases to have expired, and early enough for the route to learn that nothing was changed.
@@ -23,7 +23,7 @@ pub(super) struct Parked {
     /// The reads among them that wait for a repair, and when each is next tried.
     damaged: BTreeMap<(SessionId, RequestId), Instant>,
     /// Each node's last request for a session, if the journal had no space for it.
-    openings: BTreeMap<NodeId, (Attempt, Option<SessionId>)>,
+    openings: BTreeMap<NodeId, Opening>,
     /// Since when the journal has been full. A change's timeout counts from then, because the
     /// kernel passes on a file's appends one at a time and their waits must not add up (R11).
     full_since: Option<Instant>,
@@ -39,7 +39,7 @@ impl Parked {
         self.jobs.iter().find(|job| job.is_large_write()).map(|job| job.arrived)
     }
 
-    pub fn push_opening(&mut self, node: NodeId, request: (Attempt, Option<SessionId>)) {
+    pub fn push_opening(&mut self, node: NodeId, request: Opening) {
         self.openings.insert(node, request);
     }
 
@@ -95,8 +95,8 @@ impl Primary {
     /// a leased write was applied that earlier calls were waiting for.
     fn pass_over_parked<J: Journal, S: SharedArea>(&mut self, env: &mut Env<'_, J, S>) -> bool {
         let shortage = env.shared.shortages.remove(&self.volume);
-        for (node, (attempt, replaces)) in std::mem::take(&mut self.parked.openings) {
-            self.open(node, attempt, replaces, env);
+        for (node, opening) in std::mem::take(&mut self.parked.openings) {
+            self.open(node, opening, env);
         }
         let (mut is_any_early, mut is_worth_repeating) = (false, false);
         for job in std::mem::take(&mut self.parked.jobs) {

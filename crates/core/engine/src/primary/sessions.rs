@@ -19,8 +19,8 @@ use super::replay::Owed;
 use super::{Env, Job, Primary};
 use crate::Shared;
 use crate::message::{
-    Attempt, CallReply, CallRequest, Dedup, Grant, InSession, Request, RequestId, Response, SLOTS,
-    ToSession,
+    Attempt, CallReply, CallRequest, Dedup, Grant, InSession, Opening, Past, Request, RequestId,
+    Response, SLOTS, ToSession,
 };
 use crate::open_files::KnownOpen;
 use crate::stalls::LATE;
@@ -32,6 +32,8 @@ const LEASED_SLOT: u16 = SLOTS;
 const CALLBACK_HOLDER_SLOT: u16 = SLOTS + 1;
 /// This extra slot says that the node has closed the session, and owed it no leased write. Since version 2.
 const CLOSED_SLOT: u16 = SLOTS + 2;
+/// This extra slot holds [`Session::table_id`]. Since version 2.
+const TABLE_SLOT: u16 = SLOTS + 3;
 
 /// How long sessions get to renew after this node has itself been paused.
 const WAKING_GRACE: Duration = Duration::from_millis(400);
@@ -43,6 +45,8 @@ const IN_PROGRESS_MAX: usize = 4 * SLOTS as usize;
 pub(super) struct Session {
     pub id: SessionId,
     attempt: Option<Attempt>,
+    /// The [id](Past::table_id) of the recovery table in which its node tracks it.
+    table_id: Option<u64>,
     expires: Instant,
     /// The latest renewal whose reply the node has confirmed receiving.
     heard: Option<Instant>,
@@ -82,6 +86,7 @@ impl Session {
         Self {
             id,
             attempt,
+            table_id: None,
             expires,
             heard: None,
             keeps_orphans: true,
@@ -102,6 +107,8 @@ impl Session {
             self.leased = read_meta(meta)?;
         } else if slot == CALLBACK_HOLDER_SLOT {
             self.is_recorded_holder = read_meta(meta)?;
+        } else if slot == TABLE_SLOT {
+            self.table_id = Some(read_meta(meta)?);
         } else if slot == CLOSED_SLOT {
             self.is_recorded_closed = read_meta(meta)?;
         } else {
@@ -166,14 +173,12 @@ impl Primary {
         let (now, volume) = (env.shared.now, self.volume);
         let (id, request) = match request {
             Request::Open { attempt, replaces, sent } => {
-                self.open(node, attempt, replaces, env);
+                self.open(node, (attempt, replaces, None), env);
                 return self.report_opening(node, sent, env);
             }
-            Request::OpenAfterLoss { attempt, replaces, sent } => {
-                if self.sessions.get(&node).is_some_and(|session| session.id == replaces) {
-                    self.lose_write_leases(node, env);
-                }
-                self.open(node, attempt, Some(replaces), env);
+            Request::OpenAfter { attempt, replaces, sent, past } => {
+                let replaces = replaces.filter(|&old| self.settle_past(node, old, past, env));
+                self.open(node, (attempt, replaces, Some(past.table_id)), env);
                 return self.report_opening(node, sent, env);
             }
             Request::Abandon(id) => return self.abandon(node, id, env),
@@ -358,11 +363,31 @@ impl Primary {
         }
     }
 
+    /// Notes what may have been lost with a session that its node wants to replace. Returns whether it
+    /// may be replaced now. One that the node has forgotten is treated as if it had expired, so its locks
+    /// do not pass on while a guarded change may rely on them.
+    fn settle_past<J: Journal, S>(
+        &mut self,
+        node: NodeId,
+        old: SessionId,
+        past: Past,
+        env: &mut Env<'_, J, S>,
+    ) -> bool {
+        let Some(session) = self.sessions.get(&node).filter(|it| it.id == old) else { return true };
+        let is_forgotten = session.table_id.is_some_and(|it| it != past.table_id);
+        if is_forgotten && past.is_recent {
+            return false;
+        }
+        if is_forgotten || past.has_lost_writes {
+            self.lose_write_leases(node, env);
+        }
+        true
+    }
+
     pub(super) fn open<J: Journal, S: SharedArea>(
         &mut self,
         node: NodeId,
-        attempt: Attempt,
-        replaces: Option<SessionId>,
+        opening @ (attempt, replaces, table_id): Opening,
         env: &mut Env<'_, J, S>,
     ) {
         let session = match self.sessions.get(&node) {
@@ -377,12 +402,15 @@ impl Primary {
                     self.callbacks.begin_grace_period(node, earlier.expires);
                 }
                 if !self.end_session(node, env) || !self.has_reserve(0, env) {
-                    return self.queue_opening(node, (attempt, replaces), env.shared);
+                    return self.queue_opening(node, opening, env.shared);
                 }
                 let id = SessionId(self.commits.last().next().0);
-                self.append(Edit::of([Change::put_meta(MetaKey::Session(node), &id)]), None, env);
+                let mut edit = Edit::of([Change::put_meta(MetaKey::Session(node), &id)]);
+                let key = MetaKey::CachedReply(node, TABLE_SLOT);
+                edit.changes.extend(table_id.map(|it| Change::put_meta(key, &it)));
+                self.append(edit, None, env);
                 let session = Session::new(id, Some(attempt), env.shared.now + LEASE_TERM);
-                self.sessions.insert(node, Session { keeps_orphans, ..session });
+                self.sessions.insert(node, Session { table_id, keeps_orphans, ..session });
                 self.reaper.start_over();
                 env.shared.stop_logging_in(self.volume);
                 id
@@ -476,6 +504,7 @@ impl Primary {
         let Some(session) = self.sessions.get(&node) else { return true };
         let slots = session.reply_cache.keys().copied().chain([LEASED_SLOT, CALLBACK_HOLDER_SLOT]);
         let slots = slots.chain(session.is_recorded_closed.then_some(CLOSED_SLOT));
+        let slots = slots.chain(session.table_id.map(|_| TABLE_SLOT));
         let metadata =
             slots.map(|slot| MetaKey::CachedReply(node, slot)).chain([MetaKey::Session(node)]);
         let edit = Edit::of(metadata.map(Change::RemoveMeta));
@@ -546,4 +575,5 @@ fn golden() {
         .bytes("extended attributes", xattrs.encode())
         .check();
     emberfs_golden::Golden::new("closed-session").text("slot", &CLOSED_SLOT.to_string()).check();
+    emberfs_golden::Golden::new("session-table").text("slot", &TABLE_SLOT.to_string()).check();
 }

@@ -6,6 +6,7 @@
 //! the changes that rely on it are answered, are past their deadlines, or have been abandoned with
 //! their own session. The recovery table tells a restarted daemon which volumes had such changes.
 //! A daemon that has lost the table assumes that all had, and waits until their deadlines have passed.
+//! A later daemon cannot tell that its table replaces a lost one, so each session also records the table's id.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -13,6 +14,7 @@ use emberfs_types::{Call, Instant, LEASE_TERM, RecoveryTable, Version, VolumeId}
 
 use super::lock_holders::{Guard, GuardTerm};
 use super::{RecoveryEntry, Slot, Writers};
+use crate::message::Past;
 
 /// A change's guard, and whether the recovery table counts it.
 #[derive(Debug)]
@@ -30,6 +32,7 @@ pub(super) struct Guards {
     /// The entries that an earlier daemon left.
     earlier: BTreeMap<VolumeId, Vec<Slot>>,
     earlier_until: Instant,
+    table_id: u64,
     /// If the recovery table was lost, the volumes in which this daemon has since opened a session.
     known: Option<BTreeSet<VolumeId>>,
 }
@@ -52,9 +55,19 @@ impl<L: RecoveryTable> Writers<L> {
         self.guards.earlier.entry(volume).or_default().push(slot);
     }
 
-    /// Takes a time by which the earlier daemon had ended.
-    pub fn note_start(&mut self, started: Instant) {
+    /// Takes a time by which the earlier daemon had ended, and the id of the recovery table.
+    pub fn note_start(&mut self, started: Instant, table_id: u64) {
         self.guards.earlier_until = started + LEASE_TERM;
+        self.guards.table_id = table_id;
+    }
+
+    /// What a volume's primary must know before it replaces this node's session.
+    pub fn past(&self, volume: VolumeId, now: Instant) -> Past {
+        Past {
+            table_id: self.guards.table_id,
+            is_recent: now < self.guards.earlier_until,
+            has_lost_writes: self.has_lost_leased(volume),
+        }
     }
 
     /// Notes that nothing is known of what the earlier daemon had under way.

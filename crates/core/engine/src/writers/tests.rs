@@ -241,7 +241,7 @@ fn a_restarted_daemon_passes_no_lock_on_while_a_change_under_it_may_be_on_its_wa
             data.end_guard(other, guarded);
         }
         let [locks, mut data] = start_both(&merged([locks, data]));
-        data.note_start(started);
+        data.note_start(started, 0);
         data.end_stale_guards(other, started);
         assert_eq!(locks.lock_holders.may_replace_session(VolumeId::ROOT, started), is_answered);
         assert_eq!(data.volumes().any(|it| it == other), !is_answered);

@@ -398,6 +398,19 @@ fn a_lock_does_not_pass_early_because_its_holders_machine_has_rebooted() {
     assert_eq!(rig.finish(next), Ok(Reply::Done));
 }
 
+/// The second daemon finds a recovery table, and is not told that it replaces a lost one.
+#[test]
+fn a_lock_does_not_pass_early_because_its_holders_node_starts_again_after_a_reboot() {
+    let mut rig = Rig::new();
+    let (_, next) = holder_and_next(&mut rig);
+    rig.reboot(D);
+    rig.restart_after_reboot(D);
+    let visit = rig.begin(process(D, 1000), Op::GetAttr);
+    assert_still_waiting(&mut rig, next, 2 * SECOND + SECOND / 2);
+    rig.finish(visit).expect("the rebooted node is served in time");
+    assert_eq!(rig.finish(next), Ok(Reply::Done));
+}
+
 /// The lock's session expires, so there is no release to hold.
 #[test]
 fn a_change_to_another_volume_is_not_made_after_its_lock_has_been_taken_away() {

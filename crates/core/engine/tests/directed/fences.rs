@@ -1042,8 +1042,7 @@ fn known_bug_a_lost_holder_of_thousands_of_files_fails_no_fsync_after_a_later_ha
 
 /// A takeover keeps the old session alive for longer than the node remembers that it has lost its table.
 #[test]
-#[should_panic(expected = "the fsync has succeeded over a lost write")]
-fn known_bug_a_second_start_during_a_takeover_does_not_hide_a_lost_leased_write() {
+fn a_second_start_during_a_takeover_does_not_hide_a_lost_leased_write() {
     for starts_again in [false, true] {
         let mut rig = Rig::new();
         let (writer, syncer) = lease_holder(&mut rig);
