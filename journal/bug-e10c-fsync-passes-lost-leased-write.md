@@ -90,5 +90,5 @@ The fix for a session that was closing was not in the programs under test.
 A later tester attacked that fix with sessions that end at a stop or a crash. Closing for lack of use was only read. A lease holder was stopped or its daemon was killed, in some runs while it was cut off, and the primary was then frozen.
 The write was lost in two of those runs, and all four processes that had the file open got `EIO`.
 
-**A needless error remains.** If the holder's node is stopped in good order and the primary is frozen just afterwards, those `fsync`s give `EIO` although the write is there. That showed in three runs of three, and also before the fix.
-They succeeded if 5 s passed between the stop and the freeze, or if the node was not stopped. The cause was not traced.
+**A needless error remained.** If the holder's node is stopped in good order and the primary is frozen just afterwards, those `fsync`s give `EIO` although the write is there. That showed in three runs of three, and also before the fix.
+They succeeded if 5 s passed between the stop and the freeze, or if the node was not stopped. That has [since been fixed](bug-orderly-stop-looks-like-lost-lease.md).

@@ -163,6 +163,8 @@ pub(crate) enum InSession {
     /// Acknowledges [`ToSession::LostLease`]: one process has its error, and the node will tell the
     /// others. Since version 2.
     LossNoted(InodeId, SessionId),
+    /// The daemon is stopping, and has returned its file leases. Since version 2.
+    Stopping,
 }
 
 /// The leased writes of earlier epochs that are not known to be committed, and so must be replayed.

@@ -30,7 +30,8 @@ const LEASED_SLOT: u16 = SLOTS;
 /// This extra slot says whether the next primary must give the session a grace period to reclaim
 /// its callbacks.
 const CALLBACK_HOLDER_SLOT: u16 = SLOTS + 1;
-/// This extra slot says that the node has closed the session, and owed it no leased write. Since version 2.
+/// This extra slot says that the session owes no leased write, and gets no write lease. Its node has closed
+/// it, or is stopping. Since version 2.
 const CLOSED_SLOT: u16 = SLOTS + 2;
 /// This extra slot holds [`Session::table_id`]. Since version 2.
 const TABLE_SLOT: u16 = SLOTS + 3;
@@ -248,6 +249,7 @@ impl Primary {
             }
             InSession::Probes(wait, probes) => self.pass_probes((node, wait), &probes, env.shared),
             InSession::LossNoted(inode, holder) => self.handle_loss_noted(node, inode, holder),
+            InSession::Stopping => self.record_closed(node, env),
             InSession::OpenFiles(report) => session.open_files.take_report(report),
             InSession::Close => self.close(node, env),
             InSession::DropCallbacks(at, inodes) => {
@@ -359,6 +361,9 @@ impl Primary {
             }
         } else if session.in_progress.len() < IN_PROGRESS_MAX {
             session.in_progress.insert(request_id);
+            if job.request.op.mutates() {
+                self.reopen(job.node, env);
+            }
             self.confirm_call(job, env);
         }
     }
@@ -476,18 +481,34 @@ impl Primary {
     /// Takes a node's word that it has left its session. That still has to expire, and a successor would
     /// take its silence for the loss of any write lease that it may have had.
     fn close<J: Journal, S>(&mut self, node: NodeId, env: &mut Env<'_, J, S>) {
+        self.record_closed(node, env);
+        self.sessions.get_mut(&node).expect("the caller found the session").refused = true;
+    }
+
+    fn record_closed<J: Journal, S>(&mut self, node: NodeId, env: &mut Env<'_, J, S>) {
         let session = &self.sessions[&node];
         let records = env.shared.version >= Version::V2
             && node != env.shared.config.node
             && !session.is_recorded_closed
             && !self.may_have_leased_writes(session)
             && self.has_reserve(0, env);
-        let session = self.sessions.get_mut(&node).expect("the caller found the session");
-        session.refused = true;
         if records {
+            let session = self.sessions.get_mut(&node).expect("the caller found the session");
             session.is_recorded_closed = true;
             let change = Change::put_meta(MetaKey::CachedReply(node, CLOSED_SLOT), &true);
             self.append(Edit::of([change]), None, env);
+        }
+    }
+
+    /// Lets a session have write leases again, because the next daemon has gone on with it. No lease
+    /// leaves before that is committed.
+    fn reopen<J: Journal, S>(&mut self, node: NodeId, env: &mut Env<'_, J, S>) {
+        if self.sessions[&node].is_recorded_closed && self.has_reserve(0, env) {
+            let change = Change::RemoveMeta(MetaKey::CachedReply(node, CLOSED_SLOT));
+            let index = self.append(Edit::of([change]), None, env);
+            self.commits.set_min_dependency(index);
+            let session = self.sessions.get_mut(&node).expect("the caller found the session");
+            session.is_recorded_closed = false;
         }
     }
 

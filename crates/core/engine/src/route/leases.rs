@@ -7,7 +7,8 @@ use emberfs_cache::Topic;
 use emberfs_lease::GrantNumber;
 use emberfs_types::planted::{Bug, is_planted};
 use emberfs_types::{
-    Answer, Call, FileId, InodeId, Instant, Lock, Op, PageCacheRole, RecoveryTable, Reply, Write,
+    Answer, Call, FileId, InodeId, Instant, Lock, Op, PageCacheRole, RecoveryTable, Reply, Version,
+    Write,
 };
 
 use super::Route;
@@ -178,6 +179,21 @@ impl Route {
     pub fn return_all_leases(&mut self, shared: &mut Shared) {
         let all = self.cache.inodes().collect();
         self.give_back(all, shared);
+        self.report_stopping(shared);
+    }
+
+    /// Tells the primary that a stopping daemon has no leased write left. Its successor in a takeover would
+    /// otherwise take this node's silence for the loss of one. The primary checks that for itself.
+    pub(super) fn report_stopping(&self, shared: &mut Shared) {
+        let is_changing =
+            || self.sent.values().any(|it| super::barriers::is_change(&it.pending.call.op));
+        if shared.is_stopping
+            && shared.version >= Version::V2
+            && self.leased.is_empty()
+            && !is_changing()
+        {
+            self.tell(InSession::Stopping, shared);
+        }
     }
 
     fn give_back(&mut self, mut inodes: Vec<InodeId>, shared: &mut Shared) {

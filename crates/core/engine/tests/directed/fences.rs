@@ -968,6 +968,50 @@ fn a_takeover_fails_no_fsync_for_a_session_that_was_closing_for_lack_of_use() {
 }
 
 #[test]
+fn a_takeover_fails_no_fsync_for_a_writer_whose_node_has_just_stopped_in_good_order() {
+    for case in ["idle", "writing", "the primary"] {
+        let mut rig = Rig::new();
+        let (mut writer, syncer) = lease_holder(&mut rig);
+        if case == "the primary" {
+            writer = rig.open(A, writer.file);
+        }
+        if case != "idle" {
+            rig.call(writer, write("old")).unwrap();
+        }
+        rig.begin_stopping(writer.node);
+        rig.run(SHORT);
+        let primary = rig.entry().primary;
+        // A volume needs two copies, so a node that has one goes on voting. It must not be elected.
+        rig.deaf_to_map.push(writer.node);
+        rig.lose(move |from, to, message| {
+            [from, to].contains(&primary) || (from == writer.node && message.contains("Session("))
+        });
+        rig.run(LONG);
+        let syncer = if primary == B { rig.open(C, syncer.file) } else { syncer };
+        assert_eq!(rig.call(syncer, Op::Sync), Ok(Reply::Done), "{case}");
+    }
+}
+
+#[test]
+fn a_session_that_goes_on_after_a_stop_has_its_lost_leased_write_reported() {
+    let mut rig = Rig::new();
+    let file = rig.create(A).file;
+    let (writer, syncer) = (rig.open(D, file), rig.open(B, file));
+    rig.call(writer, lock(LockOwner::Flock(writer.handle), LockMode::Exclusive)).unwrap();
+    rig.reload(D);
+    rig.run(LONG);
+    for _ in 0..4 {
+        rig.call(writer, write("old")).unwrap();
+        rig.run(SHORT);
+    }
+    assert!(rig.status(D).counters.leased_writes > 0);
+    rig.lose(|from, to, _| [A, D].iter().any(|it| [from, to].contains(it)));
+    rig.call(writer, write("lost")).unwrap();
+    rig.run(LONG);
+    assert_eq!(rig.call(syncer, Op::Sync), Err(Errno::EIO));
+}
+
+#[test]
 fn a_killed_fsync_at_another_machines_primary_does_not_use_up_the_error() {
     for is_syncing in [false, true] {
         let mut rig = Rig::new();
