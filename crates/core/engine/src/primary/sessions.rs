@@ -11,12 +11,12 @@ use std::time::Duration;
 
 use emberfs_types::planted::{Bug, is_planted};
 use emberfs_types::{
-    Answer, Change, Edit, Index, InodeId, Instant, Journal, LEASE_TERM, MetaKey, NodeId, Op, Reply,
-    SessionId, SharedArea, Undecodable, Version, read_meta,
+    Answer, Change, Edit, Epoch, Index, InodeId, Instant, Journal, LEASE_TERM, MetaKey, NodeId, Op,
+    Reply, SessionId, SharedArea, Undecodable, Version, read_meta,
 };
 
 use super::replay::Owed;
-use super::{Env, Job, Primary};
+use super::{Env, HandoverState, Job, Primary};
 use crate::Shared;
 use crate::message::{
     Attempt, CallReply, CallRequest, Dedup, Grant, InSession, Opening, Past, Request, RequestId,
@@ -35,6 +35,11 @@ const CALLBACK_HOLDER_SLOT: u16 = SLOTS + 1;
 const CLOSED_SLOT: u16 = SLOTS + 2;
 /// This extra slot holds [`Session::table_id`]. Since version 2.
 const TABLE_SLOT: u16 = SLOTS + 3;
+/// This extra slot holds [`Session::recorded_term`]. Since version 2.
+const TERM_SLOT: u16 = SLOTS + 4;
+
+/// A call can wait for a whole new term after waiting this long, and still meet its deadline.
+const SILENCE_MAX: Duration = Duration::from_millis(400);
 
 /// How long sessions get to renew after this node has itself been paused.
 const WAKING_GRACE: Duration = Duration::from_millis(400);
@@ -64,6 +69,11 @@ pub(super) struct Session {
     pub refused: bool,
     /// What the stream says in [`CALLBACK_HOLDER_SLOT`].
     pub is_recorded_holder: bool,
+    /// How much of its term was left when the primary of this epoch began a handover. The successor in
+    /// that handover need not wait longer for the node's callbacks.
+    pub recorded_term: Option<(Epoch, Duration)>,
+    /// When that term ends. No renewal goes beyond it during the handover.
+    handed_on_until: Instant,
     /// Whether the stream has [`CLOSED_SLOT`].
     pub is_recorded_closed: bool,
     /// The calls that have been accepted and not yet answered.
@@ -96,6 +106,8 @@ impl Session {
             owed,
             refused: false,
             is_recorded_holder: false,
+            recorded_term: None,
+            handed_on_until: Instant::NEVER,
             is_recorded_closed: false,
             in_progress,
             deadlines: BTreeMap::new(),
@@ -110,6 +122,8 @@ impl Session {
             self.is_recorded_holder = read_meta(meta)?;
         } else if slot == TABLE_SLOT {
             self.table_id = Some(read_meta(meta)?);
+        } else if slot == TERM_SLOT {
+            self.recorded_term = Some(read_meta(meta)?);
         } else if slot == CLOSED_SLOT {
             self.is_recorded_closed = read_meta(meta)?;
         } else {
@@ -187,6 +201,7 @@ impl Primary {
             Request::Search => return,
         };
         let is_unconfirmed = self.unconfirmed.is_overdue(now);
+        let is_leaving = self.handover == HandoverState::Leaving;
         let Some(session) = self.session_mut(node, id) else {
             if matches!(request, InSession::Renew { .. }) {
                 self.respond(node, Response::In(id, ToSession::Ended), env.shared);
@@ -204,7 +219,8 @@ impl Primary {
                     session.heard = session.heard.max(Some(heard));
                     session.expires = now + LEASE_TERM;
                 }
-                let term = lease.min(session.expires) - now;
+                let limit = if is_leaving { session.handed_on_until } else { Instant::NEVER };
+                let term = lease.min(session.expires).min(limit) - now;
                 let is_first = session.owed == Owed::Unknown;
                 if !std::mem::replace(&mut session.keeps_orphans, true) {
                     self.reaper.start_over();
@@ -459,7 +475,28 @@ impl Primary {
             let awaited =
                 self.callbacks.is_in_grace_period(node) || is_leaving && self.holds_callbacks(node);
             self.record_callback_holder(node, awaited, env)
+                && (!is_leaving || self.record_term(node, env))
         })
+    }
+
+    /// Tells the successor how much of a silent node's term is left, so that calls which are waiting for
+    /// that node do not start their wait again. Returns false if the journal has no room.
+    fn record_term<J: Journal, S>(&mut self, node: NodeId, env: &mut Env<'_, J, S>) -> bool {
+        let (session, now) = (&self.sessions[&node], env.shared.now);
+        let left = session.expires - now;
+        // The node may have renewed since a handover that came to nothing.
+        let is_stale = session.recorded_term.is_some_and(|(epoch, _)| epoch == self.epoch);
+        if env.shared.version < Version::V2 || !(is_stale || left + SILENCE_MAX < LEASE_TERM) {
+            return true;
+        } else if !self.has_reserve(0, env) {
+            return false;
+        }
+        let term = (self.epoch, left);
+        let change = Change::put_meta(MetaKey::CachedReply(node, TERM_SLOT), &term);
+        self.append(Edit::of([change]), None, env);
+        let session = self.sessions.get_mut(&node).expect("the caller found the session");
+        (session.recorded_term, session.handed_on_until) = (Some(term), now + left);
+        true
     }
 
     fn record_callback_holder<J: Journal, S>(
@@ -526,6 +563,7 @@ impl Primary {
         let slots = session.reply_cache.keys().copied().chain([LEASED_SLOT, CALLBACK_HOLDER_SLOT]);
         let slots = slots.chain(session.is_recorded_closed.then_some(CLOSED_SLOT));
         let slots = slots.chain(session.table_id.map(|_| TABLE_SLOT));
+        let slots = slots.chain(session.recorded_term.map(|_| TERM_SLOT));
         let metadata =
             slots.map(|slot| MetaKey::CachedReply(node, slot)).chain([MetaKey::Session(node)]);
         let edit = Edit::of(metadata.map(Change::RemoveMeta));
@@ -577,7 +615,7 @@ impl Primary {
 
 #[test]
 fn golden() {
-    use emberfs_types::{CopyMetadata, Epoch, InodeId, Quota, Usage, VolumeId, Xattrs};
+    use emberfs_types::{CopyMetadata, InodeId, Quota, Usage, VolumeId, Xattrs};
     let mut xattrs = Xattrs::default();
     xattrs.set("user.name".into(), Some("value".into()));
     emberfs_golden::Golden::new("records")
@@ -597,4 +635,8 @@ fn golden() {
         .check();
     emberfs_golden::Golden::new("closed-session").text("slot", &CLOSED_SLOT.to_string()).check();
     emberfs_golden::Golden::new("session-table").text("slot", &TABLE_SLOT.to_string()).check();
+    emberfs_golden::Golden::new("session-term")
+        .text("slot", &TERM_SLOT.to_string())
+        .postcard::<(Epoch, Duration)>("term")
+        .check();
 }

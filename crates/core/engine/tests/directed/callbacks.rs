@@ -230,8 +230,7 @@ fn at_version_1_a_truncation_that_is_only_for_the_end_cuts_nothing_off() {
 }
 
 #[test]
-#[should_panic(expected = "the wait has begun again")]
-fn known_bug_a_handover_does_not_restart_the_wait_for_a_node_that_is_unreachable() {
+fn a_handover_does_not_restart_the_wait_for_a_node_that_is_unreachable() {
     let mut rig = Rig::of_guests();
     let writer = rig.create(C);
     let reader = Open { node: D, ..writer };
@@ -243,4 +242,18 @@ fn known_bug_a_handover_does_not_restart_the_wait_for_a_node_that_is_unreachable
     rig.run(Duration::from_millis(1800));
     rig.hand_over(A, B);
     assert!(rig.finish(change).and(rig.finish(sync)).is_ok(), "the wait has begun again");
+}
+
+#[test]
+fn a_handover_does_not_end_the_wait_for_an_unreachable_node_before_its_callbacks_expire() {
+    let mut rig = Rig::new();
+    let writer = rig.create(C);
+    let reader = Open { node: D, ..writer };
+    rig.call_as(PageCacheRole::Cached, reader, Op::Open { access: 4 }).unwrap();
+    rig.run(Duration::from_secs(7));
+    rig.lose(|from, to, _| from == D || to == D);
+    rig.run(Duration::from_secs(1));
+    rig.hand_over(A, B);
+    rig.call(writer, write("new")).and_then(|_| rig.call(writer, Op::Sync)).unwrap();
+    assert!(rig.now() >= rig.callbacks_until(D));
 }
