@@ -15,6 +15,9 @@ Each primary follows only the waits of its own volume.
 A wait whose process holds a lock in another volume sends a *probe* every 500 ms (`engine/src/route/deadlocks.rs`). Its primary passes that on to the nodes of the owners that are in its way. The shards
 of such a node share the probe, and pass it on along that owner's own waits. A wait whose probe comes back is cancelled at its primary, and fails with `EDEADLK`. It passes on no probe of a lesser origin, so only one wait of a cycle fails.
 
+At first a probe was dropped after 16 steps, so that it could not go round a cycle of other waits for ever. A cycle of over 17 waits was therefore not found. Now each wait passes each probe on only once, and the steps are not counted
+(`a_deadlock_of_eighteen_waits…`, which was an expected failure). A node still keeps at most 4,096 probes at a time.
+
 A tester also found that the fair queue could *cause* a deadlock over two volumes, in a program that has none on a local disk. A reader may overtake a waiting writer if it holds a lock, but the primary knew only of its own volume's.
 The request now says whether its process has taken a lock or a lock file in any volume. A process that has only inherited a `flock` still queues, which we found by reading and have not mended.
 
@@ -27,7 +30,7 @@ Case H7a, and in the engine's `directed/locks.rs` `one_wait_of_a_deadlock_over_t
 
 ## Cost
 
-Both need version 2, which has two more messages for probes. Such a deadlock is reported after about a second, and not at once. A cycle of over 17 waits is not found, nor is one through a `flock`, as on Linux. `known_bug_a_deadlock_of_eighteen_waits…` shows the former.
+Both need version 2, which has two more messages for probes. Such a deadlock is reported after about a second, and not at once. A cycle through a `flock` is not found, as on Linux. A long cycle takes up to 50 ms more for each of its waits.
 A wait can fail needlessly if a signal ends another wait of its cycle while the probe is under way. More readers may now overtake a writer.
 
 ## Attack

@@ -298,8 +298,8 @@ pub(crate) type WaitId = (NodeId, VolumeId, RequestId);
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Probe {
     pub origin: WaitId,
-    /// How many other waits it has passed through.
-    pub hops: u8,
+    /// When that wait sent it, by its node's clock. Every other wait passes each probe on only once.
+    pub sent: Instant,
 }
 
 /// The reply to a [`CallRequest`].

@@ -20,8 +20,8 @@ use crate::writers::Writers;
 /// How long a call waits before each probe of its own.
 const PROBE_EVERY: Duration = Duration::from_millis(500);
 
-/// A longer cycle is not found. Linux follows ten waits.
-const HOPS_MAX: u8 = 16;
+/// A wait that has passed on the probes of this many origins forgets them, and so may pass one on twice.
+const ORIGINS_MAX: usize = 1024;
 
 impl Route {
     pub(super) fn search_for_deadlocks<L: RecoveryTable>(
@@ -50,13 +50,18 @@ impl Route {
                 continue;
             }
             let sends_probes = holders.holds_outside(sent.pending.call.caller.process, self.volume);
-            probes.retain(|it| it.hops < HOPS_MAX && !(sends_probes && it.origin < origin));
-            for probe in &mut probes {
-                probe.hops += 1;
+            if sent.passed.len() >= ORIGINS_MAX {
+                sent.passed.clear();
             }
+            // A probe that runs into a cycle of other waits ends when it has been round once.
+            probes.retain(|it| {
+                let last = sent.passed.entry(it.origin).or_default();
+                let is_new = std::mem::replace(last, it.sent.max(*last)) < it.sent;
+                is_new && !(sends_probes && it.origin < origin)
+            });
             if sends_probes && now - sent.probed >= PROBE_EVERY {
                 sent.probed = now;
-                probes.push(Probe { origin, hops: 0 });
+                probes.push(Probe { origin, sent: now });
             }
             messages.extend((!probes.is_empty()).then(|| InSession::Probes(request_id, probes)));
         }

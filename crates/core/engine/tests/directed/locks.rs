@@ -486,11 +486,9 @@ fn known_bug_a_reader_that_has_inherited_a_flock_does_not_queue_behind_a_writer(
     assert_eq!(outcome, Ok(Reply::Done), "it queues");
 }
 
-/// A probe is passed on 16 times at most. The shorter cycle shows that only the length matters.
 #[test]
-#[should_panic(expected = "the deadlock of 18 waits is not reported")]
-fn known_bug_a_deadlock_of_eighteen_waits_over_two_volumes_is_reported() {
-    for count in [16, 18] {
+fn a_deadlock_of_eighteen_waits_over_two_volumes_is_reported() {
+    for count in [16, 18, 32] {
         let mut rigs = two_volumes();
         let held: Vec<_> = (0..count).map(|at| rigs[at % 2].create([A, B, C, D][at % 4])).collect();
         for (at, &open) in held.iter().enumerate() {
