@@ -37,9 +37,10 @@ The documents promise that an `fsync` commits every completed change to the file
 | --- | --- | --- |
 | A lease was lost while several processes had the file open, and only the first `fsync` failed. | The primary knew of the loss, and let an `fsync` confirm a file that lacked a completed write. Linux tells every open descriptor. | Fixed. |
 | The descriptor was opened after the writer's machine had been lost. | None is broken. A crash may take a writer's unsynced tail (promise 2), the writer is fenced, and nobody has read the write. | Open, against the documents' wording. |
-| The descriptor's machine had no session when the change was made, or the change was to another file. | Likewise. | Likewise. |
+| The change was to another file. | Likewise. | Likewise. |
+| The descriptor's machine had no session when the change was made. | Likewise. | [Fixed](bug-e10c-node-that-was-away.md), by failing that machine's `fsync`s. |
 
-In the last two cases no surviving machine has heard of the write. A run in which the lost primary acknowledged it and a run in which it did not send the survivors the same messages, so the `fsync` gets the same answer in both.
+In the two open cases no surviving machine has heard of the write. A run in which the lost primary acknowledged it and a run in which it did not send the survivors the same messages, so the `fsync` gets the same answer in both.
 Either it fails after every takeover, which breaks the promise that calls go on, or no write returns before a replica has heard of it.
 
 We tried the second way, by letting no change be unstable. Both expected failures then stop showing, because their write no longer returns. But `a_write_returns_before_its_commit_again…` fails, as do ten more directed
@@ -56,7 +57,7 @@ A lost lease is still not reported once the file has been changed again. To repo
 The same file has `an_fsync_on_another_node_misses_no_write_that_is_lost_with_the_primary`, the four tests that follow it, and
 `a_handover_remembers_a_write_lease_that_was_lost_with_its_holder`. The library's tests have `an_fsync_on_another_node_misses_no_write_that_dies_with_the_daemon`.
 `an_fsync_after_another_has_failed_misses_no_write…`, `each_process_that_had_the_file_open_is_told_once…` and `a_handover_just_after_a_takeover…` test the later fixes.
-The two `known_bug_an_fsync_*` tests in `directed/fences.rs` show what is open.
+`known_bug_an_fsync_through_a_later…` in `directed/fences.rs` shows what is open.
 
 ## Cost
 

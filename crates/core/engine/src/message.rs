@@ -253,6 +253,13 @@ pub(crate) enum Response {
     InAt(SessionId, ToSession, Instant),
     /// No request of this session will be executed any more. Since version 2.
     Abandoned(SessionId),
+    /// As [`Self::Opened`], with the last takeover from another node before this one was last without
+    /// a session. Unstable changes to the files that it had open may have been lost then. Since version 2.
+    OpenedAfterTakeover {
+        attempt: Attempt,
+        session: SessionId,
+        takeover: Epoch,
+    },
 }
 
 /// A response within a session.

@@ -9,13 +9,16 @@
 //!
 //! A metadata entry passes that on to later primaries. Leases themselves are not recorded. So if a
 //! holder is lost together with the primary, every file that it was the last to change is suspect.
+//!
+//! The entry also names the last takeovers. A primary does not know the open files of a node that has no
+//! session, and lets changes to them be unstable. So a node that returns is told of a takeover meanwhile.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use emberfs_fs::Miss;
 use emberfs_types::{
-    Change, Edit, EioCause, InodeId, Instant, Journal, MetaKey, NodeId, SessionId, SharedArea,
-    Undecodable, Version, read_meta,
+    Change, Edit, EioCause, Epoch, InodeId, Instant, Journal, MetaKey, NodeId, SessionId,
+    SharedArea, Undecodable, Version, read_meta,
 };
 
 use super::replay::Owed;
@@ -35,8 +38,11 @@ const UNTOLD_MAX: usize = 8;
 /// A file, its holder, whether an fsync has failed for it, and the nodes that are still untold.
 type RecordedFile = (InodeId, NodeId, SessionId, bool, Vec<NodeId>);
 
-/// The files with their holders, and the holders whose files are not known.
-type Entry = (Vec<RecordedFile>, Vec<(NodeId, SessionId)>);
+/// The epoch that a takeover began, and the primary that had failed, if that is known to be another node.
+type Takeover = (Epoch, Option<NodeId>);
+
+/// The files with their holders, the holders whose files are not known, and the last takeovers.
+type Entry = (Vec<RecordedFile>, Vec<(NodeId, SessionId)>, [Takeover; 2]);
 
 struct LostLease {
     node: NodeId,
@@ -63,19 +69,35 @@ pub(super) struct LostLeases {
     sessions: BTreeMap<SessionId, (NodeId, Instant)>,
     /// The sessions that may have had write leases from the previous primary.
     pub inherited: BTreeSet<SessionId>,
+    /// The last takeover, and the last from a different node.
+    takeovers: [Takeover; 2],
     is_unrecorded: bool,
 }
 
 impl LostLeases {
     /// Loads the metadata entry.
     pub fn restore(&mut self, entry: &[u8]) -> Result<(), Undecodable> {
-        let ((files, sessions), at): (Entry, _) = (read_meta(entry)?, Instant::default());
+        let ((files, sessions, takeovers), at): (Entry, _) =
+            (read_meta(entry)?, Instant::default());
         for (inode, node, session, is_reported, untold) in files {
             let lost = LostLease::new(node, session, at, untold.into_iter().collect());
             self.files.insert(inode, LostLease { is_reported, ..lost });
         }
         self.sessions.extend(sessions.into_iter().map(|(node, session)| (session, (node, at))));
+        self.takeovers = takeovers;
         Ok(())
+    }
+
+    pub fn note_takeover(&mut self, epoch: Epoch, failed: Option<NodeId>) {
+        if self.takeovers[0].1 != failed {
+            self.takeovers[1] = self.takeovers[0];
+        }
+        (self.takeovers[0], self.is_unrecorded) = ((epoch, failed), true);
+    }
+
+    /// The last takeover in which changes may have been lost that `node` has no record of.
+    pub fn last_takeover_for(&self, node: NodeId) -> Epoch {
+        self.takeovers[usize::from(self.takeovers[0].1 == Some(node))].0
     }
 
     fn entry(&self) -> Entry {
@@ -95,7 +117,7 @@ impl LostLeases {
             unreported.map(|(_, lost)| (lost.session, lost.node)).collect();
         sessions.extend(self.sessions.iter().map(|(&session, &(node, _))| (session, node)));
         let newest = sessions.into_iter().rev().take(SESSIONS_MAX);
-        (named, newest.map(|(session, node)| (node, session)).collect())
+        (named, newest.map(|(session, node)| (node, session)).collect(), self.takeovers)
     }
 
     /// Whether a session may have writes under the previous primary's leases that have not arrived.

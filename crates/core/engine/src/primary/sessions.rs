@@ -33,7 +33,7 @@ const CALLBACK_HOLDER_SLOT: u16 = SLOTS + 1;
 /// This extra slot says that the session owes no leased write, and gets no write lease. Its node has closed
 /// it, or is stopping. Since version 2.
 const CLOSED_SLOT: u16 = SLOTS + 2;
-/// This extra slot holds [`Session::table_id`]. Since version 2.
+/// This extra slot holds [`Session::table_id`] and [`Session::missed_takeover`]. Since version 2.
 const TABLE_SLOT: u16 = SLOTS + 3;
 /// This extra slot holds [`Session::recorded_term`]. Since version 2.
 const TERM_SLOT: u16 = SLOTS + 4;
@@ -53,6 +53,8 @@ pub(super) struct Session {
     attempt: Option<Attempt>,
     /// The [id](Past::table_id) of the recovery table in which its node tracks it.
     table_id: Option<u64>,
+    /// See [`Response::OpenedAfterTakeover`]. A session that replaces another inherits this.
+    missed_takeover: Epoch,
     expires: Instant,
     /// The latest renewal whose reply the node has confirmed receiving.
     heard: Option<Instant>,
@@ -98,6 +100,7 @@ impl Session {
             id,
             attempt,
             table_id: None,
+            missed_takeover: Epoch::default(),
             expires,
             heard: None,
             keeps_orphans: true,
@@ -121,7 +124,8 @@ impl Session {
         } else if slot == CALLBACK_HOLDER_SLOT {
             self.is_recorded_holder = read_meta(meta)?;
         } else if slot == TABLE_SLOT {
-            self.table_id = Some(read_meta(meta)?);
+            let (table_id, missed_takeover) = read_meta(meta)?;
+            (self.table_id, self.missed_takeover) = (Some(table_id), missed_takeover);
         } else if slot == TERM_SLOT {
             self.recorded_term = Some(read_meta(meta)?);
         } else if slot == CLOSED_SLOT {
@@ -419,6 +423,10 @@ impl Primary {
             }
             earlier => {
                 let keeps_orphans = earlier.is_some_and(|session| session.keeps_orphans);
+                let missed_takeover = earlier.map_or_else(
+                    || self.lost_leases.last_takeover_for(node),
+                    |it| it.missed_takeover,
+                );
                 if let Some(earlier) = earlier.filter(|_| self.holds_callbacks(node)) {
                     self.callbacks.begin_grace_period(node, earlier.expires);
                 }
@@ -428,16 +436,24 @@ impl Primary {
                 let id = SessionId(self.commits.last().next().0);
                 let mut edit = Edit::of([Change::put_meta(MetaKey::Session(node), &id)]);
                 let key = MetaKey::CachedReply(node, TABLE_SLOT);
-                edit.changes.extend(table_id.map(|it| Change::put_meta(key, &it)));
+                edit.changes
+                    .extend(table_id.map(|it| Change::put_meta(key, &(it, missed_takeover))));
                 self.append(edit, None, env);
                 let session = Session::new(id, Some(attempt), env.shared.now + LEASE_TERM);
-                self.sessions.insert(node, Session { table_id, keeps_orphans, ..session });
+                self.sessions
+                    .insert(node, Session { table_id, missed_takeover, keeps_orphans, ..session });
                 self.reaper.start_over();
                 env.shared.stop_logging_in(self.volume);
                 id
             }
         };
-        self.respond_after(Index(session.0), node, Response::Opened { attempt, session }, env);
+        let takeover = self.sessions[&node].missed_takeover;
+        let opened = if table_id.is_some() && takeover > Epoch::default() {
+            Response::OpenedAfterTakeover { attempt, session, takeover }
+        } else {
+            Response::Opened { attempt, session }
+        };
+        self.respond_after(Index(session.0), node, opened, env);
     }
 
     /// Shows a node that the primary is alive while its session is not committed yet and cannot be
@@ -634,7 +650,10 @@ fn golden() {
         .bytes("extended attributes", xattrs.encode())
         .check();
     emberfs_golden::Golden::new("closed-session").text("slot", &CLOSED_SLOT.to_string()).check();
-    emberfs_golden::Golden::new("session-table").text("slot", &TABLE_SLOT.to_string()).check();
+    emberfs_golden::Golden::new("session-table")
+        .text("slot", &TABLE_SLOT.to_string())
+        .postcard::<(u64, Epoch)>("table")
+        .check();
     emberfs_golden::Golden::new("session-term")
         .text("slot", &TERM_SLOT.to_string())
         .postcard::<(Epoch, Duration)>("term")

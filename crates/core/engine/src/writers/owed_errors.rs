@@ -4,22 +4,35 @@
 //! descriptors, so the node fails one fsync of each other process that uses a descriptor from before then.
 //! As at the primary, a later change ends that. A loss is put in the recovery table before it is
 //! acknowledged, because from then on nobody else knows who is owed an error.
+//!
+//! A node that had no session during a takeover fails an fsync of every file that it had open, in the same
+//! way. The failed primary did not know of those files, so it may have lost a change to one that had returned.
 
 use std::collections::BTreeMap;
 
 use emberfs_types::{
-    Arrival, Call, FileId, Handle, Op, ProcessId, RecoveryTable, SessionId, Version,
+    Arrival, Call, Epoch, FileId, Handle, Op, ProcessId, RecoveryTable, SessionId, Version,
+    VolumeId,
 };
+use serde::{Deserialize, Serialize};
 
 use super::{RecoveryEntry, Slot, Writers};
 
 /// Beyond this many processes for one file, all are told again.
 const TOLD_MAX: usize = 1 << 12;
 
+/// Why a file may have lost a change.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(super) struct Cause {
+    /// The last session that was lost with its write lease.
+    holder: Option<SessionId>,
+    /// This node was away during a takeover. A later change does not end that.
+    was_away: bool,
+}
+
 /// The last loss that the primary has reported for a file.
 pub(super) struct Loss {
-    /// The session that held the lease.
-    holder: SessionId,
+    cause: Cause,
     /// The newest handle at the time.
     newest: Handle,
     slot: Option<Slot>,
@@ -38,13 +51,21 @@ impl<L: RecoveryTable> Writers<L> {
         for (entry, slot) in entries {
             match entry {
                 // A file can be open without an entry, if the table was half full.
-                RecoveryEntry::Owed(file, holder, newest)
+                RecoveryEntry::Owed(file, cause, newest)
                     if self.is_open(file) || self.newest_slot.is_some() =>
                 {
-                    self.track_loss(file, holder, newest, Some(slot));
+                    self.track_loss(file, cause, newest, Some(slot));
                 }
                 RecoveryEntry::Told(file, process) if self.owed.contains_key(&file) => {
                     self.track_told(file, process, Some(slot));
+                }
+                // Of two, the earlier stays. A volume without open files gets a new entry if it is used.
+                RecoveryEntry::Present(volume, epoch)
+                    if self.open_in(volume).next().is_some()
+                        && self.present.get(&volume).is_none_or(|it| epoch < it.0) =>
+                {
+                    self.forget_presence(volume);
+                    self.present.insert(volume, (epoch, Some(slot)));
                 }
                 _ => self.free(Some(slot)),
             }
@@ -60,21 +81,62 @@ impl<L: RecoveryTable> Writers<L> {
         if self.known_lost_lease(file) != Some(holder) {
             self.forget_told(file);
             let newest = self.lock_holders.newest();
-            let slot = self.store(&RecoveryEntry::Owed(file, holder, newest), Version::V2);
-            self.track_loss(file, holder, newest, slot);
+            let cause = Cause { holder: Some(holder), ..self.cause(file) };
+            let slot = self.store(&RecoveryEntry::Owed(file, cause, newest), Version::V2);
+            self.track_loss(file, cause, newest, slot);
         }
         self.tell(file, call.caller.process);
     }
 
     /// The holder of a file's lost lease, if this node has taken on telling its processes.
     pub fn known_lost_lease(&self, file: FileId) -> Option<SessionId> {
-        self.owed.get(&file).map(|loss| loss.holder)
+        self.cause(file).holder
+    }
+
+    fn cause(&self, file: FileId) -> Cause {
+        self.owed.get(&file).map(|loss| loss.cause).unwrap_or_default()
+    }
+
+    /// Notes that the node has a session in this epoch, and has been told of any takeover that it missed.
+    pub fn note_presence(&mut self, volume: VolumeId, epoch: Epoch) {
+        if self.present.get(&volume).is_none_or(|it| it.0 != epoch || it.1.is_none()) {
+            let slot = self.store_if_room(&RecoveryEntry::Present(volume, epoch));
+            self.forget_presence(volume);
+            self.present.insert(volume, (epoch, slot));
+        }
+    }
+
+    pub fn forget_presence(&mut self, volume: VolumeId) {
+        let slot = self.present.remove(&volume).and_then(|it| it.1);
+        self.free(slot);
+    }
+
+    /// Takes the last takeover before the node was last without a session. The node has missed it, unless
+    /// it has had a session in that epoch or a later one.
+    pub fn note_takeover(&mut self, volume: VolumeId, takeover: Epoch) {
+        if self.present.get(&volume).is_none_or(|it| it.0 >= takeover) {
+            return;
+        }
+        let newest = self.lock_holders.newest();
+        for inode in self.open_in(volume).collect::<Vec<_>>() {
+            let file = FileId { volume, inode };
+            let cause = Cause { was_away: true, ..self.cause(file) };
+            self.forget_told(file);
+            let slot = self.store_if_room(&RecoveryEntry::Owed(file, cause, newest));
+            self.track_loss(file, cause, newest, slot);
+        }
+    }
+
+    /// Like open files, these entries leave half the table to locks, writes and fences.
+    fn store_if_room(&mut self, entry: &RecoveryEntry) -> Option<Slot> {
+        let has_room = self.free.lock().len() > self.recovery_table.slots() as usize / 2;
+        has_room.then(|| self.store(entry, Version::V2))?
     }
 
     /// Whether a call is an fsync that must fail. That is asked before the call is made, and again
     /// before an fsync succeeds, because the loss may have been reported while it was in flight.
     pub fn pay_owed_error(&mut self, call: &Call) -> bool {
-        if call.op.changes_contents() {
+        if call.op.changes_contents() && !self.cause(call.file).was_away {
             self.forget_loss(call.file);
         }
         let Some(loss) = self.owed.get(&call.file).filter(|_| call.op == Op::Sync) else {
@@ -93,15 +155,14 @@ impl<L: RecoveryTable> Writers<L> {
         } else if told.len() >= TOLD_MAX {
             self.forget_told(file);
         }
-        let has_room = self.free.lock().len() > self.recovery_table.slots() as usize / 2;
-        let slot = has_room.then(|| self.store(&RecoveryEntry::Told(file, process), Version::V2));
-        self.track_told(file, process, slot.flatten());
+        let slot = self.store_if_room(&RecoveryEntry::Told(file, process));
+        self.track_told(file, process, slot);
         true
     }
 
-    fn track_loss(&mut self, file: FileId, holder: SessionId, newest: Handle, slot: Option<Slot>) {
+    fn track_loss(&mut self, file: FileId, cause: Cause, newest: Handle, slot: Option<Slot>) {
         self.forget_loss(file);
-        self.owed.insert(file, Loss { holder, newest, slot, told: BTreeMap::new() });
+        self.owed.insert(file, Loss { cause, newest, slot, told: BTreeMap::new() });
     }
 
     fn track_told(&mut self, file: FileId, process: ProcessId, slot: Option<Slot>) {

@@ -320,8 +320,7 @@ fn known_bug_an_fsync_through_a_later_descriptor_misses_a_write_that_was_lost_wi
 }
 
 #[test]
-#[should_panic(expected = "the fsync has succeeded over a lost write")]
-fn known_bug_an_fsync_on_a_node_that_was_away_misses_a_write_that_was_lost_with_the_primary() {
+fn an_fsync_on_a_node_that_was_away_misses_no_write_that_was_lost_with_the_primary() {
     let mut rig = Rig::new();
     let writer = rig.create(A);
     let syncer = rig.open(D, writer.file);
@@ -333,6 +332,41 @@ fn known_bug_an_fsync_on_a_node_that_was_away_misses_a_write_that_was_lost_with_
     let answer = rig.call(syncer, Op::Sync);
     assert_eq!(rig.call(syncer, READ), Ok(Reply::Data("".into())));
     assert!(answer.is_err(), "the fsync has succeeded over a lost write");
+}
+
+#[test]
+fn a_node_that_was_away_fails_one_fsync_on_each_old_descriptor_only_if_it_missed_a_takeover() {
+    for case in ["takeover", "takeover and crash", "handover", "earlier takeover"] {
+        let mut rig = Rig::new();
+        let file = rig.create(B).file;
+        let (primary, syncers) = (rig.open(A, file), [D; 2].map(|node| rig.open(node, file)));
+        if case == "earlier takeover" {
+            isolate(&mut rig, A);
+            rejoin(&mut rig);
+        }
+        isolate(&mut rig, D);
+        rig.run(LONG);
+        let has_missed = case.starts_with("takeover");
+        if has_missed {
+            rig.lose(|from, to, _| [A, D].iter().any(|it| [from, to].contains(it)));
+        } else if case == "handover" {
+            rig.hand_over(A, B);
+        }
+        if case == "takeover and crash" {
+            rig.crash(D);
+        }
+        rejoin(&mut rig);
+        rig.refresh_all(D);
+        rig.call(syncers[0], write("new")).unwrap();
+        for syncer in syncers {
+            rig.crash(D);
+            assert_eq!(rig.call(syncer, Op::Sync).is_err(), has_missed, "{case}");
+            rig.call(syncer, Op::Sync).expect("it has been told");
+        }
+        let later = rig.open(D, file);
+        rig.call(later, Op::Sync).expect("it was opened afterwards");
+        rig.call(primary, Op::Sync).expect("the failed primary knows what it has lost");
+    }
 }
 
 #[test]

@@ -1,0 +1,32 @@
+# E10c. An fsync on a node that had been away succeeded over a lost write
+
+Found by the engineer who fixed [E10c](bug-e10c-fsync-passes-lost-leased-write.md).
+
+## How it showed
+
+A process had a file open, and its node was cut off until its session had expired. A write to that file then returned on the primary's node, and was lost with that node. After the cut, the process's `fsync` succeeded.
+
+## Cause
+
+A change waits for its commit if another node has the file open, but a primary knows only the open files of nodes that have a session. No surviving node had heard of the write.
+
+## Fix
+
+Nobody can tell whether such a write was made. But the returning node can tell that one may have been, and it has had an outage of its own, so an error there breaks no promise.
+
+The stream now records the last takeovers, each with the primary that failed. A node that opens a session, and had none, is told of the last takeover from another node. Its recovery table has the last epoch in which it had a session.
+If the takeover is later than that, each process gets `EIO` from its next `fsync` of each file that was open (`note_takeover` in `engine/src/writers/owed_errors.rs`). A handover does not count, and nor does a takeover from the node itself, which knows what it has lost.
+
+We considered keeping an absent node's open files at the primary, so that changes to them go on waiting for their commit. That gives no errors. But a new primary does not know the open files of a node that it has never heard from,
+so every change would have to wait for as long as any such node is away.
+
+The same approach does not mend a descriptor that is opened after the loss. That can be on any node, at any later time, so the first `fsync` of every file would have to fail after every takeover.
+
+## Test
+
+In the engine's `directed/fences.rs`: `an_fsync_on_a_node_that_was_away_misses_no_write…`, which was an expected failure, and `a_node_that_was_away_fails_one_fsync…`.
+
+## Cost
+
+Most of these errors are for files that lost nothing. They take two faults: a node is unreachable for over 3 s, and a primary on another node fails before it is back. A takeover appends one more record, and each volume in use takes one slot of the recovery table.
+While that table is over half full, a restart of the daemon can forget these errors. The fix needs version 2.
