@@ -15,7 +15,7 @@ that space was low, and the primary refused changes at once. Reporting that also
 
 ## Fix
 
-For 3 s after the disk of one of a volume's copies has run short, a change that would get `ENOSPC` is parked instead (`may_have_room_soon` in `engine/src/primary/orphans.rs`).
+For 3 s after the disk of one of a volume's copies has run short, a change that would get `ENOSPC` is parked instead (`room_wait` in `engine/src/primary/orphans.rs`).
 It waits whether or not the volume has removed files, because other volumes share the disk. The time counts from the disk's report, so the waits of calls that are queued in the kernel do not add up.
 
 ## Test
@@ -32,6 +32,11 @@ When disks really fill up, the first `ENOSPC` comes up to 3 s later. On the moun
 A tester filled three real nodes' disks of 700 MiB again and again under eight writers, with removals and handovers in between. Without a fault, `ENOSPC` was the only error, the slowest file took 4.3 s to write and sync,
 and twelve files were removed in under 0.4 s. All 4,263 files that had been synced in two runs were intact. Writes under the library were not tried.
 
-**The fix has a regression, which is open.** A parked change spends its deadline waiting for room, so too little is left for a takeover. If the primary was paused 2 s into the wait, a write on a healthy node got `EIO` after 4.4 s,
+**The fix had a regression.** A parked change spent its deadline waiting for room, so too little was left for a takeover. If the primary was paused 2 s into the wait, a write on a healthy node got `EIO` after 4.4 s,
 in three runs of three. It got `ENOSPC` before the fix, without the pause, and if the disks had already been full for 5 s. Under load, five of six pauses and kills of the primary just as the disks filled gave `EIO`
 on the other nodes. None of three did before the fix.
+
+**Repair.** The change now waits in its route, which knows that it has not been made. The primary answers `ENOSPC` at once, with how long the route should keep the change, and says when the disks have room again (`ToSession::HasRoom`).
+The route then sends the change again, as it does to a new primary. If the time runs out first, the caller gets `ENOSPC`, whatever has become of the primary. The test is `a_change_that_waits_for_room_gets_enospc…` in `directed/orphans.rs`.
+
+That takes one more message in version 2, and a change that has waited is sent twice. A logged write still waits at the primary, which is on its own node. If the primary fails just as a change is sent again, late in its wait, the change can still get `EIO`.

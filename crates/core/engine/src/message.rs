@@ -296,6 +296,9 @@ pub(crate) enum ToSession {
     },
     /// Fails an fsync, because this session was lost with the file's write lease. Since version 2.
     LostLease(CallReply, SessionId),
+    /// The disks have room again, for the changes that were refused with a [pause](CallReply::pause). Since
+    /// version 2.
+    HasRoom,
 }
 
 /// Names a wait for a lock among all nodes and volumes.
@@ -320,7 +323,8 @@ pub(crate) struct CallReply {
     /// its node.
     #[serde(skip)]
     pub named: [Option<InodeId>; 2],
-    /// How long to withhold the answer from the caller, in order to throttle it.
+    /// How long to withhold the answer from the caller, in order to throttle it. With `ENOSPC`, how long
+    /// to wait for [`ToSession::HasRoom`].
     pub pause: Duration,
     pub grants: Vec<Grant>,
     /// This replies to a resent request, so the first request or its reply was lost. Or the call may have

@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use emberfs_lease::Access;
-use emberfs_types::{InodeId, Instant, Journal, SessionId, SharedArea};
+use emberfs_types::{InodeId, Instant, Journal, NodeId, SessionId, SharedArea, Version};
 
 use super::{Env, Job, Primary};
 use crate::Shared;
@@ -40,6 +40,8 @@ pub(super) struct Reaper {
     next: InodeId,
     /// Orphans that nobody claimed, and when they may go.
     reclaimable: BTreeMap<InodeId, Instant>,
+    /// The nodes whose changes wait for room, and until when.
+    awaiting_room: BTreeMap<NodeId, Instant>,
 }
 
 impl Reaper {
@@ -98,12 +100,55 @@ impl Primary {
         }
     }
 
-    /// Whether a change that the disks have no room for should be parked. A disk does not know of
+    /// How much longer a change that the disks have no room for should wait. A disk does not know of
     /// the space that orphans will free, or removals that are still in its journal, and the primary
     /// does not know of other volumes'. So the change waits whether or not this volume has any.
-    pub(super) fn may_have_room_soon<J: Journal, S>(&self, job: &Job, env: &Env<'_, J, S>) -> bool {
+    pub(super) fn room_wait<J: Journal, S>(&self, job: &Job, env: &Env<'_, J, S>) -> Duration {
         let ran_short = env.replicator.ran_short_of_space(self.volume);
-        ran_short.is_some_and(|at| env.shared.now - at.min(job.arrived) < ROOM_WAIT)
+        ran_short.map_or(Duration::ZERO, |at| at.min(job.arrived) + ROOM_WAIT - env.shared.now)
+    }
+
+    /// Has the route of a change that is being refused for lack of room keep it, and gives for how long.
+    /// If the change waited here and this primary failed, it would have no time left for the takeover, and
+    /// nobody would know that it had not been made.
+    pub(super) fn defer_for_room<J: Journal, S>(
+        &mut self,
+        job: &Job,
+        env: &mut Env<'_, J, S>,
+    ) -> Duration {
+        if env.shared.version < Version::V2 || !env.replicator.space_low(self.volume) {
+            return Duration::ZERO;
+        }
+        let wait = self.room_wait(job, env);
+        if !wait.is_zero() {
+            self.reaper.awaiting_room.insert(job.node, env.shared.now + wait);
+            env.shared.wake_soon();
+        }
+        wait
+    }
+
+    /// Tells those routes once there is room. That is repeated for a moment, in case it is lost.
+    pub(super) fn announce_room<J: Journal, S>(&mut self, env: &mut Env<'_, J, S>) {
+        let now = env.shared.now;
+        self.reaper
+            .awaiting_room
+            .retain(|node, until| now < *until && self.sessions.contains_key(node));
+        if self.reaper.awaiting_room.is_empty() {
+            return;
+        }
+        env.shared.wake_soon();
+        if !env.replicator.space_low(self.volume) {
+            for until in self.reaper.awaiting_room.values_mut() {
+                *until = (now + IDLE).min(*until);
+            }
+            for &node in self.reaper.awaiting_room.keys() {
+                self.respond(
+                    node,
+                    Response::In(self.sessions[&node].id, ToSession::HasRoom),
+                    env.shared,
+                );
+            }
+        }
     }
 
     /// Starts a round, or asks again those who have not answered.

@@ -83,3 +83,20 @@ fn disks_that_stay_full_refuse_writes_in_time_and_hold_up_no_removal() {
     assert_eq!(rig.call(kept, write("mail")), Err(Errno::ENOSPC));
     assert!(rig.now() - began < Duration::from_millis(100));
 }
+
+#[test]
+fn a_change_that_waits_for_room_gets_enospc_and_no_fence_if_its_primary_fails() {
+    for waited in [100, 1000, 2000, 2500].map(Duration::from_millis) {
+        let mut rig = Rig::new();
+        let writer = rig.create(D);
+        rig.report_space(SpaceLevel::Low);
+        rig.run(Duration::from_millis(300));
+        let waiting = rig.begin(writer, write("mail"));
+        rig.run(waited);
+        rig.lose(|from, to, _| from == A || to == A);
+        assert_eq!(rig.finish(waiting), Err(Errno::ENOSPC), "{waited:?}");
+        rig.report_space(SpaceLevel::Ample);
+        rig.run(Duration::from_secs(5));
+        rig.call(writer, write("mail")).expect("the writer has lost nothing");
+    }
+}
