@@ -18,9 +18,12 @@ any call is made in it, and fences the holders as before. The locks' entries sta
 uses a session only if those entries match it exactly and their files are still open, which rules out a stale file. A new supervisor removes the file.
 The old daemon returns its file leases first. The new one ends the sessions if it starts so late that a call on the mount may have been refused.
 
+A wait for a lock through the mount can last for ever, so at first it kept every session from being handed on. The stopping daemon now cancels each such wait at its primary, and leaves the kernel's request unanswered (`withdraw_lock_waits`).
+The kernel gives that request to the next daemon, which asks for the lock again. The waiter loses its place in the queue, as it did before. The test is `a_reload_keeps_a_lock_while_a_call_waits_for_another`, which was an expected failure.
+
 **Locks are still lost in these cases**, always with a fence:
 
-- Any call on the node is still unanswered or in doubt as the daemon ends. That includes a wait for a lock through the mount (`known_bug_a_reload_keeps_a_lock_while_a_call_waits_for_another`).
+- Any call on the node is still unanswered or in doubt as the daemon ends. The daemon waits 2 s for that (`known_bug_a_reload_keeps_a_lock_while_another_process…`). Before Linux 6.9, this includes a wait for a lock through the mount.
 - On this node the volume has a lock whose taker has exited, a lock file that another process has overridden, or one whose name the new configuration does not list.
 - A process that holds a lock in the same shard is in the middle of a descriptor's upgrade.
 - The restart outlasts the session, which is 3 s, or ends over 3.8 s after the stop began.

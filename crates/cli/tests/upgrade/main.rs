@@ -219,21 +219,23 @@ fn a_lock_file_that_was_kept_through_a_reload_ends_with_its_holder() {
 }
 
 #[test]
-#[should_panic(expected = "the reload fenced the holder")]
-fn known_bug_a_reload_keeps_a_lock_while_a_call_waits_for_another() {
+fn a_reload_keeps_a_lock_while_a_call_waits_for_another() {
     let cluster = Cluster::builder(EMBERFS).options(SIZES).start().unwrap();
     let open = |node, name| fs::File::create(cluster.mount(node).join(name)).unwrap();
     let (locked, busy, wanted) = (open(2, "locked"), open(3, "busy"), open(2, "busy"));
     locked.lock().and_then(|()| busy.lock()).unwrap();
     let (sender, waiter) = std::sync::mpsc::channel();
     let saved = thread::scope(|scope| {
-        scope.spawn(|| sender.send(rustix::thread::gettid()).map(|()| wanted.lock()));
+        let wait = scope.spawn(|| sender.send(rustix::thread::gettid()).map(|()| wanted.lock()));
         let call = format!("/proc/self/task/{}/syscall", waiter.recv().unwrap());
         let is_waiting = |it: &String| it.starts_with(&format!("{} ", libc::SYS_flock));
         let reloaded = wait_for("the wait", || fs::read_to_string(&call).ok().filter(is_waiting))
             .and_then(|_| cluster.reload(2));
         let saved = locked.write_all_at(b"mail", 0);
+        let has_waited = !wait.is_finished();
         drop(busy);
+        wait.join().unwrap().unwrap().expect("the wait has outlasted the reload");
+        assert!(has_waited, "two processes have held the lock");
         reloaded.map(|()| saved).unwrap()
     });
     assert!(saved.is_ok(), "the reload fenced the holder");

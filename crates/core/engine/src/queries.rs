@@ -94,6 +94,11 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
         self.writers.lockers().next().is_some() || self.routes.values().any(Route::awaits_lock)
     }
 
+    /// The calls that are waiting for a lock, and that [`Self::handle_interrupt`] would end.
+    pub fn lock_waits(&self) -> Vec<emberfs_types::CallId> {
+        self.routes.values().flat_map(Route::waiting_calls).collect()
+    }
+
     /// Whether a takeover is under way that needs this node's vote, or that its calls wait for.
     pub fn is_amid_takeover(&self) -> bool {
         self.replicator.is_amid_takeover()

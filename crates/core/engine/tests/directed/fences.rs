@@ -1139,3 +1139,18 @@ fn a_second_start_during_a_takeover_does_not_hide_a_lost_leased_write() {
         assert!(is_told, "the fsync has succeeded over a lost write");
     }
 }
+
+#[test]
+#[should_panic(expected = "the reload fenced the holder")]
+fn known_bug_a_reload_keeps_a_lock_while_another_process_has_a_change_unanswered() {
+    let mut rig = Rig::new();
+    let (holder, other) = (rig.create(D), rig.create(D));
+    rig.call(holder, lock(LockOwner::Flock(holder.handle), LockMode::Exclusive)).unwrap();
+    rig.reload(D);
+    rig.call(holder, READ).expect("a reload of an idle node keeps its locks");
+    rig.lose(|from, _, message| from == D && message.contains("Call("));
+    rig.begin(other, write("slow"));
+    rig.reload(D);
+    rig.heal();
+    rig.call(holder, READ).expect("the reload fenced the holder");
+}

@@ -75,6 +75,7 @@ impl Stopping {
                 mount.stop_serving();
                 let leaving = mailboxes.ask_all(|shard| {
                     shard.library().stop();
+                    shard.withdraw_lock_waits();
                     shard.engine().hand_over_all()
                 });
                 (self.began, self.last_busy, self.leaving) = (now(), now(), Some(leaving.concat()));
@@ -90,6 +91,7 @@ impl Stopping {
         // The node may also have won an election since the last order.
         if now() - self.last_ordered >= HANDOVER_RETRY {
             self.last_ordered = now();
+            mailboxes.ask_all(Shard::withdraw_lock_waits);
             leaving.extend(mailboxes.ask_all(|shard| shard.engine().hand_over_all()).concat());
             leaving.sort_unstable();
             leaving.dedup();

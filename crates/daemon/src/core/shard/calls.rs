@@ -62,6 +62,18 @@ impl Shard {
         self.is_stopping = true;
     }
 
+    /// Ends the mount's waits for locks without answering them, so that the kernel gives them to the next
+    /// daemon. No session can be handed on while one is under way.
+    pub(in crate::core) fn withdraw_lock_waits(&mut self) {
+        if !self.common.mount.session().can_resend() {
+            return;
+        }
+        for id in self.engine.lock_waits().into_iter().filter(|&id| !Server::owns(id)) {
+            self.withdrawn.insert(id);
+            self.engine.handle_interrupt(id);
+        }
+    }
+
     /// As [`Engine::kept_sessions`](emberfs_engine::Engine::kept_sessions), with the library's calls.
     /// There are none if the next daemon could drop a lock without fencing its holder.
     pub(in crate::core) fn kept_sessions(&self) -> Option<Vec<emberfs_engine::KeptSession>> {
@@ -176,7 +188,9 @@ impl Shard {
             true
         } else {
             self.library.observe(id, &answer);
-            self.answer_mount(id, answer)
+            let is_withdrawn = answer == Err(Errno::EINTR) && self.withdrawn.contains(&id);
+            !(is_withdrawn && self.common.mount.session().postpone(id))
+                && self.answer_mount(id, answer)
         }
     }
 

@@ -120,6 +120,8 @@ pub struct Shard {
     tend_at: Instant,
     is_asleep: bool,
     is_stopping: bool,
+    /// The waits for locks that have been interrupted only because the daemon is stopping.
+    withdrawn: std::collections::BTreeSet<CallId>,
 }
 
 impl Shard {
@@ -195,6 +197,7 @@ impl Shard {
             tend_at: Instant::default(),
             is_asleep: false,
             is_stopping: false,
+            withdrawn: std::collections::BTreeSet::new(),
         })
     }
 
