@@ -13,11 +13,19 @@ The metadata entry named the lost session, but not the files whose error had bee
 ## Fix
 
 The entry now says for each file whether its error has been given, and which nodes have yet to get theirs (`engine/src/primary/lost_leases.rs`).
-It has room for 2,048 files with eight such nodes each. Beyond that, or if the primary dies before it has recorded a report, the next primary gives the error once more. `known_bug_a_lost_holder_of_thousands_of_files…` shows the first case.
+It has room for 2,048 files with eight such nodes each. At first, the next primary gave the error once more for any further file, or if the primary had died before it recorded a report.
+
+Further files whose error has been given are now in up to 64 more entries, which are written when the journal has room to spare. One that is out of date can only cause another error.
+And a node that has been told [says so to each new primary](bug-v7-crash-forgets-owed-errors.md) before its next `fsync` of the file. So the error is repeated only if the primary dies within 200 ms of the report and the file has been closed since,
+or beyond about 260,000 files and untold nodes together.
+
+While making that change, we found by reading that the entry silently left out a file's ninth untold node, and a reported file with untold nodes for which it had no room. After a handover those nodes could miss the loss.
+The entry now names such a file's session instead, which makes every file of that session suspect.
 
 ## Test
 
 `a_holder_that_was_lost_with_the_primary_fails_no_fsync_after_each_later_handover`, which was an expected failure. The seed passes, and the simulator no longer excuses such an error.
+`a_lost_holder_of_thousands_of_files…` tests the further entries, and `a_lost_leased_write_is_reported_once_although…` a report that was not recorded.
 
 ## Cost
 

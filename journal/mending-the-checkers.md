@@ -38,8 +38,8 @@ In every mode, the operator now gives a destroyed node up only if another copy h
 | C15. A successor waits a whole term for each session that it inherits. So a handover restarts the wait for a node that is unreachable and has a file open. | 600901514 `--virtualized --caching` | [fixed](bug-c15-handover-restarts-wait.md) |
 | E17. The record of a session that was lost with the primary does not say which files have had their error. So every later primary fails one more `fsync` of each. | 820200596 `--spaced` | [fixed](bug-e17-lost-holder-reported-again.md) |
 
-E17 has since been fixed. C14, C11 and C15 have not. The first needs a shorter wait for a replica's answer, which would depose primaries that are only busy. The second needs the claim to come before the release,
-which changes the election. The third needs the old primary to pass on when each session ends.
+E17 and C15 have since been fixed. C14 and C11 have not. The first needs a shorter wait for a replica's answer, which would depose primaries that are only busy. The second needs the claim to come before the release,
+which changes the election.
 Each has an expected failure, and a marked excuse in the simulator, which must go with it.
 
 We tried to fix only C14, and found that it has a second cause. A primary whose replicas have everything sends no probes, so it does not notice that its data is cut off until it next has a record.

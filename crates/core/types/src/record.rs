@@ -222,6 +222,8 @@ pub enum MetaKey {
     LostLeases,
     /// The epoch of the last accepted loss after which the ways to inner volumes have been made again.
     Mended,
+    /// A page of the lost leases for which an fsync has failed, and for which [`Self::LostLeases`] has no room.
+    ReportedLeases(u8),
     /// Stands in for what the next release will add, in the build that `make next` makes.
     #[cfg(feature = "next-version")]
     NextVersion,

@@ -15,6 +15,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use bytes::Bytes;
 use emberfs_fs::Miss;
 use emberfs_types::{
     Change, Edit, EioCause, Epoch, InodeId, Instant, Journal, MetaKey, NodeId, SessionId,
@@ -34,6 +35,11 @@ const SESSIONS_MAX: usize = 64;
 
 /// The most nodes that it names as untold for one file.
 const UNTOLD_MAX: usize = 8;
+
+/// The further files whose error has been given are spread over this many pages, each of at most this many
+/// files and untold nodes. A page that is out of date or incomplete can only cause another error.
+const PAGES: u64 = 64;
+const PAGE_MAX: usize = 4096;
 
 /// A file, its holder, whether an fsync has failed for it, and the nodes that are still untold.
 type RecordedFile = (InodeId, NodeId, SessionId, bool, Vec<NodeId>);
@@ -72,6 +78,9 @@ pub(super) struct LostLeases {
     /// The last takeover, and the last from a different node.
     takeovers: [Takeover; 2],
     is_unrecorded: bool,
+    /// The pages as the stream has them, and those that it has yet to get.
+    pages: BTreeMap<u8, Bytes>,
+    unrecorded_pages: BTreeMap<u8, Bytes>,
 }
 
 impl LostLeases {
@@ -100,24 +109,64 @@ impl LostLeases {
         self.takeovers[usize::from(self.takeovers[0].1 == Some(node))].0
     }
 
-    fn entry(&self) -> Entry {
-        let recorded = |(&inode, lost): (&InodeId, &LostLease)| {
-            let untold = lost.untold.iter().copied().take(UNTOLD_MAX).collect();
-            (inode, lost.node, lost.session, lost.is_reported, untold)
-        };
-        let mut unreported = self.files.iter().filter(|(_, lost)| !lost.is_reported);
-        // A file that is left out is suspect again if its session is, so each later primary would report it.
-        let reported = self.files.iter().filter(|(_, lost)| {
-            let is_needed = !lost.untold.is_empty() || self.sessions.contains_key(&lost.session);
-            lost.is_reported && is_needed && lost.untold.len() <= UNTOLD_MAX
-        });
-        let named =
-            unreported.by_ref().chain(reported).take(RECORDED_FILES_MAX).map(recorded).collect();
+    /// Loads a page. The metadata entry overrides it.
+    pub fn restore_page(&mut self, page: u8, value: Bytes) -> Result<(), Undecodable> {
+        for (inode, node, session, is_reported, untold) in read_meta::<Vec<RecordedFile>>(&value)? {
+            let lost =
+                LostLease::new(node, session, Instant::default(), untold.into_iter().collect());
+            self.files.entry(inode).or_insert(LostLease { is_reported, ..lost });
+        }
+        self.pages.insert(page, value);
+        Ok(())
+    }
+
+    /// The metadata entry, and the pages that have changed.
+    fn entry(&self) -> (Entry, BTreeMap<u8, Bytes>) {
         let mut sessions: BTreeMap<_, _> =
-            unreported.map(|(_, lost)| (lost.session, lost.node)).collect();
-        sessions.extend(self.sessions.iter().map(|(&session, &(node, _))| (session, node)));
-        let newest = sessions.into_iter().rev().take(SESSIONS_MAX);
-        (named, newest.map(|(session, node)| (node, session)).collect(), self.takeovers)
+            self.sessions.iter().map(|(&id, it)| (id, it.0)).collect();
+        let (mut named, mut pages) =
+            (Vec::new(), BTreeMap::<u8, (usize, Vec<RecordedFile>)>::new());
+        let (reported, unreported): (Vec<_>, Vec<_>) =
+            self.files.iter().partition(|it| it.1.is_reported);
+        let (settled, partly_told): (Vec<_>, Vec<_>) =
+            reported.into_iter().partition(|it| it.1.untold.is_empty());
+        for (&inode, lost) in unreported.into_iter().chain(partly_told).chain(settled) {
+            // A file that is left out is suspect again if its session is.
+            let is_owed = !lost.is_reported || !lost.untold.is_empty();
+            if !is_owed && !sessions.contains_key(&lost.session) {
+                continue;
+            }
+            let recorded = || {
+                (
+                    inode,
+                    lost.node,
+                    lost.session,
+                    lost.is_reported,
+                    lost.untold.iter().copied().collect(),
+                )
+            };
+            if named.len() < RECORDED_FILES_MAX && lost.untold.len() <= UNTOLD_MAX {
+                named.push(recorded());
+                continue;
+            }
+            sessions.insert(lost.session, lost.node);
+            let (size, page) = pages.entry((inode.0 % PAGES) as u8).or_default();
+            if lost.is_reported && *size + lost.untold.len() < PAGE_MAX {
+                *size += 1 + lost.untold.len();
+                page.push(recorded());
+            }
+        }
+        let encode = |page: u8| {
+            let files = pages.get(&page).map_or(&[][..], |it| &it.1);
+            let value = Bytes::from(postcard::to_stdvec(files).expect("a vector grows"));
+            self.pages
+                .get(&page)
+                .map_or(!files.is_empty(), |it| *it != value)
+                .then_some((page, value))
+        };
+        let changed = (0..PAGES as u8).filter_map(encode).collect();
+        let newest = sessions.into_iter().rev().take(SESSIONS_MAX).map(|(id, node)| (node, id));
+        ((named, newest.collect(), self.takeovers), changed)
     }
 
     /// Whether a session may have writes under the previous primary's leases that have not arrived.
@@ -158,15 +207,26 @@ impl Primary {
 
     /// Brings the metadata entry up to date. Returns false if the journal has no room.
     pub(super) fn record_lost_leases<J: Journal, S>(&mut self, env: &mut Env<'_, J, S>) -> bool {
-        if !self.lost_leases.is_unrecorded || env.shared.version < Version::V2 {
+        if env.shared.version < Version::V2 {
             return true;
         }
-        let edit = Edit::of([Change::put_meta(MetaKey::LostLeases, &self.lost_leases.entry())]);
-        if self.has_reserve(edit.encode().len(), env) {
+        if self.lost_leases.is_unrecorded {
+            let (entry, pages) = self.lost_leases.entry();
+            let edit = Edit::of([Change::put_meta(MetaKey::LostLeases, &entry)]);
+            if !self.has_reserve(edit.encode().len(), env) {
+                return false;
+            }
             self.append(edit, None, env);
-            self.lost_leases.is_unrecorded = false;
+            (self.lost_leases.is_unrecorded, self.lost_leases.unrecorded_pages) = (false, pages);
         }
-        !self.lost_leases.is_unrecorded
+        while let Some((&page, value)) = self.lost_leases.unrecorded_pages.first_key_value()
+            && self.has_unwanted_room(value.len(), env)
+        {
+            let change = Change::PutMeta(MetaKey::ReportedLeases(page), value.clone());
+            self.append(Edit::of([change]), None, env);
+            self.lost_leases.pages.extend(self.lost_leases.unrecorded_pages.pop_first());
+        }
+        true
     }
 
     pub(super) fn may_have_leased_writes(&self, session: &Session) -> bool {
@@ -270,5 +330,8 @@ impl Primary {
 
 #[test]
 fn golden() {
-    emberfs_golden::Golden::new("lost-leases").postcard::<Entry>("entry").check();
+    emberfs_golden::Golden::new("lost-leases")
+        .postcard::<Entry>("entry")
+        .postcard::<Vec<RecordedFile>>("page")
+        .check();
 }

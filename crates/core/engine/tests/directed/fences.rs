@@ -1086,10 +1086,9 @@ fn a_report_that_is_lost_on_its_way_lets_no_other_fsync_miss_a_lost_write() {
     assert!(answer.is_err(), "the fsync has succeeded over a lost write");
 }
 
-/// The metadata entry names at most 2,048 files whose loss has been reported.
+/// The metadata entry names at most 2,048 files, so the last is in one of its pages.
 #[test]
-#[should_panic(expected = "the loss is reported again")]
-fn known_bug_a_lost_holder_of_thousands_of_files_fails_no_fsync_after_a_later_handover() {
+fn a_lost_holder_of_thousands_of_files_fails_no_fsync_after_a_later_handover() {
     let mut rig = Rig::large();
     let (writer, _) = lease_holder(&mut rig);
     let mut files = Vec::new();
