@@ -21,6 +21,34 @@ const MARGIN: u64 = 16 << 20;
 /// How long a change that exceeds the quota waits for removed files to be reclaimed.
 const RECLAIM_WAIT: Duration = Duration::from_secs(1);
 
+/// The kernel passes on the changes to one file or directory one at a time, so their waits add up (R11).
+/// Once a volume's changes have waited this long in all, none waits for as long again.
+const WAITS_MAX: Duration = Duration::from_secs(2);
+
+/// A parked change is planned at every tick, so nothing has waited during a longer gap.
+const GAP_MAX: Duration = Duration::from_millis(250);
+
+/// For how long changes have lately been parked at the quota.
+#[derive(Default)]
+pub(super) struct QuotaWaits {
+    total: Duration,
+    last: Instant,
+}
+
+impl QuotaWaits {
+    /// Whether a change may wait now, which is then counted.
+    fn admit(&mut self, now: Instant) -> bool {
+        match now - self.last {
+            gap if gap >= WAITS_MAX => self.total = Duration::ZERO,
+            _ if self.total >= WAITS_MAX => return false,
+            gap if gap <= GAP_MAX => self.total += gap,
+            _ => {}
+        }
+        self.last = now;
+        true
+    }
+}
+
 impl Primary {
     pub fn space(&self) -> VolumeSpace {
         self.fs.space()
@@ -32,10 +60,12 @@ impl Primary {
 
     /// Refuses a change that exceeds the quota. Returns `None` if the change should be parked,
     /// because removed files still count, and a write that follows an `rm` is expected to succeed.
-    pub(super) fn refuse_over_quota(&self, job: &Job, now: Instant) -> Option<Outcome> {
+    pub(super) fn refuse_over_quota(&mut self, job: &Job, now: Instant) -> Option<Outcome> {
         let has_orphans = self.fs.orphans_from(InodeId(0)).next().is_some();
-        let may_fit_soon =
-            has_orphans && self.reaper.has_started(now) && now - job.arrived < RECLAIM_WAIT;
+        let may_fit_soon = has_orphans
+            && self.reaper.has_started(now)
+            && now - job.arrived < RECLAIM_WAIT
+            && self.quota_waits.admit(now);
         (!may_fit_soon).then(|| Outcome::plain(Err(Errno::EDQUOT), self.commits.last()))
     }
 }

@@ -100,3 +100,24 @@ fn a_change_that_waits_for_room_gets_enospc_and_no_fence_if_its_primary_fails() 
         rig.call(writer, write("mail")).expect("the writer has lost nothing");
     }
 }
+
+/// The kernel would queue these writes behind each other, so the last caller waits for all of them.
+#[test]
+fn the_waits_of_writes_that_exceed_the_quota_do_not_add_up() {
+    let mut rig = Rig::new();
+    let (writer, gone) = (rig.create(D), rig.create(D));
+    let root = Open { file: FileId::ROOT, ..gone };
+    rig.call(gone, write("mail")).unwrap();
+    rig.call(root, Op::Admin(AdminOp::SetQuota { bytes: Some(4), files: None })).unwrap();
+    let name = Name::new(gone.pid.to_string().as_bytes()).unwrap();
+    rig.call(root, Op::Remove { name, directory: false }).unwrap();
+    let began = rig.now();
+    for _ in 0..50 {
+        assert_eq!(rig.call(writer, write("mail")), Err(Errno::EDQUOT));
+    }
+    assert!(rig.now() - began < Duration::from_secs(3));
+
+    rig.run(Duration::from_secs(2));
+    rig.call(gone, Op::Release).unwrap();
+    rig.call(writer, write("mail")).expect("it waits for the removed file to be reclaimed");
+}

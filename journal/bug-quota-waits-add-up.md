@@ -1,0 +1,28 @@
+# At a volume's quota, calls waited for 8 s and bystanders lost their locks
+
+Found by a tester of the promises.
+
+## How it showed
+
+A volume was at its quota, and one removed file was still open. Eight processes on one node appended to one file, or created files in one directory. With no fault, calls took up to 8.7 s.
+Some got `EIO` instead of `EDQUOT`. That ended the node's session, so a process that held a lock on another file was fenced.
+
+## Cause
+
+A change that exceeds the quota waits for a second while the volume has any removed file, since that may soon be reclaimed. The kernel passes on such calls one at a time, so those seconds added up.
+A route shortens the deadline of a call that has queued behind an outage, and the primary's second could then outlast that deadline.
+
+## Fix
+
+The primary adds up the time for which any change has waited at the quota (`QuotaWaits` in `engine/src/primary/quota.rs`). Once that reaches 2 s, every such change is refused at once for the next 2 s, which empties the kernel's queue.
+The sum starts again after 2 s without a wait.
+
+Counting from the last removal would not bound the queue, because a busy mailbox has a new removed file all the time.
+
+## Test
+
+`the_waits_of_writes_that_exceed_the_quota_do_not_add_up` in the engine's `directed/orphans.rs` fails without the fix.
+
+## Cost
+
+During those 2 s, a write that follows a removal can get `EDQUOT`, although the removed file was about to be reclaimed.
