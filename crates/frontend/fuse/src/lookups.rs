@@ -10,10 +10,12 @@
 //!   `ESTALE`, upon which the kernel starts again. Only a rename makes two lookups in a row, since every
 //!   step of a path begins with a request for its directory's attributes.
 //!
-//! No series of lookups can show that two names were links of one file at once, if the file keeps changing.
-//! So the primary is then asked for both in one call.
+//! No series of lookups can show that two names were links of one file at once. So the primary is asked for
+//! both in one call.
 
-use emberfs_types::{Answer, Call, Errno, FileId, Kind, Name, Op, Reply, Timestamp, VolumeId};
+use emberfs_types::{
+    Answer, Call, Errno, FileId, Inode, Kind, Name, Op, Reply, Timestamp, VolumeId,
+};
 use rustc_hash::FxHashMap;
 
 use crate::abi::{self, opcode};
@@ -35,8 +37,8 @@ pub struct Lookups {
 struct Asked {
     dentry: Dentry,
     call: Option<Call>,
-    /// The file that the primary is being asked to find under this name and under the source's.
-    confirming: Option<FileId>,
+    /// The first answer, while the primary is being asked to find its file under the source's name too.
+    confirming: Option<(FileId, Inode)>,
 }
 
 #[derive(Debug, Default)]
@@ -108,15 +110,22 @@ impl Lookups {
     }
 
     /// Gives a further call, if that must decide whether a rename's source and target are links of one file.
-    pub fn confirm(&mut self, unique: u64, tid: u32, answer: &Answer) -> Option<Call> {
-        let Ok(Reply::Found(file, inode)) = answer else { return None };
-        let asked = self.asked.get(&unique).filter(|it| it.confirming.is_none())?;
-        let source = self.same_source(tid, asked.dentry, *file)?;
-        let (dir, other_name) = source.link.clone().filter(|_| source.changed != inode.ctime)?;
+    pub fn confirm(&mut self, unique: u64, tid: u32, answer: &mut Answer) -> Option<Call> {
+        let asked = self.asked.get_mut(&unique)?;
+        // Before version 2 the first answer has to do.
+        if let Some((file, inode)) = asked.confirming.take_if(|_| *answer == Err(Errno::ENOSYS)) {
+            *answer = Ok(Reply::Found(file, inode));
+            return None;
+        }
+        let (None, &Ok(Reply::Found(file, inode))) = (asked.confirming, &*answer) else {
+            return None;
+        };
+        let target = asked.dentry;
+        let (dir, other_name) = self.same_source(tid, target, file)?.link.clone()?;
         let asked = self.asked.get_mut(&unique)?;
         let call = asked.call.as_ref().filter(|it| it.file.volume == dir.volume)?;
         let Op::Lookup(name) = call.op.clone() else { return None };
-        asked.confirming = Some(*file);
+        asked.confirming = Some((file, inode));
         Some(Call { op: Op::LookupLink { name, other_dir: dir.inode, other_name }, ..call.clone() })
     }
 
@@ -128,8 +137,8 @@ impl Lookups {
             let (is_directory, changed) = (inode.kind == Kind::Directory, inode.ctime);
             let has_links = !is_directory && inode.links >= 2;
             let misleads = match confirming {
-                Some(source) => source != file,
-                // A rename changes the time of a file, so two links with one time were both there at once.
+                Some((source, _)) => source != file,
+                // A rename changes the time of a file, unless the last change had the same time.
                 None => (self.same_source(tid, dentry, file))
                     .is_some_and(|it| !has_links || it.changed != changed),
             };
@@ -161,7 +170,7 @@ impl Lookups {
 #[should_panic(expected = "both renames succeed")]
 fn known_bug_a_caller_outside_the_pid_namespace_can_lose_a_race_to_rename() {
     let mut lookups = Lookups::default();
-    let inode = emberfs_types::Inode::empty(Kind::File, 0, Timestamp::default());
+    let inode = Inode::empty(Kind::File, 0, Timestamp::default());
     let mut ask = |opcode, name: &[u8]| {
         let (node, file) = (FileId::ROOT.number(), FileId::from_number(7));
         let header = abi::InHeader { opcode, node, ..Default::default() };

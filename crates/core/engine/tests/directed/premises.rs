@@ -83,6 +83,6 @@ fn two_names_count_as_links_only_while_both_lead_to_the_file() {
         assert_eq!(rig.call(here, both.clone()), Err(Errno::ESTALE));
         rig.call(there, swap).unwrap();
         rig.set_version(emberfs_types::Version::OLDEST);
-        assert_eq!(rig.call(here, both.clone()), Err(Errno::ESTALE), "0.2 could not decode it");
+        assert_eq!(rig.call(here, both.clone()), Err(Errno::ENOSYS), "0.2 could not decode it");
     }
 }

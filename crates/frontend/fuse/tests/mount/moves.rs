@@ -336,9 +336,40 @@ fn a_rename_of_one_of_two_links_fails_if_another_machine_makes_it_between_its_lo
     assert_eq!(error.raw_os_error(), Some(libc::ENOENT));
 }
 
-/// The file is under whichever name is looked up, and never under both.
 #[test]
 fn a_file_that_other_machines_rename_back_and_forth_is_not_taken_for_two_links() {
+    pass_token(1);
+}
+
+/// Changes that the primary makes in one turn have the same time.
+#[test]
+fn a_file_that_is_renamed_without_a_change_of_its_time_is_not_taken_for_two_links() {
+    pass_token(0);
+}
+
+#[test]
+fn before_version_2_a_rename_between_two_links_succeeds_if_the_file_has_not_changed() {
+    for step in [0, 1] {
+        let here = Machine::new();
+        fs::write(here.path("log"), "").unwrap();
+        let mut seconds = 0;
+        here.answer_with(move |files, call| {
+            files.link("log", "current");
+            let is_new = matches!(call.op, Op::LookupLink { .. });
+            let mut answer = if is_new { Err(Errno::ENOSYS) } else { files.execute(call) };
+            if let Ok(Reply::Found(_, inode)) = &mut answer {
+                seconds += step;
+                (inode.links, inode.ctime.seconds) = (2, seconds);
+            }
+            Some(answer)
+        });
+        let error = fs::rename(here.path("log"), here.path("current")).err();
+        assert_eq!(error.and_then(|it| it.raw_os_error()), (step > 0).then_some(libc::ESTALE));
+    }
+}
+
+/// The file is under whichever name is looked up, and never under both. Each answer adds `step` to its time.
+fn pass_token(step: i64) {
     let here = Machine::new();
     fs::write(here.path("free"), "").unwrap();
     let mut seconds = 0;
@@ -350,7 +381,7 @@ fn a_file_that_other_machines_rename_back_and_forth_is_not_taken_for_two_links()
         }
         let mut answer = files.execute(call);
         if let Ok(Reply::Found(_, inode)) = &mut answer {
-            seconds += 1;
+            seconds += step;
             (inode.links, inode.ctime.seconds) = (2, seconds);
         }
         Some(answer)
