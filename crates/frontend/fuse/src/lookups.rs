@@ -14,7 +14,7 @@
 //! both in one call.
 
 use emberfs_types::{
-    Answer, Call, Errno, FileId, Inode, Kind, Name, Op, Reply, Timestamp, VolumeId,
+    Answer, Call, Errno, FileId, Inode, Kind, Name, Op, RenameMode, Reply, Timestamp, VolumeId,
 };
 use rustc_hash::FxHashMap;
 
@@ -55,6 +55,7 @@ struct Found {
     file: FileId,
     is_directory: bool,
     changed: Timestamp,
+    links: u32,
     /// Its directory and its name, if it has other links.
     link: Option<(FileId, Name)>,
 }
@@ -94,6 +95,20 @@ impl Lookups {
         thread.is_in_a_row = false;
         let found = thread.found.as_ref();
         found.filter(|it| it.is_directory && Some(it.dentry) == victim).map(|it| it.file)
+    }
+
+    /// If a thread's call removes one of several links, gives their file and their number.
+    pub fn removed_link(&mut self, tid: u32, call: &Call) -> Option<(FileId, u32)> {
+        let (dir, name) = match &call.op {
+            Op::Remove { name, directory: false } => (call.file, name),
+            Op::Rename { to_dir, to_name, mode: RenameMode::Replace, .. } => {
+                (FileId { inode: *to_dir, ..call.file }, to_name)
+            }
+            _ => return None,
+        };
+        let found = self.thread(tid)?.found.as_ref()?;
+        found.link.as_ref().filter(|it| it.0 == dir && it.1 == *name)?;
+        Some((found.file, found.links))
     }
 
     /// Must see the call that a request has become.
@@ -153,7 +168,7 @@ impl Lookups {
                 }
                 _ => None,
             };
-            found = Some(Found { dentry, file, is_directory, changed, link });
+            found = Some(Found { dentry, file, is_directory, changed, links: inode.links, link });
         } else if confirming.is_some() {
             // Here too the source is kept.
             return;

@@ -233,3 +233,48 @@ fn the_mount_shows_its_space_and_its_source() {
     let line = mounts.lines().find(|line| line.contains(point.to_str().unwrap())).unwrap();
     assert!(line.contains(" - fuse.emberfs test "), "{line}");
 }
+
+/// The stand-in for the engine refuses every `link` with `EPERM`, which shows that the kernel has asked.
+#[test]
+fn a_link_beside_the_removal_of_another_link_finds_its_file() {
+    let machine = Machine::new();
+    fs::write(machine.path("copy"), "").unwrap();
+    for dir in ["inbox", "trash"] {
+        fs::create_dir(machine.path(dir)).unwrap();
+    }
+    machine.answer_with(|files, call| {
+        if matches!(call.op, Op::Rename { .. }) {
+            files.link("copy", "message");
+        }
+        Some(files.execute(call))
+    });
+    fs::rename(machine.path("copy"), machine.path("trash/copy")).unwrap();
+    let mut is_removed = false;
+    machine.answer_with(move |files, call| {
+        if matches!(call.op, Op::Remove { .. }) {
+            is_removed = true;
+            return None;
+        }
+        let mut answer = files.execute(call);
+        if let Ok(emberfs_types::Reply::Found(_, inode)) = &mut answer {
+            inode.links = if is_removed { 1 } else { 2 };
+        }
+        Some(answer)
+    });
+    let linked = std::thread::scope(|scope| {
+        scope.spawn(|| {
+            fs::remove_file(machine.path("trash/copy")).unwrap();
+            fs::metadata(machine.path("")).unwrap();
+        });
+        machine.await_call(|call| matches!(call.op, Op::Remove { .. }));
+        let linking =
+            scope.spawn(|| fs::hard_link(machine.path("message"), machine.path("inbox/new")));
+        machine
+            .await_call(|call| matches!(&call.op, Op::Lookup(it) if it.as_bytes() == b"message"));
+        // If that lookup has its reply, this gives the kernel time to take it.
+        std::thread::sleep(std::time::Duration::from_millis(100));
+        machine.answer_waiting(true);
+        linking.join().unwrap()
+    });
+    assert_eq!(errno(linked), libc::EPERM);
+}

@@ -1,0 +1,102 @@
+//! Keeps the kernel from counting one removal of a link twice.
+//!
+//! When an `unlink` or a `rename` over a name succeeds, the kernel lowers the file's link count by itself. It
+//! does so when the caller next runs. If another thread has been given the new count before that, the count can
+//! reach 0, and `link` then gives `ENOENT` without a request. So such replies wait until the caller has
+//! [taken](LateReplies) its own. The kernel holds the inode's lock until then, so a file has one removal at a time.
+
+use std::time::Duration;
+
+use emberfs_types::{Answer, FileId, Instant, Reply};
+use rustc_hash::FxHashMap;
+
+use crate::device::PendingReply;
+use crate::page_cache::{LateReplies, Tracked};
+
+/// How long a reply waits for a remover that gets no processor, and how often that is looked at.
+const HOLD_MAX: Duration = Duration::from_millis(500);
+const POLL: Duration = Duration::from_micros(500);
+/// How often the removals that nothing waits for are looked at.
+const SWEEP: Duration = Duration::from_secs(1);
+
+#[derive(Debug, Default)]
+pub struct LinkCounts {
+    removals: LateReplies,
+    /// The removals that have no answer yet, by request, each with its file and the count that it found.
+    asked: FxHashMap<u64, (FileId, u32)>,
+    /// The replies that wait for a file's removal, and since when.
+    held: FxHashMap<FileId, (Instant, Vec<PendingReply>)>,
+    swept: Instant,
+}
+
+impl LinkCounts {
+    /// Notes that a thread has made a request, and so has taken its last reply.
+    pub fn note_request(&mut self, tid: u32) {
+        if let Some(file) = self.removals.last_of(tid) {
+            self.end(file);
+        }
+    }
+
+    /// Notes a request that removes one of a file's `links`.
+    pub fn begin(&mut self, unique: u64, tid: u32, (file, links): (FileId, u32)) {
+        self.end(file);
+        self.removals.begin(file, unique, tid);
+        self.asked.insert(unique, (file, links));
+    }
+
+    /// Notes that a request has failed, and so lowers no count.
+    pub fn note_failure(&mut self, unique: u64) {
+        if let Some((file, _)) = self.asked.remove(&unique) {
+            self.end(file);
+        }
+    }
+
+    /// Must see every reply. Gives it back unless it has to wait.
+    pub fn pass(
+        &mut self,
+        &Tracked { unique, only_asks, .. }: &Tracked,
+        answer: &Answer,
+        mut reply: PendingReply,
+        now: Instant,
+    ) -> Option<PendingReply> {
+        match answer {
+            Ok(Reply::Found(file, inode)) if only_asks => {
+                let Some(removal) = self.removals.get(*file) else { return Some(reply) };
+                // A reply that does not show the removal yet must not wait for its commit.
+                let is_earlier = self.asked.values().any(|it| it.0 == *file && inode.links >= it.1);
+                if !is_earlier && !removal.is_taken() {
+                    self.held.entry(*file).or_insert((now, Vec::new())).1.push(reply);
+                    return None;
+                }
+            }
+            Ok(_) => {
+                if let Some((file, _)) = self.asked.remove(&unique) {
+                    reply.is_delivered = self.removals.answer(file, &mut 0);
+                }
+            }
+            Err(_) => self.note_failure(unique),
+        }
+        Some(reply)
+    }
+
+    /// Delivers the replies that need wait no longer. Returns when this must next be called.
+    pub fn tick(&mut self, now: Instant) -> Instant {
+        let sweeps = now - self.swept >= SWEEP;
+        if sweeps {
+            self.swept = now;
+        } else if self.held.is_empty() {
+            return Instant::NEVER;
+        }
+        for file in self.removals.taken(|file, _| sweeps || self.held.contains_key(&file)) {
+            self.end(file);
+        }
+        let overdue = self.held.extract_if(|_, (since, _)| now - *since >= HOLD_MAX);
+        overdue.flat_map(|(_, (_, replies))| replies).for_each(PendingReply::deliver);
+        if self.held.is_empty() { Instant::NEVER } else { now + POLL }
+    }
+
+    fn end(&mut self, file: FileId) {
+        self.removals.remove(file);
+        self.held.remove(&file).into_iter().flat_map(|it| it.1).for_each(PendingReply::deliver);
+    }
+}

@@ -1,0 +1,27 @@
+# `link` gave `ENOENT` beside the removal of another link
+
+Found by a tester of the mount and the library.
+
+## How it showed
+
+Processes on one bare mount each linked one message into a directory of their own, and removed that link again. With no fault, 196 of 8,653 calls of `link` gave `ENOENT`, although nobody touched the message's name.
+
+## Cause
+
+After an `unlink`, or a `rename` over a name, the kernel lowers its own count of the file's links. Another thread's lookup or `stat` could be given the new count first, and the kernel then took that from 1 to 0.
+It refuses to link a file with no links, and makes no request.
+
+## Fix
+
+A reply that shows such a removal waits until the remover has taken its own (`fuse/src/link_counts.rs`). We did not report a higher count instead, because programs that lock by `link` rely on the count that `stat` gives.
+
+**What remains.** The wait ends after 500 ms, if the remover gets no processor. A removal is not followed if its own lookup found only one link, or was answered by an earlier daemon.
+Callers outside the daemon's pid namespace are taken to run as soon as they have their reply. We found these by reading.
+
+## Test
+
+`a_link_beside_the_removal_of_another_link_finds_its_file` in `fuse/tests/mount/calls.rs`.
+
+## Cost
+
+A lookup or `stat` of a file with several links can wait for a few milliseconds just after one of them was removed on the same machine.
