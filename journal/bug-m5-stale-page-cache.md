@@ -61,7 +61,7 @@ file was not watched, its `sendfile` got the refusal, and fsx waited for ever. I
 ## Cost
 
 Every read on the bare mount takes an event, an `OPEN` and a `RELEASE`. On a busy machine, a small `pread` took 80 µs in place of 20. The library's reads do not. [semantics.md](../docs/semantics.md#what-the-kernel-gets-wrong) lists the side effects, of which `O_DIRECT` in `F_GETFL` and
-`EPERM` from `copy_file_range` after an outage matter most. Write leases (`F_SETLEASE`) have become useless. If a daemon dies between noting an open and replying to it, that file can give `ETXTBSY` on that machine until the node restarts.
+`EPERM` from `copy_file_range` after an outage matter most. Write leases (`F_SETLEASE`) have become useless. If a daemon dies between noting an open and replying to it, and no later daemon gets that call, the file can give `ETXTBSY` on that machine until the node restarts ([journal](bug-text-busy-after-a-crash.md)).
 
 ## Attack
 

@@ -24,6 +24,8 @@ pub struct Programs {
     open: FxHashMap<Handle, (FileId, Use)>,
     /// How often each value occurs in those two.
     counts: FxHashMap<(FileId, Use), usize>,
+    /// The handles that earlier daemons opened, by the kernel's id for the request.
+    inherited: FxHashMap<u64, Handle>,
 }
 
 impl Programs {
@@ -46,6 +48,17 @@ impl Programs {
         *self.counts.entry((file, held)).or_default() += 1;
         let replaced = self.open.insert(handle, (file, held));
         self.uncount(replaced);
+    }
+
+    /// Notes a handle that an earlier daemon opened for the request `id`.
+    pub fn inherit(&mut self, handle: Handle, file: FileId, held: Use, id: u64) {
+        self.insert(handle, file, held);
+        self.inherited.insert(id, handle);
+    }
+
+    /// Removes such a handle, since the kernel never had the reply.
+    pub fn undo_open(&mut self, id: u64) -> Option<Handle> {
+        self.inherited.remove(&id).filter(|&handle| self.remove(handle))
     }
 
     /// Returns whether the handle had either use.

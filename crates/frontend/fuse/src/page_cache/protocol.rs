@@ -60,8 +60,8 @@ pub enum Command {
     UseLookupDirectory,
     /// The answer to [`Report::Gated`]. The daemon relies on the gate, so no size need be poisoned.
     UseGate,
-    /// A handle has begun to write or to execute a file, or has been closed.
-    SetUse(Handle, Option<(FileId, Use)>),
+    /// A handle has begun to write or to execute a file, by the request with this id, or has been closed.
+    SetUse(Handle, Option<(FileId, Use, u64)>),
     /// Asks whether a thread has counted the range of its lock from the end of the file.
     InspectLock {
         tid: u32,
@@ -94,7 +94,7 @@ pub enum Report {
     /// Before that, each file that was spared at a deadline while there was no daemon.
     Spared(FileId),
     /// On a mount with a gate, each [`Command::SetUse`] that is still in force follows.
-    InUse(Handle, FileId, Use),
+    InUse(Handle, FileId, Use, u64),
     /// This ends that list.
     Gated,
     LockInspected {
@@ -151,7 +151,9 @@ impl InvalidatorLink {
         let mut programs = has_gate.then(Programs::default);
         while let Some(programs) = &mut programs {
             match stream.read_exact(&mut frame).map(|()| postcard::from_bytes(&frame))? {
-                Ok(Report::InUse(handle, file, held)) => programs.insert(handle, file, held),
+                Ok(Report::InUse(handle, file, held, id)) => {
+                    programs.inherit(handle, file, held, id);
+                }
                 Ok(Report::Gated) => break,
                 _ => {}
             }

@@ -1,0 +1,26 @@
+# After a daemon's crash, a program that nobody had open gave `ETXTBSY`
+
+Found by a tester of the mount and the library.
+
+## How it showed
+
+Processes opened programs for writing and closed them, while their node's daemon was killed and started. After the fourth kill, one program could not be run on that node any more.
+
+## Cause
+
+Behind [the gate](bug-m5-stale-page-cache.md) the daemon gives `ETXTBSY`, from a table that the invalidator keeps across restarts. An open is entered there before its reply is sent.
+If the daemon died in between, the kernel sent the request again and got a new handle, so nothing ever closed the first.
+
+## Fix
+
+Each entry now has the id of its request. If the kernel sends that request again, the new daemon removes the entry (`page_cache/programs.rs`).
+
+**What remains.** The entry stays until the node is restarted if the request never reaches a new daemon. That happens if its caller is killed meanwhile, or if the daemon is down for so long that the supervisor fails the call.
+
+## Test
+
+`an_open_whose_reply_was_lost_with_a_daemon…` in `fuse/src/page_cache/mod.rs`. The tester's script races with the kill, so it is not among the cases.
+
+## Cost
+
+Two messages between the daemon and the invalidator have one more field. Release 0.2 uses neither.
