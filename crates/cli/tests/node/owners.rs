@@ -156,6 +156,45 @@ fn a_capability_still_reaches_the_files_that_it_should() {
     assert_eq!(fs::metadata(spool.join("box")).unwrap().uid(), SUBORDINATE + 4);
 }
 
+/// The kernel discards the attributes that it has fetched for a permission check if a write has ended
+/// meanwhile, and all of them during an `fallocate`.
+#[test]
+fn a_file_that_is_being_written_is_closed_to_others_by_a_chmod_elsewhere() {
+    const FOR_EVER: [&str; 2] = [
+        "while True: os.pwrite(fd, b'x', 9)",
+        "while True: os.posix_fallocate(fd, 0, os.fstat(fd).st_size + 1)",
+    ];
+    let cluster = small_cluster().start().unwrap();
+    let path = cluster.mount(1).join("box");
+    make(&path, ADA);
+    rustix::fs::setxattr(&path, "user.seen", b"1", rustix::fs::XattrFlags::empty()).unwrap();
+    let set_mode = |mode| fs::set_permissions(&path, Permissions::from_mode(mode)).unwrap();
+    let mut mallory = Mallory::start(Rights::Plain, &cluster.mount(2));
+    for line in FOR_EVER {
+        set_mode(0o666);
+        let mut writers = [(); 3].map(|()| Mallory::start(Rights::Plain, &cluster.mount(2)));
+        for writer in &mut writers {
+            assert_eq!(writer.run("fd = os.open('box', os.O_WRONLY)"), 0);
+        }
+        for writer in &mut writers {
+            writer.begin(line);
+        }
+        for call in [
+            "os.close(os.open('box', os.O_RDONLY))",
+            "os.close(os.open('box', os.O_WRONLY))",
+            "os.truncate('box', 0)",
+            "os.getxattr('box', 'user.seen')",
+        ] {
+            for _ in 0..20 {
+                set_mode(0o666);
+                mallory.run("os.stat('box')");
+                set_mode(0o600);
+                assert_eq!(mallory.run(call), libc::EACCES, "{call} beside {line}");
+            }
+        }
+    }
+}
+
 /// Gives Mallory a file that is open on another node, where Mallory then changes its mode.
 fn change_as_new_owner(cluster: &Cluster) -> i32 {
     let (path, mut mallory) =

@@ -1,0 +1,30 @@
+# The mount judged a file that was being written by its old mode
+
+Found by a tester of the mount and the library.
+
+## How it showed
+
+With no fault, processes kept writing to a file through one machine's mount. On another machine its owner set the mode to 0600, wrote a secret and called `fsync`. A stranger on the first machine then opened the file and read the secret,
+in 97 of 283 rounds. After `chmod 644` the same user got `EACCES`. The old mode lasted for as long as the writers went on. The library leaves refusals to the mount, so it let the stranger in too.
+
+## Cause
+
+The mount left permissions to the kernel, which fetches the file's attributes for each check. But the kernel discards that reply if a write has ended since it asked, or while an `fallocate` is extending the file.
+It then goes by the mode and owner that it had before.
+
+## Fix
+
+- **The primary decides who gets in.** The mount sends the caller's groups and capabilities with each `open` of an existing file, each truncation by path and each read of a `user.` attribute. It already did so for removals ([E5](bug-e5-sticky-bit-between-machines.md)).
+- **The kernel is made to keep a new mode or owner.** When a reply first shows one for an open file, the invalidator fetches it again, and the replies to writes wait for that. This ends the needless `EACCES`, and makes `access` right.
+
+**What remains.** A process that has the file open for writing can still keep the old mode in its own machine's kernel, with a loop of `fallocate`. Until it stops, `access` and the check for `link` go by that mode there, and others can get a needless `EACCES`.
+As in E5, the kernel's word is taken for a caller that the node cannot inspect, and before `emberfs finalize` for one that has a capability over other users' files. The second part of the fix covers those callers.
+
+## Test
+
+`a_file_that_is_being_written_is_closed_to_others_by_a_chmod_elsewhere` in `node/owners.rs` fails without the fix. `a_new_mode_of_an_open_file_is_fetched…` in `page_cache/tracker.rs` covers the second part.
+The tester's script now has no wrong verdict in about 160 rounds each with 1, 4 and 16 writers.
+
+## Cost
+
+Each such call reads the caller's status in `/proc`. A truncation by path now clears the set-id bits unless the caller is root with all file capabilities, as it does under the library.
