@@ -48,6 +48,7 @@ tests, most of which need a write that returns before its commit. The brief asks
 change has the same cost for every delivery, and would fail calls after takeovers that lost nothing. We did not build that.
 
 A lost lease is still not reported once the file has been changed again. To report it then would fail the `fsync` of every process that shares a busy index whenever any of their machines dies.
+Nor is it reported to a node that had no session when the lease was lost, once another node has been told, because the primary does not know which files that node had open. The two `known_bug_a_lost_leased_write…` tests show these cases.
 
 ## Test
 

@@ -22,7 +22,7 @@ const RECOVERY: Duration = LEASE_TERM.saturating_mul(2).saturating_add(Duration:
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Reach {
     /// Nobody's, however many there are. That is the loss of the map, or a planned move. A move counts
-    /// beside other faults only because of a known bug (C15).
+    /// beside other faults, as it had to before C15 was fixed. No sweep has been run without that.
     Routine,
     /// Nobody's.
     Nobody,

@@ -1153,3 +1153,34 @@ fn known_bug_a_reload_keeps_a_lock_while_another_process_has_a_change_unanswered
     rig.heal();
     rig.call(holder, READ).expect("the reload fenced the holder");
 }
+
+/// A second process must hear of a lost leased write, although its node `is_away`, or else the file is changed.
+fn assert_lost_lease_is_reported(is_away: bool) {
+    let mut rig = Rig::new();
+    let file = rig.create(A).file;
+    let (other, syncer) = (rig.open(B, file), rig.open(C, file));
+    if is_away {
+        isolate(&mut rig, C);
+    }
+    lose_leased_write(&mut rig, file);
+    rig.lose(move |from, to, _| [from, to].iter().any(|&it| it == D || (is_away && it == C)));
+    rig.run(LONG);
+    assert_eq!(rig.call(other, Op::Sync), Err(Errno::EIO));
+    if !is_away {
+        rig.call(other, write("new")).unwrap();
+    }
+    rejoin(&mut rig);
+    assert!(rig.call(syncer, Op::Sync).is_err(), "the fsync has succeeded over a lost write");
+}
+
+#[test]
+#[should_panic(expected = "the fsync has succeeded over a lost write")]
+fn known_bug_a_lost_leased_write_is_reported_after_its_file_has_been_changed_again() {
+    assert_lost_lease_is_reported(false);
+}
+
+#[test]
+#[should_panic(expected = "the fsync has succeeded over a lost write")]
+fn known_bug_a_lost_leased_write_is_reported_to_a_node_that_was_away() {
+    assert_lost_lease_is_reported(true);
+}
