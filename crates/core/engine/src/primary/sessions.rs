@@ -193,12 +193,14 @@ impl Primary {
         let (id, request) = match request {
             Request::Open { attempt, replaces, sent } => {
                 self.open(node, (attempt, replaces, None), env);
-                return self.report_opening(node, sent, env);
+                return self.report_opening(node, sent, false, env);
             }
             Request::OpenAfter { attempt, replaces, sent, past } => {
                 let replaces = replaces.filter(|&old| self.settle_past(node, old, past, env));
                 self.open(node, (attempt, replaces, Some(past.table_id)), env);
-                return self.report_opening(node, sent, env);
+                let is_occupied = replaces.is_none()
+                    && self.sessions.get(&node).is_some_and(|it| it.attempt != Some(attempt));
+                return self.report_opening(node, sent, is_occupied, env);
             }
             Request::Abandon(id) => return self.abandon(node, id, env),
             Request::In(id, request) => (id, request),
@@ -458,10 +460,18 @@ impl Primary {
 
     /// Shows a node that the primary is alive while its session is not committed yet and cannot be
     /// renewed. Otherwise the node would keep failing calls at once, as it did while the primary
-    /// was unreachable.
-    fn report_opening<J: Journal, S>(&self, node: NodeId, sent: Instant, env: &mut Env<'_, J, S>) {
+    /// was unreachable. The same holds while the node `is_occupied` by a session that it may not replace yet.
+    fn report_opening<J: Journal, S>(
+        &self,
+        node: NodeId,
+        sent: Instant,
+        is_occupied: bool,
+        env: &mut Env<'_, J, S>,
+    ) {
         let is_undecided = |session: &Session| Index(session.id.0) > self.commits.committed();
-        if self.sessions.get(&node).is_some_and(is_undecided) && self.holds_lease(env) {
+        if (is_occupied || self.sessions.get(&node).is_some_and(is_undecided))
+            && self.holds_lease(env)
+        {
             let now = env.shared.now;
             let (term, stuck) =
                 (env.replicator.lease(self.volume) - now, self.commits.stuck_for(now));

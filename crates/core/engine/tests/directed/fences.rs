@@ -1184,3 +1184,30 @@ fn known_bug_a_lost_leased_write_is_reported_after_its_file_has_been_changed_aga
 fn known_bug_a_lost_leased_write_is_reported_to_a_node_that_was_away() {
     assert_lost_lease_is_reported(true);
 }
+
+/// The session may not be replaced while a change in the other volume relies on its lock.
+#[test]
+fn a_route_that_holds_back_its_next_session_does_not_take_the_primary_for_unreachable() {
+    let mut locks = Rig::new();
+    let mut data = locks.second_shard();
+    let holder = locks.create(D);
+    let writer = Open { pid: holder.pid, ..data.create(D) };
+    locks.call(holder, lock(LockOwner::Range(1), LockMode::Exclusive)).unwrap();
+    data.run(locks.now() - data.now());
+    locks.lose(|from, _, message| from == D && message.contains("Call("));
+    let change = locks.begin(process(D, 1000), create("late"));
+    run_both(&mut locks, &mut data, SHORT * 10);
+    let read = locks.begin(process(D, 1001), Op::Lookup(name("late")));
+    run_both(&mut locks, &mut data, SHORT * 30);
+    isolate(&mut data, D);
+    data.begin(writer, write("guarded"));
+    run_both(&mut locks, &mut data, SHORT * 16);
+    assert_eq!(
+        [change, read].map(|id| locks.answer(id)),
+        [Some(Err(Errno::EIO)), Some(Err(Errno::EIO))]
+    );
+    locks.heal();
+    let stranger = locks.begin(process(D, 1002), Op::GetAttr);
+    run_both(&mut locks, &mut data, SHORT * 35);
+    assert!(locks.answer(stranger).is_some_and(|it| it.is_ok()));
+}
