@@ -6,8 +6,9 @@
 //! `O_CREAT` is harder. The kernel looks the name up, and asks to create it if it is missing. The
 //! kernel's lock on the directory excludes only this machine's processes. If another machine
 //! creates the file in between, we must open the existing file instead. But the kernel assumes that
-//! the file in our reply is new, and checks no permission on it. So we open it here only in the
-//! simple case: a regular file that the caller owns, and whose owner has the requested access.
+//! the file in our reply is new, and checks no permission on it. So we open it here only if it
+//! is a regular file, and either the caller owns it and has the requested access, or the primary can judge
+//! the caller. Only the kernel knows whether `fs.protected_regular` guards another's file in a sticky directory.
 //! Otherwise we reply `ESTALE`, which makes the kernel walk the path again and check permissions
 //! itself. The kernel retries only once, so `ESTALE` alone would not be enough.
 
@@ -25,6 +26,8 @@ use crate::page_cache::Use;
 /// How often the name may come and go under one `open` before it gives up with `ESTALE`.
 const ATTEMPTS_MAX: u8 = 100;
 
+const STICKY: u16 = 0o1000;
+
 /// An `open` that has not been answered yet.
 #[derive(Debug)]
 pub struct Opening {
@@ -41,6 +44,8 @@ pub struct Opening {
 enum Step {
     Create,
     Lookup,
+    /// Fetches the attributes of the directory, in which another user's file has been found.
+    Directory(FileId),
     Truncate(FileId),
     Open(FileId),
 }
@@ -69,7 +74,10 @@ impl Opening {
                 (dir, Some(self.handle), Op::Create(create))
             }
             (Step::Lookup, Some((dir, name, _))) => (dir, None, Op::Lookup(name)),
-            (Step::Create | Step::Lookup, None) => unreachable!("only `O_CREAT` has these steps"),
+            (Step::Directory(_), Some((dir, ..))) => (dir, None, Op::GetAttr),
+            (Step::Create | Step::Lookup | Step::Directory(_), None) => {
+                unreachable!("only `O_CREAT` has these steps")
+            }
             (Step::Truncate(file), _) => {
                 let (size, mtime, drop_setid) = (Some(0), Some(SetTime::Now), self.drop_setid);
                 (file, None, Op::SetAttr(SetAttr { size, mtime, drop_setid, ..SetAttr::default() }))
@@ -79,14 +87,33 @@ impl Opening {
     }
 
     /// Takes the answer to that call, by the user `uid`. Gives the answer to the `open`, or `None`
-    /// if there is another call to make.
-    pub fn advance(&mut self, answer: Answer, uid: u32) -> Option<Answer> {
+    /// if there is another call to make. `have_judged` has the primary check the permissions for all
+    /// further calls, and returns whether it can.
+    pub fn advance(
+        &mut self,
+        answer: Answer,
+        uid: u32,
+        have_judged: impl FnOnce() -> bool,
+    ) -> Option<Answer> {
         self.step = match (self.step, answer) {
             (Step::Create, Err(Errno::EEXIST)) if self.flags & libc::O_EXCL == 0 => Step::Lookup,
             (Step::Lookup, Ok(Reply::Found(file, inode))) if self.plainly_may_open(&inode, uid) => {
                 found(file, self.flags)
             }
-            (Step::Lookup, Ok(_)) => return Some(Err(Errno::ESTALE)),
+            // A truncation must not be made if the open could still be refused.
+            (Step::Lookup, Ok(Reply::Found(file, inode)))
+                if inode.kind == Kind::File
+                    && (self.flags & libc::O_TRUNC == 0 || self.access() == W_OK) =>
+            {
+                Step::Directory(file)
+            }
+            (Step::Directory(file), Ok(Reply::Found(_, dir))) => {
+                if dir.mode & STICKY != 0 || !have_judged() {
+                    return Some(Err(Errno::ESTALE));
+                }
+                found(file, self.flags)
+            }
+            (Step::Lookup | Step::Directory(_), Ok(_)) => return Some(Err(Errno::ESTALE)),
             (Step::Truncate(file), Ok(_)) => Step::Open(file),
             (
                 Step::Lookup | Step::Truncate(_) | Step::Open(_),
@@ -162,4 +189,53 @@ impl Opening {
 /// The first step once the file is known. Truncating first leaves no handle behind if it fails.
 const fn found(file: FileId, flags: i32) -> Step {
     if flags & libc::O_TRUNC == 0 { Step::Open(file) } else { Step::Truncate(file) }
+}
+
+#[cfg(test)]
+mod tests {
+    use emberfs_types::{InodeId, Timestamp};
+
+    use super::*;
+
+    const THEIRS: FileId = FileId { inode: InodeId(9), ..FileId::ROOT };
+
+    /// What follows once an `O_CREAT` has lost its race to another user's file: the next call, or the error.
+    fn after_lost_race(flags: i32, dir_mode: u16, is_judged: bool) -> Result<Op, Errno> {
+        let request = abi::CreateIn { flags, ..zerocopy::FromZeros::new_zeroed() };
+        let name = Name::new(&b"lock"[..]).unwrap();
+        let mut opening = Opening::named(FileId::ROOT, name, request, Handle(1));
+        let found = |file, kind, mode| {
+            Ok(Reply::Found(file, Inode::empty(kind, mode, Timestamp::default())))
+        };
+        let answers = [
+            Err(Errno::EEXIST),
+            found(THEIRS, Kind::File, 0o666),
+            found(FileId::ROOT, Kind::Directory, dir_mode),
+        ];
+        for answer in answers {
+            opening.advance(answer, 1001, || is_judged).transpose()?;
+        }
+        let (file, _, op) = opening.call();
+        assert_eq!(file, THEIRS);
+        Ok(op)
+    }
+
+    #[test]
+    fn a_create_opens_another_users_file_if_the_primary_judges_the_caller() {
+        let opened = after_lost_race(libc::O_RDWR, 0o777, true);
+        assert_eq!(opened, Ok(Op::Open { access: R_OK | W_OK }));
+        let truncated = after_lost_race(libc::O_WRONLY | libc::O_TRUNC, 0o777, true);
+        assert!(matches!(truncated, Ok(Op::SetAttr(SetAttr { size: Some(0), opened: false, .. }))));
+    }
+
+    #[test]
+    fn a_create_leaves_to_the_kernel_what_the_primary_cannot_judge() {
+        for (flags, dir_mode, is_judged) in [
+            (libc::O_RDWR, 0o777, false),
+            (libc::O_RDWR, 0o1777, true),
+            (libc::O_RDWR | libc::O_TRUNC, 0o777, true),
+        ] {
+            assert_eq!(after_lost_race(flags, dir_mode, is_judged), Err(Errno::ESTALE));
+        }
+    }
 }
