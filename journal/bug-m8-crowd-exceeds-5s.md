@@ -71,3 +71,16 @@ On the primary's node an append is already answered before its commit, and the t
 | Copy an append's data from its process at the gate, before the kernel takes the lock. | It could work, but the node would make writes that the kernel has not yet checked or sent. It was not built. |
 
 The library has no such queue.
+
+## Why M8b still fails
+
+M8b has the same queue, for a directory's lock, and it has failed on a quiet machine too. We ran it four times on a busy one.
+
+| a flush takes, ms | longest call before the fault, s | longest call, s | verdict |
+| --- | --- | --- | --- |
+| 8 | 7.63 | 8.00 | fails |
+| 8 | 6.20 | 6.20 | fails |
+| 8 | 3.75 | 4.62 | passes |
+| 2 | 2.35 | 4.60 | passes |
+
+So it failed only where the queue was over 5 s with no fault. The only remedy at hand is the first option above. That would turn slow successes into errors and fences on a sound cluster, so we did not try it.

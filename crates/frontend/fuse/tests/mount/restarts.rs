@@ -104,3 +104,27 @@ fn a_dead_mount_is_replaced_and_a_live_one_is_not() {
     assert!(dead.is_err() && replaced.is_ok());
     assert!(fs::metadata(dir.path()).is_ok(), "only one mount was left to remove");
 }
+
+/// The engine has recorded the first handle, and every later daemon takes its file for open.
+#[test]
+#[should_panic(expected = "the first handle is never closed")]
+fn known_bug_an_open_whose_reply_is_lost_leaves_its_handle_open() {
+    let mut machine = Machine::new();
+    let path = machine.path("file");
+    fs::write(&path, "").unwrap();
+    let is_open = |op: &Op| matches!(op, Op::Open { .. });
+    let mut opens = 0;
+    machine.answer_with(move |files, call| {
+        opens += u32::from(is_open(&call.op));
+        (opens != 1 || !is_open(&call.op)).then(|| files.execute(call))
+    });
+    let opening = thread::spawn(|| File::open(path).map(drop));
+    let first = machine.await_call(|call| is_open(&call.op)).handle;
+    machine.kill();
+    machine.start();
+    opening.join().unwrap().unwrap();
+    let second = machine.await_call(|call| is_open(&call.op)).handle;
+    let closed =
+        machine.await_call(|it| it.op == Op::Release && [first, second].contains(&it.handle));
+    assert_eq!(closed.handle, first, "the first handle is never closed");
+}
