@@ -52,3 +52,16 @@ or of a change of names that was lost in a volume above the file's own.
 
 A tester attacked these repairs with 132 processes that had lost a shared lock in a crash of their daemon. Each held a lazy file, a directory, a volume's top directory or a removed directory, and then forked, spawned a program,
 changed its user, looked at `/proc/self/fd` or passed the descriptor on. Every one still got `EIO` from its next `stat`. The two gaps that were found by reading were not tried.
+
+## Repair of the last two gaps
+
+Both had one cause. The node knew an upgrade's calls by their reserved names, and a walk of an ordinary path has none. An upgrade now runs with a fixed signal mask, in which only the four signals of faults
+are let through. When a fence refuses a call through the kernel, the daemon reads the waiting thread's mask in `/proc`, and the refusal counts only if that is not an upgrade's (`is_upgrade_mask` in `shm/src/probe.rs`).
+The lookup before each walk is no longer needed, and is gone. A new test then showed a third gap: the probe by which a new process proves its credentials used up an heir's error at the top directory. So all probes have that mask.
+
+We considered probes that announce the beginning and the end of a walk. A daemon that restarts during the walk would not have heard the first, and a restart is one way to lose the lock.
+
+The tests are `the_walk_of_an_upgrade_does_not_use_up_the_error_of_a_volume_above` in `library`, and `the_walk_of_an_upgrade_does_not_use_up_the_error_of_a_lock_that_is_lost_during_it` in the engine's `directed/fences.rs`.
+
+**Cost.** Until a process has been told, each of its refused calls through the kernel takes one reading of `/proc`. A thread of the program that blocks exactly the same signals is taken for an upgrade, so its reads
+go on failing until one of the process's changes has been refused, or another thread's call. A signal of a fault that the program has blocked, and that somebody sends by `kill`, is delivered during an upgrade. No format changed.

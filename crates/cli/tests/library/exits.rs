@@ -322,6 +322,46 @@ fn the_walks_of_hidden_upgrades_do_not_use_up_the_error_of_a_lost_lock() {
     });
 }
 
+/// The file's own volume lets the process read again, and its relative path now starts in the one above.
+#[test]
+fn the_walk_of_an_upgrade_does_not_use_up_the_error_of_a_volume_above() {
+    check_alone_with(LAZY, builder(), |cluster| {
+        let top = cluster.mount(2);
+        cluster.emberfs(&[&"volume", &"create", &top.join("inner")]).unwrap();
+        cluster.wait_until_healthy().unwrap();
+        deliver(&top.join("list"), b"").unwrap();
+        deliver(&top.join("inner/letter"), b"mail").unwrap();
+        across_a_crash(cluster, |crash| {
+            std::env::set_current_dir(top.join("inner")).unwrap();
+            let is_lazy = |it: &File| rustix::fs::fcntl_getfl(it).unwrap().contains(OFlags::PATH);
+            let guard =
+                wait_for("a lazy file", || File::open("letter").ok().filter(is_lazy)).unwrap();
+            // Only the second lookup that fails on a thread would count.
+            let _second = File::open("letter").unwrap();
+            std::env::set_current_dir(&top).unwrap();
+            guard.lock_shared().unwrap();
+            crash();
+            wait_for("the inner volume", || fs::metadata(top.join("inner/letter")).ok()).unwrap();
+            _ = fs::read_link("/proc/self/fd/0");
+            assert_eq!(rustix::fs::stat(top.join("list")).err(), Some(rustix::io::Errno::IO));
+        });
+    });
+}
+
+/// Runs `holder` in a child. Its argument kills the daemon of node 2, and waits for the next one.
+fn across_a_crash(cluster: &Cluster, holder: impl FnOnce(&mut dyn FnMut())) {
+    let (mut ours, mut theirs) = std::os::unix::net::UnixStream::pair().unwrap();
+    let holder = Child::fork(|| {
+        holder(&mut || theirs.write_all(&[0]).and_then(|()| theirs.read_exact(&mut [0])).unwrap());
+    });
+    drop(theirs);
+    ours.read_exact(&mut [0]).unwrap();
+    cluster.kill(2).and_then(|()| cluster.start(2)).unwrap();
+    cluster.wait_until_healthy().unwrap();
+    ours.write_all(&[0]).unwrap();
+    holder.wait();
+}
+
 #[test]
 fn a_child_that_is_started_after_its_parent_has_lost_a_flock_cannot_write() {
     check_alone_with(LAZY, builder(), |cluster| {

@@ -275,7 +275,7 @@ impl Connection {
     /// if it is killed, and the node holds the close until the locks on lazy files are released.
     #[cold]
     pub fn probe_lock_owner(&self, process: &Process) -> Option<()> {
-        let _guards = (sys::BlockedSignals::new(), sys::NoCancellation::new());
+        let _guards = (sys::BlockedSignals::for_upgrade(), sys::NoCancellation::new());
         let names = [Probe::Directory, Probe::LockOwner { channel: self.channel }];
         let flags = OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL | OFlags::CLOEXEC;
         let file = process.mounts.open_probe(self.key.mount, &names, flags).ok()?;

@@ -185,7 +185,7 @@ impl<'a> MountPath<'a> {
 
     #[cold]
     fn authenticate(&self, connection: &Connection) -> Option<()> {
-        let _cancellation = NoCancellation::new();
+        let _guards = (crate::sys::BlockedSignals::for_upgrade(), NoCancellation::new());
         let (mounts, mount) = (&self.process.mounts, self.key.mount);
         let known = mounts.point(mount)?;
         // The path was judged by the old table, so go on only if the mount is where it was.

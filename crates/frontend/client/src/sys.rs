@@ -105,14 +105,24 @@ pub struct BlockedSignals(libc::sigset_t, c_int);
 
 impl BlockedSignals {
     pub fn new() -> Self {
+        Self::change_mask(libc::SIG_BLOCK)
+    }
+
+    /// Sets exactly the mask by which the node [recognises an upgrade](emberfs_shm::is_upgrade_mask). The
+    /// other probes need it too, since the program does not see their errors either.
+    pub fn for_upgrade() -> Self {
+        Self::change_mask(libc::SIG_SETMASK)
+    }
+
+    fn change_mask(how: c_int) -> Self {
         // SAFETY: zeros are a valid set of signals, and the calls get pointers to these locals.
         unsafe {
             let [mut all, mut before] = mem::zeroed::<[libc::sigset_t; 2]>();
             libc::sigfillset(&raw mut all);
-            for fault in [libc::SIGSEGV, libc::SIGBUS, libc::SIGSYS, libc::SIGTRAP] {
+            for fault in emberfs_shm::FAULT_SIGNALS {
                 libc::sigdelset(&raw mut all, fault);
             }
-            libc::pthread_sigmask(libc::SIG_BLOCK, &raw const all, &raw mut before);
+            libc::pthread_sigmask(how, &raw const all, &raw mut before);
             Self(before, *libc::__errno_location())
         }
     }

@@ -108,7 +108,7 @@ pub fn upgrade_file(lazy: &Lazy) -> Result<(), Errno> {
 /// not called if the file has been upgraded already.
 #[cold]
 pub fn upgrade_file_after(lazy: &Lazy, first: impl FnOnce(BorrowedFd)) -> Result<(), Errno> {
-    let _guards = (BlockedSignals::new(), NoCancellation::new());
+    let _guards = (BlockedSignals::for_upgrade(), NoCancellation::new());
     let _offset = lazy.process.table.offset_lock(lazy.file()).take();
     if !lazy.begin_upgrade() {
         return Ok(());
@@ -150,16 +150,14 @@ fn failure(error: Raw) -> Errno {
     if is_own { Errno(error.raw_os_error()) } else { Errno::EIO }
 }
 
-/// Has the kernel take over the handle of a regular file.
+/// Has the kernel take over the handle of a regular file. The caller must have [`BlockedSignals::for_upgrade`].
 pub fn open_real_file(process: &Process, lazy: &LazyFile) -> Result<OwnedFd, Errno> {
     let (mount, flags) = (lazy.key().mount, status_flags(lazy) | OFlags::CLOEXEC);
     let probe = Probe::Upgrade { file: lazy.file(), open: lazy.open() };
     let connection = || process.with_connection(lazy.key(), |it| Some(it.serial));
     let open = |flags| process.mounts.open_probe(mount, &[probe], flags);
     let before = connection();
-    // The probe fails if the process is fenced. A walk of the path would use up that error unseen.
-    let may_walk = lazy.wants_path.load(SeqCst) && open(OFlags::PATH | OFlags::CLOEXEC).is_ok();
-    let named = may_walk.then(|| find_by_kept_path(lazy)).flatten();
+    let named = lazy.wants_path.load(SeqCst).then(|| find_by_kept_path(lazy)).flatten();
     let by_name = named.and_then(|named| {
         // After this lookup, the node takes the thread's next open of the file for the upgrade.
         open(OFlags::PATH | OFlags::CLOEXEC).ok()?;

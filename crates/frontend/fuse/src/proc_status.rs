@@ -42,6 +42,13 @@ impl ProcStatus {
         })
     }
 
+    /// The signals that a thread has blocked. Bit 0 is signal 1.
+    pub fn blocked_signals(tid: u32) -> Option<u64> {
+        let text = fs::read(format!("/proc/{tid}/status")).ok()?;
+        let mut lines = text.split_inclusive(|&byte| byte == b'\n').skip(1);
+        u64::from_str_radix(lines.find_map(|line| value(line, b"SigBlk:"))?, 16).ok()
+    }
+
     /// `None` if the text is cut short.
     pub fn parse(text: &[u8]) -> Option<Self> {
         // The fields come in this order. A thread chooses its name, but cannot put a newline in it.

@@ -16,6 +16,24 @@ const PREFIX: &str = ".emberfs-";
 /// The top half of a lock probe's offset: eight exbibytes into the file.
 const RANGE: u64 = 0x7e3b_e4f5 << 32;
 
+/// The signals that a thread lets through during an upgrade, because the kernel kills a thread that has
+/// blocked its own fault.
+pub const FAULT_SIGNALS: [i32; 4] = [libc::SIGSEGV, libc::SIGBUS, libc::SIGSYS, libc::SIGTRAP];
+
+/// Whether a thread that has `blocked` these signals, where bit 0 is signal 1, is in an upgrade.
+///
+/// An upgrade may walk an ordinary path, whose requests have no reserved name. A daemon that has started
+/// in the middle of that walk can still see the mask. If a program blocks exactly the same signals, its
+/// fenced reads only go on failing for longer.
+pub fn is_upgrade_mask(blocked: u64) -> bool {
+    // The C library keeps some of the real-time signals for itself.
+    (1..=libc::SIGSYS).all(|signal| {
+        let is_let_through =
+            FAULT_SIGNALS.contains(&signal) || matches!(signal, libc::SIGKILL | libc::SIGSTOP);
+        (blocked >> (signal - 1) & 1 == 0) == is_let_through
+    })
+}
+
 /// A reserved name.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 #[expect(missing_docs, reason = "the variants explain their fields")]

@@ -877,6 +877,24 @@ fn a_failed_upgrade_does_not_use_up_the_error_of_a_read_through_the_kernel() {
     assert_eq!(answers, [false, false, true]);
 }
 
+/// The walk has begun before the loss, so the library could not have known that it would fail.
+#[test]
+fn the_walk_of_an_upgrade_does_not_use_up_the_error_of_a_lock_that_is_lost_during_it() {
+    let mut rig = Rig::new();
+    let reader = rig.create(D);
+    rig.call(reader, lock(LockOwner::Range(1), LockMode::Shared)).unwrap();
+    let top = Open { handle: Handle(2000), ..process(D, reader.pid) };
+    let step = |rig: &mut Rig| rig.call_as(PageCacheRole::Uncached, top, Op::GetAttr).is_ok();
+    rig.recipient = Recipient::Kernel(crate::rig::UPGRADING);
+    assert!(step(&mut rig));
+    isolate(&mut rig, D);
+    rejoin(&mut rig);
+    assert!(!step(&mut rig));
+    rig.recipient = Recipient::Kernel(1);
+    assert!(!step(&mut rig), "the reader has not been told");
+    assert!(step(&mut rig), "it may carry on");
+}
+
 #[test]
 fn the_logged_write_of_a_holder_that_exits_is_not_made_after_its_lock_has_passed() {
     for exits_first in [false, true] {

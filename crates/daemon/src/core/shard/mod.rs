@@ -23,7 +23,7 @@ use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::sync::Arc;
 
 use emberfs_engine::{Admission, Message, Output, SyncPoint};
-use emberfs_fuse::Handles;
+use emberfs_fuse::{Handles, ProcStatus};
 use emberfs_net::{Accepted, Lane, Net, Settings, Tls};
 use emberfs_shm::now;
 use emberfs_shm_server::{Server, Tree};
@@ -391,6 +391,12 @@ impl Shard {
                         self.common.mailboxes.tell(ShardId::of(volume), renew);
                     }
                     Output::Inspect(inspection) => self.inspect(inspection)?,
+                    Output::CheckRefusal(refused) => {
+                        let blocked = ProcStatus::blocked_signals(refused.thread);
+                        if !blocked.is_some_and(emberfs_shm::is_upgrade_mask) {
+                            self.engine.handle_seen_refusal(refused);
+                        }
+                    }
                     Output::FindAncestors(process) => {
                         if let Some(pids) = emberfs_fuse::ancestors(process.pid) {
                             self.engine.handle_ancestors(process, pids);
