@@ -54,3 +54,20 @@ That showed in two runs of two. Those calls succeed on the bare mount, and did b
 
 Holders also started children in seven ways after `unlink`, `setuid`, `chroot`, `unshare` and `closefrom`, and the library agreed with the bare mount. Six threads that locked and forked got no error, and nor did scripts in `bash`, `dash` and Perl.
 Six processes forked 456 times under a `flock`, through handovers, a killed and a frozen primary and three reloads, with no error. Dovecot lost none of 4,337 messages in four runs of `emberfs demo`, with both formats and a killed or frozen primary.
+
+## V6: the repair of the repair
+
+All of those gaps had one cause: the fence refused the upgrade of the very descriptor by which the daemon recognises an heir. An upgrade shows the program nothing, and the handle keeps its fences, so no fence refuses it
+any more (`Recipient::Adoption`). A child or a new program then has a real descriptor however it was started, as on the bare mount, and the daemon's inspection fences it. That covers shared locks too.
+
+An upgrade can still fail, as in an outage. The library then refuses to start a child for any `flock`, also through `SYS_fork` and `SYS_vfork`. It refuses an `exec` too, unless that would close the descriptor.
+
+The needless `EMFILE` came from a limit that the program had lowered below the number of the library's spare descriptor. `setrlimit` and `prlimit` now upgrade every descriptor, and move the spare below the new limit.
+Without a spare, files are opened through the kernel. A limit that is lowered behind libc's back can still make a `fork` fail with `EMFILE`.
+
+We considered fencing the descendants of a process that has lost a lock. That would miss a child whose parent has exited, and fence one that had closed the descriptor.
+
+The tests are case V6, and in `library/exits.rs` `every_child_of_a_process_that_has_lost_a_flock_starts_and_is_fenced`, `a_flock_that_cannot_be_upgraded_is_passed_to_no_child_and_no_program` and
+`the_holder_of_a_flock_can_fork_although_it_has_lowered_its_limit_and_used_every_descriptor`.
+
+**Cost.** In an outage, the holder of a shared `flock` on a lazy descriptor can now get `EIO` from `fork`, and any holder from `exec`. No format changed.

@@ -391,3 +391,86 @@ fn a_child_that_is_started_after_its_parent_has_lost_a_flock_cannot_write() {
         assert_eq!(fs::read_to_string(&data).unwrap(), "kept");
     });
 }
+
+/// Forks in a way that no handler of the C library sees. Gives whether the child succeeded, if there was one.
+fn in_raw_child(act: impl FnOnce() -> bool) -> Option<bool> {
+    #[cfg(target_arch = "x86_64")]
+    let child = unsafe { libc::syscall(libc::SYS_fork) };
+    #[cfg(not(target_arch = "x86_64"))]
+    let child = unsafe { libc::syscall(libc::SYS_clone, libc::SIGCHLD, 0, 0, 0, 0) };
+    if child == 0 {
+        unsafe { libc::_exit((!act()).into()) };
+    }
+    let mut status = 0;
+    (child > 0 && unsafe { libc::waitpid(child as i32, &raw mut status, 0) } > 0)
+        .then_some(status == 0)
+}
+
+/// Replaces this process with a shell, which inherits `guard`. Returns only if that fails.
+fn become_shell(guard: &File, script: &str, argument: &Path) -> std::io::Error {
+    use std::os::unix::process::CommandExt;
+    unsafe { libc::fcntl(guard.as_raw_fd(), libc::F_SETFD, 0) };
+    std::process::Command::new("/bin/sh").args(["-c", script]).arg(argument).exec()
+}
+
+#[test]
+fn every_child_of_a_process_that_has_lost_a_flock_starts_and_is_fenced() {
+    check_alone_with(LAZY, builder(), |cluster| {
+        let [lock, data] = ["lock", "data"].map(|name| cluster.mount(2).join(name));
+        deliver(&lock, b"").and_then(|()| deliver(&data, b"kept")).unwrap();
+        let starts: [fn(&File, &Path); 3] = [
+            |_, data| crate::in_child(|| assert_eq!(crate::errno(fs::read(data)), libc::EIO)),
+            |_, data| assert_eq!(in_raw_child(|| fs::write(data, "stale").is_err()), Some(true)),
+            |guard, data| panic!("{}", become_shell(guard, "! (echo stale >$0)", data)),
+        ];
+        for start in starts {
+            for take in [File::lock, File::lock_shared] {
+                across_a_crash(cluster, |crash| {
+                    let guard = File::open(&lock).unwrap();
+                    take(&guard).unwrap();
+                    crash();
+                    start(&guard, &data);
+                });
+                assert_eq!(fs::read_to_string(&data).unwrap(), "kept");
+            }
+        }
+    });
+}
+
+#[test]
+fn a_flock_that_cannot_be_upgraded_is_passed_to_no_child_and_no_program() {
+    use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+    crate::check_with(LAZY, |dir, _| {
+        crate::in_child(|| {
+            let guard = crate::create(&dir.join("lock"));
+            guard.lock_shared().unwrap();
+            let limit = getrlimit(Resource::Nofile);
+            // The library does not see this call.
+            setrlimit(Resource::Nofile, Rlimit { current: Some(0), ..limit }).unwrap();
+            assert_eq!(in_raw_child(|| true), None);
+            assert_eq!(become_shell(&guard, "false", dir).raw_os_error(), Some(libc::EMFILE));
+        });
+    });
+}
+
+#[test]
+fn the_holder_of_a_flock_can_fork_although_it_has_lowered_its_limit_and_used_every_descriptor() {
+    crate::check_with(LAZY, |dir, other| {
+        for (name, locks_first) in [("before", true), ("after", false)] {
+            crate::in_child(|| {
+                let rival = raw_open(&other.join(name), OFlags::RDWR | OFlags::CREATE);
+                let open = || File::open(dir.join(name)).unwrap();
+                let early = Some(open()).filter(|_| locks_first);
+                let limit = libc::rlimit { rlim_cur: 64, rlim_max: 64 };
+                assert_eq!(unsafe { libc::setrlimit(libc::RLIMIT_NOFILE, &raw const limit) }, 0);
+                let guard = early.unwrap_or_else(open);
+                guard.lock().unwrap();
+                while unsafe { libc::dup(1) } >= 0 {}
+                let take = || rustix::fs::flock(&rival, FlockOperation::NonBlockingLockExclusive);
+                assert_eq!(take(), Err(rustix::io::Errno::AGAIN));
+                crate::in_child(|| guard.unlock().unwrap());
+                take().expect("the child has shared the lock");
+            });
+        }
+    });
+}

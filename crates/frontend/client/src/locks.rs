@@ -235,7 +235,6 @@ pub fn flock(fd: BorrowedFd, mode: LockMode, wait: bool) -> Served<()> {
         let outcome = open.ask_for_lock(FileCall::Flock { mode, wait })?;
         if let (Backing::Lazy(lazy), Outcome::Done) = (open.backing, outcome) {
             lazy.may_hold_flock.store(!unlocks, SeqCst);
-            lazy.has_exclusive_flock.store(mode == LockMode::Exclusive, SeqCst);
         }
         done(outcome)
     })

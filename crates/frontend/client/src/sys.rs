@@ -70,8 +70,13 @@ pub fn close(fd: RawFd) {
 /// Moves a descriptor to a high number.
 #[expect(clippy::needless_pass_by_value, reason = "the low number is to be closed")]
 pub fn move_to_high_number(fd: OwnedFd) -> Option<OwnedFd> {
+    copy_to_high_number(fd.as_fd())
+}
+
+/// Copies a descriptor to a high number.
+pub fn copy_to_high_number(fd: BorrowedFd) -> Option<OwnedFd> {
     let limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
-    fcntl_dupfd_cloexec(&fd, HIDDEN_FROM.min(limit / 4 * 3) as i32).ok()
+    fcntl_dupfd_cloexec(fd, HIDDEN_FROM.min(limit / 4 * 3) as i32).ok()
 }
 
 /// Keeps this thread from being cancelled until it is dropped. The library closes descriptors of its

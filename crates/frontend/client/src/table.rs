@@ -105,8 +105,6 @@ pub struct LazyFile {
     /// As the node said when it opened the file. An upgrade can fail while there is no connection.
     pub fail_stop: AtomicBool,
     pub may_hold_flock: AtomicBool,
-    /// The last `flock` that succeeded was an exclusive one.
-    pub has_exclusive_flock: AtomicBool,
     pub grant: Grant,
 }
 
@@ -312,7 +310,6 @@ impl Lazy {
         new.path[0].store(0, Relaxed);
         new.wants_path.store(false, Relaxed);
         new.may_hold_flock.store(false, Relaxed);
-        new.has_exclusive_flock.store(false, Relaxed);
         new.references.store(1, SeqCst);
         Some(Self { process, index: index as u32 })
     }

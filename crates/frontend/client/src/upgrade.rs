@@ -13,7 +13,7 @@ use emberfs_shm::{FileCall, Outcome, Probe, Request};
 use emberfs_types::Errno;
 use rustix::fs::{AtFlags, Mode, OFlags, SeekFrom, StatxFlags};
 use rustix::fs::{fcntl_setfl, fstat, open, seek, statx};
-use rustix::io::Errno as Raw;
+use rustix::io::{Errno as Raw, FdFlags, fcntl_getfd};
 
 use crate::connection::{Retry, conclude};
 use crate::descriptors::{self, is_placeholder, lazy, replace};
@@ -264,15 +264,36 @@ pub fn before_thread() {
     }
 }
 
-/// Upgrades the files that have an exclusive `flock`. If that fails, the process must start no child.
-/// The lock may be lost, and only a real descriptor shows the node that the child relies on it.
+/// Upgrades the files that have a `flock`. If that fails, the process must start no child. Only a real
+/// descriptor keeps the lock for the child, and shows the node that the child relies on it.
 pub fn before_child() -> Result<(), Errno> {
-    let Some(process) = Process::get().filter(|it| it.table.has_lazy_files()) else {
-        return Ok(());
-    };
-    let files = process.table.candidates().filter_map(lazy);
-    (files.filter(|it| it.has_exclusive_flock.load(SeqCst)))
+    upgrade_flocks(|_| true)
+}
+
+/// Upgrades every descriptor. This fails if the next program would get the placeholder of a file that
+/// has a `flock`, since it could neither upgrade that nor know to start no child.
+pub fn before_exec() -> Result<(), Errno> {
+    upgrade_flocks(|fd| fcntl_getfd(sys::borrow(fd)) != Ok(FdFlags::CLOEXEC))?;
+    upgrade_all();
+    Ok(())
+}
+
+fn upgrade_flocks(is_passed_on: impl Fn(RawFd) -> bool) -> Result<(), Errno> {
+    let Some(process) = Process::get() else { return Ok(()) };
+    let locked = |fd| lazy(fd).filter(|it| it.may_hold_flock.load(SeqCst) && is_passed_on(fd));
+    (process.table.candidates().filter_map(locked))
         .try_for_each(|it| upgrade_file(&it).map_err(|errno| report(&it, errno)))
+}
+
+/// Makes a call that sets the limit on descriptors. An upgrade needs the numbers of its placeholders and
+/// of the spare to be below that limit.
+pub fn setting_descriptor_limit<T>(call: impl FnOnce() -> T) -> T {
+    upgrade_all();
+    let result = call();
+    if Process::get().is_some_and(descriptors::close_spare) {
+        descriptors::keep_spare();
+    }
+    result
 }
 
 /// Readies the process for a child that may run in its memory.

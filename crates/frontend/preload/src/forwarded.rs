@@ -71,8 +71,9 @@ forward!(path::<0>; chdir nftw nftw64 dlopen);
 pass_on!(descriptor::<0>; fchdir);
 
 forward!(everything;
-    execve execv execvp execvpe execl execlp execle fexecve execveat posix_spawn_file_actions_init
-    freopen freopen64 sendmmsg fanotify_mark open_by_handle_at);
+    posix_spawn_file_actions_init freopen freopen64 sendmmsg fanotify_mark open_by_handle_at);
+forward!(@ Prepare::Fallible(|_| calls::before_exec());
+    execve execv execvp execvpe execl execlp execle fexecve execveat);
 // The handler for `fork` upgrades the other files.
 forward!(@ Prepare::Fallible(|_| calls::before_child()); fork daemon forkpty);
 forward!(@ Prepare::Fallible(|_| before_spawn()); _Fork system wordexp);
@@ -186,6 +187,11 @@ fn system_call(arguments: &Arguments) -> Result<(), Errno> {
         | libc::SYS_read
         | libc::SYS_write => calls::upgrade(fd)?,
         libc::SYS_clone | libc::SYS_clone3 => before_clone()?,
+        #[cfg(target_arch = "x86_64")]
+        libc::SYS_fork => before_spawn()?,
+        #[cfg(target_arch = "x86_64")]
+        libc::SYS_vfork => calls::before_child().map(|()| calls::before_vfork())?,
+        libc::SYS_execve | libc::SYS_execveat => calls::before_exec()?,
         // Without the C library's wrappers, all of these change one thread alone.
         libc::SYS_setfsuid | libc::SYS_setfsgid => {
             calls::leave_paths_to_kernel();

@@ -1,6 +1,6 @@
-//! Changes of the process's credentials, umask, root directory and mounts (R16).
+//! Changes of the process's credentials, umask, limit on descriptors, root directory and mounts (R16).
 
-use std::ffi::{c_int, c_uint};
+use std::ffi::{c_int, c_uint, c_void};
 
 use emberfs_client::calls;
 use libc::mode_t;
@@ -47,6 +47,19 @@ hook!(umask(mask: mode_t) -> c_int, |next| {
     calls::umask_changed(mask);
     old
 });
+
+fn limiting(resource: c_uint, new: *const c_void, next: impl FnOnce() -> c_int) -> c_int {
+    if resource == libc::RLIMIT_NOFILE && !new.is_null() {
+        calls::setting_descriptor_limit(next)
+    } else {
+        next()
+    }
+}
+
+hook!(setrlimit | setrlimit64(resource: c_uint, new: *const c_void) -> c_int,
+    |next| limiting(resource, new, next));
+hook!(prlimit | prlimit64(pid: c_int, resource: c_uint, new: *const c_void, old: *mut c_void) -> c_int,
+    |next| limiting(resource, new, next));
 
 /// Runs in `exit`, after the program's own handlers.
 #[used]

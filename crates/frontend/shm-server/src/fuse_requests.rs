@@ -138,6 +138,11 @@ impl Server {
                 call.caller.recipient = Recipient::Upgrade;
                 None
             }
+            // The kernel checks the file's mode between the lookup and the open.
+            (Op::GetAttr, None) if self.is_adopting(process, origin.thread, call.file) => {
+                call.caller.recipient = Recipient::Adoption;
+                None
+            }
             (Op::Open { .. }, _) => {
                 let expected = self.upgrades.expected.get(&process).cloned().unwrap_or_default();
                 let file = call.file;
@@ -219,7 +224,7 @@ impl Server {
                 if self.lazy_file(process, file, open).is_some_and(|it| !it.is_directory) {
                     self.upgrades.expect(process, open, Some(origin.thread));
                     (call.file, call.op) = (file, Op::GetAttr);
-                    call.caller.recipient = Recipient::Upgrade;
+                    call.caller.recipient = Recipient::Adoption;
                     return None;
                 }
             }
@@ -227,6 +232,13 @@ impl Server {
             Probe::LockOwner { .. } => {}
         }
         Some(Err(Errno::ENOENT))
+    }
+
+    /// Whether a thread has just looked up the reserved name of a lazy file, and has yet to open it.
+    fn is_adopting(&mut self, process: ProcessId, thread: u32, file: FileId) -> bool {
+        let mut expected = self.upgrades.expected.get(&process).into_iter().flatten();
+        let open = expected.find(|it| it.1 == Some(thread)).map(|it| it.0);
+        open.is_some_and(|open| self.lazy_file(process, file, open).is_some())
     }
 
     fn lazy_file(&mut self, process: ProcessId, file: FileId, open: OpenId) -> Option<OpenFile> {
@@ -251,7 +263,7 @@ impl Server {
         self.upgrades.forget(process, open);
         self.upgrades.opening.insert(id, (process, open));
         (call.file, call.handle, call.op) = (file, None, Op::GetAttr);
-        call.caller.recipient = Recipient::Upgrade;
+        call.caller.recipient = Recipient::Adoption;
         Some(Intercepted::Upgrade(lazy.handle))
     }
 
