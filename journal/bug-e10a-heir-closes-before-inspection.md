@@ -18,8 +18,9 @@ before it can go on to close anything. A write that was logged earlier comes bef
 
 Refusing every logged write that needs an inspection would have been simpler. But it would fence processes that have nothing to do with the lock, in every takeover of the lock's volume.
 
-By reading, a narrow race is left if a session ends before its term. The data's shard withdraws the permit only at the end of its next turn, and a write can be logged during that turn
-(`known_bug_a_permit_to_log_does_not_outlast…`). No fix was tried. The lock's shard would have to wait for the other before it replaces its session.
+By reading, that left a narrow race if a session ended before its term. The data's shard withdraws the permit only at the end of its next turn, and a write could be logged during that turn.
+The shards now record the permits that they have published. A session that has lost an inheritable lock is not replaced, which would pass that lock on, until the permits of all other volumes are withdrawn or have ended
+(`a_permit_to_log_does_not_outlast_a_lock_whose_session_is_given_up`). That delays the new session by one turn of each other shard, which an idle shard takes within 250 ms. Every turn takes one more mutex.
 
 ## Test
 

@@ -40,9 +40,14 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
             && self.primaries.get(&volume)?.allows_logging()
             && !self.replicator.space_low(volume)
             && !self.replicator.is_nearly_full();
-        let held_until = open.then(|| self.writers.lock_holders.shareable_held_until(volume))?;
-        (self.shared.now < held_until)
-            .then(|| (epoch, self.replicator.lease(volume).min(held_until)))
+        let lease = open.then(|| self.replicator.lease(volume))?;
+        Some((epoch, self.writers.lock_holders.give_permit(volume, lease, self.shared.now)?))
+    }
+
+    /// Takes word that processes can use only the permits that were given since this was last called. A
+    /// session whose inheritable lock is lost is not replaced until the others are withdrawn, or have ended.
+    pub fn handle_permits_published(&mut self) {
+        self.writers.lock_holders.note_permits_published(self.shared.config.shard);
     }
 
     /// A volume's usage and quota. On a node other than the primary's they can be a renewal old,

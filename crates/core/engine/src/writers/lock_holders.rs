@@ -14,7 +14,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
-use emberfs_types::{Handle, Instant, LockOwner, NodeId, ProcessId, VolumeId};
+use emberfs_types::{Handle, Instant, LockOwner, NodeId, ProcessId, ShardId, VolumeId};
 
 use super::{Inspection, LostLock};
 use crate::message::{Probe, WaitId};
@@ -51,6 +51,9 @@ struct Table {
     shareable: BTreeMap<VolumeId, Shareables>,
     inspected: BTreeMap<(ProcessId, VolumeId), Inspected>,
     losers: BTreeMap<ProcessId, Loser>,
+    /// When each volume's permit to log ends, for as long as processes may see it, and whether it has been
+    /// given again since its shard last published its permits.
+    permits: BTreeMap<VolumeId, (Instant, bool)>,
     /// The searches for deadlocks that have reached each owner, and when.
     probes: BTreeMap<(LockOwner, WaitId), (Instant, Probe)>,
 }
@@ -334,7 +337,12 @@ impl LockHolders {
         let table = self.lock();
         let is_needed =
             |&(number, until): &(u64, Instant)| now < until && table.guards.contains_key(&number);
-        table.earlier_guards == 0 && !table.ended.get(&volume).is_some_and(is_needed)
+        // An heir could log a write, and close its descriptor before it is inspected.
+        let heir_may_log = table.shareable.get(&volume).is_some_and(|it| it.lost > 0)
+            && table.permits.iter().any(|(&other, &(until, _))| other != volume && now < until);
+        table.earlier_guards == 0
+            && !heir_may_log
+            && !table.ended.get(&volume).is_some_and(is_needed)
     }
 
     /// Counts the volumes that may yet make a guarded change of an earlier daemon.
@@ -362,14 +370,27 @@ impl LockHolders {
         Standing::Clear
     }
 
-    /// Until when every lock of another volume that a process could have inherited is sure to be held.
-    pub fn shareable_held_until(&self, volume: VolumeId) -> Instant {
-        let table = self.lock();
+    /// Gives a permit to log, which ends with the volume's `lease` or sooner. Until then, every lock of
+    /// another volume that a process could have inherited is sure to be held.
+    pub fn give_permit(&self, volume: VolumeId, lease: Instant, now: Instant) -> Option<Instant> {
+        let mut table = self.lock();
         let others = table.shareable.iter().filter(|&(&other, _)| other != volume);
         let until = |(&other, all): (&VolumeId, &Shareables)| {
             if all.lost > 0 { Instant::default() } else { table.session(other).1 }
         };
-        others.map(until).min().unwrap_or(Instant::NEVER)
+        let held_until = others.map(until).min().unwrap_or(Instant::NEVER);
+        (now < held_until).then_some(())?;
+        let until = lease.min(held_until);
+        let recorded = table.permits.entry(volume).or_default();
+        *recorded = (until.max(recorded.0), true);
+        Some(until)
+    }
+
+    /// Forgets a shard's permits, except those that it has given since it last called this.
+    pub fn note_permits_published(&self, shard: ShardId) {
+        self.lock().permits.retain(|&volume, (_, is_current)| {
+            ShardId::of(volume) != shard || std::mem::take(is_current)
+        });
     }
 
     /// The inspection of a process for a volume's locks, unless one is under way.

@@ -823,8 +823,7 @@ fn no_write_is_logged_while_a_lock_that_could_be_inherited_has_lapsed_or_is_lost
 
 /// The data's shard has no turn at the end, so the permit that it gave last is still on the control page.
 #[test]
-#[should_panic(expected = "the lock has passed on")]
-fn known_bug_a_permit_to_log_does_not_outlast_a_lock_whose_session_is_given_up() {
+fn a_permit_to_log_does_not_outlast_a_lock_whose_session_is_given_up() {
     let mut locks = Rig::new();
     let mut data = locks.second_shard();
     data.create(A);
@@ -841,11 +840,17 @@ fn known_bug_a_permit_to_log_does_not_outlast_a_lock_whose_session_is_given_up()
             data.run(std::time::Duration::from_millis(1));
         }
         has_permit = data.has_permit(A);
+        data.publish_permits(A);
         locks.run(std::time::Duration::from_millis(1));
     }
     assert!(has_permit);
     locks.run(SHORT);
     assert_eq!(locks.call(next, flock(next)), Err(Errno::EAGAIN), "the lock has passed on");
+
+    assert!(!data.has_permit(A));
+    data.publish_permits(A);
+    locks.run(SHORT * 3);
+    locks.call(next, flock(next)).expect("the permit has been withdrawn");
 }
 
 #[test]

@@ -360,6 +360,7 @@ impl Shard {
         self.tend_mount();
         self.deadline = self.deadline.min(self.admission.deadline()).min(self.tend_at);
         self.library.turn(|volume| self.engine.permit(volume));
+        self.engine.handle_permits_published();
         for job in self.jobs.drain(..) {
             self.common.store.submit(job);
         }
