@@ -19,7 +19,7 @@ At first a probe was dropped after 16 steps, so that it could not go round a cyc
 (`a_deadlock_of_eighteen_waits…`, which was an expected failure). A node still keeps at most 4,096 probes at a time.
 
 A tester also found that the fair queue could *cause* a deadlock over two volumes, in a program that has none on a local disk. A reader may overtake a waiting writer if it holds a lock, but the primary knew only of its own volume's.
-The request now says whether its process has taken a lock or a lock file in any volume. A process that has only inherited a `flock` still queues, which we found by reading and have not mended.
+The request now says whether its process has taken a lock or a lock file in any volume. A process that has only inherited a `flock` still queued, until [a later fix](#inherited-locks).
 
 A second engineer found by reading that a wait that was being cancelled as deadlocked gave `EINTR`, with no signal, if its session ended just then. It now gives `EDEADLK`.
 `a_deadlocked_wait_whose_session_ends_does_not_report_a_signal` failed before that repair, which has not been attacked yet.
@@ -43,7 +43,17 @@ only that with both on the primary's node and both volumes in one shard hung. By
 
 **Repair.** A wait now also takes the probes that arrived at that instant. `one_wait_of_a_deadlock_over_two_volumes…` has a case with both processes on the primary's node, which failed before.
 
-A process that has only inherited a `flock` still queues behind a waiting writer (`known_bug_a_reader_that_has_inherited_a_flock…`). No fix was tried. The node would have to inspect each such reader's descriptors first.
-
 A second tester attacked that repair on real nodes, and found nothing. The script with three processes passed. Then 56 cycles of two to five `fcntl` locks ran over two to four volumes, on the primary's node and on others, with and without the library.
 Each gave exactly one `EDEADLK`, and 56 like chains without a cycle gave none. The change that gives a deadlocked wait no `EINTR` when its session ends was only read.
+
+## Inherited locks
+
+We found by reading that a process which had only inherited a `flock` still queued behind a waiting writer, and so could deadlock. Its node knew only of the lock's taker.
+
+The node now inspects the descriptors of a process that a waiter may be holding up, as it does after [the loss of a lock](bug-e10a-inherited-lock-is-not-fenced.md). If a request does not wait, the primary says whether only a waiter
+is in its way, and the node then inspects the process and asks once more. A request that has waited for 500 ms is withdrawn if its process is found to share a lock, and is made again as a holder's.
+
+The tests are `a_reader_that_has_inherited_a_flock_does_not_queue_behind_a_writer` and `a_waiting_reader_overtakes_a_writer_only_if_it_has_inherited_a_flock`, in `directed/locks.rs`.
+
+This needs version 2, in which that refusal has an error number of its own. It costs one listing of the process's descriptors for each volume in which the node has an inheritable lock. A request that does not wait is refused
+if those take over 500 ms. An heir that is waiting for a held lock goes to the end of the queue once.

@@ -179,6 +179,10 @@ pub(crate) struct ReplayQueue {
 /// Numbers a route's calls, in the order that they were first sent.
 pub(crate) type RequestId = u64;
 
+/// The answer to a request for a lock that only an earlier waiter stands in the way of. The caller gets
+/// `EAGAIN`, unless it turns out to have inherited a lock. Since version 2.
+pub(crate) const BEHIND_WAITER: emberfs_types::Errno = emberfs_types::Errno::EBUSY;
+
 /// How many changes a session may have in flight, waits for locks included.
 pub(crate) const SLOTS: u16 = 4096;
 

@@ -18,13 +18,13 @@ use emberfs_lease::{GrantReason, Holder, LockTable};
 use emberfs_types::planted::{Bug, is_planted};
 use emberfs_types::{
     Change, Edit, Errno, Index, Inode, InodeId, Journal, Kind, Lock, LockMode, NodeId, Op, Reply,
-    SessionId, SharedArea, Undecodable,
+    SessionId, SharedArea, Undecodable, Version,
 };
 
 use super::execute::{Outcome, Urgency};
 use super::{Env, Job, Primary, Session};
 use crate::Shared;
-use crate::message::{CallRequest, Grant, Probe, RequestId, Response, ToSession};
+use crate::message::{BEHIND_WAITER, CallRequest, Grant, Probe, RequestId, Response, ToSession};
 
 /// The largest size of the metadata entry for one file's locks.
 const LOCKS_ENTRY_MAX: usize = 64 << 10;
@@ -102,6 +102,12 @@ impl Primary {
                 .table
                 .wait_holding(inode, holder, lock, holds_another, token)
                 .map(|()| false),
+            Err(Errno::EAGAIN)
+                if env.shared.version >= Version::V2
+                    && self.locks.test(inode, job.session, &lock).is_none() =>
+            {
+                Err(BEHIND_WAITER)
+            }
             set => set.map(|_| true),
         };
         match granted {

@@ -7,12 +7,15 @@
 //!
 //! A probe follows only a wait that began before it arrived, of an owner that still had the lock then. So
 //! every step is true for as long as nobody interrupts a wait. As on Linux, the threads of a process are one owner.
+//!
+//! The fair queue could close a cycle too, so a process that holds a lock overtakes waiters. Whether it has
+//! inherited one takes an inspection, which is made only for a request that a waiter may have held up.
 
 use std::time::Duration;
 
-use emberfs_types::{Lock, LockOwner, Op, RecoveryTable, Version};
+use emberfs_types::{Instant, Lock, LockOwner, Op, RecoveryTable, Version};
 
-use super::Route;
+use super::{Pending, Route};
 use crate::Shared;
 use crate::message::{InSession, Probe};
 use crate::writers::Writers;
@@ -23,7 +26,65 @@ const PROBE_EVERY: Duration = Duration::from_millis(500);
 /// A wait that has passed on the probes of this many origins forgets them, and so may pass one on twice.
 const ORIGINS_MAX: usize = 1024;
 
+/// How long a request that does not wait for its lock waits for the inspection of its process.
+const HEIR_SEARCH_MAX: Duration = Duration::from_millis(500);
+
+impl Pending {
+    /// Takes a refusal for which only a waiter is to blame. Returns whether the request is to be made
+    /// once more, because its process may have inherited a lock.
+    pub(super) fn begin_heir_search<L: RecoveryTable>(&mut self, writers: &mut Writers<L>) -> bool {
+        let (process, last_lock) = (self.call.caller.process, writers.lock_holders.serial());
+        matches!(self.call.op, Op::Lock { wait: false, .. })
+            && !self.has_raced
+            && self.heir_of.replace(last_lock).is_none()
+            && (writers.look_for_inherited_lock(process, last_lock)
+                || writers.lock_holders.holds_any(process))
+    }
+
+    pub(super) fn awaits_heir_search<L: RecoveryTable>(
+        &self,
+        writers: &mut Writers<L>,
+        now: Instant,
+    ) -> bool {
+        let Some(last_lock) = self.heir_of else { return false };
+        now < self.arrived + HEIR_SEARCH_MAX
+            && writers.look_for_inherited_lock(self.call.caller.process, last_lock)
+    }
+}
+
 impl Route {
+    /// Withdraws each long wait whose process turns out to have inherited a lock. It is then made again
+    /// as a holder's, in the way of a wait that has polled.
+    pub(super) fn let_heirs_overtake<L: RecoveryTable>(
+        &mut self,
+        writers: &mut Writers<L>,
+        shared: &mut Shared,
+    ) {
+        if shared.version < Version::V2 {
+            return;
+        }
+        let (now, mut messages) = (shared.now, Vec::new());
+        for (&request_id, sent) in &mut self.sent {
+            let wait = &mut sent.pending;
+            let is_in_queue =
+                wait.waits_for_lock() && wait.polls_at.is_none() && !sent.is_by_holder;
+            if !is_in_queue || wait.has_raced || now < wait.arrived + PROBE_EVERY {
+                continue;
+            }
+            let process = wait.call.caller.process;
+            let last_lock = *wait.heir_of.get_or_insert_with(|| writers.lock_holders.serial());
+            if !writers.look_for_inherited_lock(process, last_lock)
+                && writers.lock_holders.shares_any(process)
+            {
+                wait.polls_at = Some(now);
+                messages.push(InSession::Call(sent.request(request_id)));
+            }
+        }
+        for message in messages {
+            self.tell(message, shared);
+        }
+    }
+
     pub(super) fn search_for_deadlocks<L: RecoveryTable>(
         &mut self,
         writers: &Writers<L>,

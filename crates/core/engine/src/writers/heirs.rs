@@ -189,6 +189,16 @@ impl<L: RecoveryTable> Writers<L> {
         })
     }
 
+    /// Asks for an inspection, unless it is known whether a process holds or shares any lock up to the
+    /// number `last_lock`. Returns whether one is needed.
+    pub fn look_for_inherited_lock(&mut self, process: ProcessId, last_lock: u64) -> bool {
+        let holders = &self.lock_holders;
+        let volume = holders.first_unchecked(process, last_lock);
+        let Some(volume) = volume.filter(|_| !holders.holds_any(process)) else { return false };
+        self.heirs.wanted.extend(holders.inspect(process, volume));
+        true
+    }
+
     /// Whether a process has, or may have, lost a lock for which it is not yet fenced on a volume.
     pub fn is_in_doubt(&self, process: ProcessId, volume: VolumeId, now: Instant) -> bool {
         self.lock_holders.standing(process, volume, now) != Standing::Clear

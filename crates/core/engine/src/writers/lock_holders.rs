@@ -146,6 +146,13 @@ impl Table {
         locks.map(|(_, it)| it).filter(move |it| it.lock.taker != Some(process))
     }
 
+    /// Whether there is any such lock up to the number `last_lock`.
+    fn has_unchecked(&self, process: ProcessId, volume: VolumeId, last_lock: u64) -> bool {
+        let done = self.inspected.get(&(process, volume)).map_or(0, |it| it.upto);
+        let locks = self.shareable[&volume].by_number.range(done + 1..);
+        locks.take_while(|(it, _)| **it <= last_lock).any(|(_, it)| it.lock.taker != Some(process))
+    }
+
     fn is_confirmed(&self, volume: VolumeId, time: Instant) -> bool {
         self.renewed.get(&volume).is_some_and(|&sent| sent > time)
     }
@@ -207,9 +214,22 @@ impl LockHolders {
         }
     }
 
-    /// Whether a process has taken a lock or a lock file in any volume.
+    /// Whether a process has taken a lock or a lock file in any volume, or has been found to share one.
     pub fn holds_any(&self, process: ProcessId) -> bool {
-        self.lock().held.range(all_of(process)).next().is_some()
+        let has_taken = self.lock().held.range(all_of(process)).next().is_some();
+        has_taken || self.shares_any(process)
+    }
+
+    /// Whether an inspection has found that a process shares a lock which is still held.
+    pub fn shares_any(&self, process: ProcessId) -> bool {
+        let table = self.lock();
+        table.inspected.range(all_of(process)).any(|(key, _)| table.shares(process, key.1))
+    }
+
+    /// A volume with a lock up to the number `last_lock` for which a process has yet to be inspected.
+    pub fn first_unchecked(&self, process: ProcessId, last_lock: u64) -> Option<VolumeId> {
+        let table = self.lock();
+        table.shareable.keys().copied().find(|&it| table.has_unchecked(process, it, last_lock))
     }
 
     pub fn holds_outside(&self, process: ProcessId, volume: VolumeId) -> bool {
@@ -295,15 +315,10 @@ impl LockHolders {
         time: Instant,
     ) -> Option<VolumeId> {
         let table = self.lock();
-        let is_unchecked = |other, all: &Shareables| {
-            let done = table.inspected.get(&(process, other)).map_or(0, |it| it.upto);
-            let locks = all.by_number.range(done + 1..).take_while(|(it, _)| **it <= last_lock);
-            locks.map(|(_, it)| it.lock.taker).any(|taker| taker != Some(process))
-        };
-        let mut others = table.shareable.iter().filter(|(it, _)| **it != volume);
-        others
-            .find(|&(&other, all)| !table.is_confirmed(other, time) && is_unchecked(other, all))
-            .map(|(&other, _)| other)
+        let mut others = table.shareable.keys().copied().filter(|&it| it != volume);
+        others.find(|&it| {
+            !table.is_confirmed(it, time) && table.has_unchecked(process, it, last_lock)
+        })
     }
 
     /// A number that no earlier lock exceeds.

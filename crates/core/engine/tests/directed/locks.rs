@@ -471,8 +471,7 @@ fn a_reader_that_holds_a_lock_in_another_volume_does_not_queue_behind_a_writer()
 
 /// The writer may be waiting for a reader that in turn waits for the inherited lock.
 #[test]
-#[should_panic(expected = "it queues")]
-fn known_bug_a_reader_that_has_inherited_a_flock_does_not_queue_behind_a_writer() {
+fn a_reader_that_has_inherited_a_flock_does_not_queue_behind_a_writer() {
     let mut rig = Rig::new();
     let taker = rig.create(D);
     rig.call(taker, set(LockOwner::Flock(taker.handle), LockMode::Exclusive)).unwrap();
@@ -484,6 +483,54 @@ fn known_bug_a_reader_that_has_inherited_a_flock_does_not_queue_behind_a_writer(
     rig.run(SETTLE / 10);
     let outcome = rig.call(heir, set(LockOwner::Range(4), LockMode::Shared));
     assert_eq!(outcome, Ok(Reply::Done), "it queues");
+}
+
+#[test]
+fn an_heirs_second_request_for_a_lock_stays_ahead_of_its_unlock() {
+    let mut rig = Rig::new();
+    let taker = rig.create(D);
+    rig.call(taker, set(LockOwner::Flock(taker.handle), LockMode::Exclusive)).unwrap();
+    let reader = rig.create(B);
+    rig.call(reader, set(LockOwner::Range(2), LockMode::Shared)).unwrap();
+    let [writer, heir] = [C, D].map(|node| rig.open(node, reader.file));
+    rig.inherited = vec![(heir.pid, taker.handle)];
+    let write = rig.begin(writer, wait_for_lock(3));
+    rig.run(SETTLE / 10);
+    let read = rig.begin(heir, set(LockOwner::Range(4), LockMode::Shared));
+    rig.call(heir, unlock(4)).unwrap();
+    assert_eq!(rig.finish(read), Ok(Reply::Done));
+    rig.call(reader, unlock(2)).unwrap();
+    rig.run(SETTLE);
+    assert_eq!(rig.answer(write), Some(Ok(Reply::Done)), "the heir has kept its lock");
+}
+
+#[test]
+fn a_waiting_reader_overtakes_a_writer_only_if_it_has_inherited_a_flock() {
+    for node in [A, D] {
+        let mut rig = Rig::new();
+        let taker = rig.create(node);
+        rig.call(taker, set(LockOwner::Flock(taker.handle), LockMode::Exclusive)).unwrap();
+        let reader = rig.create(B);
+        let share = |owner| set(LockOwner::Range(owner), LockMode::Shared);
+        rig.call(reader, share(2)).unwrap();
+        let [writer, heir, stranger, slow] =
+            [C, node, node, node].map(|it| rig.open(it, reader.file));
+        (rig.inherited, rig.uninspectable) = (vec![(heir.pid, taker.handle)], vec![slow.pid]);
+        let write = rig.begin(writer, wait_for_lock(3));
+        rig.run(SETTLE / 10);
+        assert_eq!(rig.call(stranger, share(5)), Err(Errno::EAGAIN));
+        assert_eq!(rig.call(slow, share(6)), Err(Errno::EAGAIN));
+        let waits = [(heir, 4), (stranger, 5)].map(|(open, owner)| {
+            let Op::Lock { lock, .. } = share(owner) else { unreachable!() };
+            rig.begin(open, Op::Lock { lock, wait: true })
+        });
+        rig.run(SETTLE * 2);
+        assert_eq!(waits.map(|it| rig.answer(it)), [Some(Ok(Reply::Done)), None]);
+        rig.call(heir, unlock(4)).and_then(|_| rig.call(reader, unlock(2))).unwrap();
+        assert_eq!(rig.finish(write), Ok(Reply::Done));
+        rig.call(writer, unlock(3)).unwrap();
+        assert_eq!(rig.finish(waits[1]), Ok(Reply::Done));
+    }
 }
 
 #[test]
