@@ -58,7 +58,8 @@ Another engineer attacked the prober on real nodes.
 - One user kept a file with a lost lock open, and forked 1,000 children. Their probers filled the shard's one queue, and other users' first calls failed with `EIO` after 3.8 s.
   So did 100 children with very many descriptors, which was so before the prober too. Each user now has a queue for listing descriptors and another for probers
   (`a_job_that_blocks_delays_no_job_of_another_key` in `daemon/src/core/shard/lanes.rs`). In the same runs, other users' calls then took under 0.1 s. Beyond 32 busy users, the rest share a queue.
-- **Still open:** when that user's calls time out, other calls on the same directory fail for 0.3 s, which happened once in each run (`known_bug_a_process_that_is_slow_to_inspect_*`). They may have queued
-  behind it in the kernel, and sparing them could make them wait for over five seconds. No fix has been tried.
+- When that user's calls timed out, other calls on the same directory failed for 0.3 s, which happened once in each run. The node does that to empty the kernel's queue behind a call that has timed out. After a wait for an inspection
+  it now fails only the same user's calls, since others have their own queue for inspections (`a_users_slow_inspection_fails_no_call_of_another_user`). That costs nothing.
+  **Still open:** that user's other processes still fail (`known_bug_a_process_that_is_slow_to_inspect_*`). If they were spared, each would hold up the directory for its own inspection, and everybody could wait for over five seconds.
 - A user who swapped the descriptor for a file on a FUSE mount of their own left 3 of 14 probers hanging for good, each with a thread of the daemon. The node now starts none while 256 hang,
   and falls back to fencing whoever may share the lock. That limit has no test.

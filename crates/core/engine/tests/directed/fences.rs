@@ -205,6 +205,24 @@ fn known_bug_a_process_that_is_slow_to_inspect_fails_its_neighbours_in_a_directo
     make(1001, "b").expect("a neighbour's call has failed");
 }
 
+#[test]
+fn a_users_slow_inspection_fails_no_call_of_another_user() {
+    let mut rig = Rig::new();
+    let taker = rig.create(D);
+    rig.call(taker, lock(LockOwner::Flock(taker.handle), LockMode::Exclusive)).unwrap();
+    isolate(&mut rig, D);
+    rejoin(&mut rig);
+    rig.uninspectable = vec![1000, 1001];
+    let mut make = |uid, pid| {
+        let began = rig.now();
+        rig.uid = uid;
+        (rig.call_as(PageCacheRole::Uncached, process(D, pid), create("a")), rig.now() - began)
+    };
+    assert_eq!(make(1, 1000).0, Err(Errno::EIO));
+    assert!(make(1, 1001).1 < SHORT, "the user's crowd holds up the kernel's queue");
+    make(0, 1002).0.expect("another user's call has failed");
+}
+
 /// A writer on `D` that has earned the write lease, and another process with its file open on `B`.
 fn lease_holder(rig: &mut Rig) -> (Open, Open) {
     let writer = rig.create(D);
