@@ -12,8 +12,8 @@ The default runtime directory is in `/dev/shm`, where every user may write.
 
 ## Fix
 
-A supervisor that finds less than 40 MiB free there mounts a tmpfs of its own on the directory, unless the directory holds a live
-process's fence. It unmounts that when it removes the directory.
+A supervisor that finds less than 40 MiB free there mounts a tmpfs of its own on the directory. It unmounts that when it removes the directory.
+If the directory holds a live process's fence, the supervisor first copies the recovery table and the logs' intent files into a tmpfs that is not attached yet, and then attaches it. So no crash can hide the fence.
 
 It does the same if fewer than 256 inodes are free. If there is none even for the directory or its lock, it makes the directory in `/run`, under the same name.
 The daemon and the commands look there first.
@@ -27,10 +27,10 @@ not always mounted, because a service with systemd's `PrivateDevices=`, such as 
 
 The case U10 in `testing/reproductions` fails without the fix, and passes with it. So does `a_node_starts_although_users_have_taken_every_inode_of_dev_shm`.
 `a_node_starts_although_a_user_fills_dev_shm_just_after_it_has_looked` holds the supervisor at that moment, and takes first the bytes and then the inodes. It failed before the second start was added.
+`a_node_starts_and_keeps_a_live_process_fenced_although_dev_shm_is_full` tests the copy, which the first fix did not make. That start failed instead.
 
 ## Cost
 
-A user who fills `/dev/shm` while the directory holds a live process's fence can still make a start fail, because a tmpfs would hide that fence.
 Setting `runtime_dir` remains the complete remedy. Release 0.2 does not know the directory in `/run`, so a node that uses it must be restarted to go back, not reloaded.
 
 ## Attack

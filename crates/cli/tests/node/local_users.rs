@@ -106,6 +106,42 @@ fn a_node_starts_although_a_user_fills_dev_shm_just_after_it_has_looked() {
     }
 }
 
+/// The node starts again in a mount namespace, whose small `/dev/shm` has a copy of its runtime directory.
+#[test]
+fn a_node_starts_and_keeps_a_live_process_fenced_although_dev_shm_is_full() {
+    let cluster = small_cluster().start().unwrap();
+    let (inbox, runtime_dir) = (cluster.mount(3).join("inbox"), config(&cluster, 3).runtime_dir());
+    deliver(&inbox, b"kept").unwrap();
+    let guard = fs::File::open(&inbox).unwrap();
+    guard.lock().unwrap();
+    let supervisor = cluster.supervisor(3).unwrap();
+    emberfs_harness::send_signal(supervisor, Signal::TERM).unwrap();
+    let is_free = || fs::File::open(runtime_dir.join("lock")).unwrap().try_lock().ok();
+    wait_for("the node to stop", is_free).unwrap();
+
+    let script = r#"set -e; cd "$2"; mount -t tmpfs -o size=64m full /dev/shm
+        cp -a . "$2"; cd /; cat /dev/zero >/dev/shm/all || rm -r "$2"/open-files*
+        cat /dev/zero >>/dev/shm/all || exec timeout 120 "$0" node --config "$1""#;
+    let mut node = Command::new("unshare")
+        .args(["--mount", "sh", "-c", script, env!("CARGO_BIN_EXE_emberfs")])
+        .args([cluster.node_dir(3).join("config.toml"), runtime_dir])
+        .spawn()
+        .unwrap();
+    let inbox = format!("/proc/{}/root{}", node.id(), inbox.display());
+    let is_served =
+        || Command::new("grep").args(["-qs", "kept", &inbox]).status().unwrap().success();
+    let has_started = wait_for("the node to start or to fail", || {
+        if node.try_wait().unwrap().is_some() { Some(false) } else { is_served().then_some(true) }
+    });
+    let written = fs::write(&inbox, "stale");
+    if !matches!(has_started, Ok(false)) {
+        emberfs_harness::send_signal(node.id(), Signal::TERM).unwrap();
+    }
+    node.wait().unwrap();
+    assert!(has_started.unwrap(), "the node has not started");
+    assert_eq!(written.unwrap_err().raw_os_error(), Some(libc::EIO));
+}
+
 #[test]
 fn root_can_close_the_top_directory_even_when_there_are_volumes_below_it() {
     let mut cluster = small_cluster().nodes(4).start().unwrap();
