@@ -42,7 +42,7 @@ The two items that were found by reading, a descriptor that leaks in a restart a
 
 ## Test
 
-`crates/cli/tests/library/differences.rs` has a test for each row. `known_bug_the_path_of_a_descriptor_that_a_fork_has_upgraded_can_be_resolved` shows what is left of the last.
+`crates/cli/tests/library/differences.rs` has a test for each row. `known_bug_the_path_of_a_descriptor_whose_file_has_been_renamed_can_be_resolved` shows what is left of the last.
 L16a, L16b and L16c pass.
 
 ## Cost
@@ -63,3 +63,10 @@ of the daemon and a `fork`, its `fopen` succeeded, where it had given `EIO`. Tha
 
 Their repair would guard this walk too, but only against a lock that was lost before it began, or a change in the file's own volume. Every `fork` would be open to the rest, which is a worse fault than a missing path.
 And a file that was renamed, or opened relative to a descriptor, would still have no path. So the change was not kept.
+
+## A third attempt
+
+No walk of an upgrade can [use up a fence's error](bug-f1-lost-lock-goes-unnoticed.md#repair-of-the-last-two-gaps) any more, so every upgrade now tries the kept path, except for a file that is about to be closed.
+The test is `the_path_of_a_descriptor_that_a_fork_has_upgraded_can_be_resolved`. The cost is the walk, as measured above. With only the spare descriptor free, the upgrade uses the reserved name.
+
+A file that was renamed, or opened relative to a descriptor, still has no path. The node keeps no map from a file to its names, and the kernel's name for an open file cannot be changed afterwards.

@@ -270,11 +270,21 @@ fn a_splice_from_a_directory_fails_as_on_the_mount() {
 }
 
 #[test]
-#[should_panic(expected = "the descriptor has no path")]
-fn known_bug_the_path_of_a_descriptor_that_a_fork_has_upgraded_can_be_resolved() {
+fn the_path_of_a_descriptor_that_a_fork_has_upgraded_can_be_resolved() {
     check(|dir, _| {
         let file = create(&dir.join("file"));
         in_child(|| {});
+        let path = fs::canonicalize(format!("/proc/self/fd/{}", file.as_raw_fd()));
+        assert!(path.is_ok(), "the descriptor has no path");
+    });
+}
+
+#[test]
+#[should_panic(expected = "the descriptor has no path")]
+fn known_bug_the_path_of_a_descriptor_whose_file_has_been_renamed_can_be_resolved() {
+    check(|dir, _| {
+        let file = create(&dir.join("file"));
+        fs::rename(dir.join("file"), dir.join("renamed")).unwrap();
         let path = fs::canonicalize(format!("/proc/self/fd/{}", file.as_raw_fd()));
         assert!(path.is_ok(), "the descriptor has no path");
     });

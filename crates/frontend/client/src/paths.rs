@@ -307,7 +307,6 @@ pub fn open(at: At, flags: i32, mode: u32) -> Served<OwnedFd> {
     if at.1.starts_with(b"/") || at.0.as_raw_fd() == libc::AT_FDCWD {
         lazy.keep_path(at.1);
     }
-    lazy.wants_path.store(must_be_real(&fd), Relaxed);
     entry.attach(&lazy);
     if must_be_real(&fd)
         && let Err(errno) = upgrade::upgrade_file(&lazy)

@@ -97,10 +97,8 @@ pub struct LazyFile {
     /// For a directory, the length of the path from the top of the mount by which it was reached.
     pub path_len: AtomicUsize,
     /// The path that a file was opened by, with a NUL after it. It is empty if that was too long, or
-    /// started at a descriptor.
+    /// started at a descriptor, or if the file is about to be closed and needs no path.
     path: [AtomicU8; KEPT_PATH_MAX],
-    /// Whether the upgrade is to try that path.
-    pub wants_path: AtomicBool,
     pub created: AtomicBool,
     /// As the node said when it opened the file. An upgrade can fail while there is no connection.
     pub fail_stop: AtomicBool,
@@ -308,7 +306,6 @@ impl Lazy {
         new.fail_stop.store(opened.fail_stop, Relaxed);
         new.created.store(opened.created, Relaxed);
         new.path[0].store(0, Relaxed);
-        new.wants_path.store(false, Relaxed);
         new.may_hold_flock.store(false, Relaxed);
         new.references.store(1, SeqCst);
         Some(Self { process, index: index as u32 })

@@ -59,10 +59,7 @@ pub fn upgrade_path(At(dir, path): At) -> Result<(), Errno> {
     if matches!(names.next(), Some(b"proc" | b"dev"))
         && names.any(|name| matches!(name, b"fd" | b"fdinfo"))
     {
-        upgrade_those(|lazy| {
-            lazy.wants_path.store(true, SeqCst);
-            true
-        });
+        upgrade_all();
     }
     Ok(())
 }
@@ -90,7 +87,10 @@ pub fn before_credentials_change() {
 /// would be too early, since other threads and the C library's last flush may still write.
 pub fn before_exit() {
     let Some(process) = Process::get() else { return };
-    upgrade_those(|lazy| process.locked.contains(lazy.file(), lazy.key().mount.device));
+    upgrade_those(|lazy| {
+        lazy.keep_path(b"");
+        process.locked.contains(lazy.file(), lazy.key().mount.device)
+    });
 }
 
 fn upgrade_those(mut is_wanted: impl FnMut(&Lazy) -> bool) {
@@ -157,8 +157,7 @@ pub fn open_real_file(process: &Process, lazy: &LazyFile) -> Result<OwnedFd, Err
     let connection = || process.with_connection(lazy.key(), |it| Some(it.serial));
     let open = |flags| process.mounts.open_probe(mount, &[probe], flags);
     let before = connection();
-    let named = lazy.wants_path.load(SeqCst).then(|| find_by_kept_path(lazy)).flatten();
-    let by_name = named.and_then(|named| {
+    let by_name = find_by_kept_path(lazy).and_then(|named| {
         // After this lookup, the node takes the thread's next open of the file for the upgrade.
         open(OFlags::PATH | OFlags::CLOEXEC).ok()?;
         let number = rustix::path::DecInt::from_fd(&named);
@@ -189,7 +188,7 @@ pub fn open_real_file(process: &Process, lazy: &LazyFile) -> Result<OwnedFd, Err
 #[inline(never)]
 fn find_by_kept_path(lazy: &LazyFile) -> Option<OwnedFd> {
     let path = lazy.kept_path();
-    let path = CStr::from_bytes_until_nul(&path).ok()?;
+    let path = CStr::from_bytes_until_nul(&path).ok().filter(|it| !it.is_empty())?;
     let found = open(path, OFlags::PATH | OFlags::CLOEXEC, Mode::empty()).ok()?;
     is_on(found.as_fd(), lazy.key().mount.device, lazy.file().number()).then_some(found)
 }
