@@ -554,3 +554,28 @@ fn a_deadlock_of_eighteen_waits_over_two_volumes_is_reported() {
         assert_eq!(answers, [Err(Errno::EDEADLK)]);
     }
 }
+
+#[test]
+#[should_panic(expected = "a later waiter has overtaken")]
+fn known_bug_a_handover_keeps_the_order_of_the_waiters_for_a_lock() {
+    let mut rig = Rig::new();
+    let holder = rig.create(A);
+    rig.call(holder, lock(0)).unwrap();
+    let mut waiters = Vec::new();
+    for (owner, node) in (1..).zip([C, D, C, D]) {
+        let Op::Lock { lock, .. } = lock(owner) else { unreachable!() };
+        let open = rig.open(node, holder.file);
+        waiters.push((owner, open, rig.begin(open, Op::Lock { lock, wait: true })));
+        rig.run(SETTLE);
+    }
+    rig.hand_over(A, B);
+    rig.run(SETTLE);
+
+    let mut last = (0, holder);
+    for (owner, open, wait) in waiters {
+        rig.call(last.1, set(LockOwner::Range(last.0), LockMode::Unlocked)).unwrap();
+        rig.run(SETTLE);
+        assert!(rig.answer(wait).is_some(), "a later waiter has overtaken number {owner}");
+        last = (owner, open);
+    }
+}
