@@ -14,18 +14,27 @@ before it had read the other connection, which had the news that the election wa
 
 ## Fix
 
-If the first pre-vote that a copy accepts from a peer is 250 ms old or more, the copy waits 150 ms before it claims. That is enough to read what else has arrived.
-Such a pre-vote still counts, since ignoring it would stop all elections on a slow network.
+If the first pre-vote that a copy accepts from a peer is 250 ms old or more, the copy waits 150 ms before it claims, to read what else has arrived.
+That was our first fix, and the outage remained whenever the other connection recovered later still. Two more rules end it:
+
+- Such a peer counts towards a claim only once one of its pre-votes echoes a heartbeat that was sent after the first arrived. A peer whose election is over sends none.
+  Ignoring old pre-votes altogether would stop all elections on a slow network.
+- While a candidate keeps asking for a copy's vote, that copy sends pre-votes only to the candidate. Without this rule, a cut that ended 100 ms before the vote still
+  gave the old primary true pre-votes, and its claim arrived just after its successor had won.
+
+Both rules only delay claims, so safety does not rest on them.
 
 ## Test
 
-`a_former_primary_does_not_depose_its_successor_on_pre_votes_that_were_held_back`, in the replication tests, fails without the fix.
+In the replication tests, `a_former_primary_does_not_depose_its_successor_on_pre_votes_that_were_held_back` fails without any fix, and `a_former_primary_whose_connections_recover_apart…` with only the first.
+`a_former_primary_that_hears_only_the_voter_again…` ends the cut at 30 different times, and fails without the last rule.
 
 ## Cost
 
-Where messages take over 150 ms, a claim can come 150 ms later. A takeover claims a second before it needs to. If the other connection recovers over 150 ms later than the first, the old outage remains. `known_bug_a_former_primary_whose_connections_recover_apart…` shows that.
+Where messages take over 150 ms, a claim can come a round trip and up to 200 ms later. A takeover claims a second before it needs to.
+A copy that does not hear a candidate can no longer overtake it, and waits until it has won or given up, as the copies that hear it always did. A voter of release 0.2 does not follow the last rule.
 
 ## Attack
 
 In the audit, a tester kept a real primary from hearing its replicas nine times, for 2.8 to 4.3 s each. Each cut led to one takeover, within 0.25 s of the lease's end, and no former primary claimed an epoch as its cut ended.
-The runs were not repeated without the fix, so they do not show that the pre-votes came in the order that it is for.
+That was before the last two rules. The runs were not repeated without the fix, so they do not show that the pre-votes came in the order that it is for.

@@ -324,10 +324,8 @@ fn a_former_primary_does_not_depose_its_successor_on_pre_votes_that_were_held_ba
     assert_eq!(world.map[&V].epoch, epoch);
 }
 
-/// The old primary waits only 150 ms for the news that the election is over.
 #[test]
-#[should_panic(expected = "the successor has been deposed")]
-fn known_bug_a_former_primary_whose_connections_recover_apart_does_not_depose_its_successor() {
+fn a_former_primary_whose_connections_recover_apart_does_not_depose_its_successor() {
     let mut world = running();
     world.tap = Some(Vec::new());
     world.cuts.extend([(B, A), (C, A)]);
@@ -344,4 +342,24 @@ fn known_bug_a_former_primary_whose_connections_recover_apart_does_not_depose_it
     world.cuts.clear();
     world.run(ms(4000));
     assert_eq!(world.map[&V].epoch, epoch, "the successor has been deposed");
+}
+
+/// Only the new primary could tell the old one that the election is over, and it stays unheard.
+#[test]
+fn a_former_primary_that_hears_only_the_voter_again_does_not_stop_the_volume() {
+    for late in (0..1200).step_by(40) {
+        let mut world = running();
+        world.tap = Some(Vec::new());
+        world.cuts.extend([(B, A), (C, A)]);
+        world.run(ms(2500 + late));
+        let voter = if world.map[&V].primary == B { C } else { B };
+        for (from, to, message) in world.tap.take().unwrap() {
+            if (from, to) == (voter, A) {
+                world.act(A, |core, now| core.handle_message(now, from, message));
+            }
+        }
+        world.cuts.remove(&(voter, A));
+        let stall = longest_stall(&mut world, ms(4000));
+        assert!(stall < ms(1500), "writes stopped for {stall:?}, in round {late}");
+    }
 }
