@@ -2,7 +2,7 @@
 
 Found by the tester who made [the first check of the promises](promise-check-1.md).
 
-**Not reproduced, and not fixed.**
+**It has since been reproduced on a very busy machine, and [what made the correction late](bug-restores-delay-calls-after-outage.md) has been fixed.** The rest of this page is from before that.
 
 ## How it showed
 
