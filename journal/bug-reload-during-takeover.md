@@ -17,15 +17,20 @@ It could also leave without voting, or win the election and leave without handin
 A daemon that is told to stop serves on while one of its volumes has just lost its primary, or while its calls wait for a silent one, and for half a second more. That takes 4 s at most, and
 a node that hears no peer does not wait. While it stops, it looks for volumes to hand over every 200 ms (`coordinator/stopping.rs`).
 
-A primary that fails within the 0.6 s before a stop, or during it, is noticed too late. That takeover then needs the restarted daemon, and calls can fail meanwhile.
+A primary that fails within the 0.6 s before a stop, or during it, is noticed only once the stop has begun. A tester of the promises found that this could cost two lease terms. The stop waited 1 s for locks and
+2 s for calls, which is just one term. So the node won the election, and left at once with a new lease. A stopping node now stays for any takeover that it has seen for 200 ms, and for half a second
+after it, in which it hands over what it has won. It leaves at the latest 4 s after it has stopped accepting calls.
+
+A node with no call under way can still leave before it notices the failure. The takeover then waits until a lease term after the next daemon's start, unless the old primary is back.
 
 ## Test
 
 `a_replica_that_is_told_to_stop_during_a_takeover_finishes_it_first` fails without the fix. In one run of the plan after the fix, the longest call took 4.08 s.
+`a_stopping_node_stays_for_a_takeover…`, in `stopping.rs`, fails without the second part. So did the tester's case, which kills a primary and reloads a replica at once, and which now passes.
 
 ## Cost
 
-A reload or a stop can take 4 s longer.
+A reload or a stop can take 4 s longer, and another 2 s if a primary fails during it. The node's own new calls wait meanwhile.
 
 ## Attack
 

@@ -1,7 +1,7 @@
 //! Graceful shutdown, in which no call fails and no node waits for a lease to expire.
 //!
 //! A takeover needs this node's vote, and its calls have no time to spare for a restart, so the node
-//! serves on until that has ended.
+//! serves on until that has ended. It also stays for one that it notices while it is stopping.
 //!
 //! Not every lock can be handed on to the next daemon, so the node first lets its processes release theirs. Then it
 //! stops accepting calls, finishes those in progress, and hands over the volumes that it leads.
@@ -41,11 +41,38 @@ impl StopOrder {
     }
 
     pub(in crate::core) fn is_due(&mut self, common: &Common) -> bool {
-        let is_any = |test: fn(&mut Shard) -> bool| common.mailboxes.ask_all(test).contains(&true);
-        if is_any(|it| it.engine().is_amid_takeover()) && is_any(|it| it.engine().hears_a_peer()) {
+        if is_amid_takeover(common) {
             self.not_before = now() + QUEUE_PERIOD;
         }
         now() >= self.not_before.min(self.given + TAKEOVER_TIMEOUT)
+    }
+}
+
+fn is_amid_takeover(common: &Common) -> bool {
+    let is_any = |test: fn(&mut Shard) -> bool| common.mailboxes.ask_all(test).contains(&true);
+    is_any(|it| it.engine().is_amid_takeover()) && is_any(|it| it.engine().hears_a_peer())
+}
+
+/// Keeps a stopping node for a takeover. If it left, its next daemon could not vote for a lease term. If it
+/// won and then left, the others would have to wait out its lease.
+#[derive(Default)]
+struct LateTakeover {
+    noticed: Option<Instant>,
+    stays_until: Instant,
+}
+
+impl LateTakeover {
+    fn observe(&mut self, is_under_way: bool, now: Instant) {
+        self.noticed = is_under_way.then(|| self.noticed.unwrap_or(now));
+        // The election of a planned handover is over sooner.
+        if self.noticed.is_some_and(|noticed| now - noticed >= HANDOVER_RETRY) {
+            self.stays_until = now + QUEUE_PERIOD;
+        }
+    }
+
+    /// Whether a node that has accepted no call since it `began` to leave must stay.
+    fn keeps_node(&self, began: Instant, now: Instant) -> bool {
+        now < self.stays_until.min(began + TAKEOVER_TIMEOUT)
     }
 }
 
@@ -58,17 +85,26 @@ pub struct Stopping {
     last_ordered: Instant,
     /// Volumes that their successors have yet to claim, or `None` while the node waits for locks.
     leaving: Option<Vec<VolumeId>>,
+    takeover: LateTakeover,
 }
 
 impl Stopping {
     pub(in crate::core) fn begin(common: &Common) -> Self {
         tracing::info!("stopping");
         common.mailboxes.ask_all(Shard::begin_stopping);
-        Self { since: now(), began: now(), last_busy: now(), last_ordered: now(), leaving: None }
+        Self {
+            since: now(),
+            began: now(),
+            last_busy: now(),
+            last_ordered: now(),
+            leaving: None,
+            takeover: LateTakeover::default(),
+        }
     }
 
     pub(in crate::core) fn has_finished(&mut self, me: NodeId, common: &Common) -> bool {
         let Common { mailboxes, mount, .. } = common;
+        self.takeover.observe(is_amid_takeover(common), now());
         let Some(leaving) = &mut self.leaving else {
             let has_locks = mailboxes.ask_all(|it| it.engine().has_locks()).contains(&true);
             if !has_locks || now() - self.began >= LOCK_TIMEOUT {
@@ -101,10 +137,56 @@ impl Stopping {
         if settled.contains(&false) || mount.session().owes_answers() || !leaving.is_empty() {
             self.last_busy = now;
         }
-        let has_finished = now - self.last_busy >= GRACE_PERIOD || now - self.began >= TIMEOUT;
+        let has_finished = self.may_leave(now);
         if has_finished {
             common.record_wait(Some(self.since));
         }
         has_finished
+    }
+
+    fn may_leave(&self, now: Instant) -> bool {
+        (now - self.last_busy >= GRACE_PERIOD || now - self.began >= TIMEOUT)
+            && !self.takeover.keeps_node(self.began, now)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::ops::Range;
+
+    use super::*;
+
+    /// After how many milliseconds a node leaves, if its calls wait for a takeover during this time.
+    fn leaves_after(takeover: Range<u64>) -> Option<u64> {
+        let began = Instant(0);
+        let mut stopping = Stopping {
+            since: began,
+            began,
+            last_busy: began,
+            last_ordered: began,
+            leaving: Some(Vec::new()),
+            takeover: LateTakeover::default(),
+        };
+        (0..10_000).find(|&ms| {
+            let now = began + Duration::from_millis(ms);
+            stopping.takeover.observe(takeover.contains(&ms), now);
+            if ms < takeover.end {
+                stopping.last_busy = now;
+            }
+            stopping.may_leave(now)
+        })
+    }
+
+    #[test]
+    fn a_stopping_node_stays_for_a_takeover_and_has_time_to_hand_over_what_it_has_won() {
+        for end in [1000, 1990, 3100] {
+            assert_eq!(leaves_after(300..end), Some(end + 499));
+        }
+    }
+
+    #[test]
+    fn neither_a_handover_nor_a_takeover_that_is_stuck_keeps_a_stopping_node_for_long() {
+        assert_eq!(leaves_after(0..20), Some(119));
+        assert_eq!(leaves_after(300..10_000), Some(4000));
     }
 }
