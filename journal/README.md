@@ -253,6 +253,7 @@ test and its cost. An id is the letter of the review's area and a number. [The R
 - [A former member kept its copy for ever after an accepted loss](bug-former-copy-kept-needlessly.md)
 - [A former member that had lost its shared area filled its journal for good](bug-former-copy-pins-journal.md)
 - [A former primary deposed its successor as a cut ended](bug-held-pre-votes-depose-successor.md)
+- [A slow invalidation took back the truncation of a mapped file](bug-late-invalidation-undoes-truncation.md)
 - [Refreshing the kernel's sizes after an outage made calls on sound nodes fail](bug-restores-delay-calls-after-outage.md)
 - [A reload overwrote the record of each lock that it kept](bug-kept-lock-is-recorded-again.md)
 - [A killed process's fsync used up the error for a lost write](bug-killed-fsync-uses-up-error.md)
