@@ -62,6 +62,7 @@ impl Restore {
         if json {
             let backups: Value = plan.backups().iter().map(summary_json).collect();
             let missing = restored.missing_volumes.iter().map(|path| path.display().to_string());
+            let displaced = restored.displaced.iter().map(|path| path.display().to_string());
             let maybe_moved = restored.maybe_moved.iter().map(|it| {
                 let directory = it.directory.as_ref().map(|path| path.display().to_string());
                 json!({ "volume": it.volume, "directory": directory, "whole": it.is_whole })
@@ -69,6 +70,7 @@ impl Restore {
             let report = json!({
                 "backups": backups, "files": files, "bytes": bytes,
                 "downloaded_bytes": downloaded, "missing_volumes": missing.collect::<Value>(),
+                "displaced": displaced.collect::<Value>(),
                 "maybe_moved": maybe_moved.collect::<Value>(),
                 "moves_may_be_missing_since":
                     restored.moves_may_be_missing_since.map(|time| time.to_rfc3339()),
@@ -113,6 +115,13 @@ impl Restore {
             restored.with_context(|| format!("{} was NOT restored", self.path.display()))?;
         for path in restored.missing_volumes.iter().map(|path| path.display()) {
             eprintln!("Warning: the volume that holds {path} has no backup, and is left out.");
+        }
+        for path in &restored.displaced {
+            eprintln!(
+                "Note: an older backup had files where a volume has since been made. They are in \
+                 {}. Take what you need, and delete the rest.",
+                self.into.join(path).display()
+            );
         }
         for MaybeMoved { volume, directory, is_whole } in &restored.maybe_moved {
             if let Some(directory) = directory {

@@ -49,6 +49,38 @@ fn a_volume_that_was_made_again_is_not_restored_from_the_backup_of_the_removed_o
 }
 
 #[test]
+fn what_an_older_backup_has_in_the_place_of_a_volume_is_restored_beside_it() {
+    let (cluster, repo) = (healthy(builder()), Repo::in_directory());
+    let mount = cluster.mount(1);
+    fs::create_dir_all(mount.join("mail/ada")).unwrap();
+    fs::create_dir(mount.join("empty")).unwrap();
+    for name in ["mail/ada/index", "mail/ada/expunged", "file", "file.kept"] {
+        fs::write(mount.join(name), name).unwrap();
+    }
+    repo.run(&mount);
+    fs::remove_dir_all(mount.join("mail/ada")).unwrap();
+    fs::remove_file(mount.join("file")).unwrap();
+    fs::create_dir(mount.join("file")).unwrap();
+    let volumes = ["mail/ada", "file/bob", "empty"];
+    for volume in volumes.map(|it| mount.join(it)) {
+        cluster.emberfs(&[&"volume", &"create", &volume]).unwrap();
+        fs::write(volume.join("index"), "new").unwrap();
+        repo.run(&volume);
+    }
+    let into = repo.path("into");
+    repo.ok(&[&"restore", &"/", &"--into", &into]);
+    let report = repo.ok(&[&"restore", &"/", &"--into", &into, &"--overwrite"]);
+    for volume in volumes {
+        assert_same(&describe(&into.join(volume)), &describe(&mount.join(volume)));
+    }
+    let aside = report["displaced"].as_array().unwrap().iter().map(|it| into.join(text(it)));
+    let [file, ada] = &aside.collect::<Vec<_>>()[..] else { panic!("{report}") };
+    let kept = [file.clone(), ada.join("index"), ada.join("expunged"), into.join("file.kept")];
+    let kept = kept.map(|path| fs::read_to_string(path).unwrap());
+    assert_eq!(kept, ["file", "mail/ada/index", "mail/ada/expunged", "file.kept"]);
+}
+
+#[test]
 fn the_loss_of_the_newest_manifest_fails_the_restore_and_the_verification() {
     let (cluster, repo) = (healthy(builder()), Repo::in_directory());
     let (mount, into) = (cluster.mount(1), repo.path("into"));

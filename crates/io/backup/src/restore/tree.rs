@@ -1,5 +1,7 @@
 //! Walks one backup's directories, and restores what they hold.
 
+use std::cell::RefCell;
+use std::collections::BTreeSet;
 use std::ffi::OsStr;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
@@ -9,8 +11,10 @@ use emberfs_types::{InodeId, Name};
 
 use super::contents::download_xattrs;
 use super::files::{Files, Link};
+use super::plan::attributes;
 use super::target::Target;
 use crate::index::{Attributes, Index, Part, Value};
+use crate::manifest::BackupId;
 use crate::{Error, Progress, Result, parallel};
 
 /// How many directories are listed side by side.
@@ -22,6 +26,8 @@ const WAITING_MAX: usize = 1 << 19;
 /// would overflow the stack, and take time and memory that grow with the square of its depth.
 const PATH_BYTES_MAX: usize = 64 << 10;
 pub const DEPTH_MAX: usize = 2048;
+
+pub const DISPLACED: &str = "EMBERFS-DISPLACED-";
 
 /// What a directory holds.
 #[derive(Default)]
@@ -61,12 +67,47 @@ pub fn list(index: &Index<'_>, (inode, path): &Link) -> Result<Listing> {
     Ok(listing)
 }
 
+/// The paths that other backups fill. A backup that is older than one of those volumes can have files
+/// there. They must not be mixed with the volume's, and may be in no other backup, so they get another name.
+#[derive(Clone, Copy)]
+pub struct Taken<'a> {
+    /// The volumes' top directories.
+    pub tops: &'a BTreeSet<PathBuf>,
+    /// The backup that gives way. No user could know its id in time to put such a name in it.
+    pub backup: BackupId,
+    /// Where its files have gone instead.
+    pub displaced: &'a RefCell<Vec<PathBuf>>,
+}
+
+impl Taken<'_> {
+    fn make_room(&self, index: &Index<'_>, listing: &mut Listing) {
+        let holds_files = |inode| match attributes(index, inode) {
+            Ok(Some(found)) => found.size > 0,
+            // The restore of the directory will meet the same failure, and report it.
+            _ => true,
+        };
+        let leads_to_top = |path: &PathBuf| {
+            self.tops.range::<PathBuf, _>(path..).next().is_some_and(|top| top.starts_with(path))
+        };
+        let directories = listing.directories.iter_mut();
+        let directories =
+            directories.filter(|(inode, path)| self.tops.contains(path) && holds_files(*inode));
+        let files = listing.files.iter_mut().filter(|(_, path)| leads_to_top(path));
+        let mut displaced = self.displaced.borrow_mut();
+        for (_, path) in directories.chain(files) {
+            path.set_file_name(format!("{DISPLACED}{}-{}", self.backup, displaced.len()));
+            displaced.push(path.clone());
+        }
+    }
+}
+
 pub struct Tree<'a> {
     index: &'a Index<'a>,
     target: &'a Target,
     files: Files<'a>,
     /// Decides what it means that another volume was mounted on a directory.
     mount_point: &'a dyn Fn(&Path) -> Result<()>,
+    taken: Option<Taken<'a>>,
     waiting_files: Vec<Link>,
     /// Directories get their attributes once all that they hold exists, and in groups that come
     /// after the groups below them.
@@ -82,12 +123,27 @@ impl<'a> Tree<'a> {
         mount_point: &'a dyn Fn(&Path) -> Result<()>,
     ) -> Self {
         let files = Files::new(index, target, progress);
-        let (waiting_files, waiting_directories, waiting) = Default::default();
-        Self { index, target, files, mount_point, waiting_files, waiting_directories, waiting }
+        let (taken, waiting_files, waiting_directories, waiting) = Default::default();
+        Self {
+            index,
+            target,
+            files,
+            mount_point,
+            taken,
+            waiting_files,
+            waiting_directories,
+            waiting,
+        }
+    }
+
+    pub const fn beside(mut self, taken: Taken<'a>) -> Self {
+        self.taken = Some(taken);
+        self
     }
 
     /// Restores all that a listing names. Its own directory exists, and is left to the caller.
-    pub fn restore(mut self, listing: Listing) -> Result<()> {
+    pub fn restore(mut self, mut listing: Listing) -> Result<()> {
+        self.taken.inspect(|it| it.make_room(self.index, &mut listing));
         self.waiting_files = listing.files;
         self.descend(listing.directories)?;
         self.flush()
@@ -112,7 +168,8 @@ impl<'a> Tree<'a> {
             let listings = parallel::map(group, |it| target.or_skip(&it.1, enter(it)))?;
             let (mut below, mut made) = (Vec::new(), Vec::new());
             for (link @ (_, path), listing) in group.iter().zip(listings) {
-                let Some(listing) = listing else { continue };
+                let Some(mut listing) = listing else { continue };
+                self.taken.inspect(|it| it.make_room(index, &mut listing));
                 match listing.attributes {
                     Some(attributes) if attributes.is_mount_point() => (self.mount_point)(path)?,
                     attributes => made.extend(attributes.map(|it| (link.clone(), it))),

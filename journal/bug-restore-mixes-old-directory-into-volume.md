@@ -1,0 +1,25 @@
+# A restore mixed a directory's old files into the volume that had taken its place
+
+Found by a tester of the operator's tools.
+
+## How it showed
+
+A directory of mail was moved away, a volume was made at its path, and the mail was copied in. The new volume was backed up, and the volume above was not. A restore of a path above it then failed with `File exists`
+if both backups had a name. Otherwise it succeeded, with expunged mail back inside the volume.
+
+## Cause
+
+The restore of a backup stopped only at the directories that were mount points in that backup. It did not stop at the paths that later backups fill.
+
+## Fix
+
+A directory that has files, and is at the top of another volume of the restore, is restored as `EMBERFS-DISPLACED-ID-N` beside it. So is a file or a symbolic link on the way to such a volume (`Taken` in `restore/tree.rs`).
+The command names each. Leaving them out would lose mail, because the schedule backs a new volume up before anything has been copied into it.
+
+## Test
+
+`what_an_older_backup_has_in_the_place_of_a_volume_is_restored_beside_it`.
+
+## Cost
+
+One more lookup in the index for each volume. The report in JSON has a new field, `displaced`.
