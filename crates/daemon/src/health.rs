@@ -95,6 +95,13 @@ impl Status {
             );
             hiding.insert(what);
         }
+        for volume in self.engine.unlisted.iter().take(UNFINISHED_MAX) {
+            hiding.insert(format!(
+                "No listing leads to volume {volume}, because an accepted loss took the way to it, \
+                 and that cannot be made again. Back the volume up or copy its files out, and then \
+                 run `emberfs volume remove` on it."
+            ));
+        }
         for closed in self.engine.unfinished.iter().take(UNFINISHED_MAX) {
             // A directory is empty while a command works on it.
             if matches!(closed.stage, Some(JunctionStage::Creating | JunctionStage::Removing)) {

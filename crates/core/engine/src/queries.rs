@@ -155,6 +155,17 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
         stalled.collect()
     }
 
+    /// The volumes that no listing leads to, inside those led here that may have had a loss. Each comes
+    /// after the volume around it. If one answers a call, [`Engine::note_in_use`] makes the way again.
+    pub fn unlisted_volumes(&self) -> Vec<(VolumeId, VolumeId)> {
+        let lossy = self.primaries.iter().filter(|it| self.replicator.had_unclean_election(*it.0));
+        let unlisted = lossy.flat_map(|(&parent, primary)| {
+            let unasked = primary.unlisted(&self.namespace).filter(|(_, is_in_use)| !is_in_use);
+            unasked.map(move |(volume, _)| (parent, volume))
+        });
+        unlisted.collect()
+    }
+
     /// A report for the operator.
     pub fn status(&self) -> Status {
         let unfinished = |it: &Primary| it.unfinished(&self.namespace, &self.area, &self.shared);
@@ -163,7 +174,9 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
         let has_failed = |volume: &VolumeId| {
             !self.primaries.contains_key(volume) && !self.promotions.contains_key(volume)
         };
+        let unlisted = self.primaries.values().flat_map(|it| it.unlisted(&self.namespace));
         Status {
+            unlisted: unlisted.filter_map(|(it, is_in_use)| is_in_use.then_some(it)).collect(),
             undecodable: won.map(|copy| copy.volume).filter(has_failed).collect(),
             unfinished: self.primaries.values().flat_map(unfinished).collect(),
             node: self.shared.config.node,

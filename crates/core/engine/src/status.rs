@@ -20,6 +20,9 @@ pub struct Status {
     /// The closed directories, in the volumes that it leads, that no working volume covers.
     #[serde(default)]
     pub unfinished: Vec<Unfinished>,
+    /// The volumes, inside those that it leads, to which a lost way cannot be made again.
+    #[serde(default)]
+    pub unlisted: Vec<VolumeId>,
     /// The volumes that it has won and cannot serve, because their metadata cannot be decoded.
     #[serde(default)]
     pub undecodable: Vec<VolumeId>,
@@ -99,6 +102,7 @@ impl Status {
         self.space.extend(other.space);
         self.space.sort_by_key(|&(volume, _)| volume);
         self.unfinished.extend(other.unfinished);
+        self.unlisted.extend(other.unlisted);
         self.undecodable.extend(other.undecodable);
         self.fenced.extend(other.fenced);
         self.fenced_processes = self.fenced.len();

@@ -33,6 +33,8 @@ pub struct WayStep {
     pub name: Name,
     /// Where it should lead.
     pub target: WayTarget,
+    /// Whether the ways to other volumes must stay as they are. They may be newer than the loss.
+    pub spares_pins: bool,
 }
 
 /// What the map says that a name leads to.
@@ -118,7 +120,8 @@ impl<A: SharedArea> Transaction<'_, A> {
         require(dir.is_directory() && dir.inode.closed_for().is_none(), Errno::EBUSY)?;
         require(dir.inode.links > 0, Errno::ENOENT)?;
         let Ownership { uid, gid, mode } = step.ownership;
-        if (uid, gid, mode) != (dir.inode.uid, dir.inode.gid, dir.inode.mode) {
+        let is_spared = step.spares_pins && self.volume.junctions.is_pinned(dir.id);
+        if (uid, gid, mode) != (dir.inode.uid, dir.inode.gid, dir.inode.mode) && !is_spared {
             let changed = self.change(dir);
             (changed.uid, changed.gid, changed.mode) = (uid, gid, mode);
         }
@@ -132,6 +135,9 @@ impl<A: SharedArea> Transaction<'_, A> {
         }
         // The map hides a file of the earlier history that has the name, so it gets another.
         if let Some(occupant) = &occupant {
+            if step.spares_pins {
+                self.require_movable(occupant)?;
+            }
             let aside = format!("EMBERFS-DISPLACED-{}", occupant.id.0);
             let aside = &Name::new(aside.as_bytes())?;
             require(self.child(dir, aside)?.is_none(), Errno::EEXIST)?;
@@ -145,6 +151,9 @@ impl<A: SharedArea> Transaction<'_, A> {
                 require(id > InodeId::ROOT && id < unused, Errno::EINVAL)?;
                 if self.volume.inode(self.area, id)?.is_some() {
                     let moved = self.file(id)?;
+                    if step.spares_pins {
+                        self.require_movable(&moved)?;
+                    }
                     return self.move_back(&moved, dir, &step.name);
                 }
                 File { id, inode: Inode { uid, gid, ..empty(mode, time) } }

@@ -30,8 +30,10 @@ const ABOVE_MAX: usize = 4096;
 #[derive(Default)]
 pub(super) struct Adoption {
     is_done: bool,
-    /// The volumes that cover no directory here. A restored map has brought their entries back.
+    /// The volumes that cover no directory here. Their entries are false, or a loss has taken that directory.
     declined: BTreeSet<VolumeId>,
+    /// Those that have since answered a call. A removed or forged volume does not, so it was a loss.
+    in_use: BTreeSet<VolumeId>,
     /// Whether the next tick needs what is being fetched.
     pub awaits_fetch: bool,
 }
@@ -46,6 +48,21 @@ impl Primary {
     pub fn note_mounted(&mut self, volume: VolumeId) {
         self.adoption.declined.remove(&volume);
         self.adoption.is_done &= self.fs.junctions().contains_key(&volume);
+    }
+
+    /// The volumes that the map has inside this one, and that no listing leads to. Each comes with
+    /// whether it is known to be in use, in which case the way to it could not be made again.
+    pub fn unlisted<'a>(&'a self, map: &'a Namespace) -> impl Iterator<Item = (VolumeId, bool)> {
+        let declined = self.adoption.declined.iter().filter(|&&it| map.is_attached(it));
+        declined.map(|volume| (*volume, self.adoption.in_use.contains(volume)))
+    }
+
+    /// Has the way to an [unlisted](Self::unlisted) volume made again, since that volume is in use.
+    pub fn note_in_use<J, S>(&mut self, volume: VolumeId, env: &mut Env<'_, J, S>) {
+        if self.adoption.declined.contains(&volume) && self.adoption.in_use.insert(volume) {
+            self.note_mounted(volume);
+            env.shared.wake_soon();
+        }
     }
 
     /// Pins the directories above the volumes that were made at version 1, which kept no records.
@@ -93,8 +110,13 @@ impl Primary {
         map: &Namespace,
         env: &mut Env<'_, J, S>,
     ) -> Result<bool, Miss> {
-        if self.fs.unmended_loss().is_some() && !self.mend_way(entry, map, env)? {
-            return Ok(false);
+        if self.fs.unmended_loss().is_some() || self.adoption.in_use.contains(&entry.volume) {
+            if !self.mend_way(entry, map, env)? {
+                return Ok(false);
+            }
+            if self.adoption.declined.contains(&entry.volume) {
+                return Ok(true);
+            }
         }
         let covered = match entry.junction.clone() {
             Some((dir, name)) => {
@@ -117,7 +139,7 @@ impl Primary {
         Ok(self.try_append(edit, env))
     }
 
-    /// Records that a loss has been mended. From then on no entry of the map can change a directory,
+    /// Records that a loss has been mended. From then on the map alone cannot change a directory,
     /// and until then a successor goes on with the work.
     fn end_mending<J: Journal, S>(&mut self, map: &Namespace, env: &mut Env<'_, J, S>) {
         if let Some(loss) = self.fs.unmended_loss()
@@ -138,6 +160,8 @@ impl Primary {
 
     /// Makes the directories on the way to a volume what the map says, after an accepted loss. Without
     /// them, no listing would lead to the volume. Returns false if that must be tried again.
+    ///
+    /// Once the loss counts as mended, the volume is declined if its way is another volume's by now.
     fn mend_way<J: Journal, S: SharedArea>(
         &mut self,
         entry: &Placement,
@@ -149,6 +173,7 @@ impl Primary {
             return Ok(false);
         }
         let (volume, caller) = (self.volume, &Caller::default());
+        let spares_pins = self.fs.unmended_loss().is_none();
         let fixed = steps(entry).zip(entry.way.iter().skip(1));
         let fixed = fixed.filter(|(_, it)| it.dir.volume == volume);
         let fixed = fixed.map(|((dir, name, _), &it)| (dir, name, WayTarget::Fixed(it)));
@@ -159,10 +184,15 @@ impl Primary {
                 continue;
             };
             let ownership = Ownership { uid: shown.uid, gid: shown.gid, mode: shown.mode };
-            let step = WayStep { dir: dir.inode, ownership, name, target };
+            let step = WayStep { dir: dir.inode, ownership, name, target, spares_pins };
             let context =
                 Context { caller, session: top.writer, now: env.shared.wall, space_low: false };
-            let Plan { edit, touches, .. } = self.fs.plan_mending(env.area, &context, &step)?;
+            let Plan { answer, edit, touches, .. } =
+                self.fs.plan_mending(env.area, &context, &step)?;
+            if spares_pins && answer.is_err() {
+                self.adoption.declined.insert(entry.volume);
+                break;
+            }
             let Some(edit) = edit else { continue };
             let now = env.shared.now;
             let held = touches

@@ -147,10 +147,14 @@ fn a_full_disk_refuses_growth_and_allows_deleting() {
 
 /// Makes one step of the way to a volume, and returns whether that changed anything.
 fn mend(primary: &mut Primary, dir: InodeId, target: WayTarget) -> bool {
+    mend_sparing(primary, dir, target, false)
+}
+
+fn mend_sparing(primary: &mut Primary, dir: InodeId, target: WayTarget, spares_pins: bool) -> bool {
     let caller = &process(1);
     let context = Context { caller, session: SESSION, now: primary.now, space_low: false };
     let ownership = Ownership { uid: 1, gid: 2, mode: 0o750 };
-    let step = WayStep { dir, ownership, name: name("way"), target };
+    let step = WayStep { dir, ownership, name: name("way"), target, spares_pins };
     let edit = primary.volume.plan_mending(&primary.area, &context, &step).unwrap().edit;
     edit.inspect(|edit| primary.append(caller, edit)).is_some()
 }
@@ -176,6 +180,26 @@ fn renames_on_the_way_to_a_volume_that_a_loss_has_undone_are_repeated() {
         assert_eq!((found.size, found.links), (count.into(), 2 + count));
     }
     assert_eq!((primary.stat(outer).parent, primary.stat(ROOT).mode), (inner, 0o750));
+}
+
+#[test]
+fn a_late_mending_leaves_the_way_to_another_volume_alone() {
+    let mut primary = Primary::new();
+    let pinned = primary.make(ROOT, "way", Kind::Directory);
+    let covered = primary.make(pinned, "way", Kind::Directory);
+    let other = primary.make(ROOT, "other", Kind::Directory);
+    let cover = emberfs_types::AdminOp::Cover(VolumeId(9));
+    primary.run(covered, &Op::Admin(cover)).unwrap();
+    let steps = [
+        (ROOT, fixed(other)),
+        (ROOT, fixed(pinned)),
+        (other, fixed(pinned)),
+        (pinned, WayTarget::Covered(VolumeId(8))),
+    ];
+    for (dir, target) in steps {
+        assert!(!mend_sparing(&mut primary, dir, target, true), "{target:?}");
+    }
+    assert!(mend_sparing(&mut primary, other, WayTarget::Covered(VolumeId(8)), true));
 }
 
 #[test]

@@ -11,8 +11,10 @@ use std::time::Duration;
 
 use emberfs_shm::now;
 use emberfs_types::{
-    AdminOp, Epoch, FileId, Instant, JunctionStage, MapEvent, NodeId, Ownership, ShardId, VolumeId,
+    AdminOp, Epoch, FileId, Instant, JunctionStage, MapEvent, NodeId, Ownership, Reply, ShardId,
+    VolumeId,
 };
+use rand::seq::SliceRandom;
 
 use super::Coordinator;
 use super::map_cache::Heard;
@@ -26,7 +28,7 @@ const LOOK_EVERY: Duration = Duration::from_secs(1);
 const KEEP_CONFIRMATIONS: Duration = Duration::from_mins(1);
 /// How long a volume may take to recover from an accepted loss, and still be started.
 const RESTART_TIMEOUT: Duration = Duration::from_mins(10);
-/// How many volumes are being started at once.
+/// How many volumes are being started at once, and how many unlisted ones are being asked.
 const STARTING_MAX: usize = 256;
 
 #[derive(Default)]
@@ -38,6 +40,8 @@ pub struct Volumes {
     /// For each volume whose loss has been accepted, until when it is tried to start it, and where the
     /// answer to the last attempt will come.
     restarting: BTreeMap<VolumeId, (Instant, Option<Receiver<Outcome>>)>,
+    /// For each volume that no listing leads to, its parent and where its answer will come.
+    unlisted: BTreeMap<VolumeId, (VolumeId, Receiver<Outcome>)>,
     look_at: Instant,
     /// The greatest volume in this daemon's first listing of the map, and whether that has ended.
     greatest_listed: VolumeId,
@@ -124,6 +128,7 @@ impl Coordinator {
         }
         self.volumes.look_at = now + LOOK_EVERY;
         self.volumes.orders.retain(|_, (sent, _)| now - *sent < KEEP_CONFIRMATIONS);
+        self.ask_unlisted();
         let stalled = self.common.mailboxes.ask_all(|shard| shard.engine().stalled_junctions());
         for (parent, volume, junction) in stalled.into_iter().flatten() {
             match junction.stage {
@@ -140,6 +145,32 @@ impl Coordinator {
                 }
                 _ => {}
             }
+        }
+    }
+
+    /// Has the way made again to each volume that a loss has left unlisted, once it answers that its
+    /// top is open. The map's entry alone could be forged or out of date.
+    fn ask_unlisted(&mut self) {
+        let mailboxes = &self.common.mailboxes;
+        self.volumes.unlisted.retain(|&volume, &mut (parent, ref answer)| {
+            let answer = answer.try_recv();
+            if let Ok(Ok(Response::VolumeAdmin(Ok(Reply::Found(_, top))))) = &answer
+                && top.closed_for().is_none()
+            {
+                let note = move |shard: &mut Shard| shard.engine().note_in_use(parent, volume);
+                mailboxes.tell(ShardId::of(parent), note);
+            }
+            matches!(answer, Err(TryRecvError::Empty))
+        });
+        let mut unlisted = mailboxes.ask_all(|shard| shard.engine().unlisted_volumes()).concat();
+        unlisted.retain(|(_, volume)| !self.volumes.unlisted.contains_key(volume));
+        // Those that are down must not keep the others from their turn.
+        unlisted.shuffle(&mut rand::rng());
+        unlisted.truncate(STARTING_MAX - self.volumes.unlisted.len());
+        for (parent, volume) in unlisted {
+            // No directory is closed for the root volume, so this only reads.
+            let answer = self.call_top(volume, AdminOp::Reopen(VolumeId::ROOT));
+            self.volumes.unlisted.insert(volume, (parent, answer));
         }
     }
 
