@@ -15,7 +15,7 @@ A restore takes a volume for removed if a later backup of a volume above lacks i
 
 A volume's first backup is now dated after every backup above it that exists or is running, as each backup already is after its parent. Its later backups follow from that.
 
-The order can still be wrong if a node stalls between taking a snapshot and writing that backup's lock, for as long as it takes to make and back up a volume. The next backup of the volume above mends that. `known_bug_a_stalled_backup…` shows this case.
+The order could still be wrong if a node stalled between taking a snapshot and writing that backup's lock. [The repair](#repair-a-snapshot-that-is-older-than-its-date) ends that.
 
 ## Test
 
@@ -28,3 +28,15 @@ Each backup reads its parent's manifest once more. A first backup's date can be 
 ## Attack
 
 A second tester read the fix, and saw no fault in it. The tester ran nothing against it.
+
+## Repair: a snapshot that is older than its date
+
+A node that stalled after taking its snapshot gave an old state the present date. So did a node that was cut off while an order waited in its queue, which needs no stall at all. A volume that had been made and backed up meanwhile
+then looked removed. Dating the backup before its snapshot would mend only the stall, and a restore as of a time could then bring later changes.
+
+Once a backup has its date and its lock, its node now asks the volume's primary whether a mount point has been made since the snapshot (`AdminOp::CheckJunctions`). If so, or if no primary answers, the order is tried again.
+A volume that is made after that answer finds the lock, and is dated later. Version 1 has no records of mount points, and keeps the bug.
+
+**Test.** `an_old_order_on_a_node_that_is_cut_off_does_not_make_a_new_volume_look_removed` on real nodes, `a_snapshot_from_before_a_mount_point…` in the engine, and `a_stalled_backup_does_not…`, which was an expected failure.
+
+**Cost.** Each backup makes one call to the primary, and opens a session if its node has none. A backup is repeated if a volume was made directly inside its own in the moment after the snapshot, or if a volume with others inside changed its primary then.

@@ -862,3 +862,7 @@ The file's time still changes with every answer, and the three renames must stil
 
 It raced two threads for up to 30 s, so a run could miss its bug. It now holds the invalidator at its `F_SETFL` with `ptrace`, and sets `O_APPEND` just then. The demand is the same: the flag must hold, so the next write must append.
 The case passed with a trial build whose gate left that descriptor's flags alone.
+## The expected failure `a_stalled_backup…`
+
+The fix asks the volume's primary, which that test does not have. So the test now gives the primary's answer itself, and also demands that the backup is refused. Its last assertion is the same.
+`an_old_order_on_a_node_that_is_cut_off_does_not_make_a_new_volume_look_removed` makes that demand of real nodes.

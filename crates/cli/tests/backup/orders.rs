@@ -1,4 +1,4 @@
-//! Orders that a stolen peer could give.
+//! Orders that a stolen peer could give, or that reach a node late.
 
 use std::io::ErrorKind;
 use std::net::TcpListener;
@@ -6,10 +6,10 @@ use std::net::TcpListener;
 use emberfs_backup::{Access, Secret};
 use emberfs_daemon::admin::{self, Request, Response};
 use emberfs_daemon::backup::{Message, Order, Stage};
-use emberfs_harness::wait_for;
+use emberfs_harness::{Direction, deliver, wait_for};
 use emberfs_types::{NodeId, Position, VolumeId};
 
-use crate::{builder, healthy};
+use crate::{Repo, builder, healthy};
 
 #[test]
 fn an_order_can_use_neither_the_files_nor_the_role_of_the_node_that_takes_it() {
@@ -51,4 +51,31 @@ fn an_order_can_use_neither_the_files_nor_the_role_of_the_node_that_takes_it() {
         let why = wait_for("the order to fail", failure).unwrap();
         assert!(why.contains(phrase), "{why}");
     }
+}
+
+#[test]
+fn an_old_order_on_a_node_that_is_cut_off_does_not_make_a_new_volume_look_removed() {
+    let (cluster, repo) = (healthy(builder()), Repo::in_directory());
+    let mount = cluster.mount(1);
+    deliver(&mount.join("older"), b"mail").unwrap();
+    cluster.wait_until_healthy().unwrap();
+    let taker = u32::try_from(repo.run(&mount)["node"].as_u64().unwrap()).unwrap();
+    let new = cluster.mount(if taker == 1 { 2 } else { 1 }).join("new");
+    cluster.cut(taker, None, Direction::Both).unwrap();
+    cluster.emberfs(&[&"volume", &"create", &new]).unwrap();
+    deliver(&new.join("message"), b"mail").unwrap();
+    repo.run(&new);
+
+    let access = Some(Access::from_env(repo.url.clone(), Secret::read(&repo.path("key")).unwrap()));
+    let (id, volume, report_to) = (1, VolumeId::ROOT, NodeId(taker));
+    let order = Order { id, volume, report_to, attempt: 0, access, full: false, scheduled: false };
+    let run = Request::Backup(report_to, Message::Run(order, Position::default()).into());
+    admin::ask(&cluster.mount(taker), &run).unwrap();
+    let has_ended = || match admin::ask(&cluster.mount(taker), &Request::BackupReport(id)) {
+        Ok(Response::BackupReport(Some(it))) if !matches!(it.stage, Stage::Running(_)) => Some(()),
+        _ => None,
+    };
+    wait_for("the order to end", has_ended).unwrap();
+    let restored = repo.restore("/", &[]);
+    assert!(restored.keys().any(|path| path.ends_with("new/message")), "{restored:?}");
 }

@@ -39,6 +39,8 @@ pub struct Volume {
     pub(crate) next_number: VolumeId,
     pub(crate) space: VolumeSpace,
     pub(crate) junctions: Junctions,
+    /// No record after this one has made a mount point.
+    pub(crate) last_junction: Index,
     /// The top directory, for as long as no record has changed it.
     first_top: Inode,
     pub(crate) applied: Index,
@@ -72,6 +74,7 @@ impl Volume {
             next_number: VolumeId::ROOT.next(),
             space: VolumeSpace::default(),
             junctions: Junctions::default(),
+            last_junction: Index(0),
             first_top: EMPTY_ROOT,
             applied: Index(0),
             committed: Index(0),
@@ -98,6 +101,9 @@ impl Volume {
                     _ => None,
                 };
             }
+        }
+        if !volume.junctions().is_empty() {
+            volume.last_junction = volume.applied;
         }
         Ok((volume, metadata))
     }
@@ -202,7 +208,12 @@ impl Volume {
             MetaKey::Quota => self.space.quota = read_meta(value)?,
             MetaKey::NextVolume => self.next_number = read_meta(value)?,
             MetaKey::Orphan(inode) => _ = self.orphans.insert(inode),
-            MetaKey::Junction(volume) => self.junctions.put(volume, read_meta(value)?),
+            MetaKey::Junction(volume) => {
+                if !self.junctions().contains_key(&volume) {
+                    self.last_junction = self.applied;
+                }
+                self.junctions.put(volume, read_meta(value)?);
+            }
             _ => {}
         }
         Ok(())
@@ -364,6 +375,10 @@ impl Volume {
 }
 
 fn execute(txn: &mut Transaction<'_, impl SharedArea>, inode: InodeId, op: &Op) -> Outcome<Reply> {
+    // A backup asks this, and must get its answer even if the top directory is damaged.
+    if let Op::Admin(emberfs_types::AdminOp::CheckJunctions(since)) = *op {
+        return txn.check_junctions(since);
+    }
     let file = &txn.file(inode)?;
     match op {
         Op::GetAttr => Ok(txn.found(file)),

@@ -11,9 +11,9 @@
 //! directory cannot be removed or renamed, and its [`Junction`] *pins* the directories above it.
 
 use emberfs_types::{
-    AdminOp, Ancestor, Change, Cookie, Errno, FileId, Inode, InodeId, Junction, JunctionStage,
-    Kind, MetaKey, Name, Ownership, Quota, Reply, SessionId, SetAttr, SharedArea, VolumeId,
-    VolumeSpace,
+    AdminOp, Ancestor, Change, Cookie, Errno, FileId, Index, Inode, InodeId, Junction,
+    JunctionStage, Kind, MetaKey, Name, Ownership, Quota, Reply, SessionId, SetAttr, SharedArea,
+    VolumeId, VolumeSpace,
 };
 
 use crate::transaction::{File, Outcome, Transaction, require};
@@ -96,6 +96,7 @@ impl<A: SharedArea> Transaction<'_, A> {
             AdminOp::Advance(volume, stage) => {
                 return Ok(Reply::Junction(self.advance(volume, stage).map(Box::new)));
             }
+            AdminOp::CheckJunctions(since) => return self.check_junctions(since),
             AdminOp::Inherit { uid, gid, mode } => self.inherit(dir, Ownership { uid, gid, mode }),
             AdminOp::Start(ownership) if is_untouched_top(dir) => self.inherit(dir, ownership),
             AdminOp::SetQuota { bytes, files } => {
@@ -112,6 +113,11 @@ impl<A: SharedArea> Transaction<'_, A> {
             AdminOp::Close(_) | AdminOp::Cover(_) | AdminOp::Reopen(_) | AdminOp::Start(_) => {}
         }
         Ok(self.found(dir))
+    }
+
+    pub fn check_junctions(&self, since: Index) -> Outcome<Reply> {
+        require(self.volume.last_junction <= since, Errno::ESTALE)?;
+        Ok(Reply::Done)
     }
 
     /// Makes one step of the way to a volume again, if an accepted loss has taken it.

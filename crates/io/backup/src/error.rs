@@ -58,6 +58,8 @@ pub enum Error {
         "another node has backed up the volume meanwhile, and one of the two copies was behind"
     )]
     Overtaken,
+    #[error("its copy may lack a volume that has just been made inside this one")]
+    Outdated,
     #[error("{}: {}", .0.display(), .1)]
     File(PathBuf, io::Error),
     /// The request cannot be carried out as it stands. The text says why.

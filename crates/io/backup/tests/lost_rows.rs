@@ -63,6 +63,7 @@ fn a_lost_row_costs_a_backup_only_its_neighbours_and_no_restore_hides_the_loss()
                 same_history_only: true,
                 reads_all_reused: false,
                 run: 0,
+                has_every_mount_point: &|_| true,
                 keeps_receipts: true,
                 bytes_per_second: u64::MAX,
                 skips_damage: &|_| true,

@@ -26,15 +26,14 @@ fn empty(volume: VolumeId) -> MemoryMedium {
 
 /// A backup is dated when it begins, and not when its snapshot was taken.
 #[test]
-#[should_panic(expected = "the new volume is taken for a removed one")]
-fn known_bug_a_stalled_backup_does_not_make_a_new_volume_look_removed() {
+fn a_stalled_backup_does_not_make_a_new_volume_look_removed() {
     let dir = tempfile::tempdir().unwrap();
     let access = Access::from_env(dir.path().display().to_string(), Secret::generate());
     Repository::init(&access, || Ok(())).unwrap();
     let repository = Repository::open(&access).unwrap();
     let snapshot =
         |volume| VolumeSnapshot::open(empty(volume).snapshot(), volume).unwrap().unwrap();
-    let back_up = |volume, path: &str, snapshot| {
+    let back_up = |volume, path: &str, snapshot, is_current| {
         let (cluster, path) = ("mail".into(), path.into());
         let origin = Origin { cluster, node: NodeId(1), volume, path, ancestors: vec![] };
         let options = BackupOptions {
@@ -42,25 +41,28 @@ fn known_bug_a_stalled_backup_does_not_make_a_new_volume_look_removed() {
             same_history_only: true,
             reads_all_reused: false,
             run: 0,
+            // This stands for the primary. The test of a node that is cut off has a real one.
+            has_every_mount_point: &|_| is_current,
             keeps_receipts: true,
             bytes_per_second: u64::MAX,
             skips_damage: &|_| false,
         };
-        repository.back_up(&origin, snapshot, options, &Progress::default()).unwrap()
+        repository.back_up(&origin, snapshot, options, &Progress::default())
     };
     let is_restored = || {
         let plan = repository.plan_restore(b"/", None).unwrap();
         plan.backups().iter().any(|it| it.origin.path == "/new")
     };
 
-    back_up(VolumeId::ROOT, "/", snapshot(VolumeId::ROOT));
+    back_up(VolumeId::ROOT, "/", snapshot(VolumeId::ROOT), true).unwrap();
     let before_the_stall = snapshot(VolumeId::ROOT);
-    let new = back_up(VolumeId(1), "/new", snapshot(VolumeId(1)));
+    let new = back_up(VolumeId(1), "/new", snapshot(VolumeId(1)), true).unwrap();
     assert!(is_restored());
     // Dates are in milliseconds, so the stall must last into a later one.
     while Utc::now() < new.id.time() + TimeDelta::milliseconds(1) {
         std::thread::sleep(Duration::from_millis(1));
     }
-    back_up(VolumeId::ROOT, "/", before_the_stall);
+    let outcome = back_up(VolumeId::ROOT, "/", before_the_stall, false);
+    assert!(matches!(outcome, Err(emberfs_backup::Error::Outdated)));
     assert!(is_restored(), "the new volume is taken for a removed one");
 }

@@ -109,6 +109,24 @@ fn the_way_to_a_volume_that_was_made_at_version_1_is_pinned_by_the_primary() {
 }
 
 #[test]
+fn a_snapshot_from_before_a_mount_point_is_refused_through_a_handover() {
+    let mut rig = Rig::new();
+    let [_, ada] = make_way(&mut rig);
+    let check = |rig: &mut Rig, at| administer(rig, FileId::ROOT, AdminOp::CheckJunctions(at));
+    let before = rig.copy(A).last.index;
+    assert_eq!(check(&mut rig, before), Ok(Reply::Done));
+    administer(&mut rig, ada, AdminOp::Cover(INNER)).unwrap();
+    let after = rig.copy(A).last.index;
+    make_dir(&mut rig, FileId::ROOT, "other");
+    assert_eq!(check(&mut rig, before), Err(Errno::ESTALE));
+    assert_eq!(check(&mut rig, after), Ok(Reply::Done));
+    rig.hand_over(A, B);
+    assert_eq!(check(&mut rig, before), Err(Errno::ESTALE));
+    let now = rig.copy(B).last.index;
+    assert_eq!(check(&mut rig, now), Ok(Reply::Done));
+}
+
+#[test]
 fn an_entry_that_covers_no_directory_pins_nothing() {
     let mut rig = Rig::new();
     let [mail, _] = make_way(&mut rig);
