@@ -24,6 +24,30 @@ fn a_file_may_have_the_name_of_the_marker() {
 }
 
 #[test]
+fn a_restore_that_is_finished_after_interruptions_leaves_nothing_of_them() {
+    const PARTIAL: &str = ".restoring-0000000000000007-c09fe8aa";
+    let (cluster, repo) = (healthy(builder()), Repo::in_directory());
+    let home = cluster.mount(1).join("ada");
+    fs::create_dir_all(home.join("cur")).unwrap();
+    fs::write(home.join("cur/message"), "mail").unwrap();
+    lchown(&home, Some(5000), Some(5000)).unwrap();
+    repo.run(&home);
+    let written = "A restore of /ada into this directory is running, or has failed. Files are missing. \
+                   To finish it, give the same command again with --overwrite.\n";
+    for (name, marker) in [("interrupted", written), ("killed-at-once", "")] {
+        let into = repo.path(name);
+        fs::create_dir_all(into.join("cur")).unwrap();
+        fs::write(into.join(MARKER), marker).unwrap();
+        for partial in [into.join(PARTIAL), into.join("cur").join(PARTIAL)] {
+            fs::write(partial, "ma").unwrap();
+        }
+        repo.ok(&[&"restore", &"/ada", &"--into", &into, &"--overwrite"]);
+        assert_same(&describe(&into), &describe(&home));
+        assert_eq!(std::os::unix::fs::MetadataExt::uid(&fs::metadata(&into).unwrap()), 5000);
+    }
+}
+
+#[test]
 fn the_way_to_the_target_leads_through_no_link_of_another_user() {
     let (cluster, repo) = (healthy(builder()), Repo::in_directory());
     let (link, outside) = (repo.path("Maildir"), repo.path("etc"));

@@ -23,7 +23,7 @@ use crate::index::{Index, Key, Value};
 use crate::manifest::{BackupId, Manifest, Summary};
 use crate::{Progress, Result, parallel};
 
-const PREFIX: &str = "EMBERFS-MAYBE-MOVED-";
+pub(super) const PREFIX: &str = "EMBERFS-MAYBE-MOVED-";
 
 /// What a restore has done about the files that one volume lost after another volume's backup.
 #[derive(Debug)]
