@@ -67,7 +67,7 @@ It now asks the volume itself. If a volume that has ever had an unclean election
 So an answer that its top is open shows that the way was lost, and the primary makes it again (`ask_unlisted` in the daemon's `coordinator/volumes.rs`). Release 0.2 recorded unclean elections too, so this also mends its losses after `finalize`.
 
 By then the directories may be on the way to volumes that were made after the loss. A late mending therefore moves and changes nothing that is pinned. If it would have to, `status` reports the volume as unlisted,
-and the operator must copy its files out.
+and the operator must copy its files out through one of its own nodes. Those take the lost directory for the one of that name, and the other nodes take the new one. That is open, and the case V1i shows it.
 
 **Test.** The case V1g, which was an expected failure, and `a_late_mending_leaves_the_way_to_another_volume_alone` in the `fs` crate. The tests have no build of 0.2, so its loss was checked by hand, with the steps of the case V1a and an upgrade.
 

@@ -35,3 +35,16 @@ A few dozen more writes to etcd over years of probes. The stamp's format is unch
 A second tester restored etcd four times, each followed by 300 probes: with a token and the nodes stopped, with a token and the nodes running, and twice without a token after 1,000 earlier probes. The nodes noticed each restore, and kept the volume that the snapshot lacked.
 
 The tester also looked for a false alarm, since the stored surplus is now closer to the true one. Three members of etcd were probed throughout, and were killed or paused 16 times while about 450 volumes were created. The surplus rose from 7 to 4,873, and no node reported a restore.
+
+## What else was considered
+
+The case V8 is still open. In it, the restored etcd has the same cluster id, member id, term, revision and data as before, and a longer log. We looked for anything else that a restart keeps and a restore does not.
+
+- **The greatest revision that a node has seen, kept on its disk.** That shows a restore only to a node that saw a change which the snapshot lacks. Such a node already writes back its moves and removals. The harm needs those nodes to be down.
+- **Raft's term**, which a restore starts afresh. It grows back with each election, and is no help if etcd has had only one, as in the case.
+- **The age of etcd's leader**, which the time left on a lease reveals. A new leader in an old term proves a restore, but comparing ages needs the nodes' clocks, and a false alarm stops volumes until `confirm-map`.
+- **A mark in etcd's list of members**, which a restore rewrites. That needs root's rights in etcd, and changes what etcd's own peers dial and check.
+- **Padding the log.** That only raises the number of probes that it takes.
+
+None is both complete and safe, so none was built. The cluster id is a hash of the token, though. So [the guide](../docs/deploy.md) now has etcd founded with a token of its own, and a restore that is given none is then always noticed.
+What remains is an etcd with the default token, or an operator who gives the old token again.

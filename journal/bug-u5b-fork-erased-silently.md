@@ -60,3 +60,12 @@ A second tester attacked the repair on five real nodes, after 70 handovers, and 
 - One true copy was emptied and the other was down, and the forked member was restarted. The volume waited, also after `give-up`, and had every true file when the other copy returned.
 
 Until it hears from a primary, a restarted member does not report its mark. So in the second case `accept-loss` offered to restart from that copy, with its usual warning, and did not say that the copy is a fork.
+
+## The two gaps that remain
+
+Neither was mended, for these reasons.
+
+- **A fork in a later epoch.** Each history is consistent, has confirmed writes and has a quorum that believes it. The map went back, so nothing that the copies or the map hold says which came first. Any rule chooses one and
+  sets the other aside, as the present one does, and no write is erased.
+- **A fork of version 1.** Its epochs have no ids, and its positions are those of the true history. A former member could keep its copy whenever it has no id to show. But then every node that was away during `finalize` would
+  report a fork for each volume that had moved meanwhile, and would never free that space.
