@@ -19,13 +19,13 @@ Ten seconds after the last of that, a record says that the loss has been mended.
 
 A restore takes a missing mount point as proof of a removal only in a backup of the same cluster. Another cluster's later backup replaces the volume only if it has files at that path.
 
-**What remains.** If the loss reaches back before a `volume remove`, that volume's closed directory returns. It gives `EIO`, and `status` reports it, until the operator removes it again. The map alone
-may not open it, because a forged removal would then uncover a live volume.
+If the loss reaches back before a `volume remove`, that volume's closed directory returns. The map alone may not open it, because a forged removal would then uncover a live volume.
+[A later repair](#repair-the-directory-of-a-removed-volume) opens it.
 
 ## Test
 
 The cases V1a to V1e, which are the testers' scripts, and `an_entry_that_covers_no_directory_pins_nothing` in the engine. `a_lost_way_to_a_volume…` and `renames_on_the_way_to_a_volume…` are in the `fs` crate.
-The case V1f shows what remains. The script for a takeover during the mending needs 300 volumes and a race, so it was rerun, and is not among the tests.
+The script for a takeover during the mending needs 300 volumes and a race, so it was rerun, and is not among the tests.
 
 ## Cost
 
@@ -72,3 +72,15 @@ and the operator must copy its files out through one of its own nodes. Those tak
 **Test.** The case V1g, which was an expected failure, and `a_late_mending_leaves_the_way_to_another_volume_alone` in the `fs` crate. The tests have no build of 0.2, so its loss was checked by hand, with the steps of the case V1a and an upgrade.
 
 **Cost.** `status` has a new field, `unlisted`. A directory that was made at such a volume's path after the loss is renamed to `EMBERFS-DISPLACED-` and its inode number, where the map used to hide it.
+
+## Repair: the directory of a removed volume
+
+That directory gave `EIO` until the operator removed the volume again (V1f). Every node now [keeps the order](bug-restored-map-keeps-old-names.md#repair-every-node-remembers-a-removal) on its disk, which is proof that the map cannot forge.
+So if a volume that has had an unclean election records a live mount point for a removed entry, its primary's node asks the others to repeat the order. Once it has that, it opens the directory, and the removal ends as any other does.
+If a later volume has the same path, the directory is empty and is named `EMBERFS-DISPLACED-volume-` and the removed volume's number.
+
+If no node that had the order is left, nothing can tell the removal from a forged one. The directory then gives `EIO`, and `status` reports it, as before.
+
+**Test.** The case V1f, which was an expected failure, and `the_directory_of_a_removed_volume_is_opened_again…` in the `fs` crate.
+
+**Cost.** Version 2 has one more message.

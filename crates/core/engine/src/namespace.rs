@@ -120,6 +120,11 @@ impl Namespace {
         }
     }
 
+    /// Whether this node has had the order to remove the volume.
+    pub fn is_destroyed(&self, volume: VolumeId) -> bool {
+        self.destroyed.contains(&volume)
+    }
+
     /// Whether the volume is known, and has not been removed.
     pub fn is_attached(&self, volume: VolumeId) -> bool {
         self.row(volume).is_some_and(|row| !row.is_removed())

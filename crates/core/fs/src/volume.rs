@@ -131,6 +131,19 @@ impl Volume {
         txn.finish(outcome)
     }
 
+    /// Plans to open the directory of a volume whose removal an accepted loss has undone here.
+    pub fn plan_reopening(
+        &self,
+        area: &impl SharedArea,
+        context: &Context<'_>,
+        volume: VolumeId,
+        name: &Name,
+    ) -> Result<Plan, Miss> {
+        let mut txn = Transaction::new(self, area, context);
+        let outcome = txn.reopen_removed(volume, name);
+        txn.finish(outcome)
+    }
+
     /// Works out what a call on `inode` would do. The plan may be thrown away.
     ///
     /// Handles, syncs and locks are not the volume's business, and give `ENOSYS`.

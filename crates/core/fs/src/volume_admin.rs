@@ -144,8 +144,10 @@ impl<A: SharedArea> Transaction<'_, A> {
             if step.spares_pins {
                 self.require_movable(occupant)?;
             }
-            let aside = format!("EMBERFS-DISPLACED-{}", occupant.id.0);
-            let aside = &Name::new(aside.as_bytes())?;
+            let aside = &match occupant.inode.closed_for() {
+                Some(volume) => displaced_mount_point(volume),
+                None => Name::new(format!("EMBERFS-DISPLACED-{}", occupant.id.0).as_bytes())?,
+            };
             require(self.child(dir, aside)?.is_none(), Errno::EEXIST)?;
             self.detach(dir, occupant);
             self.attach(dir, aside, occupant)?;
@@ -174,6 +176,21 @@ impl<A: SharedArea> Transaction<'_, A> {
         // This also puts the counter beyond a fixed directory's number.
         self.push(meta);
         Ok(Reply::Done)
+    }
+
+    /// Opens the directory that a removed volume covered under `name`, if a loss has closed it again.
+    pub fn reopen_removed(&mut self, volume: VolumeId, name: &Name) -> Outcome<Reply> {
+        let above = self.volume.junctions().get(&volume).and_then(|it| it.above.first().copied());
+        let dir = &self.file(above.ok_or(Errno::ENOENT)?)?;
+        for name in [name, &displaced_mount_point(volume)] {
+            let covered = self.child(dir, name)?;
+            if let Some(covered) = covered.filter(|it| it.inode.closed_for() == Some(volume)) {
+                self.advance(volume, JunctionStage::Reopened);
+                self.change(&covered).device = 0;
+                return Ok(Reply::Done);
+            }
+        }
+        Err(Errno::ENOENT.into())
     }
 
     /// Repeats a rename of a directory that the loss has undone.
@@ -248,6 +265,11 @@ impl<A: SharedArea> Transaction<'_, A> {
         }
         require(!is_pinned, Errno::EBUSY)
     }
+}
+
+/// The name that a volume's directory gets if a later volume has its place.
+fn displaced_mount_point(volume: VolumeId) -> Name {
+    Name::new(format!("EMBERFS-DISPLACED-volume-{volume}").as_bytes()).expect("it is short")
 }
 
 /// Whether this is a top directory that no record has changed.

@@ -50,6 +50,8 @@ pub enum Control {
     CheckMap,
     /// Replies that the sender has. Version 2.
     CheckedMap,
+    /// Asks the receiver to repeat the order to remove this volume, if it has had one. Version 2.
+    WantsRemoval(VolumeId),
 }
 
 #[test]

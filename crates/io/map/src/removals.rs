@@ -112,6 +112,10 @@ impl Removals {
         self.lock().all.clone()
     }
 
+    pub fn has_order(&self, volume: VolumeId) -> bool {
+        self.lock().all.get(&volume).is_some_and(|it| it.seen_in.is_none())
+    }
+
     /// Takes the operator's order, and returns whether it may be confirmed. It may also if the write
     /// has failed, since a volume must be removable from full disks. The write is then repeated.
     pub fn keep_order(&self, volume: VolumeId, path: Option<String>) -> bool {

@@ -198,6 +198,11 @@ impl Service {
         self.shared.known.removals.keep_order(volume, path)
     }
 
+    /// Whether this node has ever had the order to remove a volume.
+    pub fn has_removal_order(&self, volume: VolumeId) -> bool {
+        self.shared.known.removals.has_order(volume)
+    }
+
     /// The next event, if one is ready. Takes no lock and makes no system call.
     pub fn try_recv(&self) -> Option<MapEvent> {
         self.events.try_recv().ok()

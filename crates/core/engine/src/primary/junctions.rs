@@ -193,16 +193,56 @@ impl Primary {
                 self.adoption.declined.insert(entry.volume);
                 break;
             }
-            let Some(edit) = edit else { continue };
-            let now = env.shared.now;
-            let held = touches
-                .iter()
-                .filter(|&&it| !self.leases.clear(now, it, SessionId(0), Access::Change));
-            if held.count() > 0 || !self.try_append(edit, env) {
+            if edit.is_some_and(|edit| !self.try_change(edit, &touches, env)) {
                 return Ok(false);
             }
         }
         Ok(true)
+    }
+
+    /// Appends a change that no call has asked for, once no node has a lease on what it touches.
+    fn try_change<J: Journal, S>(
+        &mut self,
+        edit: Edit,
+        touches: &[InodeId],
+        env: &mut Env<'_, J, S>,
+    ) -> bool {
+        let now = env.shared.now;
+        let held =
+            touches.iter().filter(|&&it| !self.leases.clear(now, it, SessionId(0), Access::Change));
+        held.count() == 0 && self.try_append(edit, env)
+    }
+
+    /// Opens the directories of removed volumes, if an accepted loss has taken the records of their
+    /// removal. That needs the operator's order, since a removal in the map may be forged. Returns the
+    /// volumes for which this node has had none.
+    pub fn reopen_removed<J: Journal, S: SharedArea>(
+        &mut self,
+        map: &Namespace,
+        env: &mut Env<'_, J, S>,
+    ) -> Vec<VolumeId> {
+        let removed = self.fs.junctions().iter().filter(|&(&volume, junction)| {
+            junction.stage < JunctionStage::Removing
+                && map.row(volume).is_some_and(crate::namespace::Row::is_removed)
+        });
+        let (ordered, unordered): (Vec<_>, Vec<_>) =
+            removed.map(|(&volume, _)| volume).partition(|&volume| map.is_destroyed(volume));
+        for entry in ordered.into_iter().filter_map(|volume| map.placement(volume)) {
+            let name = entry.path.rsplit('/').next().and_then(|it| Name::new(it.as_bytes()).ok());
+            let Some(name) = name.filter(|_| self.is_staying()) else { continue };
+            let caller = &Caller::default();
+            let context =
+                Context { caller, session: SessionId(0), now: env.shared.wall, space_low: false };
+            match self.fs.plan_reopening(env.area, &context, entry.volume, &name) {
+                Ok(Plan { edit: Some(edit), touches, .. }) => {
+                    self.try_change(edit, &touches, env);
+                    env.shared.wake_soon();
+                }
+                Ok(_) => {}
+                Err(miss) => self.handle_miss(miss, env),
+            }
+        }
+        unordered
     }
 
     /// The mount points whose creation or removal has stopped half-way.

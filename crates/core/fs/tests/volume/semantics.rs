@@ -203,6 +203,27 @@ fn a_late_mending_leaves_the_way_to_another_volume_alone() {
 }
 
 #[test]
+fn the_directory_of_a_removed_volume_is_opened_again_also_once_it_is_displaced() {
+    for is_displaced in [false, true] {
+        let (mut primary, removed) = (Primary::new(), VolumeId(8));
+        let covered = primary.make(ROOT, "way", Kind::Directory);
+        primary.run(covered, &Op::Admin(emberfs_types::AdminOp::Cover(removed))).unwrap();
+        assert!(!is_displaced || mend(&mut primary, ROOT, WayTarget::Covered(VolumeId(9))));
+        let caller = &process(1);
+        let context = Context { caller, session: SESSION, now: primary.now, space_low: false };
+        let plan = |volume| {
+            primary.volume.plan_reopening(&primary.area, &context, volume, &name("way")).unwrap()
+        };
+        assert!(plan(VolumeId(9)).edit.is_none());
+        let edit = plan(removed).edit.unwrap();
+        primary.append(caller, &edit);
+        assert_eq!(primary.stat(covered).closed_for(), None);
+        let successor = found(primary.run(ROOT, &lookup("way"))).1.closed_for();
+        assert_eq!(successor, is_displaced.then_some(VolumeId(9)));
+    }
+}
+
+#[test]
 fn a_lost_way_to_a_volume_is_made_again_and_hides_no_file() {
     let mut primary = Primary::new();
     let older = primary.make(ROOT, "way", Kind::File);

@@ -263,6 +263,7 @@ impl Coordinator {
             Control::WantsRevocations => self.send_revocations(from),
             Control::Revocations(list) => self.adopt_revocations(&list),
             Control::Remove(volume) => self.obey_removal(from, volume),
+            Control::WantsRemoval(volume) => self.repeat_removal(from, volume),
             Control::Removed(volume) => self.volumes.handle_confirmation(from, volume),
         }
     }

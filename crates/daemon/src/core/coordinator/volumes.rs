@@ -100,6 +100,12 @@ impl Coordinator {
         }
     }
 
+    pub(super) fn repeat_removal(&self, asker: NodeId, volume: VolumeId) {
+        if self.map.has_removal_order(volume) {
+            self.send(asker, Control::Remove(volume));
+        }
+    }
+
     /// Starts the volumes whose entries have reached the map after their commands ended, and releases
     /// the pins of removed volumes once every node knows.
     pub(super) fn finish_junctions(&mut self, now: Instant) {
@@ -129,6 +135,12 @@ impl Coordinator {
         self.volumes.look_at = now + LOOK_EVERY;
         self.volumes.orders.retain(|_, (sent, _)| now - *sent < KEEP_CONFIRMATIONS);
         self.ask_unlisted();
+        let unordered = self.common.mailboxes.ask_all(|shard| shard.engine().reopen_removed());
+        for volume in unordered.into_iter().flatten() {
+            for node in self.members.expected() {
+                self.send(node, Control::WantsRemoval(volume));
+            }
+        }
         let stalled = self.common.mailboxes.ask_all(|shard| shard.engine().stalled_junctions());
         for (parent, volume, junction) in stalled.into_iter().flatten() {
             match junction.stage {
