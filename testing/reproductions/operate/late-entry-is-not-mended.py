@@ -2,6 +2,7 @@
 """The root volume's disks and etcd are lost together. A volume that is newer than etcd's snapshot is written back over 10 s after `accept-loss`, and was never listed. Control: `control` starts its nodes first.
 
 With `taken`, another volume has been made under a new /mail by then. Only one of the two directories can have that name.
+With `number`, a volume is made elsewhere meanwhile, and must not get the same number.
 """
 from rig import *
 
@@ -10,8 +11,6 @@ def case():
     cluster = Cluster(etcd, 6)
     cluster.start(), cluster.wait_healthy()
     must(f"{etcd.ctl} snapshot save map.db")
-    # The root volume's loss frees the volume numbers, so the lost volume gets one that is not used again.
-    if "taken" in sys.argv: must("emberfs volume create m1/x && emberfs volume remove m1/x")
     must("mkdir m1/mail; emberfs volume create m1/mail/a --primary 4 --replicas 5,6")
     save("m4/mail/a/message", b"mail")
     cluster.stop(), must("rm -rf data[123] run[123]"), etcd.restore("map.db"), cluster.start(1, 2, 3)
@@ -24,6 +23,8 @@ def case():
     until("the root volume", lambda: run("ls m1")[0] == 0)
     time.sleep(13)
     if "taken" in sys.argv: must("mkdir m1/mail; emberfs volume create m1/mail/b --primary 1 --replicas 2,3")
+    if "number" in sys.argv and "is volume 1," in must("emberfs volume create m1/b --primary 1 --replicas 2,3"):
+        return ["a new volume has the number of /mail/a"]
     if "control" not in sys.argv: cluster.start(4, 5, 6)
     time.sleep(5), run("emberfs confirm-map m4")
     time.sleep(5), eventually(lambda: cluster.status()[0] == 0, 15), cluster.status(show=True)

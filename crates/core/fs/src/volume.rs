@@ -246,6 +246,11 @@ impl Volume {
         self.junctions.records()
     }
 
+    /// In the root volume, the next number to give to a volume.
+    pub const fn next_number(&self) -> VolumeId {
+        self.next_number
+    }
+
     /// The volume's usage and quota, as of the last record that was applied.
     pub const fn space(&self) -> VolumeSpace {
         self.space

@@ -20,6 +20,9 @@ const STEP_MAX: Duration = Duration::from_secs(2);
 /// How long a primary listens to the map before it takes an accepted loss for mended.
 const MENDING_TIME: Duration = Duration::from_secs(10);
 
+/// How many volume numbers are skipped after the root volume has had a loss.
+const LOST_NUMBERS_MAX: u32 = 1 << 13;
+
 /// How many records are adopted in one tick.
 const ADOPTED_MAX: usize = 64;
 
@@ -30,6 +33,7 @@ const ABOVE_MAX: usize = 4096;
 #[derive(Default)]
 pub(super) struct Adoption {
     is_done: bool,
+    has_skipped_numbers: bool,
     /// The volumes that cover no directory here. Their entries are false, or a loss has taken that directory.
     declined: BTreeSet<VolumeId>,
     /// Those that have since answered a call. A removed or forged volume does not, so it was a loss.
@@ -77,6 +81,9 @@ impl Primary {
         if env.shared.version < Version::V2 || !self.is_staying() {
             return;
         }
+        if !self.skip_lost_numbers(map, env) {
+            return;
+        }
         if self.adoption.is_done {
             return self.end_mending(map, env);
         }
@@ -101,6 +108,28 @@ impl Primary {
                 }
             }
         }
+    }
+
+    /// Skips the volume numbers that a lost history may have given out, and that a restored map may lack.
+    /// An order to remove such a volume must not reach a new one. Returns false if it must be tried again.
+    fn skip_lost_numbers<J: Journal, S>(
+        &mut self,
+        map: &Namespace,
+        env: &mut Env<'_, J, S>,
+    ) -> bool {
+        if self.volume != VolumeId::ROOT
+            || self.fs.unmended_loss().is_none()
+            || self.adoption.has_skipped_numbers
+            || !map.is_attached(VolumeId::ROOT)
+        {
+            return true;
+        }
+        let known = map.rows().map(|(volume, _)| volume).fold(self.fs.next_number(), VolumeId::max);
+        let left = VolumeId::RESERVED.0.saturating_sub(known.0);
+        let next = VolumeId(known.0 + LOST_NUMBERS_MAX.min(left / 2));
+        let edit = Edit::of([Change::put_meta(MetaKey::NextVolume, &next)]);
+        self.adoption.has_skipped_numbers = self.try_append(edit, env);
+        self.adoption.has_skipped_numbers
     }
 
     /// Records one volume's mount point, or declines to. Returns false if that must be tried again.
