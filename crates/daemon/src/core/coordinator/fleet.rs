@@ -64,6 +64,7 @@ impl Coordinator {
     /// Looks over this node's copies, and begins the moves and repairs that they need.
     pub(super) fn plan(&mut self, now: Instant) {
         let copies = self.copies();
+        self.ask_for_orders(&copies);
         for order in self.members.planner.decide(now, &self.members.fleet, &copies) {
             match order {
                 Order::GiveUp(node) => self.give_up_on(node),

@@ -208,6 +208,7 @@ impl Coordinator {
                 if let MapEvent::Seen(entry) | MapEvent::Read(entry) | MapEvent::Swapped(entry) =
                     &event
                 {
+                    self.refuse_revival(entry);
                     self.map_cache.add(&Heard::Volume(entry.clone()));
                 }
                 self.move_feed.note(&event);

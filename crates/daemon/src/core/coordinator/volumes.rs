@@ -9,10 +9,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::mpsc::{self, Receiver, TryRecvError};
 use std::time::Duration;
 
+use emberfs_replication::VolumeStatus;
 use emberfs_shm::now;
 use emberfs_types::{
-    AdminOp, Epoch, FileId, Instant, JunctionStage, MapEvent, NodeId, Ownership, Reply, ShardId,
-    VolumeId,
+    AdminOp, Epoch, FileId, Instant, JunctionStage, MapEvent, NodeId, Ownership, Placement, Reply,
+    ShardId, Version, VolumeId,
 };
 use rand::seq::SliceRandom;
 
@@ -30,6 +31,8 @@ const KEEP_CONFIRMATIONS: Duration = Duration::from_mins(1);
 const RESTART_TIMEOUT: Duration = Duration::from_mins(10);
 /// How many volumes are being started at once, and how many unlisted ones are being asked.
 const STARTING_MAX: usize = 256;
+/// For how many volumes an order is asked in one tick.
+const ASKED_MAX: usize = 64;
 
 #[derive(Default)]
 pub struct Volumes {
@@ -97,6 +100,25 @@ impl Coordinator {
         let path = self.common.mailboxes.ask(ShardId::FIRST, entry).map(|it| it.path);
         if volume != VolumeId::ROOT && self.map.remember_removal(volume, path) && is_taken {
             self.send(from, Control::Removed(volume));
+        }
+    }
+
+    /// Asks this node's group for the orders behind the removals that only the map shows. A node that was
+    /// forgotten has had none, and would otherwise take the entry for forged and revive the volume.
+    pub(super) fn ask_for_orders(&self, copies: &[VolumeStatus]) {
+        let can_ask = self.common.version.get() >= Version::V2;
+        for copy in copies.iter().filter(|it| it.falsely_removed && can_ask).take(ASKED_MAX) {
+            for node in self.members.expected_beside(self.about.config.node) {
+                self.send(node, Control::WantsRemoval(copy.volume));
+            }
+        }
+    }
+
+    /// Repeats the order to remove a volume that the map shows in use, to this node and to its copies.
+    pub(super) fn refuse_revival(&mut self, entry: &Placement) {
+        if !entry.is_removed() && self.map.has_removal_order(entry.volume) {
+            self.obey_removal(self.about.config.node, entry.volume);
+            entry.copies.iter().for_each(|&node| self.send(node, Control::Remove(entry.volume)));
         }
     }
 
