@@ -16,7 +16,7 @@ The entry now says for each file whether its error has been given, and which nod
 It has room for 2,048 files with eight such nodes each. At first, the next primary gave the error once more for any further file, or if the primary had died before it recorded a report.
 
 Further files whose error has been given are now in up to 64 more entries, which are written when the journal has room to spare. One that is out of date can only cause another error.
-And a node that has been told [says so to each new primary](bug-v7-crash-forgets-owed-errors.md) before its next `fsync` of the file. So the error is repeated only if the primary dies within 200 ms of the report and the file has been closed since,
+And a node that has been told [says so to each new primary](bug-v7-crash-forgets-owed-errors.md) before its next `fsync` of the file. So the error is repeated only if the primary dies within 200 ms of the report and the node has closed the file and restarted since,
 or beyond about 260,000 files and untold nodes together.
 
 While making that change, we found by reading that the entry silently left out a file's ninth untold node, and a reported file with untold nodes for which it had no room. After a handover those nodes could miss the loss.

@@ -20,6 +20,8 @@ The primary fails a node's `fsync`s of the file until that node acknowledges the
 (`engine/src/writers/owed_errors.rs`). The table also says which processes have been told, so a restart does not tell them again.
 
 A loss is named by the session that held the lease. So the node can tell a repeated report from a new loss, and it repeats the acknowledgement before each later `fsync` of the file, to whichever node is the primary by then.
+At first it stopped doing so when the file was closed. In the simulator's seed 3300003021 with `--spaced`, the primary died 56 ms after a report, and its successor gave the error again. A daemon now remembers up to 4,096 such files
+(`a_report_that_the_primary_has_not_recorded…`).
 
 An `fsync` that the kernel resends to a new daemon fails even if its process counts as told, because the last daemon may have died between recording that and answering.
 
@@ -30,6 +32,6 @@ Case V7. In the engine's `directed/fences.rs`: `each_process_is_told_once_of_a_l
 
 ## Cost
 
-Version 2 has two more messages and two more entries of the recovery table. While a file that has lost a write stays open and unchanged, each `fsync` of it sends one more small message.
-Several nodes can each fail the "first" `fsync` after a loss, if they call it within one round trip. If the acknowledgement is lost and the file is then closed, the node gives the error once more.
+Version 2 has two more messages and two more entries of the recovery table. Each later `fsync` of a file that has lost a write sends one more small message, from a node that was told.
+Several nodes can each fail the "first" `fsync` after a loss, if they call it within one round trip. If the acknowledgement is lost, the file is closed, and the daemon then restarts, the node gives the error once more.
 While the recovery table is over half full, a restart can tell a process a second time.

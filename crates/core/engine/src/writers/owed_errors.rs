@@ -21,6 +21,9 @@ use super::{RecoveryEntry, Slot, Writers};
 /// Beyond this many processes for one file, all are told again.
 const TOLD_MAX: usize = 1 << 12;
 
+/// How many acknowledged losses are remembered after their files have been closed.
+const NOTED_MAX: usize = 1 << 12;
+
 /// Why a file may have lost a change.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Cause {
@@ -75,10 +78,14 @@ impl<L: RecoveryTable> Writers<L> {
     /// Notes that the primary has failed an fsync, because `holder` was lost with the file's lease.
     pub fn note_lost_lease(&mut self, call: &Call, holder: SessionId) {
         let file = call.file;
+        if self.noted.len() >= NOTED_MAX {
+            self.noted.pop_first();
+        }
+        self.noted.insert(file, holder);
         if !self.is_open(file) {
             return;
         }
-        if self.known_lost_lease(file) != Some(holder) {
+        if self.cause(file).holder != Some(holder) {
             self.forget_told(file);
             let newest = self.lock_holders.newest();
             let cause = Cause { holder: Some(holder), ..self.cause(file) };
@@ -90,7 +97,7 @@ impl<L: RecoveryTable> Writers<L> {
 
     /// The holder of a file's lost lease, if this node has taken on telling its processes.
     pub fn known_lost_lease(&self, file: FileId) -> Option<SessionId> {
-        self.cause(file).holder
+        self.cause(file).holder.or_else(|| self.noted.get(&file).copied())
     }
 
     fn cause(&self, file: FileId) -> Cause {

@@ -497,6 +497,20 @@ fn a_lost_leased_write_is_reported_once_although_the_acknowledgement_is_lost() {
 }
 
 #[test]
+fn a_report_that_the_primary_has_not_recorded_is_not_repeated_on_a_new_descriptor() {
+    let mut rig = Rig::new();
+    let file = rig.create(A).file;
+    let syncer = rig.open(B, file);
+    lose_leased_write(&mut rig, file);
+    rig.run(LONG);
+    assert_eq!(rig.call(syncer, Op::Sync), Err(Errno::EIO));
+    rig.call(syncer, Op::Release).unwrap();
+    isolate(&mut rig, A);
+    let syncer = reopen(&mut rig, syncer, file);
+    rig.call(syncer, Op::Sync).expect("it has been told");
+}
+
+#[test]
 fn each_process_is_told_again_when_a_file_loses_another_write_with_its_lease() {
     let mut rig = Rig::new();
     let file = rig.create(A).file;
