@@ -18,7 +18,8 @@ It then goes by the mode and owner that it had before.
 - **The kernel is made to keep a new mode or owner.** When a reply first shows one for an open file, the invalidator fetches it again, and the replies to writes wait for that. This ends the needless `EACCES`, and makes `access` right.
 
 **What remains.** A process that has the file open for writing can still keep the old mode in its own machine's kernel, with a loop of `fallocate`. Until it stops, `access` and the check for `link` go by that mode there, and others can get a needless `EACCES`.
-As in E5, the kernel's word is taken for a caller that the node cannot inspect, and before `emberfs finalize` for one that has a capability over other users' files. The second part of the fix covers those callers.
+As in E5, the kernel's word is taken for a caller outside the node's pid namespace, for one that acts for another user as the NFS server does, and before `emberfs finalize` for one that has any file capability.
+The second part of the fix covers those callers, except beside such a loop.
 
 ## Test
 
@@ -27,4 +28,15 @@ The tester's script now has no wrong verdict in about 160 rounds each with 1, 4 
 
 ## Cost
 
-Each such call reads the caller's status in `/proc`. A truncation by path now clears the set-id bits unless the caller is root with all file capabilities, as it does under the library.
+Each such call reads the caller's status in `/proc`. While a file's mode is changed hundreds of times a second elsewhere, its writers run up to four times slower.
+
+## Attack
+
+A tester compared 3,332 opens, execs, truncations and attribute reads with tmpfs, for 17 kinds of caller, on the mount and under the library. No stranger got in by a plain `open` in over 4,000 rounds beside writers or `fallocate`. The tester found four faults.
+
+| fault | repair | test |
+| --- | --- | --- |
+| A user with subordinate ids passed for a caller that cannot be inspected, through an overlay of its own. Beside a loop of `fallocate` it read the file in 204 of 340 rounds. | A borrowed id other than root's now has rights only within the thread's user namespace. | `an_overlay_of_ones_own…` |
+| A caller with `CAP_FSETID`, such as a container's root, lost a file's set-id bits by truncating it. | The primary honours that capability. | `a_truncation_keeps_the_set_id_bits…` |
+| Before `emberfs finalize`, root of a user namespace with one id could not open its own file against its mode. | Version 1 leaves that call to the kernel. | `version_1_leaves_an_open…` |
+| overlayfs gets `EACCES` when it copies up a file that the caller may not read, if the caller has the mounter's user id and no capabilities. | **Open.** The kernel then opens the file with the mounter's capabilities, and neither the request nor `/proc` shows that. We keep the fix, since the old bug was worse. | case V9 |

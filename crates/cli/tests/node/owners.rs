@@ -195,6 +195,38 @@ fn a_file_that_is_being_written_is_closed_to_others_by_a_chmod_elsewhere() {
     }
 }
 
+/// The overlay opens the file with the ids of its mounter, which are not those that `/proc` shows.
+#[test]
+fn an_overlay_of_ones_own_does_not_let_one_past_a_chmod_elsewhere() {
+    let cluster = small_cluster().start().unwrap();
+    let path = cluster.mount(1).join("mail/box");
+    for name in ["mail", "empty", "overlay"] {
+        fs::create_dir(cluster.mount(1).join(name)).unwrap();
+    }
+    make(&path, ADA);
+    let set_mode = |mode| fs::set_permissions(&path, Permissions::from_mode(mode)).unwrap();
+    set_mode(0o666);
+    let mut mallory = Mallory::start(Rights::SubordinateIds, &cluster.mount(2));
+    let enter = format!(
+        "c = ctypes.CDLL(None); assert c.unshare({}) == 0; \
+        assert c.mount(b'o', b'overlay', b'overlay', 0, b'lowerdir=mail:empty') == 0; \
+        os.setuid(1); os.open('overlay/box', os.O_RDONLY)",
+        libc::CLONE_NEWNS
+    );
+    assert_eq!(mallory.run(&enter), 0);
+    let mut writers = [(); 2].map(|()| Mallory::start(Rights::Plain, &cluster.mount(2)));
+    for writer in &mut writers {
+        assert_eq!(writer.run("fd = os.open('mail/box', os.O_WRONLY)"), 0);
+        writer.begin("for size in range(99, 1 << 40): os.posix_fallocate(fd, size, 1)");
+    }
+    for _ in 0..100 {
+        set_mode(0o666);
+        mallory.run("os.stat('overlay/box')");
+        set_mode(0o600);
+        assert_eq!(mallory.run("os.close(os.open('overlay/box', os.O_RDONLY))"), libc::EACCES);
+    }
+}
+
 /// Gives Mallory a file that is open on another node, where Mallory then changes its mode.
 fn change_as_new_owner(cluster: &Cluster) -> i32 {
     let (path, mut mallory) =

@@ -39,7 +39,7 @@ impl<A: SharedArea> Transaction<'_, A> {
             inode.mode = mode & allowed;
         }
         let chown = set.uid.is_some() || set.gid.is_some();
-        if chown || set.drop_setid || (set.size.is_some() && !access::is_exempt(caller)) {
+        if chown || set.drop_setid || (set.size.is_some() && !access::keeps_setid(caller, inode)) {
             inode.mode = access::without_setid(caller, inode);
         }
         inode.uid = set.uid.unwrap_or(inode.uid);

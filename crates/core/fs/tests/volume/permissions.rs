@@ -179,6 +179,18 @@ fn a_set_group_id_directory_passes_on_its_group() {
 }
 
 #[test]
+fn a_truncation_keeps_the_set_id_bits_only_for_a_caller_with_that_capability() {
+    use emberfs_types::Capability::{Fowner, Fsetid};
+
+    for (capability, kept) in [(Fsetid, 0o6755), (Fowner, 0o755)] {
+        let (mut primary, mut caller) = (Primary::new(), user(OWNER));
+        let file = owned(&mut primary, ROOT, "file", Kind::File, 0o6755);
+        caller.add_capabilities(capability.bit(), &[[OWNER, 1]], &[[GROUP, 1]]);
+        assert_eq!(found(primary.plan(&caller, file, &truncate(1)).answer).1.mode, kept);
+    }
+}
+
+#[test]
 fn a_capability_reaches_only_its_own_calls_and_the_ids_of_the_callers_namespace() {
     use emberfs_types::Capability::{Chown, DacOverride, DacReadSearch, Fowner};
 

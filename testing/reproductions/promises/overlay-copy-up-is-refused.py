@@ -1,0 +1,38 @@
+#!/usr/bin/python3 -B
+"""overlay-copy-up-is-refused.py BINARIES NEW_SCRATCH_DIRECTORY
+
+A directory of the mount is the lower layer of an overlay. Root without capabilities, as in a container that drops them all,
+changes the mode of its own file of mode 000. That must succeed, as it does with a lower layer on tmpfs."""
+import struct
+from small_cluster import *
+
+
+def change_mode(path):
+    version_3 = 0x20080522
+    assert not ctypes.CDLL(None).capset(struct.pack("II", version_3, 0), bytes(24))
+    os.chmod(path, 0o600)
+
+
+def errno_with(lower, top):
+    for directory in lower, top + "/upper", top + "/work", top + "/merged":
+        os.makedirs(directory)
+    with open(lower + "/file", "w") as file:
+        file.write("secret")
+    os.chmod(lower + "/file", 0)
+    options = f"lowerdir={lower},upperdir={top}/upper,workdir={top}/work"
+    subprocess.run(["mount", "-t", "overlay", "-o", options, "overlay", top + "/merged"], check=True)
+    return finish(spawn(change_mode, top + "/merged/file"), 60)
+
+
+def case():
+    cluster = Cluster()
+    local = cluster.dir + "/local"
+    os.mkdir(local)
+    subprocess.run(["mount", "-t", "tmpfs", "tmpfs", local], check=True)
+    assert errno_with(local + "/lower", local + "/control") == 0
+    errno = errno_with(cluster.mount(2) + "/lower", local + "/case")
+    assert errno is not None, "the call hung"
+    return errno and f"chmod gave: {os.strerror(errno)}"
+
+
+main(case)
