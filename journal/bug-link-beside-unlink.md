@@ -25,3 +25,8 @@ Callers outside the daemon's pid namespace are taken to run as soon as they have
 ## Cost
 
 A lookup or `stat` of a file with several links can wait for a few milliseconds just after one of them was removed on the same machine.
+
+## Attack
+
+A tester linked one file, and removed or renamed over those links, from nine processes on three nodes, and none of about 18,000 rounds gave `ENOENT`, against 569 errors before the fix. The first tester's script had none in 32,713 calls.
+Beside a remover that went to sleep after each `unlink`, none of 230,000 calls of `stat` took over 7 ms. The remainders were not tried.

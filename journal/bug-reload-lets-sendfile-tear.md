@@ -25,3 +25,8 @@ The invalidator drops every page when a daemon starts. The new daemon now checks
 ## Cost
 
 Without the gate, `sendfile` from a file that was mapped gives `EINVAL` after each restart of the daemon, until a mapping has read the file again. Most programs then fall back to `read`.
+
+## Attack
+
+A tester sent a file under a real node of 0.2, reloaded that node, and sent the file again beside another node's writes. Before the fix 395 of 1,056 answers mixed two writes, and with it all 95,906 calls gave `EINVAL`.
+A shell that had been started from the mount before the reload ran on, and the file could still be mapped.

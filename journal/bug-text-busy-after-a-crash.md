@@ -24,3 +24,8 @@ Each entry now has the id of its request. If the kernel sends that request again
 ## Cost
 
 Two messages between the daemon and the invalidator have one more field. Release 0.2 uses neither.
+
+## Attack
+
+A tester killed the daemon 20 times beside 16 processes that kept opening programs for writing, and no program stayed busy, against 11 of 32 before the fix. The first tester's script passed in 6 runs of 6. A file that was really open for writing, or running, still gave `ETXTBSY` after every kill.
+What remains is easy to reach: with the daemon down for over 3 s, as it is from the third crash in a row, a program stayed busy in 3 of 4 runs.

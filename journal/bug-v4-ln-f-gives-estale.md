@@ -29,3 +29,8 @@ An earlier repair looked the names up again one by one. A file that was renamed 
 ## Cost
 
 Such a rename takes one more round trip. The call is new in version 2, so a cluster keeps the needless `ESTALE` and that rare false winner until `emberfs finalize`.
+
+## Attack
+
+A tester renamed one link over another 4,595 times on two nodes, beside an appender on a third, with no error. Before the fix each process failed within its first five calls.
+Five processes on three nodes contended for a token with a second link, and none of 6,091 winners was false. Of 34,604 attempts 143 gave `ESTALE`, as a call that loses twice may. Version 1 was only read.
