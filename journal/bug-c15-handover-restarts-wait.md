@@ -24,3 +24,7 @@ The session itself still gets a whole new term, so the node keeps its locks for 
 ## Cost
 
 A handover adds one small record for each silent session. It needs version 2.
+
+## Attack
+
+A tester cut off or froze a node that had a file open, wrote to the file elsewhere, and handed the volume over 1 to 2.5 s later. All four writes succeeded in 2.9 s, where the build before the fix failed three of the four after 4.4 s. The absent node's `sendfile` then gave the new bytes or `EIO`, never the old ones. A handover that comes to nothing was only read.

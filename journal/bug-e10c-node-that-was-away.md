@@ -30,3 +30,7 @@ In the engine's `directed/fences.rs`: `an_fsync_on_a_node_that_was_away_misses_n
 
 Most of these errors are for files that lost nothing. They take two faults: a node is unreachable for over 3 s, and a primary on another node fails before it is back. A takeover appends one more record, and each volume in use takes one slot of the recovery table.
 While that table is over half full, a restart of the daemon can forget these errors. The fix needs version 2.
+
+## Attack
+
+A tester cut a node off, lost a returned write with the primary, and let the node return. In nine runs all its processes got `EIO`, also with crashes or reloads of its daemon in five of them. An absence during a handover, an absence after a takeover, and a reload of all nodes at once gave no error. **One gap was found**: after an upgrade from 0.2, a session from before `finalize` has no entry in the recovery table until its volume's next epoch, so a restart during the absence let the `fsync` succeed, in three runs of three.

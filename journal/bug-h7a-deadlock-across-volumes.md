@@ -57,3 +57,7 @@ The tests are `a_reader_that_has_inherited_a_flock_does_not_queue_behind_a_write
 
 This needs version 2, in which that refusal has an error number of its own. It costs one listing of the process's descriptors for each volume in which the node has an inheritable lock. A request that does not wait is refused
 if those take over 500 ms. An heir that is waiting for a held lock goes to the end of the queue once.
+
+## A later attack
+
+A tester made cycles of 2, 18, 24, 40 and 70 waits over three volumes and four nodes, some under the library, and with reloads or handovers in two of them. In each of the six, exactly one wait got `EDEADLK` and all the others ended. Chains of 23 and 39 waits without a cycle gave no error. Nothing was found.

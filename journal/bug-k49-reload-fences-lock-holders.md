@@ -71,3 +71,5 @@ That costs two small stores for each upgrade. The test is `the_next_daemon_knows
 
 A third tester reran the script for that repair through 60 reloads and 60 crashes, and no lock was dropped without a fence. In as many more, 480 holders then closed their file, to see whether a leftover record would hide a real close. Every lock was released.
 Eight of those holders, all in reloads, had lost their lock, and each was fenced. More than 1,024 unfinished upgrades, and a runtime directory with no room for the records, were not tried.
+
+A tester reloaded four nodes 30 times, half of them before `finalize`, while 24 processes contended for `flock`, `fcntl` and open-file locks, half under the library, and signals ended about 1,070 waits. No call failed, no lock had two holders, and all 920 increments were there. Of 96 waiters, the 80 that were killed during a reload all ended, the others went on waiting, and a bystander kept its lock. In 15 reloads between 0.2 and this build, one holder was fenced as its node went back to 0.2, and no increment was lost.

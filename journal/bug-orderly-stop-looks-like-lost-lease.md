@@ -26,3 +26,7 @@ The message is only a hint, so it does no harm if it is late or repeated. If it 
 ## Cost
 
 Version 2 has one more message. A stop adds one small record to each volume that the node uses, and a session that is handed on adds a second, for whose commit the volume's replies wait.
+
+## Attack
+
+A tester stopped a writer's node in good order and then froze the primary. None of eight `fsync`s on another node failed, and the write was there. A session that went on through a reload, and then lost a leased write together with the primary, still gave all four processes their `EIO`. Each case ran once, and nothing was found.

@@ -64,3 +64,5 @@ and an emptied `data_dir` after a stop and after a kill. A cluster of 0.2 with 1
 upgraded it with a reload, and finalized the cluster. The node was then cut off, killed, and started at once with an empty runtime directory. An `fsync` on another node succeeded over a lost write in two runs of two,
 and a write landed under a lock's next holder in one run of one. Neither happened to a node of 0.2 that had never been rolled back.
 Each daemon now removes that file as it starts (`a_daemon_removes_the_note_of_a_stop…`), and the tester's script passes in both forms. This last repair has not been attacked.
+
+A tester cut off a lease holder and its primary, killed the holder's node, removed its runtime directory, started it, and killed its daemon again 3.3 s later. All four processes on another node got one `EIO` for the lost write. That was one run, and it did not establish that the old session was still alive at the second start. The early passing of locks was only read.

@@ -26,3 +26,7 @@ Counting from the last removal would not bound the queue, because a busy mailbox
 ## Cost
 
 During those 2 s, a write that follows a removal can get `EDQUOT`, although the removed file was about to be reclaimed.
+
+## Attack
+
+**A tester found a regression in plain use**. One process removed and rewrote a file of 1 MB under a quota of 1.5 MB, and got `EDQUOT` in 24 of 30 rounds, or in 4 of 30 with a second between rounds. Before the fix all 30 succeeded, in 0.4 s each. Waits that end with room count towards the 2 s too, so it takes no queue and no file that stays open.

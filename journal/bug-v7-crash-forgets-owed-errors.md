@@ -35,3 +35,7 @@ Case V7. In the engine's `directed/fences.rs`: `each_process_is_told_once_of_a_l
 Version 2 has two more messages and two more entries of the recovery table. Each later `fsync` of a file that has lost a write sends one more small message, from a node that was told.
 Several nodes can each fail the "first" `fsync` after a loss, if they call it within one round trip. If the acknowledgement is lost, the file is closed, and the daemon then restarts, the node gives the error once more.
 While the recovery table is over half full, a restart can tell a process a second time.
+
+## Attack
+
+A tester lost a leased write while four processes on another node had the file open, two of them under the library. With two reloads of their daemon, or with the primary lost too and four handovers, each process got one `EIO` and no second (one run each). Before `finalize` only the first process is told. A crash between the errors was tried only for a missed takeover, and lost replies and killed callers were only read.

@@ -866,3 +866,11 @@ The case passed with a trial build whose gate left that descriptor's flags alone
 
 The fix asks the volume's primary, which that test does not have. So the test now gives the primary's answer itself, and also demands that the backup is refused. Its last assertion is the same.
 `an_old_order_on_a_node_that_is_cut_off_does_not_make_a_new_volume_look_removed` makes that demand of real nodes.
+
+## Verdicts on the tests that changed after the third check
+
+Testers who wrote none of these changes read them.
+
+- **Two links of one file (V4): stricter.** An expected failure became a regression test. `two_names_count_as_links_only_while…` later came to expect `ENOSYS` in place of `ESTALE` at version 1, which is still one exact error, and `before_version_2…` checks what a program sees.
+- **The expected failure M5f: as strict for this gate, and more reliable.** It showed its bug in three runs of three. It traces only the invalidator's first `F_SETFL`, so a change that moved that call to another process would pass without meeting the race.
+- **The engine's tests: as strict or stricter.** Seven expected failures became regression tests with the same assertions. `a_reload_keeps_a_lock_while_a_call_waits_for_another` now also checks that the wait outlasts the reload. The directed rig keeps a recovery table across daemons, but not across reboots.
