@@ -25,3 +25,9 @@ And the primary could misjudge a caller that cannot be inspected, or that has fi
 ## Cost
 
 An open that loses such a race makes one more call, for the directory's mode.
+
+## Attack
+
+A tester raced about 51,000 `O_CREAT` opens against another user's files of modes 600, 640, 604 and 622 on another machine, with eight sets of flags.
+The callers were a stranger, members by a group or by their gid, root without capabilities, a process with a changed fsuid, and one in a user namespace.
+Nobody got an access that the mode forbids, no protected file was truncated, and no `EACCES` was needless. 57 opens gave `ESTALE`, and the run included callers and flags for which the page admits that.

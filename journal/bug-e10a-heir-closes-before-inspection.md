@@ -72,3 +72,9 @@ The tests are case V6, and in `library/exits.rs` `every_child_of_a_process_that_
 `the_holder_of_a_flock_can_fork_although_it_has_lowered_its_limit_and_used_every_descriptor`.
 
 **Cost.** In an outage, the holder of a shared `flock` on a lazy descriptor can now get `EIO` from `fork`, and any holder from `exec`. No format changed.
+
+## A later attack
+
+A tester had holders of lost exclusive and shared `flock`s and open-file-description locks start 105 children under the library, by `fork`, by `SYS_fork` and as orphans. All were fenced and none changed the guarded files; before the fix, children of a shared holder did.
+One small new bug was found: after a program has lowered its limit and closed every number below it, the library can take the program's own `O_PATH | O_NOFOLLOW` descriptor for its spare, and close it. The spare also takes one of the numbers below a lowered limit.
+The wait for other shards' permits was read, and its race was not provoked.

@@ -63,3 +63,6 @@ Another engineer attacked the prober on real nodes.
   **Still open:** that user's other processes still fail (`known_bug_a_process_that_is_slow_to_inspect_*`). If they were spared, each would hold up the directory for its own inspection, and everybody could wait for over five seconds.
 - A user who swapped the descriptor for a file on a FUSE mount of their own left 3 of 14 probers hanging for good, each with a thread of the daemon. The node now starts none while 256 hang,
   and falls back to fencing whoever may share the lock. That limit has no test.
+
+A tester found the repair incomplete. Beside 200 heirs with 15,000 descriptors each, another user still got `EIO` for 0.3 s in three runs of three, and in another directory.
+By reading, an heir whose inspection ends just before its deadline is refused as fenced, and that is taken for a timeout of everybody's queue. With 600 heirs that had few descriptors, none of 2,773 calls of other users failed.

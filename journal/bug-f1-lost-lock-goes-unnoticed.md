@@ -65,3 +65,8 @@ The tests are `the_walk_of_an_upgrade_does_not_use_up_the_error_of_a_volume_abov
 
 **Cost.** Until a process has been told, each of its refused calls through the kernel takes one reading of `/proc`. A thread of the program that blocks exactly the same signals is taken for an upgrade, so its reads
 go on failing until one of the process's changes has been refused, or another thread's call. A signal of a fault that the program has blocked, and that somebody sends by `kill`, is delivered during an upgrade. No format changed.
+
+## A later attack
+
+A tester had 294 processes under the library lose a lock in a freeze, a cut or a crash of their daemon, and then fork, set a limit, poll or do nothing before their next call. For 98 of them the lock was lost while that step was under way.
+Each got the same answer as its twin on the bare mount, and no upgrade used up an error. The lost change of names in a volume above was only read.

@@ -61,3 +61,8 @@ if those take over 500 ms. An heir that is waiting for a held lock goes to the e
 ## A later attack
 
 A tester made cycles of 2, 18, 24, 40 and 70 waits over three volumes and four nodes, some under the library, and with reloads or handovers in two of them. In each of the six, exactly one wait got `EDEADLK` and all the others ended. Chains of 23 and 39 waits without a cycle gave no error. Nothing was found.
+
+## A later attack
+
+A tester ran the deadlock of an heir on real nodes in four placements. It ended after 2.2 s in each, and hung before the fix. Heirs that were found only after a wait of 7 s got their locks, and cycles of `fcntl` locks among heirs gave one `EDEADLK` each.
+Eighteen processes, twelve of them heirs, took 5,360 locks with signals, 62 `volume move` commands and 5 faults of the primary. No lock had two holders, no wait hung, and no `EBUSY` reached a program.

@@ -23,3 +23,8 @@ So new calls wait for the session, and fail early only if the primary really is 
 ## Cost
 
 Such calls wait for up to 3 s instead of failing. One that arrives within 100 ms after another has timed out can still fail at once. The fix needs version 2.
+
+## Attack
+
+A tester ran the finder's plan once on each build, with five rounds of two faults. The rule `available` broke four times before the fix, and never after it in 530,000 calls, in which no rule about data or locks broke either.
+Calls of over 5 s on the restarted node remain in both builds: four of up to 6.3 s after the fix, and seven of up to 7.0 s before it.

@@ -70,3 +70,8 @@ No walk of an upgrade can [use up a fence's error](bug-f1-lost-lock-goes-unnotic
 The test is `the_path_of_a_descriptor_that_a_fork_has_upgraded_can_be_resolved`. The cost is the walk, as measured above. With only the spare descriptor free, the upgrade uses the reserved name.
 
 A file that was renamed, or opened relative to a descriptor, still has no path. The node keeps no map from a file to its names, and the kernel's name for an open file cannot be changed afterwards.
+
+## A later attack
+
+A tester forked 7,098 times with locked lazy files whose names had been removed, replaced, turned into symbolic links or given mode 0, through 12 reloads and 18 `volume move` commands. No child got the wrong file, and no lock was lost or left behind.
+One new cost was found. A relative path is walked from the present directory, so after a `chdir` into another volume a `fork` waited 3 to 4 s for that volume's outage.

@@ -49,3 +49,6 @@ The tester's script failed with one inode left before the repair, and now passes
 ## Attack on the repair
 
 A second tester reran that script, and all eight starts succeeded. Beyond that the repair was only read, and nothing was found.
+
+A tester ended a node by `SIGTERM`, by killing its supervisor and by killing all its processes, and started it beside a full `/dev/shm`. Each was done three times, of which the first made the copy and the others ran on the new tmpfs.
+The node started every time, all 18 holders of lost locks got `EIO`, and a reader under the library saw every later write. No logged write was outstanding in a crash, so the copy of the intent files was only read.

@@ -874,3 +874,5 @@ Testers who wrote none of these changes read them.
 - **Two links of one file (V4): stricter.** An expected failure became a regression test. `two_names_count_as_links_only_while…` later came to expect `ENOSYS` in place of `ESTALE` at version 1, which is still one exact error, and `before_version_2…` checks what a program sees.
 - **The expected failure M5f: as strict for this gate, and more reliable.** It showed its bug in three runs of three. It traces only the invalidator's first `F_SETFL`, so a change that moved that call to another process would pass without meeting the race.
 - **The engine's tests: as strict or stricter.** Seven expected failures became regression tests with the same assertions. `a_reload_keeps_a_lock_while_a_call_waits_for_another` now also checks that the wait outlasts the reload. The directed rig keeps a recovery table across daemons, but not across reboots.
+- **The library's tests: as strict or stricter.** Three expected failures and the case V6 became regression tests with the same assertions. `a_permit_to_log_does_not_outlast…` gained the step that the daemon makes after each turn, and now also requires that the lock passes on in the end.
+  The engine's rig and the simulator count every refusal as before, except those of a thread that is upgrading a descriptor.
