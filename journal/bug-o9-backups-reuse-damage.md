@@ -13,28 +13,25 @@ A backup used its parent's packs again if they had the right size.
 
 ## Fix
 
-A backup reads and hashes some of the objects that it would use again, and uploads anew what it needs of a damaged one
-(`backup/scrub.rs`). Each object has a turn every 30 days. A backup also reads up to 1 MiB out of turn, and every object
-that `verify` or `prune` has reported under `damaged/`.
+Every backup reads and hashes all the objects that it would use again, and uploads anew what it needs of a damaged one (`backup/scrub.rs`). So each object of a backup that is reported as good
+was written or found sound during that backup. Nothing cheaper is complete, because the store's own checksum is recorded when an object is written, and damage shows only to whoever reads it.
 
-`emberfs backup run` reads every object that it uses again, so a backup that it reports as good could be restored at that moment.
-
-**Scheduled backups of a large volume can still share a damaged pack until its turn.** Damage shows only to whoever reads the object: the store's own checksum is recorded when it is written.
-So the only complete fix is to read the whole repository in each interval. That is one line (`reads_all_reused` in the daemon's `backup/job.rs`), but for 60 TB and the default hour it is 17 GB a second, day and night.
-It would also promise little, since damage just after a backup spoils it equally. A site that wants it can run `verify` as often as it likes.
+A first fix did that only for `emberfs backup run`. Scheduled backups gave each object a turn every 30 days, and so could use a damaged one for that long.
 
 ## Test
 
-`a_backup_does_not_go_on_using_a_damaged_pack` fails at 3d6dfa5.
-`daily_backups_read_each_object_once_in_a_cycle_and_share_the_work` checks the turns. The case O9 passes.
-`known_bug_a_scheduled_backup_uses_a_damaged_pack_until_its_turn_to_be_read` shows what remains.
+`a_backup_does_not_go_on_using_a_damaged_pack` fails at 3d6dfa5, and `a_scheduled_backup_does_not_use_a_damaged_pack` was the first fix's expected failure. The case O9 passes.
 
 ## Cost
 
-The nodes read a thirtieth of the live data each day, and up to 1 MiB more with each backup. `backup run` downloads the volume's whole backup, though it uploads no more than before.
+The cost is large. Each backup downloads the volume's whole previous backup, though it uploads no more than before. The reads keep to `rate_mb`, so by default a node needs 68 minutes for each TiB that it backs up.
+A node with more than about 0.9 TiB cannot keep the default interval of an hour. Its backups are then further apart, so a restore loses more recent changes, and `status` reports them as overdue after three intervals.
+A backup also holds its snapshot for about as long as a full one does. If the reading takes over six hours, a `prune` of that volume meanwhile makes the backup fail.
 The repository gains `damaged/`, which release 0.2 ignores.
 
 ## Attack
+
+These attacks were on the first fix.
 
 A second engineer read the fix, and ran nothing. The turns paused while a volume's ids were dated in the future, which is mended ([O7](bug-o7-clock-stops-backups.md#attack)).
 

@@ -876,3 +876,7 @@ Testers who wrote none of these changes read them.
 - **The engine's tests: as strict or stricter.** Seven expected failures became regression tests with the same assertions. `a_reload_keeps_a_lock_while_a_call_waits_for_another` now also checks that the wait outlasts the reload. The directed rig keeps a recovery table across daemons, but not across reboots.
 - **The library's tests: as strict or stricter.** Three expected failures and the case V6 became regression tests with the same assertions. `a_permit_to_log_does_not_outlast…` gained the step that the daemon makes after each turn, and now also requires that the lock passes on in the end.
   The engine's rig and the simulator count every refusal as before, except those of a thread that is upgrading a descriptor.
+## The tests of the objects' turns (O9)
+
+Every backup now reads every object that it uses again, so objects no longer have turns, and `daily_backups_read_each_object_once…` has gone with the function that it tested.
+The other three tests in `backup/scrub.rs` make the same demand of the same damaged pack. They no longer choose a pack whose turn is far off, and the one with a date in the future no longer lets 30 days pass first, which is stricter.

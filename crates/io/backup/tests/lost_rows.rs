@@ -61,7 +61,6 @@ fn a_lost_row_costs_a_backup_only_its_neighbours_and_no_restore_hides_the_loss()
             let options = BackupOptions {
                 full: false,
                 same_history_only: true,
-                reads_all_reused: false,
                 run: 0,
                 has_every_mount_point: &|_| true,
                 keeps_receipts: true,

@@ -39,7 +39,6 @@ fn a_stalled_backup_does_not_make_a_new_volume_look_removed() {
         let options = BackupOptions {
             full: false,
             same_history_only: true,
-            reads_all_reused: false,
             run: 0,
             // This stands for the primary. The test of a node that is cut off has a real one.
             has_every_mount_point: &|_| is_current,

@@ -1,43 +1,37 @@
-//! Reads some of the objects that a backup is about to use again.
+//! Reads the objects that a backup is about to use again.
 //!
-//! An incremental backup refers to its parent's packs without reading them, so one flipped bit would
-//! spoil every later backup. Each object therefore has a turn to be read, once in [`CYCLE`]. A backup
-//! reads those whose turn has come since its parent, those that `verify` has reported, and a little
-//! more. One that an operator has asked for reads them all. What it needs of a damaged one is uploaded
-//! again.
+//! An incremental backup refers to its parent's packs, so one flipped bit would spoil every later
+//! backup. Damage shows only to whoever reads the object, so each backup reads them all. What it needs
+//! of a damaged one is uploaded again.
 
 use std::collections::BTreeMap;
+use std::thread;
+use std::time::{Duration, Instant};
 
-use chrono::{DateTime, TimeDelta, Utc};
-use rand::seq::SliceRandom;
-
-use crate::manifest::{BackupId, Object, ObjectId};
+use crate::manifest::{Object, ObjectId};
 use crate::repository::VolumeStore;
-use crate::{Result, crypto, parallel};
+use crate::{Result, parallel};
 
-const CYCLE: TimeDelta = TimeDelta::days(30);
-/// How much is read out of turn. So a small volume's objects are all read by every backup.
-const EXTRA_BYTES: u64 = 1 << 20;
+/// How often a read that waits for its time looks whether the backup has been cancelled.
+const CHECK_EVERY: Duration = Duration::from_millis(50);
 
 pub fn drop_damaged(
     volume: &VolumeStore<'_>,
     objects: &mut BTreeMap<ObjectId, Object>,
-    parent: BackupId,
-    backup: BackupId,
-    reads_all: bool,
+    bytes_per_second: u64,
 ) -> Result<()> {
-    let (from, to) = period(volume, parent, backup)?;
-    let (reported, mut extra) = (volume.reported_objects()?, EXTRA_BYTES);
-    let mut chosen: Vec<_> = objects.iter().map(|(&id, &object)| (id, object)).collect();
-    chosen.shuffle(&mut rand::rng());
-    chosen.retain(|&(id, object)| {
-        reads_all
-            || reported.contains(&id)
-            || cycles(id, from) != cycles(id, to)
-            || extra.checked_sub(object.size).map(|left| extra = left).is_some()
+    let reported = volume.reported_objects()?;
+    let reads = objects.iter().scan(Instant::now(), |next, (&id, &object)| {
+        let due = *next;
+        *next += Duration::from_secs_f64(object.size as f64 / bytes_per_second as f64);
+        Some((id, object, due))
     });
-    let damaged = parallel::map(chosen, |(id, object)| {
+    let damaged = parallel::map(reads, |(id, object, due)| {
         volume.storage().check_cancelled()?;
+        while let Some(left) = due.checked_duration_since(Instant::now()) {
+            thread::sleep(left.min(CHECK_EVERY));
+            volume.storage().check_cancelled()?;
+        }
         match volume.check_object(id, &object) {
             Err(error) if !error.is_damage() => Err(error),
             outcome => Ok(outcome.is_err().then_some(id)),
@@ -57,89 +51,43 @@ pub fn drop_damaged(
     outdated.try_for_each(|id| volume.withdraw_report(id))
 }
 
-/// The time between two backups. After an id that is dated in the future, the ids hardly advance, so
-/// the store's date of the parent stands for its id.
-fn period(
-    volume: &VolumeStore<'_>,
-    parent: BackupId,
-    backup: BackupId,
-) -> Result<(DateTime<Utc>, DateTime<Utc>)> {
-    let now = Utc::now();
-    if parent.time() <= now {
-        return Ok((parent.time(), backup.time()));
-    }
-    Ok((volume.storage().modified(&volume.manifest_name(parent))?.min(now), now))
-}
-
-/// How many turns an object has had by a time. The turns are spread over the cycle.
-fn cycles(object: ObjectId, at: DateTime<Utc>) -> i64 {
-    let hash = crypto::hash(format!("{}_{}", object.backup, object.number).as_bytes());
-    let phase = u32::from_le_bytes(*hash.first_chunk().expect("a hash is longer"));
-    (at.timestamp() + i64::from(phase)).div_euclid(CYCLE.num_seconds())
-}
-
 #[cfg(test)]
 mod tests {
-    use std::fs::File;
+    use chrono::{DateTime, TimeDelta, Utc};
 
     use super::*;
+    use crate::manifest::BackupId;
     use crate::{Access, Repository, Secret};
 
-    /// Whether a backup finds the damage in a large pack of its parent, which is of that date and was
-    /// stored that long ago.
-    fn finds_damage(date: DateTime<Utc>, age: TimeDelta, is_reported: bool) -> bool {
+    /// Whether a backup finds the damage in a large pack of its parent, which is of that date.
+    fn finds_damage(date: DateTime<Utc>, is_reported: bool) -> bool {
         let dir = tempfile::tempdir().unwrap();
         let access = Access::from_env(dir.path().to_str().unwrap().into(), Secret::generate());
         Repository::init(&access, || Ok(())).unwrap();
         let repository = Repository::open(&access).unwrap();
-        let (volume, parent, now) =
-            (repository.volume(b"/"), BackupId::new(date, None), Utc::now());
-        volume.storage().put(&volume.manifest_name(parent), Vec::new()).unwrap();
-        let manifest = File::open(dir.path().join(volume.manifest_name(parent))).unwrap();
-        manifest.set_modified((now - age).into()).unwrap();
-
-        // The pack's turn is not within a day of now.
-        let has_turn = |&id: &ObjectId| {
-            cycles(id, now - TimeDelta::days(1)) != cycles(id, now + TimeDelta::days(1))
-        };
-        let mut ids = (0..).map(|number| ObjectId { backup: parent, number });
-        let id = ids.find(|id| !has_turn(id)).unwrap();
+        let volume = repository.volume(b"/");
+        let id = ObjectId { backup: BackupId::new(date, None), number: 0 };
         let mut objects = BTreeMap::from([(id, volume.put_object(id, vec![0; 4 << 20]).unwrap())]);
         volume.put_object(id, vec![1; 4 << 20]).unwrap();
         if is_reported {
             volume.report_object(id).unwrap();
         }
-        let backup = BackupId::new(now, Some(parent));
-        drop_damaged(&volume, &mut objects, parent, backup, false).unwrap();
+        drop_damaged(&volume, &mut objects, u64::MAX).unwrap();
         objects.is_empty()
     }
 
     #[test]
     fn a_scheduled_backup_reads_a_pack_that_has_been_reported() {
-        assert!(finds_damage(Utc::now(), TimeDelta::zero(), true));
+        assert!(finds_damage(Utc::now(), true));
     }
 
     #[test]
-    fn objects_have_their_turns_while_the_ids_are_dated_in_the_future() {
-        assert!(finds_damage(Utc::now() + TimeDelta::days(365), CYCLE, false));
+    fn objects_are_read_while_the_ids_are_dated_in_the_future() {
+        assert!(finds_damage(Utc::now() + TimeDelta::days(365), false));
     }
 
     #[test]
-    #[should_panic(expected = "the new backup needs the damaged pack")]
-    fn known_bug_a_scheduled_backup_uses_a_damaged_pack_until_its_turn_to_be_read() {
-        let is_found = finds_damage(Utc::now(), TimeDelta::zero(), false);
-        assert!(is_found, "the new backup needs the damaged pack");
-    }
-
-    #[test]
-    fn daily_backups_read_each_object_once_in_a_cycle_and_share_the_work() {
-        let day = |day: i64| DateTime::UNIX_EPOCH + TimeDelta::days(day);
-        let (backup, mut read_on) = ("20260101T000000.000Z-0".parse().unwrap(), [0; 30]);
-        for object in (0..3000).map(|number| ObjectId { backup, number }) {
-            let is_due = |&at: &i64| cycles(object, day(at)) != cycles(object, day(at + 1));
-            let [at] = (0..30).filter(is_due).collect::<Vec<_>>()[..] else { panic!("{object:?}") };
-            read_on[usize::try_from(at).unwrap()] += 1;
-        }
-        assert!(read_on.iter().all(|count| (50..150).contains(count)), "{read_on:?}");
+    fn a_scheduled_backup_does_not_use_a_damaged_pack() {
+        assert!(finds_damage(Utc::now(), false), "the new backup needs the damaged pack");
     }
 }
