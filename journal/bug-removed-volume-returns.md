@@ -18,12 +18,13 @@ A starting copy waits out a lease term before it can elect a primary, so the ans
 
 An order names a volume by its number, so [no number may be given twice](bug-volume-number-given-twice.md).
 
-The volume still revives while the returning nodes reach etcd and none of the nodes that have the order. It is removed again, with what was written to it meanwhile, once one of those is back.
+That left a gap. The volume still revived while the returning nodes reached etcd and none of the nodes that had the order, and it was erased with its new writes once one of those was back.
+So a node now lets its copies undo a removal in the map only after every node of its group that is not forgotten has answered that it has had no order (`ask_map`). An election needs that write, so the volume has no primary until then.
 
 ## Test
 
-The cases V2e and V2f.
+The cases V2e, V2f and V2i.
 
 ## Cost
 
-During a forged removal, the volume's copies send a few more small messages.
+During a forged removal, the volume's copies send a few more small messages. The volume then stays unavailable for as long as a node of the group is down and not forgotten. Version 2 has one more message.

@@ -1,13 +1,17 @@
 #!/usr/bin/env python3
 """A volume that was removed while its nodes were forgotten came back with them, beside its successor at the same path.
 
-With `plain` as a third argument, the path stays a plain directory.
+With `plain` as a third argument, the path stays a plain directory. With `alone`, the nodes return while
+all that have the order are down.
 """
 from rig import *
 
+KEY = "/emberfs/mail/volume/%010d"
+
 
 def case():
-    cluster = Cluster(Etcd(), nodes=6)
+    etcd = Etcd()
+    cluster = Cluster(etcd, nodes=6)
     cluster.start(), cluster.wait_healthy()
     must("emberfs volume create m1/a --primary 4 --replicas 5,6")
     save("m1/a/inbox", b"old")
@@ -35,7 +39,15 @@ def case():
 
     for n in lost:
         must(f"emberfs node drain --undo {n} m1; emberfs enroll {n} --dir cluster")
-    cluster.start(*lost)
+    if "alone" in sys.argv[3:]:
+        # With three other nodes down, a recovery would wait in any case. So one is up, with an empty disk.
+        cluster.stop(1, 2, 3), must("rm -rf data3 run3"), cluster.start(3, *lost)
+        is_revived = eventually(lambda: etcd.get(KEY % 1)["placement"]["copies"], 15)
+        if is_revived:
+            return ["the removed volume is back, and will be erased with whatever is written to it"]
+        cluster.start(1, 2)
+    else:
+        cluster.start(*lost)
     seen = lambda: {run(f"cat m{n}/a/inbox")[1] for n in cluster.nodes}
     if eventually(lambda: "old" in seen(), 12):
         return ["the removed volume is back, and hides a confirmed write"]

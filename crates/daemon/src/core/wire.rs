@@ -52,6 +52,8 @@ pub enum Control {
     CheckedMap,
     /// Asks the receiver to repeat the order to remove this volume, if it has had one. Version 2.
     WantsRemoval(VolumeId),
+    /// Replies that the sender has had none. Version 2.
+    HasNoRemoval(VolumeId),
 }
 
 #[test]

@@ -232,7 +232,7 @@ impl Coordinator {
                 self.stopping.get_or_insert_with(|| Stopping::begin(&self.common));
             }
             Notice::Query(query) => self.responder.answer(query),
-            Notice::AskMap(request) => self.map.submit(request),
+            Notice::AskMap(request) => self.ask_map(request),
             Notice::Remember(entry) => self.map.remember(*entry),
             Notice::LookUp(peer, name) => self.resolver.look_up(peer, name),
             Notice::Resolved(peer, addresses) => {
@@ -265,6 +265,7 @@ impl Coordinator {
             Control::Revocations(list) => self.adopt_revocations(&list),
             Control::Remove(volume) => self.obey_removal(from, volume),
             Control::WantsRemoval(volume) => self.repeat_removal(from, volume),
+            Control::HasNoRemoval(volume) => self.volumes.note_denial(volume, from),
             Control::Removed(volume) => self.volumes.handle_confirmation(from, volume),
         }
     }

@@ -12,15 +12,15 @@ use std::time::Duration;
 use emberfs_replication::VolumeStatus;
 use emberfs_shm::now;
 use emberfs_types::{
-    AdminOp, Epoch, FileId, Instant, JunctionStage, MapEvent, NodeId, Ownership, Placement, Reply,
-    ShardId, Version, VolumeId,
+    AdminOp, Epoch, Event, FileId, Instant, JunctionStage, MapEvent, MapRequest, NodeId, Ownership,
+    Placement, Reply, ShardId, Version, VolumeId,
 };
 use rand::seq::SliceRandom;
 
 use super::Coordinator;
 use super::map_cache::Heard;
 use crate::admin::{Outcome, Response};
-use crate::core::shard::Shard;
+use crate::core::shard::{Input, Shard};
 use crate::core::wire::Control;
 
 /// How often the volumes led here are searched for unfinished mount points.
@@ -33,11 +33,15 @@ const RESTART_TIMEOUT: Duration = Duration::from_mins(10);
 const STARTING_MAX: usize = 256;
 /// For how many volumes an order is asked in one tick.
 const ASKED_MAX: usize = 64;
+/// How long a node's word that it has had no order to remove a volume counts.
+const KEEP_DENIALS: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub struct Volumes {
     /// For each order, when it was last sent and who has confirmed it.
     orders: BTreeMap<VolumeId, (Instant, BTreeSet<NodeId>)>,
+    /// When each node last said that it has had no order to remove a volume.
+    denials: BTreeMap<(VolumeId, NodeId), Instant>,
     /// For each volume that is being started, its parent and where the answer will come.
     starting: BTreeMap<VolumeId, (VolumeId, Receiver<Outcome>)>,
     /// For each volume whose loss has been accepted, until when it is tried to start it, and where the
@@ -52,6 +56,10 @@ pub struct Volumes {
 }
 
 impl Volumes {
+    pub fn note_denial(&mut self, volume: VolumeId, node: NodeId) {
+        self.denials.insert((volume, node), now());
+    }
+
     /// The volume whose creation this event shows, if it is certainly later than the daemon's start.
     /// A listing ends with the root volume, and numbers are never used again.
     pub fn created_by(&mut self, event: &MapEvent) -> Option<VolumeId> {
@@ -122,9 +130,33 @@ impl Coordinator {
         }
     }
 
+    /// Passes a copy's request on to the map, unless it would undo a removal that may have been ordered.
+    /// The volume would then take writes, which the order would erase. No primary is elected without a swap.
+    pub(super) fn ask_map(&mut self, request: MapRequest) {
+        if let MapRequest::Swap { old, new } = &request
+            && old.is_removed()
+            && !new.is_removed()
+            && self.common.version.get() >= Version::V2
+            && !self.is_removal_denied(old.volume)
+        {
+            let failed = || Input::Event(Event::Map(MapEvent::Failed(old.volume)));
+            return self.common.mailboxes.broadcast(failed);
+        }
+        self.map.submit(request);
+    }
+
+    /// Whether all of this node's group, but for forgotten nodes, have had no order to remove a volume.
+    fn is_removal_denied(&self, volume: VolumeId) -> bool {
+        let me = self.about.config.node;
+        let has_denied = |node| self.volumes.denials.contains_key(&(volume, node));
+        has_denied(me) && self.members.expected_beside(me).all(has_denied)
+    }
+
     pub(super) fn repeat_removal(&self, asker: NodeId, volume: VolumeId) {
         if self.map.has_removal_order(volume) {
             self.send(asker, Control::Remove(volume));
+        } else {
+            self.send(asker, Control::HasNoRemoval(volume));
         }
     }
 
@@ -156,6 +188,7 @@ impl Coordinator {
         }
         self.volumes.look_at = now + LOOK_EVERY;
         self.volumes.orders.retain(|_, (sent, _)| now - *sent < KEEP_CONFIRMATIONS);
+        self.volumes.denials.retain(|_, heard| now - *heard < KEEP_DENIALS);
         self.ask_unlisted();
         let unordered = self.common.mailboxes.ask_all(|shard| shard.engine().reopen_removed());
         for volume in unordered.into_iter().flatten() {
