@@ -69,6 +69,20 @@ impl KnownVolumes {
         }
     }
 
+    /// Skips the numbers that only an absent node may remember, as a volume or as an order to erase one.
+    /// The root volume may have gone back with the map, even to a state from which this was done before.
+    /// So the distance is random.
+    fn skip_lost_numbers(&self, cluster: &Cluster) -> Result<()> {
+        let left = VolumeId::RESERVED.0.saturating_sub(self.next.0);
+        let count = rand::random_range(left / 64..=left / 16);
+        match cluster.administer(FileId::ROOT, AdminOp::Number { at_least: self.next, count })? {
+            Ok(Reply::Numbered(_)) => Ok(with_retries(|| cluster.map.note_skipped_numbers())?),
+            other => bail!(
+                "the root volume did not allocate a volume id ({other:?}); see `emberfs status`"
+            ),
+        }
+    }
+
     /// A number that no volume has had, even one that a restored map has forgotten. It is greater
     /// than that of the volume around it, since nodes list the map from the greatest down.
     fn number(&mut self, cluster: &Cluster, around: VolumeId) -> Result<VolumeId> {
@@ -98,7 +112,15 @@ impl Create {
     pub fn run(&self) -> Result<()> {
         let cluster = Cluster::behind(&self.paths[0])?;
         let (fleet, mut known) = (self.candidates(&cluster)?, KnownVolumes::default());
+        // A node checks in after it has put its volumes and removals back, so this precedes the listing.
+        let may_lack_numbers = with_retries(|| cluster.map.may_lack_numbers())? && {
+            let nodes: Vec<_> = cluster.members()?.iter().map(|member| member.node).collect();
+            !with_retries(|| cluster.map.unheard(&nodes))?.is_empty()
+        };
         with_retries(|| cluster.map.list())?.iter().for_each(|placement| known.count(placement));
+        if may_lack_numbers {
+            known.skip_lost_numbers(&cluster)?;
+        }
         let (mut batch, has_junctions) =
             (Batch::new(self.quiet), cluster.version()? >= Version::V2);
         let begun = self.paths.iter().enumerate().try_for_each(|(done, path)| {

@@ -61,6 +61,8 @@ const PAGE: u32 = 250;
 const NODES: &str = "node";
 const VOLUMES: &str = "volume";
 const HEARD: &str = "heard";
+/// Holds the last era in which volume numbers were skipped.
+const SKIPPED: &str = "skipped";
 const NEWS: &str = "news";
 const EVERYONE: &str = "all";
 
@@ -459,6 +461,18 @@ impl Map for Etcd {
         let heard: BTreeSet<_> = heard.map(KeyValue::key).collect();
         let is_heard = |node: &NodeId| heard.contains(self.key(HEARD, node.0).as_bytes());
         Ok(nodes.iter().copied().filter(|node| !is_heard(node)).collect())
+    }
+
+    fn may_lack_numbers(&self) -> Result<bool, Error> {
+        let noted = self.get(self.key(SKIPPED, 0).as_bytes(), &GetOptions::new())?;
+        let era = self.present_era()?;
+        let is_noted = noted.kvs().iter().any(|it| it.value() == era.0.to_string().as_bytes());
+        Ok(era != Era::default() && !is_noted)
+    }
+
+    fn note_skipped_numbers(&self) -> Result<(), Error> {
+        let (key, era) = (self.key(SKIPPED, 0), self.known_era()?.0.to_string());
+        self.call(async |mut client| client.put(key, era, None).await).map(drop)
     }
 
     fn watch(&self, node: Option<NodeId>) -> Result<Box<dyn Watch>, Error> {

@@ -145,6 +145,16 @@ pub trait Map: Send + Sync {
         Ok(Vec::new())
     }
 
+    /// Whether the map has been restored since [`Self::note_skipped_numbers`] was last called.
+    fn may_lack_numbers(&self) -> Result<bool, Error> {
+        Ok(false)
+    }
+
+    /// Notes that the volume numbers which the last restore may have lost have been skipped.
+    fn note_skipped_numbers(&self) -> Result<(), Error> {
+        Ok(())
+    }
+
     /// Starts to follow the map. A `node` may be spared the changes that have an
     /// [audience](Placement::audience) without it: a lost rack makes thousands, and few concern any
     /// one node.

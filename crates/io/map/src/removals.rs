@@ -116,6 +116,11 @@ impl Removals {
         self.lock().all.get(&volume).is_some_and(|it| it.seen_in.is_none())
     }
 
+    pub fn is_revival(&self, entry: &Placement) -> bool {
+        let is_ordered = |it: &Removal| it.seen_in.is_none() && it.replacing(entry).is_some();
+        self.lock().all.get(&entry.volume).is_some_and(is_ordered)
+    }
+
     /// Takes the operator's order, and returns whether it may be confirmed. It may also if the write
     /// has failed, since a volume must be removable from full disks. The write is then repeated.
     pub fn keep_order(&self, volume: VolumeId, path: Option<String>) -> bool {
@@ -221,6 +226,14 @@ mod tests {
         all.values().try_for_each(|it| it.put_back(&map)).unwrap();
         assert_eq!(map.list().unwrap().iter().filter(|it| it.is_removed()).count(), 2);
         assert_eq!(all[&VolumeId(1)].replacing(&live(1, "/another", 4)), None);
+    }
+
+    #[test]
+    fn an_order_is_not_repeated_to_a_volume_at_another_path() {
+        let removals = Removals::default();
+        removals.keep_order(VolumeId(1), Some("/a".into()));
+        assert!(removals.is_revival(&live(1, "/a", 4)));
+        assert!(!removals.is_revival(&live(1, "/another", 4)));
     }
 
     #[test]

@@ -203,6 +203,12 @@ impl Service {
         self.shared.known.removals.has_order(volume)
     }
 
+    /// Whether it has had the order to remove the volume that this entry shows in use. A volume at another
+    /// path has only been given the same number.
+    pub fn is_revival(&self, entry: &Placement) -> bool {
+        self.shared.known.removals.is_revival(entry)
+    }
+
     /// The next event, if one is ready. Takes no lock and makes no system call.
     pub fn try_recv(&self) -> Option<MapEvent> {
         self.events.try_recv().ok()

@@ -124,7 +124,7 @@ impl Coordinator {
 
     /// Repeats the order to remove a volume that the map shows in use, to this node and to its copies.
     pub(super) fn refuse_revival(&mut self, entry: &Placement) {
-        if !entry.is_removed() && self.map.has_removal_order(entry.volume) {
+        if self.map.is_revival(entry) {
             self.obey_removal(self.about.config.node, entry.volume);
             entry.copies.iter().for_each(|&node| self.send(node, Control::Remove(entry.volume)));
         }
