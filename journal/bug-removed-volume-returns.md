@@ -28,3 +28,14 @@ The cases V2e, V2f and V2i.
 ## Cost
 
 During a forged removal, the volume's copies send a few more small messages. The volume then stays unavailable for as long as a node of the group is down and not forgotten. Version 2 has one more message.
+
+## Attack
+
+A tester revived the volume for good when no node had the order: after a removal at version 1, which has no orders, and after each node with the order had had a new disk.
+
+## Repair: ask the parent too
+
+A removal is first committed in the parent volume, which has three copies. So a node now also asks the parent, and undoes a removal only if the volume's mount point is still in use there. The group is still asked, since the parent may have had a loss.
+The case V2m fails without that.
+
+A forged removal now lasts for as long as the parent is unavailable. Without an order nothing erases the old copies, so they stay unused on their nodes, and `status` reports them until those nodes' disks are emptied.

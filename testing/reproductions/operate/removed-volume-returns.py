@@ -2,7 +2,7 @@
 """A volume that was removed while its nodes were forgotten came back with them, beside its successor at the same path.
 
 With `plain` as a third argument, the path stays a plain directory. With `alone`, the nodes return while
-all that have the order are down.
+all that have the order are down. With `rebuilt`, those have all had new disks, so no node has the order.
 """
 from rig import *
 
@@ -37,6 +37,9 @@ def case():
     cluster.stop(1, 2, 3), cluster.start(1, 2, 3)
     until("the mail", lambda: run("cat m1/a/inbox")[1] == "new")
 
+    if "rebuilt" in sys.argv[3:]:
+        for n in 1, 2, 3:
+            cluster.stop(n), must(f"rm -rf data{n} run{n}"), cluster.start(n), cluster.wait_healthy(n)
     for n in lost:
         must(f"emberfs node drain --undo {n} m1; emberfs enroll {n} --dir cluster")
     if "alone" in sys.argv[3:]:
@@ -51,6 +54,9 @@ def case():
     seen = lambda: {run(f"cat m{n}/a/inbox")[1] for n in cluster.nodes}
     if eventually(lambda: "old" in seen(), 12):
         return ["the removed volume is back, and hides a confirmed write"]
+    if "rebuilt" in sys.argv[3:]:
+        # The old copies are kept, and reported.
+        return ["the new volume is not served"] * (not eventually(lambda: seen() == {"new"}, 60))
     is_settled = eventually(lambda: cluster.status()[0] == 0 and seen() == {"new"}, 60)
     cluster.status(show=True)
     return ["the cluster does not become healthy"] * (not is_settled)

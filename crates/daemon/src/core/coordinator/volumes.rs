@@ -33,7 +33,7 @@ const RESTART_TIMEOUT: Duration = Duration::from_mins(10);
 const STARTING_MAX: usize = 256;
 /// For how many volumes an order is asked in one tick.
 const ASKED_MAX: usize = 64;
-/// How long a node's word that it has had no order to remove a volume counts.
+/// How long a node's or a parent's word counts that a volume has not been removed.
 const KEEP_DENIALS: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
@@ -42,6 +42,10 @@ pub struct Volumes {
     orders: BTreeMap<VolumeId, (Instant, BTreeSet<NodeId>)>,
     /// When each node last said that it has had no order to remove a volume.
     denials: BTreeMap<(VolumeId, NodeId), Instant>,
+    /// For each volume whose removal is in doubt, where its parent's answer will come.
+    doubted: BTreeMap<VolumeId, Receiver<Outcome>>,
+    /// When the parent of such a volume last answered that no removal has begun.
+    vouched: BTreeMap<VolumeId, Instant>,
     /// For each volume that is being started, its parent and where the answer will come.
     starting: BTreeMap<VolumeId, (VolumeId, Receiver<Outcome>)>,
     /// For each volume whose loss has been accepted, until when it is tried to start it, and where the
@@ -56,6 +60,19 @@ pub struct Volumes {
 }
 
 impl Volumes {
+    fn hear_parents(&mut self, now: Instant) {
+        self.vouched.retain(|_, heard| now - *heard < KEEP_DENIALS);
+        self.doubted.retain(|&volume, answer| {
+            let answer = answer.try_recv();
+            if let Ok(Ok(Response::VolumeAdmin(Ok(Reply::Junction(Some(junction)))))) = &answer
+                && junction.stage <= JunctionStage::Live
+            {
+                self.vouched.insert(volume, now);
+            }
+            matches!(answer, Err(TryRecvError::Empty))
+        });
+    }
+
     pub fn note_denial(&mut self, volume: VolumeId, node: NodeId) {
         self.denials.insert((volume, node), now());
     }
@@ -137,12 +154,26 @@ impl Coordinator {
             && old.is_removed()
             && !new.is_removed()
             && self.common.version.get() >= Version::V2
-            && !self.is_removal_denied(old.volume)
+            && old.volume != VolumeId::ROOT
+            && !(self.is_mounted_in_parent(new) && self.is_removal_denied(old.volume))
         {
             let failed = || Input::Event(Event::Map(MapEvent::Failed(old.volume)));
             return self.common.mailboxes.broadcast(failed);
         }
         self.map.submit(request);
+    }
+
+    /// Whether a volume's parent has lately said that its mount point is in use. Otherwise asks it. That
+    /// shows a removal for which no node has an order, such as one at version 1.
+    fn is_mounted_in_parent(&mut self, entry: &Placement) -> bool {
+        let (volume, Some((dir, _))) = (entry.volume, &entry.junction) else { return false };
+        let is_known = self.volumes.vouched.contains_key(&volume);
+        if !is_known && !self.volumes.doubted.contains_key(&volume) {
+            let report = AdminOp::Advance(volume, JunctionStage::Creating);
+            let answer = self.call_top(dir.volume, report);
+            self.volumes.doubted.insert(volume, answer);
+        }
+        is_known
     }
 
     /// Whether all of this node's group, but for forgotten nodes, have had no order to remove a volume.
@@ -163,6 +194,7 @@ impl Coordinator {
     /// Starts the volumes whose entries have reached the map after their commands ended, and releases
     /// the pins of removed volumes once every node knows.
     pub(super) fn finish_junctions(&mut self, now: Instant) {
+        self.volumes.hear_parents(now);
         for (volume, (parent, answer)) in std::mem::take(&mut self.volumes.starting) {
             match answer.try_recv() {
                 Err(TryRecvError::Empty) => {
