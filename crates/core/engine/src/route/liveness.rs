@@ -23,6 +23,8 @@ pub(super) struct Liveness {
     asked: Instant,
     silent_since: Option<Instant>,
     silence_ended: Instant,
+    /// When the latest renewal was sent whose reply had a whole term.
+    leased: Instant,
     /// Set while the primary stays silent after a call has timed out. Calls that may have queued
     /// behind that one then fail without waiting, so that their waits do not add up (R11). Other calls
     /// do so from this time on, which is later if a stall had shortened that call's deadline.
@@ -37,6 +39,7 @@ impl Liveness {
             asked: now,
             silent_since: None,
             silence_ended: now,
+            leased: Instant::default(),
             unreachable: None,
         }
     }
@@ -120,11 +123,28 @@ impl Liveness {
         if self.is_silent(sent) {
             self.silence_ended = sent;
         }
-        let isolated = less_drift(LEASE_TERM).saturating_sub(term).max(stuck);
+        // A primary that was paused measures its term long after `sent`. Its lease cannot have begun to run
+        // down much before the last renewal that had a whole term.
+        let run_down = less_drift(LEASE_TERM).saturating_sub(term);
+        if run_down <= ISOLATION {
+            self.leased = self.leased.max(sent);
+        }
+        let isolated = run_down.min((sent - self.leased) + ISOLATION + RENEW_BUSY).max(stuck);
         self.silent_since = if isolated > ISOLATION {
             Some(Instant(sent.0.saturating_sub(isolated.as_nanos() as u64)) + RENEW_BUSY)
         } else {
             self.silent_since.filter(|_| sent < self.asked).map(|it| it.max(sent + RENEW_BUSY))
         };
     }
+}
+
+#[test]
+fn a_paused_primarys_late_reply_does_not_count_its_pause_twice() {
+    let at = |millis| Instant(0) + Duration::from_millis(millis);
+    let mut liveness = Liveness::new(at(10_000));
+    liveness.renewal_sent(at(10_000));
+    liveness.renewed(at(10_000), LEASE_TERM, Duration::ZERO, at(10_001));
+    liveness.renewal_sent(at(10_250));
+    liveness.renewed(at(10_250), Duration::from_millis(930), Duration::ZERO, at(12_070));
+    assert!(liveness.deadline(at(12_200)) >= at(9_800) + CALL_DEADLINE);
 }
