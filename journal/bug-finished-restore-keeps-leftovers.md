@@ -25,3 +25,8 @@ A temporary file stays if it is in a directory that the later attempt's backups 
 ## Cost
 
 A repeated restore lists each directory that exists already.
+
+## Attack
+
+A second tester killed 55 attempts at 21 small restores at random moments, and then finished each. None kept a temporary file or a marker, or lacked a file, and the first tester's script passes.
+By reading, the only files of a user's that it can delete are one with a valid temporary name, and an empty one with the marker's name that the restoring user owns. Restores by users other than root were not tried.

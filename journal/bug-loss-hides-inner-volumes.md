@@ -84,3 +84,8 @@ If no node that had the order is left, nothing can tell the removal from a forge
 **Test.** The case V1f, which was an expected failure, and `the_directory_of_a_removed_volume_is_opened_again…` in the `fs` crate.
 
 **Cost.** Version 2 has one more message.
+
+## A later attack
+
+A fourth tester accepted a loss that reached back before five removals, one of them nested and one with a successor at its path. In three runs, two of them with a daemon killed just afterwards, every directory opened, the live volumes kept their files, and four nodes listed the same.
+Twenty volumes that returned late were all listed on six nodes, with the right owner and mode above them, and a directory made meanwhile was displaced with its file (two runs, one with the root's primary killed). Nothing was found. A loss that 0.2 accepted was not tried.

@@ -40,3 +40,8 @@ A volume that is made after that answer finds the lock, and is dated later. Vers
 **Test.** `an_old_order_on_a_node_that_is_cut_off_does_not_make_a_new_volume_look_removed` on real nodes, `a_snapshot_from_before_a_mount_point…` in the engine, and `a_stalled_backup_does_not…`, which was an expected failure.
 
 **Cost.** Each backup makes one call to the primary, and opens a session if its node has none. A backup is repeated if a volume was made directly inside its own in the moment after the snapshot, or if a volume with others inside changed its primary then.
+
+## A later attack
+
+A third tester made 172 backups during handovers and killed daemons, 68 of them while volumes were being made and backed up, and each restore had the last write and every volume that had a backup. Backups also succeeded with etcd down, a node down, and one to three disks full.
+Beside a loop that made about ten volumes a second, `backup run` took up to 11 s, and failed after its ten attempts in three of four trials. With four a second, all 98 succeeded.

@@ -23,3 +23,8 @@ The command names each. Leaving them out would lose mail, because the schedule b
 ## Cost
 
 One more lookup in the index for each volume. The report in JSON has a new field, `displaced`.
+
+## Attack
+
+A second tester restored 42 random trees in which files, links and directories had been replaced by volumes, some nested, and compared each with a model. All were exact, with 93 displaced paths, and the first tester's script passes.
+A restore that is repeated after one more volume has had its first backup numbers the directories anew, and so mixes two users' files in one. Nothing says which path a displaced directory came from.

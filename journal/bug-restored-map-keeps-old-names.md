@@ -64,3 +64,8 @@ Those nodes must then all have lost or never written that file, while the operat
 **Test.** The cases V2a, V2c and V1h were expected failures. In V2d, the nodes that come up have been rebuilt since the removal. `removals.rs` has tests of the file and of the rule for forged removals.
 
 **Cost.** `volume remove` waits for two more flushes on each node, which run side by side. A node keeps about 60 bytes and the path for each removed volume, on its disk and in memory, and has one more thread.
+
+## A later attack
+
+A third tester made and removed volumes, forgot nodes and took backups on five nodes under load, through 11 restores of etcd, 4 emptied disks and 3 crashes of all nodes. The checker found nothing wrong after 18,221 confirmed writes, and the cases V1h, V2c and V2d passed.
+A volume could be removed with all three disks full, and every node had the order on its disk once there was room. A rebuilt node never regains the order itself, which lets a removed volume revive.

@@ -23,3 +23,8 @@ The case V5, which was an expected failure, and `the_backups_of_one_run_count_as
 ## Cost
 
 A kept run takes the room of both its backups, of which the second holds only the changes. Two backups of one volume, one run and one millisecond now differ by 40 random bits instead of 64.
+
+## Attack
+
+A second tester made eight runs on three volumes, killing a daemon during two, and pruned to 8, 5, 3, 2 and 1. Each time exactly the last runs could be restored, and `verify` passed, both with this release and with 0.2.
+Five recursive runs during 19 upgrades and rollbacks of single nodes, with a schedule that pruned, also restored correctly. Nothing was found. The daily and monthly rules were only read.
