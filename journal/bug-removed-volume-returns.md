@@ -39,9 +39,3 @@ A removal is first committed in the parent volume, which has three copies. So a 
 The case V2m fails without that.
 
 A forged removal now lasts for as long as the parent is unavailable. Without an order nothing erases the old copies, so they stay unused on their nodes, and `status` reports them until those nodes' disks are emptied.
-
-## A later attack
-
-A second tester reran the first one's script in both forms, and twice wrote through the three nodes as they returned, and all four runs held. **The repeated order erased a live volume** whose number had been given again, in 8 runs of 8, since it names
-only the number; the build before the fix kept that volume. The removed volume also still revives for good, beside its successor and with `status` healthy, if it was removed before `finalize`, or if every node that had the order
-has been rebuilt since (two runs of two each).

@@ -37,8 +37,3 @@ The cases V2j and V2k fail without the skip, and `an_order_is_not_repeated_to_a_
 
 **What remains.** An order still names a volume only by its number and path. If both histories made k volumes, they share a number with a chance of about k in 25,000. Nothing is skipped if the restore goes unnoticed, or if etcd was started empty.
 The new volume is then erased if it also has the removed one's path, or if the node with the order never knew that path. Closing that needs a random id for each volume, in its entry and in the order.
-
-## A later attack
-
-A second tester made a number repeat in three ways, and an old order then erased the new volume. In a cluster that 0.2 founded, emptied nodes start at protocol version 1 and skip nothing; two losses after one snapshot both skip to 8,193;
-and older disk images need no accepted loss. Three loops of `volume create` that raced with `accept-loss` got numbers beyond the skip (one run).
