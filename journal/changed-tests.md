@@ -882,3 +882,6 @@ Every backup now reads every object that it uses again, so objects no longer hav
 The other three tests in `backup/scrub.rs` make the same demand of the same damaged pack. They no longer choose a pack whose turn is far off, and the one with a date in the future no longer lets 30 days pass first, which is stricter.
 - **`a_stalled_backup…`: as strict, taken with its two new tests.** Alone it proves less, since it supplies the primary's answer, but it keeps its last assertion and also demands the refusal.
 - **The operator's cases: as strict or stricter.** V1f, V1g, V1h, V2a, V2c and V5 became regression tests with their checks unchanged. V1i lost a step that had avoided a repeated volume number, and keeps its check.
+## A former primary's uncommitted records
+
+`a_former_primary_with_uncommitted_records_and_no_shared_area…` is now a regression test, with the same steps and the same demand. As an expected failure it ran at both protocol versions. It now runs at version 2, which the fix needs.

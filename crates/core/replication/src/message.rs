@@ -281,6 +281,9 @@ pub(crate) struct FormerLog {
     pub end: Position,
     /// The latest of its epochs that has certainly committed a record.
     pub established: Option<EpochId>,
+    /// The epoch of `end`, if the copy has only records beyond a gap, and so presents them as committed
+    /// without knowing that they were.
+    pub stranded: Option<EpochId>,
 }
 
 /// Names one attempt at an import or a repair. Later attempts of one incarnation have greater ids.

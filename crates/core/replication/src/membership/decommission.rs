@@ -7,6 +7,9 @@
 //! elsewhere, and this copy is kept. So is one that belongs to a fork (see [`super::lineage`]). Only
 //! the operator's order to remove the volume erases a copy without asking.
 //!
+//! A copy that has lost its shared area cannot tell which of its records were committed, so it presents
+//! them all. The primary overlooks those that it lacks only if its own election proves that they never were.
+//!
 //! The first step marks the copy incomplete (R14). It is therefore never read, and the node can
 //! rejoin at any moment.
 
@@ -14,7 +17,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use emberfs_types::{
-    Index, InodeId, Instant, Integrity, NodeId, Position, StoreJob, StoredCopy, Version,
+    EpochId, Index, InodeId, Instant, Integrity, NodeId, Position, StoreJob, StoredCopy, Version,
 };
 
 use crate::commit::primary::Leading;
@@ -60,10 +63,7 @@ impl VolumeCopy {
             return Instant::NEVER;
         }
         self.set_forked(self.members.has_fork_mark);
-        // A copy that has lost its shared area may have nothing but records beyond a gap. They take up
-        // journal space until it is erased, and any of them may have been committed.
-        let stranded = self.log.last_detached().filter(|_| self.log.last().index == Index(0));
-        let committed = stranded.unwrap_or_else(|| self.committed_position());
+        let committed = self.stranded_end().unwrap_or_else(|| self.committed_position());
         let holds = committed.index.max(self.area.incomplete.unwrap_or_default());
         let is_removed = self.members.current().is_removed();
         self.erasure = match self.erasure {
@@ -90,10 +90,18 @@ impl VolumeCopy {
         if let Erasure::Asking { again, .. } = self.erasure { again } else { Instant::NEVER }
     }
 
+    /// A copy that has lost its shared area may have nothing but records beyond a gap. They take up
+    /// journal space until it is erased, and any of them may have been committed.
+    fn stranded_end(&self) -> Option<Position> {
+        self.log.last_detached().filter(|_| self.log.last().index == Index(0))
+    }
+
     fn former_log(&self) -> FormerLog {
         let beyond_gap = self.log.last_detached().max(self.integrity.damaged_through);
         let end = self.log.last().max(beyond_gap.unwrap_or_default());
-        FormerLog { end, established: self.established_epoch() }
+        let is_last = |it: &EpochId| self.stranded_end() == Some(end) && it.epoch == end.epoch;
+        let stranded = self.members.lineage.0.iter().copied().find(is_last);
+        FormerLog { end, established: self.established_epoch(), stranded }
     }
 
     /// Whether this copy has left the volume, and is kept because no other may have some of its records.
@@ -124,8 +132,13 @@ impl VolumeCopy {
         let Some(leading) = self.serving().filter(is_sure) else { return };
         let mut replicas = leading.peers.iter();
         let Position { epoch, index } = request.committed;
-        let is_fork =
-            (epoch < self.epoch && index >= leading.no_op) || self.is_abandoned(request.committed);
+        let has_every_commit = log.and_then(|it| it.stranded).is_some_and(|it| {
+            leading.succession.whole_epoch == Some(it.epoch)
+                && excludes(&self.members.lineage.0, it) == Some(false)
+        });
+        let is_beyond =
+            (epoch < self.epoch && index >= leading.no_op) || self.committed < request.holds;
+        let may_lack = (is_beyond && !has_every_commit) || self.is_abandoned(request.committed);
         // A copy that has been away since before an accepted loss may have lost writes in its journal,
         // unless it says that its log ends within the one that was kept.
         let has_missed_loss = (self.members.accepted_losses())
@@ -136,7 +149,7 @@ impl VolumeCopy {
                 let volume = self.volume.0;
                 tracing::error!(volume, node = %from, "a former member keeps a fork of the volume");
                 DecommissionReply::Forked
-            } else if is_fork || has_missed_loss || self.committed < request.holds {
+            } else if may_lack || has_missed_loss {
                 DecommissionReply::Keep
             } else if self.condition() == Condition::Sound
             // Only a forged entry of the map can have left the volume with fewer copies.

@@ -532,13 +532,61 @@ fn a_former_member_that_has_lost_its_shared_area_frees_its_journal() {
 }
 
 #[test]
+fn a_former_primary_with_uncommitted_records_and_no_shared_area_frees_its_journal() {
+    expect_former_primary_to_free_its_journal(|_| {});
+}
+
+#[test]
 #[should_panic(expected = "its records stay in the journal")]
-fn known_bug_a_former_primary_with_uncommitted_records_and_no_shared_area_frees_its_journal() {
-    let mut world = running();
+fn known_bug_a_former_primary_with_uncommitted_records_frees_its_journal_in_an_idle_volume() {
+    expect_former_primary_to_free_its_journal(|world| world.write_interval = None);
+}
+
+/// The members' disks go back unnoticed, so the former primary's journal has the last copy of records
+/// that were committed.
+#[test]
+fn a_former_primary_with_no_shared_area_keeps_the_last_copy_of_committed_records() {
+    use crate::world::D;
+    let mut world = super::running_at(emberfs_types::Version::V2);
+    world.run(ms(5000));
+    let images = [B, C].map(|node| world.image(node));
+    world.run(ms(100));
+    world.crash(A);
+    expect_primary(&mut world, &[B, C], LEASE_TERM + ms(1000));
+    world.run(ms(1000));
+    let primary = world.primary(V).unwrap();
+    world.act(primary, |core, now| core.replace_copy(now, V, A, D)).unwrap().unwrap();
+    world.run_until(ms(10_000), |world| !world.map[&V].copies.contains(&A)).unwrap();
+    world.each(World::crash);
+    for (node, disk) in [B, C].into_iter().zip(images).chain([(D, world.empty_disk())]) {
+        world.replace_disk(node, disk);
+    }
+    for node in [B, C, D] {
+        world.start(node);
+    }
+    world.run(ms(1000));
+    let kept = status(&world, B).last.max(status(&world, C).last).index.0 as usize;
+    let stream = &mut world.oracles.get_mut(&V).unwrap().stream;
+    assert!(kept < stream.len());
+    stream.truncate(kept);
+    expect_primary(&mut world, &[B, C], ms(15_000));
+    world.run(ms(5000));
+
+    let empty = world.empty_disk().store;
+    world.replace_store(A, empty);
+    world.start(A);
+    world.run(ms(60_000));
+    let fill = world.act(A, |core, _| core.journal_mut().fill()).unwrap();
+    assert!(fill > 0.0, "the last copy of committed records is erased");
+}
+
+fn expect_former_primary_to_free_its_journal(after_crash: fn(&mut World)) {
+    let mut world = super::running_at(emberfs_types::Version::V2);
     world.run(ms(5000));
     world.isolate(A);
     world.run(ms(100));
     world.crash(A);
+    after_crash(&mut world);
     world.cuts.clear();
     expect_primary(&mut world, &[B, C], LEASE_TERM + ms(1000));
     world.run(ms(1000));
