@@ -27,11 +27,14 @@ Three rules keep it safe.
   would keep ([S8](bug-s8-import-drops-last-version.md)).
 - A digest or a rebuild of the index removes the resume point. Repairs wait while there is one, since they cannot see staged blocks.
 
-An import still starts afresh at protocol version 1, on a disk that is low on space and so needs the room, and on a joining node whose replacement has been abandoned. `known_bug_an_emptied_node_that_is_low_on_space…` shows the second case.
+An import still starts afresh at protocol version 1, on a disk that has become completely full, and on a joining node whose replacement has been abandoned. `known_bug_a_joining_node_that_keeps_losing_power…` shows the last case.
+
+At first, a disk that was only low on space also dropped its resume point, to free what was staged. But such a copy forfeits its old state at its second chunk, and from then on applies each chunk at once, so there was nothing to free.
+It now keeps the point once it has forfeited. It can therefore start afresh once, if space runs low between two attempts.
 
 ## Test
 
-`an_emptied_node_that_keeps_losing_power_is_filled_in_the_end`, which was an expected failure, and `an_emptied_node_is_filled_in_the_end_although_its_sources_keep_restarting`,
+`an_emptied_node_that_keeps_losing_power_is_filled_in_the_end`, and `an_emptied_node_that_is_low_on_space…`, which were expected failures, and `an_emptied_node_is_filled_in_the_end_although_its_sources_keep_restarting`,
 in the replication tests. In the store's `cases.rs`: `an_import_resumes_in_the_middle_of_a_file…`, `an_import_is_not_resumed_from_a_snapshot_that_lacks_what_is_staged`, and
 `imports_that_are_resumed_amid_damage_give_no_wrong_answer`, which mixes resumed imports with crashes, lost rows, forfeits and repairs.
 On three real nodes, an emptied node was killed whenever it had imported 450 MB of 960 MB. It was full at its third start, and `fsck` agreed. Without the fix it was still empty after eight.
