@@ -12,18 +12,19 @@ A handover must first commit the writes that were made under leases. If the file
 
 ## Fix
 
-The primary keeps the inode of each file with a write lease in memory until the lease ends.
+The primary keeps the inode of each file with a write lease in memory until the lease ends. Logged writes had the same fault, and were fixed later in the same way: the inode stays in memory from the
+moment that a process is allowed to log writes to the file, until that is stopped or the file is closed, and its logged writes have been applied.
 
-A logged write can still need a read, and so can a leased write to a file with holes in a volume that is at its quota. The primary then lets its lease expire, as before.
+Either kind of write still needs a read if its file has holes and its volume is at its quota, which must have happened after the lease or the permit was given. The primary then lets its lease expire, as before.
 K12 is still open: a shared area that hangs while it is idle is noticed only by the next read. A periodic read that bypasses the caches would find it sooner, and was not built.
 
 ## Test
 
-`a_primary_whose_reads_hang_under_a_leased_write_fails_no_call`, which was an expected failure. The same test with a logged write is still one.
+`a_primary_whose_reads_hang_under_a_leased_write_fails_no_call`, and the same test with a logged write. Both were expected failures. `known_bug_a_primary_whose_reads_hang_under_a_leased_write_at_its_quota…` shows what remains.
 
 ## Cost
 
-One inode in memory for each write lease.
+One inode in memory for each write lease, and for each open file whose writes may be logged. Speed was not measured.
 
 ## Attack
 

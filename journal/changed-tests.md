@@ -885,3 +885,8 @@ The other three tests in `backup/scrub.rs` make the same demand of the same dama
 ## A former primary's uncommitted records
 
 `a_former_primary_with_uncommitted_records_and_no_shared_area…` is now a regression test, with the same steps and the same demand. As an expected failure it ran at both protocol versions. It now runs at version 2, which the fix needs.
+
+## A logged write beside a hung disk (K31)
+
+`a_primary_whose_reads_hang_under_a_logged_write…` is now a regression test, with the same demand. It used to log a write that the node had never allowed, which no process can do.
+It now first makes a write and asks for that permission, as the library's server does. With those two steps it still fails without the fix.

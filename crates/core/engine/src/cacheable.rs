@@ -109,11 +109,14 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Source for Engine<J, S, L> {
     }
 
     fn allow_logging(&mut self, file: FileId) -> bool {
-        let primary = self.primaries.get(&file.volume);
+        let primary = self.primaries.get_mut(&file.volume);
         let is_allowed =
-            primary.is_none_or(|it| !it.may_be_open_elsewhere(file.inode, &self.shared));
+            primary.as_ref().is_none_or(|it| !it.may_be_open_elsewhere(file.inode, &self.shared));
         if is_allowed && self.writers.is_open(file) {
             self.shared.loggable.insert(file, None);
+            if let Some(primary) = primary {
+                primary.expect_logged_writes(file.inode, &self.area);
+            }
         }
         is_allowed
     }

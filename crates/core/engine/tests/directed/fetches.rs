@@ -124,10 +124,12 @@ fn a_primary_whose_reads_hang_under_a_leased_write_fails_no_call() {
 }
 
 #[test]
-#[should_panic(expected = "one hung disk failed a call")]
-fn known_bug_a_primary_whose_reads_hang_under_a_logged_write_fails_no_call() {
+fn a_primary_whose_reads_hang_under_a_logged_write_fails_no_call() {
     let (mut rig, open) = cold_file(8 << 10);
     rig.unreadable.clear();
+    // A process is allowed to log writes in the reply to a write that it has waited for.
+    rig.call(open, write("first")).unwrap();
+    assert!(rig.allow_logging(open));
     // These push the file out of the primary's cache.
     for _ in 0..400 {
         rig.create(A);
@@ -171,4 +173,33 @@ fn a_primary_that_cannot_decode_its_metadata_says_so() {
     rig.is_garbled.set(true);
     rig.hand_over(A, B);
     assert_eq!(rig.status(B).undecodable, [emberfs_types::VolumeId::ROOT]);
+}
+
+/// Whether the write exceeds the quota depends on how much of its range is a hole.
+#[test]
+#[should_panic(expected = "one hung disk failed a call")]
+fn known_bug_a_primary_whose_reads_hang_under_a_leased_write_at_its_quota_fails_no_call() {
+    use emberfs_types::{AdminOp, Write};
+    let (mut rig, open) = cold_file(8 << 10);
+    rig.unreadable.clear();
+    let far = rig.open(D, open.file);
+    let write_at = |offset| {
+        Op::Write(Write {
+            offset: Some(offset),
+            data: "far".into(),
+            sync: false,
+            drop_setid: false,
+        })
+    };
+    for _ in 0..3 {
+        rig.call(far, write_at(1 << 20)).unwrap();
+        rig.run(MOMENT);
+    }
+    let top = Open { file: FileId::ROOT, ..open };
+    rig.call(top, Op::Admin(AdminOp::SetQuota { bytes: Some(12), files: None })).unwrap();
+    rig.run(MOMENT);
+    rig.unreadable = vec![A];
+    rig.call(far, write_at(0)).expect("it has a write lease");
+    let read = rig.call(open, READ);
+    assert!(read.is_ok() && rig.call(far, Op::Sync).is_ok(), "one hung disk failed a call");
 }
