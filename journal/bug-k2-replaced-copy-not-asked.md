@@ -32,3 +32,8 @@ When the import did not fit, it filled that disk, and the blocks came 42 s after
 
 A second engineer ran the case on four real nodes. Two files that were damaged on every member could be read 5 s after the former member started, and `fsck` then passed.
 1,500 random storms with moves, and with a block damaged on every copy, lost no record and stopped no volume. Nothing was found.
+
+## A failed attempt at the full disk
+
+We let the primary consult a node whose disk is completely full. Such a node imports only removals, and forfeits its old state to do so. In the expected failure its copy therefore became unreadable, and the block stayed damaged.
+That is worse than waiting, since the copy has the last sound version. A fix needs a patch from an older position, with proof that the block has not changed since, which is a new exchange between the copies.

@@ -16,7 +16,7 @@ The primary keeps the inode of each file with a write lease in memory until the 
 moment that a process is allowed to log writes to the file, until that is stopped or the file is closed, and its logged writes have been applied.
 
 Either kind of write still needs a read if its file has holes and its volume is at its quota, which must have happened after the lease or the permit was given. The primary then lets its lease expire, as before.
-K12 is still open: a shared area that hangs while it is idle is noticed only by the next read. A periodic read that bypasses the caches would find it sooner, and was not built.
+K12 is still open: a shared area that hangs while it is idle is noticed only by the next read. [Its page](bug-k12-idle-disk-hangs.md) has the attempt.
 
 ## Test
 

@@ -27,3 +27,8 @@ Recent tables are written twice, which lengthens checkpoints, and the index take
 ## Attack
 
 A second engineer read the change, and added the expected failure. Nothing was found, and checkpoints were not timed.
+
+## What else could save those rows
+
+We considered the damaged table's Bloom filter, and did not build it. The filter can show that an older row was not replaced, but not that the damaged block held no new key beside it.
+Reading a file or listing a directory scans a range of keys, so those calls would still have to give `EIO`. Only a second copy of the block says what it held.

@@ -35,3 +35,9 @@ Digestion pauses during each sync of the segments. A change whose messages are l
 
 A tester ran case M7 once on a busy machine. None of 13,179 small calls failed, and the longest took 1.6 s. Of 656 large calls, 41 failed.
 The audit also passed with every disk held to 300 or 400 requests a second, while first one server and then all lost power. Its longest call took 3.9 s.
+
+## A failed attempt at the rest
+
+We let a small change wait for room for 500 ms longer. The expected failure then passed, but such a change has only a quarter of a second left for its commit. In a directed run, room came after 3.9 s and the
+replicas' acknowledgements took another 0.7 s. The write timed out in doubt, which ended its node's session, fenced its writer, and failed another process's write. Without the change that one write fails, having
+changed nothing, and all others succeed. A journal stays full when the disks are slow, which is also when commits are late, so we left it out.

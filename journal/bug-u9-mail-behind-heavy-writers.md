@@ -38,3 +38,15 @@ Large writers get less while digestion lags. Their longest write with its `fsync
 ## Attack
 
 A tester ran case U9 once, on six cores of a busy machine. No call failed and no file was wrong, but a small delivery ended 1.02 s after it arrived, and the case allows 1 s. So it has still not been seen to pass.
+
+## A failed attempt at the rest
+
+Beside a crowd of large writers, we capped the price of writes under 64 KiB at that of a pressure of 0.8, until the pressure reached 0.99. These are runs of the expected failure's workload, for 15 s of virtual time:
+
+| | deliveries, of 625 | large writes that failed | the same, beside 20 heavy writers of 32 KiB |
+| --- | --- | --- | --- |
+| without the cap | 208 | 404 of 1,397 | 440 of 1,180 |
+| with it | 625 | 362 of 1,310 | 764 of 1,326 |
+
+Mail kept up, but heavy writers of small blocks got the low price too, and took the room from the large ones. That trades delays for errors, so we left it out.
+The test also demands that no large write fails. One write from each writer takes these disks 5.2 s, so once the journal is full no order of the writes meets both that and the limit of five seconds.
