@@ -30,3 +30,11 @@ During those 2 s, a write that follows a removal can get `EDQUOT`, although the 
 ## Attack
 
 **A tester found a regression in plain use**. One process removed and rewrote a file of 1 MB under a quota of 1.5 MB, and got `EDQUOT` in 24 of 30 rounds, or in 4 of 30 with a second between rounds. Before the fix all 30 succeeded, in 0.4 s each. Waits that end with room count towards the 2 s too, so it takes no queue and no file that stays open.
+
+## Repairs
+
+A wait now counts only when its change is refused, so a process that removes and rewrites a file always gets its second. The test is `every_write_that_follows_a_removal_fits_in_the_quota`.
+The 2 s of immediate refusals remain, but they follow only changes that did exceed the quota.
+
+**Still open:** waits that succeed add up again in the kernel's queue, as they did in release 0.2. That takes a steady series of removals, each of which makes room for only one of the queued changes.
+The primary cannot tell such a queue from one process that writes after each removal, and refusing that process was the worse fault. The expected failure is `known_bug_the_waits_of_writes_that_each_get_room…`.

@@ -22,30 +22,29 @@ const MARGIN: u64 = 16 << 20;
 const RECLAIM_WAIT: Duration = Duration::from_secs(1);
 
 /// The kernel passes on the changes to one file or directory one at a time, so their waits add up (R11).
-/// Once a volume's changes have waited this long in all, none waits for as long again.
+/// Once a volume's changes have waited in vain for this long in all, none waits for as long again.
 const WAITS_MAX: Duration = Duration::from_secs(2);
 
-/// A parked change is planned at every tick, so nothing has waited during a longer gap.
-const GAP_MAX: Duration = Duration::from_millis(250);
-
-/// For how long changes have lately been parked at the quota.
+/// For how long the changes that were lately refused had waited. A wait that ends with room does not count.
 #[derive(Default)]
 pub(super) struct QuotaWaits {
     total: Duration,
+    /// When the last of those waits ended.
     last: Instant,
 }
 
 impl QuotaWaits {
-    /// Whether a change may wait now, which is then counted.
-    fn admit(&mut self, now: Instant) -> bool {
-        match now - self.last {
-            gap if gap >= WAITS_MAX => self.total = Duration::ZERO,
-            _ if self.total >= WAITS_MAX => return false,
-            gap if gap <= GAP_MAX => self.total += gap,
-            _ => {}
+    /// The total, if a change that has waited since `arrived` is refused now. Overlaps count once.
+    fn total_with(&self, arrived: Instant, now: Instant) -> Duration {
+        let earlier = if arrived - self.last < WAITS_MAX { self.total } else { Duration::ZERO };
+        earlier + (now - arrived.max(self.last))
+    }
+
+    fn note_refusal(&mut self, arrived: Instant, now: Instant) {
+        let was_allowed = self.total_with(arrived, arrived) < WAITS_MAX;
+        if was_allowed && now > arrived {
+            *self = Self { total: self.total_with(arrived, now), last: now };
         }
-        self.last = now;
-        true
     }
 }
 
@@ -65,7 +64,11 @@ impl Primary {
         let may_fit_soon = has_orphans
             && self.reaper.has_started(now)
             && now - job.arrived < RECLAIM_WAIT
-            && self.quota_waits.admit(now);
-        (!may_fit_soon).then(|| Outcome::plain(Err(Errno::EDQUOT), self.commits.last()))
+            && self.quota_waits.total_with(job.arrived, now) < WAITS_MAX;
+        if may_fit_soon {
+            return None;
+        }
+        self.quota_waits.note_refusal(job.arrived, now);
+        Some(Outcome::plain(Err(Errno::EDQUOT), self.commits.last()))
     }
 }

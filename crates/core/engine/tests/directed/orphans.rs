@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use emberfs_types::{AdminOp, Errno, FileId, Name, Op, Reply, SpaceLevel};
 
-use crate::rig::{A, B, D, Open, Rig, create, write};
+use crate::rig::{A, B, D, Open, Rig, append, create, write};
 
 #[test]
 fn a_deaf_node_that_keeps_opening_sessions_does_not_hold_up_reclaiming() {
@@ -120,4 +120,42 @@ fn the_waits_of_writes_that_exceed_the_quota_do_not_add_up() {
     rig.run(Duration::from_secs(2));
     rig.call(gone, Op::Release).unwrap();
     rig.call(writer, write("mail")).expect("it waits for the removed file to be reclaimed");
+}
+
+/// Makes a file of four bytes that nobody has open, and returns the call that removes it.
+fn removable(rig: &mut Rig) -> Op {
+    let file = rig.create(D);
+    rig.call(file, write("mail")).unwrap();
+    rig.call(file, Op::Release).unwrap();
+    Op::Remove { name: Name::new(file.pid.to_string().as_bytes()).unwrap(), directory: false }
+}
+
+#[test]
+fn every_write_that_follows_a_removal_fits_in_the_quota() {
+    let mut rig = Rig::new();
+    let root = Open { file: FileId::ROOT, ..rig.create(D) };
+    rig.call(root, Op::Admin(AdminOp::SetQuota { bytes: Some(4), files: None })).unwrap();
+    for _ in 0..30 {
+        let removal = removable(&mut rig);
+        rig.call(root, removal).unwrap();
+    }
+}
+
+/// The kernel would queue these appends behind each other. Each gets room from another removal.
+#[test]
+#[should_panic(expected = "the last caller has waited too long")]
+fn known_bug_the_waits_of_writes_that_each_get_room_in_the_quota_do_not_add_up() {
+    let mut rig = Rig::new();
+    let removals = [(); 30].map(|()| removable(&mut rig));
+    let first = rig.create(D);
+    let writers = [(); 30].map(|()| rig.open(D, first.file));
+    let root = Open { file: FileId::ROOT, ..rig.create(A) };
+    rig.call(root, Op::Admin(AdminOp::SetQuota { bytes: Some(120), files: None })).unwrap();
+    let began = rig.now();
+    for (removal, writer) in removals.into_iter().zip(writers) {
+        rig.call(root, removal).unwrap();
+        let answer = rig.call(writer, append("mail"));
+        assert!(matches!(answer, Ok(_) | Err(Errno::EDQUOT)));
+    }
+    assert!(rig.now() - began < Duration::from_secs(5), "the last caller has waited too long");
 }
