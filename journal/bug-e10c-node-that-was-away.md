@@ -34,3 +34,8 @@ While that table is over half full, a restart of the daemon can forget these err
 ## Attack
 
 A tester cut a node off, lost a returned write with the primary, and let the node return. In nine runs all its processes got `EIO`, also with crashes or reloads of its daemon in five of them. An absence during a handover, an absence after a takeover, and a reload of all nodes at once gave no error. **One gap was found**: after an upgrade from 0.2, a session from before `finalize` has no entry in the recovery table until its volume's next epoch, so a restart during the absence let the `fsync` succeed, in three runs of three.
+
+## Repairs
+
+A route now stores its epoch in the recovery table at any renewal that finds the entry missing. That covers a session from before `emberfs finalize`, and one that began while the table was half full.
+The test is `a_node_whose_session_is_from_version_1_remembers_through_a_crash_that_it_was_away`. It costs one lookup in each renewal.
