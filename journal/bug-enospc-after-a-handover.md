@@ -42,3 +42,8 @@ The route then sends the change again, as it does to a new primary. If the time 
 That takes one more message in version 2, and a change that has waited is sent twice. A logged write still waits at the primary, which is on its own node. If the primary fails just as a change is sent again, late in its wait, the change can still get `EIO`.
 
 A tester made three disks report full 29 times under twelve appenders on three nodes, half under the library, with handovers, pauses of the primary and reloads, and ten of those times before `finalize`. Every file held exactly the writes that had succeeded, of about 35,000 tried, and no call took over 3.0 s. The write of a lock holder that was killed during its wait never landed under the next holder (six cases). The only `EIO` came from a reload of the writer's node during the wait, which also fences that node's lock holders, as it did before the repair.
+
+## Repairs
+
+Once a stopping daemon accepts no more calls, a change waits for room for at most one more second, and then gets `ENOSPC`. So the daemon has no unanswered call when it leaves, and hands its locks on.
+The test is `a_change_that_waits_for_room_gets_enospc_before_its_daemon_has_stopped`. The cost is that such a change fails if room comes only later. Before `emberfs finalize` the change still waits at the primary, and K49 applies.

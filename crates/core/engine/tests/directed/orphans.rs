@@ -159,3 +159,15 @@ fn known_bug_the_waits_of_writes_that_each_get_room_in_the_quota_do_not_add_up()
     }
     assert!(rig.now() - began < Duration::from_secs(5), "the last caller has waited too long");
 }
+
+#[test]
+fn a_change_that_waits_for_room_gets_enospc_before_its_daemon_has_stopped() {
+    let mut rig = Rig::new();
+    let writer = rig.create(D);
+    rig.report_space(SpaceLevel::Low);
+    rig.run(Duration::from_millis(300));
+    let waiting = rig.begin(writer, write("mail"));
+    rig.begin_stopping(D);
+    rig.run(Duration::from_millis(1500));
+    assert_eq!(rig.answer(waiting), Some(Err(Errno::ENOSPC)));
+}
