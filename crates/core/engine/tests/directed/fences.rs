@@ -223,6 +223,25 @@ fn a_users_slow_inspection_fails_no_call_of_another_user() {
     make(0, 1002).0.expect("another user's call has failed");
 }
 
+#[test]
+fn an_inspection_that_ends_just_before_its_deadline_fails_no_call_of_another_user() {
+    for lasts in (3000..4000).step_by(100).map(Duration::from_millis) {
+        let mut rig = Rig::new();
+        let taker = rig.create(D);
+        rig.call(taker, lock(LockOwner::Flock(taker.handle), LockMode::Exclusive)).unwrap();
+        isolate(&mut rig, D);
+        rejoin(&mut rig);
+        (rig.uid, rig.uninspectable) = (1, vec![1000]);
+        let slow = rig.begin_as(PageCacheRole::Uncached, process(D, 1000), create("a"));
+        rig.run(lasts);
+        rig.end_inspections();
+        assert_eq!(rig.finish(slow), Err(Errno::EIO));
+        rig.uid = 0;
+        let other = rig.call_as(PageCacheRole::Uncached, process(D, 1002), create("a"));
+        assert!(other.is_ok(), "another user's call has failed after {lasts:?}");
+    }
+}
+
 /// A writer on `D` that has earned the write lease, and another process with its file open on `B`.
 fn lease_holder(rig: &mut Rig) -> (Open, Open) {
     let writer = rig.create(D);
