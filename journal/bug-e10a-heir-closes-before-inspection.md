@@ -78,3 +78,10 @@ The tests are case V6, and in `library/exits.rs` `every_child_of_a_process_that_
 A tester had holders of lost exclusive and shared `flock`s and open-file-description locks start 105 children under the library, by `fork`, by `SYS_fork` and as orphans. All were fenced and none changed the guarded files; before the fix, children of a shared holder did.
 One small new bug was found: after a program has lowered its limit and closed every number below it, the library can take the program's own `O_PATH | O_NOFOLLOW` descriptor for its spare, and close it. The spare also takes one of the numbers below a lowered limit.
 The wait for other shards' permits was read, and its race was not provoked.
+
+## Repairs
+
+Found by a tester of V6's fix: once the spare had moved below a lowered limit, a program could close it and reuse its number, and the library later closed that descriptor.
+`close` and `close_range` now make the library forget the spare. In case it was closed behind libc's back, the library also checks that the descriptor is in `/proc` before closing it. The test is case V6b.
+
+With a limit under 32 the library keeps no spare, so a pipe in `bash` works again at `ulimit -n 6`. Such a process opens its files through the kernel, which is slower.
