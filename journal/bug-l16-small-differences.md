@@ -75,3 +75,10 @@ A file that was renamed, or opened relative to a descriptor, still has no path. 
 
 A tester forked 7,098 times with locked lazy files whose names had been removed, replaced, turned into symbolic links or given mode 0, through 12 reloads and 18 `volume move` commands. No child got the wrong file, and no lock was lost or left behind.
 One new cost was found. A relative path is walked from the present directory, so after a `chdir` into another volume a `fork` waited 3 to 4 s for that volume's outage.
+
+## Repairs
+
+Found by a tester of the third attempt: a relative kept path was walked from the present directory, so after a `chdir` a `fork` could wait for an outage of an unrelated volume.
+`chdir` and `fchdir` now drop the relative kept paths. Case L16d shows it. The cost is that such a file has no path in `/proc`, even if the process returns to the directory or the `chdir` fails.
+
+The walk of a kept path can still wait for the volumes on the way to the file, as its `open` did. It also starts at the wrong directory if that was changed without those two functions, as by `nftw`.

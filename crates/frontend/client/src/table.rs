@@ -97,7 +97,7 @@ pub struct LazyFile {
     /// For a directory, the length of the path from the top of the mount by which it was reached.
     pub path_len: AtomicUsize,
     /// The path that a file was opened by, with a NUL after it. It is empty if that was too long, or
-    /// started at a descriptor, or if the file is about to be closed and needs no path.
+    /// started at a descriptor or a former working directory, or if the file is about to be closed and needs no path.
     path: [AtomicU8; KEPT_PATH_MAX],
     pub created: AtomicBool,
     /// As the node said when it opened the file. An upgrade can fail while there is no connection.
@@ -346,6 +346,12 @@ impl LazyFile {
         if path.len() < KEPT_PATH_MAX {
             let bytes = path.iter().chain(&[0]);
             self.path.iter().zip(bytes).for_each(|(kept, &byte)| kept.store(byte, Relaxed));
+        }
+    }
+
+    pub fn drop_relative_path(&self) {
+        if self.path[0].load(Relaxed) != b'/' {
+            self.keep_path(b"");
         }
     }
 

@@ -37,6 +37,11 @@ unsafe fn path_at(arguments: &Arguments) -> Result<(), Errno> {
     unsafe { upgrade_at(integer(arguments[0]), pointer(arguments[1])) }
 }
 
+unsafe fn before_chdir(arguments: &Arguments) {
+    unsafe { path::<0>(arguments) };
+    calls::before_chdir();
+}
+
 fn everything(_: &Arguments) {
     calls::upgrade_all();
 }
@@ -67,8 +72,9 @@ forward!(path::<0>;
 forward!(path::<1>; inotify_add_watch __xmknod);
 pass_on!(path_at; mknodat mkfifoat name_to_handle_at open_tree fspick futimesat scandirat scandirat64);
 // `dlopen` goes by its caller's address, which the trampoline keeps.
-forward!(path::<0>; chdir nftw nftw64 dlopen);
-pass_on!(descriptor::<0>; fchdir);
+forward!(path::<0>; nftw nftw64 dlopen);
+forward!(before_chdir; chdir);
+pass_on!(|arguments| descriptor::<0>(arguments).map(|()| calls::before_chdir()); fchdir);
 
 forward!(everything;
     posix_spawn_file_actions_init freopen freopen64 sendmmsg fanotify_mark open_by_handle_at);
