@@ -26,7 +26,7 @@ The kernel gives that request to the next daemon, which asks for the lock again.
 - Any call on the node is still unanswered or in doubt as the daemon ends. The daemon waits 2 s for that (`known_bug_a_reload_keeps_a_lock_while_another_process…`). Before Linux 6.9, this includes a wait for a lock through the mount.
 - On this node the volume has a lock whose taker has exited, a lock file that another process has overridden, or one whose name the new configuration does not list.
 - A process that holds a lock in the same shard is in the middle of a descriptor's upgrade.
-- The restart outlasts the session, which is 3 s, or ends over 3.8 s after the stop began.
+- The restart outlasts the session, which is 3 s, or ends over 4.55 s after the stop began.
 
 ## Test
 

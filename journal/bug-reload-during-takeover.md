@@ -35,3 +35,13 @@ A reload or a stop can take 4 s longer, and another 2 s if a primary fails durin
 ## Attack
 
 A second engineer stopped three nodes at once, in turn, and both replicas during a takeover. The stops took 0.2 to 3.4 s, and the supervisor had to kill no daemon. Nothing was found.
+
+## Repairs
+
+A tester found two faults in the stay for a late takeover. If the takeover was stuck, the stop took 5 s, which is longer than the next daemon charges waiting calls for, so a read failed only after 8 s.
+And sessions were handed on only until 3.8 s after the stop began, so nearly every stay fenced the node's lock holders, in sound volumes too.
+
+The stay now ends 4.2 s after the stop began, which includes the wait for locks. Sessions are handed on until 4.55 s, since no call is refused before 4.6 s.
+The tests are `the_wait_for_locks_counts_against_the_stay_for_a_takeover` and `sessions_are_kept_through_a_stay_for_a_takeover…`, in the daemon.
+
+The cost is that a node no longer sees out a takeover that ends later than that. After a stay of the full length, a restart that takes over 0.35 s still fences the lock holders (K49), and one that takes over 0.65 s lets calls wait for a second deadline.

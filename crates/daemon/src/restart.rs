@@ -101,11 +101,18 @@ pub fn refusing_late_calls<T>(
 /// those may be a close that should have ended a lock.
 const KEPT_SESSIONS: &str = "kept-sessions";
 
+/// The first time at which a call may be refused, if calls have waited `since` and the daemon ends `now`.
+fn kept_until(since: Instant, now: Instant) -> Instant {
+    /// The supervisor converts these times to another clock and back.
+    const MARGIN: Duration = Duration::from_millis(50);
+    (since + WAIT_MAX.saturating_sub(MARGIN)).min(now + LEASE_TERM)
+}
+
 /// Hands on the sessions that hold locks, given what each shard's engine has said of its own.
 pub fn keep_sessions(runtime_dir: &Path, by_shard: Vec<Option<Vec<KeptSession>>>) {
     let all = by_shard.into_iter().collect::<Option<Vec<_>>>();
     let kept = all.filter(|all| all.len() == ShardId::COUNT).unwrap_or_default().concat();
-    let until = (waiting_since(runtime_dir) + CALL_DEADLINE).min(now() + LEASE_TERM);
+    let until = kept_until(waiting_since(runtime_dir), now());
     let encoded = postcard::to_stdvec(&(until, &kept)).expect("sessions can be encoded");
     if !kept.is_empty()
         && let Err(error) = fs::write(runtime_dir.join(KEPT_SESSIONS), encoded)
@@ -121,4 +128,19 @@ pub fn take_sessions(runtime_dir: &Path) -> Result<(Instant, Vec<KeptSession>), 
     let Ok(encoded) = fs::read(&path) else { return Ok(Default::default()) };
     fs::remove_file(&path).map_err(Error::file(&path))?;
     Ok(postcard::from_bytes(&encoded).unwrap_or_default())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn sessions_are_kept_through_a_stay_for_a_takeover_but_not_until_a_call_is_refused() {
+        let since = Instant(0);
+        for stop in (0..=4200).step_by(100).map(Duration::from_millis) {
+            let (ended, until) = (since + stop, kept_until(since, since + stop));
+            assert!(until - ended > Duration::from_millis(300), "no time to restart: {stop:?}");
+            assert!(until - ended <= time_left(stop).min(LEASE_TERM), "{stop:?}");
+        }
+    }
 }

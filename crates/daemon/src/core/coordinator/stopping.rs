@@ -29,6 +29,10 @@ const TIMEOUT: Duration = Duration::from_secs(2);
 const TAKEOVER_TIMEOUT: Duration = Duration::from_secs(4);
 const QUEUE_PERIOD: Duration = Duration::from_millis(500);
 
+/// A stop that stays for a takeover ends this long after it first left a call for the next daemon. That
+/// daemon must start within `WAIT_MAX` of then, to answer those calls in time and to keep the node's locks.
+const STOP_MAX: Duration = Duration::from_millis(4200);
+
 /// An order to stop, which has not been acted on.
 pub struct StopOrder {
     given: Instant,
@@ -146,7 +150,7 @@ impl Stopping {
 
     fn may_leave(&self, now: Instant) -> bool {
         (now - self.last_busy >= GRACE_PERIOD || now - self.began >= TIMEOUT)
-            && !self.takeover.keeps_node(self.began, now)
+            && !(self.takeover.keeps_node(self.began, now) && now - self.since < STOP_MAX)
     }
 }
 
@@ -158,9 +162,14 @@ mod tests {
 
     /// After how many milliseconds a node leaves, if its calls wait for a takeover during this time.
     fn leaves_after(takeover: Range<u64>) -> Option<u64> {
-        let began = Instant(0);
+        leaves_after_lock_wait(Duration::ZERO, takeover)
+    }
+
+    /// The same, counted from the end of a wait for the node's processes to release their locks.
+    fn leaves_after_lock_wait(lock_wait: Duration, takeover: Range<u64>) -> Option<u64> {
+        let began = Instant(0) + lock_wait;
         let mut stopping = Stopping {
-            since: began,
+            since: Instant(0),
             began,
             last_busy: began,
             last_ordered: began,
@@ -188,5 +197,11 @@ mod tests {
     fn neither_a_handover_nor_a_takeover_that_is_stuck_keeps_a_stopping_node_for_long() {
         assert_eq!(leaves_after(0..20), Some(119));
         assert_eq!(leaves_after(300..10_000), Some(4000));
+    }
+
+    #[test]
+    fn the_wait_for_locks_counts_against_the_stay_for_a_takeover() {
+        assert_eq!(leaves_after_lock_wait(LOCK_TIMEOUT, 0..10_000), Some(3200));
+        assert_eq!(leaves_after_lock_wait(LOCK_TIMEOUT, 0..2100), Some(2599));
     }
 }
