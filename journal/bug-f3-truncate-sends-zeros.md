@@ -28,3 +28,13 @@ Such a `sendfile`, or a fault on a mapping's last page, waits as long as the tru
 ## Attack
 
 A second engineer still got zeros from a mapped file, beside a loop of `ftruncate` and `pwrite`. That was before the gate, which ends it.
+
+## Repairs
+
+Found by a tester of the takeover fixes: the refusal with `EAGAIN` killed the reader of a private mapping with `SIGBUS`, at a byte that was always in the file. It took only a truncation on its machine and an append on another.
+
+Behind the gate, `sendfile` uses no cached pages, and in a mapping the rest of the last page is zeros in any case. So a read that is short by less than 4 KiB is now answered at once. A longer readahead is still refused, and the kernel then asks for the one page.
+The test is `a_fault_on_the_last_page_of_a_file_that_is_being_truncated_is_not_refused`, in the crate `fuse`.
+
+**Still open:** without the gate, or for a caller outside the node's pid namespace, the node cannot be sure that a mapping wants the page, and serving it could make `sendfile` send zeros. That read is still refused, as it is if pages are larger than 4 KiB.
+The expected failure is `known_bug_a_fault_on_the_last_page…`. The `sendfile` of a caller outside that namespace can also find a page that a mapping has just had padded, which is one more of its documented races.
