@@ -94,3 +94,9 @@ The write was lost in two of those runs, and all four processes that had the fil
 
 **A needless error remained.** If the holder's node is stopped in good order and the primary is frozen just afterwards, those `fsync`s give `EIO` although the write is there. That showed in three runs of three, and also before the fix.
 They succeeded if 5 s passed between the stop and the freeze, or if the node was not stopped. That has [since been fixed](bug-orderly-stop-looks-like-lost-lease.md).
+
+## Repairs
+
+**Still open:** the simulator's seed 3100003679 with `--spaced` found a needless error. A node learns of a lost lease only from the first `fsync` that fails, and then fails one for each process whose descriptor is older than that report, although it may be newer than the loss.
+Linux does the same with an error that nobody has seen, but the simulator's checker allows only the descriptors that were open at the loss. A fix needs the time of the loss on the node's own clock, and a time that was too early would let an `fsync` succeed over a lost write. We have not tried it.
+The expected failure is `known_bug_a_descriptor_that_is_opened_between_a_loss_and_its_report_is_not_told`.

@@ -39,3 +39,6 @@ A tester cut a node off, lost a returned write with the primary, and let the nod
 
 A route now stores its epoch in the recovery table at any renewal that finds the entry missing. That covers a session from before `emberfs finalize`, and one that began while the table was half full.
 The test is `a_node_whose_session_is_from_version_1_remembers_through_a_crash_that_it_was_away`. It costs one lookup in each renewal.
+
+Found by reading: a replica without a session could win an election and fail before any of its records was committed. The stream then had only the next takeover, which was from that node, so the node was told of neither.
+A failed primary is now spared the news only if the stream has its session. The test is `a_node_that_was_away_is_told_of_a_takeover_that_it_won_itself…`. The cost is one needless error for each open file, if a primary fails before its own session has been committed.

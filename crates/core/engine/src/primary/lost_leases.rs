@@ -44,7 +44,7 @@ const PAGE_MAX: usize = 4096;
 /// A file, its holder, whether an fsync has failed for it, and the nodes that are still untold.
 type RecordedFile = (InodeId, NodeId, SessionId, bool, Vec<NodeId>);
 
-/// The epoch that a takeover began, and the primary that had failed, if that is known to be another node.
+/// The epoch that a takeover began, and the primary that had failed, if that is known to be another node, and had a session.
 type Takeover = (Epoch, Option<NodeId>);
 
 /// The files with their holders, the holders whose files are not known, and the last takeovers.

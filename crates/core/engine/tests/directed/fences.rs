@@ -372,6 +372,28 @@ fn an_fsync_on_a_node_that_was_away_misses_no_write_that_was_lost_with_the_prima
 }
 
 #[test]
+fn a_node_that_was_away_is_told_of_a_takeover_that_it_won_itself_and_did_not_complete() {
+    let mut rig = Rig::new();
+    let writer = rig.create(A);
+    let syncer = rig.open(B, writer.file);
+    // The replica stays in sync, and only its session ends.
+    rig.lose(|from, _, message| from == B && message.contains("SessionMessage"));
+    rig.run(LONG);
+    rig.deaf_to_map = vec![A, C];
+    rig.lose(|from, to, it| from == A || to == A || (from == B && it.contains("Append")));
+    rig.run(Duration::from_secs(4));
+    assert_eq!(rig.entry().primary, B);
+    rig.deaf_to_map = vec![A];
+    isolate(&mut rig, B);
+    rejoin(&mut rig);
+    assert!(
+        rig.call(syncer, Op::Sync).is_err(),
+        "a write may have been lost with the first primary"
+    );
+    rig.call(syncer, Op::Sync).expect("it has been told");
+}
+
+#[test]
 fn a_node_whose_session_is_from_version_1_remembers_through_a_crash_that_it_was_away() {
     let mut rig = Rig::new();
     rig.set_version(emberfs_types::Version::OLDEST);
@@ -457,6 +479,19 @@ fn each_process_that_had_the_file_open_is_told_once_of_a_write_that_was_lost_wit
     }
     let later = rig.open(B, writer.file);
     rig.call(later, Op::Sync).expect("the loss was reported before it had the file open");
+}
+
+/// The simulator's seed 3100003679 shows this with `--spaced`.
+#[test]
+#[should_panic(expected = "the descriptor is later than the loss")]
+fn known_bug_a_descriptor_that_is_opened_between_a_loss_and_its_report_is_not_told() {
+    let mut rig = Rig::new();
+    let file = rig.create(A).file;
+    lose_leased_write(&mut rig, file);
+    rig.run(LONG);
+    let [first, second] = [B; 2].map(|node| rig.open(node, file));
+    assert_eq!(rig.call(first, Op::Sync), Err(Errno::EIO));
+    rig.call(second, Op::Sync).expect("the descriptor is later than the loss");
 }
 
 /// Has `D` get the write lease on a file, and be lost with a write that has returned under it.
@@ -1302,4 +1337,23 @@ fn a_route_that_holds_back_its_next_session_does_not_take_the_primary_for_unreac
     let stranger = locks.begin(process(D, 1002), Op::GetAttr);
     run_both(&mut locks, &mut data, SHORT * 35);
     assert!(locks.answer(stranger).is_some_and(|it| it.is_ok()));
+}
+
+#[test]
+fn an_unlock_does_not_overtake_a_change_that_waits_for_room() {
+    let mut rig = Rig::new();
+    let holder = rig.create(D);
+    let rival = rig.open(B, holder.file);
+    let flock = |by: Open, mode| lock(LockOwner::Flock(by.handle), mode);
+    rig.call(holder, flock(holder, LockMode::Exclusive)).unwrap();
+    rig.report_space(emberfs_types::SpaceLevel::Low);
+    rig.run(Duration::from_millis(300));
+    let waiting = rig.begin(holder, write("mail"));
+    rig.begin(holder, flock(holder, LockMode::Unlocked));
+    rig.run(Duration::from_secs(2));
+    assert_eq!(rig.call(rival, flock(rival, LockMode::Exclusive)), Err(Errno::EAGAIN));
+    rig.report_space(emberfs_types::SpaceLevel::Ample);
+    rig.finish(waiting).unwrap();
+    rig.run(SHORT);
+    rig.call(rival, flock(rival, LockMode::Exclusive)).unwrap();
 }
