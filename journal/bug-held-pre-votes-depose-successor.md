@@ -32,6 +32,7 @@ In the replication tests, `a_former_primary_does_not_depose_its_successor_on_pre
 ## Cost
 
 Where messages take over 150 ms, a claim can come a round trip and up to 200 ms later. A takeover claims a second before it needs to.
+A tester measured no change in a takeover's time with up to 200 ms of delay each way. With 300 ms it took 5.1 s instead of 4.8 s, and with 400 ms it took 7.9 s instead of 5.3 s, probably because the first candidacy then times out.
 A copy that does not hear a candidate can no longer overtake it, and waits until it has won or given up, as the copies that hear it always did. A voter of release 0.2 does not follow the last rule.
 
 ## Attack
