@@ -25,3 +25,8 @@ The reply now also waits for a file with pages, if the invalidation under way wo
 
 Such a truncation waits for the invalidator. A read of the file's last page can be refused with `EAGAIN` meanwhile, as it already could while the truncation was at the primary.
 An invalidator that gets no processor for over a second can still raise the size too late.
+
+## Attack
+
+A tester truncated a mapped file without the gate while another node appended, mostly with a starved invalidator. `sendfile` was wrong after 26 of 9,046 truncations before the fix, and after 2 of 27,063 with it; those two were not examined. No truncation took over 0.06 s.
+The refusal with `EAGAIN` kills a process that reads the mapping with `SIGBUS`, although its byte is always in the file. That happened in about one truncation in seven, with or without the gate, and as often before this fix, but not in release 0.2.

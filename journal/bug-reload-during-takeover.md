@@ -36,6 +36,10 @@ A reload or a stop can take 4 s longer, and another 2 s if a primary fails durin
 
 A second engineer stopped three nodes at once, in turn, and both replicas during a takeover. The stops took 0.2 to 3.4 s, and the supervisor had to kill no daemon. Nothing was found.
 
+A tester froze a primary at six times from 0.4 s before to 1.05 s after a replica's reload. No call failed or took over 4.7 s, whereas four of those rounds had errors before the fix; the plans `y-reloads` and `n-kills` passed, and nine reloads of one to four nodes without a fault were no slower.
+But if no takeover can follow, as when only the stopping node's link to the primary is cut, its reads took 8 s instead of 3.6 s, and a lock in a sound volume took 5.2 s, in all five runs.
+The longer stop can also outlast the sessions that it hands on, and then fences the node's holders of locks in sound volumes: it did in four of seven runs, and in none of four before.
+
 ## Repairs
 
 A tester found two faults in the stay for a late takeover. If the takeover was stuck, the stop took 5 s, which is longer than the next daemon charges waiting calls for, so a read failed only after 8 s.

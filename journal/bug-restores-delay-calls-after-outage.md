@@ -51,3 +51,10 @@ The second change is in the invalidator, so it applies once the node has been re
 
 **What remains.** A file still needs a lookup before its invalidation is acknowledged if it has shrunk, has pages, is open only for writing, or is beyond the first 64 that the node has open in its volume.
 A node that is too starved to make those within a second can still fail other nodes' calls in the same way, and its own `fstat` can fail too.
+
+## Attack
+
+A tester cut off or froze a node or its primary 23 times, while another node appended to, truncated, regrew and changed the owners of 28 files that the first had open beside 1,500 to 3,000 others.
+About 6,950 calls on the old descriptors, 2,100 of them within 1.5 s of an outage's end, gave no stale size, false end, zeros or misplaced append, also with a starved invalidator or without trust in the clock.
+After 200 changes of owner during five cuts, the new owner's `fchmod` worked within 0.8 s of the cut's end, and the former owner's never did.
+The runs do not show that any read waited the 0.9 s of the third change, and they were all behind the gate.

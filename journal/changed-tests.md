@@ -890,3 +890,8 @@ The other three tests in `backup/scrub.rs` make the same demand of the same dama
 
 `a_primary_whose_reads_hang_under_a_logged_write…` is now a regression test, with the same demand. It used to log a write that the node had never allowed, which no process can do.
 It now first makes a write and asks for that permission, as the library's server does. With those two steps it still fails without the fix.
+
+## The mount's stand-in for the engine
+
+`a_create_that_loses_a_race_cannot_truncate_a_file_that_it_may_not_write` failed once [the primary came to judge such an open](bug-create-of-anothers-file.md), because the stand-in checked no permission.
+It now checks an open or a truncation by path with the engine's own function, which lets a call without groups pass. So the test still fails if the mount neither leaves the check to the kernel nor sends the groups. The test itself is unchanged.

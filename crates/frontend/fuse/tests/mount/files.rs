@@ -1,4 +1,5 @@
-//! A few files in memory, to stand in for the engine. It trusts the kernel's checks entirely.
+//! A few files in memory, to stand in for the engine. It trusts the kernel's checks, except that it judges
+//! an open or a truncation by path that comes with its caller's groups, as the engine does.
 
 use std::collections::BTreeMap;
 
@@ -38,6 +39,14 @@ impl Files {
     pub fn execute(&mut self, call: &Call) -> Answer {
         let id = call.file.inode;
         let (attributes, contents) = &mut self.inodes[id.0 as usize - 1];
+        let wanted = match &call.op {
+            &Op::Open { access } => access,
+            Op::SetAttr(change) if change.size.is_some() && !change.opened => emberfs_types::W_OK,
+            _ => 0,
+        };
+        if !emberfs_fs::permits(&call.caller, attributes, wanted) {
+            return Err(Errno::EACCES);
+        }
         Ok(match &call.op {
             Op::Lookup(name) => {
                 self.found(*self.names.get(&(id, name.clone())).ok_or(Errno::ENOENT)?)
