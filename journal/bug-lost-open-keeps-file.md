@@ -1,6 +1,6 @@
 # After a daemon's crash, a removed file that nobody has open is not freed
 
-Found by a tester of the mount and the library. **This bug is open.**
+Found by a tester of the mount and the library.
 
 ## How it showed
 
@@ -13,8 +13,14 @@ The engine records an open's handle for the next daemon before the kernel has th
 
 ## Fix
 
-None was tried. The recovery table could keep the id of each open's request, so that the next daemon closes the first handle when that request returns. [The table for `ETXTBSY`](bug-text-busy-after-a-crash.md) now does that.
+At version 2, the recovery table keeps the id of each open's request beside its handle. When that request is repeated, the next daemon closes the first handle (`undo_open`).
+
+**What remains.** The handle stays until the node is restarted if the request never reaches the next daemon's engine, as when its caller is killed meanwhile, or the supervisor fails the call. [The table for `ETXTBSY`](bug-text-busy-after-a-crash.md) has the same gap.
 
 ## Test
 
-`known_bug_an_open_whose_reply_is_lost…` in `fuse/tests/mount/restarts.rs` shows that the first handle is never closed.
+`an_open_whose_reply_is_lost_with_a_daemon_does_not_keep_its_file`, in the engine's directed tests, fails without the fix. `an_open_whose_reply_is_lost_is_repeated_with_a_new_handle` tests the mount's part.
+
+## Cost
+
+The recovery table has one more kind of entry in version 2. A daemon keeps the ids of the files that were open at its start.

@@ -895,3 +895,7 @@ It now first makes a write and asks for that permission, as the library's server
 
 `a_create_that_loses_a_race_cannot_truncate_a_file_that_it_may_not_write` failed once [the primary came to judge such an open](bug-create-of-anothers-file.md), because the stand-in checked no permission.
 It now checks an open or a truncation by path with the engine's own function, which lets a call without groups pass. So the test still fails if the mount neither leaves the check to the kernel nor sends the groups. The test itself is unchanged.
+## The expected failure `an_open_whose_reply_is_lost…`
+
+It demanded that the mount close the first handle, and had a stand-in for the engine. The fix is in the engine, so the demand has moved to a directed test there, which checks that the removed file is freed.
+The mount's test now checks what that fix relies on: the open comes again, marked as repeated and with a new handle.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use emberfs_types::{AdminOp, Errno, FileId, Name, Op, Reply, SpaceLevel};
+use emberfs_types::{AdminOp, Errno, FileId, Handle, Name, Op, Reply, SpaceLevel};
 
 use crate::rig::{A, B, D, Open, Rig, append, create, write};
 
@@ -170,4 +170,28 @@ fn a_change_that_waits_for_room_gets_enospc_before_its_daemon_has_stopped() {
     rig.begin_stopping(D);
     rig.run(Duration::from_millis(1500));
     assert_eq!(rig.answer(waiting), Some(Err(Errno::ENOSPC)));
+}
+
+#[test]
+fn an_open_whose_reply_is_lost_with_a_daemon_does_not_keep_its_file() {
+    let mut rig = Rig::new();
+    rig.set_version(emberfs_types::Version::V2);
+    let made = rig.create(A);
+    rig.call(made, Op::Release).unwrap();
+    let [lost, got, other] = [100, 101, 102].map(|it| Open { node: D, handle: Handle(it), ..made });
+    let open = || Op::Open { access: 4 };
+    let id = rig.begin_mounted(lost, open());
+    rig.finish(id).unwrap();
+    rig.call(other, open()).unwrap();
+    rig.crash(D);
+    rig.repeat(id, got, open()).unwrap();
+    rig.call(got, Op::Release).unwrap();
+
+    let name = Name::new(made.pid.to_string().as_bytes()).unwrap();
+    rig.call(Open { file: FileId::ROOT, ..made }, Op::Remove { name, directory: false }).unwrap();
+    rig.run(Duration::from_secs(20));
+    rig.call(other, Op::GetAttr).expect("another call's handle has been closed");
+    rig.call(other, Op::Release).unwrap();
+    rig.run(Duration::from_secs(20));
+    assert!(rig.call(made, Op::GetAttr).is_err(), "the first handle is never closed");
 }
