@@ -28,3 +28,8 @@ One more lookup in the index for each volume. The report in JSON has a new field
 
 A second tester restored 42 random trees in which files, links and directories had been replaced by volumes, some nested, and compared each with a model. All were exact, with 93 displaced paths, and the first tester's script passes.
 A restore that is repeated after one more volume has had its first backup numbers the directories anew, and so mixes two users' files in one. Nothing says which path a displaced directory came from.
+
+## Repair: a repeated restore chose other names
+
+A tester repeated a restore with `--overwrite` after one more mailbox had become a volume. `N` was a count, so a displaced directory got the name that another had had, and two users' mail was mixed.
+`N` is now the inode's number in the backup. The case V2n fails without that, and the repair costs nothing. The restore still does not say which path each displaced directory came from.

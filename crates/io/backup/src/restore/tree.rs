@@ -94,8 +94,15 @@ impl Taken<'_> {
             directories.filter(|(inode, path)| self.tops.contains(path) && holds_files(*inode));
         let files = listing.files.iter_mut().filter(|(_, path)| leads_to_top(path));
         let mut displaced = self.displaced.borrow_mut();
-        for (_, path) in directories.chain(files) {
-            path.set_file_name(format!("{DISPLACED}{}-{}", self.backup, displaced.len()));
+        let mut named = Vec::new();
+        for (inode, path) in directories.chain(files) {
+            // A repeated restore must choose the same name, even if it displaces more.
+            let further_links = match named.iter().filter(|it| *it == inode).count() {
+                0 => String::new(),
+                count => format!("-{count}"),
+            };
+            named.push(*inode);
+            path.set_file_name(format!("{DISPLACED}{}-{}{further_links}", self.backup, inode.0));
             displaced.push(path.clone());
         }
     }
