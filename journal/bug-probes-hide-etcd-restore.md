@@ -48,3 +48,17 @@ The case V8 is still open. In it, the restored etcd has the same cluster id, mem
 
 None is both complete and safe, so none was built. The cluster id is a hash of the token, though. So [the guide](../docs/deploy.md) now has etcd founded with a token of its own, and a restore that is given none is then always noticed.
 What remains is an etcd with the default token, or an operator who gives the old token again.
+
+## A failed attempt: two leases
+
+We later built a detector that needs no clock, as a script against a real etcd. It grants two long leases 3 s apart, never renews them, and records Raft's term. Every new leader resets both to their full length, so their difference vanishes.
+A lower term, or no difference within the recorded term, then proves a restore.
+
+| what happened to etcd | term | difference | verdict |
+| --- | --- | --- | --- |
+| nothing | 2 | 3 s | not restored |
+| a restart | 3 | 0 | not restored |
+| a restore and 100 probes, as in the case | 2 | 0 | restored |
+| that restore, and then a restart | 3 | 0 | not restored, which is wrong |
+
+It would pass the case, but one election after the restore hides it again. The second and fourth rows look the same, so a rule that caught the fourth would stop volumes after every restart of etcd. The detector was therefore not added to the nodes.
