@@ -74,7 +74,7 @@ Neither was mended, for these reasons.
 
 We made a primary step down and mark its own copy as soon as a former member shows a history that conflicts with its own. That failed in two ways.
 
-- The expected failure still failed, and not only for its wording. The true copies show their history only to a primary that is serving, so the fork has answered calls before it can be stopped.
+- The expected failure still failed. Besides, the true copies show their history only to a primary that is serving, so the fork has answered calls before it can be stopped.
 - The rule cannot tell which side it is on, so it also stopped the true history whenever a fork's copy returned. `a_fork_that_began_while_the_true_copies_were_down_is_kept_and_reported` and `a_fork_that_has_been_reported_is_not_forgotten…` failed.
 
 To stop in time, a primary would have to hear from every node that has ever held the volume before it serves. The fork's members do not know those nodes, since they have gone back to before the move. The change was undone.
