@@ -272,4 +272,5 @@ test and its cost. An id is the letter of the review's area and a number. [The R
 - [V2. After etcd was restored, nodes sent one path to different directories](bug-restored-map-keeps-old-names.md)
 - [Under the library, readers that shared an offset skipped records](bug-shared-offset-skips-records.md)
 - [Under the library, a locked append could overwrite fsynced records](bug-stale-end-of-write-only-file.md)
+- [After a daemon's crash, a library call waited out two outages in turn](bug-upgrade-and-call-wait-twice.md)
 - [After an upgrade from 0.2 by reloads, the bare mount refuses `sendfile`](bug-upgrade-by-reload-has-no-gate.md)

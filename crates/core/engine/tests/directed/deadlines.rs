@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use emberfs_types::{
-    Answer, CALL_DEADLINE, Cookie, Errno, FileId, Instant, Name, Op, PageCacheRole, Write,
+    Answer, CALL_DEADLINE, Cookie, Errno, FileId, Instant, Name, Op, PageCacheRole, Recipient,
+    Write,
 };
 
 use crate::rig::{A, B, C, D, Open, Rig, create, write};
@@ -249,6 +250,39 @@ fn a_read_that_cannot_have_queued_waits_out_a_second_fault_although_a_lookup_fai
         for call in [early, late] {
             rig.finish(call).unwrap();
         }
+    }
+}
+
+/// The library upgrades a descriptor when its daemon has died, and leaves the call to the kernel.
+#[test]
+fn an_upgrade_and_the_call_that_needed_it_have_five_seconds_together() {
+    let read = || Op::Read { offset: 0, len: 1 };
+    for (lookup_waits, upgrade_waits, reply_held, op) in [
+        (3000, 0, 0, read()),
+        (0, 3000, 0, read()),
+        (3000, 0, 1000, read()),
+        (0, 3000, 1000, durable()),
+    ] {
+        let mut rig = Rig::new();
+        let writer = rig.create(D);
+        rig.call(writer, durable()).unwrap();
+        let [reader, bystander] = [(); 2].map(|()| rig.open(C, writer.file));
+        // This recalls the readers' lease, under which their calls would be answered at once.
+        rig.call(writer, durable()).unwrap();
+        let began = rig.now();
+        let dir = Open { file: FileId::ROOT, ..reader };
+        assert_eq!(delayed(&mut rig, dir, lookup("absent"), lookup_waits), Err(Errno::ENOENT));
+        let usual = std::mem::replace(&mut rig.recipient, Recipient::Adoption);
+        delayed(&mut rig, reader, Op::GetAttr, upgrade_waits).unwrap();
+        rig.recipient = usual;
+        rig.run(Duration::from_millis(reply_held));
+        rig.call(writer, durable()).unwrap();
+
+        rig.lose(|from, to, _| from == C || to == C);
+        let other = rig.begin_mounted(bystander, read());
+        assert_eq!(rig.call_as(PageCacheRole::Uncached, reader, op), Err(Errno::EIO));
+        assert_in_time(&rig, began);
+        assert_eq!(rig.answer(other), None, "another process's read has failed early");
     }
 }
 

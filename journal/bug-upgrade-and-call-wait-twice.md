@@ -1,0 +1,34 @@
+# After a daemon's crash, a library call waited out two outages in turn
+
+Found by the tester who made [the third check of the promises](promise-check-3.md), as its finding 5.
+
+## How it showed
+
+A primary's daemon was killed, and its successor was cut off about 0.1 s after the takeover. On the restarted node, a `pread` or `sendfile` through the library took 6.1 s and succeeded, and so promise 5 was broken.
+The audit showed two such calls in five rounds of this plan:
+
+    4 on 2 signal KILL daemon; 7.1 cut 3 1,2,4,5; 12 heal; 16 on servers home
+
+## Cause
+
+When its daemon dies, the library upgrades a lazy descriptor and leaves the call to the kernel. So one system call is several requests. The upgrade waited 3 s for the first takeover, and the call itself 3 s for the second.
+The engine should have charged the call for [the stall](deadlines.md#stalls) of its upgrade, and did not, for two reasons:
+
+1. A read takes none of the kernel's locks, so it was charged only for the same thread's earlier reads.
+2. The mount can hold the reply to the upgrade's `open` for a second, while it refreshes the file's size. A stall is forgotten after 750 ms.
+
+We found the second when a build with only the first mended still had one `write` of 6.1 s in fifteen rounds. We inferred it from the code and the times in the logs, and did not trace that call.
+
+## Fix
+
+If an upgrade has waited through an outage, or has come just after one, the engine keeps that stall for the process and the file for 1.2 s longer. The process's calls on that file through the mount are charged for it, up to its next read, write or `fsync`.
+
+## Test
+
+`deadlines::an_upgrade_and_the_call_that_needed_it_have_five_seconds_together`, in the engine's directed tests. Without the fix its first read takes 6.9 s, and without the 1.2 s a later one takes 8 s. With the fix, the longest call in ten rounds of the plan took 4.88 s.
+
+## Cost
+
+Such a call now gets `EIO` after 4.6 s, where it used to succeed after 6. An upgrade can also be for an earlier call, such as `fork`. If it came just after an outage, the process's next call on that file then has less than its 5 s, but at least 250 ms.
+
+The same finding has calls of 8 s, beside a killed daemon that could not exit until its hung disk answered. We did not run those. Until it has exited, such a daemon is a frozen one (H7).
