@@ -2,7 +2,7 @@
 
 Found by the tester who made [the third check of the promises](promise-check-3.md).
 
-**Open.** No data is lost, and no lock gets two holders.
+**Fixed in part.** No data is lost, and no lock gets two holders.
 
 ## How it showed
 
@@ -12,11 +12,24 @@ Nine processes on three nodes asked for one `fcntl` lock, 0.3 s apart. After `em
 
 Waiters are not recorded in the stream. Each node repeats its requests to the new primary, which queues them as they arrive, and so node by node.
 
-## What a fix needs
+## Fix
 
-Each repeated request would have to say how long it has waited, and the primary would have to insert it by that. The order would still be wrong for a lock that is freed before every node has reached the new primary, unless grants waited for the slowest node.
-We did not try this.
+Until a new primary has answered its renewal, a node tells it how long each of its waits has lasted. The primary puts each repeated request ahead of those that began later. This needs protocol version 2.
+
+No waiter can be put ahead of a [next holder](lock-handover.md), because the stream already counts that one as holding the lock. So the primary names none for 250 ms after such a report. Only the order of a queue changes, and not the rules for a grant.
+
+## What remains
+
+A lock that is freed before every node has reached the new primary goes to the first of the waiters that have. In the test, waiters 1 to 4 were served as 2, 1, 3, 4, and before the fix as 2, 3, 1, 4.
+To avoid that, every grant after a change of primary would have to wait for the slowest node, which may be dead. We did not build that.
+
+A node that comes over 250 ms after the others can find a next holder ahead of its older wait. A wait that passes to a node's next daemon counts as a new one, and so does one that began while its node had no primary.
 
 ## Test
 
-`known_bug_a_handover_keeps_the_order_of_the_waiters_for_a_lock`, in the engine's directed tests. It passes if the handover is left out.
+`a_handover_keeps_the_order_of_the_waiters_for_a_lock` and `a_takeover_keeps_the_order…`, in the engine's directed tests. The first was the expected failure, and now also tries two other orders of the nodes.
+`known_bug_a_lock_that_is_freed_during_a_takeover_goes_to_its_first_waiter` shows what remains.
+
+## Cost
+
+There is one new message. For 250 ms after a change of primary that met waiters, a lock that passes to another node costs a commit more.

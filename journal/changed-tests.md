@@ -899,3 +899,6 @@ It now checks an open or a truncation by path with the engine's own function, wh
 
 It demanded that the mount close the first handle, and had a stand-in for the engine. The fix is in the engine, so the demand has moved to a directed test there, which checks that the removed file is freed.
 The mount's test now checks what that fix relies on: the open comes again, marked as repeated and with a new handle.
+## The expected failure `a_handover_keeps_the_order…`
+
+It became a regression test. Its body moved into a function, which it calls with its old nodes and with two other orders of them. The steps and the assertion are the same.

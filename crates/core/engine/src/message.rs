@@ -165,6 +165,9 @@ pub(crate) enum InSession {
     LossNoted(InodeId, SessionId),
     /// The daemon is stopping, and has returned its file leases. Since version 2.
     Stopping,
+    /// How long each unanswered wait for a lock has lasted. Comes before each renewal, until this primary
+    /// has first answered. Since version 2.
+    Waited(Vec<(RequestId, Duration)>),
 }
 
 /// The leased writes of earlier epochs that are not known to be committed, and so must be replayed.

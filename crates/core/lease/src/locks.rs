@@ -296,6 +296,14 @@ impl<W: Clone + Eq> LockTable<W> {
         Ok(())
     }
 
+    /// Moves a file's last waiter ahead of those before it that began to wait later. A next holder stays first.
+    pub fn advance_last(&mut self, inode: InodeId, is_later: impl Fn(&W) -> bool) {
+        let Some(queue) = self.queues.get_mut(&inode) else { return };
+        let last = queue.pop_back().expect("a queue is never empty");
+        let stays = |it: &Waiter<W>| it.claim.next_holder.is_some() || !is_later(&it.token);
+        queue.insert(queue.iter().rposition(stays).map_or(0, |place| place + 1), last);
+    }
+
     /// Takes a call out of the queue, and says whether it was there.
     pub fn cancel(&mut self, inode: InodeId, token: &W) -> bool {
         let place = |queue: &VecDeque<Waiter<W>>| queue.iter().position(|w| w.token == *token);

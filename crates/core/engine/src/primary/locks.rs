@@ -2,7 +2,7 @@
 //!
 //! The holders of a file's locks are a metadata entry in the stream, so a lock survives a takeover
 //! if its holder's node does. Waiters are not recorded: a waiter's route repeats its request to the
-//! new primary.
+//! new primary, which queues it by how long it has waited.
 //!
 //! Granting a lock to another node would therefore cost a commit, in addition to the commit for
 //! each holder's fsync. To save it, the entry also names the first waiter as the *next holder*, and
@@ -12,13 +12,14 @@
 //! an entry without it has been committed.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use bytes::Bytes;
 use emberfs_lease::{GrantReason, Holder, LockTable};
 use emberfs_types::planted::{Bug, is_planted};
 use emberfs_types::{
-    Change, Edit, Errno, Index, Inode, InodeId, Journal, Kind, Lock, LockMode, NodeId, Op, Reply,
-    SessionId, SharedArea, Undecodable, Version,
+    Change, Edit, Errno, Index, Inode, InodeId, Instant, Journal, Kind, Lock, LockMode, NodeId, Op,
+    Reply, SessionId, SharedArea, Undecodable, Version,
 };
 
 use super::execute::{Outcome, Urgency};
@@ -33,6 +34,10 @@ const LOCKS_ENTRY_MAX: usize = 64 << 10;
 /// has a header, and grows at its end.
 const END_BYTES: u64 = 4 << 10;
 const END_FRAGMENTS: usize = 16;
+
+/// How long no next holder is named after a node has announced waits from an earlier epoch. Another
+/// node may have an older one, and no waiter can be put ahead of a next holder.
+const REGROUPING: Duration = Duration::from_millis(250);
 
 /// A call that waits for a lock.
 struct LockWait {
@@ -52,6 +57,11 @@ pub(super) struct Locks {
     /// since they were last recorded.
     unsettled: BTreeSet<InodeId>,
     unrecorded: BTreeSet<InodeId>,
+    /// When each session's waits from earlier epochs began, in nanoseconds on this node's clock. That
+    /// can be before the clock started.
+    earlier_waits: BTreeMap<SessionId, BTreeMap<RequestId, i128>>,
+    /// See [`REGROUPING`].
+    regroups_until: Instant,
 }
 
 impl Locks {
@@ -75,7 +85,33 @@ impl Locks {
         self.table.test(inode, session, lock)
     }
 
+    /// Takes a session's report of how long the waits that it is about to resend have lasted.
+    pub fn note_earlier_waits(
+        &mut self,
+        session: SessionId,
+        ages: &[(RequestId, Duration)],
+        now: Instant,
+    ) {
+        let began =
+            |&(id, age): &(_, Duration)| (id, i128::from(now.0) - age.as_nanos().cast_signed());
+        self.earlier_waits.insert(session, ages.iter().map(began).collect());
+        self.regroups_until = now + REGROUPING;
+    }
+
+    /// Keeps the call that has just been queued. One from an earlier epoch moves ahead of later ones.
+    fn add_wait(&mut self, job: Job) {
+        let Self { table, waits, earlier_waits, .. } = self;
+        let began = |job: &Job| earlier_waits.get(&job.session)?.get(&job.request.request_id);
+        if let Some(own) = began(&job) {
+            table.advance_last(job.request.inode, |other| {
+                waits.get(other).and_then(|it| began(&it.job)).is_none_or(|it| it > own)
+            });
+        }
+        waits.insert((job.node, job.request.request_id), LockWait { job, named: None });
+    }
+
     pub fn end_waits(&mut self, session: SessionId) {
+        self.earlier_waits.remove(&session);
         self.waits.retain(|_, wait| wait.job.session != session);
     }
 }
@@ -112,7 +148,7 @@ impl Primary {
         };
         match granted {
             Ok(true) => self.conclude_lock(&job, None, env),
-            Ok(false) => drop(self.locks.waits.insert(token, LockWait { job, named: None })),
+            Ok(false) => self.locks.add_wait(job),
             Err(errno) => self.refuse_lock(&job, errno, env),
         }
         self.locks.unsettled.insert(inode);
@@ -267,6 +303,7 @@ impl Primary {
             .candidate(inode)
             .copied()
             .filter(|&(node, _)| node != env.shared.config.node)
+            .filter(|_| env.shared.now >= self.locks.regroups_until)
     }
 
     /// The edit that records a file's locks. It must be the very next to be appended.

@@ -271,6 +271,7 @@ impl Primary {
             }
             InSession::Probes(wait, probes) => self.pass_probes((node, wait), &probes, env.shared),
             InSession::LossNoted(inode, holder) => self.handle_loss_noted(node, inode, holder),
+            InSession::Waited(ages) => self.locks.note_earlier_waits(id, &ages, now),
             InSession::Stopping => self.record_closed(node, env),
             InSession::OpenFiles(report) => session.open_files.take_report(report),
             InSession::Close => self.close(node, env),

@@ -5,7 +5,7 @@ use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use emberfs_types::{CallId, Errno, LEASE_TERM, Lock, LockMode, LockOwner, Op, Reply};
+use emberfs_types::{CallId, Errno, LEASE_TERM, Lock, LockMode, LockOwner, NodeId, Op, Reply};
 
 use crate::rig::{A, B, C, D, Open, Rig, write};
 
@@ -556,19 +556,38 @@ fn a_deadlock_of_eighteen_waits_over_two_volumes_is_reported() {
 }
 
 #[test]
+fn a_handover_keeps_the_order_of_the_waiters_for_a_lock() {
+    for nodes in [[C, D, C, D], [D, C, D, C], [D, B, C, A]] {
+        expect_order_of_arrival(A, nodes, |rig| rig.hand_over(A, B));
+    }
+}
+
+#[test]
+fn a_takeover_keeps_the_order_of_the_waiters_for_a_lock() {
+    expect_order_of_arrival(B, [D, B, C, D], |rig| {
+        rig.lose(|from, to, _| from == A || to == A);
+        rig.run(SETTLE * 4);
+    });
+}
+
+#[test]
 #[should_panic(expected = "a later waiter has overtaken")]
-fn known_bug_a_handover_keeps_the_order_of_the_waiters_for_a_lock() {
+fn known_bug_a_lock_that_is_freed_during_a_takeover_goes_to_its_first_waiter() {
+    expect_order_of_arrival(B, [D, B, C, D], |rig| rig.lose(|from, to, _| from == A || to == A));
+}
+
+/// Has a process on each of `nodes` wait for one lock, which is freed a second after `change_primary`.
+fn expect_order_of_arrival(holder: NodeId, nodes: [NodeId; 4], change_primary: fn(&mut Rig)) {
     let mut rig = Rig::new();
-    let holder = rig.create(A);
+    let holder = rig.create(holder);
     rig.call(holder, lock(0)).unwrap();
     let mut waiters = Vec::new();
-    for (owner, node) in (1..).zip([C, D, C, D]) {
-        let Op::Lock { lock, .. } = lock(owner) else { unreachable!() };
+    for (owner, node) in (1..).zip(nodes) {
         let open = rig.open(node, holder.file);
-        waiters.push((owner, open, rig.begin(open, Op::Lock { lock, wait: true })));
+        waiters.push((owner, open, rig.begin(open, wait_for_lock(owner))));
         rig.run(SETTLE);
     }
-    rig.hand_over(A, B);
+    change_primary(&mut rig);
     rig.run(SETTLE);
 
     let mut last = (0, holder);
