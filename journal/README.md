@@ -98,6 +98,7 @@ test and its cost. An id is the letter of the review's area and a number. [The R
 - [C9. A cut between two replicas makes a planned handover an outage of 3 s](bug-c9-handover-is-undone.md)
 - [C10. A replica said "healthy" while its volume had no primary](bug-c10-replica-says-healthy.md)
 - [C11. `accept-loss` truncates a returning disk, chooses an unreadable copy, and reuses inode numbers](bug-c11-after-accept-loss.md)
+- [C11. A handover that loses etcd before its claim leaves the volume down](bug-c11-handover-loses-map.md)
 - [C12. A quiet shard stayed on a slow disk](bug-c12-quiet-shard-stays-on-slow-disk.md)
 - [C13 and K6. A node ignored the primary after the map was restored](bug-c13-forgotten-epoch.md)
 - [E1. A killed writer's later write lands without its earlier one](bug-e1-killed-writer-leaves-gap.md)

@@ -48,3 +48,15 @@ The tester's script is the timed case E7b. Its `touch` took 10.5 s without the r
 ## Attack on the repair
 
 A second tester reran the script with 14 users on real nodes. The `touch` took 0.2 s, and the bystander kept its lock. Beyond that the repair was only read, and nothing was found.
+
+## An attempt at what remains
+
+We let each user's first wait poll, however many others do. The expected failure then passed, and so did the other tests of locks. But nothing bounded the waits that poll any more, and one person can have 65,536 user ids from `/etc/subuid`.
+Every reply goes through all those waits. This is the processor time of another user's `fsync` in the directed rig, beside 24 users who wait as much as they may:
+
+| further users, with one wait each | 0 | 1,000 | 10,000 |
+| --- | --- | --- | --- |
+| time for each call, µs | 120 | 220 | 1,200 |
+
+So a refusal of waits would have become a way to slow down every call of the shard, and we did not keep it. A higher bound would only raise the number of ids that is needed.
+A fix must either keep those waits out of the route's queue, or charge all of one person's ids to one share, which the engine cannot tell.

@@ -33,3 +33,20 @@ If etcd is down and a primary returns after 2 to 3 s, its lease now lapses for u
 
 A second engineer read the change. It only delays claims and renewals, so safety does not rest on it. Fresh seeds found no stall: 2,700 of each random replication test
 but the slowest, and 12,900 of the simulator. It was not attacked on real nodes.
+
+## Attempts at what remains
+
+We built two fixes, and kept neither.
+
+**A longer wait.** Replicas renewed nothing for 2 s after a quorum of pre-votes, which is as long as a claim is awaited. This is the longest stall of writes, in seconds, after a pause of 2.05 s:
+
+| etcd's delay, s | 0.9 | 1.4 | 1.9 | 2.4 |
+| --- | --- | --- | --- | --- |
+| waiting 1 s, as it is | 0.1 | 4.4 | 3.0 | 3.0 |
+| waiting 2 s | 0.1 | 1.9 | 0.0 | 3.0 |
+
+That only moves the threshold, and the expected failure still failed. It also kept a sound primary from its lease while etcd was down, so `a_primary_that_comes_back_while_the_map_is_down…` failed, as did
+`a_promise_renewed_while_a_claim_was_on_its_way_is_kept`.
+
+**A release.** A primary that learned of a later epoch released its lease at once, as in a handover. Twelve of the replication scenarios failed. In those that we read, the leases of two primaries overlapped.
+File leases that were granted under the old one are still valid then, so this could give stale reads. They would have to be recalled first, as said above.
