@@ -2,6 +2,8 @@
 
 Found by the tester who made [the third check of the promises](promise-check-3.md), as its finding 5.
 
+**Fixed in part.** Other calls still take over 5 s under the same faults.
+
 ## How it showed
 
 A primary's daemon was killed, and its successor was cut off about 0.1 s after the takeover. On the restarted node, a `pread` or `sendfile` through the library took 6.1 s and succeeded, and so promise 5 was broken.
@@ -25,10 +27,25 @@ If an upgrade has waited through an outage, or has come just after one, the engi
 
 ## Test
 
-`deadlines::an_upgrade_and_the_call_that_needed_it_have_five_seconds_together`, in the engine's directed tests. Without the fix its first read takes 6.9 s, and without the 1.2 s a later one takes 8 s. With the fix, the longest call in ten rounds of the plan took 4.88 s.
+`deadlines::an_upgrade_and_the_call_that_needed_it_have_five_seconds_together`, in the engine's directed tests. Without the fix its first read takes 6.9 s, and without the 1.2 s a later one takes 8 s.
 
 ## Cost
 
 Such a call now gets `EIO` after 4.6 s, where it used to succeed after 6. An upgrade can also be for an earlier call, such as `fork`. If it came just after an outage, the process's next call on that file then has less than its 5 s, but at least 250 ms.
+
+## What remains
+
+We ran the plan four times with the fix, on a busy machine. In the first two runs no call took over 4.88 s. In the other two, these five did, all on the restarted node:
+
+| call | through | time, s |
+| --- | --- | --- |
+| `getdents64`, twice | the library | 6.1, 6.6 |
+| `splice` | the library | 6.3 |
+| `sendfile` | the mount | 6.4 |
+| `rename` | the mount | 5.2 |
+
+No `pread` or `write` did, but these few runs cannot show that such calls have become rarer overall. We did not trace the five. The likely cause is the second one above, in steps that are not a file's upgrade:
+the engine does not hear how long the mount holds a reply, or how long a call waits at the gate. `known_bug_a_call_whose_step_the_mount_holds_back…` shows that gap in the engine.
+A fix would have the mount report those waits as stalls. That would also shorten the deadlines of unrelated calls after every takeover, and so needs trials on a slow machine.
 
 The same finding has calls of 8 s, beside a killed daemon that could not exit until its hung disk answered. We did not run those. Until it has exited, such a daemon is a frozen one (H7).

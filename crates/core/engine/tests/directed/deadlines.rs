@@ -286,6 +286,20 @@ fn an_upgrade_and_the_call_that_needed_it_have_five_seconds_together() {
     }
 }
 
+/// The mount can hold a reply for a second, while it refreshes a size, and the engine does not hear of that.
+#[test]
+#[should_panic(expected = "it took")]
+fn known_bug_a_call_whose_step_the_mount_holds_back_has_five_seconds_for_two_outages() {
+    let mut rig = Rig::new();
+    let open = rig.create(D);
+    rig.call(open, durable()).unwrap();
+    let (began, dir) = (rig.now(), Open { file: FileId::ROOT, ..open });
+    assert_eq!(delayed(&mut rig, dir, lookup("absent"), 3000), Err(Errno::ENOENT));
+    rig.run(Duration::from_secs(1));
+    _ = delayed(&mut rig, open, durable(), 2000);
+    assert_in_time(&rig, began);
+}
+
 #[test]
 fn the_pieces_of_a_large_read_have_five_seconds_together() {
     let mut rig = Rig::new();
