@@ -86,7 +86,9 @@ A review of 3d6dfa5 confirmed over a hundred bugs. Each that has been fixed, or 
 test and its cost. An id is the letter of the review's area and a number. [The README](../README.md#known-issues) lists those that are open.
 
 - [The promises, checked after the first fixes](promise-check-1.md)
-- [What the fixes cost](cost-of-the-fixes.md)
+- [The second check of the promises after the review](promise-check-2.md)
+- [The third check of the promises after the review](promise-check-3.md)
+- [What the fixes cost in speed](cost-of-the-fixes.md)
 - [C1. While one server is dead, a restart of a second stops the volume](bug-c1-restart-beside-dead-node.md)
 - [C2. A reload during a rebuild did not hand over](bug-c2-reload-during-rebuild.md)
 - [C3. One volume without a quorum blocked every other rebuild on its primary](bug-c3-lost-volume-blocks-rebuilds.md)
@@ -97,10 +99,10 @@ test and its cost. An id is the letter of the review's area and a number. [The R
 - [C8. One replica that cannot reach etcd blocks a takeover](bug-c8-replica-without-etcd-blocks-takeover.md)
 - [C9. A cut between two replicas makes a planned handover an outage of 3 s](bug-c9-handover-is-undone.md)
 - [C10. A replica said "healthy" while its volume had no primary](bug-c10-replica-says-healthy.md)
-- [C11. `accept-loss` truncates a returning disk, chooses an unreadable copy, and reuses inode numbers](bug-c11-after-accept-loss.md)
 - [C11. A handover that loses etcd before its claim leaves the volume down](bug-c11-handover-loses-map.md)
+- [C11. `accept-loss` truncates a returning disk, chooses an unreadable copy, and reuses inode numbers](bug-c11-after-accept-loss.md)
 - [C12. A quiet shard stayed on a slow disk](bug-c12-quiet-shard-stays-on-slow-disk.md)
-- [C13 and K6. A node ignored the primary after the map was restored](bug-c13-forgotten-epoch.md)
+- [C15. A handover restarted the wait for an unreachable node](bug-c15-handover-restarts-wait.md)
 - [E1. A killed writer's later write lands without its earlier one](bug-e1-killed-writer-leaves-gap.md)
 - [E2. A node that has not heard of a volume hides fsynced mail](bug-e2-old-map-hides-mail.md)
 - [E3. A killed lock holder's change lands under the next holder's lock](bug-e3-dead-holder-changes-file.md)
@@ -109,11 +111,10 @@ test and its cost. An id is the letter of the review's area and a number. [The R
 - [E6, L4. Any user can take away all of a node's locks on a volume](bug-e6-refused-unlock-ends-session.md)
 - [E7. 4,096 waits for a lock stop a volume on that node](bug-e7-lock-waits-stop-volume.md)
 - [E9. An append is made twice](bug-e9-append-made-twice.md)
-- [E10a again. An heir's logged write was made after its lock had passed on](bug-e10a-heir-closes-before-inspection.md)
 - [E10a. A process that had inherited a `flock` lost it without being fenced](bug-e10a-inherited-lock-is-not-fenced.md)
 - [E10b. A writer's one error went to another file, and its next write followed a lost one](bug-e10b-error-spent-on-another-file.md)
+- [E10c. An fsync on a node that had been away succeeded over a lost write](bug-e10c-node-that-was-away.md)
 - [E10c. An fsync on another machine succeeded although a leased write was lost](bug-e10c-fsync-passes-lost-leased-write.md)
-- [E10c again. Some processes were still not told of a lost leased write](bug-e10c-some-processes-are-not-told.md)
 - [E10d. An fsync succeeded although the rename that it waited for was lost](bug-e10d-fsync-passes-lost-rename.md)
 - [E11. One user's open files stopped all locking on a node](bug-e11-open-files-stop-locks.md)
 - [E12. Overwriting a sparse file gives `EDQUOT`](bug-e12-overwrite-gives-edquot.md)
@@ -146,18 +147,15 @@ test and its cost. An id is the letter of the review's area and a number. [The R
 - [K2. A replaced replica was not asked for what the others had lost](bug-k2-replaced-copy-not-asked.md)
 - [K4. A takeover failed calls that were already slow](bug-k4-takeover-fails-slow-call.md)
 - [K7. A fault that ends just as an election begins costs a second lease term](bug-k7-claim-after-renewal.md)
+- [K12. A shared area that hangs while it is idle delays one call](bug-k12-idle-disk-hangs.md)
 - [K24. The library's ARM64 trampoline had never run](bug-k24-arm64-trampoline.md)
 - [K27. Restoring the map brings back the top directory's old owner and mode](bug-k27-restore-reverts-top-directory.md)
-- [K29 and K30. Damage kept a volume from being handed over](bug-k29-damage-blocks-handover.md)
 - [K31. A primary whose reads hung failed calls for 2 s](bug-k31-leased-write-needs-a-read.md)
-- [K42 and S9d. A node whose `identity.toml` is deleted forgets the cluster version, and one whose file is damaged cannot start](bug-k42-lost-identity.md)
 - [K43. A damaged block of a recent table cost rows that were sound](bug-k43-recent-table-costs-sound-rows.md)
 - [K44. A node with a damaged journal or index does not start on a full disk](bug-k44-damage-on-a-full-disk.md)
 - [K45. Rows that every copy has lost stop all backups of their volume](bug-k45-lost-rows-stop-backups.md)
 - [K49. A reload fences a process that keeps a lock](bug-k49-reload-fences-lock-holders.md)
-- [K52 and K54. A new node finalizes its peers, and an old command drops fields of the map](bug-k52-k54-later-releases.md)
 - [K53. A node that is refused for its release does not say so](bug-k53-refused-node-does-not-say-so.md)
-- [K56 and K60. Undecodable metadata is not reported, and the list of revocations never shrinks](bug-k56-k60-undecodable-metadata-and-long-lists.md)
 - [K59. Nodes with conflicting lists of revocations each accept a revoked certificate](bug-k59-conflicting-revocations.md)
 - [L1. An ordinary user reads and writes root's files](bug-l1-user-reads-roots-files.md)
 - [L2. Any local user can hang a node, or fill its runtime directory, through a process log](bug-l2-user-hangs-node-through-its-log.md)
@@ -170,7 +168,6 @@ test and its cost. An id is the letter of the review's area and a number. [The R
 - [L10. A signal handler that reopens a log misdirects writes](bug-l10-handler-reopens-log.md)
 - [L11. A user's own mount redirects root's calls](bug-l11-forged-mount-redirects-root.md)
 - [L12a. A user keeps other users' lock waiters asleep after a crash](bug-l12a-lock-waiter-misses-crash.md)
-- [L12b and L12c. `longjmp` and `pthread_cancel` do not end a wait for a lock](bug-l12bc-waits-for-locks.md)
 - [L13. A lock outlives `waitpid`](bug-l13-lock-outlives-exit.md)
 - [L14. A thread gets the main thread's rights](bug-l14-threads-get-main-threads-rights.md)
 - [L15. One user can take all channels, and pin 12 GiB](bug-l15-one-user-takes-all-channels.md)
@@ -216,9 +213,7 @@ test and its cost. An id is the letter of the review's area and a number. [The R
 - [P5. One crash of a busy daemon keeps every later daemon from starting](bug-p5-too-many-leftover-logs.md)
 - [P6. A process's exit is missed, so that its locks stay](bug-p6-exit-is-missed.md)
 - [P7. The third reload in a row is an outage](bug-p7-third-reload-is-an-outage.md)
-- [S1 and S6. A snapshot fills the disk, and can keep it full for good](bug-s1-snapshot-fills-disk.md)
 - [S2. A record whose flush failed was acknowledged, and lost](bug-s2-failed-flush-acknowledged.md)
-- [S3 and S4. Reads gave `EIO` although their blocks could be repaired](bug-s3-reads-wait-for-many-repairs.md)
 - [S5. A full disk stays full, although every file is deleted](bug-s5-full-disk-stays-full.md)
 - [S7. One unreadable sector in a journal kept its node from starting](bug-s7-unreadable-journal-sector.md)
 - [S8. An import dropped the last sound version](bug-s8-import-drops-last-version.md)
@@ -235,43 +230,73 @@ test and its cost. An id is the letter of the review's area and a number. [The R
 - [U3. A lost copy was never rebuilt while its volume was written at over 32 MB/s](bug-u3-rebuild-never-ends.md)
 - [U4a. With 30,000 open files, a takeover fails calls](bug-u4a-many-files-fail-a-takeover.md)
 - [U4b. With 100,000 open files, old pages outlast a frozen daemon](bug-u4b-many-files-outlast-poisoning.md)
-- [U5. etcd and two nodes that go back together fork a volume](bug-u5-etcd-from-disk-copy.md)
 - [U5. A fork's confirmed writes were erased without a report](bug-u5b-fork-erased-silently.md)
+- [U5. etcd and two nodes that go back together fork a volume](bug-u5-etcd-from-disk-copy.md)
 - [U6. After a pause of a whole node, `sendfile` gives tens of thousands of stale blocks](bug-u6-stale-blocks-after-pause.md)
 - [U7. A daemon that restarts while etcd is down serves nothing](bug-u7-restart-without-etcd.md)
 - [U8. A primary that dies just after `volume create` leaves the volume waiting for the operator](bug-u8-primary-dies-after-create.md)
 - [U9. Mail fell 10 s behind beside 200 heavy writers](bug-u9-mail-behind-heavy-writers.md)
 - [U10. Any user can keep a node from starting by filling `/dev/shm`](bug-u10-full-dev-shm.md)
 - [U11. `status` says healthy while an interrupted command keeps a directory failing](bug-u11-status-hides-closed-directory.md)
+- [V1. After `accept-loss`, listings and restores left out the volumes inside](bug-loss-hides-inner-volumes.md)
+- [V2. After etcd was restored, nodes sent one path to different directories](bug-restored-map-keeps-old-names.md)
+- [V3. A daemon that restarted after its paths were edited forgot every lock](bug-edited-paths-forget-locks.md)
+- [V4. `ln -f` gave `ESTALE` while another machine wrote to the file](bug-v4-ln-f-gives-estale.md)
+- [V5. `prune --keep-last` counted one `backup run` twice](bug-v5-prune-counts-a-run-twice.md)
+- [V7. A daemon's crash forgot the errors that its other processes were owed](bug-v7-crash-forgets-owed-errors.md)
 - [Calls failed just after a takeover, while the new primary was answering](bug-backlog-after-takeover.md)
+- [A burst of closes made `copy_file_range` give `EPERM` on the bare mount](bug-burst-of-closes-fails-copy.md)
+- [C13 and K6. A node ignored the primary after the map was restored](bug-c13-forgotten-epoch.md)
 - [Commands act on the wrong volume through a symbolic link, or for a mistyped path](bug-commands-ignore-links.md)
+- [`O_CREAT` gave `ESTALE` if users on several machines shared a lock file](bug-create-of-anothers-file.md)
+- [An `O_CREAT` that lost a race took the kernel's size back](bug-create-takes-size-back.md)
 - [One damaged object stops the restore of intact volumes, even with `--keep-going`](bug-damage-stops-other-volumes-restore.md)
 - [Two diverged disks make `drain` hang, and a diverged copy vanishes from `status`](bug-diverged-copies-mislead.md)
-- [V3. A daemon that restarted after its paths were edited forgot every lock](bug-edited-paths-forget-locks.md)
+- [E10a again. An heir's logged write was made after its lock had passed on](bug-e10a-heir-closes-before-inspection.md)
+- [E10c again. Some processes were still not told of a lost leased write](bug-e10c-some-processes-are-not-told.md)
 - [Writes got `ENOSPC` after a handover, although the space was only waiting to be reclaimed](bug-enospc-after-a-handover.md)
+- [A restore that was finished after interruptions kept partial files, and the wrong owner on top](bug-finished-restore-keeps-leftovers.md)
 - [`/healthz` gave 503 behind requests that waited for the map](bug-flaky-healthz-behind-the-map.md)
 - [A walk over many files missed the cache when the cluster was on tmpfs](bug-flaky-walk-misses-the-cache.md)
 - [A former member kept its copy for ever after an accepted loss](bug-former-copy-kept-needlessly.md)
 - [A former member that had lost its shared area filled its journal for good](bug-former-copy-pins-journal.md)
+- [A change of primary reorders the waiters for a lock](bug-handover-reorders-waiters.md)
+- [A node that held back its next session took a sound primary for unreachable](bug-held-back-session-looks-like-outage.md)
 - [A former primary deposed its successor as a cut ended](bug-held-pre-votes-depose-successor.md)
-- [A slow invalidation took back the truncation of a mapped file](bug-late-invalidation-undoes-truncation.md)
-- [Refreshing the kernel's sizes after an outage made calls on sound nodes fail](bug-restores-delay-calls-after-outage.md)
+- [K29 and K30. Damage kept a volume from being handed over](bug-k29-damage-blocks-handover.md)
+- [K42 and S9d. A node whose `identity.toml` is deleted forgets the cluster version, and one whose file is damaged cannot start](bug-k42-lost-identity.md)
+- [K52 and K54. A new node finalizes its peers, and an old command drops fields of the map](bug-k52-k54-later-releases.md)
+- [K56 and K60. Undecodable metadata is not reported, and the list of revocations never shrinks](bug-k56-k60-undecodable-metadata-and-long-lists.md)
 - [A reload overwrote the record of each lock that it kept](bug-kept-lock-is-recorded-again.md)
 - [A killed process's fsync used up the error for a lost write](bug-killed-fsync-uses-up-error.md)
+- [L12b and L12c. `longjmp` and `pthread_cancel` do not end a wait for a lock](bug-l12bc-waits-for-locks.md)
+- [A slow invalidation took back the truncation of a mapped file](bug-late-invalidation-undoes-truncation.md)
+- [A paused primary's late reply made calls fail during its takeover](bug-late-renewal-counts-pause-twice.md)
 - [A late reply to `chmod` or `link` took the kernel's size back](bug-late-reply-takes-size-back.md)
+- [`link` gave `ENOENT` beside the removal of another link](bug-link-beside-unlink.md)
 - [A killed process could get a lock that nobody would release](bug-lock-outlives-failed-release.md)
 - [A logged write used up the error for a lost lock](bug-logged-write-uses-up-lost-lock.md)
 - [The kernel trusted its lookups in `rename` and `rmdir`, although another machine had changed the names](bug-lookup-before-rename-or-rmdir.md)
-- [V1. After `accept-loss`, listings and restores left out the volumes inside](bug-loss-hides-inner-volumes.md)
 - [A lost lock fenced its holder only in the volume of the lock](bug-lost-lock-fences-one-volume.md)
+- [After a daemon's crash, a removed file that nobody has open is not freed](bug-lost-open-keeps-file.md)
 - [A clock that is ahead makes a new volume look removed to a restore](bug-new-volume-looks-removed.md)
+- [A takeover just after an orderly stop failed fsyncs although nothing was lost](bug-orderly-stop-looks-like-lost-lease.md)
 - [Health probes of etcd hide the restore of a snapshot](bug-probes-hide-etcd-restore.md)
 - [A node that rebooted within 3 s ended its old sessions too early (E10c, U1)](bug-quick-reboot-ends-sessions-early.md)
+- [At a volume's quota, calls waited for 8 s and bystanders lost their locks](bug-quota-waits-add-up.md)
 - [A reload during a takeover makes calls take over 5 s](bug-reload-during-takeover.md)
+- [After a reload from 0.2, `sendfile` could send part of a write](bug-reload-lets-sendfile-tear.md)
+- [A removed volume came back with its forgotten nodes](bug-removed-volume-returns.md)
 - [A restore does not sync a volume in the target that the backup lacks](bug-restore-does-not-sync-other-volume.md)
 - [A restore of the whole cluster loses the top directory's mode, group and attributes](bug-restore-loses-top-attributes.md)
-- [V2. After etcd was restored, nodes sent one path to different directories](bug-restored-map-keeps-old-names.md)
+- [A restore mixed a directory's old files into the volume that had taken its place](bug-restore-mixes-old-directory-into-volume.md)
+- [Refreshing the kernel's sizes after an outage made calls on sound nodes fail](bug-restores-delay-calls-after-outage.md)
+- [S1 and S6. A snapshot fills the disk, and can keep it full for good](bug-s1-snapshot-fills-disk.md)
+- [S3 and S4. Reads gave `EIO` although their blocks could be repaired](bug-s3-reads-wait-for-many-repairs.md)
 - [Under the library, readers that shared an offset skipped records](bug-shared-offset-skips-records.md)
 - [Under the library, a locked append could overwrite fsynced records](bug-stale-end-of-write-only-file.md)
+- [After a daemon's crash, a program that nobody had open gave `ETXTBSY`](bug-text-busy-after-a-crash.md)
 - [After a daemon's crash, a library call waited out two outages in turn](bug-upgrade-and-call-wait-twice.md)
 - [After an upgrade from 0.2 by reloads, the bare mount refuses `sendfile`](bug-upgrade-by-reload-has-no-gate.md)
+- [A volume's number was given again after the root volume and the map had both gone back](bug-volume-number-given-twice.md)
+- [The mount judged a file that was being written by its old mode](bug-written-file-keeps-old-mode.md)
