@@ -16,7 +16,7 @@ The order to remove a volume does not go to forgotten nodes. A copy that has had
 The other nodes now [keep the order](bug-restored-map-keeps-old-names.md#repair-every-node-remembers-a-removal) on their disks. A node whose copy is removed only in the map asks its group for that order five times a second.
 A starting copy waits out a lease term before it can elect a primary, so the answer normally comes first. If it does not, any node that has the order and sees the volume in the map again ignores the entry, and repeats the order to its copies.
 
-An order names a volume by its number, so [no number may be given twice](bug-volume-number-given-twice.md).
+A number [can be given twice](bug-volume-number-given-twice.md), so a repeated order also names the volume's nonce.
 
 That left a gap. The volume still revived while the returning nodes reached etcd and none of the nodes that had the order, and it was erased with its new writes once one of those was back.
 So a node now lets its copies undo a removal in the map only after every node of its group that is not forgotten has answered that it has had no order (`ask_map`). An election needs that write, so the volume has no primary until then.

@@ -35,5 +35,24 @@ A key in etcd notes that the skip is done. That works at either version. A node 
 
 The cases V2j and V2k fail without the skip, and `an_order_is_not_repeated_to_a_volume_at_another_path` tests the second rule. Each such restore uses up about 4% of the remaining numbers.
 
-**What remains.** An order still names a volume only by its number and path. If both histories made k volumes, they share a number with a chance of about k in 25,000. Nothing is skipped if the restore goes unnoticed, or if etcd was started empty.
-The new volume is then erased if it also has the removed one's path, or if the node with the order never knew that path. Closing that needs a random id for each volume, in its entry and in the order.
+**What remained.** An order still named a volume only by its number and path. If both histories made k volumes, they share a number with a chance of about k in 25,000. Nothing is skipped if the restore goes unnoticed, or if etcd was started empty.
+The new volume was then erased if it also has the removed one's path, or if the node with the order never knew that path.
+
+## Repair: an order names a nonce
+
+At version 2, `volume create` draws a random 64-bit nonce for the volume's entry. A copy keeps the nonce that it first learned in its journal, whatever the map says later. The order carries the nonce, and each node keeps it with the order.
+
+- A node repeats an order only with its nonce, and no order that has a nonce erases a copy that has another or none (`holds_another`).
+- A kept order replaces an entry of the map only if their nonces are equal.
+- A removal in a node's cache of the map names only a number, so it now hides the volume and erases nothing.
+- A parent's primary does not send an unfinished order again while the map shows a volume with that number in use.
+
+Version 1 has frozen the entry's fields, and the journal's encoding has no room for another. So the nonce is stored as a last item of the entry's `way`, with a mode that no directory has. Only `StoredPlacement` sees that form.
+
+The case V2l fails without this repair, and `an_order_holds_only_for_the_volume_with_its_nonce` tests the second rule.
+
+**Cost.** Version 2 has one more message, and a field more in the order and in `removed.jsonl`. Each node keeps every volume's nonce in memory. A volume that was made at version 1 has no nonce, so its order is never repeated.
+Its copies on forgotten nodes that return stay stopped, and `status` reports them. If an accepted loss closes its directory again, and the parent's primary has restarted since the order, the operator must repeat `volume remove`.
+
+**What remains.** Two volumes that were both made at version 1 are told apart only by number and path. A node with the old order then marks the new one as removed in the map. At version 2 that only stops it, but a node that is still at version 1 erases its copy.
+A node that starts from its cache, without etcd, hides a later volume with a removed one's number until its next start. An order whose sender has heard no nonce from the map still names only a number, but only the command and the parent's primary send such orders.

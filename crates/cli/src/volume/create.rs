@@ -201,6 +201,7 @@ impl Create {
         let (path, primary) = (inside, copies[0]);
         let mut placement =
             Placement { volume, path, junction, way, primary, copies, ..Placement::default() };
+        placement.nonce = has_junctions.then(rand::random);
         // This loses only to an attempt at the same volume that seemed to fail.
         if !with_retries(|| cluster.map.create(&placement))? {
             placement = cluster.placement(volume)?;

@@ -95,6 +95,7 @@ impl Cluster {
             copies: NODES.into(),
             version: MembershipVersion::default(),
             is_restored: false,
+            nonce: None,
         };
         let nodes = NODES.map(|node| Node::new(node, &map, now));
         Self { nodes, map, now, calls: 0, outputs: Vec::new(), elsewhere: Duration::ZERO }

@@ -36,8 +36,8 @@ pub enum Control {
     Backup(Box<crate::backup::Message>),
     /// Only brings the receiver the sender's cluster version, as every message does.
     Finalized,
-    /// The operator's order to remove a volume. It came with version 2.
-    Remove(VolumeId),
+    /// The operator's order to remove a volume, with its nonce if the sender knows one. Version 2.
+    Remove(VolumeId, Option<u64>),
     /// Replies that the sender has taken that order.
     Removed(VolumeId),
     /// The number of the sender's list of revocations, and how many certificates it has. Version 2.
@@ -54,6 +54,8 @@ pub enum Control {
     WantsRemoval(VolumeId),
     /// Replies that the sender has had none. Version 2.
     HasNoRemoval(VolumeId),
+    /// Repeats an earlier order, which holds only for the volume with this nonce. Version 2.
+    HasRemoval(VolumeId, u64),
 }
 
 #[test]

@@ -29,6 +29,8 @@ pub(crate) struct Removal {
     /// Unknown if the node had not heard of the volume. The number alone could be given again, if the
     /// root volume and the map both go back.
     path: Option<String>,
+    /// As in the volume's entry. No other volume has it.
+    nonce: Option<u64>,
     /// The epoch of the entry that showed the removal, if the node has had no order.
     seen_in: Option<Epoch>,
 }
@@ -39,6 +41,7 @@ impl Removal {
     /// restore has brought back. Like any removal in the map, it erases no copy (R21).
     pub fn replacing(&self, found: &Placement) -> Option<Placement> {
         let is_stale = !found.is_removed()
+            && self.nonce == found.nonce
             && self.path.as_ref().is_none_or(|path| *path == found.path)
             && self.seen_in.is_none_or(|epoch| found.is_restored && found.epoch < epoch);
         let (epoch, copies) = (found.epoch.next(), Vec::new());
@@ -58,6 +61,7 @@ impl Removal {
                         volume,
                         path,
                         epoch: Epoch(1),
+                        nonce: self.nonce,
                         ..Placement::default()
                     })?
                 }
@@ -116,6 +120,10 @@ impl Removals {
         self.lock().all.get(&volume).is_some_and(|it| it.seen_in.is_none())
     }
 
+    pub fn ordered_nonce(&self, volume: VolumeId) -> Option<u64> {
+        self.lock().all.get(&volume).filter(|it| it.seen_in.is_none())?.nonce
+    }
+
     pub fn is_revival(&self, entry: &Placement) -> bool {
         let is_ordered = |it: &Removal| it.seen_in.is_none() && it.replacing(entry).is_some();
         self.lock().all.get(&entry.volume).is_some_and(is_ordered)
@@ -123,11 +131,14 @@ impl Removals {
 
     /// Takes the operator's order, and returns whether it may be confirmed. It may also if the write
     /// has failed, since a volume must be removable from full disks. The write is then repeated.
-    pub fn keep_order(&self, volume: VolumeId, path: Option<String>) -> bool {
+    pub fn keep_order(&self, volume: VolumeId, path: Option<String>, nonce: Option<u64>) -> bool {
         let mut state = self.lock();
         let known = state.all.get(&volume).filter(|it| it.seen_in.is_none());
-        if known.is_none_or(|it| path.is_some() && it.path != path) {
-            self.add(&mut state, Removal { volume, path, seen_in: None });
+        let is_news = |it: &Removal| {
+            (path.is_some() && it.path != path) || (nonce.is_some() && it.nonce != nonce)
+        };
+        if known.is_none_or(is_news) {
+            self.add(&mut state, Removal { volume, path, nonce, seen_in: None });
         }
         state.unsaved[state.failed..].iter().all(|it| it.volume != volume)
     }
@@ -141,7 +152,10 @@ impl Removals {
         if known.map_or(entry.is_removed(), |it| it.seen_in.is_some_and(is_later)) {
             let seen_in = Some(if entry.is_removed() { entry.epoch } else { VOID });
             let path = Some(entry.path.clone());
-            self.add(&mut state, Removal { volume: entry.volume, path, seen_in });
+            self.add(
+                &mut state,
+                Removal { volume: entry.volume, path, nonce: entry.nonce, seen_in },
+            );
         }
     }
 
@@ -193,7 +207,12 @@ fn append(path: &Path, removals: &[Removal]) -> io::Result<()> {
 
 #[test]
 fn golden() {
-    emberfs_golden::Golden::new("removals").json::<Removal>("line").check();
+    let entry = Placement { nonce: Some(0x0102_0304_0506_0708), ..Placement::default() };
+    emberfs_golden::Golden::new("removals")
+        .json::<Removal>("line")
+        .json::<emberfs_types::StoredPlacement>("entry")
+        .text("entry with a nonce", &serde_json::to_string(&entry).unwrap())
+        .check();
 }
 
 #[cfg(test)]
@@ -215,9 +234,9 @@ mod tests {
         let file = dir.path().join("removed");
         for volume in [1, 2].map(VolumeId) {
             let removals = Removals::open(file.clone());
-            assert!(!removals.keep_order(volume, Some("/a".into())));
+            assert!(!removals.keep_order(volume, Some("/a".into()), None));
             removals.save(Duration::ZERO);
-            assert!(removals.keep_order(volume, None));
+            assert!(removals.keep_order(volume, None, None));
             File::options().append(true).open(&file).unwrap().write_all(b"\n{\"vol").unwrap();
         }
         let map = Embedded::open(&dir.path().join("map")).unwrap();
@@ -231,9 +250,30 @@ mod tests {
     #[test]
     fn an_order_is_not_repeated_to_a_volume_at_another_path() {
         let removals = Removals::default();
-        removals.keep_order(VolumeId(1), Some("/a".into()));
+        removals.keep_order(VolumeId(1), Some("/a".into()), None);
         assert!(removals.is_revival(&live(1, "/a", 4)));
         assert!(!removals.is_revival(&live(1, "/another", 4)));
+    }
+
+    #[test]
+    fn an_order_holds_only_for_the_volume_with_its_nonce() {
+        let removals = Removals::default();
+        removals.keep_order(VolumeId(1), Some("/a".into()), Some(u64::MAX - 7));
+        let is_revival = |nonce| {
+            let stored = serde_json::to_vec(&Placement { nonce, ..live(1, "/a", 4) }).unwrap();
+            removals.is_revival(&serde_json::from_slice(&stored).unwrap())
+        };
+        assert!(is_revival(Some(u64::MAX - 7)));
+        assert!(!is_revival(Some(7)) && !is_revival(None));
+    }
+
+    #[test]
+    #[should_panic(expected = "a later volume is taken for the removed one")]
+    fn known_bug_volumes_from_version_1_are_told_apart_only_by_number_and_path() {
+        let removals = Removals::default();
+        removals.keep_order(VolumeId(1), Some("/a".into()), None);
+        let is_revival = removals.is_revival(&live(1, "/a", 1));
+        assert!(!is_revival, "a later volume is taken for the removed one");
     }
 
     #[test]
@@ -241,9 +281,9 @@ mod tests {
         let dir = tempfile::tempdir().unwrap();
         let file = dir.path().join("data/removed");
         let removals = Removals::open(file.clone());
-        removals.keep_order(VolumeId(1), None);
+        removals.keep_order(VolumeId(1), None, None);
         removals.save(Duration::ZERO);
-        assert!(removals.keep_order(VolumeId(1), None));
+        assert!(removals.keep_order(VolumeId(1), None, None));
         fs::create_dir(dir.path().join("data")).unwrap();
         removals.save(Duration::ZERO);
         assert_eq!(Removals::open(file).all().len(), 1);

@@ -194,8 +194,18 @@ impl Service {
 
     /// Keeps the operator's order to remove a volume, in case the map forgets. Does not wait for the
     /// disk, and returns false until the order may be confirmed.
-    pub fn remember_removal(&self, volume: VolumeId, path: Option<String>) -> bool {
-        self.shared.known.removals.keep_order(volume, path)
+    pub fn remember_removal(
+        &self,
+        volume: VolumeId,
+        path: Option<String>,
+        nonce: Option<u64>,
+    ) -> bool {
+        self.shared.known.removals.keep_order(volume, path, nonce)
+    }
+
+    /// The nonce of the volume with this number that this node has had the order to remove.
+    pub fn ordered_nonce(&self, volume: VolumeId) -> Option<u64> {
+        self.shared.known.removals.ordered_nonce(volume)
     }
 
     /// Whether this node has ever had the order to remove a volume.
@@ -203,8 +213,8 @@ impl Service {
         self.shared.known.removals.has_order(volume)
     }
 
-    /// Whether it has had the order to remove the volume that this entry shows in use. A volume at another
-    /// path has only been given the same number.
+    /// Whether it has had the order to remove the volume that this entry shows in use. A volume with another
+    /// path or nonce has only been given the same number.
     pub fn is_revival(&self, entry: &Placement) -> bool {
         self.shared.known.removals.is_revival(entry)
     }

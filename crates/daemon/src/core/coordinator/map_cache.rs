@@ -168,10 +168,12 @@ impl Coordinator {
         for heard in volumes {
             match heard {
                 Heard::Volume(entry) => {
+                    self.volumes.note_nonce(&entry);
                     mailboxes.broadcast(|| Input::Event(Event::Map(MapEvent::Seen(entry.clone()))));
                 }
                 Heard::Removal(volume) => {
-                    mailboxes.tell_all(move |shard| _ = shard.engine().remove_volume(volume));
+                    // This names only a number, so it must not erase a copy.
+                    mailboxes.tell_all(move |shard| shard.engine().hide_volume(volume));
                 }
                 Heard::Node(_) => {}
             }

@@ -208,6 +208,7 @@ impl Coordinator {
                 if let MapEvent::Seen(entry) | MapEvent::Read(entry) | MapEvent::Swapped(entry) =
                     &event
                 {
+                    self.volumes.note_nonce(entry);
                     self.refuse_revival(entry);
                     self.map_cache.add(&Heard::Volume(entry.clone()));
                 }
@@ -263,7 +264,8 @@ impl Coordinator {
             Control::HasRevocations(number, count) => self.compare_revocations(from, number, count),
             Control::WantsRevocations => self.send_revocations(from),
             Control::Revocations(list) => self.adopt_revocations(&list),
-            Control::Remove(volume) => self.obey_removal(from, volume),
+            Control::Remove(volume, nonce) => self.obey_removal(from, volume, nonce),
+            Control::HasRemoval(volume, nonce) => self.obey_repeated_removal(from, volume, nonce),
             Control::WantsRemoval(volume) => self.repeat_removal(from, volume),
             Control::HasNoRemoval(volume) => self.volumes.note_denial(volume, from),
             Control::Removed(volume) => self.volumes.handle_confirmation(from, volume),

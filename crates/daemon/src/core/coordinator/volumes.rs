@@ -4,6 +4,9 @@
 //! The order goes to every node over the nodes' own connections, so that it needs no trust in the
 //! map and reaches a node that is cut off from it. The directories above the volume stay pinned
 //! until all have confirmed, since a node that still knows the volume answers for them by itself.
+//!
+//! A number can be given twice after a disaster. So a node repeats an order only with the volume's
+//! nonce, and no order that has a nonce erases a copy that lacks it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::mpsc::{self, Receiver, TryRecvError};
@@ -40,6 +43,8 @@ const KEEP_DENIALS: Duration = Duration::from_secs(5);
 pub struct Volumes {
     /// For each order, when it was last sent and who has confirmed it.
     orders: BTreeMap<VolumeId, (Instant, BTreeSet<NodeId>)>,
+    /// The nonce in each volume's entry, as last heard.
+    nonces: BTreeMap<VolumeId, u64>,
     /// When each node last said that it has had no order to remove a volume.
     denials: BTreeMap<(VolumeId, NodeId), Instant>,
     /// For each volume whose removal is in doubt, where its parent's answer will come.
@@ -71,6 +76,13 @@ impl Volumes {
             }
             matches!(answer, Err(TryRecvError::Empty))
         });
+    }
+
+    pub fn note_nonce(&mut self, entry: &Placement) {
+        match entry.nonce {
+            Some(nonce) => self.nonces.insert(entry.volume, nonce),
+            None => self.nonces.remove(&entry.volume),
+        };
     }
 
     pub fn note_denial(&mut self, volume: VolumeId, node: NodeId) {
@@ -111,21 +123,39 @@ impl Coordinator {
         let (sent, confirmed) = self.volumes.orders.entry(volume).or_default();
         *sent = now();
         nodes.retain(|node| !confirmed.contains(node));
+        let nonce = self.volumes.nonces.get(&volume).copied();
         for &node in &nodes {
-            self.send(node, Control::Remove(volume));
+            self.send(node, Control::Remove(volume, nonce));
         }
         nodes
     }
 
-    pub(super) fn obey_removal(&mut self, from: NodeId, volume: VolumeId) {
+    pub(super) fn obey_removal(&mut self, from: NodeId, volume: VolumeId, nonce: Option<u64>) {
+        if nonce.is_some_and(|nonce| self.holds_another(volume, nonce)) {
+            return;
+        }
         self.map_cache.add(&Heard::Removal(volume));
         let remove = move |shard: &mut Shard| shard.engine().remove_volume(volume);
         let is_taken = !self.common.mailboxes.ask_all(remove).contains(&false);
         let entry = move |shard: &mut Shard| shard.engine().placement(volume);
         let path = self.common.mailboxes.ask(ShardId::FIRST, entry).map(|it| it.path);
-        if volume != VolumeId::ROOT && self.map.remember_removal(volume, path) && is_taken {
+        if volume != VolumeId::ROOT && self.map.remember_removal(volume, path, nonce) && is_taken {
             self.send(from, Control::Removed(volume));
         }
+    }
+
+    /// Takes another node's earlier order, unless that was for another volume with the same number.
+    pub(super) fn obey_repeated_removal(&mut self, from: NodeId, volume: VolumeId, nonce: u64) {
+        if self.holds_another(volume, nonce) {
+            self.volumes.note_denial(volume, from);
+        } else if self.volumes.nonces.get(&volume) == Some(&nonce) {
+            self.obey_removal(from, volume, Some(nonce));
+        }
+    }
+
+    fn holds_another(&self, volume: VolumeId, nonce: u64) -> bool {
+        let differs = move |shard: &mut Shard| shard.engine().holds_another(volume, nonce);
+        self.common.mailboxes.ask(ShardId::of(volume), differs)
     }
 
     /// Asks this node's group for the orders behind the removals that only the map shows. A node that was
@@ -141,9 +171,11 @@ impl Coordinator {
 
     /// Repeats the order to remove a volume that the map shows in use, to this node and to its copies.
     pub(super) fn refuse_revival(&mut self, entry: &Placement) {
-        if self.map.is_revival(entry) {
-            self.obey_removal(self.about.config.node, entry.volume);
-            entry.copies.iter().for_each(|&node| self.send(node, Control::Remove(entry.volume)));
+        if let Some(nonce) = entry.nonce.filter(|_| self.map.is_revival(entry)) {
+            self.obey_removal(self.about.config.node, entry.volume, Some(nonce));
+            for &node in &entry.copies {
+                self.send(node, Control::HasRemoval(entry.volume, nonce));
+            }
         }
     }
 
@@ -183,10 +215,11 @@ impl Coordinator {
         has_denied(me) && self.members.expected_beside(me).all(has_denied)
     }
 
+    /// An order without a nonce is neither repeated nor denied, so the copies stay stopped and are kept.
     pub(super) fn repeat_removal(&self, asker: NodeId, volume: VolumeId) {
-        if self.map.has_removal_order(volume) {
-            self.send(asker, Control::Remove(volume));
-        } else {
+        if let Some(nonce) = self.map.ordered_nonce(volume) {
+            self.send(asker, Control::HasRemoval(volume, nonce));
+        } else if !self.map.has_removal_order(volume) {
             self.send(asker, Control::HasNoRemoval(volume));
         }
     }
@@ -236,7 +269,7 @@ impl Coordinator {
                     self.volumes.starting.insert(volume, (parent, answer));
                 }
                 // Without the map, the list of nodes may be incomplete.
-                JunctionStage::Reopened if !self.map.is_down() => {
+                JunctionStage::Reopened if !self.map.is_down() && !self.is_in_use(volume) => {
                     let unconfirmed = self.order_removal(volume, self.members.expected());
                     if unconfirmed.is_empty() {
                         self.call_top(parent, AdminOp::Advance(volume, JunctionStage::Released));
@@ -273,11 +306,16 @@ impl Coordinator {
         }
     }
 
-    fn may_start(&self, volume: VolumeId) -> bool {
+    /// Whether the map shows a volume with this number, which may be later than a parent's record.
+    fn is_in_use(&self, volume: VolumeId) -> bool {
         let entry = move |shard: &mut Shard| shard.engine().placement(volume);
+        self.common.mailboxes.ask(ShardId::FIRST, entry).is_some_and(|it| !it.is_removed())
+    }
+
+    fn may_start(&self, volume: VolumeId) -> bool {
         self.volumes.starting.len() < STARTING_MAX
             && !self.volumes.starting.contains_key(&volume)
-            && self.common.mailboxes.ask(ShardId::FIRST, entry).is_some_and(|it| !it.is_removed())
+            && self.is_in_use(volume)
     }
 
     /// Begins a call on a volume's top directory.
