@@ -85,3 +85,7 @@ Found by a tester of V6's fix: once the spare had moved below a lowered limit, a
 `close` and `close_range` now make the library forget the spare. In case it was closed behind libc's back, the library also checks that the descriptor is in `/proc` before closing it. The test is case V6b.
 
 With a limit under 32 the library keeps no spare, so a pipe in `bash` works again at `ulimit -n 6`. Such a process opens its files through the kernel, which is slower.
+
+## Attack on the repair
+
+A tester ran 50 rounds each of eleven ways to start a child, close descriptors or change their limit, and no descriptor leaked. `flock`, `cp`, `diff` and `tar` worked under the library at limits of 8, 16, 31, 32 and 33. Nothing was found.

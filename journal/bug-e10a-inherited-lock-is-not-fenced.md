@@ -71,3 +71,7 @@ By reading, an heir whose inspection ends just before its deadline is refused as
 
 Found by a tester of the last fix: an heir whose inspection ended just before its deadline was refused as fenced, and the node took that for a timeout, which failed every user's calls for 0.3 s.
 A late failure now counts as its user's own if the call spent at least half its time waiting for the inspection. The test is `an_inspection_that_ends_just_before_its_deadline_fails_no_call_of_another_user`. It costs nothing.
+
+## Attack on the repair
+
+After the repair, the case with 200 heirs of 15,000 descriptors each was run once more, and none of another user's 747 calls failed. The change was otherwise only read.

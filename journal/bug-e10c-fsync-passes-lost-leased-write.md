@@ -100,3 +100,7 @@ They succeeded if 5 s passed between the stop and the freeze, or if the node was
 **Still open:** the simulator's seed 3100003679 with `--spaced` found a needless error. A node learns of a lost lease only from the first `fsync` that fails, and then fails one for each process whose descriptor is older than that report, although it may be newer than the loss.
 Linux does the same with an error that nobody has seen, but the simulator's checker allows only the descriptors that were open at the loss. A fix needs the time of the loss on the node's own clock, and a time that was too early would let an `fsync` succeed over a lost write. We have not tried it.
 The expected failure is `known_bug_a_descriptor_that_is_opened_between_a_loss_and_its_report_is_not_told`.
+
+## Attack on the repair
+
+A tester made one file lose a leased write six times in a row, three times together with its primary. All three processes that had it open got `EIO` each time. The needless error that is still open was only read.

@@ -42,3 +42,7 @@ The test is `a_node_whose_session_is_from_version_1_remembers_through_a_crash_th
 
 Found by reading: a replica without a session could win an election and fail before any of its records was committed. The stream then had only the next takeover, which was from that node, so the node was told of neither.
 A failed primary is now spared the news only if the stream has its session. The test is `a_node_that_was_away_is_told_of_a_takeover_that_it_won_itself…`. The cost is one needless error for each open file, if a primary fails before its own session has been committed.
+
+## Attack on the repair
+
+After the repairs, the case of a session from before `finalize` passed, and a node that missed a takeover and crashed still told all four of its processes. A takeover that it had seen, an absence during a handover and a reload of all nodes gave no needless error, in one run each. The election that a node wins and does not complete was only read.

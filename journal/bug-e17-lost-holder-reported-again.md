@@ -37,3 +37,5 @@ A tester attacked the fix on real nodes, with one run of each case, and found no
 After two more handovers, none of the four got a second error. A holder that is lost together with the primary was not followed through later handovers, and the limits of 2,048 files and eight nodes were only read.
 
 A tester lost the last writer of 2,600 files together with the primary, and synced 2,500 of them on another node, each with `EIO`. After two handovers exactly the other 100 failed, and after a further takeover none did. That was one run. The limit of eight untold nodes was only read.
+
+A tester closed a file after its loss was reported, cut the primary off at once, and opened the file again. The error was not repeated, in three runs of three.

@@ -47,3 +47,7 @@ A tester made three disks report full 29 times under twelve appenders on three n
 
 Once a stopping daemon accepts no more calls, a change waits for room for at most one more second, and then gets `ENOSPC`. So the daemon has no unanswered call when it leaves, and hands its locks on.
 The test is `a_change_that_waits_for_room_gets_enospc_before_its_daemon_has_stopped`. The cost is that such a change fails if room comes only later. Before `emberfs finalize` the change still waits at the primary, and K49 applies.
+
+## Attack on the repair
+
+A tester reloaded a node seven times while four appenders waited for room, and every file held exactly the writes that had succeeded. On a client or a replica (five times) the only error was `ENOSPC`, and the lock holder kept its lock. On the primary (twice) the appenders also got `EIO` and the holder was fenced, as before the repair; that happens even if no change is waiting.

@@ -38,3 +38,7 @@ The test is `a_fault_on_the_last_page_of_a_file_that_is_being_truncated_is_not_r
 
 **Still open:** without the gate, or for a caller outside the node's pid namespace, the node cannot be sure that a mapping wants the page, and serving it could make `sendfile` send zeros. That read is still refused, as it is if pages are larger than 4 KiB.
 The expected failure is `known_bug_a_fault_on_the_last_page…`. The `sendfile` of a caller outside that namespace can also find a page that a mapping has just had padded, which is one more of its documented races.
+
+## Attack on the repair
+
+A tester raced about 8,100 truncations with appends, at seven sizes, beside readers of a mapping, `sendfile` and `splice`. No reader got `SIGBUS`, the mapping equalled `pread` after every round, and none of about 60,000 transfers had zeros. That was all behind the gate.

@@ -43,3 +43,9 @@ The test is `a_former_primary_with_uncommitted_records_and_no_shared_area…`, w
 **What remains.** The proof is not stored, so only the direct successor has it, and only if its election needed no restarted copy. A later primary agrees if its epoch began beyond the copy's last record, but a copy that was told to keep its records
 asks again only after a restart. The copy also waits until the volume's log is as long as its own, because an erased copy later imports no shorter snapshot.
 `known_bug_a_former_primary_with_uncommitted_records…` shows that in an idle volume. Version 1 has no ids, so nothing changes there.
+
+## A later attack
+
+A second tester killed a real primary whose last records were uncommitted, drained it and deleted its shared area: its journal was freed in two runs of two, and the volume's files were right.
+In four runs its journal had the last copy of confirmed writes, twice after the members had gone back to older disks (once with two handovers since) and twice after a second copy had lost its data and the first was given up.
+It kept its records each time, and nothing was found.

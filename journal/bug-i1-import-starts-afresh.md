@@ -52,3 +52,6 @@ After each import `fsck` passed, and the importer became the primary and served 
 
 Four more imports, each broken off three times, had damaged blocks on both sources, including some that only the importer had sound. Every file was read correctly afterwards.
 `accept-loss` on a copy with a staged part served its old state, with nothing of that part. A joining node that lost power gave back the space. Lost rows of the index were only read about, not tried.
+
+A tester killed a real node 24 times in three runs while it imported about 400 MB, with its disk held low on space or changing between ample, low and full, and with files overwritten, truncated, renamed and removed between the kills.
+On the disk that stayed low, the import went on from where it was. In each run `fsck` agreed in the end, and all 280 files were right when that node led, so nothing was found.

@@ -82,3 +82,7 @@ Found by a tester of the third attempt: a relative kept path was walked from the
 `chdir` and `fchdir` now drop the relative kept paths. Case L16d shows it. The cost is that such a file has no path in `/proc`, even if the process returns to the directory or the `chdir` fails.
 
 The walk of a kept path can still wait for the volumes on the way to the file, as its `open` did. It also starts at the wrong directory if that was changed without those two functions, as by `nftw`.
+
+## Attack on the repair
+
+After the repair, a `fork` no longer waited for the frozen volume that its process had entered (one run). The change was otherwise only read, and nothing was found.

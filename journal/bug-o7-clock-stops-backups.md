@@ -36,3 +36,5 @@ Another found by reading that a store whose clock is behind would date backups t
 later changes. Such a backup is now refused
 (`a_store_whose_clock_is_behind_does_not_date_a_backup_before_its_contents`). That test has only the rule: we have not
 run a store with a wrong clock.
+
+The removal of the turns was only read. Which objects a backup reads no longer depends on any date.

@@ -38,3 +38,7 @@ The 2 s of immediate refusals remain, but they follow only changes that did exce
 
 **Still open:** waits that succeed add up again in the kernel's queue, as they did in release 0.2. That takes a steady series of removals, each of which makes room for only one of the queued changes.
 The primary cannot tell such a queue from one process that writes after each removal, and refusing that process was the worse fault. The expected failure is `known_bug_the_waits_of_writes_that_each_get_room…`.
+
+## Attack on the repair
+
+A tester removed and rewrote a file over 100 times with no error, and up to 30 appenders over the quota waited for 2.0 s at most. One fault was found in plain use: 30 s after another node last used the volume, its idle session stops reclaiming until it expires, and writes that follow a removal get `EDQUOT` for about 4 s. Release 0.2 does that too, but the 2 s of immediate refusals now make it last longer.

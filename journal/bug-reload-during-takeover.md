@@ -49,3 +49,7 @@ The stay now ends 4.2 s after the stop began, which includes the wait for locks.
 The tests are `the_wait_for_locks_counts_against_the_stay_for_a_takeover` and `sessions_are_kept_through_a_stay_for_a_takeover…`, in the daemon.
 
 The cost is that a node no longer sees out a takeover that ends later than that. After a stay of the full length, a restart that takes over 0.35 s still fences the lock holders (K49), and one that takes over 0.65 s lets calls wait for a second deadline.
+
+## Attack on the repair
+
+A tester reloaded a node and froze a primary up to 1.3 s later, 14 times under load. No call took over 4.4 s, no confirmed write was lost, no lock had two holders, and a reloaded replica kept its locks in all nine cases. A node that has no copy of any volume does not stay, since it hears no peer: in all five cases its `fsync` failed and its idle lock holders were fenced, as happened before the repair.

@@ -39,3 +39,9 @@ A removal is first committed in the parent volume, which has three copies. So a 
 The case V2m fails without that.
 
 A forged removal now lasts for as long as the parent is unavailable. Without an order nothing erases the old copies, so they stay unused on their nodes, and `status` reports them until those nodes' disks are emptied.
+
+## Attack on the repair
+
+A third tester reran the second one's script after a removal at version 1 and with rebuilt nodes, and the volume stayed removed. In three runs, forged removals of 5 or 80 volumes, three of them nested, were all undone,
+with the nodes running, across a restart, and after two restores of a snapshot that had the forgeries; in two of those runs 0.2 had made the volumes, and the third needed `confirm-map` for its unsealed entries.
+A volume also came back when every disk went back to before its removal, and a forged removal beside a dead node lasted until that node was forgotten, as the cost says, and ended within a second of that.

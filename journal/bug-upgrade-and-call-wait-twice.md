@@ -2,7 +2,7 @@
 
 Found by the tester who made [the third check of the promises](promise-check-3.md), as its finding 5.
 
-**Fixed in part.** Other calls still take over 5 s under the same faults.
+**Open.** The fix below was partial and brought a worse bug, so it was [undone](#why-it-was-undone).
 
 ## How it showed
 
@@ -27,7 +27,7 @@ If an upgrade has waited through an outage, or has come just after one, the engi
 
 ## Test
 
-`deadlines::an_upgrade_and_the_call_that_needed_it_have_five_seconds_together`, in the engine's directed tests. Without the fix its first read takes 6.9 s, and without the 1.2 s a later one takes 8 s.
+`deadlines::known_bug_an_upgrade_and_the_call_that_needed_it_have_five_seconds_together`, in the engine's directed tests. Without the fix its first read takes 6.9 s, and without the 1.2 s a later one takes 8 s.
 
 ## Cost
 
@@ -49,3 +49,8 @@ the engine does not hear how long the mount holds a reply, or how long a call wa
 A fix would have the mount report those waits as stalls. That would also shorten the deadlines of unrelated calls after every takeover, and so needs trials on a slow machine.
 
 The same finding has calls of 8 s, beside a killed daemon that could not exit until its hung disk answered. We did not run those. Until it has exited, such a daemon is a frozen one (H7).
+
+## Why it was undone
+
+A tester had a process wait out a single takeover, fork, and stay idle for 1.5 s, while flushes took 0.4 s. Its next change got `EIO` after 0.25 s, and so did later ones on that descriptor. Without the fix they succeeded in 0.8 s.
+An error after one fault is worse than a call that succeeds after 6 s and two faults. A narrower fix would charge only the upgrades that follow a daemon's death, and has not been tried.

@@ -39,3 +39,5 @@ While the recovery table is over half full, a restart can tell a process a secon
 ## Attack
 
 A tester lost a leased write while four processes on another node had the file open, two of them under the library. With two reloads of their daemon, or with the primary lost too and four handovers, each process got one `EIO` and no second (one run each). Before `finalize` only the first process is told. A crash between the errors was tried only for a missed takeover, and lost replies and killed callers were only read.
+
+A tester made one file lose a leased write six times, and had it closed after each report. The remembered acknowledgement never hid the next loss (18 of 18 `fsync`s failed), and no new descriptor got the error again.

@@ -56,3 +56,12 @@ Its copies on forgotten nodes that return stay stopped, and `status` reports the
 
 **What remains.** Two volumes that were both made at version 1 are told apart only by number and path. A node with the old order then marks the new one as removed in the map. At version 2 that only stops it, but a node that is still at version 1 erases its copy.
 A node that starts from its cache, without etcd, hides a later volume with a removed one's number until its next start. An order whose sender has heard no nonce from the map still names only a number, but only the command and the parent's primary send such orders.
+
+## Attack on the repair
+
+A third tester reran the second one's script in four forms, and no volume was erased. After eight restores with a node down, no number repeated, and volumes with numbers up to 451,634 worked through the mount, the library and a backup, as did those up to 359,425 under 0.2.
+**Commands that run at once each make their own skip**: 40 of them during a stall of one second used up nearly all the numbers for good, and 10 to 16 failed, in three runs of three; without a stall, a restore used 11% to 25% when 16 to 100 ran at once.
+
+## Repair: let concurrent skips overlap
+
+A command now asks the root volume for its next number, and names the end of its skip from there. Commands that run at once then skip the same numbers, and later ones take a share of what is really left. The case V2o fails without that. Nobody has attacked this repair.

@@ -18,8 +18,7 @@ It then goes by the mode and owner that it had before.
 - **The kernel is made to keep a new mode or owner.** When a reply first shows one for an open file, the invalidator fetches it again, and the replies to writes wait for that. This ends the needless `EACCES`, and makes `access` right.
 
 **What remains.** A process that has the file open for writing can still keep the old mode in its own machine's kernel, with a loop of `fallocate`. Until it stops, `access` and the check for `link` go by that mode there, and others can get a needless `EACCES`.
-As in E5, the kernel's word is taken for a caller outside the node's pid namespace, for one that acts for another user as the NFS server does, and before `emberfs finalize` for one that has any file capability.
-The second part of the fix covers those callers, except beside such a loop.
+Before `emberfs finalize`, the kernel's word is still taken for a caller that has any file capability or cannot be inspected. So it always is for a root that cannot be inspected. The second part of the fix covers those callers, except beside such a loop.
 
 ## Test
 
@@ -36,7 +35,16 @@ A tester compared 3,332 opens, execs, truncations and attribute reads with tmpfs
 
 | fault | repair | test |
 | --- | --- | --- |
-| A user with subordinate ids passed for a caller that cannot be inspected, through an overlay of its own. Beside a loop of `fallocate` it read the file in 204 of 340 rounds. | A borrowed id other than root's now has rights only within the thread's user namespace. | `an_overlay_of_ones_own…` |
+| A user with subordinate ids passed for a caller that cannot be inspected, through an overlay of its own. Beside a loop of `fallocate` it read the file in 204 of 340 rounds. | At first, a borrowed id had rights only within the thread's user namespace. That was replaced, as described below. | `an_overlay_of_ones_own…` |
 | A caller with `CAP_FSETID`, such as a container's root, lost a file's set-id bits by truncating it. | The primary honours that capability. | `a_truncation_keeps_the_set_id_bits…` |
 | Before `emberfs finalize`, root of a user namespace with one id could not open its own file against its mode. | Version 1 leaves that call to the kernel. | `version_1_leaves_an_open…` |
 | overlayfs gets `EACCES` when it copies up a file that the caller may not read, if the caller has the mounter's user id and no capabilities. | **Open.** The kernel then opens the file with the mounter's capabilities, and neither the request nor `/proc` shows that. We keep the fix, since the old bug was worse. | case V9 |
+
+A tester compared 63 kinds of truncation of a set-id file with tmpfs, on the mount and under the library, at protocol versions 1 and 2, and found no difference. The repair for overlays is incomplete: beside a loop of `fallocate`, a stranger that used its overlay from outside its user namespace still read a file of mode 600, in 200 of 200 rounds. It also brought a needless refusal: a process in a nested user namespace cannot read its own file through a rootless overlay, if that namespace does not map the file's owner or group.
+
+## Repair: do not take the kernel's word after a change
+
+The primary cannot know the groups or capabilities of a caller that is outside the node's pid namespace, or that has borrowed an id. It now takes the kernel's word for such a caller only if the file's mode and owner have not changed elsewhere since this mount
+first opened it. Otherwise it judges the caller by its user and primary group alone. The second tester's two scripts now pass, as does `an_overlay_of_ones_own…`. Nobody has attacked this repair.
+
+**Cost.** Until the last descriptor of such a file on that mount is closed, these callers get `EACCES` if they need a supplementary group or a capability. So they do after a restart of the daemon, for a file that was open before and is being written.

@@ -902,3 +902,11 @@ The mount's test now checks what that fix relies on: the open comes again, marke
 ## The expected failure `a_handover_keeps_the_order…`
 
 It became a regression test. Its body moved into a function, which it calls with its old nodes and with two other orders of them. The steps and the assertion are the same.
+
+## Verdicts on the tests of storage and backups
+
+A tester who wrote none of these changes read them.
+
+- **A former primary's uncommitted records: as strict.** The steps and the demand are the same. It no longer runs at version 1, where the bug remains and now has no test.
+- **A logged write beside a hung disk: as strict.** The assertion is unchanged, and the two new steps are those that a real process makes.
+- **The objects' turns: as strict or stricter.** The deleted test checked only the deleted function. The other three demand the same of the same pack, but none of them covers the new pacing.

@@ -71,16 +71,20 @@ impl KnownVolumes {
 
     /// Skips the numbers that only an absent node may remember, as a volume or as an order to erase one.
     /// The root volume may have gone back with the map, even to a state from which this was done before.
-    /// So the distance is random.
+    /// So the distance is random. The skip names its end, so that those of concurrent commands overlap.
     fn skip_lost_numbers(&self, cluster: &Cluster) -> Result<()> {
-        let left = VolumeId::RESERVED.0.saturating_sub(self.next.0);
-        let count = rand::random_range(left / 64..=left / 16);
-        match cluster.administer(FileId::ROOT, AdminOp::Number { at_least: self.next, count })? {
-            Ok(Reply::Numbered(_)) => Ok(with_retries(|| cluster.map.note_skipped_numbers())?),
-            other => bail!(
-                "the root volume did not allocate a volume id ({other:?}); see `emberfs status`"
-            ),
-        }
+        let take = |at_least| -> Result<VolumeId> {
+            match cluster.administer(FileId::ROOT, AdminOp::Number { at_least, count: 1 })? {
+                Ok(Reply::Numbered(number)) => Ok(number),
+                other => bail!(
+                    "the root volume did not allocate a volume id ({other:?}); see `emberfs status`"
+                ),
+            }
+        };
+        let first = take(self.next)?;
+        let left = VolumeId::RESERVED.0.saturating_sub(first.0);
+        take(VolumeId(first.0 + rand::random_range(left / 64..=left / 16)))?;
+        Ok(with_retries(|| cluster.map.note_skipped_numbers())?)
     }
 
     /// A number that no volume has had, even one that a restored map has forgotten. It is greater
