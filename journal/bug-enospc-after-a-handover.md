@@ -51,3 +51,6 @@ The test is `a_change_that_waits_for_room_gets_enospc_before_its_daemon_has_stop
 ## Attack on the repair
 
 A tester reloaded a node seven times while four appenders waited for room, and every file held exactly the writes that had succeeded. On a client or a replica (five times) the only error was `ENOSPC`, and the lock holder kept its lock. On the primary (twice) the appenders also got `EIO` and the holder was fenced, as before the repair; that happens even if no change is waiting.
+
+A tester who did not write that repair reloaded a writer's node five times while three disks were full. The append got `ENOSPC` and changed nothing, or succeeded once room came, and the node's lock holder was never fenced.
+That is weak evidence, because in this setting a change was refused after about a second even before the reload.

@@ -42,3 +42,5 @@ The expected failure is `known_bug_a_fault_on_the_last_page…`. The `sendfile` 
 ## Attack on the repair
 
 A tester raced about 8,100 truncations with appends, at seven sizes, beside readers of a mapping, `sendfile` and `splice`. No reader got `SIGBUS`, the mapping equalled `pread` after every round, and none of about 60,000 transfers had zeros. That was all behind the gate.
+
+A tester who did not write that repair made 14,000 private mappings of a file's last page, beside 3,600 truncations on that machine and 3,900 appends on another. No reader got `SIGBUS`, and none of 19,700 calls of `sendfile` and `splice` gave zeros, a short result or an error.

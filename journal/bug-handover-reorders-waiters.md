@@ -33,3 +33,8 @@ A node that comes over 250 ms after the others can find a next holder ahead of i
 ## Cost
 
 There is one new message. For 250 ms after a change of primary that met waiters, a lock that passes to another node costs a commit more.
+
+## Attack
+
+A tester who did not write the fix queued 9 to 13 waiters on up to five nodes, about half of them under the library, for `fcntl` and `flock` locks. They were served in order after one handover, after three, with new waiters between two, and after a kill, a pause or a reload of the primary.
+Fifteen processes then took shared and exclusive locks on one counter through 74 handovers, with signals that interrupted their waits. None of the 2,857 updates was lost, and no wait took over 0.3 s. Nothing was found.

@@ -24,3 +24,8 @@ At version 2, the recovery table keeps the id of each open's request beside its 
 ## Cost
 
 The recovery table has one more kind of entry in version 2. A daemon keeps the ids of the files that were open at its start.
+
+## Attack
+
+A tester who did not write the fix killed the daemons of four nodes 24 times, under 16 processes that opened 40 files about 160,000 times, four of them under the library. No `open` failed, and the descriptors that were still held could read their files after those had been removed. Once they were closed, every file was freed.
+When the kills came so fast that the supervisor failed the waiting calls, eight files were not freed, which fits what remains above.

@@ -33,3 +33,8 @@ A restore that is repeated after one more volume has had its first backup number
 
 A tester repeated a restore with `--overwrite` after one more mailbox had become a volume. `N` was a count, so a displaced directory got the name that another had had, and two users' mail was mixed.
 `N` is now the inode's number in the backup. The case V2n fails without that, and the repair costs nothing. The restore still does not say which path each displaced directory came from.
+
+## Attack on that repair
+
+A tester who did not write it replaced directories, a file, a symbolic link and four hard links of one file by volumes, one at a time and in eight random orders. After each, the tester restored into a new directory and, with `--overwrite`, into the same one. Every restore into a new directory succeeded.
+In the four orders whose names were compared, each displaced name always had the same contents, and none held two users' files.

@@ -64,4 +64,14 @@ A third tester reran the second one's script in four forms, and no volume was er
 
 ## Repair: let concurrent skips overlap
 
-A command now asks the root volume for its next number, and names the end of its skip from there. Commands that run at once then skip the same numbers, and later ones take a share of what is really left. The case V2o fails without that. Nobody has attacked this repair.
+A command now asks the root volume for its next number, and names the end of its skip from there. Commands that run at once then skip the same numbers, and later ones take a share of what is really left. The case V2o fails without that.
+
+## Attack on the nonce and on the overlapping skips
+
+A tester who wrote neither ran 100 commands at once after a restore. They used 4% of the numbers with no fault, and 6% with a stall of one second. With repeated stalls they used 17% if the replicas stalled, and 24% if etcd did.
+Nonces were unchanged after moves, a rebuilt disk, a restore of etcd and an empty etcd, and each of those volumes could then be removed.
+
+**A volume that is removed while a restored map lacks it gets an order without a nonce, even if it was made at version 2.** Such an order is not repeated, and matches no entry that has a nonce.
+So when the volume's forgotten nodes return they keep their copies, and `status` says that mail is unavailable although all of it is served.
+If etcd is then restored again, from a snapshot that has the volume, **the volume comes back and hides the confirmed files in the plain directory at its path**, and `status` says that all is well. That showed in two runs of two, and not if the map had the volume when it was removed.
+The code before the nonce would have applied such an order to any entry with that number.

@@ -45,6 +45,13 @@ A tester compared 63 kinds of truncation of a set-id file with tmpfs, on the mou
 ## Repair: do not take the kernel's word after a change
 
 The primary cannot know the groups or capabilities of a caller that is outside the node's pid namespace, or that has borrowed an id. It now takes the kernel's word for such a caller only if the file's mode and owner have not changed elsewhere since this mount
-first opened it. Otherwise it judges the caller by its user and primary group alone. The second tester's two scripts now pass, as does `an_overlay_of_ones_own…`. Nobody has attacked this repair.
+first opened it. Otherwise it judges the caller by its user and primary group alone. The second tester's two scripts now pass, as does `an_overlay_of_ones_own…`.
 
 **Cost.** Until the last descriptor of such a file on that mount is closed, these callers get `EACCES` if they need a supplementary group or a capability. So they do after a restart of the daemon, for a file that was open before and is being written.
+
+## Attack on that repair
+
+A tester who did not write it had strangers with subordinate ids open a file through overlays, after a `chmod 600` elsewhere and beside a loop of `fallocate`. None got in during 55 rounds with no fault, or during 50 in which the writers were killed meanwhile.
+**The repair is incomplete: with a reload of that mount's daemon, a stranger read the file in about one round of five, at version 2.** Only the daemon's memory says that a mode has changed, so the next daemon takes the kernel's word for an `open` that has waited through the restart.
+
+The tester also read a file through a rootless overlay that needed a capability for it, in eleven situations. The only refusals were the two that the cost above names.

@@ -910,3 +910,14 @@ A tester who wrote none of these changes read them.
 - **A former primary's uncommitted records: as strict.** The steps and the demand are the same. It no longer runs at version 1, where the bug remains and now has no test.
 - **A logged write beside a hung disk: as strict.** The assertion is unchanged, and the two new steps are those that a real process makes.
 - **The objects' turns: as strict or stricter.** The deleted test checked only the deleted function. The other three demand the same of the same pack, but none of them covers the new pacing.
+
+## Verdicts on the tests of opens, lock waiters and upgrades
+
+A tester who wrote none of these changes read them.
+
+- **The mount's stand-in for the engine: as strict.** The test still demands `EACCES` and an untouched file. The stand-in lets a call without groups pass, so a mount that had nobody check the call would still fail it.
+- **`an_open_whose_reply_is_lost…`: as strict, taken with the new directed test.** That demands that the file is freed and that another handle stays open. It runs only at version 2, and the bug remains at version 1 without a test.
+  Neither test checks that the repeated request keeps its id, on which the fix relies. [A run on real processes](bug-lost-open-keeps-file.md#attack) left no file behind.
+- **`a_handover_keeps_the_order…`: stricter.** It has the same steps and assertion, must now pass, and tries two more orders.
+- **`an_upgrade_and_the_call…`: looser, because its fix was [undone](bug-upgrade-and-call-wait-twice.md#why-it-was-undone).** The regression test became an expected failure with the same steps and limits, and the README lists the bug.
+  It now stops at the first of its four cases, before its check of another process's read. No test was added for the `EIO` that the fix had caused.
