@@ -44,23 +44,11 @@ The developer of the first fix found by reading that such a lock still rested on
 A second engineer found that the kernel still cut this call short at an old size. The gate asked the daemon whether that size was in doubt as the call arrived, and the daemon knew of no pause yet.
 The gate now asks again after its `fstat`, which a guest's primary must answer. By then the primary has reported each file that may have missed a change, and a guest takes that report as a doubt. The call then gets `EPERM`, as on bare metal.
 
-### What remains
+### If the replica's clock stops too
 
-If the clocks of a volume's primary and of the replica that confirms for it stop together, no clock is left that shows the pause. A call that was already on its way can then be served after a lock in another
-volume has passed on (`known_bug_a_change_on_its_way_outlasts_its_lock…`). The same holds if that replica restarted during the primary's pause, and before version 2. Volumes share no order, so a fix without any clock needs a second phase: the file's
-primary would hold the file while the lock's primary is asked, for every such call. A change does wait for the lock's primary before it is sent, which covers every pause that ended before the call began.
+No clock of the volume then shows the pause, so a call that was on its way could still be served after its lock had passed on. That has [its own fix](bug-c5-all-clocks-stop.md), whose page says what remains.
 
-We looked at three ways to close this, and built none:
-
-| way | why not |
-| --- | --- |
-| The primary also learns of its pause from the times in its callers' renewals. | It would mend the test, whose caller keeps running, and not the bug. The caller can be paused too, or its later messages can be late. |
-| The primary asks the caller to confirm the lock just before the change. | The confirmation is then itself a message on its way, and the same pause can fall there. |
-| The primary holds the file first, and asks then. | This is correct without any clock. But it must hold every file that the call touches, after recalling their leases, and ask again whenever the call has been parked. Each guarded call in a guest would take two more round trips, and an outage of the lock's volume would stop other processes' calls in this one. |
-
-So a fix is possible. We judged that its risk and cost exceed the bug's, which needs two of a volume's machines to stop their clocks together for most of a lease term.
-
-A restarted replica is also still admitted by the clock (R13), which matters only together with a lost disk and a map that goes back without a trace.
+A restarted replica is still admitted by the clock (R13), which matters only together with a lost disk and a map that goes back without a trace.
 
 ## Test
 

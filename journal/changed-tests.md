@@ -899,6 +899,11 @@ It now checks an open or a truncation by path with the engine's own function, wh
 
 It demanded that the mount close the first handle, and had a stand-in for the engine. The fix is in the engine, so the demand has moved to a directed test there, which checks that the removed file is freed.
 The mount's test now checks what that fix relies on: the open comes again, marked as repeated and with a new handle.
+## The expected failure `a_change_on_its_way…`
+
+It became the regression test `a_change_on_its_way_ends_with_its_lock…`, with the same steps and demand, and a second case in which the lock is kept and the change must succeed. The two volumes' copies are now different machines
+(`Rig::second_shard_of`). Otherwise the paused shard would read the time from the same machine's running one, and the test would pass for a reason that no real pause gives. Both volumes also run for a second after the pause, so that the kept lock can be renewed.
+
 ## The expected failure `a_handover_keeps_the_order…`
 
 It became a regression test. Its body moved into a function, which it calls with its old nodes and with two other orders of them. The steps and the assertion are the same.

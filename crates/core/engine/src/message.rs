@@ -22,12 +22,28 @@ pub struct Message(pub(crate) Kind);
 pub(crate) enum Kind {
     Replication(replication::Message),
     Session(SessionMessage),
+    /// A heartbeat or its answer, with the sender's [causal clock](crate::causal_clock). Since version 2.
+    ReplicationAt(replication::Message, Instant),
+    /// As [`Self::Session`], with the same. Since version 2.
+    SessionAt(SessionMessage, Instant),
 }
 
 impl Message {
     /// Whether the message belongs on the connection that is kept free of bulk data.
     pub fn is_heartbeat(&self) -> bool {
-        matches!(&self.0, Kind::Replication(message) if message.is_heartbeat())
+        matches!(&self.0, Kind::Replication(message) | Kind::ReplicationAt(message, _) if message.is_heartbeat())
+    }
+
+    /// Adds the sender's causal clock. Heartbeats take it to the replicas, since after a takeover one of
+    /// them ends the sessions.
+    pub(crate) fn at(self, time: Instant) -> Self {
+        Self(match self.0 {
+            Kind::Replication(message) if message.is_heartbeat() => {
+                Kind::ReplicationAt(message, time)
+            }
+            Kind::Session(message) => Kind::SessionAt(message, time),
+            other => other,
+        })
     }
 
     /// Whether the message acknowledges records, and so should take whichever connection is
@@ -142,12 +158,12 @@ pub(crate) enum InSession {
     },
     /// A call whose [`CallRequest::is_by_holder`] is set. Since version 2.
     CallByHolder(CallRequest),
-    /// A change that relies on a lock in another volume. It may be made only before `until`, on the
-    /// primary's clock, or before the later time that a resend names. Since version 2.
+    /// A change that relies on a lock in another volume. It may be made only before `until`, or
+    /// before the later time that a resend names. Since version 2.
     GuardedCall {
         call: CallRequest,
         is_by_holder: bool,
-        until: Instant,
+        until: Deadline,
     },
     /// Comes before each renewal, from a node that is not the primary's. Since version 2.
     OpenFiles(OpenFiles),
@@ -155,7 +171,7 @@ pub(crate) enum InSession {
     CallOnPremise {
         call: Box<CallRequest>,
         is_by_holder: bool,
-        until: Option<Instant>,
+        until: Option<Deadline>,
         premise: emberfs_types::Premise,
     },
     /// Searches for a deadlock from this wait for a lock. Since version 2.
@@ -168,6 +184,15 @@ pub(crate) enum InSession {
     /// How long each unanswered wait for a lock has lasted. Comes before each renewal, until this primary
     /// has first answered. Since version 2.
     Waited(Vec<(RequestId, Duration)>),
+}
+
+/// When the locks that a guarded call relies on could pass on.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Deadline {
+    /// By the primary's clock.
+    pub primary: Instant,
+    /// By the [causal clock](crate::causal_clock), which a primary heeds if its own may stop.
+    pub causal: Instant,
 }
 
 /// The leased writes of earlier epochs that are not known to be committed, and so must be replayed.

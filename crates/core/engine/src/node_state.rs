@@ -10,6 +10,7 @@ use emberfs_fs::Cache;
 use emberfs_replication::NodeTotals;
 use emberfs_types::{Instant, RecoveryTable};
 
+use crate::causal_clock::CausalClock;
 use crate::pending_changes::PendingChanges;
 use crate::primary::pacing::Pacer;
 use crate::route::KeptSession;
@@ -19,6 +20,7 @@ use crate::writers::{FreeSlots, LockHolders, newest_handle};
 /// The state that a node's [`Engine`](crate::Engine)s share.
 pub struct NodeState {
     pub(crate) cache: Cache,
+    pub(crate) causal_clock: CausalClock,
     pub(crate) free_slots: FreeSlots,
     pub(crate) kept_sessions: Vec<KeptSession>,
     pub(crate) lock_holders: LockHolders,
@@ -36,6 +38,7 @@ impl NodeState {
         lock_holders.note_handle(newest_handle(recovery_table));
         Self {
             cache: Cache::new(cache_bytes / 2),
+            causal_clock: CausalClock::default(),
             free_slots: FreeSlots::of(recovery_table),
             lock_holders,
             kept_sessions: Vec::new(),

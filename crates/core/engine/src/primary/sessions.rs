@@ -19,8 +19,8 @@ use super::replay::Owed;
 use super::{Env, HandoverState, Job, Primary};
 use crate::Shared;
 use crate::message::{
-    Attempt, CallReply, CallRequest, Dedup, Grant, InSession, Opening, Past, Request, RequestId,
-    Response, SLOTS, ToSession,
+    Attempt, CallReply, CallRequest, Deadline, Dedup, Grant, InSession, Opening, Past, Request,
+    RequestId, Response, SLOTS, ToSession,
 };
 use crate::open_files::KnownOpen;
 use crate::stalls::LATE;
@@ -81,7 +81,7 @@ pub(super) struct Session {
     /// The calls that have been accepted and not yet answered.
     pub in_progress: BTreeSet<RequestId>,
     /// Until when those of them that are [guarded](InSession::GuardedCall) may be executed.
-    pub deadlines: BTreeMap<RequestId, Instant>,
+    pub deadlines: BTreeMap<RequestId, Deadline>,
     pub open_files: KnownOpen,
 }
 
@@ -341,14 +341,15 @@ impl Primary {
     fn accept_guarded<J: Journal, S: SharedArea>(
         &mut self,
         job: Job,
-        until: Option<Instant>,
+        until: Option<Deadline>,
         env: &mut Env<'_, J, S>,
     ) {
         let Some(until) = until else { return self.accept(job, env) };
         let (node, request_id) = (job.node, job.request.request_id);
         let session = self.sessions.get_mut(&node).expect("the caller found the session");
         let deadline = session.deadlines.entry(request_id).or_default();
-        *deadline = until.max(*deadline);
+        deadline.primary = until.primary.max(deadline.primary);
+        deadline.causal = until.causal.max(deadline.causal);
         self.accept(job, env);
         if let Some(session) =
             self.sessions.get_mut(&node).filter(|it| !it.in_progress.contains(&request_id))

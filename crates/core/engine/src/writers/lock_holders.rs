@@ -41,6 +41,8 @@ struct Table {
     sessions: BTreeMap<VolumeId, (u64, Instant)>,
     /// When the last answered renewal of each was sent.
     renewed: BTreeMap<VolumeId, Instant>,
+    /// Until when each is sure to last by the causal clock.
+    causal: BTreeMap<VolumeId, Instant>,
     /// As `sessions`, for those that their routes have given up and not yet replaced.
     ended: BTreeMap<VolumeId, (u64, Instant)>,
     /// How many guards rest on each session.
@@ -118,6 +120,8 @@ pub(crate) struct Guard {
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct GuardTerm {
     pub until: Instant,
+    /// The same, by the [causal clock](crate::causal_clock).
+    pub causal: Instant,
     /// If the clock may stop, when the earliest renewal that this rests on was sent. Otherwise never.
     pub renewed: Instant,
     /// A volume whose last renewal was too early to count.
@@ -337,8 +341,16 @@ impl LockHolders {
         }
     }
 
+    /// As [`Self::renew_session`], by the causal clock.
+    pub fn renew_causally(&self, volume: VolumeId, until: Instant) {
+        let mut table = self.lock();
+        let earlier = table.causal.entry(volume).or_default();
+        *earlier = until.max(*earlier);
+    }
+
     pub fn end_session(&self, volume: VolumeId) {
         let mut table = self.lock();
+        table.causal.remove(&volume);
         table.renewed.remove(&volume);
         if let Some(session) =
             table.sessions.remove(&volume).filter(|it| table.guards.contains_key(&it.0))
@@ -511,8 +523,12 @@ impl LockHolders {
         if table.losers.get(&process).is_some_and(|it| it.number > guard.since) {
             return GuardTerm::default();
         }
-        let mut term =
-            GuardTerm { until: Instant::NEVER, renewed: Instant::NEVER, awaits_renewal: None };
+        let mut term = GuardTerm {
+            until: Instant::NEVER,
+            causal: Instant::NEVER,
+            renewed: Instant::NEVER,
+            awaits_renewal: None,
+        };
         guard.sessions.retain_mut(|&mut (volume, session, ref mut holds)| {
             let (current, mut until) = table.session(volume);
             let renewed = table.renewed.get(&volume).copied().unwrap_or_default();
@@ -529,6 +545,8 @@ impl LockHolders {
                 wanted.extend(table.inspect(process, volume));
             }
             term.until = term.until.min(until);
+            let causal = table.causal.get(&volume).filter(|_| until != Instant::default());
+            term.causal = term.causal.min(causal.copied().unwrap_or_default());
             if since.is_some() {
                 term.renewed = term.renewed.min(renewed);
             }

@@ -742,8 +742,13 @@ fn run_both(locks: &mut Rig, data: &mut Rig, span: Duration) {
 /// Two volumes of guests whose clocks agree, and a process on `D` with a `flock` in the first and a file
 /// in the second.
 fn guest_with_lock() -> (Rig, Rig, Open, Open) {
+    guest_with_lock_beside(&[A, B, C, D])
+}
+
+/// The same, if only the `common` nodes are the same machines in both volumes.
+fn guest_with_lock_beside(common: &[NodeId]) -> (Rig, Rig, Open, Open) {
     let mut locks = Rig::of_guests();
-    let mut data = locks.second_shard();
+    let mut data = locks.second_shard_of(common);
     let holder = locks.create(D);
     let writer = Open { pid: holder.pid, ..data.create(D) };
     locks.call(holder, lock(LockOwner::Flock(holder.handle), LockMode::Exclusive)).unwrap();
@@ -819,16 +824,54 @@ fn a_primary_whose_clock_has_stood_still_makes_no_change_whose_lock_has_passed_o
 }
 
 #[test]
-#[should_panic(expected = "the change has been made without its lock")]
-fn known_bug_a_change_on_its_way_outlasts_its_lock_if_the_clocks_of_all_copies_stop_together() {
-    let (mut locks, mut data, _, writer) = guest_with_lock();
+fn a_change_on_its_way_ends_with_its_lock_although_the_clocks_of_all_copies_stop_together() {
+    for is_lost in [true, false] {
+        let (mut locks, mut data, _, writer) = guest_with_lock_beside(&[D]);
+        data.paused = vec![A, B, C];
+        let change = data.begin(writer, write("late"));
+        run_both(&mut locks, &mut data, SHORT * 3);
+        if is_lost {
+            isolate(&mut locks, D);
+        }
+        run_both(&mut locks, &mut data, SHORT * 31);
+        data.paused.clear();
+        run_both(&mut locks, &mut data, SHORT * 10);
+        assert_eq!(data.finish(change).is_err(), is_lost);
+    }
+}
+
+/// A lock passes from `D` to `C` while `D`'s write is on its way to a volume whose copies are all paused.
+/// That volume's primary then hears only its replica `B`, that write, and any read by the next holder.
+fn assert_late_change_is_refused(does_next_holder_read: bool) {
+    let (mut locks, mut data, holder, writer) = guest_with_lock_beside(&[C, D]);
+    let next = locks.open(C, holder.file);
+    let reader = Open { pid: next.pid, ..data.open(C, writer.file) };
+    run_both(&mut locks, &mut data, SHORT);
     data.paused = vec![A, B, C];
     let change = data.begin(writer, write("late"));
     run_both(&mut locks, &mut data, SHORT * 3);
     isolate(&mut locks, D);
     run_both(&mut locks, &mut data, SHORT * 31);
+    locks.call(next, lock(LockOwner::Flock(next.handle), LockMode::Exclusive)).unwrap();
+    let read = does_next_holder_read.then(|| data.begin(reader, READ));
+    data.lose(|from, _, message| [C, D].contains(&from) && !message.contains("Call"));
     data.paused.clear();
+    run_both(&mut locks, &mut data, SHORT);
+    data.heal();
+    run_both(&mut locks, &mut data, SHORT * 10);
     assert!(data.finish(change).is_err(), "the change has been made without its lock");
+    assert_eq!(read.map(|id| data.finish(id)), Some(Ok(Reply::Data("".into()))));
+}
+
+#[test]
+fn a_change_on_its_way_is_not_made_once_its_primary_has_heard_from_the_next_holder_of_its_lock() {
+    assert_late_change_is_refused(true);
+}
+
+#[test]
+#[should_panic(expected = "the change has been made without its lock")]
+fn known_bug_a_change_on_its_way_outlasts_its_lock_if_its_primary_hears_of_no_clock_that_has_run() {
+    assert_late_change_is_refused(false);
 }
 
 /// The kernel keeps a directory locked while a call waits, so each such wait is also a stranger's.

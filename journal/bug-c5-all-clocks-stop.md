@@ -1,0 +1,40 @@
+# C5 again. A late call outlasted its lock if a primary and its replica were paused together
+
+Found by the developer who fixed [C5](bug-c5-paused-clock.md).
+
+## How it showed
+
+A process had a lock in one volume, and sent a write to another. That volume's copies were virtual machines, and were all paused with their clocks stopped. Meanwhile the lock was taken away and
+passed on. When the copies woke, the write was made, even if the next holder's calls had arrived too.
+
+## Cause
+
+The call's deadline was by its primary's clock. A primary learned of its own pause only from its replicas' clocks, and those had stopped as well.
+
+## Fix
+
+A lock is taken away only once some clock has run for the lock's term, and its next holder hears from that clock's node before it makes any call. So the time is now passed along that way (`engine/src/causal_clock.rs`).
+Each node has a *causal clock*, which advances with its own and is never behind that of a message which it has received. Heartbeats carry it, and so does every message between a route and a primary.
+
+A guarded call has a second deadline, which is the causal time at which the lock's last renewal was sent, plus its term. The lock's primary has counted that term from no earlier a time. So the next grant carries a time beyond the deadline,
+and so does all that the next holder's node sends afterwards, including the return of a file lease. A primary that is a guest checks both deadlines. A call that is wrongly taken for late is only parked, and a resend extends its deadlines.
+
+We considered holding the call's files while the lock's primary is asked. That takes two more round trips for each call, and an outage of the lock's volume would stop other processes' calls in this one.
+
+### What remains
+
+- **A primary that has heard from no clock that ran** still makes the change. It has then received exactly what it would have with no pause, so no protocol can make it refuse one and serve the other. The change comes before every call of the
+  next holder that reaches the primary. But that holder may already have read the old bytes through a mapping, which takes no message.
+- **The causal clock is only in memory.** It can fall short if the lock's primary or the caller's daemon restarts during the pause and hears from nobody who has the time. It can also fall short if it leaps, as it does when a node with a longer uptime joins,
+  and a lock's primary on bare metal fails before its next heartbeat. The first deadline still holds then, so these matter only together with such a pause. We found them by reading, and built nothing for them.
+- The fix needs version 2.
+
+## Test
+
+In the engine's `directed/fences.rs`, `a_change_on_its_way_ends_with_its_lock…` is the former expected failure. In `a_change_on_its_way_is_not_made_once…`, the primary hears nothing but the late write, its paused replica, and one read by the next holder.
+Both fail without the fix. `known_bug_a_change_on_its_way…` is the second without that read. The fix was not run on real nodes with a stopped clock.
+
+## Cost
+
+At version 2, those messages are up to nine bytes longer, and a guarded call up to eighteen. Each of them, and each batch of a shard, updates one atomic word of the node. That was not measured. After the causal clock has leapt, a guarded call to a guest
+waits for its lock's next renewal and a resend, which take up to about 400 ms.
