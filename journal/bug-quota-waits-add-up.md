@@ -41,4 +41,4 @@ The primary cannot tell such a queue from one process that writes after each rem
 
 ## Attack on the repair
 
-A tester removed and rewrote a file over 100 times with no error, and up to 30 appenders over the quota waited for 2.0 s at most. One fault was found in plain use: 30 s after another node last used the volume, its idle session stops reclaiming until it expires, and writes that follow a removal get `EDQUOT` for about 4 s. Release 0.2 does that too, but the 2 s of immediate refusals now make it last longer.
+A tester removed and rewrote a file over 100 times with no error, and up to 30 appenders over the quota waited for 2.0 s at most. One fault was found in plain use: 30 s after another node last used the volume, its idle session stops reclaiming until it expires, and writes that follow a removal get `EDQUOT` for about 4 s. Release 0.2 does that too, but the 2 s of immediate refusals now make it last longer. It has [since been fixed](bug-unused-session-holds-up-reclaiming.md).

@@ -184,6 +184,8 @@ pub(crate) enum InSession {
     /// How long each unanswered wait for a lock has lasted. Comes before each renewal, until this primary
     /// has first answered. Since version 2.
     Waited(Vec<(RequestId, Duration)>),
+    /// Comes just before `Close`, if the node has no file open and no call under way. Since version 2.
+    Unused,
 }
 
 /// When the locks that a guarded call relies on could pass on.

@@ -187,6 +187,11 @@ impl Primary {
         }
     }
 
+    /// Takes it that a session has none of the present round's orphans open.
+    pub(super) fn stop_asking(&mut self, session: SessionId, shared: &mut Shared) {
+        self.handle_in_use(session, self.reaper.round, &[], shared);
+    }
+
     pub(super) fn handle_in_use(
         &mut self,
         session: SessionId,

@@ -60,7 +60,8 @@ pub(super) struct Session {
     heard: Option<Instant>,
     /// Whether orphans are kept until this session has been asked about them. A node that had no
     /// session is not waited for until it shows that it receives replies. Otherwise a node that can
-    /// only send could postpone reclamation for ever by opening new sessions.
+    /// only send could postpone reclamation for ever by opening new sessions. Nor is a session that
+    /// was closed as [unused](InSession::Unused) waited for.
     pub keeps_orphans: bool,
     reply_cache: BTreeMap<u16, CachedReply>,
     /// How many of its leased writes have been applied.
@@ -275,6 +276,11 @@ impl Primary {
             InSession::Stopping => self.record_closed(node, env),
             InSession::OpenFiles(report) => session.open_files.take_report(report),
             InSession::Close => self.close(node, env),
+            InSession::Unused => {
+                session.keeps_orphans = false;
+                self.stop_asking(id, env.shared);
+                self.close(node, env);
+            }
             InSession::DropCallbacks(at, inodes) => {
                 for inode in inodes {
                     self.drop_callbacks(node, inode, at, env.shared);
@@ -598,7 +604,7 @@ impl Primary {
         if !self.has_reserve(edit.encode().len(), env) {
             return false;
         }
-        let id = session.id;
+        let (id, kept_orphans) = (session.id, session.keeps_orphans);
         let ending = self.append(edit, None, env);
         self.commits.set_min_dependency(ending);
         self.sessions.remove(&node);
@@ -607,7 +613,9 @@ impl Primary {
         self.drop_ended_locks();
         self.parked.end_session(id);
         self.locks.end_waits(id);
-        self.reaper.start_over();
+        if kept_orphans {
+            self.reaper.start_over();
+        }
         env.shared.counters.sessions_ended += 1;
         env.shared.wake_at(env.shared.now);
         true

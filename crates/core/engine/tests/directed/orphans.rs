@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use emberfs_types::{AdminOp, Errno, FileId, Handle, Name, Op, Reply, SpaceLevel};
 
-use crate::rig::{A, B, D, Open, Rig, append, create, write};
+use crate::rig::{A, B, C, D, Open, Rig, append, create, write};
 
 #[test]
 fn a_deaf_node_that_keeps_opening_sessions_does_not_hold_up_reclaiming() {
@@ -194,4 +194,42 @@ fn an_open_whose_reply_is_lost_with_a_daemon_does_not_keep_its_file() {
     rig.call(other, Op::Release).unwrap();
     rig.run(Duration::from_secs(20));
     assert!(rig.call(made, Op::GetAttr).is_err(), "the first handle is never closed");
+}
+
+/// Such a session is closed after 30 s, and then takes a lease term to expire.
+#[test]
+fn the_session_of_a_node_that_has_stopped_using_a_volume_does_not_hold_up_reclaiming() {
+    let mut rig = Rig::new();
+    let root = Open { file: FileId::ROOT, ..rig.create(D) };
+    for node in [B, C] {
+        rig.call(Open { node, ..root }, Op::GetAttr).unwrap();
+        rig.run(Duration::from_millis(400));
+    }
+    rig.call(root, Op::Admin(AdminOp::SetQuota { bytes: Some(4), files: None })).unwrap();
+    rig.run(Duration::from_secs(27));
+    let until = rig.now() + Duration::from_secs(10);
+    while rig.now() < until {
+        let removal = removable(&mut rig);
+        rig.call(root, removal).unwrap();
+    }
+    assert_eq!(rig.status(A).counters.sessions_ended, 2);
+}
+
+#[test]
+fn a_removed_file_stays_while_it_is_open_although_sessions_are_closed() {
+    let mut rig = Rig::new();
+    let kept = rig.create(D);
+    let root = Open { node: B, file: FileId::ROOT, ..kept };
+    let name = Name::new(kept.pid.to_string().as_bytes()).unwrap();
+    rig.call(root, Op::Remove { name, directory: false }).unwrap();
+    rig.run(Duration::from_secs(31));
+    // The node that has left comes back before its old session has expired.
+    let returned = rig.open(B, kept.file);
+    rig.call(kept, Op::Release).unwrap();
+    rig.run(Duration::from_secs(40));
+    rig.call(returned, write("mail")).expect("the file is open");
+    rig.call(returned, Op::Sync).expect("the file is open");
+    rig.call(returned, Op::Release).unwrap();
+    rig.run(Duration::from_secs(10));
+    assert!(rig.call(returned, Op::GetAttr).is_err(), "the file is still there");
 }
