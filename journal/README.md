@@ -156,6 +156,7 @@ test and its cost. An id is the letter of the review's area and a number. [The R
 - [K44. A node with a damaged journal or index does not start on a full disk](bug-k44-damage-on-a-full-disk.md)
 - [K45. Rows that every copy has lost stop all backups of their volume](bug-k45-lost-rows-stop-backups.md)
 - [K49. A reload fences a process that keeps a lock](bug-k49-reload-fences-lock-holders.md)
+- [K49. A reload fenced the holders of locks during a takeover, or beside full disks](bug-k49-takeovers-and-full-disks.md)
 - [K53. A node that is refused for its release does not say so](bug-k53-refused-node-does-not-say-so.md)
 - [K59. Nodes with conflicting lists of revocations each accept a revoked certificate](bug-k59-conflicting-revocations.md)
 - [L1. An ordinary user reads and writes root's files](bug-l1-user-reads-roots-files.md)

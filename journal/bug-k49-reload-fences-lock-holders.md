@@ -74,4 +74,4 @@ Eight of those holders, all in reloads, had lost their lock, and each was fenced
 
 A tester reloaded four nodes 30 times, half of them before `finalize`, while 24 processes contended for `flock`, `fcntl` and open-file locks, half under the library, and signals ended about 1,070 waits. No call failed, no lock had two holders, and all 920 increments were there. Of 96 waiters, the 80 that were killed during a reload all ended, the others went on waiting, and a bystander kept its lock. In 15 reloads between 0.2 and this build, one holder was fenced as its node went back to 0.2, and no increment was lost.
 
-A tester found two more ways to lose a lock in a reload, neither of them new. A node without a copy of any volume does not stay for a takeover, and a primary whose replicas' disks are both full leaves without handing over.
+A tester found two more ways to lose a lock in a reload, neither of them new. A node without a copy of any volume does not stay for a takeover, and a primary whose replicas' disks are both full leaves without handing over. Both have [since been fixed](bug-k49-takeovers-and-full-disks.md).

@@ -52,6 +52,6 @@ The cost is that a node no longer sees out a takeover that ends later than that.
 
 ## Attack on the repair
 
-A tester reloaded a node and froze a primary up to 1.3 s later, 14 times under load. No call took over 4.4 s, no confirmed write was lost, no lock had two holders, and a reloaded replica kept its locks in all nine cases. A node that has no copy of any volume does not stay, since it hears no peer: in all five cases its `fsync` failed and its idle lock holders were fenced, as happened before the repair.
+A tester reloaded a node and froze a primary up to 1.3 s later, 14 times under load. No call took over 4.4 s, no confirmed write was lost, no lock had two holders, and a reloaded replica kept its locks in all nine cases. A node that has no copy of any volume does not stay, since it hears no peer: in all five cases its `fsync` failed and its idle lock holders were fenced, as happened before the repair. That has [since been fixed](bug-k49-takeovers-and-full-disks.md).
 
 A tester who did not write these repairs reloaded a replica at five moments after its primary had been paused, twice with etcd paused too. No call took over 3.7 s, and a lock in another volume was kept each time. None of these runs was seen to reach the limit of 4.2 s.

@@ -84,7 +84,7 @@ impl World {
         let (mut must_hand_over, mut has_finished) = (false, false);
         match &mut stop.phase {
             Phase::AwaitingTakeover { not_before } => {
-                if is_any(Engine::is_amid_takeover) && is_any(Engine::hears_a_peer) {
+                if Engine::stays_for_takeover(is_any) {
                     *not_before = now + QUEUE_PERIOD;
                 }
                 if now >= (stop.began + TAKEOVER_TIMEOUT).min(*not_before) {

@@ -105,14 +105,18 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
     }
 
     /// Whether a takeover is under way that needs this node's vote, or that its calls wait for.
-    pub fn is_amid_takeover(&self) -> bool {
+    fn is_amid_takeover(&self) -> bool {
         self.replicator.is_amid_takeover()
             || self.routes.values().any(|route| route.awaits_takeover(self.shared.now))
     }
 
-    /// Whether any other node answers this shard.
-    pub fn hears_a_peer(&self) -> bool {
-        self.replicator.hears_a_peer()
+    /// Whether a node that is told to stop should first see out a takeover. `is_any` applies a test to
+    /// all its shards. A node that hears no peer is probably cut off, or the last to stop. But one that
+    /// holds no copy exchanges no heartbeats, so it learns nothing from their absence.
+    pub fn stays_for_takeover(is_any: impl Fn(fn(&Self) -> bool) -> bool) -> bool {
+        is_any(Self::is_amid_takeover)
+            && (is_any(|it| it.replicator.hears_a_peer())
+                || !is_any(|it| it.replicator.holds_a_copy()))
     }
 
     /// Whether a process holds a lock or a lock file.

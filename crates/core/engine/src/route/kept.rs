@@ -59,7 +59,8 @@ impl Route {
 
     /// The session, if it holds locks and can be handed on. The route must not be used afterwards.
     pub fn kept_session<L: RecoveryTable>(&self, writers: &Writers<L>) -> Option<KeptSession> {
-        let Session::Ready(id) = self.session else { return None };
+        // A new primary need not have confirmed it yet, since the next daemon begins by asking for that.
+        let id = self.session.id()?;
         (self.cache.len() == 0).then_some(())?;
         let mut locks = writers.locks_to_keep(self.volume)?;
         let lock_files = writers.lock_files_to_keep(self.volume)?;

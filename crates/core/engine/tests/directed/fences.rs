@@ -1400,3 +1400,105 @@ fn an_unlock_does_not_overtake_a_change_that_waits_for_room() {
     rig.run(SHORT);
     rig.call(rival, flock(rival, LockMode::Exclusive)).unwrap();
 }
+
+#[test]
+fn a_node_without_a_copy_stays_for_the_takeover_that_its_call_awaits_and_keeps_its_locks() {
+    let mut rig = Rig::new();
+    let (holder, other) = (rig.create(D), rig.create(D));
+    rig.call(holder, lock(LockOwner::Flock(holder.handle), LockMode::Exclusive)).unwrap();
+    assert!(!rig.stays_for_takeover(D));
+    isolate(&mut rig, A);
+    let waiting = rig.begin(other, create("slow"));
+    rig.run(Duration::from_secs(1));
+    while rig.stays_for_takeover(D) {
+        rig.run(SHORT);
+    }
+    rig.run(Duration::from_millis(500));
+    rig.reload(D);
+    rig.call(holder, READ).expect("the reload fenced the holder");
+    assert_eq!(rig.answer(waiting), Some(Err(Errno::ENOTDIR)));
+}
+
+#[test]
+fn a_node_that_is_cut_off_stays_for_no_takeover_unless_it_has_no_copy_and_then_not_for_long() {
+    for node in [B, D] {
+        let mut rig = Rig::new();
+        let open = rig.create(node);
+        isolate(&mut rig, node);
+        rig.begin(open, create("slow"));
+        rig.run(Duration::from_secs(1));
+        assert_eq!(rig.stays_for_takeover(node), node == D);
+        rig.run(Duration::from_secs(3));
+        rig.begin(open, create("later"));
+        assert!(!rig.stays_for_takeover(node));
+    }
+}
+
+/// The node learns of the new epoch some time before that primary confirms its session.
+#[test]
+fn a_reload_at_any_moment_of_a_takeover_keeps_an_idle_holders_lock() {
+    for wait in (0..4000).step_by(100).map(Duration::from_millis) {
+        let mut rig = Rig::new();
+        let holder = rig.create(D);
+        let take = |by: Open| lock(LockOwner::Flock(by.handle), LockMode::Exclusive);
+        rig.call(holder, take(holder)).unwrap();
+        isolate(&mut rig, A);
+        rig.run(wait);
+        rig.reload(D);
+        assert!(rig.call(holder, READ).is_ok(), "the reload after {wait:?} fenced the holder");
+        let rival = rig.open(B, holder.file);
+        assert_eq!(rig.call(rival, take(rival)), Err(Errno::EAGAIN));
+    }
+}
+
+#[test]
+fn a_session_that_is_kept_before_a_new_primary_has_confirmed_it_fences_once_it_has_expired() {
+    let mut rig = Rig::new();
+    let holder = rig.create(D);
+    let take = |by: Open| lock(LockOwner::Flock(by.handle), LockMode::Exclusive);
+    rig.call(holder, take(holder)).unwrap();
+    rig.lose(|from, to, _| from == A || to == A || from == D);
+    rig.run(LONG);
+    let rival = rig.open(B, holder.file);
+    rig.call(rival, take(rival)).unwrap();
+    assert_ne!(rig.status(D).routes[0].primary, Some(A));
+    rig.reload(D);
+    isolate(&mut rig, A);
+    assert_eq!(rig.call(holder, write("late")), Err(Errno::EIO));
+}
+
+/// A primary that left without a handover would count as failed, and its own session would end.
+#[test]
+fn a_stopping_primary_hands_over_although_both_replicas_are_short_of_room() {
+    use emberfs_types::SpaceLevel;
+
+    for level in [SpaceLevel::Low, SpaceLevel::Full] {
+        let mut rig = Rig::new();
+        let holder = rig.create(A);
+        let take = |by: Open| lock(LockOwner::Flock(by.handle), LockMode::Exclusive);
+        rig.call(holder, take(holder)).unwrap();
+        rig.report_space_of(&[B, C], level);
+        rig.run(LONG);
+        rig.begin_stopping(A);
+        rig.run(SHORT);
+        assert_ne!(rig.entry().primary, A, "there was no handover");
+        rig.run(LONG);
+        assert_eq!(rig.entry().epoch.0, 2);
+        rig.call(holder, READ).expect("the holder has been fenced");
+        let rival = rig.open(D, holder.file);
+        assert_eq!(rig.call(rival, take(rival)), Err(Errno::EAGAIN));
+        assert_eq!(rig.call(rival, write("mail")), Err(Errno::ENOSPC));
+    }
+}
+
+#[test]
+fn a_stopping_primary_prefers_a_replica_that_has_room() {
+    for (full, sound) in [(B, C), (C, B)] {
+        let mut rig = Rig::new();
+        rig.report_space_of(&[full], emberfs_types::SpaceLevel::Low);
+        rig.run(LONG);
+        rig.begin_stopping(A);
+        rig.run(SHORT);
+        assert_eq!(rig.entry().primary, sound);
+    }
+}

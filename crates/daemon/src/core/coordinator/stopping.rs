@@ -53,8 +53,9 @@ impl StopOrder {
 }
 
 fn is_amid_takeover(common: &Common) -> bool {
-    let is_any = |test: fn(&mut Shard) -> bool| common.mailboxes.ask_all(test).contains(&true);
-    is_any(|it| it.engine().is_amid_takeover()) && is_any(|it| it.engine().hears_a_peer())
+    emberfs_engine::Engine::stays_for_takeover(|test| {
+        common.mailboxes.ask_all(move |it| test(it.engine())).contains(&true)
+    })
 }
 
 /// Keeps a stopping node for a takeover. If it left, its next daemon could not vote for a lease term. If it
