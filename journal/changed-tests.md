@@ -926,3 +926,10 @@ A tester who wrote none of these changes read them.
 - **`a_handover_keeps_the_order…`: stricter.** It has the same steps and assertion, must now pass, and tries two more orders.
 - **`an_upgrade_and_the_call…`: looser, because its fix was [undone](bug-upgrade-and-call-wait-twice.md#why-it-was-undone).** The regression test became an expected failure with the same steps and limits, and the README lists the bug.
   It now stops at the first of its four cases, before its check of another process's read. No test was added for the `EIO` that the fix had caused.
+## Replication's random tests, for seeds 910841 and 910936
+
+No seed, limit, timing or workload has changed, and the same random numbers are drawn ([the causes](bug-two-seeds-of-replication.md)).
+
+- The test gives `accept-loss` to a volume that lost a disk before another copy had first caught up (K36). A copy whose mark of that is written but not flushed used to count as caught up or not by chance. It now never does.
+  So the test asks for recovery without the operator in slightly fewer runs. It still demands that those volumes lose nothing.
+- The stand-in for the shared area ignores a `Forfeit` that follows a refused chunk, as the real one does. Its assertions are unchanged.

@@ -213,6 +213,10 @@ impl Contents {
     }
 
     fn forfeit(&mut self) {
+        // As in the real shared area, what is staged then belongs to an earlier import.
+        if self.is_refusing {
+            return;
+        }
         let Some(Staged::Part(index)) = self.stored.staged else {
             panic!("nothing to forfeit for")
         };
