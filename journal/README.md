@@ -298,6 +298,8 @@ test and its cost. An id is the letter of the review's area and a number. [The R
 - [Under the library, readers that shared an offset skipped records](bug-shared-offset-skips-records.md)
 - [Under the library, a locked append could overwrite fsynced records](bug-stale-end-of-write-only-file.md)
 - [After a daemon's crash, a program that nobody had open gave `ETXTBSY`](bug-text-busy-after-a-crash.md)
+- [E10c. An fsync fails once after nodes at version 1 have stopped together](bug-e10c-stopped-together-at-version-1.md)
+- [Three waits of 7 to 8 s](bug-three-long-waits.md)
 - [Two seeds of replication's random tests failed](bug-two-seeds-of-replication.md)
 - [An unused session kept removed files, so writes at a quota failed](bug-unused-session-holds-up-reclaiming.md)
 - [After a daemon's crash, a library call waited out two outages in turn](bug-upgrade-and-call-wait-twice.md)

@@ -340,3 +340,27 @@ fn stopping_and_starting_every_node_in_turn_hands_over_and_fails_no_call() {
         assert_everywhere(&cluster, &name, &stream(writer, messages));
     }
 }
+
+/// A killed daemon cannot exit while one of its threads waits for a disk. Until then it answers nothing and
+/// its supervisor notices nothing, so a frozen daemon stands in for it here.
+#[test]
+#[should_panic(expected = "the call took")]
+fn known_bug_a_daemon_that_is_slow_to_die_keeps_no_call_for_over_five_seconds() {
+    let cluster = small_cluster().start().unwrap();
+    let absent = cluster.mount(1).join("absent");
+    cluster.pause(1).unwrap();
+    let took = thread::scope(|scope| {
+        let (sender, caller) = std::sync::mpsc::channel();
+        let call = scope.spawn(move || {
+            let began = Instant::now();
+            sender.send(()).unwrap();
+            fs::metadata(absent).unwrap_err();
+            began.elapsed()
+        });
+        caller.recv().unwrap();
+        thread::sleep(Duration::from_secs(4));
+        cluster.kill(1).unwrap();
+        call.join().unwrap()
+    });
+    assert!(took < Duration::from_secs(5), "the call took {took:?}");
+}

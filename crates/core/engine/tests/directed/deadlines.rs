@@ -401,3 +401,35 @@ fn a_call_that_has_waited_for_a_takeover_also_waits_for_the_new_primarys_backlog
         assert_in_time(&rig, began);
     }
 }
+
+/// Makes a call on a node that is cut off, and whose stopping daemon leaves the call to the next for 3 s.
+fn call_across_a_reload(op: impl Fn(Open) -> Op) {
+    let mut rig = Rig::new();
+    let open = rig.create(D);
+    rig.lose(|from, to, _| from == D || to == D);
+    let began = rig.now();
+    rig.run(Duration::from_secs(3));
+    rig.reload(D);
+    rig.resume_waits(D, began);
+    assert_eq!(rig.call_as(PageCacheRole::Uncached, open, op(open)), Err(Errno::EIO));
+    assert_in_time(&rig, began);
+}
+
+fn flock(open: Open, wait: bool) -> Op {
+    use emberfs_types::{Lock, LockMode, LockOwner};
+
+    let (owner, mode) = (LockOwner::Flock(open.handle), LockMode::Exclusive);
+    Op::Lock { lock: Lock { owner, mode, start: 0, end: Lock::END, pid: 0 }, wait }
+}
+
+#[test]
+fn a_lock_that_does_not_wait_has_five_seconds_for_a_reload_and_an_outage() {
+    call_across_a_reload(|open| flock(open, false));
+}
+
+/// The next daemon cannot tell this request from one that has long been waiting for a lock's holder.
+#[test]
+#[should_panic(expected = "it took")]
+fn known_bug_a_blocking_lock_of_a_free_file_has_five_seconds_for_a_reload_and_an_outage() {
+    call_across_a_reload(|open| flock(open, true));
+}

@@ -363,3 +363,20 @@ fn a_former_primary_that_hears_only_the_voter_again_does_not_stop_the_volume() {
         assert!(stall < ms(1500), "writes stopped for {stall:?}, in round {late}");
     }
 }
+
+/// A candidate gives up before a round trip has passed, and the next claim begins the election again.
+#[test]
+#[should_panic(expected = "the takeover took")]
+fn known_bug_a_takeover_on_a_slow_network_needs_only_one_claim() {
+    for seed in 0..50 {
+        let mut world = World::unstarted(seed, Setup::default());
+        world.each(World::start);
+        world.run(ms(1000));
+        world.weather.delay = ms(400);
+        world.run(ms(5000));
+        world.crash(A);
+        let took = expect_primary(&mut world, &[B, C], ms(60_000));
+        let claims = world.map[&V].epoch.0 - 1;
+        assert!(claims == 1, "the takeover took {took:?} and {claims} claims");
+    }
+}
