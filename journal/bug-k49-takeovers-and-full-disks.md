@@ -33,6 +33,8 @@ These are in the engine's `directed/fences.rs`, and each fails without its fix:
 
 Three tests beside them check that the stay ends on a node that is cut off, that a replica with room is preferred, and that a session which has expired unconfirmed still fences.
 
+On real nodes, a primary was frozen 0.4 s and 0.8 s after the reload of a node without a copy had begun, and a primary was reloaded beside two full disks. In one run of each, the holder was fenced before the fix, and not after it.
+
 ## Cost
 
 A node without a copy that is cut off, or is the last to stop, can take 4 s longer to stop if a call is waiting. After the second case the volume is led from a full disk. It refuses new data as it did before,
