@@ -84,7 +84,7 @@ impl KnownVolumes {
         let first = take(self.next)?;
         let left = VolumeId::RESERVED.0.saturating_sub(first.0);
         take(VolumeId(first.0 + rand::random_range(left / 64..=left / 16)))?;
-        Ok(with_retries(|| cluster.map.note_skipped_numbers())?)
+        with_retries(|| cluster.map.note_skipped_numbers())
     }
 
     /// A number that no volume has had, even one that a restored map has forgotten. It is greater
