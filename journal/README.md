@@ -197,6 +197,7 @@ test and its cost. An id is the letter of the review's area and a number. [The R
 - [O7. One backup by a node whose clock is ahead stops all later ones](bug-o7-clock-stops-backups.md)
 - [O8. `restore --keep-going` loses files that it does not name](bug-o8-restore-skips-fence.md)
 - [O9. Backups go on using a damaged object](bug-o9-backups-reuse-damage.md)
+- [O9b. An object that gives `EIO` stops a volume's backups](bug-o9b-unreadable-object-stops-backups.md)
 - [O10. `backup prune` and `verify` take an unknown path for the root volume](bug-o10-prune-takes-wrong-volume.md)
 - [O11. A revoked node keeps its access through a primary that is cut off from etcd](bug-o11-revoked-node-keeps-access.md)
 - [O12. A local user poses as a node, and is sent any file of root's](bug-o12-user-poses-as-node.md)

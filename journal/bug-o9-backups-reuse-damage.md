@@ -38,4 +38,4 @@ A second engineer read the fix, and ran nothing. The turns paused while a volume
 A third saw that mend's test fail without it, and ran `backup run` 82 times beside a writer. Nothing was found.
 
 A tester changed, shortened and deleted a pack under scheduled backups, and changed one at a low `rate_mb` with two handovers, and each time the latest backup could be restored exactly three backups later.
-**A pack that gives `EIO`, as on a bad sector, is not replaced**: it failed every backup of its volume until `backup run --full`, in two runs of two. Before this fix, the scheduled backups succeeded and could not be restored.
+A pack that gave `EIO`, as on a bad sector, was not replaced, which [is now mended](bug-o9b-unreadable-object-stops-backups.md). It failed every backup of its volume until `backup run --full`, in two runs of two. Before this fix, the scheduled backups succeeded and could not be restored.

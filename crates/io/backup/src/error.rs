@@ -39,6 +39,11 @@ pub enum Error {
     )]
     Damaged(String),
     #[error(
+        "the object {0} in the repository gives an input/output error. Check the repository's disk. \
+         `emberfs backup verify` says which backups are still good"
+    )]
+    Faulty(String),
+    #[error(
         "the object {0} in the repository is from a newer release of emberfs. Upgrade this one"
     )]
     Undecodable(String),
@@ -71,6 +76,12 @@ impl Error {
     /// Whether an object is missing or damaged, as opposed to the repository being out of reach.
     pub fn is_damage(&self) -> bool {
         matches!(self, Self::Missing(_) | Self::Damaged(_))
+    }
+
+    /// Whether an object is damaged or gives `EIO`. A backup must not rely on either kind. But `EIO`
+    /// may pass, so it is no reason to delete the object, or to restore without it.
+    pub(crate) fn is_unusable(&self) -> bool {
+        self.is_damage() || matches!(self, Self::Faulty(_))
     }
 
     pub(crate) fn file<E: Into<io::Error>>(path: impl Into<PathBuf>) -> impl FnOnce(E) -> Self {

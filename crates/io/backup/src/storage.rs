@@ -16,6 +16,7 @@ use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
 use object_store::{ClientConfigKey, ObjectStore, ObjectStoreExt, RetryConfig};
+use rustix::io::Errno;
 use tokio::runtime::{self, Runtime};
 
 use crate::{Error, Result};
@@ -164,6 +165,7 @@ impl Storage {
     fn read_failed(&self, name: &str, error: &object_store::Error) -> Error {
         match error {
             object_store::Error::NotFound { .. } => Error::Missing(name.into()),
+            _ if is_fault_of_disk(error) => Error::Faulty(name.into()),
             _ => self.failed(error),
         }
     }
@@ -186,6 +188,13 @@ impl Drop for Storage {
             runtime.shutdown_background();
         }
     }
+}
+
+/// Whether a directory's disk could not read a sector, or its file system found a wrong checksum.
+fn is_fault_of_disk(error: &object_store::Error) -> bool {
+    let causes = std::iter::successors(Some(error as &dyn std::error::Error), |it| it.source());
+    let mut numbers = causes.filter_map(|it| Errno::from_io_error(it.downcast_ref()?));
+    numbers.any(|it| matches!(it, Errno::IO | Errno::BADMSG | Errno::UCLEAN))
 }
 
 /// The setting of the S3 client that a variable stands for. The client ignores other variables.

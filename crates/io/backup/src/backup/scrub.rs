@@ -33,7 +33,7 @@ pub fn drop_damaged(
             volume.storage().check_cancelled()?;
         }
         match volume.check_object(id, &object) {
-            Err(error) if !error.is_damage() => Err(error),
+            Err(error) if !error.is_unusable() => Err(error),
             outcome => Ok(outcome.is_err().then_some(id)),
         }
     })?;
