@@ -205,6 +205,7 @@ test and its cost. An id is the letter of the review's area and a number. [The R
 - [O13b. A mailbox that moves between volumes can be in neither backup](bug-o13b-mailbox-moved-between-backups.md)
 - [O13c. The loss of a manifest goes unnoticed](bug-o13c-lost-manifest-unnoticed.md)
 - [O13d. A moved mailbox comes back without its newest mail](bug-o13d-moved-mail-is-in-no-backup.md)
+- [O13f. A backup fails while volumes keep being made inside its own](bug-o13f-new-volumes-starve-a-backup.md)
 - [O14. Everything says healthy while etcd refuses writes](bug-o14-full-etcd-looks-healthy.md)
 - [O15. A local user freezes the HTTP server](bug-o15-user-freezes-http.md)
 - [O16a. Six smaller faults of the commands](bug-o16a-smaller-faults.md)

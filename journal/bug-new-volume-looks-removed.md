@@ -44,4 +44,4 @@ A volume that is made after that answer finds the lock, and is dated later. Vers
 ## A later attack
 
 A third tester made 172 backups during handovers and killed daemons, 68 of them while volumes were being made and backed up, and each restore had the last write and every volume that had a backup. Backups also succeeded with etcd down, a node down, and one to three disks full.
-Beside a loop that made about ten volumes a second, `backup run` took up to 11 s, and failed after its ten attempts in three of four trials. With four a second, all 98 succeeded.
+Beside a loop that made about ten volumes a second, `backup run` took up to 11 s, and failed after its ten attempts in three of four trials. With four a second, all 98 succeeded. [That is mended](bug-o13f-new-volumes-starve-a-backup.md).

@@ -65,3 +65,42 @@ fn a_stalled_backup_does_not_make_a_new_volume_look_removed() {
     assert!(matches!(outcome, Err(emberfs_backup::Error::Outdated)));
     assert!(is_restored(), "the new volume is taken for a removed one");
 }
+
+#[test]
+fn a_snapshot_may_lack_a_new_volume_only_within_the_margin() {
+    for (margin, is_in_time) in [(Duration::from_mins(10), true), (Duration::ZERO, false)] {
+        let dir = tempfile::tempdir().unwrap();
+        let access = Access::from_env(dir.path().display().to_string(), Secret::generate());
+        Repository::init(&access, || Ok(())).unwrap();
+        let (repository, progress) = (Repository::open(&access).unwrap(), Progress::default());
+        let snapshot =
+            |volume| VolumeSnapshot::open(empty(volume).snapshot(), volume).unwrap().unwrap();
+        let origin = |volume, path: &str| {
+            let (cluster, path) = ("mail".into(), path.into());
+            Origin { cluster, node: NodeId(1), volume, path, ancestors: vec![] }
+        };
+        let current = BackupOptions {
+            full: false,
+            same_history_only: true,
+            run: 0,
+            has_every_mount_point: &|_| true,
+            keeps_receipts: true,
+            bytes_per_second: u64::MAX,
+            skips_damage: &|_| false,
+        };
+        let overtaken_snapshot = || {
+            let new = VolumeId(1);
+            repository.back_up(&origin(new, "/new"), snapshot(new), current, &progress)?;
+            std::thread::sleep(Duration::from_millis(3));
+            Ok(snapshot(VolumeId::ROOT))
+        };
+        let options = BackupOptions { has_every_mount_point: &|_| false, ..current };
+        let root = origin(VolumeId::ROOT, "/");
+        let outcome =
+            repository.back_up_ahead(margin, &root, overtaken_snapshot, options, &progress);
+        assert_eq!(outcome.is_ok(), is_in_time, "{outcome:?}");
+        let plan = repository.plan_restore(b"/", None).unwrap();
+        assert!(plan.removed().is_empty(), "the new volume is taken for a removed one");
+        assert!(!dir.path().join("locks/volume").read_dir().unwrap().any(|it| it.is_ok()));
+    }
+}
