@@ -188,6 +188,7 @@ test and its cost. An id is the letter of the review's area and a number. [The R
 - [M11. A store to a shared mapping is read, and then lost](bug-m11-shared-mappings.md)
 - [N1. The undo of a dead waiter's grant releases the next process's lock](bug-n1-undo-releases-next-lock.md)
 - [O1. One disk or server of an earlier cluster destroys a new one](bug-o1-old-cluster-destroys-new.md)
+- [O1b. A node starts on a disk that 0.2 wrote for another cluster of the same name](bug-o1b-disk-of-a-namesake.md)
 - [O2. One node's files can read any of root's files on every server](bug-o2-order-reads-roots-files.md)
 - [O3. A failed restore deletes any directory, as root](bug-o3-restore-deletes-any-directory.md)
 - [O4. One write to etcd erases every copy of a volume](bug-o4-map-erases-volume.md)

@@ -34,8 +34,11 @@ needs the id. `emberfs dev` draws a random name, and so needs none.
 at version 2 records the authorities that it trusts, and refuses a directory that was used under others (`a_finalized_cluster_of_release_0_2_is_told_from_another…`). A node that was down throughout a rotation of the authority
 needs that record deleted.
 
-A disk that 0.2 wrote holds only the cluster's name and the node's number, so no later release can tell it from the node's own disk before an upgrade. Refusing all such disks would refuse every upgrade
-(`known_bug_two_clusters_of_release_0_2…`). Likewise a server that still runs 0.2 writes entries that are the same as its namesake's. Give each such cluster its own prefix or users in etcd.
+A disk that 0.2 wrote is [told by its list of revocations](bug-o1b-disk-of-a-namesake.md). One that has no list holds only the cluster's name and the node's number, so no later release can tell it from the node's own disk
+before an upgrade. Refusing all such disks would refuse their clusters' upgrades (`known_bug_two_clusters_of_release_0_2…`).
+
+A server that still runs 0.2 writes entries that are the same, byte for byte, as those of its namesake in the other cluster, and its code cannot be changed. Until a cluster is finalized it must accept such entries from its own servers, so no fix exists for that time.
+A finalized cluster could be given an id and a key, and then refuse them. That needs a new secret on every server, and a change of every entry while some nodes are down. It has not been built. Give each such cluster its own prefix or users in etcd.
 
 ## Attack
 

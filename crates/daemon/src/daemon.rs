@@ -173,6 +173,10 @@ fn check_authorities(
     version: emberfs_types::Version,
     tls: &emberfs_net::Tls,
 ) -> Result<(), Error> {
+    // Only `emberfs dev` keeps its map in a directory, and it gives each cluster a random name.
+    if matches!(config.map, emberfs_map::Location::Etcd(_)) {
+        dirs::check_revocations(config, tls)?;
+    }
     dirs::check_authorities(config, version, &tls.status().authorities)
 }
 

@@ -14,6 +14,7 @@ use pem::{EncodeConfig, LineEnding, Pem, encode_many_config};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, CertificateRevocationListDer};
 use serde::{Deserialize, Serialize};
+use x509_parser::extensions::{ParsedExtension, X509Extension};
 use x509_parser::num_bigint::BigUint;
 use x509_parser::{parse_x509_certificate, parse_x509_crl};
 
@@ -83,6 +84,27 @@ impl Revocations {
         let Some(number) = numbers.into_iter().max() else { return Self::default() };
         Self { number, serials: serials.into_iter().flatten().collect(), pem: pem.into() }
     }
+}
+
+/// Whether `pem` has lists, and each names a key that none of the authorities has. Damage to any
+/// other part of a list spoils its signature, but does not make it another authority's.
+pub(crate) fn is_of_other_authority(pem: &[u8], authorities: &[CertificateDer]) -> bool {
+    let key = |extension: &X509Extension<'_>| match extension.parsed_extension() {
+        ParsedExtension::SubjectKeyIdentifier(id) => Some(id.0.to_vec()),
+        ParsedExtension::AuthorityKeyIdentifier(it) => Some(it.key_identifier.as_ref()?.0.to_vec()),
+        _ => None,
+    };
+    let ours = authorities.iter().flat_map(|it| parse_x509_certificate(it));
+    let ours: Vec<_> = ours
+        .flat_map(|(_, it)| it.extensions().iter().filter_map(key).collect::<Vec<_>>())
+        .collect();
+    let is_foreign = |der: CertificateRevocationListDer| {
+        let named = parse_x509_crl(&der).ok().and_then(|it| it.1.extensions().iter().find_map(key));
+        named.is_some_and(|key| !ours.contains(&key))
+    };
+    lists(pem).next().is_some()
+        && lists(pem).all(is_foreign)
+        && Revocations::verify(pem, authorities).pem.is_empty()
 }
 
 fn lists(pem: &[u8]) -> impl Iterator<Item = CertificateRevocationListDer<'static>> {
