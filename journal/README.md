@@ -205,6 +205,8 @@ test and its cost. An id is the letter of the review's area and a number. [The R
 - [O13a. A restore gives a removed volume's files](bug-o13a-restore-of-remade-volume.md)
 - [O13b. A mailbox that moves between volumes can be in neither backup](bug-o13b-mailbox-moved-between-backups.md)
 - [O13c. The loss of a manifest goes unnoticed](bug-o13c-lost-manifest-unnoticed.md)
+- [W3. A restore leaves out a volume whose manifests are all lost](bug-only-manifest-is-lost.md)
+- [W2. `restore --overwrite` deletes a file that it then cannot replace](bug-overwrite-deletes-before-link.md)
 - [O13d. A moved mailbox comes back without its newest mail](bug-o13d-moved-mail-is-in-no-backup.md)
 - [O13f. A backup fails while volumes keep being made inside its own](bug-o13f-new-volumes-starve-a-backup.md)
 - [O14. Everything says healthy while etcd refuses writes](bug-o14-full-etcd-looks-healthy.md)
@@ -253,6 +255,7 @@ test and its cost. An id is the letter of the review's area and a number. [The R
 - [A burst of closes made `copy_file_range` give `EPERM` on the bare mount](bug-burst-of-closes-fails-copy.md)
 - [C13 and K6. A node ignored the primary after the map was restored](bug-c13-forgotten-epoch.md)
 - [Commands act on the wrong volume through a symbolic link, or for a mistyped path](bug-commands-ignore-links.md)
+- [W4. `volume remove` destroys another volume than its path leads to](bug-remove-resolves-dots-by-name.md)
 - [`O_CREAT` gave `ESTALE` if users on several machines shared a lock file](bug-create-of-anothers-file.md)
 - [An `O_CREAT` that lost a race took the kernel's size back](bug-create-takes-size-back.md)
 - [One damaged object stops the restore of intact volumes, even with `--keep-going`](bug-damage-stops-other-volumes-restore.md)

@@ -3,7 +3,7 @@
 
 use std::collections::{BTreeSet, VecDeque};
 use std::os::unix::fs::MetadataExt;
-use std::path::{Path, PathBuf};
+use std::path::{Component, Path, PathBuf};
 use std::sync::Arc;
 use std::thread;
 use std::time::{Duration, Instant};
@@ -159,8 +159,15 @@ impl Cluster {
         self.advance_junction(parent, volume, JunctionStage::Creating)
     }
 
-    /// A path on this machine as the cluster names it.
+    /// A path on this machine as the cluster names it. That goes by the names alone, so it refuses
+    /// `..` after a name, which may be a symbolic link.
     pub fn inside(&self, path: &Path) -> Result<String> {
+        let mut names = path.components().skip_while(|it| !matches!(it, Component::Normal(_)));
+        ensure!(
+            names.all(|it| it != Component::ParentDir),
+            "{} has `..` after a name; give the path without it",
+            path.display()
+        );
         let ours = self.config.runtime_dir();
         let found = mounts::containing(path)?.filter(|(mount, _)| mount.runtime_dir == ours);
         let problem = |what| format!("{} is not {what}", path.display());

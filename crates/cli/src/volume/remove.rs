@@ -107,10 +107,21 @@ impl Remove {
         if !copies.is_empty() {
             self.close(cluster, audience, volume, &copies)?;
         }
-        let done = format!("Removed volume {volume}. {inside} is an empty directory again.");
+        // The volume may have been removed long ago, and its directory used since.
+        let done = || {
+            let has_files =
+                || fs::read_dir(cluster.path(inside)).is_ok_and(|mut it| it.next().is_some());
+            if copies.is_empty() && has_files() {
+                format!(
+                    "Volume {volume} was removed already. {inside} is an ordinary directory, whose files remain."
+                )
+            } else {
+                format!("Removed volume {volume}. {inside} is an empty directory again.")
+            }
+        };
         let Some(audience) = audience else {
             remove_from_map(cluster, inside, volume).context(RUN_AGAIN)?;
-            return uncover(cluster, inside, volume).map(|()| done);
+            return uncover(cluster, inside, volume).map(|()| done());
         };
 
         let above = cluster.path(Path::new(inside).parent().context("it is the top directory")?);
@@ -118,7 +129,7 @@ impl Remove {
         // If this command has not found the volume empty, the record must show that an earlier one did.
         if copies.is_empty() && !self.destroy_files {
             let Some(junction) = cluster.junction(parent, volume)? else {
-                return uncover(cluster, inside, volume).map(|()| done);
+                return uncover(cluster, inside, volume).map(|()| done());
             };
             ensure!(
                 junction.stage >= JunctionStage::Removing,
@@ -133,12 +144,13 @@ impl Remove {
         uncover(cluster, inside, volume)?;
         if !unconfirmed.is_empty() {
             return Ok(format!(
-                "{done} The directories above it stay fixed until these nodes are back or forgotten: {}.",
+                "{} The directories above it stay fixed until these nodes are back or forgotten: {}.",
+                done(),
                 list(unconfirmed)
             ));
         }
         cluster.advance_junction(parent, volume, JunctionStage::Released)?;
-        Ok(done)
+        Ok(done())
     }
 
     /// Has the volume refuse every call on a name from now on.

@@ -94,8 +94,7 @@ impl<'a> Writer<'a> {
             let (attributes, mut rows) = open_inode(index, *inode)?;
             if !attributes.is(Kind::File) {
                 let xattrs = download_xattrs(index, *inode, &attributes)?;
-                let made = target.make_special(path, &attributes, &download_all(index, rows)?)?;
-                target.finish_special(&made, &attributes, &xattrs).map_err(target.error(path))?;
+                target.make_special(path, &attributes, &xattrs, &download_all(index, rows)?)?;
                 return files.link(names, &attributes);
             }
             self.steps.push((names, Step::Create));

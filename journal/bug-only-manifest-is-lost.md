@@ -1,0 +1,23 @@
+# A restore leaves out a volume whose manifests are all lost (W3)
+
+Found by a tester of the operator's tools, who wrote none of the code. It is a gap in [the fix of O13c](bug-o13c-lost-manifest-unnoticed.md).
+
+## How it showed
+
+A volume's only manifest was lost, and the backup of the volume above was older than that volume. `restore /` exited with 0, without the volume and without a word of it.
+
+## Cause
+
+A receipt without its manifest stopped a restore only if an earlier backup of the same volume would have been read in its place.
+
+## Fix
+
+It now also stops the restore if the volume has no other backup that is old enough, unless a volume further in holds the whole path. `--keep-going` restores the rest.
+
+## Test
+
+Case W3, which is the tester's script. It fails without the fix.
+
+## Cost
+
+If the volume whose manifests are lost had been removed, the restore needs `--keep-going` although nothing is missing, as it does for a damaged manifest.
