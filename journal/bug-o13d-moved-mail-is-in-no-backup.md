@@ -39,4 +39,31 @@ The tester also found a cost. `prune` counts both backups of a run, so `--keep-l
 
 No fixed number of rounds catches a file that keeps moving, since it can stay in each volume between two of that volume's snapshots. Repeating rounds until no volume has lost a file would never end on a
 volume that holds mail. A fix needs either one moment for all the snapshots, which stops every volume's writers together, or a volume that keeps each deleted file until all the others have been backed up,
-which fills its disk whenever one of them cannot be. Both risk more than the bug does, so neither was built.
+which fills its disk whenever one of them cannot be. The first was later built, as follows. The second was not.
+
+## An attempt: holding removals
+
+A moved file is missed only if it is removed from a volume before that volume's snapshot, so only removals need to stop. We built a prototype of about fifty lines. Before its second round, `backup run` had each volume's primary
+hold back `unlink`, `rmdir` and `rename`, for at most 2 s. The nodes then took all the snapshots at once, instead of each in its turn, and ended each volume's hold as soon as they had its snapshot. The snapshots thus had every file that existed
+when the last hold began. If a hold had lapsed by then, the backup failed.
+
+| trial | result | longest `unlink` |
+| --- | --- | --- |
+| case O13e, with three volumes and 60 runs | no file was missed | not measured |
+| 3 small volumes, three times | the run succeeded | 0.11 s |
+| 40 small volumes | the run succeeded | 0.58 s |
+| 40 volumes of 1 MiB, at `rate_mb = 1` | the run succeeded | 1.5 s |
+| 40 volumes of 3 MiB, at `rate_mb = 1` | 8 holds lapsed, and the run failed | 2 s |
+| 8 small volumes, and one of three nodes frozen as the holds began, three times | 6 holds lapsed each time, and the run failed | 2 s |
+
+So the idea is sound, and the prototype failed in two ways.
+
+- **It does not scale.** A command has 32 orders under way, so the 33rd volume's hold lapses unless an earlier backup ends within 2 s. Lifting that limit has each node keep a snapshot of all its volumes for the whole round,
+  which lasts 68 minutes for each TiB. Meanwhile no deleted file frees its space, and a backup stops once half of the free space has gone.
+- **One node's fault stalls removals in the others' volumes.** All holds must overlap, and a takeover outlasts them. The run could try again, but would stall every volume each time. A hold that is followed by a takeover would also add
+  its 2 s to the takeover's 3 s, which leaves nothing of the 5 s in which a call must end.
+
+It was not kept. A version for a few volumes at a time, which falls back to the present two rounds, looks possible. It needs new messages in version 2, and a queue in which a backup waits after its snapshot.
+
+The attempt does nothing for separate commands or the schedule. There the message has left its source before the source's backup begins, and reached its destination after the destination's. So a fix must either keep removed files, or back up
+every volume whenever it backs up one. Neither has been tried.

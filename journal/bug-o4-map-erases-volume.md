@@ -81,3 +81,20 @@ through the map alone failed, which version 2 refuses on purpose.
 
 A tester started a real node of a sealed cluster without `seal_key`, without `cluster_id`, and without both. It refused to start each time. Without both and with an empty disk it started, but it served nothing, and
 `volume create` on it was refused. The other nodes were not disturbed. Each case ran once.
+
+## Attempts at what remains
+
+Both attempts made their expected failure pass, and neither was kept.
+
+**False copies, while the nodes are down.** We let a copy that has just started dispute a new membership for 10 s, as one that has been up does. The founders then elected a primary, and corrected the entry. But two of replication's other 194 tests failed, and in
+`a_fork_that_has_been_reported_is_not_forgotten_after_many_epochs` a committed record was changed. There the volume has truly moved, and its former copies start from old disks. They disputed the true entry, and served the old history.
+
+That is not a fault of the prototype alone. If the named copies are silent, the founders' disks and the map are the same in both cases. Believing the entry stops a volume whose entry is forged, and doubting it loses the writes of a volume that has moved.
+Only a secret that the forger lacks can tell the two apart.
+
+**A false way.** We sent each lookup of a directory above a volume to that directory's own primary, instead of answering it from the map. The forged entry then redirected nothing. But `a_lookup_that_came_before_the_map_is_answered_by_the_map` failed, and rightly:
+every path to a volume then needs the primary of each volume above it, so an outage of the root volume stops all mail. Asking that primary only once would still keep a node that starts during such an outage from reaching any volume.
+Believing the map only until the primary can be asked would narrow the bug, and has not been tried.
+
+**Who can forge.** A thief with a node's files is that node until it is revoked, and can take part in its volumes' elections, so no check of the map can stop such a thief. Afterwards only etcd can refuse the writes, since the seal's key cannot be changed.
+A cluster that 0.2 founded cannot have seals until it is finalized, because its nodes of 0.2 write entries without them. Giving it a key after that, and changing the key after a theft, are both possible. They need a new secret on every server, and have not been built.
