@@ -47,8 +47,7 @@ We tried the second way, by letting no change be unstable. Both expected failure
 tests, most of which need a write that returns before its commit. The brief asks for just that: writes go to a local log, and are replicated on `fsync`. So we undid the change. A mark that is committed before a file's first
 change has the same cost for every delivery, and would fail calls after takeovers that lost nothing. We did not build that.
 
-A lost lease is still not reported once the file has been changed again. To report it then would fail the `fsync` of every process that shares a busy index whenever any of their machines dies.
-Nor is it reported to a node that had no session when the lease was lost, once another node has been told, because the primary does not know which files that node had open. The two `known_bug_a_lost_leased_write…` tests show these cases.
+A lost lease was also not reported once the file had been changed again, nor to a node that had no session when the lease was lost. Both have [since been narrowed](bug-e10c-changed-again-or-away.md).
 
 ## Test
 

@@ -899,6 +899,10 @@ It now checks an open or a truncation by path with the engine's own function, wh
 
 It demanded that the mount close the first handle, and had a stand-in for the engine. The fix is in the engine, so the demand has moved to a directed test there, which checks that the removed file is freed.
 The mount's test now checks what that fix relies on: the open comes again, marked as repeated and with a new handle.
+## The expected failures `a_lost_leased_write_is_reported…`
+
+Both became regression tests, with the same steps and demands. One was renamed to say that the later change is another node's, which it always was. Two new expected failures show what remains.
+
 ## The expected failure `a_change_on_its_way…`
 
 It became the regression test `a_change_on_its_way_ends_with_its_lock…`, with the same steps and demand, and a second case in which the lock is kept and the change must succeed. The two volumes' copies are now different machines

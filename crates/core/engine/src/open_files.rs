@@ -88,6 +88,11 @@ impl KnownOpen {
         }
     }
 
+    /// Whether the node may have any file open or leased, or `None` if it has not reported.
+    pub fn names_any(&self) -> Option<bool> {
+        self.report.as_ref().map(|it| !it.filter.is_empty() || !self.recent.is_empty())
+    }
+
     pub fn may_have(&self, inode: InodeId) -> bool {
         self.overflow.is_some()
             || self.recent.contains_key(&inode)

@@ -2,8 +2,8 @@
 //!
 //! A holder's own node fences its processes. An fsync on another node has only the primary to go by,
 //! which knows that a write lease was never returned, but not whether anything was written under it.
-//! So it fails every fsync that waited for that lease. Unless the file has been changed since, it also
-//! fails the next one, and the first from each node that had the file open. That node then fails one for
+//! So it fails every fsync that waited for that lease. It also fails the next one, unless the file has been
+//! changed since, and the first from each node that had the file open, unless that node has changed it. That node then fails one for
 //! each of its other processes (`writers/owed_errors.rs`). An error counts as given only once its node has
 //! acknowledged it, since the reply may be lost, and its caller or its daemon may have died.
 //!
@@ -25,6 +25,7 @@ use emberfs_types::{
 use super::replay::Owed;
 use super::{Env, Job, Primary, Session};
 use crate::message::{CallReply, RequestId, Response, ToSession};
+use crate::open_files::KnownOpen;
 
 /// As many as can be leased at once. Beyond that, those of the earliest loss are forgotten.
 const FILES_MAX: usize = 1 << 16;
@@ -75,6 +76,9 @@ pub(super) struct LostLeases {
     sessions: BTreeMap<SessionId, (NodeId, Instant)>,
     /// The sessions that may have had write leases from the previous primary.
     pub inherited: BTreeSet<SessionId>,
+    /// What each node had open when its last session ended under this primary. It can open nothing more
+    /// until it has another.
+    absent: BTreeMap<NodeId, KnownOpen>,
     /// The last takeover, and the last from a different node.
     takeovers: [Takeover; 2],
     is_unrecorded: bool,
@@ -107,6 +111,27 @@ impl LostLeases {
     /// The last takeover in which changes may have been lost that `node` has no record of.
     pub fn last_takeover_for(&self, node: NodeId) -> Epoch {
         self.takeovers[usize::from(self.takeovers[0].1 == Some(node))].0
+    }
+
+    /// Keeps what an ended session had open. If it never said, the session before it still tells.
+    pub fn note_absence(&mut self, node: NodeId, open_files: KnownOpen) {
+        match open_files.names_any() {
+            Some(true) => _ = self.absent.insert(node, open_files),
+            Some(false) => _ = self.absent.remove(&node),
+            None => {}
+        }
+    }
+
+    /// Notes which files a node changes or locks. Its fsyncs are then for its own writes, and go on.
+    pub fn note_change(&mut self, job: &Job, edit: &Edit) {
+        for change in &edit.changes {
+            if let Change::PutInode(inode, file) = change
+                && file.writer == job.session
+                && let Some(lost) = self.files.get_mut(inode)
+            {
+                self.is_unrecorded |= lost.untold.remove(&job.node);
+            }
+        }
     }
 
     /// Loads a page. The metadata entry overrides it.
@@ -186,7 +211,9 @@ impl Primary {
         let (lost, at, holder) = (&mut self.lost_leases, env.shared.now, &self.sessions[&node]);
         let session = holder.id;
         for inode in self.leases.written_by(session) {
-            let openers = self.sessions.iter().filter(|(_, it)| it.open_files.may_have(inode));
+            let present = self.sessions.iter().map(|(node, it)| (node, &it.open_files));
+            let absent = lost.absent.iter().filter(|(node, _)| !self.sessions.contains_key(node));
+            let openers = present.chain(absent).filter(|(_, it)| it.may_have(inode));
             let untold = openers.map(|(&node, _)| node).collect();
             lost.files.insert(inode, LostLease::new(node, session, at, untold));
             lost.is_unrecorded = true;
@@ -291,7 +318,8 @@ impl Primary {
         let call = (*caller, request.request_id);
         let fails = *arrived <= lost.at
             || lost.failed.contains(&call)
-            || ((!lost.is_reported || lost.untold.contains(node)) && writer == Some(lost.session));
+            || lost.untold.contains(node)
+            || (!lost.is_reported && writer == Some(lost.session));
         lost.failed.extend(fails.then_some(call));
         Ok(fails.then_some(lost.session))
     }

@@ -607,7 +607,8 @@ impl Primary {
         let (id, kept_orphans) = (session.id, session.keeps_orphans);
         let ending = self.append(edit, None, env);
         self.commits.set_min_dependency(ending);
-        self.sessions.remove(&node);
+        let ended = self.sessions.remove(&node).expect("it was just found");
+        self.lost_leases.note_absence(node, ended.open_files);
         self.leases.end_session(id);
         self.end_callbacks(node, env.shared);
         self.drop_ended_locks();

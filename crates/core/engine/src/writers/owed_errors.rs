@@ -2,7 +2,7 @@
 //!
 //! The primary fails a node's fsyncs until that node has acknowledged the loss. It does not know the
 //! descriptors, so the node fails one fsync of each other process that uses a descriptor from before then.
-//! As at the primary, a later change ends that. A loss is put in the recovery table before it is
+//! As at the primary, a later change from this node ends that. A loss is put in the recovery table before it is
 //! acknowledged, because from then on nobody else knows who is owed an error.
 //!
 //! A node that had no session during a takeover fails an fsync of every file that it had open, in the same

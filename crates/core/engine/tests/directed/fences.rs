@@ -1344,14 +1344,56 @@ fn assert_lost_lease_is_reported(is_away: bool) {
 }
 
 #[test]
-#[should_panic(expected = "the fsync has succeeded over a lost write")]
-fn known_bug_a_lost_leased_write_is_reported_after_its_file_has_been_changed_again() {
+fn a_lost_leased_write_is_reported_after_another_node_has_changed_its_file() {
     assert_lost_lease_is_reported(false);
 }
 
 #[test]
 #[should_panic(expected = "the fsync has succeeded over a lost write")]
-fn known_bug_a_lost_leased_write_is_reported_to_a_node_that_was_away() {
+fn known_bug_a_lost_leased_write_is_reported_to_a_node_that_has_changed_its_file_since() {
+    let mut rig = Rig::new();
+    let file = rig.create(A).file;
+    let [writer, syncer] = [B; 2].map(|node| rig.open(node, file));
+    lose_leased_write(&mut rig, file);
+    rig.run(LONG);
+    rig.call(writer, write("new")).unwrap();
+    assert!(rig.call(syncer, Op::Sync).is_err(), "the fsync has succeeded over a lost write");
+}
+
+#[test]
+#[should_panic(expected = "the fsync has succeeded over a lost write")]
+fn known_bug_a_lost_leased_write_is_reported_to_a_node_that_was_away_since_before_a_handover() {
+    let mut rig = Rig::new();
+    let file = rig.create(A).file;
+    let (other, syncer) = (rig.open(B, file), rig.open(C, file));
+    let is_session_of_c = |from, message: &str| from == C && message.contains("SessionMessage");
+    rig.lose(move |from, _, message| is_session_of_c(from, message));
+    rig.run(LONG);
+    rig.hand_over(A, B);
+    lose_leased_write(&mut rig, file);
+    rig.lose(move |from, to, it| from == D || to == D || is_session_of_c(from, it));
+    rig.run(LONG);
+    assert_eq!(rig.call(other, Op::Sync), Err(Errno::EIO));
+    rejoin(&mut rig);
+    assert!(rig.call(syncer, Op::Sync).is_err(), "the fsync has succeeded over a lost write");
+}
+
+#[test]
+fn a_later_delivery_to_a_file_that_has_lost_a_leased_write_gets_no_error() {
+    let mut rig = Rig::new();
+    let file = rig.create(A).file;
+    rig.open(C, file);
+    lose_leased_write(&mut rig, file);
+    rig.run(LONG);
+    for node in [B, A, C] {
+        let later = rig.open(node, file);
+        rig.call(later, write("new")).unwrap();
+        rig.call(later, Op::Sync).expect("its descriptor and its write are later than the loss");
+    }
+}
+
+#[test]
+fn a_lost_leased_write_is_reported_to_a_node_that_was_away() {
     assert_lost_lease_is_reported(true);
 }
 
