@@ -17,6 +17,9 @@ The flusher appends an empty entry, a *flush marker*, once the journal has been 
 **What is left.** A crash within those 10 ms, or while the journal is too full for a marker. The disk then holds the same bytes as after a write that was torn and never confirmed.
 To take those for damage would make ordinary power cuts wait for the operator. To confirm a write only after its marker would take two flushes in a row for every fsync.
 
+We built the first of those, by taking a sound header with a bad body at the end of the journal for damage. The expected failure then passed. But `a_crash_at_any_flush_point…` failed at its first seed, because a plain crash was reported as damage,
+and so did `filling_a_gap_with_the_same_record…`. It would also miss damage to the header itself, so we undid it. Since the bytes are the same, no rule for recovery can do better. We have not built the second way, which would close the bug at that cost.
+
 ## Test
 
 `damage_to_the_last_flush_of_an_idle_journal_is_reported`, in the journal's `file` tests, on each medium. The review's case passes. `known_bug_damage_to_a_flush_just_before_a_crash_is_reported` shows what is left.

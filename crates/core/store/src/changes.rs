@@ -16,6 +16,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::key::{self, Key};
 use crate::lost::LostRanges;
+use crate::ranges::KeyRanges;
 use crate::{Batch, Rows, View};
 
 /// Lost ranges are not split into more parts than this, since a chunk may have to name them all.
@@ -157,6 +158,8 @@ pub fn refine(
     if exact.is_empty() {
         return Ok(lost.clone());
     }
+    // The keys that keep their stamps from `lost`, because changes have split them into too many parts.
+    let mut coarse = KeyRanges::default();
     let mut is_too_fine = false;
     let reached = replay(view, volume, since, |Logged { index, target, is_removal }| {
         for keys in target.keys(volume).iter().filter(|_| !is_too_fine) {
@@ -169,13 +172,35 @@ pub fn refine(
                 }
             }
         }
-        is_too_fine |= exact.len() > PARTS_MAX;
+        if !is_too_fine && exact.len() + coarse.len() > PARTS_MAX {
+            match densest(&exact) {
+                Some(keys) => {
+                    exact.remove(&keys);
+                    coarse.insert(keys, ());
+                }
+                None => is_too_fine = true,
+            }
+        }
     })?;
     if is_too_fine {
         return Ok(lost.clone());
     }
+    for (keys, ()) in coarse.iter() {
+        exact.remove(keys);
+        exact.extend(lost.within(keys));
+    }
     exact.extend(lost.iter().filter(|it| it.1 <= since || it.1 > reached).cloned());
     Ok(exact)
+}
+
+/// The keys that span a quarter of the allowed number of parts, where those lie closest together. Among
+/// equals that is the last span, since new files have high numbers and an importer has none of them.
+fn densest(parts: &LostRanges) -> Option<Range<Key>> {
+    let ends = parts.iter().skip(PARTS_MAX / 4 - 1).map(|it| &it.0.end);
+    let spans = parts.iter().map(|it| &it.0.start).zip(ends);
+    let (start, end) = spans
+        .max_by_key(|(start, end)| start.iter().zip(*end).take_while(|(a, b)| a == b).count())?;
+    Some(start.clone()..end.clone())
 }
 
 /// The bytes that were written after some index.

@@ -1,0 +1,24 @@
+# S8 again. A few thousand changes made an import drop every lost row
+
+Found by a developer who tried a change log without a bound for [S8](bug-s8-import-drops-last-version.md).
+
+## How it showed
+
+A source had lost all its rows, and had a whole change log. After 3,000 new names in one directory, the importer dropped an unrelated file that had not changed. After 1,000 it kept that file.
+
+## Cause
+
+Each change splits a lost range, and a chunk may have to name all the parts. Beyond 4,096 parts the source gave up, and passed every lost range on with the stamp of the loss.
+
+## Fix
+
+The source now gives up only on the span of keys in which 1,024 parts lie closest together, and goes on (`densest` in `store/src/changes.rs`). That is usually one busy directory, or the new files, which the importer does not have.
+Every key gets either its exact stamp or the one that it had, and both were already true of it. Unchanged rows inside such a span are still dropped.
+
+## Test
+
+`thousands_of_changes_among_the_lost_rows…` in the store's `lagging.rs` fails without the fix. We also ran `change_logs_of_any_length…` for 2,000 seeds with a limit of 12 parts, and it found no stale row or byte.
+
+## Cost
+
+An export from a damaged copy now works through the whole log. With 175,000 deliveries in it, an import in memory took 1.9 s.
