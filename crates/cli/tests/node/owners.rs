@@ -227,6 +227,61 @@ fn an_overlay_of_ones_own_does_not_let_one_past_a_chmod_elsewhere() {
     }
 }
 
+/// Processes on node 2 that repeat `fallocate` on `box`, so that its kernel keeps no attributes of that file.
+fn repeat_fallocate(cluster: &Cluster) -> [Mallory; 2] {
+    [(); 2].map(|()| {
+        let mut writer = Mallory::start(Rights::Plain, &cluster.mount(2));
+        assert_eq!(writer.run("fd = os.open('box', os.O_WRONLY); os.posix_fallocate(fd, 0, 1)"), 0);
+        writer.begin("while True: os.posix_fallocate(fd, 0, 1)");
+        writer
+    })
+}
+
+#[test]
+fn access_does_not_go_by_an_old_mode_beside_a_loop_of_fallocate() {
+    let cluster = small_cluster().start().unwrap();
+    let path = cluster.mount(1).join("box");
+    make(&path, ADA);
+    let set_mode = |mode| fs::set_permissions(&path, Permissions::from_mode(mode)).unwrap();
+    let mut mallory = Mallory::start(Rights::Plain, &cluster.mount(2));
+    let access = "c = ctypes.CDLL(None, use_errno=True); \
+        c.access(b'box', os.R_OK) and exec('raise OSError(ctypes.get_errno(), 0)')";
+    for _ in 0..4 {
+        set_mode(0o666);
+        wait_for("the access", || (mallory.run(access) == 0).then_some(())).unwrap();
+        let _writers = repeat_fallocate(&cluster);
+        set_mode(0o600);
+        let errno = mallory.run(access);
+        assert!([libc::EACCES, libc::EIO].contains(&errno), "access gives {errno}");
+        assert_eq!(mallory.run("assert os.stat('box').st_mode & 0o777 == 0o600"), 0);
+    }
+}
+
+#[test]
+fn a_lock_is_not_counted_from_an_old_end_beside_a_loop_of_fallocate() {
+    let cluster = small_cluster().start().unwrap();
+    let path = cluster.mount(1).join("box");
+    make(&path, MALLORY);
+    let file = File::options().write(true).open(&path).unwrap();
+    let resize = |size| file.set_len(size).and_then(|()| file.sync_all()).unwrap();
+    let [mut there, mut here] = [1, 2].map(|it| Mallory::start(Rights::Plain, &cluster.mount(it)));
+    for locker in [&mut there, &mut here] {
+        assert_eq!(locker.run("import fcntl; fd = os.open('box', os.O_RDWR)"), 0);
+    }
+    let lock = |range| format!("fcntl.lockf(fd, fcntl.LOCK_EX | fcntl.LOCK_NB, 1, {range})");
+    let _writers = repeat_fallocate(&cluster);
+    for _ in 0..10 {
+        resize(1000);
+        resize(10);
+        wait_for("a lock from the start", || (here.run(&lock("5")) == 0).then_some(())).unwrap();
+        match here.run(&lock("0, os.SEEK_END")) {
+            0 => assert_eq!(there.run(&lock("10")), libc::EAGAIN, "the end has two holders"),
+            errno => assert_eq!(errno, libc::EIO),
+        }
+        assert_eq!(here.run("fcntl.lockf(fd, fcntl.LOCK_UN)"), 0);
+    }
+}
+
 /// Gives Mallory a file that is open on another node, where Mallory then changes its mode.
 fn change_as_new_owner(cluster: &Cluster) -> i32 {
     let (path, mut mallory) =

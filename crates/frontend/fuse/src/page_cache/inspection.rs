@@ -60,6 +60,40 @@ const SPLICES: &[libc::c_long] = &[
     libc::SYS_fadvise64,
 ];
 
+/// The calls that fetch a file's attributes only to report them, or that the primary judges again.
+const JUDGED_ELSEWHERE: &[libc::c_long] = &[
+    libc::SYS_fstat,
+    libc::SYS_newfstatat,
+    libc::SYS_statx,
+    libc::SYS_openat,
+    libc::SYS_openat2,
+    libc::SYS_truncate,
+    #[cfg(target_arch = "x86_64")]
+    libc::SYS_stat,
+    #[cfg(target_arch = "x86_64")]
+    libc::SYS_lstat,
+    #[cfg(target_arch = "x86_64")]
+    libc::SYS_open,
+    #[cfg(target_arch = "x86_64")]
+    libc::SYS_creat,
+];
+
+/// The kernel lets a file's owner make these calls, without fetching its attributes first.
+const LINKS: &[libc::c_long] = &[
+    libc::SYS_linkat,
+    #[cfg(target_arch = "x86_64")]
+    libc::SYS_link,
+];
+
+/// Whether the kernel alone may decide on a thread's call, by the mode and owner of the file that the
+/// thread is looking up, or whose attributes it is fetching. That is assumed until the thread is asleep.
+pub fn is_judged_by_kernel(tid: u32, is_lookup: bool) -> bool {
+    registers(tid).is_none_or(|(number, _)| {
+        let is_among = |calls: &[libc::c_long]| number.is_some_and(|it| calls.contains(&it));
+        if is_lookup { is_among(LINKS) } else { !is_among(JUDGED_ELSEWHERE) }
+    })
+}
+
 /// The number of a thread's system call, and then its six arguments, its stack pointer and its program
 /// counter. Gives `None` if the thread is not asleep yet.
 pub fn registers(tid: u32) -> Option<(Option<libc::c_long>, Vec<u64>)> {
