@@ -278,3 +278,36 @@ fn a_link_beside_the_removal_of_another_link_finds_its_file() {
     });
     assert_eq!(errno(linked), libc::EPERM);
 }
+
+/// Another machine gives the file a second name after the `unlink` has looked it up. So the kernel lowers
+/// its count of links from 1 to 0, and the `link` fails without a request.
+#[test]
+#[should_panic(expected = "the file is not found")]
+fn known_bug_a_link_beside_the_removal_of_what_seemed_the_last_link_finds_its_file() {
+    let machine = Machine::new();
+    fs::write(machine.path("copy"), "").unwrap();
+    for dir in ["inbox", "trash"] {
+        fs::create_dir(machine.path(dir)).unwrap();
+    }
+    machine.answer_with(|files, call| {
+        if matches!(call.op, Op::Rename { .. }) {
+            files.link("copy", "message");
+        }
+        let mut answer = (!matches!(call.op, Op::Remove { .. })).then(|| files.execute(call))?;
+        if let Ok(emberfs_types::Reply::Found(_, inode)) = &mut answer {
+            inode.links = 1;
+        }
+        Some(answer)
+    });
+    fs::rename(machine.path("copy"), machine.path("trash/copy")).unwrap();
+    let linked = std::thread::scope(|scope| {
+        scope.spawn(|| fs::remove_file(machine.path("trash/copy")).unwrap());
+        machine.await_call(|call| matches!(call.op, Op::Remove { .. }));
+        let linking =
+            scope.spawn(|| fs::hard_link(machine.path("message"), machine.path("inbox/new")));
+        machine.await_call(|call| matches!(&call.op, Op::Lookup(it) if it.as_bytes() == b"new"));
+        machine.answer_waiting(true);
+        linking.join().unwrap()
+    });
+    assert_ne!(errno(linked), libc::ENOENT, "the file is not found");
+}

@@ -129,3 +129,26 @@ fn an_open_whose_reply_is_lost_is_repeated_with_a_new_handle() {
         machine.await_call(|it| it.op == Op::Release && [first, second].contains(&it.handle));
     assert!(closed.handle == second && second != first);
 }
+
+/// The engine and the table for `ETXTBSY` both keep the handle, until its open is repeated or it is released.
+#[test]
+#[should_panic(expected = "the file stays open")]
+fn known_bug_an_open_that_fails_after_its_daemon_has_made_it_is_undone() {
+    let mut machine = Machine::new();
+    let path = machine.path("file");
+    fs::write(&path, "").unwrap();
+    let is_open = |call: &Call| matches!(call.op, Op::Open { .. });
+    machine.answer_with(move |files, call| Some(files.execute(call)).filter(|_| !is_open(call)));
+    let opening = thread::spawn(|| File::options().write(true).open(path));
+    let handle = machine.await_call(is_open).handle;
+    machine.kill();
+    let mut outage = Outage::begin(machine.device.as_fd(), FailStop::default()).unwrap();
+    eventually(|| outage.refuse().ok().filter(|()| opening.is_finished()));
+    assert_eq!(errno(opening.join().unwrap()), libc::EIO);
+
+    drop(outage);
+    machine.start();
+    fs::metadata(machine.path("file")).unwrap();
+    let is_undone = machine.take_calls().iter().any(|it| is_open(it) || it.handle == handle);
+    assert!(is_undone, "the file stays open");
+}
