@@ -31,6 +31,9 @@ pub struct Lookups {
     asked: FxHashMap<u64, Asked>,
     threads: FxHashMap<u32, Thread>,
     older: FxHashMap<u32, Thread>,
+    /// The directories that callers outside our pid namespace have found, since those all have the thread
+    /// id 0. The second table has the older ones.
+    found_by_any: [FxHashMap<Dentry, FileId>; 2],
 }
 
 #[derive(Debug)]
@@ -93,6 +96,9 @@ impl Lookups {
         };
         let thread = self.thread(header.pid)?;
         thread.is_in_a_row = false;
+        if header.pid == 0 {
+            return self.found_by_any.iter().find_map(|it| it.get(&victim?)).copied();
+        }
         let found = thread.found.as_ref();
         found.filter(|it| it.is_directory && Some(it.dentry) == victim).map(|it| it.file)
     }
@@ -173,11 +179,39 @@ impl Lookups {
             // Here too the source is kept.
             return;
         }
+        if tid == 0 {
+            self.note_found_by_any(dentry, found.as_ref());
+        }
         if self.threads.len() == THREADS_MAX {
             self.older = std::mem::take(&mut self.threads);
         }
         self.threads.insert(tid, Thread { found, is_in_a_row: true });
     }
+
+    fn note_found_by_any(&mut self, dentry: Dentry, found: Option<&Found>) {
+        let [newer, older] = &mut self.found_by_any;
+        newer.remove(&dentry);
+        older.remove(&dentry);
+        if newer.len() == THREADS_MAX {
+            *older = std::mem::take(newer);
+        }
+        newer.extend(found.filter(|it| it.is_directory).map(|it| (dentry, it.file)));
+    }
+}
+
+#[test]
+fn an_rmdir_from_outside_the_pid_namespace_names_its_directory_after_anothers_lookup() {
+    let mut lookups = Lookups::default();
+    let inode = Inode::empty(Kind::Directory, 0, Timestamp::default());
+    let mut ask = |opcode, name: &[u8], number| {
+        let header = abi::InHeader { opcode, node: FileId::ROOT.number(), ..Default::default() };
+        let victim = lookups.note_request(&header, Arguments(name));
+        lookups.check_answer(0, 0, &mut Ok(Reply::Found(FileId::from_number(number), inode)));
+        victim
+    };
+    ask(opcode::LOOKUP, b"folder\0", 7);
+    ask(opcode::LOOKUP, b"other\0", 8);
+    assert_eq!(ask(opcode::RMDIR, b"folder\0", 0), Some(FileId::from_number(7)));
 }
 
 /// All callers outside our pid namespace have the id 0, so another's request seems to end the row.
