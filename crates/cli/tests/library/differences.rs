@@ -279,13 +279,53 @@ fn the_path_of_a_descriptor_that_a_fork_has_upgraded_can_be_resolved() {
     });
 }
 
+fn assert_has_path(file: &impl AsRawFd, expected: &std::path::Path) {
+    let path = fs::canonicalize(format!("/proc/self/fd/{}", file.as_raw_fd()));
+    assert_eq!(path.ok(), Some(fs::canonicalize(expected).unwrap()), "the descriptor has no path");
+}
+
+#[test]
+fn the_path_of_a_descriptor_whose_file_has_been_renamed_can_be_resolved() {
+    check(|dir, _| {
+        let [file, other] = ["file", "file2"].map(|name| create(&dir.join(name)));
+        fs::rename(dir.join("file"), dir.join("renamed")).unwrap();
+        assert_has_path(&file, &dir.join("renamed"));
+        assert_has_path(&other, &dir.join("file2"));
+
+        // The kernel renames a directory that it has looked up.
+        fs::create_dir(dir.join("old")).unwrap();
+        fs::canonicalize(dir.join("old")).unwrap();
+        let below = create(&dir.join("old/file"));
+        fs::rename(dir.join("old"), dir.join("new")).unwrap();
+        assert_has_path(&below, &dir.join("new/file"));
+    });
+}
+
+#[test]
+fn the_path_of_a_descriptor_that_was_opened_by_a_relative_path_can_be_resolved() {
+    check(|dir, _| {
+        let parent = File::open(dir).unwrap();
+        // Looking into `/proc/self/fd` makes the directory real for the second round.
+        for name in [c"below-lazy", c"below-real"] {
+            let flags = libc::O_CREAT | libc::O_RDWR;
+            let file = unsafe { libc::openat(parent.as_raw_fd(), name.as_ptr(), flags, 0o600) };
+            assert_has_path(&file, &dir.join(name.to_str().unwrap()));
+        }
+        std::env::set_current_dir(dir).unwrap();
+        let [left, moved] = ["left", "./moved"].map(|name| create(name.as_ref()));
+        fs::rename(dir.join("moved"), "renamed").unwrap();
+        std::env::set_current_dir("/").unwrap();
+        assert_has_path(&left, &dir.join("left"));
+        assert_has_path(&moved, &dir.join("renamed"));
+    });
+}
+
 #[test]
 #[should_panic(expected = "the descriptor has no path")]
-fn known_bug_the_path_of_a_descriptor_whose_file_has_been_renamed_can_be_resolved() {
+fn known_bug_the_path_of_a_descriptor_whose_file_another_process_has_renamed_can_be_resolved() {
     check(|dir, _| {
         let file = create(&dir.join("file"));
-        fs::rename(dir.join("file"), dir.join("renamed")).unwrap();
-        let path = fs::canonicalize(format!("/proc/self/fd/{}", file.as_raw_fd()));
-        assert!(path.is_ok(), "the descriptor has no path");
+        in_child(|| fs::rename(dir.join("file"), dir.join("renamed")).unwrap());
+        assert_has_path(&file, &dir.join("renamed"));
     });
 }

@@ -31,6 +31,7 @@ mod descriptors;
 mod directory;
 mod file;
 mod io;
+mod kept_paths;
 mod locks;
 mod mounts;
 mod nesting;
@@ -63,6 +64,7 @@ pub mod calls {
     pub use crate::io::{
         allocate, fstat, is_on_mount, offset, read, refresh, seek, sync, truncate, write, write_as,
     };
+    pub use crate::kept_paths::{before_chdir, renamed};
     pub use crate::locks::{Conflict, flock, lock, note_kernel_lock, test_lock};
     pub use crate::nesting::in_call;
     pub use crate::paths::{
@@ -76,9 +78,9 @@ pub mod calls {
     pub use crate::streams::{stream_closing, stream_opened};
     pub use crate::syncing::{sync_mount, sync_mounts};
     pub use crate::upgrade::{
-        before_chdir, before_child, before_credentials_change, before_exec, before_exit,
-        before_thread, before_vfork, has_lazy_files, placeholders_end, setting_descriptor_limit,
-        upgrade, upgrade_all, upgrade_path,
+        before_child, before_credentials_change, before_exec, before_exit, before_thread,
+        before_vfork, has_lazy_files, placeholders_end, setting_descriptor_limit, upgrade,
+        upgrade_all, upgrade_path,
     };
 }
 

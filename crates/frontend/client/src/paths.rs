@@ -17,7 +17,7 @@ use crate::shard_hints::HintKey;
 use crate::sys::NoCancellation;
 use crate::table::{Lazy, Opened};
 use crate::threads::is_like_main_thread;
-use crate::{Served, Stat, descriptors, settings, streams, upgrade};
+use crate::{Served, Stat, descriptors, kept_paths, settings, streams, upgrade};
 
 /// The flags of `open` that an open file keeps.
 const KEPT_FLAGS: i32 = libc::O_ACCMODE
@@ -304,9 +304,7 @@ pub fn open(at: At, flags: i32, mode: u32) -> Served<OwnedFd> {
         Err(errno) => return Some(Err(errno)),
     };
     let (entry, fd) = placeholder.expect("a lazy file has a placeholder");
-    if at.1.starts_with(b"/") || at.0.as_raw_fd() == libc::AT_FDCWD {
-        lazy.keep_path(at.1);
-    }
+    kept_paths::opened(&lazy, at);
     entry.attach(&lazy);
     if must_be_real(&fd)
         && let Err(errno) = upgrade::upgrade_file(&lazy)
@@ -347,7 +345,9 @@ pub fn link(from: At, to: At, follow: bool) -> Served<()> {
 
 /// `renameat`, which unless `replace` fails if the new name is taken.
 pub fn rename(from: At, to: At, replace: bool) -> Served<()> {
-    let (from, to) = (from.place()?, to.place()?);
-    let call = PathCall::Rename { to: to.start, replace };
-    (from.key.mount == to.key.mount).then(|| from.change(call, to.path))?
+    let (source, target) = (from.place()?, to.place()?);
+    let call = PathCall::Rename { to: target.start, replace };
+    let result =
+        (source.key.mount == target.key.mount).then(|| source.change(call, target.path))??;
+    Some(result.inspect(|()| kept_paths::renamed(from, to)))
 }

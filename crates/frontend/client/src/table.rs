@@ -96,8 +96,8 @@ pub struct LazyFile {
     is_directory: AtomicBool,
     /// For a directory, the length of the path from the top of the mount by which it was reached.
     pub path_len: AtomicUsize,
-    /// The path that a file was opened by, with a NUL after it. It is empty if that was too long, or
-    /// started at a descriptor or a former working directory, or if the file is about to be closed and needs no path.
+    /// The file's [kept path](crate::kept_paths), with a NUL after it. It is empty if that was too long or is
+    /// unknown, or if the file is about to be closed and needs no path.
     path: [AtomicU8; KEPT_PATH_MAX],
     pub created: AtomicBool,
     /// As the node said when it opened the file. An upgrade can fail while there is no connection.
@@ -349,10 +349,8 @@ impl LazyFile {
         }
     }
 
-    pub fn drop_relative_path(&self) {
-        if self.path[0].load(Relaxed) != b'/' {
-            self.keep_path(b"");
-        }
+    pub fn kept_bytes(&self) -> impl Iterator<Item = u8> {
+        self.path.iter().map(|byte| byte.load(Relaxed)).take_while(|&byte| byte != 0)
     }
 
     pub fn kept_path(&self) -> [u8; KEPT_PATH_MAX] {

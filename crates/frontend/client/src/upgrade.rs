@@ -93,13 +93,6 @@ pub fn before_exit() {
     });
 }
 
-/// Drops the kept paths that start at the working directory. From the next one they would lead
-/// elsewhere, and an upgrade could wait for a file system that the file has nothing to do with.
-pub fn before_chdir() {
-    let Some(process) = Process::get() else { return };
-    process.table.candidates().filter_map(lazy).for_each(|lazy| lazy.drop_relative_path());
-}
-
 fn upgrade_those(mut is_wanted: impl FnMut(&Lazy) -> bool) {
     let Some(process) = Process::get().filter(|it| it.table.has_lazy_files()) else { return };
     for lazy in process.table.candidates().filter_map(lazy).filter(|lazy| is_wanted(lazy)) {

@@ -71,6 +71,13 @@ unsafe fn rename_at(names: [(c_int, Path); 2], flags: c_uint, next: impl Fn() ->
     let [from, to] = names.map(|(dir, path)| unsafe { at(dir, path) });
     let served =
         || calls::rename(from.filter(|_| flags & !libc::RENAME_NOREPLACE == 0)?, to?, flags == 0);
+    let next = || {
+        let result = next();
+        if let (0, Some(from), Some(to)) = (result, from, to) {
+            calls::renamed(from, to);
+        }
+        result
+    };
     status(served, || {
         let result = next();
         if result == 0 || io::Error::last_os_error().raw_os_error() != Some(libc::ESTALE) {
