@@ -1,16 +1,19 @@
 #!/usr/bin/python3 -B
-"""overlay-copy-up-is-refused.py BINARIES NEW_SCRATCH_DIRECTORY
+"""overlay-copy-up-is-refused.py BINARIES NEW_SCRATCH_DIRECTORY [anothers]
 
 A directory of the mount is the lower layer of an overlay. Root without capabilities, as in a container that drops them all,
-changes the mode of its own file of mode 000. That must succeed, as it does with a lower layer on tmpfs."""
+changes the mode of its own file of mode 000. That must succeed, as it does with a lower layer on tmpfs.
+With `anothers`, it opens for writing a file of mode 622 that another user owns."""
 import struct
 from small_cluster import *
+
+IS_ANOTHERS = sys.argv[3:] == ["anothers"]
 
 
 def change_mode(path):
     version_3 = 0x20080522
     assert not ctypes.CDLL(None).capset(struct.pack("II", version_3, 0), bytes(24))
-    os.chmod(path, 0o600)
+    os.close(os.open(path, os.O_WRONLY)) if IS_ANOTHERS else os.chmod(path, 0o600)
 
 
 def errno_with(lower, top):
@@ -18,7 +21,9 @@ def errno_with(lower, top):
         os.makedirs(directory)
     with open(lower + "/file", "w") as file:
         file.write("secret")
-    os.chmod(lower + "/file", 0)
+    if IS_ANOTHERS:
+        os.chown(lower + "/file", 1001, 1001)
+    os.chmod(lower + "/file", 0o622 if IS_ANOTHERS else 0)
     options = f"lowerdir={lower},upperdir={top}/upper,workdir={top}/work"
     subprocess.run(["mount", "-t", "overlay", "-o", options, "overlay", top + "/merged"], check=True)
     return finish(spawn(change_mode, top + "/merged/file"), 60)
@@ -32,7 +37,7 @@ def case():
     assert errno_with(local + "/lower", local + "/control") == 0
     errno = errno_with(cluster.mount(2) + "/lower", local + "/case")
     assert errno is not None, "the call hung"
-    return errno and f"chmod gave: {os.strerror(errno)}"
+    return errno and f"the call gave: {os.strerror(errno)}"
 
 
 main(case)
