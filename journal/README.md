@@ -313,4 +313,6 @@ test and its cost. An id is the letter of the review's area and a number. [The R
 - [After a daemon's crash, a library call waited out two outages in turn](bug-upgrade-and-call-wait-twice.md)
 - [After an upgrade from 0.2 by reloads, the bare mount refuses `sendfile`](bug-upgrade-by-reload-has-no-gate.md)
 - [A volume's number was given again after the root volume and the map had both gone back](bug-volume-number-given-twice.md)
+- [Beside a loop of `fallocate`, `access` and locks went by an old mode and size](bug-fallocate-keeps-old-attributes.md)
+- [V9. overlayfs could not copy up a file for a root without capabilities](bug-v9-overlay-copy-up.md)
 - [The mount judged a file that was being written by its old mode](bug-written-file-keeps-old-mode.md)

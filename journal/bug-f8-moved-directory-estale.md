@@ -67,3 +67,10 @@ A tester got `ENOLCK` for a lazy directory, for one that was opened from the wor
 
 We looked at serving the call instead. The node can lock a lazy directory's handle, but a directory becomes real at any `fork`, and the library cannot register a real one, since that takes a lock request which the kernel never sends.
 A lock would thus stop working half way. On the bare mount the daemon hears nothing of the call, so it can neither serve nor refuse it.
+
+## An attempt to refuse
+
+We had the daemon refuse to open a substitute, with `ESTALE`. The second holder in `known_bug_a_lock_on_a_moved_directory` was then refused. But so was every listing of a moved directory beside a rename, with no fault, and two tests of `moves.rs`
+failed. That is the bug which this page is about. The lock still did not exclude another machine, and the old `..` remained. So the change was not kept.
+
+The kernel sends nothing for a lock on a directory, for `..` or for `getcwd`. The only requests that could be refused in their place are those that open or enter any directory, since each may be moved or locked later.

@@ -86,3 +86,19 @@ The walk of a kept path can still wait for the volumes on the way to the file, a
 ## Attack on the repair
 
 After the repair, a `fork` no longer waited for the frozen volume that its process had entered (one run). The change was otherwise only read, and nothing was found.
+
+## A fourth attempt
+
+The library now keeps a path in the three cases that the process itself causes (`client/src/kept_paths.rs`).
+
+- A file that is opened relative to a descriptor gets that directory's path before its own.
+- `chdir` and `fchdir` make the relative paths absolute, instead of dropping them.
+- The process's own `rename` of the file, or of a directory above it, changes the kept path. The two paths are compared as text, so one that is spelled with `..` or a symbolic link is missed.
+
+A kept path is still only a hint, which the upgrade checks against the inode. The tests are `the_path_of_a_descriptor_whose_file_has_been_renamed…` and `…that_was_opened_by_a_relative_path…`. Both fail without the change, and case L16d still passes.
+
+**Cost.** An `openat` below a real descriptor reads one link in `/proc`, and each `rename` looks through the process's lazy descriptors. The upgrade of such a file now walks its whole path, and so can wait for any volume above it.
+
+**What remains.** A path of over 511 bytes is not kept. Nor does the path follow a rename by another process, or any rename through the library after the upgrade
+(`known_bug_the_path_of_a_descriptor_whose_file_another_process…`). The kernel answers for `/proc` without a request, and changes an open file's name only in a rename that it makes itself.
+For a lazy file the node would have to find the new name, but it keeps no map from a file to its names. Only giving every `open` and every `rename` to the kernel ends both, and that is the bare mount.

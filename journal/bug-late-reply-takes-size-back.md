@@ -47,10 +47,11 @@ Another engineer also tried to overwrite a record with `RWF_APPEND` after a slow
 
 A third tester attacked that repair on real nodes. The script for `EPERM` had none in 100 rounds, and that for `RWF_APPEND` lost none of 40 records. Another machine then truncated and grew files at random, beside loops of `fchmod` and `futimens`.
 All 448 calls with `RWF_APPEND` added their byte at the end. Of 472 calls of `copy_file_range`, 462 gave the right length and none a wrong one. The other 10 still gave `EPERM`, with no fault. By reading, that is the refusal which the repair keeps for a file that has grown.
+`known_bug_a_copy_beside_a_chmod…` shows it. The kernel has cut the copy short before the gate sees the call, so without the refusal it could give a false end of file.
 
 ## Beside `fallocate`
 
-**This is open.** The kernel accepts no smaller size from the moment that an `fallocate` takes the inode's lock until it has its reply. The daemon hears of the call only after that moment, so it cannot make a pause between two calls.
+**This is open for `FIONREAD`.** A lock from `SEEK_END` [is now refused](bug-fallocate-keeps-old-attributes.md). The kernel accepts no smaller size from the moment that an `fallocate` takes the inode's lock until it has its reply. The daemon hears of the call only after that moment, so it cannot make a pause between two calls.
 It acknowledges the truncation, and has the size corrected by the first lookup that falls into such a pause. No write is misplaced meanwhile, since the primary checks every offset after another machine's change.
 
 | idea | why it was not built |
@@ -59,3 +60,18 @@ It acknowledges the truncation, and has the size corrected by the first lookup t
 | Have the invalidator change an attribute, so that the kernel takes the size under the inode's lock. | That is the barrier which we turned down above, because two machines could wait for each other. |
 
 `known_bug_a_truncation_beside_an_fallocate…` shows the early acknowledgement.
+
+### Attempts to refuse `fallocate`
+
+We built two refusals, and ran each on three real nodes. Two processes repeated `fallocate` on one node while another node truncated the file and called `fsync`. With neither, `FIONREAD` was stale in 99 of 100 rounds.
+
+| attempt | how it failed |
+| --- | --- |
+| The daemon gives `EOPNOTSUPP` at once. | `FIONREAD` was still stale in 2 of 20 rounds. The kernel stops keeping attributes before it sends the request, whatever the reply. |
+| The daemon gives `ENOSYS`, after which the kernel refuses every `fallocate` by itself. | `FIONREAD` was right in all 100 rounds. But glibc's `posix_fallocate` then writes a zero to each block in which it has just read one. That destroyed bytes which the other machine had written and fsynced, in 20 of 20 rounds, against none without the refusal. |
+
+## Why the gap after 500 ms cannot be closed
+
+A reply that has been written cannot be taken back, it must have a size, and the kernel takes that size whenever the caller next runs. `FIONREAD` and mappings then use it without a request.
+So the only way to keep a later append from being undone is not to acknowledge it until the caller has run. Any user can keep a process of its own from running for as long as it likes, and other machines' calls would wait or fail for that long.
+Refusing the call does not help, since the daemon cannot know beforehand which caller will be starved, and would have to refuse every `chmod`, `chown`, `utimes` and `link`.

@@ -17,6 +17,7 @@ A reply that shows such a removal waits until the remover has taken its own (`fu
 
 **What remains.** The wait ends after 500 ms, if the remover gets no processor. A removal is not followed if its own lookup found only one link, or was answered by an earlier daemon.
 Callers outside the daemon's pid namespace are taken to run as soon as they have their reply. We found these by reading.
+`known_bug_a_link_beside_the_removal…` shows the case of one link on a real mount. There the kernel lowers its count from 1 to 0 by itself, and the reply to an `unlink` has no count that could correct it.
 
 ## Test
 

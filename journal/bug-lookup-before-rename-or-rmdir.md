@@ -32,7 +32,7 @@ On that error the kernel repeats the system call with fresh lookups.
 ## Cost
 
 The kernel repeats a call only once. So a call that loses such a race twice in a row fails with `ESTALE`, and has changed nothing. The daemon keeps about 60 bytes for each thread that has lately made a lookup.
-A premise reaches another node only at version 2, which has one more message for it. Callers outside the daemon's pid namespace cannot be told apart, so the race remains if another of them makes a request in the middle of
+A premise reaches another node only at version 2, which has one more message for it. Callers outside the daemon's pid namespace cannot be told apart, so the race in `rename` remains if another of them makes a request in the middle of
 the call (`known_bug_a_caller_outside_the_pid_namespace…`). It also remains for a call whose lookups an earlier daemon answered.
 
 ## Attack
@@ -52,3 +52,17 @@ In three runs of three, 455 to 668 of the 7,759 to 12,137 winners got `ENOENT` w
 By reading, if the file was renamed there, back and there again between the four lookups, its two names were taken for links. The kernel then reported success, and renamed nothing.
 
 A wrong answer is worse than a needless error, so that repair is gone. [V4](bug-v4-ln-f-gives-estale.md) has the one that replaced it.
+
+## Callers outside the pid namespace
+
+**The race in `rmdir` is repaired.** All such callers have the thread id 0, so another's lookup made the daemon forget which directory the call expected. It now remembers their directories by name.
+The test is `an_rmdir_from_outside_the_pid_namespace_names_its_directory…`. The cost is up to 32,768 more entries. By reading, the race remains if another such caller finds the replacement under that name between the call's lookup and its request.
+
+**An attempt at `rename` failed.** We gave `ESTALE` to any such caller that found a file of one link under another name than last time, and ran that on a real mount with every thread id set to 0.
+
+| refusals for each new name | result |
+| --- | --- |
+| One | The race for a free name had one winner. But if the kernel had the target's name cached, it asked again within the same call, and both renames succeeded. |
+| Two | Both races had one winner. But a plain `stat` of a file that another machine had renamed gave `ESTALE`, as every reader of a Maildir would get. |
+
+The two lookups of a rename cannot be told from two callers' lookups, and other callers can use up any number of refusals. Run the node in the host's pid namespace.

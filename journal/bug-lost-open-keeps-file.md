@@ -16,6 +16,7 @@ The engine records an open's handle for the next daemon before the kernel has th
 At version 2, the recovery table keeps the id of each open's request beside its handle. When that request is repeated, the next daemon closes the first handle (`undo_open`).
 
 **What remains.** The handle stays until the node is restarted if the request never reaches the next daemon's engine, as when its caller is killed meanwhile, or the supervisor fails the call. [The table for `ETXTBSY`](bug-text-busy-after-a-crash.md) has the same gap.
+`known_bug_an_open_that_fails_after…` shows it.
 
 ## Test
 

@@ -83,3 +83,13 @@ All of about 79,000 calls gave the right count, and none failed. On four busy co
 
 **The gate could undo another thread's `F_SETFL`.** It reads a descriptor's flags and then sets them with `O_DIRECT` added, which is not atomic. A thread that set `O_APPEND` just then lost the flag, and its next write overwrote fsynced data.
 With the flags being set in a loop beside a descriptor's first `sendfile`, that took 3 to 59 rounds. It never happened with `pread` or under the library.
+
+## Without the gate, nothing is left to refuse
+
+A `sendfile` from a mapping's pages, and a read at the cached end, make no request.
+
+- We had the daemon refuse every page on a node without the gate, so that `sendfile` would find none. A reader of a private mapping then died of `SIGBUS`, and a program that was run from the mount died of `SIGSEGV`.
+  `mmap` itself makes no request, and so cannot be given an error. The change was not kept.
+- For the end of file, [both possible sizes have been tried](bug-h2-append-fails-in-takeover.md). The old one gives the false end, and a poisoned one fails appends. After a pause of the whole node, no process has run that could set either.
+
+A node could only refuse to run without the gate. Every node of 0.2 that is upgraded by a reload would then stop, so `doctor` warns instead.

@@ -16,6 +16,7 @@ If the daemon died in between, the kernel sent the request again and got a new h
 Each entry now has the id of its request. If the kernel sends that request again, the new daemon removes the entry (`page_cache/programs.rs`).
 
 **What remains.** The entry stays until the node is restarted if the request never reaches a new daemon. That happens if its caller is killed meanwhile, or if the daemon is down for so long that the supervisor fails the call.
+`known_bug_an_open_that_fails_after…` in `fuse/tests/mount/restarts.rs` shows that no later daemon hears of such an open.
 
 ## Test
 

@@ -17,7 +17,7 @@ It then goes by the mode and owner that it had before.
 - **The primary decides who gets in.** The mount sends the caller's groups and capabilities with each `open` of an existing file, each truncation by path and each read of a `user.` attribute. It already did so for removals ([E5](bug-e5-sticky-bit-between-machines.md)).
 - **The kernel is made to keep a new mode or owner.** When a reply first shows one for an open file, the invalidator fetches it again, and the replies to writes wait for that. This ends the needless `EACCES`, and makes `access` right.
 
-**What remains.** A process that has the file open for writing can still keep the old mode in its own machine's kernel, with a loop of `fallocate`. Until it stops, `access` and the check for `link` go by that mode there, and others can get a needless `EACCES`.
+**What remains.** A process that has the file open for writing can still keep the old mode in its own machine's kernel, with a loop of `fallocate`. Until it stops, `access` and `link` [are refused](bug-fallocate-keeps-old-attributes.md) there, and others can get a needless `EACCES`.
 Before `emberfs finalize`, the kernel's word is still taken for a caller that has any file capability or cannot be inspected. So it always is for a root that cannot be inspected. The second part of the fix covers those callers, except beside such a loop.
 
 ## Test
@@ -38,7 +38,7 @@ A tester compared 3,332 opens, execs, truncations and attribute reads with tmpfs
 | A user with subordinate ids passed for a caller that cannot be inspected, through an overlay of its own. Beside a loop of `fallocate` it read the file in 204 of 340 rounds. | At first, a borrowed id had rights only within the thread's user namespace. That was replaced, as described below. | `an_overlay_of_ones_own…` |
 | A caller with `CAP_FSETID`, such as a container's root, lost a file's set-id bits by truncating it. | The primary honours that capability. | `a_truncation_keeps_the_set_id_bits…` |
 | Before `emberfs finalize`, root of a user namespace with one id could not open its own file against its mode. | Version 1 leaves that call to the kernel. | `version_1_leaves_an_open…` |
-| overlayfs gets `EACCES` when it copies up a file that the caller may not read, if the caller has the mounter's user id and no capabilities. | **Open.** The kernel then opens the file with the mounter's capabilities, and neither the request nor `/proc` shows that. We keep the fix, since the old bug was worse. | case V9 |
+| overlayfs gets `EACCES` when it copies up a file that the caller may not read, if the caller has the mounter's user id and no capabilities. | [Partly repaired](bug-v9-overlay-copy-up.md). The kernel then opens the file with the mounter's capabilities, and neither the request nor `/proc` shows that. We keep the fix, since the old bug was worse. | case V9 |
 
 A tester compared 63 kinds of truncation of a set-id file with tmpfs, on the mount and under the library, at protocol versions 1 and 2, and found no difference. The repair for overlays is incomplete: beside a loop of `fallocate`, a stranger that used its overlay from outside its user namespace still read a file of mode 600, in 200 of 200 rounds. It also brought a needless refusal: a process in a nested user namespace cannot read its own file through a rootless overlay, if that namespace does not map the file's owner or group.
 

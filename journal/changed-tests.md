@@ -912,6 +912,11 @@ It became the regression test `a_change_on_its_way_ends_with_its_lock…`, with 
 
 It became a regression test. Its body moved into a function, which it calls with its old nodes and with two other orders of them. The steps and the assertion are the same.
 
+## The expected failure `the_path_of_a_descriptor_whose_file_has_been_renamed…`, and case V9
+
+The first became a regression test. It now demands the right path, where it demanded any, and also renames a directory. A new expected failure has the rename by another process.
+Case V9 is now marked as fixed, with the same steps. Its script gained an argument for case V9b, which shows what remains.
+
 ## Verdicts on the tests of storage and backups
 
 A tester who wrote none of these changes read them.

@@ -1,0 +1,34 @@
+# Beside a loop of `fallocate`, `access` and locks went by an old mode and size
+
+Found by testers of the mount, in their attacks on [two](bug-late-reply-takes-size-back.md#beside-fallocate) [earlier](bug-written-file-keeps-old-mode.md) fixes.
+
+## How it showed
+
+With no fault, processes on one bare mount repeated `fallocate` on a file. After another machine's `chmod 600`, `access` there still said that a stranger could read it.
+After another machine's fsynced truncation, a lock from `SEEK_END` was placed at the old end, so a second machine could lock the true end.
+
+## Cause
+
+The kernel discards all attributes while an `fallocate` may extend the file. The invalidator's lookup is then put off, and beside such a loop the next one is too.
+
+## Fix
+
+Both calls make a request, so the daemon can refuse them. It now records that a refresh was missed, until the kernel has kept a later one (`fuse/src/page_cache/refreshes.rs`).
+
+- A lock on part of such a file has its caller inspected, as after an outage, and gives `EIO` if it was counted from the end.
+- A reply with a mode or owner that the kernel has yet to keep waits for that. If a refresh is still missed after 0.9 s, the call gives `EIO`.
+  `stat` and its like do not wait, since they report the reply itself. Nor do `open` and `truncate`, which the primary judges. A lookup waits only for `link`.
+
+A refused lookup also no longer counts as proof that the kernel kept the one before it, which could make the daemon forget a size that the kernel still had.
+
+**What remains.** `FIONREAD` makes no request ([the attempts](bug-late-reply-takes-size-back.md#attempts-to-refuse-fallocate)). An `open` can give a needless `EACCES`, and before `emberfs finalize` it can go by the old mode.
+A `link` by a former owner that the node cannot inspect still goes by the old owner. A lock can still use the old size if its caller gets no processor for 500 ms after the kernel has computed its range.
+
+## Test
+
+`access_does_not_go_by_an_old_mode…` and `a_lock_is_not_counted_from_an_old_end…` in `node/owners.rs` both fail without the fix. `a_check_of_permissions_is_refused_until…` in `page_cache/requests.rs` takes the same steps without a kernel.
+
+## Cost
+
+Those errors last while the loop does, and for locks 500 ms longer. Meanwhile a caller that the node cannot inspect also gets `EIO` from `stat` and `open` after a change of mode, and from any lock on part of the file.
+With no `fallocate`, the first call that sees a new mode of an open file can take 5 ms longer.

@@ -1,0 +1,28 @@
+# V9. overlayfs could not copy up a file for a root without capabilities
+
+Found by a tester, in the attack on [a fix](bug-written-file-keeps-old-mode.md#attack) that caused it.
+
+## How it showed
+
+A directory of the mount was the lower layer of an overlay. Root without capabilities, as in a container, got `EACCES` from a `chmod` of its own file of mode 000.
+
+## Cause
+
+overlayfs reads the file with the capabilities of whoever mounted it. Neither the request nor `/proc` shows those, so the primary judged the open by the caller's.
+
+## Fix
+
+The kernel's word is taken when root reads a file of its own, unless the file's mode or owner has changed elsewhere while it was open here (`fuse/src/capabilities.rs`). That lets nobody in, since an owner can change the mode anyway.
+
+**What remains.** The error stays for another user's file, and for an overlay that an ordinary user has mounted (case V9b).
+
+We first took the kernel's word for any open by root with `O_NOATIME`, which overlayfs uses and which the kernel allows only to an owner or with `CAP_FOWNER`. Case V9 still failed. A trace showed that overlayfs opens the file
+a second time without that flag, and that request looks like any other. To trust every such open would let a root without capabilities read other users' files whenever the kernel has an old mode, so we did not.
+
+## Test
+
+Case V9.
+
+## Cost
+
+None that we know of.
