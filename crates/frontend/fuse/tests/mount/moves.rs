@@ -391,3 +391,21 @@ fn pass_token(step: i64) {
         assert_eq!(error.raw_os_error(), Some(libc::ESTALE));
     }
 }
+
+/// The kernel repeats a call only once.
+#[test]
+#[should_panic(expected = "the loser gets ESTALE")]
+fn known_bug_a_rename_that_loses_a_race_twice_gets_no_estale() {
+    let here = Machine::new();
+    fs::create_dir(here.path("job")).unwrap();
+    here.answer_with(|files, call| {
+        if let Op::Lookup(name) = &call.op {
+            let (from, to) =
+                if name.as_bytes() == b"job" { ("taken", "job") } else { ("job", "taken") };
+            _ = files.execute(&renaming(call, from, to));
+        }
+        Some(files.execute(call))
+    });
+    let error = fs::rename(here.path("job"), here.path("taken")).unwrap_err();
+    assert_ne!(error.raw_os_error(), Some(libc::ESTALE), "the loser gets ESTALE");
+}
