@@ -14,8 +14,9 @@ use emberfs_types::{Errno, FileId, Lock, LockMode};
 use rustix::fs::{AtFlags, Mode, OFlags, RawDir, StatxFlags, makedev, open, statx};
 
 use crate::connection::{Retry, conclude, done};
+use crate::descriptors::is_lazy_directory;
 use crate::io::is_on_mount;
-use crate::open_file::{Backing, OpenFile, kernel_stat, serve, with_descriptor};
+use crate::open_file::{Backing, OpenFile, kernel_stat, serve};
 use crate::process::Process;
 use crate::sys::{self, HeldSignals};
 use crate::table::{Entry, Lazy};
@@ -225,10 +226,17 @@ pub fn test_lock(
     })
 }
 
+fn is_directory_on_mount(fd: BorrowedFd) -> bool {
+    is_lazy_directory(fd.as_raw_fd()).unwrap_or_else(|| {
+        kernel_stat(fd)
+            .is_some_and(|(.., it)| u32::from(it.stx_mode) & libc::S_IFMT == libc::S_IFDIR)
+    })
+}
+
 /// `flock`. It is refused on a directory, where the kernel's lock would exclude no other machine.
 pub fn flock(fd: BorrowedFd, mode: LockMode, wait: bool) -> Served<()> {
     let unlocks = mode == LockMode::Unlocked;
-    if !unlocks && with_descriptor(fd, |it| it.is_directory().then_some(Ok(()))).is_some() {
+    if !unlocks && is_directory_on_mount(fd) {
         return Some(Err(Errno::ENOLCK));
     }
     serve_lock(fd, wait && !unlocks, |open, wait| {

@@ -141,6 +141,9 @@ impl Table {
     }
 }
 
+/// A lookup has no answer for now, most likely because another call is using the table.
+pub struct Unsure;
+
 #[derive(Default)]
 pub struct Mounts {
     table: RwLock<Table>,
@@ -151,12 +154,17 @@ pub struct Mounts {
 impl Mounts {
     /// The mount whose files have this `st_dev`.
     pub fn by_device(&self, device: u64) -> Option<MountId> {
-        self.find(MountKey::Device(device)).map(|(id, _)| id)
+        self.try_by_device(device).ok()?
+    }
+
+    /// The same, for a caller that must not take a busy table for one that lacks the mount.
+    pub fn try_by_device(&self, device: u64) -> Result<Option<MountId>, Unsure> {
+        Ok(self.find(MountKey::Device(device))?.map(|(id, _)| id))
     }
 
     /// The mount whose mount point is a prefix of an absolute path, and the rest of the path.
     pub fn by_path<'a>(&self, path: &'a [u8]) -> Option<(MountId, &'a [u8])> {
-        self.find(MountKey::Path(path)).map(|(id, len)| (id, &path[len..]))
+        self.find(MountKey::Path(path)).ok()?.map(|(id, len)| (id, &path[len..]))
     }
 
     /// Whether there is any mount at all.
@@ -214,7 +222,7 @@ impl Mounts {
     }
 
     /// The mount, and the length of its path.
-    fn find(&self, key: MountKey) -> Option<(MountId, usize)> {
+    fn find(&self, key: MountKey) -> Result<Option<(MountId, usize)>, Unsure> {
         let search = |table: &Table| {
             let index = table.place(|mount| mount.is_some_and(|mount| key.fits(mount)))?;
             let mount = table.used[index].as_ref()?;
@@ -223,14 +231,17 @@ impl Mounts {
                 mount.point.as_ref().map_or(0, |it| it.len),
             ))
         };
-        let table = self.table.try_read().ok()?;
+        let table = self.table.try_read().map_err(|_| Unsure)?;
         if let found @ Some(_) = search(&table) {
-            return found;
+            return Ok(found);
         }
         let is_likely = table.hashed > 0 && key.may_fit_one_of(&table.hashes[..table.hashed]);
         drop(table);
-        ((is_likely || self.is_stale()) && self.scan_for(key)).then_some(())?;
-        search(&*self.table.try_read().ok()?)
+        if !is_likely && !self.is_stale() {
+            return Ok(None);
+        }
+        self.scan_for(key).then_some(()).ok_or(Unsure)?;
+        Ok(search(&*self.table.try_read().map_err(|_| Unsure)?))
     }
 
     fn is_stale(&self) -> bool {

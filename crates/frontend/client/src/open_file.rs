@@ -19,7 +19,7 @@ use rustix::fs::{AtFlags, OFlags, SeekFrom, Statx, StatxFlags};
 use rustix::fs::{fcntl_getfl, makedev, seek, statx};
 
 use crate::connection::{ChannelKey, Connection, Reply, Retry};
-use crate::mounts::MountId;
+use crate::mounts::{MountId, Unsure};
 use crate::process::Process;
 use crate::table::{Entry, Grant, Lazy};
 use crate::{Served, descriptors, settings, sys, upgrade};
@@ -58,20 +58,48 @@ pub enum Backing<'a> {
 /// What the kernel knows of a real descriptor without asking the file system, if it is on a mount.
 pub fn kernel_stat(fd: BorrowedFd) -> Option<(&'static Process, MountId, Statx)> {
     let process = Process::get()?;
+    let (mount, cached) = locate(process, fd, Retry::Briefly).ok()??;
+    Some((process, mount, cached))
+}
+
+/// The same, but it gives `None` at once for a number that was last seen outside the mounts. That may
+/// have been another file, so this is only for a call that the kernel can make just as well.
+pub fn kernel_stat_unless_foreign(fd: BorrowedFd) -> Option<(&'static Process, MountId, Statx)> {
+    let process = Process::get()?;
     let entry = process.table.entry(fd.as_raw_fd());
     if entry.is_some_and(Entry::is_foreign) {
         return None;
     }
-    let flags = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;
-    let cached = statx(fd, c"", flags, StatxFlags::TYPE | StatxFlags::INO).ok()?;
-    if cached.stx_dev_major == 0
-        && matches!(u32::from(cached.stx_mode) & libc::S_IFMT, libc::S_IFREG | libc::S_IFDIR)
-        && let Some(mount) = process.mounts.by_device(makedev(0, cached.stx_dev_minor))
-    {
-        return Some((process, mount, cached));
+    let found = locate(process, fd, Retry::Never).ok()?;
+    entry.filter(|_| found.is_none()).inspect(|entry| entry.set_foreign());
+    found.map(|(mount, cached)| (process, mount, cached))
+}
+
+/// The mount of a real descriptor, if it is on one. `retry` applies if the table of mounts is in use.
+fn locate(
+    process: &Process,
+    fd: BorrowedFd,
+    retry: Retry,
+) -> Result<Option<(MountId, Statx)>, Unsure> {
+    let cached = cached_stat(fd).ok_or(Unsure)?;
+    if !may_be_on_mount(&cached) {
+        return Ok(None);
     }
-    entry.inspect(|entry| entry.set_foreign());
-    None
+    let device = makedev(0, cached.stx_dev_minor);
+    let mount = retry.attempt(|| process.mounts.try_by_device(device).ok()).ok_or(Unsure)?;
+    Ok(mount.map(|mount| (mount, cached)))
+}
+
+/// What the kernel knows of any descriptor without asking its file system.
+pub fn cached_stat(fd: BorrowedFd) -> Option<Statx> {
+    let flags = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;
+    statx(fd, c"", flags, StatxFlags::TYPE | StatxFlags::INO).ok()
+}
+
+/// Whether this is a file or a directory on a file system that has no disk of its own.
+pub fn may_be_on_mount(cached: &Statx) -> bool {
+    cached.stx_dev_major == 0
+        && matches!(u32::from(cached.stx_mode) & libc::S_IFMT, libc::S_IFREG | libc::S_IFDIR)
 }
 
 /// Makes a call on a descriptor, if it is on a mount.
@@ -87,7 +115,7 @@ pub fn with_descriptor<T>(fd: BorrowedFd, call: impl FnOnce(Descriptor) -> Serve
         let (process, file, backing) = (lazy.process, lazy.file(), Backing::Lazy(&lazy));
         return call(Descriptor { process, key: lazy.key(), fd, file, backing });
     }
-    let (process, mount, cached) = kernel_stat(fd)?;
+    let (process, mount, cached) = kernel_stat_unless_foreign(fd)?;
     let file = FileId::from_number(cached.stx_ino);
     let backing = Backing::Real(process.table.entry(fd.as_raw_fd())?, &cached);
     call(Descriptor { process, key: ChannelKey::of(mount, file.volume), fd, file, backing })

@@ -11,7 +11,7 @@ use rustix::fs::OFlags;
 
 use crate::cache::CachedPath;
 use crate::connection::{ChannelKey, Connection, Reply, Retry, conclude, done};
-use crate::open_file::kernel_stat;
+use crate::open_file::kernel_stat_unless_foreign;
 use crate::process::Process;
 use crate::shard_hints::HintKey;
 use crate::sys::NoCancellation;
@@ -90,8 +90,8 @@ impl<'a> MountPath<'a> {
                 lazy: Some(lazy),
             });
         }
-        let (_, mount, cached) =
-            (!path.is_empty() && process.mounts.any()).then(|| kernel_stat(dir))??;
+        let (_, mount, cached) = (!path.is_empty() && process.mounts.any())
+            .then(|| kernel_stat_unless_foreign(dir))??;
         let file = FileId::from_number(cached.stx_ino);
         let start = u32::try_from(dir.as_raw_fd())
             .map_or(Start::WorkingDirectory(file), |fd| Start::Descriptor(fd, file));

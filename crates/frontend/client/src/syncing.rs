@@ -11,15 +11,23 @@ use rustix::io::Errno as Raw;
 
 use crate::io::is_on_mount;
 use crate::mounts::ShortPath;
+use crate::open_file::{cached_stat, may_be_on_mount};
 use crate::sys::NoCancellation;
 
 /// What follows the kernel's `syncfs` of a real descriptor.
 pub fn sync_mount(fd: BorrowedFd) -> Result<(), Errno> {
-    if !is_on_mount(fd) {
+    // The table of mounts may lack this one, so every file system that could be ours is asked.
+    if cached_stat(fd).is_some_and(|cached| !may_be_on_mount(&cached)) {
         return Ok(());
     }
     match fgetxattr(fd, SyncProbe::Syncfs.name(), &mut [0u8; 0]) {
         Ok(_) | Err(Raw::NODATA) => Ok(()),
+        // This is how other file systems refuse the name. Of ours, only release 0.2 does so.
+        Err(Raw::OPNOTSUPP | Raw::INVAL | Raw::RANGE | Raw::ACCESS | Raw::PERM)
+            if !is_on_mount(fd) =>
+        {
+            Ok(())
+        }
         Err(errno) => Err(Errno(errno.raw_os_error())),
     }
 }

@@ -30,7 +30,8 @@ const OFFSET_LOCKS: usize = 1 << 10;
 
 /// The states of an [`Entry`].
 const UNKNOWN: u32 = 0;
-/// Not on a mount. This is never checked again: if it is out of date, calls are only slower.
+/// Left to the kernel, mostly because it was not on a mount. The number may since have passed to another
+/// file, so only a call that the kernel can make just as well may go by this.
 const FOREIGN: u32 = 1;
 /// The placeholder is being replaced.
 const BUSY: u32 = 2;

@@ -69,8 +69,14 @@ unsafe fn new_stream(stream: *mut FILE) -> *mut FILE {
     stream
 }
 
+/// The same for a stream whose descriptor is new too.
+unsafe fn opened_stream(stream: *mut FILE) -> *mut FILE {
+    calls::stream_opened(opened(unsafe { number_of(stream) }));
+    stream
+}
+
 hook!(fopen | fopen64(path: *const c_char, mode: *const c_char) -> *mut FILE, needs [(AT_FDCWD, path)],
-    |next| new_stream(next()));
+    |next| opened_stream(next()));
 hook!(fdopen(fd: c_int, mode: *const c_char) -> *mut FILE, needs [fd], |next| new_stream(next()));
 hook!(tmpfile | tmpfile64() -> *mut FILE, |next| new_stream(next()));
 hook!(fclose(stream: *mut FILE) -> c_int, |next| {
