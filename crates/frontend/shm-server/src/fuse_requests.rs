@@ -20,8 +20,6 @@ use crate::files::checked;
 use crate::open_files::{OpenFile, State};
 use crate::{Awaited, Server};
 
-/// The limit on one process's pending upgrades. Beyond it, the oldest is forgotten.
-const UPGRADES_MAX: usize = 64;
 /// Set in the inode of a lock owner probe, whose other bits are its channel. Without it the inode is
 /// a pseudo directory: one for each pid, since the kernel locks a directory while it creates a file.
 const LOCK_OWNER_INODE: u64 = 1 << 40;
@@ -43,7 +41,8 @@ pub enum Intercepted {
 #[derive(Default)]
 pub struct Upgrades {
     /// The files whose upgrade we expect an open for: from a given thread, or from any thread for a
-    /// directory.
+    /// directory. Only a lazy file is listed, and only once, which bounds this. None may be dropped to
+    /// make room: its open would pass for an ordinary one, whose close drops the process's locks.
     expected: FxHashMap<ProcessId, Vec<(OpenId, Option<u32>)>>,
     /// The opens that the engine has yet to answer.
     opening: FxHashMap<CallId, (ProcessId, OpenId)>,
@@ -52,11 +51,7 @@ pub struct Upgrades {
 impl Upgrades {
     pub fn expect(&mut self, process: ProcessId, open: OpenId, thread: Option<u32>) {
         self.forget(process, open);
-        let expected = self.expected.entry(process).or_default();
-        if expected.len() == UPGRADES_MAX {
-            expected.remove(0);
-        }
-        expected.push((open, thread));
+        self.expected.entry(process).or_default().push((open, thread));
     }
 
     pub fn forget(&mut self, process: ProcessId, open: OpenId) {
@@ -181,6 +176,7 @@ impl Server {
             && answer.is_ok()
         {
             self.open_files.upgrade(open);
+            self.upgrades.forget(process, open);
             if let Some(channel) = self.newest_channel(process) {
                 channel.upgrades += 1;
             }
