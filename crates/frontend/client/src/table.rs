@@ -6,7 +6,7 @@
 
 use std::hash::BuildHasher;
 use std::ops::Deref;
-use std::os::fd::RawFd;
+use std::os::fd::{AsFd, BorrowedFd, IntoRawFd, OwnedFd, RawFd};
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicI32, AtomicU8, AtomicU32, AtomicU64, AtomicUsize};
 use std::time::Duration;
@@ -33,8 +33,8 @@ const UNKNOWN: u32 = 0;
 /// Left to the kernel, mostly because it was not on a mount. The number may since have passed to another
 /// file, so only a call that the kernel can make just as well may go by this.
 const FOREIGN: u32 = 1;
-/// The placeholder is being replaced.
-const BUSY: u32 = 2;
+/// The placeholder is being replaced. The other bits say which lazy file it stood for.
+const BUSY: u32 = 1 << 30;
 /// A placeholder. The other bits say which lazy file it stands for.
 const PLACEHOLDER: u32 = 1 << 31;
 
@@ -154,7 +154,7 @@ impl Entry {
     fn settled_state(&self) -> u32 {
         loop {
             match self.state.load(SeqCst) {
-                BUSY => pause(),
+                state if state & BUSY != 0 => pause(),
                 state => return state,
             }
         }
@@ -312,15 +312,23 @@ impl Lazy {
         Some(Self { process, index: index as u32 })
     }
 
-    /// Calls `replace` for each placeholder of this file, which must make it a real descriptor. Nobody
-    /// can close the placeholder meanwhile.
-    pub fn replace_placeholders(&self, mut replace: impl FnMut(RawFd)) {
-        let (table, state) = (self.process.table, PLACEHOLDER | self.index);
+    /// Calls `replace` for each placeholder of this file, which must make it a real descriptor, and
+    /// then closes `real`. Nobody can use or close the descriptors until then, because the node takes the
+    /// first close of the open file for that of `real`, which drops no lock.
+    pub fn replace_placeholders(&self, real: OwnedFd, replace: impl Fn(BorrowedFd, RawFd)) {
+        let (table, state, busy) =
+            (self.process.table, PLACEHOLDER | self.index, BUSY | self.index);
         for (fd, entry) in table.candidates().zip(&table.entries) {
             if entry.state.load(SeqCst) == state
-                && entry.state.compare_exchange(state, BUSY, SeqCst, SeqCst).is_ok()
+                && entry.state.compare_exchange(state, busy, SeqCst, SeqCst).is_ok()
             {
-                replace(fd);
+                replace(real.as_fd(), fd);
+            }
+        }
+        // The library's own hook for `close` could wait for one of these entries.
+        crate::sys::close(real.into_raw_fd());
+        for (_, entry) in table.candidates().zip(&table.entries) {
+            if entry.state.load(SeqCst) == busy {
                 entry.set_real(self.file(), self.open());
                 entry.state.store(UNKNOWN, SeqCst);
                 self.references.fetch_sub(1, SeqCst);

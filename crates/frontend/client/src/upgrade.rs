@@ -129,9 +129,9 @@ pub fn upgrade_file_after(lazy: &Lazy, first: impl FnOnce(BorrowedFd)) -> Result
         let _ = fcntl_setfl(&real, status_flags(lazy));
         let _ = seek(&real, SeekFrom::Start(lazy.take_offset()));
         first(real.as_fd());
-        lazy.replace_placeholders(|fd| {
+        lazy.replace_placeholders(real, |real, fd| {
             if is_placeholder(sys::borrow(fd)) {
-                replace(&real, fd);
+                replace(real, fd);
             }
         });
     });
