@@ -15,7 +15,7 @@ use crate::open_file::kernel_stat_unless_foreign;
 use crate::process::Process;
 use crate::shard_hints::HintKey;
 use crate::sys::NoCancellation;
-use crate::table::{Lazy, Opened};
+use crate::table::{Lazy, Opened, Vacancy};
 use crate::threads::is_like_main_thread;
 use crate::{Served, Stat, descriptors, kept_paths, settings, streams, upgrade};
 
@@ -288,6 +288,12 @@ pub fn open(at: At, flags: i32, mode: u32) -> Served<OwnedFd> {
     // `EMFILE` afterwards.
     let mut placeholder =
         if has(libc::O_CREAT | libc::O_TRUNC) { Some(new_placeholder()?) } else { None };
+    // So is the place in the table, since the kernel would repeat the open if there were none.
+    let new_vacancy = |fd: &OwnedFd| Vacancy::take(process, fd.as_raw_fd());
+    let mut vacancy = match &placeholder {
+        Some((_, fd)) => Some(new_vacancy(fd)?),
+        None => None,
+    };
     let must_be_real =
         |fd: &OwnedFd| settings::wants_real_descriptors() || streams::must_be_real(fd.as_raw_fd());
     if placeholder.as_ref().is_some_and(|(_, fd)| must_be_real(fd)) {
@@ -296,8 +302,8 @@ pub fn open(at: At, flags: i32, mode: u32) -> Served<OwnedFd> {
     }
     let lazy = place.open(PathCall::Open { flags, mode: mode as u16 }, |opened| {
         placeholder = placeholder.take().or_else(new_placeholder);
-        let hint = placeholder.as_ref()?.1.as_raw_fd();
-        Lazy::new(process, opened, flags & KEPT_FLAGS | LARGE_FILE, hint)
+        let vacancy = vacancy.take().or_else(|| new_vacancy(&placeholder.as_ref()?.1))?;
+        Some(Lazy::new(vacancy, opened, flags & KEPT_FLAGS | LARGE_FILE))
     })?;
     let lazy = match lazy {
         Ok(lazy) => lazy,

@@ -5,6 +5,7 @@
 //! memory is a valid empty table.
 
 use std::hash::BuildHasher;
+use std::mem::ManuallyDrop;
 use std::ops::Deref;
 use std::os::fd::{AsFd, BorrowedFd, IntoRawFd, OwnedFd, RawFd};
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
@@ -287,12 +288,33 @@ pub struct Opened {
     pub fail_stop: bool,
 }
 
-impl Lazy {
+/// A place in the table that is kept for a lazy file. Dropping it frees the place.
+pub struct Vacancy {
+    process: &'static Process,
+    index: usize,
+}
+
+impl Vacancy {
     /// Takes a free place in the table, searching from `hint` on.
-    pub fn new(process: &'static Process, opened: Opened, flags: i32, hint: RawFd) -> Option<Self> {
+    pub fn take(process: &'static Process, hint: RawFd) -> Option<Self> {
         let (table, start) = (process.table, usize::try_from(hint).unwrap_or(0));
         let mut places = (start..start + LAZY_FILES_MAX).map(|index| index % LAZY_FILES_MAX);
         let index = places.find(|&index| !table.files[index].is_taken.swap(true, SeqCst))?;
+        Some(Self { process, index })
+    }
+}
+
+impl Drop for Vacancy {
+    fn drop(&mut self) {
+        self.process.table.files[self.index].is_taken.store(false, SeqCst);
+    }
+}
+
+impl Lazy {
+    /// Puts a file in the place that was kept for it.
+    pub fn new(vacancy: Vacancy, opened: Opened, flags: i32) -> Self {
+        let Vacancy { process, index } = *ManuallyDrop::new(vacancy);
+        let table = process.table;
         table.lazy_count.fetch_add(1, SeqCst);
         let new = &table.files[index];
         new.phase.store(LAZY, Relaxed);
@@ -309,7 +331,7 @@ impl Lazy {
         new.path[0].store(0, Relaxed);
         new.may_hold_flock.store(false, Relaxed);
         new.references.store(1, SeqCst);
-        Some(Self { process, index: index as u32 })
+        Self { process, index: index as u32 }
     }
 
     /// Calls `replace` for each placeholder of this file, which must make it a real descriptor, and
