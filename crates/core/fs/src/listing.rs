@@ -7,7 +7,7 @@ use emberfs_types::{Cookie, Query, Reading, Reply, SharedArea};
 
 use crate::transaction::{File, Outcome, Transaction};
 
-/// The most names in a page, which keeps a reply well below the size of a read.
+/// The highest limit of a page, which keeps a reply well below the size of a read.
 const PAGE_MAX: usize = 2048;
 
 /// The fewest names to ask the area for, in case the tail has removed many in a row.
@@ -28,24 +28,28 @@ impl<A: SharedArea> Transaction<'_, A> {
         while let Some(after) = cursor.filter(|_| entries.len() < limit) {
             let query = Query::List { dir: dir.id, after, limit: batch_len };
             let Reading::List(batch) = self.volume.read(self.area, query)? else { unreachable!() };
-            cursor = batch.get(batch_len - 1).map(|(name, _)| name.cookie());
+            cursor =
+                batch.last().filter(|_| batch.len() >= batch_len).map(|(name, _)| name.cookie());
             for (name, entry) in batch {
                 let stored = (name.cookie(), &name);
                 let mut superseded = false;
-                while entries.len() < limit
-                    && let Some((place, entry)) =
-                        changed.next_if(|(place, _)| (place.cookie, &place.name) <= stored)
-                {
+                while let Some((place, entry)) = changed.next_if(|(place, _)| {
+                    (place.cookie, &place.name) <= stored
+                        && Cookie::fits(&entries, limit, || place.cookie)
+                }) {
                     superseded = place.name == name;
                     entries.extend(entry.map(|entry| (place.name.clone(), entry)));
                 }
-                if !superseded && entries.len() < limit {
+                if !superseded && Cookie::fits(&entries, limit, || stored.0) {
                     entries.push((name, entry));
                 }
             }
         }
-        let rest = changed.filter_map(|(place, entry)| Some((place.name.clone(), entry?)));
-        entries.extend(rest.take(limit - entries.len()));
+        while let Some((place, entry)) =
+            changed.next_if(|(place, _)| Cookie::fits(&entries, limit, || place.cookie))
+        {
+            entries.extend(entry.map(|entry| (place.name.clone(), entry)));
+        }
         Ok(Reply::Listing { parent: dir.inode.parent, entries })
     }
 }

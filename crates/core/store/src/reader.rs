@@ -172,10 +172,12 @@ impl<V: View> VolumeView<V> {
         let keys = from(after.0.saturating_add(1))..from(u64::MAX);
         let mut rows = self.0.scan(key::borrow(&keys));
         let mut entries = Vec::new();
-        while entries.len() < limit
-            && let Some((key, value)) = rows.next()?
-        {
-            entries.push((key::name_of(key)?, key::decode(value)?));
+        while let Some((key, value)) = rows.next()? {
+            let name = key::name_of(key)?;
+            if !Cookie::fits(&entries, limit, || name.cookie()) {
+                break;
+            }
+            entries.push((name, key::decode(value)?));
         }
         Ok(entries)
     }

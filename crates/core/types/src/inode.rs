@@ -200,6 +200,16 @@ impl Cookie {
     pub const DOT: Self = Self(1);
     /// Kept for `..`.
     pub const DOT_DOT: Self = Self(2);
+    /// The most names by which a page exceeds its limit.
+    const EXCESS_MAX: usize = 64;
+
+    /// Whether a page of `limit` names takes one more, which has the cookie that `next` gives. A full page
+    /// takes those that share its last cookie, since the next page begins after that cookie.
+    pub fn fits(page: &[(Name, Entry)], limit: usize, next: impl FnOnce() -> Self) -> bool {
+        page.len() < limit
+            || (page.len() - limit < Self::EXCESS_MAX
+                && page.last().is_some_and(|(last, _)| last.cookie() == next()))
+    }
 }
 
 /// What a name in a directory leads to.
@@ -212,6 +222,9 @@ pub struct Entry {
 }
 
 /// A page of a directory as `readdir` shows it: `.` and `..` if they follow `after`, and then `entries`.
+///
+/// It ends before names that share a cookie, unless it begins with them. A reader may take only part of a
+/// page and go on after the last cookie that it took, so such names must come first, where they fit together.
 pub fn with_dots(
     dir: InodeId,
     parent: InodeId,
@@ -224,5 +237,12 @@ pub fn with_dots(
         (&b".."[..], Cookie::DOT_DOT, directory(parent)),
     ];
     let dots = dots.into_iter().filter(move |&(_, cookie, _)| cookie > after);
-    dots.chain(entries.iter().map(|(name, entry)| (name.as_bytes(), name.cookie(), *entry)))
+    let names = entries.iter().map(|(name, entry)| (name.as_bytes(), name.cookie(), *entry));
+    let (mut all, mut first) = (dots.chain(names).peekable(), None);
+    let page = std::iter::from_fn(move || {
+        let item @ (_, cookie, _) = all.next()?;
+        let is_shared = all.peek().is_some_and(|next| next.1 == cookie);
+        (*first.get_or_insert(cookie) == cookie || !is_shared).then_some(item)
+    });
+    page.fuse()
 }

@@ -247,7 +247,7 @@ pub enum Query {
     Inode(InodeId),
     /// A name in a directory.
     Entry { dir: InodeId, name: Name },
-    /// The first `limit` names whose cookies are greater than `after`.
+    /// The first `limit` names whose cookies are greater than `after`, and any more that [fit](Cookie::fits).
     List { dir: InodeId, after: Cookie, limit: usize },
     /// At most `len` bytes from `offset` on. Holes are zeros, and one at the end is left out.
     Bytes { inode: InodeId, offset: u64, len: u32 },

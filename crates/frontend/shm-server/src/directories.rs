@@ -154,12 +154,11 @@ pub fn encode_listing(
 ) -> (Vec<u8>, bool) {
     const HEADER: usize = std::mem::offset_of!(libc::dirent64, d_name);
 
-    let (mut out, mut is_last) = (Vec::new(), entries.len() < PAGE as usize);
+    let (mut out, mut names) = (Vec::new(), 0);
     for (name, cookie, entry) in with_dots(dir.inode, parent, after, entries) {
         let len = (HEADER + name.len() + 1).next_multiple_of(8);
         let end = out.len() + len;
         if end > READ_MAX {
-            is_last = false;
             break;
         }
         out.extend(FileId { inode: entry.inode, ..dir }.number().to_ne_bytes());
@@ -168,6 +167,7 @@ pub fn encode_listing(
         out.push((entry.kind.mode_bits() >> 12) as u8);
         out.extend(name);
         out.resize(end, 0);
+        names += usize::from(cookie > Cookie::DOT_DOT);
     }
-    (out, is_last)
+    (out, names == entries.len() && names < PAGE as usize)
 }

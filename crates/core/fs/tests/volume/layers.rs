@@ -177,3 +177,31 @@ fn a_number_is_not_shown_further_ahead_than_the_next_epoch_skips() {
         Index(10)
     );
 }
+
+#[test]
+fn no_page_ends_between_names_that_share_a_cookie() {
+    const PAIR: [&str; 2] = ["nhamagkdebljdhed", "ocnphdhdkibgohca"];
+    let cookie = name(PAIR[0]).cookie();
+    assert_eq!(name(PAIR[1]).cookie(), cookie);
+    let others = (0..).map(|n: u32| n.to_string());
+    let earlier: Vec<_> = others.filter(|it| name(it).cookie() < cookie).take(33).collect();
+    // Either name may be in the area or in the tail, and the area's first batch has 32 names.
+    for (before, stored) in
+        [0, 1, 30, 31, 32].into_iter().flat_map(|n| (0..4).map(move |it| (n, it)))
+    {
+        let mut primary = Primary::new();
+        let (old, new): (Vec<_>, Vec<_>) = (0..2).partition(|index| stored >> index & 1 == 1);
+        for text in
+            earlier[..before].iter().map(String::as_str).chain(old.iter().map(|&it| PAIR[it]))
+        {
+            primary.make(ROOT, text, Kind::File);
+        }
+        primary.digest_all();
+        for index in new {
+            primary.make(ROOT, PAIR[index], Kind::File);
+        }
+        for limit in 1..36 {
+            assert_eq!(primary.list(ROOT, limit).len(), before + 2, "{stored} {limit}");
+        }
+    }
+}

@@ -1,0 +1,36 @@
+# V24. A listing skipped a name whose cookie was that of the one before
+
+Found by a tester who wrote none of the code.
+
+## How it showed
+
+The names `nhamagkdebljdhed` and `ocnphdhdkibgohca` have the same cookie, and took under two minutes to find. In a directory of 513 names, `ls` showed 512 on every machine.
+So whoever could choose names could hide a file from `tar` and `rsync`.
+
+## Cause
+
+A cookie is an unkeyed hash of 63 bits, and a listing goes on strictly after a cookie. A page could end between two names that share one: in the shared area, in the volume,
+in the reply to the kernel or the library, or in the program's buffer.
+
+Backups and `fsck` were not affected. A backup goes on after a whole name, and `fsck` scans a directory's rows in one pass.
+
+## Fix
+
+The shared area and the volume let a page exceed its limit, by up to 64 names, to finish those that share its last cookie.
+
+We cannot tell where the program's buffer will end. So a reply to the kernel or the library ends before such names, unless it begins with them. They then come first in a call of `getdents64`,
+and any buffer that can hold them gets them all. No format changes, and directories that already have such names are listed in full.
+
+## Test
+
+`no_page_ends_between_names_that_share_a_cookie`, in `emberfs-fs`, puts each name in the shared area or the tail, and tries every limit up to 35.
+Case V24a extends the tester's script to the library, and to buffers of 100 bytes, 2 KiB and 32 KiB. Both failed before the fix.
+
+## Cost
+
+A page reads one more row from the shared area. Such names cost a listing one more call.
+
+## What remains
+
+Both names still have one position. A program misses the second if it seeks to that position, which case V24b shows, or if its buffer cannot hold all the names that share a cookie. Two need at most 560 bytes.
+A position has no bit to spare, so the cure would be to refuse the second name. We did not try that. It would add a range scan to every new name, and such a directory could no longer be restored from a backup.
