@@ -78,6 +78,23 @@ fn the_schedule_of_a_new_cluster_does_not_bury_the_backups_of_the_old_one() {
 }
 
 #[test]
+fn a_backup_of_another_cluster_is_not_the_last_good_one() {
+    let (old, repo) = (healthy(builder()), Repo::in_directory());
+    repo.run(&old.mount(1));
+    drop(old);
+
+    let mut new = healthy(builder());
+    repo.configure(&mut new, "interval_s = 3600");
+    let backup = |node| new.status(node).unwrap()["backup"]["volumes"][0].clone();
+    let is_known = |it: &serde_json::Value| !it["error"].is_null() || !it["time"].is_null();
+    let known = wait_for("a refusal", || new.nodes().map(backup).find(is_known)).unwrap();
+    assert!(
+        known["time"].is_null() && text(&known["error"]).contains("another cluster"),
+        "{known}"
+    );
+}
+
+#[test]
 fn a_new_cluster_with_the_name_of_the_old_one_does_not_bury_its_backups() {
     let (mut cluster, repo) = (healthy(builder()), Repo::in_directory());
     let (map, mount) = (cluster.dir().join("map"), cluster.mount(1));

@@ -62,7 +62,7 @@ impl Scheduler<'_> {
 
     fn list(&mut self, status: &admin::Status) {
         let now = Instant::now();
-        let mut repository = None;
+        let (mut repository, cluster) = (None, self.context.config.qualified_name());
         for placement in &status.placements {
             let volume = placement.volume;
             let Some(schedule) = self.volumes.get_mut(&volume).filter(|it| it.list_at <= now)
@@ -71,7 +71,9 @@ impl Scheduler<'_> {
             };
             let open = || Repository::open(&self.settings.access()?);
             let latest = match repository.get_or_insert_with(open) {
-                Ok(repository) => repository.latest(&placement.path).map_err(|it| it.to_string()),
+                Ok(repository) => repository
+                    .latest(&placement.path, &cluster, volume)
+                    .map_err(|it| it.to_string()),
                 Err(error) => Err(error.to_string()),
             };
             schedule.list_at = now + if latest.is_ok() { LIST_EVERY } else { RETRY_AFTER };

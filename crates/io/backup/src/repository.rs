@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::{env, fmt, fs};
 
+use emberfs_types::VolumeId;
 use serde::{Deserialize, Serialize};
 
 use crate::crypto::{self, Cipher, MasterKey, Secret};
@@ -138,9 +139,15 @@ impl Repository {
         self.storage.downloaded()
     }
 
-    /// The newest backup of the volume whose top directory is `path`.
-    pub fn latest(&self, path: &str) -> Result<Option<BackupId>> {
-        Ok(self.volume(path.as_bytes()).backups()?.pop())
+    /// The newest backup under `path`, unless it is unusable, or of another cluster or volume.
+    pub fn latest(&self, path: &str, cluster: &str, volume: VolumeId) -> Result<Option<BackupId>> {
+        let store = self.volume(path.as_bytes());
+        let Some(id) = store.backups()?.pop() else { return Ok(None) };
+        let origin = match store.manifest(id) {
+            Err(error) if error.is_unusable() => return Ok(None),
+            manifest => manifest?.summary.origin,
+        };
+        Ok((origin.cluster == cluster && origin.volume == volume).then_some(id))
     }
 
     /// The backups of the volume that holds `path`, and of the volumes below it, oldest first.
