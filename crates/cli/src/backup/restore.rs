@@ -8,11 +8,11 @@ use clap::Args;
 use emberfs_backup::{
     BackupId, Error, MaybeMoved, Repository, RestoreOptions, RestorePlan, Restored,
 };
-use emberfs_daemon::mounts;
+use emberfs_daemon::{Config, mounts};
 use serde_json::{Value, json};
 
 use super::{summary_json, time, with_progress};
-use crate::{print, show, volume};
+use crate::{print, show, status, volume};
 
 #[derive(Args)]
 #[expect(clippy::struct_excessive_bools, reason = "they are independent options")]
@@ -113,6 +113,9 @@ impl Restore {
         }
         let restored =
             restored.with_context(|| format!("{} was NOT restored", self.path.display()))?;
+        if options.create_volumes.is_some() {
+            self.record_arrival(plan);
+        }
         for path in restored.missing_volumes.iter().map(|path| path.display()) {
             eprintln!("Warning: the volume that holds {path} has no backup, and is left out.");
         }
@@ -151,6 +154,20 @@ impl Restore {
             eprintln!("Note: the files belong to you. Only root can restore their owners.");
         }
         Ok((files, bytes, restored))
+    }
+
+    /// The files are in place even if this fails, as it does with credentials that can only read.
+    fn record_arrival(&self, plan: &RestorePlan<'_>) {
+        let cluster = || {
+            let config = status::config_file(&self.into).and_then(|file| Ok(Config::load(&file)?));
+            config.map(|it| it.qualified_name()).map_err(|it| Error::Refused(format!("{it:#}")))
+        };
+        if let Err(error) = plan.record_arrival(cluster) {
+            eprintln!(
+                "Warning: the restore is complete, but the repository has no record of it: {error}. \
+                 So later restores may bring back an earlier cluster's volumes that this one lacks."
+            );
+        }
     }
 
     /// Whether the target is the same path in an emberfs mount.

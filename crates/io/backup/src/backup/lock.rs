@@ -107,7 +107,7 @@ impl Lock {
         format!("locks{}/{}_{parent}", volume.prefix, self.backup)
     }
 
-    fn parse(name: &str) -> Option<Self> {
+    pub fn parse(name: &str) -> Option<Self> {
         let (backup, parent) = name.rsplit('/').next()?.split_once('_')?;
         Some(Self { backup: backup.parse().ok()?, parent: parent.parse().ok() })
     }
