@@ -2,6 +2,7 @@
 
 mod bad_input;
 mod contents;
+mod moved_links;
 mod orders;
 mod races;
 mod s3;

@@ -304,3 +304,19 @@ fn a_clock_that_is_ahead_does_not_make_a_new_volume_look_removed() {
     let restored = repo.restore("/", &[]);
     assert!(restored.contains_key(std::path::Path::new("new/message")), "{restored:?}");
 }
+
+#[test]
+fn a_restore_from_before_a_volumes_oldest_backup_does_not_leave_it_out_unasked() {
+    let (cluster, repo) = (healthy(builder()), Repo::in_directory());
+    let (mount, into) = (cluster.mount(1), repo.path("into"));
+    cluster.emberfs(&[&"volume", &"create", &mount.join("a"), &mount.join("b")]).unwrap();
+    let [_, _, a, _, _] = ["", "b", "a", "", "b"].map(|volume| repo.run(&mount.join(volume)));
+    repo.ok(&[&"prune", &"--keep-last=1"]);
+    let restore: crate::Arguments = &[&"restore", &"/", &"--at", &text(&a["id"]), &"--into", &into];
+    repo.fails(restore, "/b has no backup from that time");
+    repo.fails(&[restore, &[&"--dry-run"]].concat(), "/b has no backup from that time");
+    assert!(!into.exists());
+    let report = repo.ok(&[restore, &[&"--allow-missing-volumes"]].concat());
+    assert_eq!(report["missing_volumes"], serde_json::json!(["/", "/b"]));
+    repo.fails(&[restore, &[&"--keep-going"]].concat(), "were skipped");
+}

@@ -1,8 +1,11 @@
 //! Backups of a volume whose index has lost rows on every copy.
 
+use std::collections::BTreeSet;
 use std::fs;
 
-use emberfs_backup::{Access, BackupOptions, Origin, Progress, Repository, RestoreOptions, Secret};
+use emberfs_backup::{
+    Access, BackupOptions, Origin, Progress, Repository, RestoreOptions, Retention, Secret,
+};
 use emberfs_store::{Gap, Medium, MemoryMedium, VolumeSnapshot, Worker};
 use emberfs_types::{
     Change, Edit, Entry, Epoch, Index, Inode, InodeId, Kind, Name, NodeId, Position, Record,
@@ -92,5 +95,59 @@ fn a_lost_row_costs_a_backup_only_its_neighbours_and_no_restore_hides_the_loss()
 
         assert_eq!(back_up(&sound).unwrap().unreadable_bytes, 0);
         assert_eq!(restore("repaired"), (true, USERS.len()));
+    }
+}
+
+#[test]
+fn prune_keeps_the_last_backup_of_a_file_although_a_later_one_lacks_no_more_bytes() {
+    let sound = volume();
+    let keys: Vec<_> = sound.keys().into_iter().filter(|key| key[0] == b'v').collect();
+    let lose = |around: &[Vec<u8>]| {
+        let (hurt, after, before) =
+            (sound.fork(), Some(around[0].clone()), Some(around[2].clone()));
+        hurt.lose_rows(&Gap { after, before }).unwrap();
+        hurt
+    };
+    let disks: Vec<_> = keys.windows(3).map(lose).collect();
+    let pairs =
+        (0..disks.len()).flat_map(|at| [0, 1, 5].map(|step| [at, (at + step) % disks.len()]));
+    for pair in pairs {
+        let dir = tempfile::tempdir().unwrap();
+        let access =
+            Access::from_env(dir.path().join("repo").display().to_string(), Secret::generate());
+        Repository::init(&access, || Ok(())).unwrap();
+        let (repository, progress) = (Repository::open(&access).unwrap(), Progress::default());
+        let (cluster, path) = ("mail".into(), "/".into());
+        let origin = Origin { cluster, node: NodeId(1), volume: VOLUME, path, ancestors: vec![] };
+        let options = BackupOptions {
+            full: true,
+            same_history_only: false,
+            run: 0,
+            has_every_mount_point: &|_| true,
+            keeps_receipts: true,
+            bytes_per_second: u64::MAX,
+            skips_damage: &|_| true,
+        };
+        for at in pair {
+            let snapshot = VolumeSnapshot::open(disks[at].snapshot(), VOLUME).unwrap().unwrap();
+            repository.back_up(&origin, snapshot, options, &progress).unwrap();
+        }
+        let users_in_any_backup = || {
+            let mut users = BTreeSet::new();
+            for backup in repository.list(b"/").unwrap() {
+                let plan = repository.plan_restore(b"/", Some(backup.unwrap().id.time())).unwrap();
+                let options =
+                    RestoreOptions { keep_going: Some(|_, _| {}), ..RestoreOptions::default() };
+                let into = tempfile::tempdir().unwrap();
+                _ = plan.restore(into.path(), options, &progress);
+                let has_inbox = |user: &&str| into.path().join(user).join("inbox").exists();
+                users.extend(USERS.into_iter().filter(has_inbox));
+            }
+            users
+        };
+        let before = users_in_any_backup();
+        let pruned = repository.prune_volume("/", Retention { last: 1, daily: 0, monthly: 0 });
+        assert_eq!(users_in_any_backup(), before, "{pair:?}");
+        assert!(pair[0] != pair[1] || pruned.unwrap().kept.len() == 1, "{pair:?} is not pruned");
     }
 }

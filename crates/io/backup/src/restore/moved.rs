@@ -4,22 +4,24 @@
 //! destination before it, neither backup has the file. Nothing tells such a removal from any other.
 //! So each file that a volume may have lost after another volume's backup is taken from the volume's
 //! earlier backups, and put in a directory of its own. A volume that has been removed has lost them all.
+//! A file with several links may keep one and lose another, so each of its names counts by itself.
 //!
 //! A file that was both made and moved between two backups of its source is in none of them. The
 //! restore can only say since when such files may be missing.
 
 use std::collections::BTreeSet;
+use std::ffi::OsStr;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 
 use chrono::{DateTime, Utc};
-use emberfs_types::{InodeId, Kind};
+use emberfs_types::{InodeId, Kind, Name};
 
 use super::RestorePlan;
 use super::plan::{resolve, top};
 use super::target::Target;
 use super::tree::{self, DEPTH_MAX, Listing, Tree};
-use crate::index::{Index, Key, Value};
+use crate::index::{Index, Key, Part, Value};
 use crate::manifest::{BackupId, Manifest, Summary};
 use crate::{Progress, Result, parallel};
 
@@ -56,7 +58,7 @@ impl RestorePlan<'_> {
             // No user could know the id in time to put a directory of that name in the backup.
             let place = if is_removed { PathBuf::new() } else { self.relative(&top(backup)) };
             let directory = place.join(format!("{PREFIX}{}", backup.id));
-            let (seen, gap) = (BTreeSet::new(), None);
+            let (seen, gap) = (Lost::default(), None);
             let mut search = Search { plan: self, backup, target, progress, directory, seen, gap };
             let mut has_found = false;
             target.or_skip(Path::new(""), search.run(oldest, is_removed, &mut has_found))?;
@@ -83,6 +85,22 @@ impl RestorePlan<'_> {
     }
 }
 
+/// What an earlier backup has, and the restored one lacks.
+#[derive(Default)]
+struct Lost {
+    inodes: BTreeSet<InodeId>,
+    /// The names of files with several links, each as its entry's key and its file.
+    links: BTreeSet<(Key, InodeId)>,
+}
+
+impl Lost {
+    fn has_file(&self, dir: InodeId, (inode, path): &(InodeId, PathBuf)) -> bool {
+        let name = path.file_name().map(OsStr::as_bytes).and_then(|it| Name::new(it).ok());
+        self.inodes.contains(inode)
+            || name.is_some_and(|name| self.links.contains(&(Key::entry(dir, name), *inode)))
+    }
+}
+
 /// Looks through one volume's earlier backups.
 struct Search<'a> {
     plan: &'a RestorePlan<'a>,
@@ -90,8 +108,8 @@ struct Search<'a> {
     target: &'a Target,
     progress: &'a Progress,
     directory: PathBuf,
-    /// The removed inodes of which a later backup has had a version.
-    seen: BTreeSet<InodeId>,
+    /// What has been taken from a later backup.
+    seen: Lost,
     /// A file that was made after this time, and then moved, may be in no backup.
     gap: Option<DateTime<Utc>>,
 }
@@ -117,9 +135,12 @@ impl Search<'_> {
                     return Ok(true);
                 }
                 let index = Index::for_scans(volume.clone(), runs.clone());
-                let removed = &removed(&index, &restored)? - &self.seen;
+                let Lost { inodes, links } = lost(&index, &restored)?;
+                let removed =
+                    Lost { inodes: &inodes - &self.seen.inodes, links: &links - &self.seen.links };
                 self.restore(id, &Index::for_lookups(volume.clone(), runs), &removed, has_found)?;
-                self.seen.extend(removed);
+                self.seen.inodes.extend(removed.inodes);
+                self.seen.links.extend(removed.links);
                 Ok(id.time() > since && has_changed_a_directory(&index, since)?)
             });
             // What this backup lacks had been removed by that time, or was made later.
@@ -130,16 +151,17 @@ impl Search<'_> {
         Ok(())
     }
 
-    /// Restores each of the `removed` inodes that was below the path, with all that it held.
+    /// Restores whatever of `removed` was below the path, with all that it held.
     fn restore(
         &self,
         id: BackupId,
         index: &Index<'_>,
-        removed: &BTreeSet<InodeId>,
+        removed: &Lost,
         has_found: &mut bool,
     ) -> Result<()> {
         let inside = self.plan.path.get(top(self.backup).len()..).unwrap_or_default();
-        let Some((start, _)) = resolve(index, inside)?.filter(|_| !removed.is_empty()) else {
+        let has_any = !(removed.inodes.is_empty() && removed.links.is_empty());
+        let Some((start, _)) = resolve(index, inside)?.filter(|_| has_any) else {
             return Ok(());
         };
         let (target, base) = (self.target, self.directory.join(id.to_string()));
@@ -147,11 +169,13 @@ impl Search<'_> {
         for _ in 0..DEPTH_MAX {
             let list = |it: &_| target.or_skip(&self.directory, tree::list(index, it));
             let listings = parallel::map(&level, list)?;
-            level.clear();
-            for listing in listings.into_iter().flatten() {
-                found.files.extend(listing.files.into_iter().filter(|it| removed.contains(&it.0)));
+            for ((dir, _), listing) in std::mem::take(&mut level).into_iter().zip(listings) {
+                let Some(listing) = listing else { continue };
+                found
+                    .files
+                    .extend(listing.files.into_iter().filter(|it| removed.has_file(dir, it)));
                 for link in listing.directories {
-                    let is_removed = removed.contains(&link.0);
+                    let is_removed = removed.inodes.contains(&link.0);
                     if is_removed { &mut found.directories } else { &mut level }.push(link);
                 }
             }
@@ -185,18 +209,39 @@ fn has_changed_a_directory(index: &Index<'_>, since: DateTime<Utc>) -> Result<bo
     Ok(false)
 }
 
-/// The inodes that only the earlier backup has.
-fn removed(earlier: &Index<'_>, later: &Index<'_>) -> Result<BTreeSet<InodeId>> {
+fn lost(earlier: &Index<'_>, later: &Index<'_>) -> Result<Lost> {
+    let (mut lost, mut linked) = (Lost::default(), BTreeSet::new());
+    compare(earlier, later, |key, value, later| {
+        if let Value::Attributes(it) = value {
+            lost.inodes.extend(later.is_none().then_some(key.inode));
+            linked.extend((it.links > 1 && !it.is(Kind::Directory)).then_some(key.inode));
+        }
+    })?;
+    if !linked.is_empty() {
+        compare(earlier, later, |key, value, later| {
+            if let (Part::Entry(_), Value::Entry { inode, .. }) = (&key.part, value)
+                && linked.contains(&inode)
+                && later != Some(value)
+            {
+                lost.links.insert((key, inode));
+            }
+        })?;
+    }
+    Ok(lost)
+}
+
+/// Passes on each row of the earlier backup, with what the later one has under its key.
+fn compare(
+    earlier: &Index<'_>,
+    later: &Index<'_>,
+    mut each: impl FnMut(Key, Value, Option<Value>),
+) -> Result<()> {
     let (mut earlier, mut later) =
         (earlier.scan(earlier.runs().len()), later.scan(later.runs().len()));
-    let mut removed = BTreeSet::new();
-    while let Some((key, _)) = earlier.next()? {
-        if key == Key::attributes(key.inode) {
-            while later.next_if(|other| *other < key)?.is_some() {}
-            if later.next_if(|other| *other == key)?.is_none() {
-                removed.insert(key.inode);
-            }
-        }
+    while let Some((key, value)) = earlier.next()? {
+        while later.next_if(|other| *other < key)?.is_some() {}
+        let other = later.next_if(|other| *other == key)?.map(|(_, other)| other);
+        each(key, value, other);
     }
-    Ok(removed)
+    Ok(())
 }
