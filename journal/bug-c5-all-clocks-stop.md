@@ -32,9 +32,20 @@ We considered holding the call's files while the lock's primary is asked. That t
 ## Test
 
 In the engine's `directed/fences.rs`, `a_change_on_its_way_ends_with_its_lock…` is the former expected failure. In `a_change_on_its_way_is_not_made_once…`, the primary hears nothing but the late write, its paused replica, and one read by the next holder.
-Both fail without the fix. `known_bug_a_change_on_its_way…` is the second without that read. The fix was not run on real nodes with a stopped clock.
+Both fail without the fix. `known_bug_a_change_on_its_way…` is the second without that read.
 
 ## Cost
 
 At version 2, those messages are up to nine bytes longer, and a guarded call up to eighteen. Each of them, and each batch of a shard, updates one atomic word of the node. That was not measured. After the causal clock has leapt, a guarded call to a guest
 waits for its lock's next renewal and a resend, which take up to about 400 ms.
+
+## Attack
+
+A tester who did not write the fix ran the case on six real nodes. The three copies were frozen with their clocks stopped, and a relay held the write until the lock's next holder had read the file.
+Before the fix, the file then changed under that holder's lock in every run. With the fix it never did, and the writer got `EIO`.
+
+The tester also ran the audit twice, with guests whose uptimes differed and were reset by reboots, and with clients that write under a lock in another volume. The runs had reloads, a killed daemon, a pause, and losses of power on one server and on all.
+One began with release 0.2 and was upgraded and finalized under load. No lock was broken, and no confirmed write was lost.
+
+Neither run passed in full, on four cores that had other work too. In each, one call succeeded only after 5.0 to 5.2 s. The upgraded run also had one append fail as a takeover ended, with the cause `lease_expiring`.
+Its other breaches came while programs of 0.2 were still running. None of these points to the causal clock, but the runs were not repeated without the fix. The cases under "What remains" were not tried.

@@ -41,3 +41,11 @@ A node without a copy that is cut off, or is the last to stop, can take 4 s long
 and moves again once both other copies have room.
 
 A primary whose replicas are all slow or behind still leaves without a handover, and fences its own holders. A handover to such a replica would often not end in time, and the wait for it would come on top of the takeover.
+
+## Attack
+
+A tester who did not write the fix held a lock on real nodes, while a rival on another node kept asking for it. The holder's node had no copy, and was reloaded between 0.1 and 3.2 s after the primary was frozen, with and without a waiting call.
+The holder's node was also reloaded as the primary beside two full disks. Each was tried with trusted clocks and with guests.
+
+The holder kept its lock in all 18 trials, and the rival never got it. Before the fix, 3 of 9 trials fenced the holder. A holder that was cut off during its reload was fenced, as it must be.
+The volume that was led from a full disk served a read and a removal, and took new data within 0.3 s of a second disk having room. Nothing was found.

@@ -31,3 +31,8 @@ The case O13f backs up the root volume five times, to a store that takes 300 ms 
 
 Only a backup that would have been given up does anything new. While it runs, the first backup of a volume inside it can be dated up to 2 s late, so `restore --at` finds that backup 2 s later than it could.
 A node that dies meanwhile leaves two locks instead of one, and `prune` removes both after six hours.
+
+## Attack
+
+A tester who did not write the fix made 582 volumes in 35 s, in the root volume and in one below it. Two loops backed up the newest, and another backed up both volumes above and ran `prune --keep-last 1`.
+All 75 further backups of the root volume succeeded, and no restore's plan left out a volume that had a backup. `verify` passed, and no lock was left. The nodes' clocks agreed, and no node failed. Nothing was found.

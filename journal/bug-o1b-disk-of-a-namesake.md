@@ -25,3 +25,10 @@ The case O1b fails without the fix. Given the programs of 0.2, it has those foun
 A node that was down throughout a rotation of the authority does not start until the operator deletes the file, which the error names. The same was already so after `finalize`. So it is if damage hits the 20 bytes that name the key.
 
 A disk without a list is still accepted. That concerns clusters without TLS, or with an outside authority that gave them no list. A `log_dir` has no list either, so one that is swapped without its `data_dir` is noticed only after `finalize`.
+
+## Attack
+
+A tester who did not write the fix founded a cluster with release 0.2, and rotated its authority as the runbook says. Nodes were upgraded after `keys rotate`, once they trusted both keys, and after `keys retire`, and one was rolled back in between.
+A second rotation and `finalize` followed. Every node that had been up during the rotations started.
+
+A node that was down throughout a rotation, and was revoked and enrolled again as the runbook says, was refused until its file was deleted. That is the cost above, which the runbook's steps did not mention. Outside authorities were not tried.

@@ -27,3 +27,8 @@ The case O9b makes a pack, a table and a manifest give `EIO` in turn. Without th
 ## Cost
 
 A volume whose manifest gives `EIO` is not pruned until the operator deletes that file, which the error names.
+
+## Attack
+
+A tester who did not write the fix took three rounds of backups of two volumes, and made each of the 20 manifests, tables and packs give `EIO` in turn. `prune`, a restore, a backup, another restore and `prune` then ran.
+Each backup succeeded, and so did the restore after it. No restore succeeded with wrong files, and `verify` passed once the error had gone. Nothing was found.

@@ -21,3 +21,9 @@ Case W3, which is the tester's script. It fails without the fix.
 ## Cost
 
 If the volume whose manifests are lost had been removed, the restore needs `--keep-going` although nothing is missing, as it does for a damaged manifest.
+
+## Attack
+
+A tester who did not write the fix lost a volume's only manifest. Restores of that volume, of a file in it and of `/` stopped, also after `prune`. Those of other volumes, of an earlier time, and after the volume's next backup succeeded.
+
+The tester found one gap. If a removed volume once had the same path and still has a backup, that counted as another backup of the new volume. The restore then exited with 0, and said that the volume had been removed.

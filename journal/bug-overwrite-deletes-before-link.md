@@ -23,3 +23,8 @@ Case W2, which is the tester's script. It fails without the fix.
 ## Cost
 
 Each such replacement takes one call more.
+
+## Attack
+
+A tester who did not write the fix restored hard links, symbolic links and FIFOs over themselves, and over files of other kinds. Owners, modes, times and link counts were right, and no temporary name was left.
+A live directory in the place of a link was reported and kept with its file, and the restore succeeded once it had been removed. Nothing was found.

@@ -27,3 +27,8 @@ On real nodes, 10 of 34 such writes failed before the fix, and none of 32 after 
 ## Cost
 
 There is one more message, so the fix needs version 2. It is sent once. If it is lost, reclaiming pauses as before, as it does for any node that falls silent.
+
+## Attack
+
+A tester who did not write the fix had a node return to 24 volumes, at moments from 29.7 to 33.4 s after its last use of each. It opened a file, which another node removed at once. In four of the volumes it had also kept a file open all along.
+Every file could still be read 8 s later. Writes at a quota got `EDQUOT` in 15 of 109 rounds before the fix, and in none of 101 with it. Nothing was found.

@@ -942,3 +942,16 @@ No seed, limit, timing or workload has changed, and the same random numbers are 
 - The test gives `accept-loss` to a volume that lost a disk before another copy had first caught up (K36). A copy whose mark of that is written but not flushed used to count as caught up or not by chance. It now never does.
   So the test asks for recovery without the operator in slightly fewer runs. It still demands that those volumes lose nothing.
 - The stand-in for the shared area ignores a `Forfeit` that follows a refused chunk, as the real one does. Its assertions are unchanged.
+
+## Verdicts on the tests of the causal clock, reloads and replication
+
+A tester who wrote none of these changes read them.
+
+- **`a_change_on_its_way…`: stricter.** It must now pass, makes the same demand, and also demands that a change succeeds if its lock is kept. Making the copies different machines takes away an easy way to pass, and the extra second gives a late change more time.
+  The primary still hears the former holder in that test. The two new tests cover a primary that hears only the next holder, or nobody.
+- **The mark that has not been flushed (seed 910841): slightly looser.** A volume that loses a disk in that moment is now always given `accept-loss`, even if the other copy never crashes and keeps its mark. Such a run used to demand recovery without the operator whenever the random image kept the mark.
+  That demand was wrong if the mark was lost later (K36), and nothing may be lost in either case. To be as strict, the test would give `accept-loss` only once a crash has really lost the mark.
+- **`Forfeit` after a refused chunk (seed 910936): as strict.** The real shared area has no import under way after a refusal, and then ignores the request. The stand-in now does the same, and checks every other `Forfeit` as before.
+- **The simulator's stop: as strict.** It now calls the daemon's own rule, `Engine::stays_for_takeover`, in place of a copy of the old one. Its limits and checks are unchanged.
+- **The golden messages of version 2: as strict.** They record three new messages, and the second deadline of a guarded call. Those of version 1 are unchanged. The deadline changes an existing message, so builds from before and after it cannot be mixed at version 2, which no release has had.
+- **The rigs and the list of cases: as strict.** They only gained functions and cases. `second_shard` and `report_space` do what they did.
