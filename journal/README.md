@@ -313,6 +313,7 @@ test and its cost. An id is the letter of the review's area and a number. [The R
 - [V22. The close that ends an upgrade dropped a lock that another thread had taken](bug-v22-upgrade-drops-a-later-lock.md)
 - [V23. With 16,384 lazy files open, an exclusive create made its file and gave `EEXIST`](bug-v23-full-table-fails-a-create.md)
 - [V24. A listing skipped a name whose cookie was that of the one before](bug-v24-colliding-names.md)
+- [V25. Four calls did something else under the library than on the mount](bug-v25-library-differs-from-the-mount.md)
 - [Under the library, readers that shared an offset skipped records](bug-shared-offset-skips-records.md)
 - [Under the library, a locked append could overwrite fsynced records](bug-stale-end-of-write-only-file.md)
 - [After a daemon's crash, a program that nobody had open gave `ETXTBSY`](bug-text-busy-after-a-crash.md)

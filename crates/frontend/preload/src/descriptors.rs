@@ -6,7 +6,7 @@ use std::os::fd::IntoRawFd;
 use emberfs_client::calls;
 use libc::{AT_FDCWD, FILE, mode_t};
 
-use crate::hook::{at, descriptor, fail, hook, is_plausible, status};
+use crate::hook::{at, descriptor, fail, hook, is_plausible, past_placeholders, status};
 use crate::locks::{lock_range, lock_through_kernel};
 
 const F_CREATED_QUERY: c_int = 1028;
@@ -19,13 +19,20 @@ unsafe fn open_at(
     path: *const c_char,
     flags: c_int,
     mode: mode_t,
-    next: impl FnOnce() -> c_int,
+    next: impl Fn() -> c_int,
 ) -> c_int {
     match unsafe { at(dir, path) }.and_then(|at| calls::open(at, flags, mode)) {
         Some(Ok(fd)) => fd.into_raw_fd(),
         Some(Err(errno)) => fail(errno.0).into(),
-        None => opened(next()),
+        None => opened(past_placeholders(next, |&fd| {
+            fd < 0 && flags & libc::O_NOFOLLOW == 0 && is_loop()
+        })),
     }
+}
+
+/// Whether the last error was `ELOOP`, which is what opening a placeholder gives.
+fn is_loop() -> bool {
+    std::io::Error::last_os_error().raw_os_error() == Some(libc::ELOOP)
 }
 
 fn opened(fd: c_int) -> c_int {
@@ -38,7 +45,7 @@ unsafe fn open_existing(
     dir: c_int,
     path: *const c_char,
     flags: c_int,
-    next: impl FnOnce() -> c_int,
+    next: impl Fn() -> c_int,
 ) -> c_int {
     if flags & libc::O_CREAT == 0 { unsafe { open_at(dir, path, flags, 0, next) } } else { next() }
 }
@@ -76,7 +83,7 @@ unsafe fn opened_stream(stream: *mut FILE) -> *mut FILE {
 }
 
 hook!(fopen | fopen64(path: *const c_char, mode: *const c_char) -> *mut FILE, needs [(AT_FDCWD, path)],
-    |next| opened_stream(next()));
+    |next| opened_stream(past_placeholders(next, |stream| stream.is_null() && is_loop())));
 hook!(fdopen(fd: c_int, mode: *const c_char) -> *mut FILE, needs [fd], |next| new_stream(next()));
 hook!(tmpfile | tmpfile64() -> *mut FILE, |next| new_stream(next()));
 hook!(fclose(stream: *mut FILE) -> c_int, |next| {

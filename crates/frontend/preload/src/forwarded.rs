@@ -5,6 +5,7 @@
 //! that is missing from this list gets the placeholder, and fails too.
 
 use std::ffi::{c_char, c_int, c_void};
+use std::mem::offset_of;
 use std::{ptr, slice};
 
 use emberfs_client::calls;
@@ -110,6 +111,24 @@ extern "C" fn failed_popen() -> *mut c_void {
     crate::hook::Failure::with(libc::EIO)
 }
 
+/// Upgrades what the path in a socket's address needs. That path need not end in a NUL.
+unsafe fn socket_path(address: *const libc::sockaddr_un, len: libc::socklen_t) {
+    let (start, len) = (offset_of!(libc::sockaddr_un, sun_path), len as usize);
+    if (start + 1..=size_of::<libc::sockaddr_un>()).contains(&len)
+        && is_plausible(address, len)
+        && calls::has_lazy_files()
+        && c_int::from(unsafe { address.cast::<libc::sa_family_t>().read_unaligned() })
+            == libc::AF_UNIX
+    {
+        let bytes = unsafe { slice::from_raw_parts(address.cast::<u8>().add(start), len - start) };
+        let path = bytes.split(|&byte| byte == 0).next().unwrap_or_default();
+        let _ = calls::upgrade_path(calls::At(rustix::fs::CWD, path));
+    }
+}
+
+forward!(|arguments| unsafe { socket_path(pointer(arguments[1]), arguments[2] as u32) }; bind connect);
+forward!(|arguments| unsafe { socket_path(pointer(arguments[4]), arguments[5] as u32) }; sendto);
+
 /// The descriptors that a message passes to another process.
 unsafe fn passed_descriptors(arguments: &Arguments) -> Result<(), Errno> {
     let message = pointer::<libc::msghdr>(arguments[1]);
@@ -117,6 +136,7 @@ unsafe fn passed_descriptors(arguments: &Arguments) -> Result<(), Errno> {
         return Ok(());
     }
     unsafe {
+        socket_path((*message).msg_name.cast(), (*message).msg_namelen);
         let mut next = libc::CMSG_FIRSTHDR(message);
         while let Some(header) = next.as_ref() {
             if (header.cmsg_level, header.cmsg_type) == (libc::SOL_SOCKET, libc::SCM_RIGHTS) {

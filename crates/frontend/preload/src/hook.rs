@@ -96,6 +96,17 @@ pub unsafe fn upgrade_at(dir: c_int, path: *const c_char) -> Result<(), Errno> {
     unsafe { at(dir, path) }.map_or_else(|| calls::upgrade(dir), calls::upgrade_path)
 }
 
+/// Makes a call on a path through the kernel, and repeats it with real descriptors if `met_placeholder`
+/// says so. A symbolic link can lead to `/proc/self/fd`, which the path's own text does not show.
+pub fn past_placeholders<T>(next: impl Fn() -> T, met_placeholder: impl FnOnce(&T) -> bool) -> T {
+    let (had_lazy_files, result) = (calls::has_lazy_files(), next());
+    if !had_lazy_files || !met_placeholder(&result) {
+        return result;
+    }
+    calls::upgrade_all();
+    next()
+}
+
 /// The result by which a C function says that it has failed.
 pub trait Failure {
     /// Also sets `errno`.

@@ -16,8 +16,8 @@ use rustix::mm::{MapFlags, ProtFlags, mmap_anonymous, munmap};
 
 use crate::hook::{count, descriptor, hook, is_plausible};
 
-/// A longer transfer is copied through a mapping of its own.
-const ON_STACK_MAX: usize = 32 << 10;
+/// A longer transfer is copied through a mapping of its own. A thread's whole stack may be only 16 KiB.
+const ON_STACK_MAX: usize = 4 << 10;
 
 /// Memory for one transfer. It does not come from `malloc`, which a signal handler may not call.
 struct Mapping(*mut c_void, usize);

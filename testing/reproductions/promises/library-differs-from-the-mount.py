@@ -1,0 +1,61 @@
+#!/usr/bin/python3 -B
+"""library-differs-from-the-mount.py BINARIES NEW_SCRATCH_DIRECTORY CASE...
+
+No fault. Calls through libc must do under the library what they do on the mount. The cases are link, socket, stack, stopped and below-link."""
+import sys
+
+from small_cluster import *
+
+START = """
+import ctypes, fcntl, os, signal, socket, sys, threading, time
+here, there = sys.argv[1:]
+fd = os.open(here + "/file", os.O_CREAT | os.O_RDWR)
+os.write(fd, b"hello")
+"""
+CASES = {
+    "link": """
+def link():
+    fd = os.open(here + "/file", os.O_RDONLY)
+    os.symlink(f"/dev/fd/{fd}", f"{here}/{fd}")
+    return f"{here}/{fd}"
+assert os.stat(link()).st_size == 5
+assert open(link()).read() == "hello"
+assert ctypes.CDLL(None).fopen(link().encode(), b"r")""",
+    "socket": """
+path = lambda: f"/proc/self/fd/{os.open(here, os.O_DIRECTORY)}/socket"
+server, client = (socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) for _ in range(2))
+server.bind(path()), client.sendto(b"x", path()), client.sendmsg([b"x"], [], 0, path()), client.connect(path())""",
+    "stack": """
+threading.stack_size(32768)
+copy = os.memfd_create("copy")
+thread = threading.Thread(target=os.sendfile, args=(copy, fd, 0, 5))
+thread.start(), thread.join()
+assert os.pread(copy, 9, 0) == b"hello" """,
+    "stopped": """
+fcntl.lockf(fd, fcntl.LOCK_EX)
+ready, tell = os.pipe()
+if not (waiter := os.fork()):
+    own = os.open(here + "/file", os.O_RDWR)
+    os.write(tell, b"x"), fcntl.lockf(own, fcntl.LOCK_EX), os._exit(0)
+os.read(ready, 1), time.sleep(2), os.kill(waiter, signal.SIGSTOP), os.waitpid(waiter, os.WUNTRACED), os.close(fd), time.sleep(1)
+try: fcntl.lockf(os.open(there + "/file", os.O_RDWR), fcntl.LOCK_EX | fcntl.LOCK_NB)
+finally: os.kill(waiter, signal.SIGKILL)""",
+    "below-link": """
+os.symlink(f"/dev/fd/{os.open(here, os.O_DIRECTORY)}", here + "/link")
+assert os.stat(here + "/link/file").st_size == 5""",
+}
+
+
+def case():
+    cluster = Cluster()
+
+    def fails(name, *prefix):
+        here, there = (f"{cluster.mount(node)}/{name}{len(prefix)}" for node in (1, 2))
+        os.mkdir(here)
+        return subprocess.run([*prefix, sys.executable, "-c", START + CASES[name], here, there]).returncode
+
+    assert not any(map(fails, sys.argv[3:])), "a case fails without the library"
+    return ", ".join(name for name in sys.argv[3:] if fails(name, cluster.binary, "exec", "--"))
+
+
+main(case)
