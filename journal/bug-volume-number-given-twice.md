@@ -75,3 +75,4 @@ Nonces were unchanged after moves, a rebuilt disk, a restore of etcd and an empt
 So when the volume's forgotten nodes return they keep their copies, and `status` says that mail is unavailable although all of it is served.
 If etcd is then restored again, from a snapshot that has the volume, **the volume comes back and hides the confirmed files in the plain directory at its path**, and `status` says that all is well. That showed in two runs of two, and not if the map had the volume when it was removed.
 The code before the nonce would have applied such an order to any entry with that number.
+The volume [no longer comes back](bug-order-without-a-nonce.md).

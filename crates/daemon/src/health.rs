@@ -88,7 +88,8 @@ impl Status {
         for copy in self.engine.replication.volumes.iter().filter(|copy| copy.falsely_removed) {
             let what = format!(
                 "The map says that volume {} ({}) is removed, but this node has had no order to \
-                 remove it, and keeps its copy. Start the other copies, which settle that. If nobody \
+                 remove it, and keeps its copy. Start the other copies, which settle that. If it was \
+                 removed, run `emberfs volume remove --destroy-files` on it again. If nobody \
                  ran `emberfs volume remove`, find out who can write to etcd.",
                 copy.volume,
                 self.path_of(copy.volume)

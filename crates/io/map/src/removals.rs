@@ -33,6 +33,9 @@ pub(crate) struct Removal {
     nonce: Option<u64>,
     /// The epoch of the entry that showed the removal, if the node has had no order.
     seen_in: Option<Epoch>,
+    /// Whether the order came while the map lacked the volume, which may therefore have any nonce.
+    #[serde(default)]
+    is_unlisted: bool,
 }
 
 impl Removal {
@@ -41,7 +44,7 @@ impl Removal {
     /// restore has brought back. Like any removal in the map, it erases no copy (R21).
     pub fn replacing(&self, found: &Placement) -> Option<Placement> {
         let is_stale = !found.is_removed()
-            && self.nonce == found.nonce
+            && (self.nonce == found.nonce || self.is_unlisted)
             && self.path.as_ref().is_none_or(|path| *path == found.path)
             && self.seen_in.is_none_or(|epoch| found.is_restored && found.epoch < epoch);
         let (epoch, copies) = (found.epoch.next(), Vec::new());
@@ -131,6 +134,7 @@ impl Removals {
 
     /// Takes the operator's order, and returns whether it may be confirmed. It may also if the write
     /// has failed, since a volume must be removable from full disks. The write is then repeated.
+    /// `path` and `nonce` are both absent if nobody knows the volume's entry.
     pub fn keep_order(&self, volume: VolumeId, path: Option<String>, nonce: Option<u64>) -> bool {
         let mut state = self.lock();
         let known = state.all.get(&volume).filter(|it| it.seen_in.is_none());
@@ -138,7 +142,11 @@ impl Removals {
             (path.is_some() && it.path != path) || (nonce.is_some() && it.nonce != nonce)
         };
         if known.is_none_or(is_news) {
-            self.add(&mut state, Removal { volume, path, nonce, seen_in: None });
+            let is_unlisted = path.is_none() && nonce.is_none();
+            let seen =
+                state.all.get(&volume).filter(|_| is_unlisted).and_then(|it| it.path.clone());
+            let path = path.or(seen.filter(|it| !it.is_empty()));
+            self.add(&mut state, Removal { volume, path, nonce, seen_in: None, is_unlisted });
         }
         state.unsaved[state.failed..].iter().all(|it| it.volume != volume)
     }
@@ -152,10 +160,16 @@ impl Removals {
         if known.map_or(entry.is_removed(), |it| it.seen_in.is_some_and(is_later)) {
             let seen_in = Some(if entry.is_removed() { entry.epoch } else { VOID });
             let path = Some(entry.path.clone());
-            self.add(
-                &mut state,
-                Removal { volume: entry.volume, path, nonce: entry.nonce, seen_in },
-            );
+            let (volume, nonce) = (entry.volume, entry.nonce);
+            self.add(&mut state, Removal { volume, path, nonce, seen_in, is_unlisted: false });
+        } else if let Some(order) = known.filter(|it| it.is_unlisted && it.path.is_none())
+            && entry.is_removed()
+            && !entry.path.is_empty()
+        {
+            // The command writes this entry after the order. Its path narrows what the order can match.
+            let is_unlisted = entry.junction.is_none() || entry.nonce.is_some();
+            let order = Removal { path: Some(entry.path.clone()), is_unlisted, ..order.clone() };
+            self.add(&mut state, order);
         }
     }
 
@@ -265,6 +279,23 @@ mod tests {
         };
         assert!(is_revival(Some(u64::MAX - 7)));
         assert!(!is_revival(Some(7)) && !is_revival(None));
+    }
+
+    #[test]
+    fn an_order_for_a_volume_that_the_map_lacks_holds_for_any_nonce_at_its_path() {
+        for is_order_first in [true, false] {
+            let removals = Removals::default();
+            let removed = Placement { copies: Vec::new(), ..live(1, "/a", 1) };
+            if is_order_first {
+                removals.keep_order(VolumeId(1), None, None);
+            }
+            removals.keep_seen(&removed);
+            removals.keep_order(VolumeId(1), None, None);
+            let is_revival =
+                |path| removals.is_revival(&Placement { nonce: Some(7), ..live(1, path, 4) });
+            assert!(is_revival("/a") && !is_revival("/another"));
+            assert_eq!(removals.ordered_nonce(VolumeId(1)), None, "it could erase a later volume");
+        }
     }
 
     #[test]

@@ -138,7 +138,9 @@ impl Coordinator {
         let remove = move |shard: &mut Shard| shard.engine().remove_volume(volume);
         let is_taken = !self.common.mailboxes.ask_all(remove).contains(&false);
         let entry = move |shard: &mut Shard| shard.engine().placement(volume);
-        let path = self.common.mailboxes.ask(ShardId::FIRST, entry).map(|it| it.path);
+        let entry = self.common.mailboxes.ask(ShardId::FIRST, entry);
+        // An entry without a mount point only stands in for one that the map has lost.
+        let path = entry.filter(|it| nonce.is_some() || it.junction.is_some()).map(|it| it.path);
         if volume != VolumeId::ROOT && self.map.remember_removal(volume, path, nonce) && is_taken {
             self.send(from, Control::Removed(volume));
         }
@@ -171,7 +173,8 @@ impl Coordinator {
 
     /// Repeats the order to remove a volume that the map shows in use, to this node and to its copies.
     pub(super) fn refuse_revival(&mut self, entry: &Placement) {
-        if let Some(nonce) = entry.nonce.filter(|_| self.map.is_revival(entry)) {
+        let ordered = self.map.ordered_nonce(entry.volume);
+        if let Some(nonce) = ordered.filter(|_| self.map.is_revival(entry)) {
             self.obey_removal(self.about.config.node, entry.volume, Some(nonce));
             for &node in &entry.copies {
                 self.send(node, Control::HasRemoval(entry.volume, nonce));
