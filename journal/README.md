@@ -252,6 +252,7 @@ test and its cost. An id is the letter of the review's area and a number. [The R
 - [U10. Any user can keep a node from starting by filling `/dev/shm`](bug-u10-full-dev-shm.md)
 - [U11. `status` says healthy while an interrupted command keeps a directory failing](bug-u11-status-hides-closed-directory.md)
 - [V1. After `accept-loss`, listings and restores left out the volumes inside](bug-loss-hides-inner-volumes.md)
+- [A new node of a finalized cluster stayed at version 1 (W8)](bug-new-node-stays-at-version-1.md)
 - [A volume that was removed while the map lacked it came back, and hid confirmed files (W7)](bug-order-without-a-nonce.md)
 - [V2. After etcd was restored, nodes sent one path to different directories](bug-restored-map-keeps-old-names.md)
 - [V3. A daemon that restarted after its paths were edited forgot every lock](bug-edited-paths-forget-locks.md)

@@ -133,8 +133,19 @@ impl Cluster {
         }
     }
 
-    /// The cluster version, as far as this node knows.
+    /// The cluster version. A new node learns that only from a peer's message, so one that is behind its
+    /// build is first made to hear from the root volume.
     pub fn version(&self) -> Result<Version> {
+        if self.known_version()? < Version::NEWEST {
+            // No directory is closed for the root volume, so this only reads.
+            if let Err(errno) = self.administer(FileId::ROOT, AdminOp::Reopen(VolumeId::ROOT))? {
+                bail!("the root volume does not answer ({errno}); try again");
+            }
+        }
+        self.known_version()
+    }
+
+    fn known_version(&self) -> Result<Version> {
         match admin::ask_at(&self.config.runtime_dir(), &Request::Status)? {
             Response::Status(status) => Ok(status.protocol.in_use),
             other => Err(other.unexpected().into()),

@@ -10,10 +10,11 @@ use std::sync::mpsc::SyncSender;
 use std::time::Duration;
 
 use emberfs_shm::now;
-use emberfs_types::{Instant, NodeId, ShardId};
+use emberfs_types::{Instant, NodeId, ShardId, Version, VolumeId};
 
 use super::Coordinator;
 use crate::admin::{Outcome, Response};
+use crate::core::shard::Shard;
 use crate::core::wire::Control;
 
 /// A probe ignores replies until a node that died just before it would have timed out. It then
@@ -96,6 +97,19 @@ impl Coordinator {
                     self.probes.handle_sighting(self.about.config.node, missing, now);
                 }
             }
+        }
+    }
+
+    /// Probes the root volume's nodes until one answers, since any message brings the cluster version.
+    /// A node that holds no copy would otherwise not learn it before its first call.
+    pub(super) fn ask_for_version(&self) {
+        if self.has_heard_version || self.common.version.get() >= Version::NEWEST {
+            return;
+        }
+        let root = |shard: &mut Shard| shard.engine().placement(VolumeId::ROOT);
+        let copies = self.common.mailboxes.ask(ShardId::FIRST, root).map(|it| it.copies);
+        for node in copies.into_iter().flatten().filter(|&it| it != self.about.config.node) {
+            self.send(node, Control::Missing(node));
         }
     }
 

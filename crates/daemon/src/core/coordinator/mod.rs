@@ -93,6 +93,8 @@ pub struct Coordinator {
     lookups: Lookups,
     members: Members,
     probes: Probes,
+    /// Whether a peer has answered a probe since this daemon started.
+    has_heard_version: bool,
     map_checks: MapChecks,
     scrubs: Scrubs,
     volumes: Volumes,
@@ -130,6 +132,7 @@ impl Coordinator {
             lookups: Lookups::default(),
             members: Members::new(&about.config),
             probes: Probes::default(),
+            has_heard_version: false,
             map_checks: MapChecks::default(),
             scrubs: Scrubs::default(),
             volumes: Volumes::default(),
@@ -172,6 +175,7 @@ impl Coordinator {
                 tick_at = now + TICK;
                 self.common.record_wait(None);
                 self.continue_probes(now);
+                self.ask_for_version();
                 self.ask_for_map_checks();
                 self.announce_revocations(now);
                 self.plan(now);
@@ -253,7 +257,10 @@ impl Coordinator {
             Control::Step(volume, step) => _ = self.take_step(volume, step),
             Control::GiveUp(node) => self.give_up_on(node),
             Control::Missing(node) => self.answer_probe(from, node),
-            Control::Heard(node) => self.probes.handle_sighting(from, node, now()),
+            Control::Heard(node) => {
+                self.has_heard_version = true;
+                self.probes.handle_sighting(from, node, now());
+            }
             Control::BeginScrub(order) => self.position_scrub(order, from),
             Control::TakeScrub(order, asker) => self.scrubs.note_taken(order.id, asker),
             Control::Backup(message) => self.backups.receive(*message),
