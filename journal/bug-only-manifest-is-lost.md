@@ -12,7 +12,7 @@ A receipt without its manifest stopped a restore only if an earlier backup of th
 
 ## Fix
 
-It now also stops the restore if the volume has no other backup that is old enough, unless a volume further in holds the whole path. `--keep-going` restores the rest.
+It now also stops the restore if the volume has no later backup that is old enough, unless a volume further in holds the whole path. `--keep-going` restores the rest.
 
 ## Test
 
@@ -27,3 +27,4 @@ If the volume whose manifests are lost had been removed, the restore needs `--ke
 A tester who did not write the fix lost a volume's only manifest. Restores of that volume, of a file in it and of `/` stopped, also after `prune`. Those of other volumes, of an earlier time, and after the volume's next backup succeeded.
 
 The tester found one gap. If a removed volume once had the same path and still has a backup, that counted as another backup of the new volume. The restore then exited with 0, and said that the volume had been removed.
+Now only a later backup makes up for a lost one. Case W3b is that tester's script, and fails without this repair.

@@ -29,3 +29,4 @@ A harmless path such as `mail/01/../02` is refused too.
 A tester who did not write the fix tried paths that begin with `..` or `./..`, that have `..` further on, and that lead through a link. No other volume was removed, and `backup run --recursive` still takes such paths.
 
 The tester found that the fix had caused a needless error. A restore in place makes its volumes with the same code, so it failed midway if `--into` had `..` after a name. Nothing was lost.
+The restore now resolves those paths first. Case W4b is that tester's script, and fails without this repair.

@@ -8,7 +8,7 @@ Node 1 was paused a millisecond after the volume had been made. It had written t
 Two copies were empty, so the volume waited for `accept-loss`. That is the open bug K36, whose expected failure is `known_bug_a_volume_outlives_a_lost_disk_though_its_third_copy_has_never_caught_up`.
 
 The test already plays the operator in that case, and still demands that nothing is lost. But it recognised the case from one random image of node 1's disk, in which the unflushed mark happened to survive.
-It now also asks whether the mark has been flushed.
+It now also plays the operator if such a mark had not been flushed, and that copy's next crash really loses it.
 
 ## Seed 910936: "importing a snapshot that is too old"
 

@@ -955,3 +955,7 @@ A tester who wrote none of these changes read them.
 - **The simulator's stop: as strict.** It now calls the daemon's own rule, `Engine::stays_for_takeover`, in place of a copy of the old one. Its limits and checks are unchanged.
 - **The golden messages of version 2: as strict.** They record three new messages, and the second deadline of a guarded call. Those of version 1 are unchanged. The deadline changes an existing message, so builds from before and after it cannot be mixed at version 2, which no release has had.
 - **The rigs and the list of cases: as strict.** They only gained functions and cases. `second_shard` and `report_space` do what they did.
+
+## The mark that has not been flushed, again
+
+The verdict above found this change slightly looser. The test now does what that verdict proposed: it gives `accept-loss` for an unflushed mark only if that copy's next crash has really lost it.

@@ -90,7 +90,11 @@ impl Restore {
     /// Returns how many files and bytes were restored.
     fn restore(&self, plan: &RestorePlan<'_>, json: bool) -> Result<(u64, u64, Restored)> {
         let create_volumes = |tops: &[PathBuf]| {
-            volume::create_missing(tops, json).map_err(|error| Error::Refused(format!("{error:#}")))
+            // No volume is made at a path with `..`.
+            let into = self.into.canonicalize().map_err(|it| Error::File(self.into.clone(), it))?;
+            let resolve = |top: &PathBuf| into.join(top.strip_prefix(&self.into).unwrap_or(top));
+            volume::create_missing(&tops.iter().map(resolve).collect::<Vec<_>>(), json)
+                .map_err(|error| Error::Refused(format!("{error:#}")))
         };
         let options = RestoreOptions {
             overwrite: self.overwrite,
