@@ -32,3 +32,11 @@ The two `known_bug_a_lost_leased_write…` tests now show the first and the last
 
 On a node that may have had the file open, the first `fsync` of it fails even long afterwards and through a new descriptor, unless that node has changed the file first. Another node's change used to prevent that. A primary keeps a filter of up to 4 KiB for each node
 whose session has ended, and rewrites its entry of lost leases when a node first changes such a file.
+
+## Attack
+
+A tester who did not write the fix killed one of four real nodes with leased writes, after which a second node changed the files. Older descriptors on the primary's node, and on a node that had been cut off, each got one `EIO`. Before the fix they got none.
+A read or a shared `flock` did not end the report. A `chmod` on the descriptor's own node did, which is the first case of what remains.
+
+A new descriptor got no error if its node had first written, appended, truncated, allocated, renamed, or changed the mode or times. On the primary's node, one that had changed nothing got one needless `EIO`, although that node had closed the file before the lease was given.
+That is the cost above. It also got the error after an exclusive `flock`, so not every lock ends the report. The loss of a holder together with the primary was not tried.

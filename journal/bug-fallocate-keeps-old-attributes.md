@@ -32,3 +32,14 @@ A `link` by a former owner that the node cannot inspect still goes by the old ow
 
 Those errors last while the loop does, and for locks 500 ms longer. Meanwhile a caller that the node cannot inspect also gets `EIO` from `stat` and `open` after a change of mode, and from any lock on part of the file.
 With no `fallocate`, the first call that sees a new mode of an open file can take 5 ms longer.
+
+## Attack
+
+A tester who did not write the fix ran it on three real nodes. Beside the loop, another machine grew or shrank the file 240 times in each of two runs, and no lock from the end had a wrong range. Before the fix, 68 of 240 did. Locks worked again once the loop had ended.
+
+Six kinds of writer then ran beside another machine's `chmod` and `chown`, or its truncations and appends. `access`, `stat`, `open` and `link` never failed. Nor did any lock beside `FALLOC_FL_KEEP_SIZE`, in a writer that imitated mdbox.
+Two SQLite writers got no error, but that build of SQLite made no `fallocate` call. Dovecot and fsx themselves were not run.
+
+**The fix causes needless errors without such a loop.** One process called `posix_fallocate`, `pwrite` and `fsync` for each record, another called `stat` and took a lock, and a second machine changed the mode five times a second.
+From 22 to 33% of the locks from the end gave `EIO`. For callers outside the node's pid namespace, so did 52 to 60% of the locks on a fixed byte. None did before the fix, or with `ftruncate` in place of `posix_fallocate`.
+One lookup that meets one `fallocate` puts the size in doubt for 500 ms, even if only the mode has changed. In one run such callers also got the error on a file that had had a single `fallocate`, beside writes and another machine's truncations.

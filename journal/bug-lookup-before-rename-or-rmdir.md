@@ -66,3 +66,8 @@ The test is `an_rmdir_from_outside_the_pid_namespace_names_its_directory…`. Th
 | Two | Both races had one winner. But a plain `stat` of a file that another machine had renamed gave `ESTALE`, as every reader of a Maildir would get. |
 
 The two lookups of a rename cannot be told from two callers' lookups, and other callers can use up any number of refusals. Run the node in the host's pid namespace.
+
+### Attack on the repair of `rmdir`
+
+A tester who did not write it ran three real nodes in a pid namespace of their own, with two other callers making lookups throughout. One machine removed a directory while another exchanged it with a second one.
+The surviving directory stayed usable in all 639 races. Before the repair it gave `ENOENT` in 110 of 567. Five ways of replacing a remembered directory, each made 150 times, gave no needless error.

@@ -22,3 +22,9 @@ Every key gets either its exact stamp or the one that it had, and both were alre
 ## Cost
 
 An export from a damaged copy now works through the whole log. With 175,000 deliveries in it, an import in memory took 1.9 s.
+
+## Attack
+
+A tester who did not write the fix kept one of three real nodes down for 7,500 creations, removals and overwrites, and then damaged the same part of the index on both others. With four different parts, each of 9,300 names gave its right contents, a right `ENOENT` or `EIO`.
+No old version came back. But the programs from before the fix saved about the same files in each case, so these runs do not show the gain. With two of the parts, even the top directory gave `EIO`, with or without the fix.
+By reading, a span that is given up gets its old stamps back after the whole log has been replayed, so a later change inside it cannot leave a stamp that is too early.

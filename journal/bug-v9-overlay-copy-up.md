@@ -26,3 +26,8 @@ Case V9.
 ## Cost
 
 None that we know of.
+
+## Attack
+
+A tester who did not write the fix had root without capabilities use files that another machine had just given mode 000, and an owner of 0, 1 or 1001. It opened them for reading, for writing and with `O_TRUNC`, and read a user attribute.
+All 48 calls gave `EACCES`, as on tmpfs. Half of them ran beside a loop of `fallocate`, which keeps the old mode in the kernel. These calls were made on the mount itself, and not through an overlay. By reading, the trust covers only files of user 0, and only reads.

@@ -959,3 +959,11 @@ A tester who wrote none of these changes read them.
 ## The mark that has not been flushed, again
 
 The verdict above found this change slightly looser. The test now does what that verdict proposed: it gives `accept-loss` for an unflushed mark only if that copy's next crash has really lost it.
+
+## Verdicts on the tests of lost leases and of copy-up
+
+A tester who wrote none of these changes read them.
+
+- **The two `a_lost_leased_write_is_reported…` tests: stricter.** Their shared steps and demands are untouched, and they must now pass. The new name is right, since the write is node B's and the `fsync` is node C's.
+- **Case V9: stricter.** Without an argument its script has the same file, mode, call and control on tmpfs, and it must now pass. Only the text of its complaint has changed. Case V9b is an addition.
+- **The fixes for `fallocate`, for `rmdir` and for dense changes among lost rows** only added tests.
