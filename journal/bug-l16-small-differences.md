@@ -102,3 +102,14 @@ A kept path is still only a hint, which the upgrade checks against the inode. Th
 **What remains.** A path of over 511 bytes is not kept. Nor does the path follow a rename by another process, or any rename through the library after the upgrade
 (`known_bug_the_path_of_a_descriptor_whose_file_another_process…`). The kernel answers for `/proc` without a request, and changes an open file's name only in a rename that it makes itself.
 For a lazy file the node would have to find the new name, but it keeps no map from a file to its names. Only giving every `open` and every `rename` to the kernel ends both, and that is the bare mount.
+
+## Attack on the fourth attempt
+
+A tester who did not write it opened 300 files by four kinds of path, and locked them. Renames, exchanges and symbolic links, made through two nodes, then put other files under their paths. Every upgrade reached the right file and kept its lock.
+
+The attempt had two faults in programs with threads, both because a `rename` took a reference to each lazy file.
+
+- Another thread's `close` could return before its `flock` was released. Beside eight threads that renamed a file outside the mount, 8% to 13% of the calls of `flock` on an unshared file gave a false `EWOULDBLOCK`. None did before the attempt.
+- The rename of an open file became one more way into [an older race](bug-v22-upgrade-drops-a-later-lock.md#attack), which closes another thread's new file and drops its lock.
+
+On a busy machine, a `rename` outside the mount took 3 µs of processor time with one lazy file, 0.2 ms with 1,000, and 2 to 4 ms with about 16,000.

@@ -24,3 +24,8 @@ Two clusters that 0.2 founded under one name still look alike here. The backup i
 ## Cost
 
 Each node reads one manifest for each of its volumes every 15 minutes, and one more for each scheduled backup.
+
+## Attack
+
+A tester who did not write the fix started the schedule on three backed-up volumes, and found no wrong answer. An untouched one kept its backup's time. One that had been removed and made again showed no backup, and its primary showed the refusal.
+One whose newest manifest was damaged got a new backup at once. If a volume's only manifest is damaged, the schedule refuses, and its message blames an earlier volume or another cluster.

@@ -37,3 +37,9 @@ Outside the mount, `mmap`, `flock`, `fcntl` locks and each end of a transfer cos
 
 A mount can be missing from the table: if it is under 2 s old, if the process uses more than eight, or if it has no `/proc`. Calls other than `syncfs` then behave as on the bare mount.
 So does `syncfs` if that mount's daemon is of release 0.2.
+
+## Attack
+
+A tester who did not write the fix read each remaining use of the mark, and found nothing. `syncfs` gave the same answer with and without the library, for root and for another user,
+on files in `/proc` (also of a dead process), `/sys`, `/dev` and tmpfs, on a pipe, a socket, a memfd, an eventfd, a pidfd and a namespace, and on a removed file and directory of the mount.
+Cases V20a and V20b passed. NFS and other FUSE file systems were not tried.

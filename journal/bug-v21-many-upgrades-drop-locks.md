@@ -29,3 +29,8 @@ Each lookup and open that a process makes through the mount searches that proces
 
 For the next daemon, a shard records only its latest 1,024 upgrades. By reading, a lock can still be dropped if a thread stalls before its temporary close
 while that many others are made, and the daemon then restarts before the close.
+
+## Attack
+
+A tester who did not write the fix read how entries join and leave the list, and found nothing. Case V21 passed, as did [the races of V22's attack](bug-v22-upgrade-drops-a-later-lock.md#attack).
+The limit of 1,024 records across a restart was not tried.

@@ -29,3 +29,11 @@ Another thread's call on a descriptor that is being upgraded waits for one more 
 ## What remains
 
 A daemon that takes over in the middle of an upgrade knows only its process and file. By reading, it can take the close of another descriptor of that file for the upgrade's.
+
+## Attack
+
+A tester who did not write the fix had up to six threads open, lock, write, read and close files. Up to eight others forked, upgraded every descriptor or changed directory, and in some runs a signal handler opened files every 3 ms.
+About 90,000 rounds had no hang, error or lost lock. Dovecot under the library lost no mail in four failovers of `emberfs-lab demo`, and the audit's plan `x-expunges` passed.
+
+Reading found an older race nearby, which those rounds did not hit. A thread that looks at every descriptor, as for a `fork`, could see that a number had been closed, and then forget the file that another thread had since opened under it.
+With a seccomp filter that delayed one `fcntl` before and after, that file gave `EBADF`, and another machine got its lock. It shows without this fix too.

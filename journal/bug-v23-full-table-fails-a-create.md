@@ -22,3 +22,8 @@ Case V23 is the tester's script. It failed before the fix.
 ## Cost
 
 None.
+
+## Attack
+
+A tester who did not write the fix found nothing. After 17,000 creates that failed, the next file was still lazy, so they leak no place. With 16,500 files open, in one volume or in three,
+exclusive creates and opens with `O_TRUNC` gave the right answers while other files were closed in between.

@@ -34,3 +34,8 @@ A page reads one more row from the shared area. Such names cost a listing one mo
 
 Both names still have one position. A program misses the second if it seeks to that position, which case V24b shows, or if its buffer cannot hold all the names that share a cookie. Two need at most 560 bytes.
 A position has no bit to spare, so the cure would be to refuse the second name. We did not try that. It would add a range scan to every new name, and such a directory could no longer be restored from a backup.
+
+## Attack
+
+A tester who did not write the fix made and removed random names of up to about 250 bytes, and the two that collide, until the directory had about 2,500. Each of 4,278 listings was exact,
+on two nodes, with and without the library, and `rm -r` then removed the directory. Three or more names with one cookie were not tried.

@@ -967,3 +967,11 @@ A tester who wrote none of these changes read them.
 - **The two `a_lost_leased_write_is_reported…` tests: stricter.** Their shared steps and demands are untouched, and they must now pass. The new name is right, since the write is node B's and the `fsync` is node C's.
 - **Case V9: stricter.** Without an argument its script has the same file, mode, call and control on tmpfs, and it must now pass. Only the text of its complaint has changed. Case V9b is an addition.
 - **The fixes for `fallocate`, for `rmdir` and for dense changes among lost rows** only added tests.
+
+## Verdicts on the tests of kept paths, upgrades and listings
+
+A tester who wrote none of these changes read them.
+
+- **`the_path_of_a_descriptor_whose_file_has_been_renamed…`: stricter.** It makes the same rename and must now pass. It demands the exact path instead of any, and adds a file with a similar name and a directory's rename.
+  The new expected failure forks before its rename, which upgrades the file. So it shows a rename after an upgrade, and no test shows another process's rename of a file that is still lazy.
+- **The fixes V20 to V24, and that for a volume's last good backup,** only added tests.
