@@ -88,6 +88,7 @@ test and its cost. An id is the letter of the review's area and a number. [The R
 - [The promises, checked after the first fixes](promise-check-1.md)
 - [The second check of the promises after the review](promise-check-2.md)
 - [The third check of the promises after the review](promise-check-3.md)
+- [The fourth check of the promises after the review](promise-check-4.md)
 - [What the fixes cost in speed](cost-of-the-fixes.md)
 - [C1. While one server is dead, a restart of a second stops the volume](bug-c1-restart-beside-dead-node.md)
 - [C2. A reload during a rebuild did not hand over](bug-c2-reload-during-rebuild.md)
