@@ -208,6 +208,8 @@ test and its cost. An id is the letter of the review's area and a number. [The R
 - [O13c. The loss of a manifest goes unnoticed](bug-o13c-lost-manifest-unnoticed.md)
 - [W3. A restore leaves out a volume whose manifests are all lost](bug-only-manifest-is-lost.md)
 - [`status` takes another cluster's backup for a volume's last good one](bug-status-counts-foreign-backup.md)
+- [V26. Under the library, a rename keeps another thread's `flock` past its close](bug-rename-delays-an-unlock.md)
+- [V27. The library forgets a descriptor that another thread has just opened](bug-scan-forgets-a-new-descriptor.md)
 - [W2. `restore --overwrite` deletes a file that it then cannot replace](bug-overwrite-deletes-before-link.md)
 - [O13d. A moved mailbox comes back without its newest mail](bug-o13d-moved-mail-is-in-no-backup.md)
 - [O13f. A backup fails while volumes keep being made inside its own](bug-o13f-new-volumes-starve-a-backup.md)

@@ -12,7 +12,7 @@ use crate::descriptors::lazy;
 use crate::mounts::ShortPath;
 use crate::paths::At;
 use crate::process::Process;
-use crate::table::{KEPT_PATH_MAX, Lazy};
+use crate::table::{KEPT_PATH_MAX, Lazy, LazyFile};
 
 type Path = ShortPath<KEPT_PATH_MAX>;
 
@@ -29,8 +29,8 @@ pub fn opened(file: &Lazy, at: At) {
 /// Makes the kept paths absolute, or drops them. From the next working directory they would lead
 /// elsewhere, and an upgrade could wait for a file system that the file has nothing to do with.
 pub fn before_chdir() {
-    for (fd, path) in kept_paths().filter(|(_, path)| !path.as_bytes().starts_with(b"/")) {
-        keep(fd, absolute(At(CWD, path.as_bytes())).as_ref());
+    for (file, path) in kept_paths().filter(|(_, path)| !path.as_bytes().starts_with(b"/")) {
+        keep(file, &path, absolute(At(CWD, path.as_bytes())).as_ref());
     }
 }
 
@@ -38,33 +38,33 @@ pub fn before_chdir() {
 #[inline(never)]
 pub fn renamed(from: At, to: At) {
     let name = names(from.1).next_back();
-    for (fd, path) in kept_paths().filter(|it| names(it.1.as_bytes()).any(|it| Some(it) == name)) {
-        let (Some(path), Some(from)) = (absolute(At(CWD, path.as_bytes())), absolute(from)) else {
+    for (file, path) in kept_paths().filter(|it| names(it.1.as_bytes()).any(|it| Some(it) == name))
+    {
+        let (Some(full), Some(from)) = (absolute(At(CWD, path.as_bytes())), absolute(from)) else {
             continue;
         };
-        if let Some(below) = path.as_bytes().strip_prefix(from.as_bytes())
+        if let Some(below) = full.as_bytes().strip_prefix(from.as_bytes())
             && (below.is_empty() || below.starts_with(b"/"))
         {
-            keep(fd, absolute(to).and_then(|to| join(to.as_bytes(), below)).as_ref());
+            keep(file, &path, absolute(to).and_then(|to| join(to.as_bytes(), below)).as_ref());
         }
     }
 }
 
-/// The descriptors that seem to be lazy and have a path. This makes no system call.
-fn kept_paths() -> impl Iterator<Item = (i32, Path)> {
-    Process::get().into_iter().flat_map(|process| {
-        let path = |fd| Some((fd, kept(&process.table.entry(fd)?.lazy(process)?)?));
-        process.table.candidates().filter_map(path)
-    })
+/// The lazy files that have a path. A reference to one would keep its `flock` past another thread's close.
+fn kept_paths() -> impl Iterator<Item = (&'static LazyFile, Path)> {
+    let files = Process::get().into_iter().flat_map(|process| process.table.unreferenced_files());
+    files.filter_map(|file| Some((file, kept(file)?)))
 }
 
-fn kept(file: &Lazy) -> Option<Path> {
+fn kept(file: &LazyFile) -> Option<Path> {
     Path::collect(file.kept_bytes()).filter(|it| !it.as_bytes().is_empty())
 }
 
-fn keep(fd: i32, path: Option<&Path>) {
-    if let Some(file) = lazy(fd) {
-        let path = path.map(Path::as_bytes).filter(|it| it.len() < KEPT_PATH_MAX);
+/// Replaces a path, unless the file's place has passed to a file with another.
+fn keep(file: &LazyFile, old: &Path, new: Option<&Path>) {
+    if file.kept_bytes().eq(old.as_bytes().iter().copied()) {
+        let path = new.map(Path::as_bytes).filter(|it| it.len() < KEPT_PATH_MAX);
         file.keep_path(path.unwrap_or_default());
     }
 }

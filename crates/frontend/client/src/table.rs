@@ -242,6 +242,13 @@ impl Entry {
         self.replace_state(process, UNKNOWN)
     }
 
+    /// As [`Self::detach`], but only if the entry still stands for this file.
+    pub fn detach_from(&self, lazy: &Lazy) -> Option<Lazy> {
+        let &Lazy { process, index } = lazy;
+        let swapped = self.state.compare_exchange(PLACEHOLDER | index, UNKNOWN, SeqCst, SeqCst);
+        swapped.is_ok().then(|| Lazy { process, index })
+    }
+
     /// Makes the entry stand for a lazy file.
     pub fn attach(&self, lazy: &Lazy) {
         lazy.references.fetch_add(1, SeqCst);
@@ -267,6 +274,14 @@ impl Table {
 
     pub fn offset_lock(&self, file: FileId) -> &OffsetLock {
         &self.offset_locks[FxBuildHasher.hash_one(file.number()) as usize % OFFSET_LOCKS]
+    }
+
+    /// The lazy files that have descriptors. This takes no reference, so it delays no close, and the
+    /// place of each may pass to another file at any time.
+    pub fn unreferenced_files(&self) -> impl Iterator<Item = &LazyFile> {
+        let states = self.candidates().zip(&self.entries).map(|(_, it)| it.state.load(SeqCst));
+        let placeholders = states.filter(|state| state & PLACEHOLDER != 0);
+        placeholders.map(|state| &self.files[(state ^ PLACEHOLDER) as usize])
     }
 
     /// The descriptors that may be placeholders.
