@@ -51,7 +51,7 @@ Each gave exactly one `EDEADLK`, and 56 like chains without a cycle gave none. T
 We found by reading that a process which had only inherited a `flock` still queued behind a waiting writer, and so could deadlock. Its node knew only of the lock's taker.
 
 The node now inspects the descriptors of a process that a waiter may be holding up, as it does after [the loss of a lock](bug-e10a-inherited-lock-is-not-fenced.md). If a request does not wait, the primary says whether only a waiter
-is in its way, and the node then inspects the process and asks once more. A request that has waited for 500 ms is withdrawn if its process is found to share a lock, and is made again as a holder's.
+is in its way, and the node then inspects the process and asks once more. A request that has waited for 500 ms becomes a holder's if its process is found to share a lock, and [keeps its place](bug-heir-loses-its-place.md).
 
 The tests are `a_reader_that_has_inherited_a_flock_does_not_queue_behind_a_writer` and `a_waiting_reader_overtakes_a_writer_only_if_it_has_inherited_a_flock`, in `directed/locks.rs`.
 

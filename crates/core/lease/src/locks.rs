@@ -304,6 +304,12 @@ impl<W: Clone + Eq> LockTable<W> {
         queue.insert(queue.iter().rposition(stays).map_or(0, |place| place + 1), last);
     }
 
+    /// Notes that a waiter's process has a lock elsewhere, and says whether that is news.
+    pub fn let_overtake(&mut self, inode: InodeId, token: &W) -> bool {
+        let waiter = self.queues.get_mut(&inode).into_iter().flatten().find(|w| w.token == *token);
+        waiter.is_some_and(|it| !std::mem::replace(&mut it.claim.holds_another, true))
+    }
+
     /// Takes a call out of the queue, and says whether it was there.
     pub fn cancel(&mut self, inode: InodeId, token: &W) -> bool {
         let place = |queue: &VecDeque<Waiter<W>>| queue.iter().position(|w| w.token == *token);

@@ -205,7 +205,7 @@ impl Primary {
     }
 
     /// Handles a resend of a call that is still in progress. If the resend no longer wants to wait,
-    /// the caller has been interrupted.
+    /// the caller has been interrupted. It may also say that the caller has been found to hold a lock.
     pub(super) fn handle_repeated_lock<J: Journal, S: SharedArea>(
         &mut self,
         repeat: Job,
@@ -229,6 +229,9 @@ impl Primary {
                     env,
                 );
             }
+            self.settle_locks(env);
+        } else if repeat.request.is_by_holder && self.locks.table.let_overtake(inode, &token) {
+            self.locks.unsettled.insert(inode);
             self.settle_locks(env);
         }
     }

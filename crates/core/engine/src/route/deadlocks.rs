@@ -53,8 +53,8 @@ impl Pending {
 }
 
 impl Route {
-    /// Withdraws each long wait whose process turns out to have inherited a lock. It is then made again
-    /// as a holder's, in the way of a wait that has polled.
+    /// Resends each long wait whose process turns out to have inherited a lock, as a holder's. It keeps
+    /// its place in the queue, and every later resend says the same.
     pub(super) fn let_heirs_overtake<L: RecoveryTable>(
         &mut self,
         writers: &mut Writers<L>,
@@ -76,7 +76,7 @@ impl Route {
             if !writers.look_for_inherited_lock(process, last_lock)
                 && writers.lock_holders.shares_any(process)
             {
-                wait.polls_at = Some(now);
+                sent.is_by_holder = true;
                 messages.push(InSession::Call(sent.request(request_id)));
             }
         }

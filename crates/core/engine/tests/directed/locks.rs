@@ -534,6 +534,31 @@ fn a_waiting_reader_overtakes_a_writer_only_if_it_has_inherited_a_flock() {
 }
 
 #[test]
+fn a_waiter_that_has_inherited_a_flock_keeps_its_place_in_the_queue() {
+    for node in [A, D] {
+        let mut rig = Rig::new();
+        let taker = rig.create(node);
+        rig.call(taker, set(LockOwner::Flock(taker.handle), LockMode::Exclusive)).unwrap();
+        let holder = rig.create(B);
+        rig.call(holder, lock(1)).unwrap();
+        let waiters = [(C, 2), (node, 3), (C, 4)].map(|(it, id)| (rig.open(it, holder.file), id));
+        rig.inherited = vec![(waiters[1].0.pid, taker.handle)];
+        let waits = waiters.map(|(open, owner)| {
+            let wait = rig.begin(open, wait_for_lock(owner));
+            rig.run(SETTLE / 10);
+            wait
+        });
+        rig.run(SETTLE * 2);
+        rig.call(holder, unlock(1)).unwrap();
+        for ((open, owner), wait) in waiters.into_iter().zip(waits) {
+            rig.run(SETTLE);
+            assert_eq!(rig.answer(wait), Some(Ok(Reply::Done)), "waiter {owner} was overtaken");
+            rig.call(open, unlock(owner)).unwrap();
+        }
+    }
+}
+
+#[test]
 fn a_deadlock_of_eighteen_waits_over_two_volumes_is_reported() {
     for count in [16, 18, 32] {
         let mut rigs = two_volumes();
