@@ -255,6 +255,7 @@ test and its cost. An id is the letter of the review's area and a number. [The R
 - [U10. Any user can keep a node from starting by filling `/dev/shm`](bug-u10-full-dev-shm.md)
 - [U11. `status` says healthy while an interrupted command keeps a directory failing](bug-u11-status-hides-closed-directory.md)
 - [A waiter that had inherited a lock lost its place in the queue](bug-heir-loses-its-place.md)
+- [`status` and `doctor` saw nothing wrong with a node whose mount was gone (W9)](bug-lazy-unmount-looks-healthy.md)
 - [V1. After `accept-loss`, listings and restores left out the volumes inside](bug-loss-hides-inner-volumes.md)
 - [A new node of a finalized cluster stayed at version 1 (W8)](bug-new-node-stays-at-version-1.md)
 - [A volume that was removed while the map lacked it came back, and hid confirmed files (W7)](bug-order-without-a-nonce.md)

@@ -146,7 +146,7 @@ impl Status {
             [] => routes.is_empty() || routes.iter().any(|route| !route.unreachable),
             _ => copies.iter().any(|copy| copy.waiting_for.is_none()),
         };
-        reaches_one && !self.placements.is_empty()
+        reaches_one && !self.placements.is_empty() && !self.is_unmounted
     }
 
     /// A volume's top directory within the cluster's namespace.
@@ -167,6 +167,11 @@ impl Status {
                 self.placements.is_empty(),
                 Health::Unavailable,
                 "This node has not loaded the map yet. Check etcd, and `map` in the configuration.",
+            ),
+            (
+                self.is_unmounted,
+                Health::Unavailable,
+                "This node's mount has been unmounted, so no path leads to it. Restart the node.",
             ),
             (
                 self.map_down && !self.placements.is_empty(),

@@ -189,6 +189,9 @@ pub struct Status {
     /// Whether the mount was made without a gate, as every mount of release 0.2 was.
     #[serde(default)]
     pub lacks_gate: bool,
+    /// Whether the mount has been detached, as by `umount -l`, while something keeps it in use.
+    #[serde(default)]
+    pub is_unmounted: bool,
     /// The seconds until the certificate in use expires, negative once it has. `None` without TLS.
     #[serde(default)]
     pub certificate_seconds_left: Option<i64>,

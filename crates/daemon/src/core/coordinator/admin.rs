@@ -157,6 +157,7 @@ impl Coordinator {
         let ShardReport { journal_fill, fsyncs, failed_fsyncs, peers, placements, library, engine } =
             report;
         let tls = self.keys.as_ref().map(Keys::tls);
+        let runtime_dir = self.about.config.runtime_dir();
         Status {
             cluster: self.about.config.cluster.clone(),
             node: self.about.config.node,
@@ -169,6 +170,8 @@ impl Coordinator {
             uptime: now() - self.about.started,
             map_down: self.map.is_down() || self.map.refuses_writes(),
             lacks_gate: !crate::daemon::has_gate(),
+            is_unmounted: crate::mounts::all()
+                .is_ok_and(|all| all.iter().all(|it| it.runtime_dir != runtime_dir)),
             certificate_seconds_left: tls.map(|tls| seconds_until(tls.expiry())),
             keys: tls.map(Tls::status),
             eio: crate::eio_log::counts(),
