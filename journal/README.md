@@ -254,11 +254,7 @@ test and its cost. An id is the letter of the review's area and a number. [The R
 - [U9. Mail fell 10 s behind beside 200 heavy writers](bug-u9-mail-behind-heavy-writers.md)
 - [U10. Any user can keep a node from starting by filling `/dev/shm`](bug-u10-full-dev-shm.md)
 - [U11. `status` says healthy while an interrupted command keeps a directory failing](bug-u11-status-hides-closed-directory.md)
-- [A waiter that had inherited a lock lost its place in the queue](bug-heir-loses-its-place.md)
-- [`status` and `doctor` saw nothing wrong with a node whose mount was gone (W9)](bug-lazy-unmount-looks-healthy.md)
 - [V1. After `accept-loss`, listings and restores left out the volumes inside](bug-loss-hides-inner-volumes.md)
-- [A new node of a finalized cluster stayed at version 1 (W8)](bug-new-node-stays-at-version-1.md)
-- [A volume that was removed while the map lacked it came back, and hid confirmed files (W7)](bug-order-without-a-nonce.md)
 - [V2. After etcd was restored, nodes sent one path to different directories](bug-restored-map-keeps-old-names.md)
 - [V3. A daemon that restarted after its paths were edited forgot every lock](bug-edited-paths-forget-locks.md)
 - [V4. `ln -f` gave `ESTALE` while another machine wrote to the file](bug-v4-ln-f-gives-estale.md)
@@ -306,6 +302,11 @@ test and its cost. An id is the letter of the review's area and a number. [The R
 - [Health probes of etcd hide the restore of a snapshot](bug-probes-hide-etcd-restore.md)
 - [A node that rebooted within 3 s ended its old sessions too early (E10c, U1)](bug-quick-reboot-ends-sessions-early.md)
 - [At a volume's quota, calls waited for 8 s and bystanders lost their locks](bug-quota-waits-add-up.md)
+- [A waiter that had inherited a lock lost its place in the queue](bug-heir-loses-its-place.md)
+- [`status` and `doctor` saw nothing wrong with a node whose mount was gone (W9)](bug-lazy-unmount-looks-healthy.md)
+- [A new node of a finalized cluster stayed at version 1 (W8)](bug-new-node-stays-at-version-1.md)
+- [A volume that was removed while the map lacked it came back, and hid confirmed files (W7)](bug-order-without-a-nonce.md)
+- [A borrowed id got past a `chmod` if its `open` crossed a reload](bug-reload-forgets-a-new-mode.md)
 - [A reload during a takeover makes calls take over 5 s](bug-reload-during-takeover.md)
 - [After a reload from 0.2, `sendfile` could send part of a write](bug-reload-lets-sendfile-tear.md)
 - [A removed volume came back with its forgotten nodes](bug-removed-volume-returns.md)

@@ -55,3 +55,5 @@ A tester who did not write it had strangers with subordinate ids open a file thr
 **The repair is incomplete: with a reload of that mount's daemon, a stranger read the file in about one round of five, at version 2.** Only the daemon's memory says that a mode has changed, so the next daemon takes the kernel's word for an `open` that has waited through the restart.
 
 The tester also read a file through a rootless overlay that needed a capability for it, in eleven situations. The only refusals were the two that the cost above names.
+
+The fault with a reload [is fixed on a mount that has the gate](bug-reload-forgets-a-new-mode.md).
