@@ -272,6 +272,7 @@ test and its cost. An id is the letter of the review's area and a number. [The R
 - [E10a again. An heir's logged write was made after its lock had passed on](bug-e10a-heir-closes-before-inspection.md)
 - [E10c again. Some processes were still not told of a lost leased write](bug-e10c-some-processes-are-not-told.md)
 - [E10c again. A lost leased write went unreported after another change, or to a node that was away](bug-e10c-changed-again-or-away.md)
+- [E10c again. A neighbour's change, a handover or a takeover still ended the report of a lost leased write](bug-e10c-warnings.md)
 - [Writes got `ENOSPC` after a handover, although the space was only waiting to be reclaimed](bug-enospc-after-a-handover.md)
 - [A restore that was finished after interruptions kept partial files, and the wrong owner on top](bug-finished-restore-keeps-leftovers.md)
 - [`/healthz` gave 503 behind requests that waited for the map](bug-flaky-healthz-behind-the-map.md)

@@ -15,18 +15,19 @@ Any change to the file ended the report for every node. And the primary forgot a
 
 A change or a lock now ends the report only for the node that made it (`note_change` in `engine/src/primary/lost_leases.rs`). The primary also keeps the filter of open files of each session that has ended, since a node can open nothing more until it has another.
 
-### What remains
+### What remained
+
+All three of these have [since been taken up](bug-e10c-warnings.md).
 
 - **A node that has itself changed or locked the file** is not told. We built that too, by letting no change end the report, at the primary or at a node. The expected failure then passed, and so did 1,400 seeds of the simulator with `--spaced`.
   But `a_later_delivery_to_a_file…` failed: a process that opened the file long after the loss got `EIO` for its own write. The primary knows only which nodes may have had the file open or leased, and for its own node that is every file.
-  So one node's death would fail later deliveries to every mailbox that it had leased, and we undid the change. A fix would have to tell each node of the loss as it happens, so that the node knows which of its descriptors are older. We have not tried that.
+  So one node's death would fail later deliveries to every mailbox that it had leased, and we undid the change. A fix would have to tell each node of the loss as it happens, so that the node knows which of its descriptors are older.
 - **If the holder was lost together with the primary**, its files are known only by their last writer. So any change that comes before the first `fsync` still ends the report.
 - **The filters of absent nodes are not in the stream.** A node that has been away since before a handover is not told of a later loss, once another node has been.
 
 ## Test
 
 `a_lost_leased_write_is_reported_after_another_node_has_changed_its_file` and `a_lost_leased_write_is_reported_to_a_node_that_was_away` in the engine's `directed/fences.rs` were the expected failures.
-The two `known_bug_a_lost_leased_write…` tests now show the first and the last of what remains.
 
 ## Cost
 

@@ -975,3 +975,7 @@ A tester who wrote none of these changes read them.
 - **`the_path_of_a_descriptor_whose_file_has_been_renamed…`: stricter.** It makes the same rename and must now pass. It demands the exact path instead of any, and adds a file with a similar name and a directory's rename.
   The new expected failure forks before its rename, which upgrades the file. So it shows a rename after an upgrade, and no test shows another process's rename of a file that is still lazy.
 - **The fixes V20 to V24, and that for a volume's last good backup,** only added tests.
+## Warnings of lost leases
+
+- **`a_lost_leased_write_is_reported_to_a_node_that_has_changed…`: stricter.** It was an expected failure, must now pass, and tries two nodes and four orders ([the fix](bug-e10c-warnings.md)).
+- **`a_lost_leased_write_is_reported_to_a_node_that_was_away_since…`: stricter.** It was an expected failure, and must now pass. It first lets the read leases go idle, so that it can also try a handover before the absent node's session has ended.

@@ -186,6 +186,8 @@ pub(crate) enum InSession {
     Waited(Vec<(RequestId, Duration)>),
     /// Comes just before `Close`, if the node has no file open and no call under way. Since version 2.
     Unused,
+    /// Acknowledges [`ToSession::Warning`]. Since version 2.
+    Warned(Vec<(InodeId, SessionId)>),
 }
 
 /// When the locks that a guarded call relies on could pass on.
@@ -333,6 +335,8 @@ pub(crate) enum ToSession {
     /// The disks have room again, for the changes that were refused with a [pause](CallReply::pause). Since
     /// version 2.
     HasRoom,
+    /// These files have just lost their write leases with these sessions. Since version 2.
+    Warning(Vec<(InodeId, SessionId)>),
 }
 
 /// Names a wait for a lock among all nodes and volumes.

@@ -20,6 +20,9 @@ const BYTES_MAX: usize = 4096;
 /// Beyond this many files between two reports, a node is taken to have every file open.
 const RECENT_MAX: usize = 1 << 16;
 
+/// The same, once its session has ended and this goes into a record.
+const RECORDED_MAX: usize = 256;
+
 /// The files that a route had open or leased at one moment.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct OpenFiles {
@@ -61,7 +64,7 @@ impl OpenFiles {
 }
 
 /// What a primary knows of the files that one session has open.
-#[derive(Default)]
+#[derive(Default, Serialize, Deserialize)]
 pub(crate) struct KnownOpen {
     report: Option<OpenFiles>,
     /// The files that the report may lack, each with the last request that opened or leased it.
@@ -93,6 +96,14 @@ impl KnownOpen {
         self.report.as_ref().map(|it| !it.filter.is_empty() || !self.recent.is_empty())
     }
 
+    /// The same files or more, in a few kilobytes.
+    pub fn bounded(&self) -> Self {
+        if self.recent.len() > RECORDED_MAX {
+            return Self::default();
+        }
+        Self { report: self.report.clone(), recent: self.recent.clone(), overflow: self.overflow }
+    }
+
     pub fn may_have(&self, inode: InodeId) -> bool {
         self.overflow.is_some()
             || self.recent.contains_key(&inode)
@@ -103,5 +114,6 @@ impl KnownOpen {
 #[test]
 fn golden() {
     let places = [InodeId(1), InodeId(77 << 20)].map(|inode| bits(inode, 64));
+    emberfs_golden::Golden::new("open-files-entry").postcard::<KnownOpen>("entry").check();
     emberfs_golden::Golden::new("open-files-filter").text("bits", &format!("{places:?}")).check();
 }

@@ -224,6 +224,8 @@ pub enum MetaKey {
     Mended,
     /// A page of the lost leases for which an fsync has failed, and for which [`Self::LostLeases`] has no room.
     ReportedLeases(u8),
+    /// The files that a node may have had open when its last session ended.
+    OpenFiles(NodeId),
     /// Stands in for what the next release will add, in the build that `make next` makes.
     #[cfg(feature = "next-version")]
     NextVersion,

@@ -385,6 +385,9 @@ impl Primary {
             return None;
         }
         let file = self.fs.inode(env.area, job.request.inode).ok()??;
+        if file.kind == Kind::File && env.shared.version >= Version::V2 {
+            self.name_suspect(job.request.inode, file.writer);
+        }
         let file = (file.kind == Kind::File).then_some(Inode { writer: job.session, ..file })?;
         self.reaper.spare(job.request.inode);
         self.grant(job, job.request.inode, file, GrantReason::Lock, env)

@@ -7,8 +7,12 @@
 //! each of its other processes (`writers/owed_errors.rs`). An error counts as given only once its node has
 //! acknowledged it, since the reply may be lost, and its caller or its daemon may have died.
 //!
+//! Those nodes are also *warned* at once, so that each knows which of its descriptors are older than the loss.
+//! A node neither changes the file nor gets a write lease on it until it has acknowledged the warning.
+//!
 //! A metadata entry passes that on to later primaries. Leases themselves are not recorded. So if a
-//! holder is lost together with the primary, every file that it was the last to change is suspect.
+//! holder is lost together with the primary, every file that it was the last to change is suspect, and is
+//! named before anybody else changes it.
 //!
 //! The entry also names the last takeovers. A primary does not know the open files of a node that has no
 //! session, and lets changes to them be unstable. So a node that returns is told of a takeover meanwhile.
@@ -18,12 +22,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use emberfs_fs::Miss;
 use emberfs_types::{
-    Change, Edit, EioCause, Epoch, InodeId, Instant, Journal, MetaKey, NodeId, SessionId,
+    Change, Edit, EioCause, Epoch, InodeId, Instant, Journal, Kind, MetaKey, NodeId, SessionId,
     SharedArea, Undecodable, Version, read_meta,
 };
 
 use super::replay::Owed;
 use super::{Env, Job, Primary, Session};
+use crate::Shared;
 use crate::message::{CallReply, RequestId, Response, ToSession};
 use crate::open_files::KnownOpen;
 
@@ -42,6 +47,9 @@ const UNTOLD_MAX: usize = 8;
 const PAGES: u64 = 64;
 const PAGE_MAX: usize = 4096;
 
+/// The most files in one warning.
+const WARNING_MAX: usize = 1024;
+
 /// A file, its holder, whether an fsync has failed for it, and the nodes that are still untold.
 type RecordedFile = (InodeId, NodeId, SessionId, bool, Vec<NodeId>);
 
@@ -57,7 +65,8 @@ struct LostLease {
     at: Instant,
     /// The fsyncs that have failed for it, and must fail again if they are resent.
     failed: BTreeSet<(SessionId, RequestId)>,
-    /// Whether any node has acknowledged such a failure, under this primary or an earlier one.
+    /// Whether any node has acknowledged such a failure, under this primary or an earlier one, or has
+    /// changed the file.
     is_reported: bool,
     /// The nodes that may have had the file open, and have acknowledged none since.
     untold: BTreeSet<NodeId>,
@@ -72,13 +81,14 @@ impl LostLease {
 #[derive(Default)]
 pub(super) struct LostLeases {
     files: BTreeMap<InodeId, LostLease>,
+    /// Which node has yet to acknowledge the warning about which of those, and whether it has been sent.
+    unwarned: BTreeMap<(NodeId, InodeId), bool>,
     /// The sessions that were lost with leases on unknown files, and when.
     sessions: BTreeMap<SessionId, (NodeId, Instant)>,
     /// The sessions that may have had write leases from the previous primary.
     pub inherited: BTreeSet<SessionId>,
-    /// What each node had open when its last session ended under this primary. It can open nothing more
-    /// until it has another.
-    absent: BTreeMap<NodeId, KnownOpen>,
+    /// What each node had open when its last session ended. It can open nothing more until it has another.
+    pub absent: BTreeMap<NodeId, KnownOpen>,
     /// The last takeover, and the last from a different node.
     takeovers: [Takeover; 2],
     is_unrecorded: bool,
@@ -88,13 +98,28 @@ pub(super) struct LostLeases {
 }
 
 impl LostLeases {
+    fn insert(&mut self, inode: InodeId, lost: LostLease) {
+        for &node in &lost.untold {
+            if node == lost.node {
+                self.unwarned.remove(&(node, inode));
+            } else {
+                self.unwarned.insert((node, inode), false);
+            }
+        }
+        self.files.insert(inode, lost);
+    }
+
+    pub fn is_unwarned(&self, node: NodeId, inode: InodeId) -> bool {
+        self.unwarned.contains_key(&(node, inode))
+    }
+
     /// Loads the metadata entry.
     pub fn restore(&mut self, entry: &[u8]) -> Result<(), Undecodable> {
         let ((files, sessions, takeovers), at): (Entry, _) =
             (read_meta(entry)?, Instant::default());
         for (inode, node, session, is_reported, untold) in files {
             let lost = LostLease::new(node, session, at, untold.into_iter().collect());
-            self.files.insert(inode, LostLease { is_reported, ..lost });
+            self.insert(inode, LostLease { is_reported, ..lost });
         }
         self.sessions.extend(sessions.into_iter().map(|(node, session)| (session, (node, at))));
         self.takeovers = takeovers;
@@ -113,23 +138,18 @@ impl LostLeases {
         self.takeovers[usize::from(self.takeovers[0].1 == Some(node))].0
     }
 
-    /// Keeps what an ended session had open. If it never said, the session before it still tells.
-    pub fn note_absence(&mut self, node: NodeId, open_files: KnownOpen) {
-        match open_files.names_any() {
-            Some(true) => _ = self.absent.insert(node, open_files),
-            Some(false) => _ = self.absent.remove(&node),
-            None => {}
-        }
-    }
-
-    /// Notes which files a node changes or locks. Its fsyncs are then for its own writes, and go on.
+    /// Notes which files a node changes or locks. If it has been warned, it knows which fsyncs must fail.
     pub fn note_change(&mut self, job: &Job, edit: &Edit) {
         for change in &edit.changes {
             if let Change::PutInode(inode, file) = change
                 && file.writer == job.session
                 && let Some(lost) = self.files.get_mut(inode)
             {
-                self.is_unrecorded |= lost.untold.remove(&job.node);
+                // The holder is no longer the last writer, so only the untold are owed anything.
+                self.is_unrecorded |= !std::mem::replace(&mut lost.is_reported, true);
+                if !self.unwarned.contains_key(&(job.node, *inode)) {
+                    self.is_unrecorded |= lost.untold.remove(&job.node);
+                }
             }
         }
     }
@@ -139,7 +159,9 @@ impl LostLeases {
         for (inode, node, session, is_reported, untold) in read_meta::<Vec<RecordedFile>>(&value)? {
             let lost =
                 LostLease::new(node, session, Instant::default(), untold.into_iter().collect());
-            self.files.entry(inode).or_insert(LostLease { is_reported, ..lost });
+            if !self.files.contains_key(&inode) {
+                self.insert(inode, LostLease { is_reported, ..lost });
+            }
         }
         self.pages.insert(page, value);
         Ok(())
@@ -208,16 +230,14 @@ impl Primary {
         node: NodeId,
         env: &mut Env<'_, J, S>,
     ) {
-        let (lost, at, holder) = (&mut self.lost_leases, env.shared.now, &self.sessions[&node]);
+        let (at, holder) = (env.shared.now, &self.sessions[&node]);
         let session = holder.id;
         for inode in self.leases.written_by(session) {
-            let present = self.sessions.iter().map(|(node, it)| (node, &it.open_files));
-            let absent = lost.absent.iter().filter(|(node, _)| !self.sessions.contains_key(node));
-            let openers = present.chain(absent).filter(|(_, it)| it.may_have(inode));
-            let untold = openers.map(|(&node, _)| node).collect();
-            lost.files.insert(inode, LostLease::new(node, session, at, untold));
-            lost.is_unrecorded = true;
+            let untold = self.openers(inode);
+            self.lost_leases.insert(inode, LostLease::new(node, session, at, untold));
+            self.lost_leases.is_unrecorded = true;
         }
+        let lost = &mut self.lost_leases;
         if lost.may_owe(holder) {
             lost.sessions.insert(session, (node, at));
             lost.is_unrecorded = true;
@@ -225,11 +245,117 @@ impl Primary {
         while lost.files.len() > FILES_MAX {
             let earliest = lost.files.values().map(|it| it.at).min();
             lost.files.retain(|_, it| Some(it.at) != earliest);
+            lost.unwarned.retain(|(_, inode), _| lost.files.contains_key(inode));
         }
         if lost.sessions.len() > SESSIONS_MAX {
             lost.sessions.pop_first();
         }
         self.record_lost_leases(env);
+        for node in self.sessions.keys().copied().collect::<Vec<_>>() {
+            self.warn(node, env.shared);
+        }
+    }
+
+    /// The nodes that may have a file open.
+    fn openers(&self, inode: InodeId) -> BTreeSet<NodeId> {
+        let present = self.sessions.iter().map(|(node, it)| (node, &it.open_files));
+        let absent = self.lost_leases.absent.iter().filter(|it| !self.sessions.contains_key(it.0));
+        present.chain(absent).filter(|(_, it)| it.may_have(inode)).map(|(&node, _)| node).collect()
+    }
+
+    /// Stands for every holder that this primary has passed over. Such a session may yet go on, and then be
+    /// lost after all, which must count as another loss. No session has the index of an epoch's start.
+    fn passed_over_holder(&self) -> SessionId {
+        SessionId(self.history.last().map_or(0, |it| it.1.0))
+    }
+
+    /// Names a file that is about to get another last writer, if a holder may have been lost with its lease
+    /// together with a primary. Nothing else would show that afterwards.
+    pub(super) fn name_suspect(&mut self, inode: InodeId, writer: SessionId) {
+        let LostLeases { files, sessions, .. } = &self.lost_leases;
+        let was_holder = |it: SessionId| it == writer || self.locks.was_next_holder(inode, it);
+        let stand_in = self.passed_over_holder();
+        let lost =
+            sessions.iter().rfind(|it| was_holder(*it.0)).map(|(&id, &(node, at))| (node, id, at));
+        let is_silent = |it: &Session| it.owed == Owed::PassedOver && self.lost_leases.may_owe(it);
+        let silent = || self.sessions.iter().find(|(_, it)| is_silent(it) && was_holder(it.id));
+        if let Some((node, session, at)) =
+            lost.or_else(|| silent().map(|(&node, _)| (node, stand_in, Instant::default())))
+            && files.len() < FILES_MAX
+            && files
+                .get(&inode)
+                .is_none_or(|it| ![session, stand_in].contains(&it.session) && it.at <= at)
+        {
+            let untold = self.openers(inode);
+            self.lost_leases.insert(inode, LostLease::new(node, session, at, untold));
+            self.lost_leases.is_unrecorded = true;
+        }
+    }
+
+    /// As [`Self::name_suspect`], for each file in an edit.
+    pub(super) fn name_suspects(&mut self, edit: &Edit, area: &impl SharedArea) {
+        if self.lost_leases.sessions.is_empty()
+            && !self.sessions.values().any(|it| it.owed == Owed::PassedOver)
+        {
+            return;
+        }
+        for change in &edit.changes {
+            if let Change::PutInode(inode, file) = change
+                && file.kind == Kind::File
+                // The plan has just read it, unless it is new.
+                && let Ok(Some(before)) = self.fs.inode(area, *inode)
+            {
+                self.name_suspect(*inode, before.writer);
+            }
+        }
+    }
+
+    /// Sends a node the first of the warnings that it has not acknowledged.
+    pub(super) fn warn(&mut self, node: NodeId, shared: &mut Shared) {
+        let LostLeases { files, unwarned, .. } = &mut self.lost_leases;
+        let mut losses = Vec::new();
+        let owed = unwarned.range_mut((node, InodeId(0))..=(node, InodeId(u64::MAX)));
+        for (&(_, inode), is_sent) in owed.take(WARNING_MAX) {
+            *is_sent = true;
+            losses.push((inode, files[&inode].session));
+        }
+        if shared.version < Version::V2 {
+            unwarned.clear();
+        } else if !losses.is_empty() {
+            let warning = Response::In(self.sessions[&node].id, ToSession::Warning(losses));
+            self.respond(node, warning, shared);
+        }
+    }
+
+    pub(super) fn handle_warned<J: Journal, S: SharedArea>(
+        &mut self,
+        node: NodeId,
+        losses: &[(InodeId, SessionId)],
+        env: &mut Env<'_, J, S>,
+    ) {
+        let LostLeases { files, unwarned, .. } = &mut self.lost_leases;
+        let before = unwarned.len();
+        for &(inode, holder) in losses {
+            if files.get(&inode).is_some_and(|lost| lost.session == holder) {
+                unwarned.remove(&(node, inode));
+            }
+        }
+        if unwarned.len() < before {
+            self.warn(node, env.shared);
+            self.retry_parked(env);
+        }
+    }
+
+    /// Whether a change must wait until its node has been warned. Otherwise the node would take the
+    /// change for one from before the loss.
+    pub(super) fn awaits_warning(&mut self, job: &Job, shared: &mut Shared) -> bool {
+        let key = (job.node, job.request.inode);
+        if !job.request.op.changes_contents() {
+            return false;
+        } else if self.lost_leases.unwarned.get(&key) == Some(&false) {
+            self.warn(job.node, shared);
+        }
+        self.lost_leases.unwarned.contains_key(&key)
     }
 
     /// Brings the metadata entry up to date. Returns false if the journal has no room.
@@ -296,6 +422,7 @@ impl Primary {
         Job { node, session: caller, request, arrived }: &Job,
         env: &Env<'_, J, S>,
     ) -> Result<Option<SessionId>, Miss> {
+        let stand_in = self.passed_over_holder();
         let (LostLeases { files, sessions, .. }, inode) = (&mut self.lost_leases, request.inode);
         if sessions.is_empty() && !files.contains_key(&inode) {
             return Ok(None);
@@ -304,15 +431,19 @@ impl Primary {
         let was_holder =
             |it: SessionId| Some(it) == writer || self.locks.was_next_holder(inode, it);
         if let Some((&session, &(node, at))) = sessions.iter().rfind(|(it, _)| was_holder(**it))
-            && files.get(&inode).is_none_or(|lost| lost.session != session && lost.at <= at)
+            && files.get(&inode).is_none_or(|lost| {
+                let is_named = lost.session == stand_in && writer != Some(session);
+                lost.session != session && lost.at <= at && !is_named
+            })
         {
             if files.len() >= FILES_MAX {
                 return Ok(Some(session));
             }
             let untold = self.sessions.keys().copied().collect();
-            files.insert(inode, LostLease::new(node, session, at, untold));
+            self.lost_leases.insert(inode, LostLease::new(node, session, at, untold));
         }
-        let Some(lost) = files.get_mut(&inode).filter(|lost| lost.node != *node) else {
+        let Some(lost) = self.lost_leases.files.get_mut(&inode).filter(|lost| lost.node != *node)
+        else {
             return Ok(None);
         };
         let call = (*caller, request.request_id);
@@ -343,12 +474,15 @@ impl Primary {
 
     /// Takes a node's word that it is telling its processes of a lost lease.
     pub(super) fn handle_loss_noted(&mut self, node: NodeId, inode: InodeId, holder: SessionId) {
-        let LostLeases { files, sessions, is_unrecorded, .. } = &mut self.lost_leases;
+        let LostLeases { files, sessions, .. } = &self.lost_leases;
         // The report may have come from an earlier primary.
-        if let Some(&(lost_node, at)) = sessions.get(&holder).filter(|_| files.len() < FILES_MAX) {
-            let untold = || self.sessions.keys().copied().collect();
-            files.entry(inode).or_insert_with(|| LostLease::new(lost_node, holder, at, untold()));
+        if let Some(&(lost_node, at)) = sessions.get(&holder).filter(|_| files.len() < FILES_MAX)
+            && !files.contains_key(&inode)
+        {
+            let untold = self.sessions.keys().copied().collect();
+            self.lost_leases.insert(inode, LostLease::new(lost_node, holder, at, untold));
         }
+        let LostLeases { files, is_unrecorded, .. } = &mut self.lost_leases;
         if let Some(lost) = files.get_mut(&inode).filter(|lost| lost.session == holder) {
             *is_unrecorded |= lost.untold.remove(&node) || !lost.is_reported;
             lost.is_reported = true;

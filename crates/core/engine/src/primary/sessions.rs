@@ -138,6 +138,13 @@ impl Session {
         Ok(())
     }
 
+    /// What its node may have open once it has ended. One that has not reported could have any file open if
+    /// it began under an earlier primary. Otherwise the session before it still tells, and this is `None`.
+    fn files_left_open(&self) -> Option<KnownOpen> {
+        (self.open_files.names_any().is_some() || (self.attempt.is_none() && self.keeps_orphans))
+            .then(|| self.open_files.bounded())
+    }
+
     /// Remembers that a call has been executed.
     pub fn record(&mut self, request: &CallRequest, answer: &Answer) {
         match request.dedup {
@@ -235,6 +242,7 @@ impl Primary {
                 if !self.accept_replay(node, replay) {
                     return self.respond(node, Response::In(id, ToSession::Ended), env.shared);
                 }
+                self.warn(node, env.shared);
                 self.resolve_next_holders(id, &waiting, env);
                 if let Some(callbacks) = callbacks {
                     if !callbacks.1.is_empty() && !self.may_add_callback(node, env) {
@@ -272,6 +280,7 @@ impl Primary {
             }
             InSession::Probes(wait, probes) => self.pass_probes((node, wait), &probes, env.shared),
             InSession::LossNoted(inode, holder) => self.handle_loss_noted(node, inode, holder),
+            InSession::Warned(losses) => self.handle_warned(node, &losses, env),
             InSession::Waited(ages) => self.locks.note_earlier_waits(id, &ages, now),
             InSession::Stopping => self.record_closed(node, env),
             InSession::OpenFiles(report) => session.open_files.take_report(report),
@@ -600,15 +609,32 @@ impl Primary {
         let slots = slots.chain(session.recorded_term.map(|_| TERM_SLOT));
         let metadata =
             slots.map(|slot| MetaKey::CachedReply(node, slot)).chain([MetaKey::Session(node)]);
-        let edit = Edit::of(metadata.map(Change::RemoveMeta));
+        let mut edit = Edit::of(metadata.map(Change::RemoveMeta));
+        let absence = session.files_left_open().filter(|_| env.shared.version >= Version::V2);
+        let key = MetaKey::OpenFiles(node);
+        match &absence {
+            Some(files) if files.names_any() != Some(false) => {
+                edit.changes.push(Change::put_meta(key, files));
+            }
+            Some(_) if self.lost_leases.absent.contains_key(&node) => {
+                edit.changes.push(Change::RemoveMeta(key));
+            }
+            _ => {}
+        }
         if !self.has_reserve(edit.encode().len(), env) {
             return false;
         }
         let (id, kept_orphans) = (session.id, session.keeps_orphans);
         let ending = self.append(edit, None, env);
         self.commits.set_min_dependency(ending);
-        let ended = self.sessions.remove(&node).expect("it was just found");
-        self.lost_leases.note_absence(node, ended.open_files);
+        self.sessions.remove(&node);
+        match absence {
+            Some(files) if files.names_any() == Some(false) => {
+                _ = self.lost_leases.absent.remove(&node);
+            }
+            Some(files) => _ = self.lost_leases.absent.insert(node, files),
+            None => {}
+        }
         self.leases.end_session(id);
         self.end_callbacks(node, env.shared);
         self.drop_ended_locks();

@@ -5,10 +5,14 @@
 //! As at the primary, a later change from this node ends that. A loss is put in the recovery table before it is
 //! acknowledged, because from then on nobody else knows who is owed an error.
 //!
+//! The primary also *warns* the node of a loss as it happens. The descriptors from before the warning stay owed
+//! an error whatever others change. Only a process that has itself changed the file since is spared, because it
+//! may be a delivery that was waiting for the lost holder's lock, and its fsync is for its own write.
+//!
 //! A node that had no session during a takeover fails an fsync of every file that it had open, in the same
 //! way. The failed primary did not know of those files, so it may have lost a change to one that had returned.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use emberfs_types::{
     Arrival, Call, Epoch, FileId, Handle, Op, ProcessId, RecoveryTable, SessionId, Version,
@@ -31,13 +35,17 @@ pub(super) struct Cause {
     holder: Option<SessionId>,
     /// This node was away during a takeover. A later change does not end that.
     was_away: bool,
+    /// The holder in the last warning, and the newest handle at that time.
+    warning: Option<(SessionId, Handle)>,
 }
 
 /// The last loss that the primary has reported for a file.
 pub(super) struct Loss {
     cause: Cause,
-    /// The newest handle at the time.
+    /// The newest handle at the time. The default stands for none, if there is only a warning.
     newest: Handle,
+    /// The descriptors from before the warning through which the file has been changed since.
+    spared: BTreeSet<Handle>,
     slot: Option<Slot>,
     /// A process that has no slot is told again by the next daemon.
     told: BTreeMap<ProcessId, Option<Slot>>,
@@ -48,8 +56,11 @@ impl<L: RecoveryTable> Writers<L> {
     pub(super) fn recover_owed_errors(&mut self, mut entries: Vec<(RecoveryEntry, Slot)>) {
         // A crash while a loss was being replaced leaves two. The stricter comes last, and stays.
         entries.sort_by_key(|(entry, _)| match *entry {
-            RecoveryEntry::Owed(_, _, newest) => newest,
-            _ => Handle(u64::MAX),
+            RecoveryEntry::Owed(_, Cause { warning, .. }, newest) => {
+                let warned = warning.map(|it| it.1);
+                (newest.max(warned.unwrap_or_default()), warned)
+            }
+            _ => (Handle(u64::MAX), None),
         });
         for (entry, slot) in entries {
             match entry {
@@ -85,14 +96,46 @@ impl<L: RecoveryTable> Writers<L> {
         if !self.is_open(file) {
             return;
         }
-        if self.cause(file).holder != Some(holder) {
-            self.forget_told(file);
-            let newest = self.lock_holders.newest();
-            let cause = Cause { holder: Some(holder), ..self.cause(file) };
-            let slot = self.store(&RecoveryEntry::Owed(file, cause, newest), Version::V2);
-            self.track_loss(file, cause, newest, slot);
+        let cause = self.cause(file);
+        if cause.holder != Some(holder) {
+            if cause.was_away || cause.warning.is_none_or(|it| it.0 != holder) {
+                self.forget_told(file);
+            }
+            self.restate(file, Cause { holder: Some(holder), ..cause }, self.lock_holders.newest());
         }
         self.tell(file, call.caller.process);
+    }
+
+    /// Notes which descriptors are older than the loss of a file's lease with `holder`.
+    pub fn note_warning(&mut self, file: FileId, holder: SessionId) {
+        if self.warned.len() >= NOTED_MAX {
+            self.warned.pop_first();
+        }
+        let cause = self.cause(file);
+        if self.warned.insert(file, holder) == Some(holder)
+            || cause.warning.is_some_and(|it| it.0 == holder)
+            || !self.is_open(file)
+        {
+            return;
+        }
+        let warning = Some((holder, self.lock_holders.newest()));
+        if cause.was_away || cause.holder == Some(holder) {
+            self.restate(file, Cause { warning, ..cause }, self.owed[&file].newest);
+        } else {
+            self.forget_told(file);
+            self.restate(file, Cause { warning, ..Cause::default() }, Handle::default());
+        }
+    }
+
+    /// Stores a file's loss afresh, and keeps those who have been told.
+    fn restate(&mut self, file: FileId, cause: Cause, newest: Handle) {
+        let slot = self.store(&RecoveryEntry::Owed(file, cause, newest), Version::V2);
+        let Some(loss) = self.owed.get_mut(&file) else {
+            return self.track_loss(file, cause, newest, slot);
+        };
+        (loss.cause, loss.newest) = (cause, newest);
+        let older = std::mem::replace(&mut loss.slot, slot);
+        self.free(older);
     }
 
     /// The holder of a file's lost lease, if this node has taken on telling its processes.
@@ -140,16 +183,51 @@ impl<L: RecoveryTable> Writers<L> {
         has_room.then(|| self.store(entry, Version::V2))?
     }
 
-    /// Whether a call is an fsync that must fail. That is asked before the call is made, and again
-    /// before an fsync succeeds, because the loss may have been reported while it was in flight.
+    /// Whether a call that is about to be made is an fsync that must fail. One that is owed an error only
+    /// by a warning goes to the primary first, which may have to report the same loss.
     pub fn pay_owed_error(&mut self, call: &Call) -> bool {
-        if call.op.changes_contents() && !self.cause(call.file).was_away {
-            self.forget_loss(call.file);
+        let Some(&Loss { cause, newest, .. }) = self.owed.get(&call.file) else { return false };
+        if call.op.changes_contents() && !cause.was_away {
+            if cause.warning.is_none() {
+                self.forget_loss(call.file);
+            } else if newest != Handle::default() {
+                self.restate(call.file, Cause { holder: None, ..cause }, Handle::default());
+            }
         }
-        let Some(loss) = self.owed.get(&call.file).filter(|_| call.op == Op::Sync) else {
-            return false;
-        };
-        let was_open = call.handle.is_some_and(|it| it <= loss.newest);
+        self.spare_changer(call);
+        self.pay(call, newest)
+    }
+
+    /// Whether a call that has succeeded is an fsync that must fail all the same. A report or a warning
+    /// may have come while the call was in flight.
+    pub fn fails_success(&mut self, call: &Call) -> bool {
+        self.spare_changer(call);
+        let Some(loss) = self.owed.get(&call.file) else { return false };
+        let is_spared = call.handle.is_some_and(|it| loss.spared.contains(&it));
+        let warned = loss.cause.warning.filter(|_| !is_spared).map(|it| it.1);
+        self.pay(call, loss.newest.max(warned.unwrap_or_default()))
+    }
+
+    /// Lets a warning fail no fsync of the process or the descriptor that makes a change.
+    fn spare_changer(&mut self, call: &Call) {
+        let (file, process) = (call.file, call.caller.process);
+        if call.op.changes_contents()
+            && let Some(loss) = self.owed.get_mut(&file)
+            && let Some((_, warned)) = loss.cause.warning
+            && call.handle.is_none_or(|it| it <= warned)
+        {
+            loss.spared.extend(call.handle);
+            if !loss.cause.was_away || call.handle.is_some_and(|it| it > loss.newest) {
+                self.tell(file, process);
+            }
+        }
+    }
+
+    /// Whether a call is its process's first fsync through a descriptor up to `newest`.
+    fn pay(&mut self, call: &Call, newest: Handle) -> bool {
+        let was_open = call.op == Op::Sync
+            && newest != Handle::default()
+            && call.handle.is_some_and(|it| it <= newest);
         // The last daemon may have counted this very call as told, and died before it answered.
         was_open && (self.tell(call.file, call.caller.process) || call.arrival == Arrival::Repeated)
     }
@@ -169,7 +247,8 @@ impl<L: RecoveryTable> Writers<L> {
 
     fn track_loss(&mut self, file: FileId, cause: Cause, newest: Handle, slot: Option<Slot>) {
         self.forget_loss(file);
-        self.owed.insert(file, Loss { cause, newest, slot, told: BTreeMap::new() });
+        let (spared, told) = Default::default();
+        self.owed.insert(file, Loss { cause, newest, spared, slot, told });
     }
 
     fn track_told(&mut self, file: FileId, process: ProcessId, slot: Option<Slot>) {
@@ -179,7 +258,10 @@ impl<L: RecoveryTable> Writers<L> {
     }
 
     fn forget_told(&mut self, file: FileId) {
-        let told = self.owed.get_mut(&file).map(|loss| std::mem::take(&mut loss.told));
+        let told = self.owed.get_mut(&file).map(|loss| {
+            loss.spared.clear();
+            std::mem::take(&mut loss.told)
+        });
         self.free(told.into_iter().flat_map(BTreeMap::into_values).flatten());
     }
 

@@ -1349,26 +1349,130 @@ fn a_lost_leased_write_is_reported_after_another_node_has_changed_its_file() {
 }
 
 #[test]
-#[should_panic(expected = "the fsync has succeeded over a lost write")]
-fn known_bug_a_lost_leased_write_is_reported_to_a_node_that_has_changed_its_file_since() {
+fn a_lost_leased_write_is_reported_to_a_node_that_has_changed_its_file_since() {
+    for node in [A, B] {
+        for case in ["plain", "reported first", "handover", "warnings lost"] {
+            let mut rig = Rig::new();
+            let file = rig.create(A).file;
+            let [first, writer, syncer] = [node; 3].map(|node| rig.open(node, file));
+            lose_leased_write(&mut rig, file);
+            if case == "warnings lost" {
+                rig.lose(|from, to, it| from == D || to == D || it.contains("Warning"));
+            }
+            rig.run(LONG);
+            match case {
+                "reported first" => assert_eq!(rig.call(first, Op::Sync), Err(Errno::EIO)),
+                "handover" => rig.hand_over(A, C),
+                _ => {}
+            }
+            let change = rig.begin(writer, write("new"));
+            rig.run(SHORT);
+            isolate(&mut rig, D);
+            rig.finish(change).unwrap();
+            rig.call(writer, Op::Sync).expect("its own write is later than the loss");
+            let answer = rig.call(syncer, Op::Sync);
+            assert!(answer.is_err(), "{case}: the fsync has succeeded over a lost write");
+            rig.call(syncer, Op::Sync).expect("it has been told");
+        }
+    }
+}
+
+#[test]
+fn a_warning_of_a_lost_leased_write_outlasts_the_daemon_and_spares_later_descriptors() {
     let mut rig = Rig::new();
     let file = rig.create(A).file;
-    let [writer, syncer] = [B; 2].map(|node| rig.open(node, file));
-    lose_leased_write(&mut rig, file);
+    let syncer = rig.open(D, file);
+    lose_leased_write_of(&mut rig, C, file);
     rig.run(LONG);
+    let [writer, later] = [D; 2].map(|node| rig.open(node, file));
     rig.call(writer, write("new")).unwrap();
-    assert!(rig.call(syncer, Op::Sync).is_err(), "the fsync has succeeded over a lost write");
+    rig.call(writer, Op::Sync).unwrap();
+    rig.reload(D);
+    rig.call(later, Op::Sync).expect("the descriptor is later than the loss");
+    assert_eq!(rig.call(syncer, Op::Sync), Err(Errno::EIO));
+}
+
+/// The first change comes while the holder is only silent, or after its session has expired.
+#[test]
+fn a_leased_write_that_is_lost_with_the_primary_too_is_reported_after_its_file_has_been_changed() {
+    for (wait, locks) in [(SHORT * 35, false), (LONG, false), (SHORT * 35, true), (LONG, true)] {
+        let mut rig = Rig::new();
+        let file = rig.create(A).file;
+        let [writer, near, far] = [B, B, C].map(|node| rig.open(node, file));
+        lose_leased_write(&mut rig, file);
+        rig.lose(|from, to, _| [A, D].iter().any(|it| [from, to].contains(it)));
+        rig.run(wait);
+        if locks {
+            rig.call(writer, lock(LockOwner::Flock(writer.handle), LockMode::Exclusive)).unwrap();
+        }
+        for op in [write("new"), Op::Sync] {
+            rig.call(writer, op).expect("its own write is later than the loss");
+        }
+        for syncer in [near, far] {
+            assert!(
+                rig.call(syncer, Op::Sync).is_err(),
+                "the fsync has succeeded over a lost write"
+            );
+        }
+        rig.run(LONG);
+        for open in [writer, near, far] {
+            rig.call(open, Op::Sync).expect("the loss is reported again");
+        }
+    }
+}
+
+/// Each has opened the mailbox before the loss.
+#[test]
+fn deliveries_that_waited_for_the_lock_of_a_lost_lease_holder_get_no_error() {
+    for lost in [&[D][..], &[A, D]] {
+        let mut rig = Rig::new();
+        let file = rig.create(A).file;
+        let flock = |by: Open, mode| lock(LockOwner::Flock(by.handle), mode);
+        let holder = rig.open(D, file);
+        rig.call(holder, flock(holder, LockMode::Exclusive)).unwrap();
+        let nodes = [B, A, B, C].into_iter().filter(|it| !lost.contains(it));
+        let waiters: Vec<_> = nodes.map(|node| rig.open(node, file)).collect();
+        lose_leased_write(&mut rig, file);
+        rig.lose(move |from, to, _| lost.contains(&from) || lost.contains(&to));
+        for waiter in waiters {
+            while rig.call(waiter, flock(waiter, LockMode::Exclusive)).is_err() {
+                rig.run(SHORT);
+            }
+            for op in [write("mail"), Op::Sync, flock(waiter, LockMode::Unlocked)] {
+                rig.call(waiter, op).expect("the delivery has lost nothing");
+            }
+        }
+    }
 }
 
 #[test]
 #[should_panic(expected = "the fsync has succeeded over a lost write")]
-fn known_bug_a_lost_leased_write_is_reported_to_a_node_that_was_away_since_before_a_handover() {
+fn known_bug_a_lost_leased_write_is_reported_to_a_process_that_has_changed_its_file_since() {
+    let mut rig = Rig::new();
+    let file = rig.create(A).file;
+    let writer = rig.open(B, file);
+    lose_leased_write(&mut rig, file);
+    rig.run(LONG);
+    rig.call(writer, write("new")).unwrap();
+    assert!(rig.call(writer, Op::Sync).is_err(), "the fsync has succeeded over a lost write");
+}
+
+#[test]
+fn a_lost_leased_write_is_reported_to_a_node_that_was_away_since_before_a_handover() {
+    // Its session ends under the first primary, or under the second.
+    for away in [LONG, SHORT] {
+        assert_lost_lease_is_reported_after_a_handover(away);
+    }
+}
+
+fn assert_lost_lease_is_reported_after_a_handover(away: Duration) {
     let mut rig = Rig::new();
     let file = rig.create(A).file;
     let (other, syncer) = (rig.open(B, file), rig.open(C, file));
+    rig.run(LONG);
     let is_session_of_c = |from, message: &str| from == C && message.contains("SessionMessage");
     rig.lose(move |from, _, message| is_session_of_c(from, message));
-    rig.run(LONG);
+    rig.run(away);
     rig.hand_over(A, B);
     lose_leased_write(&mut rig, file);
     rig.lose(move |from, to, it| from == D || to == D || is_session_of_c(from, it));
