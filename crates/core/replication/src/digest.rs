@@ -25,9 +25,6 @@ const IDLE: Duration = Duration::from_secs(3);
 const FORGET_WEIGHT: u64 = 1 << 20;
 const FORGET_PAUSE: Duration = Duration::from_millis(1);
 
-/// The most records in a copy's change log. Each takes about a hundred bytes.
-const CHANGE_LOG_RECORDS: u64 = 1 << 19;
-
 /// The progress of a copy's digestion.
 pub(crate) struct Area {
     /// The last index handed to the shared area, the last that it has applied, and the last that is
@@ -115,9 +112,9 @@ impl VolumeCopy {
 
     /// The record after which the shared area should log changes, if any (R18). A damaged copy keeps
     /// the log for a replica that has been replaced, too. A disk that is low on space keeps none.
+    /// The shared area bounds the log.
     fn change_log_start(&self, cx: &Cx<'_>) -> Option<Index> {
-        let oldest = Index(self.area.offered.0.saturating_sub(CHANGE_LOG_RECORDS));
-        let start = if self.repairs.is_needed() { oldest } else { self.everywhere.max(oldest) };
+        let start = if self.repairs.is_needed() { Index(0) } else { self.everywhere };
         let is_possible = cx.version >= Version::V2 && !cx.disk.is_space_low();
         (is_possible && start < self.area.offered).then_some(start)
     }

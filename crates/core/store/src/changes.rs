@@ -7,8 +7,11 @@
 //!
 //! Each digest adds one row, which says what records it covers. Only an unbroken series of rows is
 //! used, so a row that was lost, trimmed or never written costs precision and nothing else.
+//!
+//! The oldest rows of a long log are folded into one *summary*, which names a bounded number of spans that
+//! hold all their keys.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use emberfs_types::{Change, Damage, Index, InodeId, VolumeId};
@@ -22,12 +25,20 @@ use crate::{Batch, Rows, View};
 /// Lost ranges are not split into more parts than this, since a chunk may have to name them all.
 const PARTS_MAX: usize = 4096;
 
+/// The log names the exact keys of at least this many records. Each takes about a hundred bytes.
+pub const EXACT_RECORDS: u64 = 1 << 19;
+
+/// The most spans in a summary.
+const SPANS_MAX: usize = PARTS_MAX / 4;
+
 /// What a change is made to.
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 enum Target {
     Row(Key),
     Bytes(InodeId, u64, u64),
     File(InodeId),
+    /// Any of these keys, at the change's index or before.
+    Span(Key, Key),
 }
 
 impl Target {
@@ -36,6 +47,7 @@ impl Target {
             Self::Row(ref key) => vec![key::only(key)],
             Self::Bytes(inode, start, end) => vec![key::bytes(volume, inode, &(start..end))],
             Self::File(inode) => key::files(volume, &(inode..inode.next())).into(),
+            Self::Span(ref start, ref end) => vec![start.clone()..end.clone()],
         }
     }
 }
@@ -119,6 +131,76 @@ pub fn trim(
     Ok(())
 }
 
+/// Replaces the rows that end after `after`, and no later than `through`, by a summary of their last
+/// unbroken series.
+pub fn summarize(
+    view: &impl View,
+    batch: &mut impl Batch,
+    volume: VolumeId,
+    after: Index,
+    through: Index,
+) -> Result<(), Damage> {
+    if after >= through {
+        return Ok(());
+    }
+    let keys = rows(volume, after, through);
+    let (mut rows, mut covered) = (view.scan(key::borrow(&keys)), None::<Range<Index>>);
+    let mut spans = Vec::new();
+    while let Some((key, value)) = rows.next()? {
+        let row: Row = key::decode(value)?;
+        let start = covered.filter(|it| row.after <= it.end).map(|it| it.start);
+        if start.is_none() {
+            spans.clear();
+        }
+        covered = Some(start.unwrap_or(row.after)..Index(key::number_of(key)?));
+        spans.extend(row.changes.iter().flat_map(|it| it.target.keys(volume)));
+        // This bounds the memory, whatever the rows hold.
+        if spans.len() > SPANS_MAX << 8 {
+            spans = cover(spans);
+        }
+    }
+    let Some(Range { start, end: index }) = covered else { return Ok(()) };
+    trim(view, batch, volume, after, Index(index.0 - 1))?;
+    let logged = |it: Range<Key>| Logged {
+        index,
+        target: Target::Span(it.start, it.end),
+        is_removal: false,
+    };
+    let row = Row { after: start, changes: cover(spans).into_iter().map(logged).collect() };
+    batch.put(&key::changes(volume, index), &key::encode(&row));
+    Ok(())
+}
+
+/// At most [`SPANS_MAX`] disjoint ranges that hold all of these. It leaves the widest gaps open, and among
+/// equals the first, for the reason that [`densest`] gives.
+fn cover(mut ranges: Vec<Range<Key>>) -> Vec<Range<Key>> {
+    ranges.retain(|it| !it.is_empty());
+    ranges.sort_unstable_by(|a, b| a.start.cmp(&b.start));
+    ranges.dedup_by(|next, last| {
+        let touches = next.start <= last.end;
+        if touches && last.end < next.end {
+            last.end.clone_from(&next.end);
+        }
+        touches
+    });
+    let shared = |at: usize| common_prefix(&ranges[at - 1].end, &ranges[at].start);
+    let mut starts: Vec<_> = (1..ranges.len()).map(|at| (shared(at), at)).collect();
+    starts.sort_unstable();
+    let starts: BTreeSet<_> = starts.into_iter().take(SPANS_MAX - 1).map(|it| it.1).collect();
+    let mut spans = Vec::<Range<Key>>::new();
+    for (at, keys) in ranges.into_iter().enumerate() {
+        match spans.last_mut() {
+            Some(last) if !starts.contains(&at) => last.end = keys.end,
+            _ => spans.push(keys),
+        }
+    }
+    spans
+}
+
+fn common_prefix(a: &[u8], b: &[u8]) -> usize {
+    a.iter().zip(b).take_while(|(a, b)| a == b).count()
+}
+
 fn rows(volume: VolumeId, after: Index, through: Index) -> Range<Key> {
     let beyond = |index| key::following(&key::changes(volume, index));
     beyond(after)..beyond(through)
@@ -164,8 +246,10 @@ pub fn refine(
     let reached = replay(view, volume, since, |Logged { index, target, is_removal }| {
         for keys in target.keys(volume).iter().filter(|_| !is_too_fine) {
             for (part, stamp) in lost.within(keys).filter(|&(_, stamp)| stamp > since) {
-                // What was written after the loss is stored.
-                if is_removal || index > stamp {
+                if matches!(target, Target::Span(..)) {
+                    exact.insert(part, index.min(stamp));
+                } else if is_removal || index > stamp {
+                    // What was written after the loss is stored.
                     exact.remove(&part);
                 } else {
                     exact.insert(part, index);
@@ -198,8 +282,7 @@ pub fn refine(
 fn densest(parts: &LostRanges) -> Option<Range<Key>> {
     let ends = parts.iter().skip(PARTS_MAX / 4 - 1).map(|it| &it.0.end);
     let spans = parts.iter().map(|it| &it.0.start).zip(ends);
-    let (start, end) = spans
-        .max_by_key(|(start, end)| start.iter().zip(*end).take_while(|(a, b)| a == b).count())?;
+    let (start, end) = spans.max_by_key(|(start, end)| common_prefix(start, end))?;
     Some(start.clone()..end.clone())
 }
 
@@ -208,22 +291,30 @@ pub struct Writes {
     /// The log is unbroken up to this record.
     reached: Index,
     by_file: BTreeMap<InodeId, Vec<Range<u64>>>,
+    /// The keys of the bytes that a summary shows may have been written.
+    spans: KeyRanges,
+    volume: VolumeId,
 }
 
 impl Writes {
     pub fn read(view: &impl View, volume: VolumeId, since: Index) -> Result<Self, Damage> {
         let mut by_file = BTreeMap::<_, Vec<_>>::new();
-        let reached = replay(view, volume, since, |change| {
-            if let Target::Bytes(inode, start, end) = change.target {
-                by_file.entry(inode).or_default().push(start..end);
-            }
+        let mut spans = KeyRanges::default();
+        let reached = replay(view, volume, since, |change| match change.target {
+            Target::Bytes(inode, start, end) => by_file.entry(inode).or_default().push(start..end),
+            Target::Span(start, end) => spans.insert(start..end, ()),
+            Target::Row(_) | Target::File(_) => {}
         })?;
-        Ok(Self { reached, by_file })
+        Ok(Self { reached, by_file, spans, volume })
     }
 
     /// The parts of these stored `bytes`, which have this `stamp`, that are known to be older.
     pub fn older_parts(&self, inode: InodeId, bytes: Range<u64>, stamp: Index) -> Vec<Range<u64>> {
-        let mut parts = Vec::from_iter((stamp <= self.reached).then(|| bytes.clone()));
+        let keys = key::bytes(self.volume, inode, &bytes);
+        let offsets =
+            |it: Range<Key>| Some(key::end_of(&it.start).ok()?..key::end_of(&it.end).ok()?);
+        let unwritten = self.spans.outside(keys).into_iter().filter_map(offsets);
+        let mut parts: Vec<_> = unwritten.filter(|_| stamp <= self.reached).collect();
         let writes = self.by_file.get(&inode).into_iter().flatten();
         for write in writes.filter(|it| it.start < bytes.end && bytes.start < it.end) {
             let around = |it: Range<u64>| {

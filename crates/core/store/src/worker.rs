@@ -30,6 +30,11 @@ impl<M: Medium> Worker<M> {
         self.exports.set_chunk_bytes(bytes);
     }
 
+    /// See [`Writer::set_exact_records`].
+    pub fn set_exact_records(&mut self, records: u64) {
+        self.writer.set_exact_records(records);
+    }
+
     /// A reader of the same medium.
     pub fn reader(&self) -> Reader<M> {
         self.writer.reader()
@@ -52,6 +57,12 @@ impl<M: Medium> Worker<M> {
     /// Checks the next megabyte or so, and reports any damage. After the end it starts again.
     pub fn scrub(&mut self) -> Vec<StoreEvent> {
         let step = self.scrub.scrub(&self.medium.snapshot(), SCRUB_STEP);
+        step.damage.into_iter().map(StoreEvent::Damaged).collect()
+    }
+
+    /// Checks everything, and reports any damage.
+    pub fn scrub_all(&self) -> Vec<StoreEvent> {
+        let step = Sweep::default().scrub(&self.medium.snapshot(), usize::MAX);
         step.damage.into_iter().map(StoreEvent::Damaged).collect()
     }
 

@@ -53,6 +53,8 @@ pub struct Writer<M> {
     unstaged: BTreeMap<VolumeId, u64>,
     /// For each copy, an index up to which its change log has been trimmed, for the same reason.
     trimmed: BTreeMap<VolumeId, Index>,
+    /// How many records a change log has at least, before its older rows are summarized.
+    exact_records: u64,
     /// For each copy with more suspect blocks than one inspection reads: where the last one began, and
     /// where it stopped.
     inspected: BTreeMap<VolumeId, [Option<Block>; 2]>,
@@ -101,6 +103,7 @@ impl<M: Medium> Writer<M> {
             imports,
             unstaged,
             trimmed,
+            exact_records: changes::EXACT_RECORDS,
             inspected,
             labelled,
             broken: false,
@@ -125,6 +128,11 @@ impl<M: Medium> Writer<M> {
     /// Folds in committed records. Any that are digested already are skipped.
     pub fn digest(&mut self, volume: VolumeId, records: &[Record]) -> Result<StoreEvent, Fault> {
         self.digest_ahead(volume, records, Index(u64::MAX))
+    }
+
+    /// Shortens the exact part of change logs, so that tests can reach its end.
+    pub fn set_exact_records(&mut self, records: u64) {
+        self.exact_records = records.max(1);
     }
 
     /// Does a [`StoreJob::DigestAhead`](emberfs_types::StoreJob::DigestAhead).
@@ -157,6 +165,12 @@ impl<M: Medium> Writer<M> {
             digest.apply(&medium.view(), &mut batch)?;
             let trimmed = this.trimmed.get(&volume).copied().unwrap_or_default();
             changes::trim(&medium.view(), &mut batch, volume, trimmed, known.min(behind))?;
+            let (step, digested) = (this.exact_records.div_ceil(16), row.stored.digested.index);
+            if digested.0 / step > known.0 / step {
+                let through = Index(known.0.saturating_sub(this.exact_records));
+                let after = trimmed.max(known.min(behind));
+                changes::summarize(&medium.view(), &mut batch, volume, after, through)?;
+            }
             log.write(&mut batch, volume, row.stored.digested.index);
             this.commit(batch, volume, row)?;
             this.trimmed.insert(volume, trimmed.max(known.min(behind)));

@@ -129,7 +129,12 @@ fn an_export_moves_little_more_than_the_blocks_that_changed() {
 
 /// Has `hurt` ask `source` for what it lacks, once. Returns what it still lacks.
 fn repair(hurt: &mut Worker, source: &mut Worker) -> DamageReport {
-    let blocks = hurt.scrub().into_iter().filter_map(|event| match event {
+    let found = hurt.scrub();
+    repair_found(found, hurt, source)
+}
+
+fn repair_found(found: Vec<StoreEvent>, hurt: &mut Worker, source: &mut Worker) -> DamageReport {
+    let blocks = found.into_iter().filter_map(|event| match event {
         StoreEvent::Damaged(Damage::Block(_, block)) => Some(block),
         _ => None,
     });
@@ -627,12 +632,39 @@ fn an_import_is_not_resumed_from_a_snapshot_that_lacks_what_is_staged() {
 }
 
 fn check_random_orders(digest: fn(&History, Index, &mut SmallRng) -> StoreJob, resumes: bool) {
-    for seed in 0..100 {
+    check_seeds(0..100, digest, resumes, None);
+}
+
+/// A copy has over a megabyte here, which one step of the scrub does not cover.
+#[test]
+fn a_flipped_bit_beyond_the_first_step_of_a_scrub_is_repaired_after_resumed_imports() {
+    check_seeds(219..220, with_change_log, true, None);
+}
+
+#[test]
+fn summaries_of_change_logs_make_no_import_keep_a_stale_row_or_byte() {
+    for resumes in [false, true] {
+        check_seeds(0..50, with_change_log, resumes, Some(2));
+    }
+}
+
+fn check_seeds(
+    seeds: std::ops::Range<u64>,
+    digest: fn(&History, Index, &mut SmallRng) -> StoreJob,
+    resumes: bool,
+    exact_records: Option<u64>,
+) {
+    for seed in seeds {
         let rng = &mut SmallRng::seed_from_u64(seed);
         let mut history = History::random(rng, 40);
         let mut copies = [(); 3].map(|()| copy_of(&history));
         for _ in 0..40 {
             copies.shuffle(rng);
+            if let Some(records) = exact_records {
+                for (_, copy) in &mut copies {
+                    copy.set_exact_records(records);
+                }
+            }
             let [copy, (_, other), _] = &mut copies;
             let (ours, theirs) = (copy.1.stored()[&VOLUME], other.stored()[&VOLUME]);
             let held = ours.digested.index.max(ours.incomplete.unwrap_or_default());
@@ -674,7 +706,8 @@ fn check_random_orders(digest: fn(&History, Index, &mut SmallRng) -> StoreJob, r
         let (_, mut sound) = copy_of(&history);
         for (disk, copy) in &mut copies {
             import(copy, &mut sound, rng);
-            assert!((0..40).any(|_| is_sound(&repair(copy, &mut sound))), "seed {seed}");
+            let is_mended = |_| is_sound(&repair_found(copy.scrub_all(), copy, &mut sound));
+            assert!((0..40).any(is_mended), "seed {seed}");
             history.check(&copy.reader(), history.records.len());
             copy.run(StoreJob::Erase(VOLUME, history.end(), InodeId(0)));
             assert_eq!(disk.usage(), (3, 0), "seed {seed} leaks");
