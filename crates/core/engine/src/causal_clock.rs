@@ -7,13 +7,16 @@
 //!
 //! It never gains on the fastest clock in the cluster, because a message is read before the local time
 //! from which it is counted on.
+//!
+//! It is stored nowhere. A daemon starts it from the date, so that a restart does not set it back if the
+//! machines' dates agree. A wrong date does no other harm.
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
-use emberfs_types::Instant;
+use emberfs_types::{Instant, Timestamp};
 
 /// One shard's hold on its node's clock. Clones share the time.
 #[derive(Clone, Default)]
@@ -28,6 +31,12 @@ pub(crate) struct CausalClock {
 impl CausalClock {
     pub fn now(&self) -> Instant {
         Instant(self.latest.load(SeqCst))
+    }
+
+    /// Takes the date at a daemon's start. One far in the future must leave the clock room to run.
+    pub fn start_from(&mut self, date: Timestamp, local: Instant) {
+        let seconds = date.seconds.clamp(0, 1 << 33).cast_unsigned();
+        self.hear(Instant::default() + Duration::new(seconds, date.nanos), local);
     }
 
     /// Begins a batch.
