@@ -233,6 +233,7 @@ test and its cost. An id is the letter of the review's area and a number. [The R
 - [S7. One unreadable sector in a journal kept its node from starting](bug-s7-unreadable-journal-sector.md)
 - [S8. An import dropped the last sound version](bug-s8-import-drops-last-version.md)
 - [S8 again. A few thousand changes made an import drop every lost row](bug-s8-many-changes-drop-every-lost-row.md)
+- [S8 again. An import that was far behind dropped every lost row](bug-s8-import-far-behind.md)
 - [S9a. Two lost indexes needed `accept-loss`, although nothing was lost](bug-s9a-two-lost-indexes.md)
 - [S9b. One bad byte in the index stopped a volume while a copy was away](bug-s9b-damaged-index-and-absent-copy.md)
 - [S9c. Damage to the last flush lost a write silently](bug-s9c-last-flush-damaged.md)

@@ -19,11 +19,11 @@ as lost only the keys and bytes that were written since the importer's position.
 
 We first considered a field in each inode for its last overwrite. That does not help when the inode's own row is among the lost ones, or for a Maildir, whose names are renamed all the time.
 
-**What is left.** The log has a bound of 524,288 records, is not kept on a disk that is low on space or before protocol version 2, and has a gap wherever the source itself imported. The importer then behaves as before.
+**What is left.** The log is exact only for its last 524,288 records, is not kept on a disk that is low on space or before protocol version 2, and has a gap wherever the source itself imported. The importer then behaves as before.
 Without a log nothing shows whether its rows are current, and serving them could give a wrong answer. A log without a bound would fill the disk while a copy stays away.
 
 We tried a log without a bound, in the store alone, with a source that had lost every row. After 524,288 and after 2,097,152 records that made and removed names, the importer still dropped a sound file. The cause was
-[another limit](bug-s8-many-changes-drop-every-lost-row.md), which has been eased. We did not try again after that. A longer log would still end when the disk runs low, and an export reads all its writes into memory.
+[another limit](bug-s8-many-changes-drop-every-lost-row.md), which has been eased. A longer log would still end when the disk runs low, and an export reads all its writes into memory. So the log now [summarizes its oldest records](bug-s8-import-far-behind.md).
 
 Without a log, no fix can serve the rows. An inode's version already spares a file that has not changed, if its own row is sound. What remains is a row that is lost on both other copies, with no record of whether it
 changed. Nothing on any disk then says whether the importer's version is current, so it could be kept only for salvage, and never be served.

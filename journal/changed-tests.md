@@ -979,3 +979,10 @@ A tester who wrote none of these changes read them.
 
 - **`a_lost_leased_write_is_reported_to_a_node_that_has_changed…`: stricter.** It was an expected failure, must now pass, and tries two nodes and four orders ([the fix](bug-e10c-warnings.md)).
 - **`a_lost_leased_write_is_reported_to_a_node_that_was_away_since…`: stricter.** It was an expected failure, and must now pass. It first lets the read leases go idle, so that it can also try a handover before the absent node's session has ended.
+
+## The store's random orders, for seed 219
+
+`imports_that_are_resumed_amid_damage…` failed at seed 219, which is outside its range, because a block could not be read at the very end. The store gave no wrong answer, and the fault was the test's.
+It repairs each copy until one round finds nothing, but a round took only one step of the scrub, which is a megabyte. That copy was larger, so a flipped bit had never been looked at.
+
+- **`check_random_orders`: as strict.** Its last repairs now follow a scrub of the whole copy. The seeds, the random numbers and the assertions are the same. Seed 219 is now the test `a_flipped_bit_beyond_the_first_step…`.
