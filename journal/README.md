@@ -96,6 +96,7 @@ test and its cost. An id is the letter of the review's area and a number. [The R
 - [C4. A new copy that answered only heartbeats was never given up](bug-c4-silent-new-copy.md)
 - [C5. A paused virtual machine whose clock also stops serves stale data](bug-c5-paused-clock.md)
 - [C5 again. A late call outlasted its lock if a primary and its replica were paused together](bug-c5-all-clocks-stop.md)
+- [C5 again. The causal clock fell short after a restart or a leap](bug-c5-causal-clock-falls-short.md)
 - [C6. After `accept-loss`, a node gets `EIO` for good, or a lock stays held](bug-c6-sessions-outlive-a-loss.md)
 - [C7. A node that was given up could overwrite committed records](bug-c7-given-up-node-overwrites.md)
 - [C8. One replica that cannot reach etcd blocks a takeover](bug-c8-replica-without-etcd-blocks-takeover.md)

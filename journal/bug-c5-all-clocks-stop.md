@@ -25,8 +25,8 @@ We considered holding the call's files while the lock's primary is asked. That t
 
 - **A primary that has heard from no clock that ran** still makes the change. It has then received exactly what it would have with no pause, so no protocol can make it refuse one and serve the other. The change comes before every call of the
   next holder that reaches the primary. But that holder may already have read the old bytes through a mapping, which takes no message.
-- **The causal clock is only in memory.** It can fall short if the lock's primary or the caller's daemon restarts during the pause and hears from nobody who has the time. It can also fall short if it leaps, as it does when a node with a longer uptime joins,
-  and a lock's primary on bare metal fails before its next heartbeat. The first deadline still holds then, so these matter only together with such a pause. We found them by reading, and built nothing for them.
+- **The causal clock is only in memory.** A daemon [starts it from the date](bug-c5-causal-clock-falls-short.md). It can still fall short if all who have the time restart during the pause, and their dates are seconds behind the latest that any node has had.
+  The first deadline still holds then, so this matters only together with such a pause.
 - The fix needs version 2.
 
 ## Test
