@@ -25,3 +25,8 @@ The cases W8a and W8b fail without the fix. The tester's script, which has relea
 ## Cost
 
 Before `finalize`, those two commands need the root volume to be available, and each node connects to that volume's nodes when it starts.
+
+## Attack
+
+A tester who did not write the fix started a new node while every other node was down, and again while etcd was down too. It started each time, and learned the version once the others were back.
+While they were down, `volume remove` on it failed and removed nothing. Among nodes of release 0.2, and after their upgrade but before `finalize`, a new node could make and remove volumes. The tester found nothing.

@@ -28,3 +28,5 @@ A tester who did not write the fix lost a volume's only manifest. Restores of th
 
 The tester found one gap. If a removed volume once had the same path and still has a backup, that counted as another backup of the new volume. The restore then exited with 0, and said that the volume had been removed.
 Now only a later backup makes up for a lost one. Case W3b is that tester's script, and fails without this repair.
+
+A second tester attacked the repair. A lost manifest stopped a restore if it was the newest of its volume, or the newest at the time given. It did not stop one of a volume beside or below it, or one after the volume's next backup. That tester found nothing.

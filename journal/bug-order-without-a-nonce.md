@@ -26,3 +26,9 @@ The case W7a fails without the fix. `an_order_for_a_volume_that_the_map_lacks…
 ## Cost
 
 A line of `removed.jsonl` has one more field.
+
+## Attack
+
+A tester who did not write the fix made new volumes after such an order, one of them at the same path. Both kept their files through another restore of etcd, the return of the forgotten nodes and a restart of every node.
+
+The tester found that the new advice was dangerous. `status` and the runbook gave it even if a new volume had the removed one's path. The command takes only a path, so it then erased the new volume and its confirmed files.

@@ -22,3 +22,8 @@ It keeps it too if either index cannot be read.
 ## Cost
 
 While a volume's backups lack something, `prune` reads two indexes for each comparison, and holds their inodes' numbers in memory. It keeps more backups if the damage changes.
+
+## Attack
+
+A tester who did not write the fix read it, and found no case in which `prune` now removes a backup that it used to keep. On a real cluster, sound backups still expired, and those that remained could be restored.
+The tester did not damage a real cluster's volumes.

@@ -30,3 +30,5 @@ A tester who did not write the fix tried paths that begin with `..` or `./..`, t
 
 The tester found that the fix had caused a needless error. A restore in place makes its volumes with the same code, so it failed midway if `--into` had `..` after a name. Nothing was lost.
 The restore now resolves those paths first. Case W4b is that tester's script, and fails without this repair.
+
+A second tester attacked the repair with a target that did not exist yet and lay behind a link, and with one that ended in `..`. Both restores succeeded and made their volumes.

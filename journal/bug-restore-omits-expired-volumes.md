@@ -22,3 +22,9 @@ With `--allow-missing-volumes` it succeeds, and names the volume.
 ## Cost
 
 Nothing then says whether the volume existed at that time. So a site that does not back up its root volume needs `--allow-missing-volumes` to restore it as of a time before its youngest volume was made.
+
+## Attack
+
+A tester who did not write the fix restored nested volumes as of a time when only the innermost had a backup. The restore of `/` failed and wrote nothing. With `--allow-missing-volumes` it named each missing volume.
+If the only volume without a backup is the one that holds the path, the restore still succeeds with a warning.
+Following the error's advice in a rebuilt cluster led to [a bug of another fix](bug-w1-rebuilt-cluster-revives-volumes.md#attack).

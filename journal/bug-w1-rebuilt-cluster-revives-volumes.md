@@ -39,3 +39,11 @@ A restore lists `restores/`. One that recreates volumes also lists all manifests
 Without a record that covers the volume's path, the second and third ways remain. That is so if each volume was restored by itself and this one never was (case W1f),
 if the restore could only read the repository, or if release 0.2 made it. The repository then looks exactly as it does while the new cluster is waiting for that volume, so the restore keeps the volume.
 It names the cluster of each backup that it uses.
+
+## Attack
+
+A tester who did not write the fix rebuilt a cluster with nested volumes twice. Each new cluster was backed up before its restore and after it, and the first also after a restore of only one directory.
+The repository was pruned between those steps. Every restore of `/` had every volume, `verify` passed, and a dry run left no record.
+
+The tester found that the fix had caused a new bug. A restore with `--allow-missing-volumes` left a record although it had left a volume out.
+After the new cluster's next backup, that volume counted as removed. A restore of its path then exited with 0 and restored nothing, unless it was given `--at`.

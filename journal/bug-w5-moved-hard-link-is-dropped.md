@@ -28,3 +28,8 @@ The case W5 is the tester's script. It and the two tests named `a_moved_link_is_
 
 A file may have one name in the earlier backup, get a second, and then lose the first by a move. Its bytes are restored under the second name only.
 The two backups then look exactly as they do after a rename. `known_bug_a_files_only_name_is_restored_if_it_moved_after_the_file_got_another` shows it.
+
+## Attack
+
+A tester who did not write the fix moved a directory that held two of a file's four names, a name that another file then took, one name of a symbolic link, and both names of a file.
+The moves were spread over two backups of the source. Every moved name was restored, and a directory that had only been renamed was not copied. The tester found nothing.

@@ -986,3 +986,12 @@ A tester who wrote none of these changes read them.
 It repairs each copy until one round finds nothing, but a round took only one step of the scrub, which is a megabyte. That copy was larger, so a flipped bit had never been looked at.
 
 - **`check_random_orders`: as strict.** Its last repairs now follow a scrub of the whole copy. The seeds, the random numbers and the assertions are the same. Seed 219 is now the test `a_flipped_bit_beyond_the_first_step…`.
+
+## Verdicts on the tests of rebuilt clusters, removal orders and the unflushed mark
+
+A tester who wrote none of these changes read them.
+
+- **The mark that has not been flushed, again: stricter than the first change, and in one corner still looser than the test before that.** `accept-loss` is now given only if the copy lacks its mark after its next crash. The seeds, random draws and demands are the same.
+  But the watch does not end when the mark is flushed. So a copy that flushes it, is then moved away, and crashes later counts as having lost it. Ending the watch at the flush would close that.
+- **The golden line of `removed.jsonl` in version 2: as strict.** It records the new field, and the others are unchanged. No release has had version 2.
+- **The cases W1, W3b, W4b, W5, W7 and W8, and the new tests of backups and removals,** are only additions.
