@@ -112,4 +112,6 @@ The attempt had two faults in programs with threads, both because a `rename` too
 - Another thread's `close` could return before its `flock` was released. Beside eight threads that renamed a file outside the mount, 8% to 13% of the calls of `flock` on an unshared file gave a false `EWOULDBLOCK`. None did before the attempt.
 - The rename of an open file became one more way into [an older race](bug-v22-upgrade-drops-a-later-lock.md#attack), which closes another thread's new file and drops its lock.
 
+Both have since been fixed, as [V26](bug-rename-delays-an-unlock.md) and [V27](bug-scan-forgets-a-new-descriptor.md). Those pages say what remains of each.
+
 On a busy machine, a `rename` outside the mount took 3 µs of processor time with one lazy file, 0.2 ms with 1,000, and 2 to 4 ms with about 16,000.

@@ -14,7 +14,7 @@ When the library finds that a descriptor is no longer a placeholder, it forgets 
 
 It now clears the entry atomically, and only if that still stands for the file that it examined.
 
-By reading, the race remains if the other thread gives the number to the same open file again with `dup`, between those two steps. We have not seen that.
+By reading, the race remains if the other thread gives the number to the same open file again with `dup`, between those two steps. The attack below showed that.
 
 ## Test
 
@@ -23,3 +23,8 @@ Case V27, which is the tester's script. It fails without the fix.
 ## Cost
 
 None.
+
+## Attack
+
+A tester who did not write the fix found that case V27 passes, and then tried the race with `dup`. With the same two delays, a thread closed a copy of a descriptor, made the copy again and locked it.
+Its write gave `EBADF`, and another machine got the lock. That also happens without this fix, and does not happen without the delays.

@@ -33,4 +33,7 @@ while that many others are made, and the daemon then restarts before the close.
 ## Attack
 
 A tester who did not write the fix read how entries join and leave the list, and found nothing. Case V21 passed, as did [the races of V22's attack](bug-v22-upgrade-drops-a-later-lock.md#attack).
-The limit of 1,024 records across a restart was not tried.
+
+A second tester tried the limit of 1,024 records, and lost a lock. A seccomp filter held one thread before its temporary close, another process made 1,100 upgrades in half a second, and the daemon was reloaded or killed.
+A second thread then locked the same file, and the first thread's close dropped that lock. Another machine got it, while its holder wrote and synced without an error.
+The lock held with 900 upgrades, and without the restart. A lock that was taken before the restart was not lost silently.

@@ -40,3 +40,13 @@ We tried no fix for either of these.
   every wait would have to be the kernel's, at the price of an upgrade for each contended lock.
 - **Other calls through a link to `/dev/fd/N`** (case V25c). A path that goes on below the link gives `ENOTDIR`. By reading, calls such as `access`, `chmod` and `utimes` meet the placeholder too.
   Their results do not show that they met one, so the library would have to walk each path beforehand. `--real-descriptors` avoids this.
+
+## Attack
+
+A tester who did not write the fix compared 69 results with and without the library. They covered links to `/dev/fd` on the mount and outside it, creates and truncations through such links,
+socket addresses of odd lengths, and transfers of 1 to 70,000 bytes on a stack of 16 KiB. No data or lock was lost. These calls still differ from the mount, as they did before the fix:
+
+- Through such a link, `open` with `O_PATH` gives the placeholder, and `fstatat` and `statx` with `AT_EMPTY_PATH` give its attributes.
+- `bind`, `connect` and `sendto` on a lazy file give `EBADF` instead of `ENOTSOCK`.
+
+The fix also made an `open` that meets a loop of links one more way to [keep another thread's `flock` past its close](bug-rename-delays-an-unlock.md#attack).
