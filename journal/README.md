@@ -216,6 +216,7 @@ test and its cost. An id is the letter of the review's area and a number. [The R
 - [O13f. A backup fails while volumes keep being made inside its own](bug-o13f-new-volumes-starve-a-backup.md)
 - [W1. The restores of a rebuilt cluster bring back volumes that it does not have](bug-w1-rebuilt-cluster-revives-volumes.md)
 - [W5. A restore drops a moved message that had a second hard link](bug-w5-moved-hard-link-is-dropped.md)
+- [W6. `backup run` lacks a write that had returned before the command began](bug-w6-backup-lacks-a-leased-write.md)
 - [`prune` can remove the last backup that has a file](bug-prune-compares-totals-of-damage.md)
 - [`restore --at` leaves out volumes whose backups of that time have expired](bug-restore-omits-expired-volumes.md)
 - [O14. Everything says healthy while etcd refuses writes](bug-o14-full-etcd-looks-healthy.md)

@@ -10,6 +10,7 @@ use clap::Args;
 use emberfs_backup::{Access, Repository, Summary, in_run};
 use emberfs_daemon::admin::{self, Request, Response};
 use emberfs_daemon::backup::{Message, Order, Report, Stage};
+use emberfs_types::{AdminOp, Errno, FileId, Version};
 use serde_json::{Value, json};
 
 use super::{Location, summary_json, time};
@@ -50,6 +51,8 @@ struct Task {
     /// When the order was given, or is to be.
     given: Instant,
     is_given: bool,
+    /// Whether the cluster knows [`AdminOp::Settle`].
+    can_settle: bool,
     bytes: u64,
 }
 
@@ -63,17 +66,26 @@ impl Options {
         access.as_ref().map(Repository::open).transpose()?;
         let (mut waiting, run) = (VecDeque::new(), rand::random());
         for (volume, path) in self.volumes()? {
+            let status = status::ask(&path)?;
             let order = Order {
                 id: run,
                 volume: admin::locate(&path)?.volume,
-                report_to: status::ask(&path)?.node,
+                report_to: status.node,
                 attempt: 0,
                 access: access.clone(),
                 full: self.full,
                 scheduled: false,
             };
-            let given = Instant::now();
-            waiting.push_back(Task { volume, path, order, given, is_given: false, bytes: 0 });
+            let (given, can_settle) = (Instant::now(), status.protocol.in_use >= Version::V2);
+            waiting.push_back(Task {
+                volume,
+                path,
+                order,
+                given,
+                is_given: false,
+                can_settle,
+                bytes: 0,
+            });
         }
         if self.dry_run {
             let paths = waiting.iter().map(|task| &task.volume);
@@ -193,10 +205,13 @@ impl Task {
     /// Gives the order, or looks how it is getting on. Returns the backup once it exists.
     fn advance(&mut self) -> Result<Option<Summary>> {
         if !self.is_given {
-            if Instant::now() >= self.given {
-                self.give()?;
+            if Instant::now() < self.given {
+                return Ok(None);
             }
-            return Ok(None);
+            if !self.settle()? {
+                return self.try_again("the writes in progress do not end. See `emberfs status`");
+            }
+            return self.give().map(|()| None);
         }
         let asked = admin::ask(&self.path, &Request::BackupReport(self.order.id));
         let asked = asked.context("the backup may still finish: see `emberfs backup list`")?;
@@ -215,10 +230,28 @@ impl Task {
                 Stage::NotDue => bail!("node {node} treated the order as a scheduled backup"),
             },
         };
+        self.try_again(&setback)
+    }
+
+    fn try_again(&mut self, setback: &str) -> Result<Option<Summary>> {
         self.order.attempt += 1;
-        ensure!(self.order.attempt < ATTEMPTS, setback);
+        ensure!(self.order.attempt < ATTEMPTS, "{setback}");
         (self.given, self.is_given) = (Instant::now() + RETRY_AFTER, false);
         Ok(None)
+    }
+
+    /// Has the primary collect the writes that have returned under a lease, or through a process's log.
+    /// Returns false if it could not. Version 1 has no such call.
+    fn settle(&self) -> Result<bool> {
+        if !self.can_settle {
+            return Ok(true);
+        }
+        let request = Request::VolumeAdmin(FileId::root_of(self.order.volume), AdminOp::Settle);
+        match admin::ask(&self.path, &request)? {
+            // A volume that has other trouble, such as full disks, needs its backup all the more.
+            Response::VolumeAdmin(answer) => Ok(!matches!(answer, Err(Errno::EIO | Errno::ESTALE))),
+            other => bail!(other.unexpected()),
+        }
     }
 
     fn give(&mut self) -> Result<()> {

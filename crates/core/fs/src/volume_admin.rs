@@ -96,6 +96,8 @@ impl<A: SharedArea> Transaction<'_, A> {
             AdminOp::Advance(volume, stage) => {
                 return Ok(Reply::Junction(self.advance(volume, stage).map(Box::new)));
             }
+            // The primary has done the waiting.
+            AdminOp::Settle => return Ok(Reply::Done),
             AdminOp::CheckJunctions(since) => return self.check_junctions(since),
             AdminOp::Inherit { uid, gid, mode } => self.inherit(dir, Ownership { uid, gid, mode }),
             AdminOp::Start(ownership) if is_untouched_top(dir) => self.inherit(dir, ownership),

@@ -91,6 +91,12 @@ impl LeaseTable {
         !self.written.is_empty()
     }
 
+    /// Whether no other session holds a write lease. Those that are held are recalled.
+    pub fn clear_writers(&mut self, now: Instant, by: SessionId) -> bool {
+        let written = self.written.clone().into_iter();
+        written.filter(|&inode| !self.clear(now, inode, by, Access::Read)).count() == 0
+    }
+
     /// The files whose write lease a session holds.
     pub fn written_by(&self, session: SessionId) -> impl Iterator<Item = InodeId> {
         self.written.iter().copied().filter(move |inode| self.leases[inode].contains_key(&session))

@@ -217,7 +217,7 @@ impl LostLeases {
     }
 
     /// Whether a session may have writes under the previous primary's leases that have not arrived.
-    fn may_owe(&self, session: &Session) -> bool {
+    pub(super) fn may_owe(&self, session: &Session) -> bool {
         self.inherited.contains(&session.id)
             && (session.may_have_replay() || session.owed == Owed::PassedOver)
     }

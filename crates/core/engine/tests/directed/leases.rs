@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use emberfs_types::{Op, Reply};
+use emberfs_types::{AdminOp, FileId, Op, Reply};
 
 use crate::locks::lock;
 use crate::rig::{A, B, D, Open, Rig, write};
@@ -56,4 +56,53 @@ fn a_lease_that_comes_with_a_lock_does_not_overtake_a_logged_write() {
     }
     rig.call(later, write("new")).unwrap();
     assert_eq!(rig.call(later, READ), Ok(Reply::Data("new".into())));
+}
+
+const SETTLE: Op = Op::Admin(AdminOp::Settle);
+
+/// Returns a caller on `B`, and a holder of a write lease on `D`.
+fn with_write_lease(rig: &mut Rig) -> (Open, Open) {
+    let other = rig.create(B);
+    let holder = rig.create(D);
+    for _ in 0..3 {
+        rig.call(holder, write("old")).unwrap();
+    }
+    (Open { file: FileId::ROOT, ..other }, holder)
+}
+
+#[test]
+fn settling_waits_for_a_leased_write_even_through_a_takeover() {
+    for takes_over in [false, true] {
+        let mut rig = Rig::new();
+        let (caller, holder) = with_write_lease(&mut rig);
+        rig.lose(|from, _, _| from == D);
+        rig.call(holder, write("new")).expect("it has a write lease");
+        let settling = rig.begin(caller, SETTLE);
+        rig.run(Duration::from_millis(200));
+        assert_eq!(rig.answer(settling), None);
+        rig.lose(move |from, to, _| takes_over && (from == A || to == A));
+        assert_eq!(rig.finish(settling), Ok(Reply::Done));
+        rig.lose(move |from, to, _| from == D || (takes_over && (from == A || to == A)));
+        let reader = rig.open(B, holder.file);
+        assert_eq!(rig.call(reader, READ), Ok(Reply::Data("new".into())));
+    }
+}
+
+#[test]
+fn settling_ends_beside_a_dead_holder_and_after_the_logged_writes() {
+    let mut rig = Rig::new();
+    let (caller, _) = with_write_lease(&mut rig);
+    rig.lose(|from, to, _| from == D || to == D);
+    assert_eq!(rig.call(caller, SETTLE), Ok(Reply::Done));
+
+    // A reader that has died keeps a logged write waiting.
+    let mut rig = Rig::new();
+    let (caller, writer) = (Open { file: FileId::ROOT, ..rig.create(B) }, rig.create(A));
+    rig.open(D, writer.file);
+    rig.lose(|from, to, _| from == D || to == D);
+    rig.log(writer, write("new"));
+    let settling = rig.begin(caller, SETTLE);
+    rig.run(Duration::from_millis(200));
+    assert_eq!(rig.answer(settling), None);
+    assert_eq!(rig.finish(settling), Ok(Reply::Done));
 }

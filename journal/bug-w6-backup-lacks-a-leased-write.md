@@ -1,0 +1,30 @@
+# W6. `backup run` lacks a write that had returned before the command began
+
+Found by a tester who wrote none of the code.
+
+## How it showed
+
+A node with a write lease was cut off from the primary for 0.2 s, and a `write` there returned. `backup run` then succeeded at once. The link healed and the write was synced, but the backup had the old bytes.
+
+## Cause
+
+The backup includes the primary's log up to its end. A write under a lease, or in a process's log, returns before it is there.
+
+## Fix
+
+Before each order, the command makes a new call, `Settle`. The primary answers it once it has recalled the other nodes' write leases, applied the logged writes, heard from every session that may
+owe writes from before a takeover, and committed its log. It grants no write lease meanwhile, so busy writers cannot starve the call. If the call times out, the command tries again, and in the end fails.
+
+## Test
+
+The case W6 is the tester's script, and fails without the fix. Its cut lasts until the backup ends, so it now also accepts a write that is lost with its lease and reported.
+The two tests named `settling_…` check the call with a cut that heals, a takeover, a dead holder and a logged write.
+
+## Cost
+
+Version 2 has one more call. For about a second after each order of `backup run`, the volume's writes are not logged, and the files whose leases were recalled get none. The command waits for a dead holder's lease to end.
+
+## What remains
+
+Before `emberfs finalize` there is no such call, so a backup is then only sure to hold what was synced. The same is true if the call fails because the volume's disks are full, since the backup is then needed all the more.
+Scheduled backups do not make the call, and nothing promises that they hold unsynced writes.
