@@ -16,7 +16,7 @@ No node knew the volume's nonce, so the order had none. An order replaced an ent
 A node records that it had the order while no entry of the volume was known (`is_unlisted`). It takes the path from the entry that the command then writes. Such an order marks any entry with that number and path as removed, whatever its nonce.
 It is still never repeated, so it erases nothing.
 
-**What remains.** The copies on the forgotten nodes stay stopped when those return, and `status` says that mail is unavailable. It now also says to run `volume remove --destroy-files` again, which erases them.
+**What remains.** The copies on the forgotten nodes stay stopped when those return, and `status` says that mail is unavailable. It now also says to drain those nodes and empty their disks.
 We did not try to erase them unasked, since nothing tells them from a later volume with the same number and path. Such a later volume would be marked as removed in the map, which stops it, as it does for volumes of version 1.
 
 ## Test
@@ -32,3 +32,5 @@ A line of `removed.jsonl` has one more field.
 A tester who did not write the fix made new volumes after such an order, one of them at the same path. Both kept their files through another restore of etcd, the return of the forgotten nodes and a restart of every node.
 
 The tester found that the new advice was dangerous. `status` and the runbook gave it even if a new volume had the removed one's path. The command takes only a path, so it then erased the new volume and its confirmed files.
+
+That advice has been withdrawn, and both now say to drain the node and empty its disk. Case W7c is the tester's script, and fails without this repair.

@@ -47,3 +47,5 @@ The repository was pruned between those steps. Every restore of `/` had every vo
 
 The tester found that the fix had caused a new bug. A restore with `--allow-missing-volumes` left a record although it had left a volume out.
 After the new cluster's next backup, that volume counted as removed. A restore of its path then exited with 0 and restored nothing, unless it was given `--at`.
+
+A restore that leaves out a volume below its path now leaves no record. Case W1g is the tester's script, and fails without this repair.

@@ -995,3 +995,7 @@ A tester who wrote none of these changes read them.
   But the watch does not end when the mark is flushed. So a copy that flushes it, is then moved away, and crashes later counts as having lost it. Ending the watch at the flush would close that.
 - **The golden line of `removed.jsonl` in version 2: as strict.** It records the new field, and the others are unchanged. No release has had version 2.
 - **The cases W1, W3b, W4b, W5, W7 and W8, and the new tests of backups and removals,** are only additions.
+
+## The mark that has not been flushed, a third time
+
+The second verdict found one corner still looser: a copy that flushed its mark, moved away and then crashed. The watch on a mark now ends as soon as it has been flushed, as that verdict proposed.

@@ -89,7 +89,7 @@ impl Status {
             let what = format!(
                 "The map says that volume {} ({}) is removed, but this node has had no order to \
                  remove it, and keeps its copy. Start the other copies, which settle that. If it was \
-                 removed, run `emberfs volume remove --destroy-files` on it again. If nobody \
+                 removed, drain this node and empty its disk. If nobody \
                  ran `emberfs volume remove`, find out who can write to etcd.",
                 copy.volume,
                 self.path_of(copy.volume)

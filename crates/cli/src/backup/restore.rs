@@ -117,7 +117,10 @@ impl Restore {
         }
         let restored =
             restored.with_context(|| format!("{} was NOT restored", self.path.display()))?;
-        if options.create_volumes.is_some() {
+        // A volume that was left out below the path would count as removed.
+        let lacks_inner =
+            restored.missing_volumes.iter().any(|it| names(it).count() > names(&self.path).count());
+        if options.create_volumes.is_some() && !lacks_inner {
             self.record_arrival(plan);
         }
         for path in restored.missing_volumes.iter().map(|path| path.display()) {
@@ -176,12 +179,13 @@ impl Restore {
 
     /// Whether the target is the same path in an emberfs mount.
     fn is_in_place(&self) -> bool {
-        fn names(path: &Path) -> impl Iterator<Item = Component<'_>> {
-            path.components().filter(|name| matches!(name, Component::Normal(_)))
-        }
         let mount = mounts::containing(&self.into).ok().flatten();
         mount.is_some_and(|(_, inside)| names(&inside).eq(names(&self.path)))
     }
+}
+
+fn names(path: &Path) -> impl Iterator<Item = Component<'_>> {
+    path.components().filter(|name| matches!(name, Component::Normal(_)))
 }
 
 fn parse_time(text: &str) -> Result<DateTime<Utc>, &'static str> {
