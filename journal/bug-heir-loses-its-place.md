@@ -21,3 +21,11 @@ The node resends the same request as a holder's, and the primary marks the waite
 ## Cost
 
 None.
+
+## Attack
+
+A tester who did not write the fix ran 34 cases at once on three nodes, with `flock` and `fcntl` locks, and with the inherited lock in the same volume or another. Eight were queues of heirs and plain waiters, sixteen would deadlock unless an heir
+overtook a writer, and in ten an heir was killed as it waited. They ran with no fault, with a short pause of the primary, with a pause of 3.5 s, and with a crash and a reload of its daemon.
+No wait was lost, none deadlocked, and every queue kept its order. Without the fix, all eight queues were out of order with no fault.
+
+A reload of the waiters' own daemon lost no wait either. It reorders them, with or without the fix, which is [a known issue](bug-handover-reorders-waiters.md).

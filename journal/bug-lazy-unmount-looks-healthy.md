@@ -21,3 +21,14 @@ The case W9 fails without the fix.
 ## Cost
 
 Each request for a node's status reads the mount table. A reload of such a node is refused, since only a restart can help.
+
+## Attack
+
+A tester who did not write the fix found no false alarm, before or after a reload, with symbolic links, `..`, white space, commas or backslashes in the paths, with a relative or default runtime directory, or with the node in a private mount namespace.
+Nor was there one with the command in such a namespace, after `mount` was edited, or in about 3,800 requests while other mounts came and went. With 16,000 mounts, `/readyz` took about 30 ms. A lazy unmount was reported until the node was restarted.
+The packaged unit was only read, and makes no mount namespace. A node that does not run as root was not tried.
+
+Two small faults remain:
+
+- **A sound node is reported as unmounted if its mount's path has about 2,000 bytes**, or 500 spaces. Its line in the mount table is then cut short. `/readyz` gives 503 and `doctor` fails, which is new with this fix.
+- Nothing is reported after `mount --move`, or if another file system is mounted on top, since the mount is still in the table.

@@ -26,3 +26,11 @@ The tester's script is a race, so it is not kept. It let the stranger in during 
 ## Cost
 
 After a restart of the daemon, callers that cannot be inspected get `EACCES` for those files if they need a supplementary group or a capability. Before, they did only if the file had been written since.
+
+## Attack
+
+A tester who did not write the fix had 16 strangers open a file through overlays, on a mount with the gate. They got in during 5 of 21 rounds without the fix, and during none of 75 with it. Those rounds had a reload, two reloads,
+a killed daemon, or writers that were killed during a reload or without one. The race with the last writer's close did not show.
+
+The owner, root and members of the file's group then opened a file that stayed open across a reload, from inside and outside the node's pid namespace. The only wrong refusal was the one that the cost names: a caller outside that needs a supplementary group.
+It lasts for as long as writers overlap, even after the one from before the reload has closed the file.
