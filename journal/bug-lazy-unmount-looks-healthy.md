@@ -32,3 +32,5 @@ Two small faults remain:
 
 - **A sound node is reported as unmounted if its mount's path has about 2,000 bytes**, or 500 spaces. Its line in the mount table is then cut short. `/readyz` gives 503 and `doctor` fails, which is new with this fix.
 - Nothing is reported after `mount --move`, or if another file system is mounted on top, since the mount is still in the table.
+
+Both are open, with the expected failures W9b and W9c. The fix stays, since a lazy unmount is far likelier than so long a path.
