@@ -34,3 +34,5 @@ A tester who did not write the fix made new volumes after such an order, one of 
 The tester found that the new advice was dangerous. `status` and the runbook gave it even if a new volume had the removed one's path. The command takes only a path, so it then erased the new volume and its confirmed files.
 
 That advice has been withdrawn, and both now say to drain the node and empty its disk. Case W7c is the tester's script, and fails without this repair.
+
+A tester who did not write that repair followed the new advice on all three nodes, with a new volume at the old path. The cluster became healthy, and the new volume kept its file.

@@ -49,3 +49,6 @@ The tester found that the fix had caused a new bug. A restore with `--allow-miss
 After the new cluster's next backup, that volume counted as removed. A restore of its path then exited with 0 and restored nothing, unless it was given `--at`.
 
 A restore that leaves out a volume below its path now leaves no record. Case W1g is the tester's script, and fails without this repair.
+
+A tester who did not write that repair left out a volume two levels down, in restores of `/` and of the volume above it, with `--allow-missing-volumes` and with `--keep-going`.
+After the new cluster's next backup, a restore of that volume's path gave its file each time.

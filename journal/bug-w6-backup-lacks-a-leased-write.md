@@ -28,3 +28,15 @@ Version 2 has one more call. For about a second after each order of `backup run`
 
 Before `emberfs finalize` there is no such call, so a backup is then only sure to hold what was synced. The same is true if the call fails because the volume's disks are full, since the backup is then needed all the more.
 Scheduled backups do not make the call, and nothing promises that they hold unsynced writes.
+
+## Attack
+
+A tester who did not write the fix ran about 35 backups beside 16 writers on four nodes, half of them with the library, and compared each restore with what had returned before the command.
+The primary was moved, reloaded, paused and killed meanwhile. No daemon panicked. Calls failed only after two kills in quick succession, as they do without the fix.
+The only writes that a backup lacked had been lost with their lease in those kills, and reported.
+
+With the holder cut off for 0.2, 1 or 2 s, the backup had the write, which it lacked before the fix, and another node's `fsync` took at most 7 ms meanwhile.
+The command also outlasted a cut holder with a paused primary, two paused replicas and flushes of 2 s. On full disks it failed as it did before. An ordinary user's `Settle` is refused.
+
+The tester found that the fix had made the command less patient. Once a volume is known to have no primary, `Settle` fails at once, so the ten attempts end after 13 s instead of a minute.
+A run that used to outlast an outage of 20 s then exits with 1, and blames writes in progress although there are none.

@@ -999,3 +999,15 @@ A tester who wrote none of these changes read them.
 ## The mark that has not been flushed, a third time
 
 The second verdict found one corner still looser: a copy that flushed its mark, moved away and then crashed. The watch on a mark now ends as soon as it has been flushed, as that verdict proposed.
+
+## Verdicts on cases W6 and W7c, and on the unflushed mark
+
+A tester who wrote none of these changes read them, and ran both cases with and without their fixes.
+
+- **Case W6: looser than the tester's script.** That script demanded that the write is synced and is in the backup. It had to change, since its cut lasts until the backup ends, and a correct backup outwaits the lease.
+  But the case now always takes its new branch, in which the write is lost and the backup has the old bytes. It fails without the fix, but would pass if `backup run` simply ended every lease and dropped its writes.
+  Only the engine's tests show that a write is collected. To be as strict, a case would heal the cut from a timer after 0.5 s, and keep the original demands. Such a script passed three times with the fix, and failed twice without it.
+- **Case W7c: as strict.** The steps, the limit and the demand are the same. It waits for the warning instead of the advice, and then follows the advice if it is there. Both are in one message, and the case fails without the repair.
+  Like the original, it would pass if the warning never came, and it does not follow the new advice.
+- **The mark that has not been flushed, a third time: stricter than the second change, and now as strict as the first verdict asked.** The watch is reviewed before every event, in the only loop that takes events, and that draws no random number.
+  So `accept-loss` is given for a mark only if the copy crashed before it had flushed it, and then lacked it. This verdict is from reading alone.
