@@ -312,6 +312,7 @@ test and its cost. An id is the letter of the review's area and a number. [The R
 - [A volume that was removed while the map lacked it came back, and hid confirmed files (W7)](bug-order-without-a-nonce.md)
 - [A borrowed id got past a `chmod` if its `open` crossed a reload](bug-reload-forgets-a-new-mode.md)
 - [A reload during a takeover makes calls take over 5 s](bug-reload-during-takeover.md)
+- [A primary that was reloaded beside a silent lease holder left with its lease](bug-reload-beside-a-silent-holder.md)
 - [After a reload from 0.2, `sendfile` could send part of a write](bug-reload-lets-sendfile-tear.md)
 - [A removed volume came back with its forgotten nodes](bug-removed-volume-returns.md)
 - [A restore does not sync a volume in the target that the backup lacks](bug-restore-does-not-sync-other-volume.md)

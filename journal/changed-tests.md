@@ -1011,3 +1011,7 @@ A tester who wrote none of these changes read them, and ran both cases with and 
   Like the original, it would pass if the warning never came, and it does not follow the new advice.
 - **The mark that has not been flushed, a third time: stricter than the second change, and now as strict as the first verdict asked.** The watch is reviewed before every event, in the only loop that takes events, and that draws no random number.
   So `accept-loss` is given for a mark only if the copy crashed before it had flushed it, and then lacked it. This verdict is from reading alone.
+## The simulator's stop stays for a silent lease holder
+
+The simulator's stop copies the daemon's steps, and so gained [the stay for a recall](bug-reload-beside-a-silent-holder.md), by the same rule and with the same limit. Its checks, workloads and seeds are unchanged.
+The tests in the daemon's `stopping.rs` now share the function that sets up a stop, and demand what they did.

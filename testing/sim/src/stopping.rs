@@ -18,6 +18,7 @@ const LOCK_TIMEOUT: Duration = Duration::from_secs(1);
 const HANDOVER_RETRY: Duration = Duration::from_millis(200);
 const GRACE_PERIOD: Duration = Duration::from_millis(100);
 const TIMEOUT: Duration = Duration::from_secs(2);
+const STOP_MAX: Duration = Duration::from_millis(4200);
 
 /// How far a daemon has got with stopping.
 pub struct Stop {
@@ -34,7 +35,7 @@ pub struct Stop {
 enum Phase {
     AwaitingTakeover { not_before: Time },
     AwaitingLocks,
-    HandingOver { last_ordered: Time, last_busy: Time },
+    HandingOver { last_ordered: Time, last_busy: Time, gives_up: Time },
 }
 
 impl Stop {
@@ -94,11 +95,12 @@ impl World {
             }
             Phase::AwaitingLocks => {
                 if !is_any(Engine::has_locks) || now >= stop.began + LOCK_TIMEOUT {
-                    stop.phase = Phase::HandingOver { last_ordered: now, last_busy: now };
+                    let gives_up = now + TIMEOUT;
+                    stop.phase = Phase::HandingOver { last_ordered: now, last_busy: now, gives_up };
                     (stop.began, must_hand_over) = (now, true);
                 }
             }
-            Phase::HandingOver { last_ordered, last_busy } => {
+            Phase::HandingOver { last_ordered, last_busy, gives_up } => {
                 stop.leaving.retain(|&volume| {
                     daemon
                         .engine(volume)
@@ -114,7 +116,13 @@ impl World {
                 {
                     *last_busy = now;
                 }
-                has_finished = now >= (*last_busy + GRACE_PERIOD).min(stop.began + TIMEOUT);
+                let time_left =
+                    (stop.postponing_since + STOP_MAX).saturating_sub(now + GRACE_PERIOD);
+                if daemon.engines().any(|it| it.stays_for_recall(time_left)) {
+                    let until = (now + QUEUE_PERIOD).min(stop.postponing_since + STOP_MAX);
+                    *gives_up = until.max(*gives_up);
+                }
+                has_finished = now >= (*last_busy + GRACE_PERIOD).min(*gives_up);
             }
         }
         if has_finished {

@@ -1,9 +1,11 @@
 //! Read-only queries that the daemon may make of the engine between turns.
 
+use std::time::Duration;
+
 use emberfs_replication as replication;
 use emberfs_types::{
-    Epoch, FileId, Instant, Journal, Junction, Name, NodeId, Placement, ProcessId, RecoveryTable,
-    SharedArea, VolumeId, VolumeSpace,
+    Epoch, FileId, Instant, Journal, Junction, LEASE_TERM, Name, NodeId, Placement, ProcessId,
+    RecoveryTable, SharedArea, VolumeId, VolumeSpace,
 };
 
 use crate::primary::Primary;
@@ -117,6 +119,14 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
         is_any(Self::is_amid_takeover)
             && (is_any(|it| it.replicator.hears_a_peer())
                 || !is_any(|it| it.replicator.holds_a_copy()))
+    }
+
+    /// Whether a stopping node that can stay for `time_left` should do so, because a handover waits only
+    /// for silent holders of file leases, whose sessions expire by then. If it left, the replicas would
+    /// wait out its own lease next. A holder that still renews its session is never waited for.
+    pub fn stays_for_recall(&self, time_left: Duration) -> bool {
+        let limit = self.shared.now + time_left.min(LEASE_TERM / 2);
+        self.primaries.values().filter_map(Primary::recall_expires).any(|expires| expires <= limit)
     }
 
     /// Whether a process holds a lock or a lock file.

@@ -107,6 +107,12 @@ impl LeaseTable {
         !self.recalled.is_empty()
     }
 
+    /// Whether a recall is waiting for this session.
+    pub fn is_recalling_from(&self, session: SessionId) -> bool {
+        let next = self.recalled.range((session, InodeId(0))..).next();
+        next.is_some_and(|&(holder, _)| holder == session)
+    }
+
     /// Whether a call may proceed. If not, the conflicting leases are recalled.
     pub fn clear(&mut self, now: Instant, inode: InodeId, by: SessionId, access: Access) -> bool {
         let mut clear = true;

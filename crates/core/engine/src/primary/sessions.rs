@@ -668,6 +668,14 @@ impl Primary {
         }
     }
 
+    /// When the last of the sessions expires that hold up a handover, unless they are renewed.
+    pub fn recall_expires(&self) -> Option<Instant> {
+        let HandoverState::Recalling(_) = self.handover else { return None };
+        let is_awaited =
+            |it: &&Session| self.leases.is_recalling_from(it.id) || self.lost_leases.may_owe(it);
+        self.sessions.values().filter(is_awaited).map(|it| it.expires).max()
+    }
+
     /// This node was itself paused, so the sessions get time to renew.
     pub fn handle_pause(&mut self, now: Instant) {
         for session in self.sessions.values_mut() {

@@ -5,7 +5,7 @@ use std::time::Duration;
 use emberfs_types::{AdminOp, FileId, Op, Reply};
 
 use crate::locks::lock;
-use crate::rig::{A, B, D, Open, Rig, write};
+use crate::rig::{A, B, C, D, Open, Rig, write};
 
 const READ: Op = Op::Read { offset: 0, len: 100 };
 
@@ -105,4 +105,50 @@ fn settling_ends_beside_a_dead_holder_and_after_the_logged_writes() {
     rig.run(Duration::from_millis(200));
     assert_eq!(rig.answer(settling), None);
     assert_eq!(rig.finish(settling), Ok(Reply::Done));
+}
+
+/// Has `A` begin to stop just after a lease holder's node has begun to lose messages. `is_lost` is told whether one
+/// is to that node, and how it prints. Returns 2 s later, when a daemon would give up, with the file open on `B`.
+fn stop_beside_holder(
+    node: emberfs_types::NodeId,
+    is_lost: impl Fn(bool, &str) -> bool + 'static,
+) -> (Rig, Open) {
+    let mut rig = Rig::new();
+    let reader = rig.create(B);
+    let holder = rig.open(node, reader.file);
+    for _ in 0..3 {
+        rig.call(holder, write("one")).unwrap();
+    }
+    rig.run(Duration::from_millis(20));
+    rig.lose(move |from, to, text| (from == node || to == node) && is_lost(to == node, text));
+    rig.run(Duration::from_millis(100));
+    for _ in 0..10 {
+        rig.begin_stopping(A);
+        rig.run(Duration::from_millis(200));
+    }
+    assert_eq!(rig.entry().primary, A, "the handover has not waited");
+    (rig, reader)
+}
+
+#[test]
+fn a_stopping_primary_stays_until_a_silent_holders_lease_has_expired() {
+    const TIME_LEFT: Duration = Duration::from_secs(2);
+    for (node, is_heard) in [(D, false), (D, true), (C, false)] {
+        let (mut rig, reader) = stop_beside_holder(node, move |is_to_it, _| is_to_it || !is_heard);
+        assert!(!rig.stays_for_recall(A, Duration::from_millis(500)), "that would be in vain");
+        let (began, read) = (rig.now(), rig.begin(reader, READ));
+        while rig.stays_for_recall(A, TIME_LEFT) {
+            rig.run(Duration::from_millis(5));
+        }
+        rig.run(Duration::from_millis(100));
+        assert_ne!(rig.entry().primary, A, "it would have left with its lease");
+        assert_eq!(rig.finish(read), Ok(Reply::Data("one".into())));
+        assert!(rig.now() - began < Duration::from_millis(1400));
+    }
+}
+
+#[test]
+fn a_stopping_primary_does_not_stay_for_a_holder_that_renews_its_session_and_keeps_its_lease() {
+    let (rig, _) = stop_beside_holder(D, |_, text| text.contains("Recall"));
+    assert!(!rig.stays_for_recall(A, Duration::from_secs(4)));
 }

@@ -1,7 +1,8 @@
 //! Graceful shutdown, in which no call fails and no node waits for a lease to expire.
 //!
 //! A takeover needs this node's vote, and its calls have no time to spare for a restart, so the node
-//! serves on until that has ended. It also stays for one that it notices while it is stopping.
+//! serves on until that has ended. It also stays for one that it notices while it is stopping, and for
+//! a handover that must wait for the file leases of a silent node to expire.
 //!
 //! Not every lock can be handed on to the next daemon, so the node first lets its processes release theirs. Then it
 //! stops accepting calls, finishes those in progress, and hands over the volumes that it leads.
@@ -29,8 +30,8 @@ const TIMEOUT: Duration = Duration::from_secs(2);
 const TAKEOVER_TIMEOUT: Duration = Duration::from_secs(4);
 const QUEUE_PERIOD: Duration = Duration::from_millis(500);
 
-/// A stop that stays for a takeover ends this long after it first left a call for the next daemon. That
-/// daemon must start within `WAIT_MAX` of then, to answer those calls in time and to keep the node's locks.
+/// A stop that stays for a takeover or a recall ends this long after it first left a call for the next daemon.
+/// That daemon must start within `WAIT_MAX` of then, to answer those calls in time and to keep the node's locks.
 const STOP_MAX: Duration = Duration::from_millis(4200);
 
 /// An order to stop, which has not been acted on.
@@ -91,6 +92,8 @@ pub struct Stopping {
     /// Volumes that their successors have yet to claim, or `None` while the node waits for locks.
     leaving: Option<Vec<VolumeId>>,
     takeover: LateTakeover,
+    /// Until when a handover that has waited for a silent lease holder may overrun [`TIMEOUT`].
+    recall_until: Instant,
 }
 
 impl Stopping {
@@ -104,6 +107,7 @@ impl Stopping {
             last_ordered: now(),
             leaving: None,
             takeover: LateTakeover::default(),
+            recall_until: Instant::default(),
         }
     }
 
@@ -142,6 +146,9 @@ impl Stopping {
         if settled.contains(&false) || mount.session().owes_answers() || !leaving.is_empty() {
             self.last_busy = now;
         }
+        self.observe_recalls(now, |time_left| {
+            mailboxes.ask_all(move |it| it.engine().stays_for_recall(time_left)).contains(&true)
+        });
         let has_finished = self.may_leave(now);
         if has_finished {
             common.record_wait(Some(self.since));
@@ -149,8 +156,15 @@ impl Stopping {
         has_finished
     }
 
+    /// `ends_within` says whether a recall from a silent node will end in the given time.
+    fn observe_recalls(&mut self, now: Instant, ends_within: impl FnOnce(Duration) -> bool) {
+        if ends_within(STOP_MAX.saturating_sub(now - self.since + GRACE_PERIOD)) {
+            self.recall_until = (now + QUEUE_PERIOD).min(self.since + STOP_MAX);
+        }
+    }
+
     fn may_leave(&self, now: Instant) -> bool {
-        (now - self.last_busy >= GRACE_PERIOD || now - self.began >= TIMEOUT)
+        (now - self.last_busy >= GRACE_PERIOD || now >= self.recall_until.max(self.began + TIMEOUT))
             && !(self.takeover.keeps_node(self.began, now) && now - self.since < STOP_MAX)
     }
 }
@@ -161,6 +175,19 @@ mod tests {
 
     use super::*;
 
+    fn after_lock_wait(lock_wait: Duration) -> Stopping {
+        let began = Instant(0) + lock_wait;
+        Stopping {
+            since: Instant(0),
+            began,
+            last_busy: began,
+            last_ordered: began,
+            leaving: Some(Vec::new()),
+            takeover: LateTakeover::default(),
+            recall_until: Instant::default(),
+        }
+    }
+
     /// After how many milliseconds a node leaves, if its calls wait for a takeover during this time.
     fn leaves_after(takeover: Range<u64>) -> Option<u64> {
         leaves_after_lock_wait(Duration::ZERO, takeover)
@@ -168,15 +195,8 @@ mod tests {
 
     /// The same, counted from the end of a wait for the node's processes to release their locks.
     fn leaves_after_lock_wait(lock_wait: Duration, takeover: Range<u64>) -> Option<u64> {
-        let began = Instant(0) + lock_wait;
-        let mut stopping = Stopping {
-            since: Instant(0),
-            began,
-            last_busy: began,
-            last_ordered: began,
-            leaving: Some(Vec::new()),
-            takeover: LateTakeover::default(),
-        };
+        let mut stopping = after_lock_wait(lock_wait);
+        let began = stopping.began;
         (0..10_000).find(|&ms| {
             let now = began + Duration::from_millis(ms);
             stopping.takeover.observe(takeover.contains(&ms), now);
@@ -204,5 +224,36 @@ mod tests {
     fn the_wait_for_locks_counts_against_the_stay_for_a_takeover() {
         assert_eq!(leaves_after_lock_wait(LOCK_TIMEOUT, 0..10_000), Some(3200));
         assert_eq!(leaves_after_lock_wait(LOCK_TIMEOUT, 0..2100), Some(2599));
+    }
+
+    /// When a node leaves whose handover waits for a silent holder until `expiry`, and is over at `end`.
+    fn leaves_after_recall(lock_wait: Duration, expiry: u64, end: u64) -> Option<u64> {
+        let mut stopping = after_lock_wait(lock_wait);
+        (0..10_000).find(|&ms| {
+            let now = stopping.began + Duration::from_millis(ms);
+            if ms <= end {
+                stopping.last_busy = now;
+            }
+            stopping.observe_recalls(now, |time_left| {
+                ms < expiry && Duration::from_millis(expiry - ms) <= time_left
+            });
+            stopping.may_leave(now)
+        })
+    }
+
+    #[test]
+    fn a_stopping_primary_stays_until_a_silent_holders_lease_has_expired_and_it_has_handed_over() {
+        for lock_wait in [Duration::ZERO, LOCK_TIMEOUT] {
+            for expiry in [500, 1990, 2900, 3000] {
+                assert_eq!(leaves_after_recall(lock_wait, expiry, expiry + 20), Some(expiry + 120));
+            }
+        }
+    }
+
+    #[test]
+    fn a_recall_keeps_no_node_beyond_the_limit_of_a_stop_nor_at_all_if_it_would_end_too_late() {
+        assert_eq!(leaves_after_recall(Duration::ZERO, 3000, 10_000), Some(3499));
+        assert_eq!(leaves_after_recall(LOCK_TIMEOUT, 3000, 10_000), Some(3200));
+        assert_eq!(leaves_after_recall(LOCK_TIMEOUT, 3150, 3170), Some(2000));
     }
 }
