@@ -41,6 +41,7 @@ A node without a copy that is cut off, or is the last to stop, can take 4 s long
 and moves again once both other copies have room.
 
 A primary whose replicas are all slow or behind still leaves without a handover, and fences its own holders. A handover to such a replica would often not end in time, and the wait for it would come on top of the takeover.
+`known_bug_a_stopping_primary_whose_replicas_are_all_slow_keeps_its_locks` shows the missing handover, with flushes of 260 ms.
 
 ## Attack
 

@@ -27,6 +27,7 @@ On real nodes, 10 of 34 such writes failed before the fix, and none of 32 after 
 ## Cost
 
 There is one more message, so the fix needs version 2. It is sent once. If it is lost, reclaiming pauses as before, as it does for any node that falls silent.
+Before `finalize` the bug remains, and `known_bug_an_unused_session_does_not_hold_up_reclaiming_at_version_1` shows it.
 
 ## Attack
 

@@ -287,6 +287,31 @@ fn known_bug_an_upgrade_and_the_call_that_needed_it_have_five_seconds_together()
     }
 }
 
+/// A `fork` upgrades descriptors too, and the process's next call is then another system call.
+#[test]
+fn a_change_after_one_takeover_and_a_fork_has_time_for_a_slow_flush() {
+    for idle in (1000..2000).step_by(100).map(Duration::from_millis) {
+        let mut rig = Rig::new();
+        let open = rig.create(D);
+        rig.call(open, durable()).unwrap();
+        rig.lose(|from, to, _| from == A || to == A);
+        let dir = Open { file: FileId::ROOT, ..open };
+        rig.call_as(PageCacheRole::Uncached, dir, create("mail")).unwrap();
+        let usual = std::mem::replace(&mut rig.recipient, Recipient::Adoption);
+        rig.call_as(PageCacheRole::Uncached, open, Op::GetAttr).unwrap();
+        rig.recipient = usual;
+        rig.run(idle);
+
+        rig.flush_per_byte = Duration::from_millis(400) / 4096;
+        for _ in 0..2 {
+            let began = rig.now();
+            let answer = rig.call_as(PageCacheRole::Uncached, open, durable());
+            assert!(answer.is_ok(), "after {idle:?} of rest, the write got {answer:?}");
+            assert!(rig.now() - began >= Duration::from_millis(399), "the flush was not slow");
+        }
+    }
+}
+
 /// The mount can hold a reply for a second, while it refreshes a size, and the engine does not hear of that.
 #[test]
 #[should_panic(expected = "it took")]

@@ -1710,6 +1710,36 @@ fn a_stopping_primary_hands_over_although_both_replicas_are_short_of_room() {
     }
 }
 
+/// A daemon orders its handovers for 2 s. If it is still the primary then, it leaves as if it had failed, which
+/// ends its own session. The rig cannot restart a node that has a copy, so the test stops there.
+fn stop_primary_beside_lock_holder(page_flush: Duration) {
+    let mut rig = Rig::new();
+    let (holder, writer) = (rig.create(A), rig.create(D));
+    rig.call(holder, lock(LockOwner::Flock(holder.handle), LockMode::Exclusive)).unwrap();
+    rig.flush_per_byte = page_flush / 4096;
+    for _ in 0..8 {
+        rig.call(writer, write("mail")).unwrap();
+        rig.call(writer, Op::Sync).unwrap();
+    }
+    for _ in 0..10 {
+        rig.begin_stopping(A);
+        rig.run(2 * SHORT);
+    }
+    assert_ne!(rig.entry().primary, A, "it leaves without a handover, which fences its holders");
+    rig.call(holder, READ).expect("the holder has been fenced");
+}
+
+#[test]
+fn a_stopping_primary_keeps_its_locks_if_flushes_take_a_tenth_of_a_second() {
+    stop_primary_beside_lock_holder(SHORT);
+}
+
+#[test]
+#[should_panic(expected = "it leaves without a handover")]
+fn known_bug_a_stopping_primary_whose_replicas_are_all_slow_keeps_its_locks() {
+    stop_primary_beside_lock_holder(Duration::from_millis(260));
+}
+
 #[test]
 fn a_stopping_primary_prefers_a_replica_that_has_room() {
     for (full, sound) in [(B, C), (C, B)] {
