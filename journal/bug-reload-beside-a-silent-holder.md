@@ -24,6 +24,9 @@ A holder that was silent before the handover began always expires in time, since
 Case K49r is the tester's script, and fails without the fix. So does `a_stopping_primary_stays_until_a_silent_holders_lease_has_expired_and…` in the daemon's `stopping.rs`, beside which a test checks the limits.
 Two tests in the engine's `directed/leases.rs` check the rule with a holder that is cut off, is a replica, can only send, or is alive and hears no recall. The simulator's stop follows the same rule.
 
+Case K49r passed ten runs of ten with the fix. The read took 2.7 s in the one whose times we noted. We also kept a lock on the primary's node, which makes the stop wait a second for it, and froze the lease holder
+0.1 s before the reload, and 0.5, 0.9 and 0.98 s after it. In one run of each, the lock was kept and no call failed. The longest was a `flock` on the stopping node, which took 4.4 s.
+
 ## Cost
 
 Such a stop takes about 1.1 s longer, and the node's own new calls wait meanwhile. It takes up to 2 s longer if the handover then fails, as it does if the primary is itself the node that is cut off.

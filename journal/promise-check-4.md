@@ -54,7 +54,7 @@ These breaches are not new findings:
 
 1. **A primary that is reloaded just after a writer's node has fallen silent exits with its lease** (B8, D27, D42, D43). The silent node need not have a copy. The handover waits up to 3 s for that node's file lease, and the stop gives up after 2 s.
    The whole volume is then down for another 3 s, although its three copies are sound, and calls that were waiting for the file get `EIO`. In seed 90402, calls failed on all five nodes.
-   A directed case failed in four runs of four, and passed without the reload and without the pause.
+   A directed case failed in four runs of four, and passed without the reload and without the pause. It has [since been fixed](bug-reload-beside-a-silent-holder.md).
 2. **A waiter that has inherited a lock on another file loses its place** (D17). It needs no fault. After about 0.6 s its node withdraws the wait and repeats it as a holder's, and it joins the end of the queue. That came with the fix of H7a in 0b7adce9.
    A waiter that came 0.15 s later was served first in five rounds of five, and in none of five if nothing was inherited.
 3. **Calls still take over 5 s when a second outage follows the first** (B6, D24). This is the last check's finding 5, and a known issue. One `getdents64` took 6.2 s on a restarted node.
