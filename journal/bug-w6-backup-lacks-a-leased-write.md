@@ -40,3 +40,6 @@ The command also outlasted a cut holder with a paused primary, two paused replic
 
 The tester found that the fix had made the command less patient. Once a volume is known to have no primary, `Settle` fails at once, so the ten attempts end after 13 s instead of a minute.
 A run that used to outlast an outage of 20 s then exits with 1, and blames writes in progress although there are none.
+Each such attempt now takes 6 s again, and the message names both causes. Case W6c is the tester's script, and fails without this repair.
+
+Case W6b, by the same tester, heals the cut after half a second and demands that the backup has the write.

@@ -1015,3 +1015,5 @@ A tester who wrote none of these changes read them, and ran both cases with and 
 
 The simulator's stop copies the daemon's steps, and so gained [the stay for a recall](bug-reload-beside-a-silent-holder.md), by the same rule and with the same limit. Its checks, workloads and seeds are unchanged.
 The tests in the daemon's `stopping.rs` now share the function that sets up a stop, and demand what they did.
+
+The stricter script that the verdict on W6 asked for is now case W6b.

@@ -208,8 +208,14 @@ impl Task {
             if Instant::now() < self.given {
                 return Ok(None);
             }
+            let began = Instant::now();
             if !self.settle()? {
-                return self.try_again("the writes in progress do not end. See `emberfs status`");
+                self.try_again(
+                    "it has no primary, or its writes do not end. See `emberfs status`",
+                )?;
+                // In an outage the call fails at once, but must count like an order that goes unanswered.
+                self.given = self.given.max(began + ORDER_TIMEOUT + RETRY_AFTER);
+                return Ok(None);
             }
             return self.give().map(|()| None);
         }

@@ -1,0 +1,44 @@
+#!/usr/bin/env python3
+"""`backup run` recalls no write lease, so it lacks a write that had returned on a node that is cut off for half a second.
+
+With `control` as a third argument, nothing is cut.
+"""
+from rig import *
+import socket, threading
+
+
+def fault(node, what):
+    with socket.socket(socket.AF_UNIX) as it:
+        it.connect(f"run{node}/admin.sock")
+        it.sendall(json.dumps({"fault": what}).encode() + b"\n")
+        assert b"done" in it.recv(999)
+
+
+def case():
+    repo = "--repo repo --key-file key"
+    must(f"emberfs backup init {repo}")
+    cluster = Cluster(Etcd(), 4)
+    for n in cluster.nodes:
+        text = re.sub(r"(?m)^faults = .*\n", "", open(cluster.config(n)).read())
+        open(cluster.config(n), "w").write("clock_runs_through_pauses = true\nfaults = true\n" + text)
+    cluster.start(), cluster.wait_healthy()
+    must("emberfs volume create m1/a --primary 1 --replicas 2,3")
+    file = os.open("m4/a/inbox", os.O_WRONLY | os.O_CREAT)
+    for _ in range(20):
+        os.pwrite(file, b"old", 0), os.fsync(file)
+    if "control" not in sys.argv[3:]:
+        fault(4, {"cut": {"to": [1], "from": []}})
+    healing = threading.Timer(0.5, fault, (4, {"heal": [1]}))
+    healing.start()
+    began = time.time()
+    os.pwrite(file, b"new", 0)
+    must(f"emberfs backup run m1/a {repo}")
+    print(f"{time.time() - began:.2f} s")
+    healing.join()
+    os.fsync(file)
+    assert must("cat m1/a/inbox") == "new"
+    must(f"emberfs backup restore /a --into out {repo}")
+    return ["the backup lacks a write from before the command"] if must("cat out/inbox") != "new" else []
+
+
+main(case)
