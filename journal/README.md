@@ -210,6 +210,7 @@ test and its cost. An id is the letter of the review's area and a number. [The R
 - [W3. A restore leaves out a volume whose manifests are all lost](bug-only-manifest-is-lost.md)
 - [`status` takes another cluster's backup for a volume's last good one](bug-status-counts-foreign-backup.md)
 - [V26. Under the library, a rename keeps another thread's `flock` past its close](bug-rename-delays-an-unlock.md)
+- [V26. A look at every descriptor keeps another thread's `flock` past its close](bug-v26-scan-delays-an-unlock.md)
 - [V27. The library forgets a descriptor that another thread has just opened](bug-scan-forgets-a-new-descriptor.md)
 - [W2. `restore --overwrite` deletes a file that it then cannot replace](bug-overwrite-deletes-before-link.md)
 - [O13d. A moved mailbox comes back without its newest mail](bug-o13d-moved-mail-is-in-no-backup.md)
@@ -327,6 +328,7 @@ test and its cost. An id is the letter of the review's area and a number. [The R
 - [V23. With 16,384 lazy files open, an exclusive create made its file and gave `EEXIST`](bug-v23-full-table-fails-a-create.md)
 - [V24. A listing skipped a name whose cookie was that of the one before](bug-v24-colliding-names.md)
 - [V25. Four calls did something else under the library than on the mount](bug-v25-library-differs-from-the-mount.md)
+- [V25. Three more calls do something else under the library than on the mount](bug-v25-three-more-differences.md)
 - [Under the library, readers that shared an offset skipped records](bug-shared-offset-skips-records.md)
 - [Under the library, a locked append could overwrite fsynced records](bug-stale-end-of-write-only-file.md)
 - [After a daemon's crash, a program that nobody had open gave `ETXTBSY`](bug-text-busy-after-a-crash.md)

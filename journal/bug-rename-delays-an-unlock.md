@@ -28,4 +28,4 @@ A tester who did not write the fix found that case V26 passes, and by reading fo
 
 The same delay remains in the calls that upgrade every descriptor, since they still hold a reference. With one of these in place of the rename, over 80% of the calls of `flock` were refused:
 `syscall(SYS_getppid)`, `access` of `/proc/self/fd`, and an `open` of a loop of links. The last is new with [the fix of V25](bug-v25-library-differs-from-the-mount.md), and on the bare mount it caused no refusal.
-The lock ends late and never early, and [the semantics](../docs/semantics.md) allow a `flock` to end just after its close.
+The lock ends late and never early, and [the semantics](../docs/semantics.md) allow a `flock` to end just after its close. This has [a page of its own](bug-v26-scan-delays-an-unlock.md).

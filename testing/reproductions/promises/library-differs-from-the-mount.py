@@ -1,13 +1,13 @@
 #!/usr/bin/python3 -B
 """library-differs-from-the-mount.py BINARIES NEW_SCRATCH_DIRECTORY CASE...
 
-No fault. Calls through libc must do under the library what they do on the mount. The cases are link, socket, stack, stopped and below-link."""
+No fault. Calls through libc must do under the library what they do on the mount. The cases are link, socket, stack, stopped, below-link, o-path, empty-path and not-a-socket."""
 import sys
 
 from small_cluster import *
 
 START = """
-import ctypes, fcntl, os, signal, socket, sys, threading, time
+import ctypes, errno, fcntl, os, signal, socket, sys, threading, time
 here, there = sys.argv[1:]
 fd = os.open(here + "/file", os.O_CREAT | os.O_RDWR)
 os.write(fd, b"hello")
@@ -43,6 +43,16 @@ finally: os.kill(waiter, signal.SIGKILL)""",
     "below-link": """
 os.symlink(f"/dev/fd/{os.open(here, os.O_DIRECTORY)}", here + "/link")
 assert os.stat(here + "/link/file").st_size == 5""",
+    "o-path": """
+os.symlink(f"/dev/fd/{fd}", here + "/link")
+assert os.fstat(os.open(here + "/link", os.O_PATH)).st_size == 5""",
+    "empty-path": """
+os.symlink(f"/dev/fd/{fd}", here + "/link")
+AT_FDCWD, AT_EMPTY_PATH, STATX_BASIC_STATS, SIZE_OFFSET = -100, 0x1000, 0x7ff, 40
+out = ctypes.create_string_buffer(256)
+assert not ctypes.CDLL(None).statx(AT_FDCWD, (here + "/link").encode(), AT_EMPTY_PATH, STATX_BASIC_STATS, out) and out.raw[SIZE_OFFSET] == 5""",
+    "not-a-socket": """
+assert ctypes.CDLL(None, use_errno=True).sendto(fd, b"x", 1, 0, None, 0) < 0 and ctypes.get_errno() == errno.ENOTSOCK""",
 }
 
 

@@ -1,0 +1,91 @@
+#!/usr/bin/python3 -B
+"""scan-forgets-a-new-copy.py BINARIES NEW_SCRATCH_DIRECTORY [spawn | no-delay]
+
+No fault. Under the library, one thread does what makes the library look at every descriptor. A seccomp filter delays it before and after one fcntl, as a busy processor could,
+and leaves the result as it is. Meanwhile another thread closes a copy of a descriptor, makes the copy again with dup, and locks the file. That lock must hold, and the descriptor must work."""
+import fcntl, sys
+
+from small_cluster import *
+
+PROGRAM = r"""
+#define _GNU_SOURCE
+#include <assert.h>
+#include <errno.h>
+#include <fcntl.h>
+#include <linux/filter.h>
+#include <linux/seccomp.h>
+#include <pthread.h>
+#include <semaphore.h>
+#include <signal.h>
+#include <spawn.h>
+#include <stdio.h>
+#include <string.h>
+#include <sys/prctl.h>
+#include <sys/syscall.h>
+#include <time.h>
+#include <ucontext.h>
+#include <unistd.h>
+static sem_t before, closed, after, locked;
+static int fd;
+static char **words;
+static void wait_for(sem_t *it) { sem_timedwait(it, &(struct timespec){time(0) + 2}); }
+static void delay(int signal, siginfo_t *info, void *context) {
+    static int calls;
+    int is_first = !calls++ && strcmp(words[2], "no-delay");
+    if (is_first) sem_post(&before), wait_for(&closed);
+    long result = SYS_fcntl;
+    // The filter reads no upper half, so it is told by an unused argument to let this call pass.
+    register long pass __asm__("r9") = 0x70617373;
+    __asm__ volatile("syscall" : "+a"(result) : "D"((long)fd), "S"((long)F_GETFL), "r"(pass) : "rcx", "r11", "memory");
+    ((ucontext_t *)context)->uc_mcontext.gregs[REG_RAX] = result;
+    if (is_first) sem_post(&after), wait_for(&locked);
+}
+static void *other(void *unused) {
+    struct sock_filter code[] = {
+        BPF_STMT(BPF_LD | BPF_W | BPF_ABS, 0), BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_fcntl, 0, 7),
+        BPF_STMT(BPF_LD | BPF_W | BPF_ABS, 16), BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, fd, 0, 5),
+        BPF_STMT(BPF_LD | BPF_W | BPF_ABS, 24), BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, F_GETFL, 0, 3),
+        BPF_STMT(BPF_LD | BPF_W | BPF_ABS, 56), BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, 0x70617373, 1, 0),
+        BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_TRAP), BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW)};
+    if (strcmp(words[2], "no-delay")) assert(!prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &(struct sock_fprog){10, code}));
+    // This is the first step of a posix_spawn, at which the library upgrades every descriptor, as it does for a fork.
+    posix_spawn_file_actions_init(&(posix_spawn_file_actions_t){0});
+    return 0;
+}
+int main(int count, char **arguments) {
+    pthread_t thread;
+    words = arguments, alarm(60);
+    sem_init(&before, 0, 0), sem_init(&closed, 0, 0), sem_init(&after, 0, 0), sem_init(&locked, 0, 0);
+    sigaction(SIGSYS, &(struct sigaction){.sa_sigaction = delay, .sa_flags = SA_SIGINFO}, 0);
+    // The copy has the lower number, so that it is looked at before the file is upgraded.
+    assert((fd = open(words[1], O_RDWR | O_CREAT, 0600)) >= 0);
+    int original = dup(fd);
+    pthread_create(&thread, 0, other, 0), wait_for(&before);
+    assert(!close(fd));
+    sem_post(&closed), wait_for(&after);
+    int next = dup(original);
+    assert(!fcntl(next, F_SETLK, &(struct flock){.l_type = F_WRLCK}));
+    sem_post(&locked), pthread_join(thread, 0);
+    puts(write(next, "x", 1) == 1 ? "" : strerror(errno)), fflush(stdout), getchar();
+}
+"""
+
+
+def case():
+    cluster = Cluster()
+    program, top = cluster.dir + "/../program", cluster.mount(1)
+    subprocess.run(["cc", "-xc", "-pthread", "-o", program, "-"], input=PROGRAM, text=True, check=True)
+    words = [program, top + "/file", (sys.argv[3:] or ["spawn"])[0]]
+    holder = subprocess.Popen([cluster.binary, "exec", "--", *words], stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
+    assert (error := holder.stdout.readline()), "the program has died"
+    complaints = [f"a write to an open descriptor gave '{error.strip()}'"] if error.strip() else []
+    with open(cluster.mount(2) + "/file", "r+") as file:
+        try:
+            fcntl.lockf(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            complaints.append("another machine got the lock")
+        except BlockingIOError:
+            pass
+    return ", and ".join(complaints)
+
+
+main(case)
