@@ -212,6 +212,7 @@ test and its cost. An id is the letter of the review's area and a number. [The R
 - [V26. Under the library, a rename keeps another thread's `flock` past its close](bug-rename-delays-an-unlock.md)
 - [V26. A look at every descriptor keeps another thread's `flock` past its close](bug-v26-scan-delays-an-unlock.md)
 - [V27. The library forgets a descriptor that another thread has just opened](bug-scan-forgets-a-new-descriptor.md)
+- [V27. The library forgot a descriptor that another thread had just made again with `dup`](bug-v27-scan-forgets-a-new-copy.md)
 - [W2. `restore --overwrite` deletes a file that it then cannot replace](bug-overwrite-deletes-before-link.md)
 - [O13d. A moved mailbox comes back without its newest mail](bug-o13d-moved-mail-is-in-no-backup.md)
 - [O13f. A backup fails while volumes keep being made inside its own](bug-o13f-new-volumes-starve-a-backup.md)

@@ -14,7 +14,7 @@ When the library finds that a descriptor is no longer a placeholder, it forgets 
 
 It now clears the entry atomically, and only if that still stands for the file that it examined.
 
-By reading, the race remains if the other thread gives the number to the same open file again with `dup`, between those two steps. The attack below showed that.
+By reading, the race remained if the other thread gave the number to the same open file again with `dup`, between those two steps. The attack below showed that, and it [has since been fixed](bug-v27-scan-forgets-a-new-copy.md).
 
 ## Test
 

@@ -37,7 +37,7 @@ About 90,000 rounds had no hang, error or lost lock. Dovecot under the library l
 
 Reading found an older race nearby, which those rounds did not hit. A thread that looks at every descriptor, as for a `fork`, could see that a number had been closed, and then forget the file that another thread had since opened under it.
 With a seccomp filter that delayed one `fcntl` before and after, that file gave `EBADF`, and another machine got its lock. It shows without this fix too.
-That race is V27, which [has since been fixed](bug-scan-forgets-a-new-descriptor.md), except where `dup` gives the number to the same file again.
+That race is V27, which [has since been fixed](bug-scan-forgets-a-new-descriptor.md), also [where `dup` gives the number to the same file again](bug-v27-scan-forgets-a-new-copy.md).
 
 A second tester showed the fault under "What remains". One thread was held before its temporary close while the daemon was reloaded or killed. Another then opened and closed a stream on that file, opened the file again and locked it.
 The new daemon took the stream's close for the upgrade's, so the upgrade's own close dropped the lock, and its holder was not fenced. The lock held without the stream, and without the restart.

@@ -36,8 +36,16 @@ const UNKNOWN: u32 = 0;
 const FOREIGN: u32 = 1;
 /// The placeholder is being replaced. The other bits say which lazy file it stood for.
 const BUSY: u32 = 1 << 30;
-/// A placeholder. The other bits say which lazy file it stands for.
+/// A placeholder. The lowest bits say which lazy file it stands for.
 const PLACEHOLDER: u32 = 1 << 31;
+/// The bits between a placeholder's file and its flags. They tell it from the file's earlier placeholders.
+const SEQUENCE: u32 = BUSY - LAZY_FILES_MAX as u32;
+const _: () = assert!(LAZY_FILES_MAX.is_power_of_two());
+
+/// Which lazy file a placeholder's state stands for.
+const fn index_of(state: u32) -> u32 {
+    state % LAZY_FILES_MAX as u32
+}
 
 /// The phases of a [`LazyFile`].
 const LAZY: u8 = 0;
@@ -87,6 +95,8 @@ pub struct LazyFile {
     is_taken: AtomicBool,
     /// One for each placeholder and each call under way.
     references: AtomicU32,
+    /// Has the [`SEQUENCE`] of the next placeholder.
+    next_sequence: AtomicU32,
     phase: AtomicU8,
     mount: AtomicU8,
     device: AtomicU64,
@@ -113,6 +123,10 @@ pub struct Lazy {
     pub process: &'static Process,
     index: u32,
 }
+
+/// The state in which an entry was found to stand for a lazy file.
+#[derive(Clone, Copy)]
+pub struct Attachment(u32);
 
 fn pause() {
     let _ = nanosleep(&Duration::from_micros(20).try_into().expect("it is a valid time"));
@@ -165,8 +179,7 @@ impl Entry {
         loop {
             let old = self.settled_state();
             if old == new || self.state.compare_exchange(old, new, SeqCst, SeqCst).is_ok() {
-                return (old & PLACEHOLDER != 0)
-                    .then(|| Lazy { process, index: old ^ PLACEHOLDER });
+                return (old & PLACEHOLDER != 0).then(|| Lazy { process, index: index_of(old) });
             }
         }
     }
@@ -223,15 +236,20 @@ impl Entry {
 
     /// The lazy file that the entry stands for.
     pub fn lazy(&self, process: &'static Process) -> Option<Lazy> {
+        self.attachment(process).map(|(lazy, _)| lazy)
+    }
+
+    /// The same, with what [`Self::detach_if_still`] needs.
+    pub fn attachment(&self, process: &'static Process) -> Option<(Lazy, Attachment)> {
         loop {
             let state = Some(self.settled_state()).filter(|state| state & PLACEHOLDER != 0)?;
-            let index = state ^ PLACEHOLDER;
+            let index = index_of(state);
             let references = &process.table.files[index as usize].references;
             let add = |count: u32| (count > 0).then(|| count + 1);
             if references.fetch_update(SeqCst, SeqCst, add).is_ok() {
                 let lazy = Lazy { process, index };
                 if self.state.load(SeqCst) == state {
-                    return Some(lazy);
+                    return Some((lazy, Attachment(state)));
                 }
             }
         }
@@ -242,17 +260,17 @@ impl Entry {
         self.replace_state(process, UNKNOWN)
     }
 
-    /// As [`Self::detach`], but only if the entry still stands for this file.
-    pub fn detach_from(&self, lazy: &Lazy) -> Option<Lazy> {
-        let &Lazy { process, index } = lazy;
-        let swapped = self.state.compare_exchange(PLACEHOLDER | index, UNKNOWN, SeqCst, SeqCst);
-        swapped.is_ok().then(|| Lazy { process, index })
+    /// As [`Self::detach`], but only if the entry has not been attached again, even to the same file.
+    pub fn detach_if_still(&self, process: &'static Process, seen: Attachment) -> Option<Lazy> {
+        let swapped = self.state.compare_exchange(seen.0, UNKNOWN, SeqCst, SeqCst);
+        swapped.is_ok().then(|| Lazy { process, index: index_of(seen.0) })
     }
 
     /// Makes the entry stand for a lazy file.
     pub fn attach(&self, lazy: &Lazy) {
         lazy.references.fetch_add(1, SeqCst);
-        drop(self.replace_state(lazy.process, PLACEHOLDER | lazy.index));
+        let sequence = lazy.next_sequence.fetch_add(LAZY_FILES_MAX as u32, Relaxed) & SEQUENCE;
+        drop(self.replace_state(lazy.process, PLACEHOLDER | sequence | lazy.index));
     }
 }
 
@@ -281,7 +299,7 @@ impl Table {
     pub fn unreferenced_files(&self) -> impl Iterator<Item = &LazyFile> {
         let states = self.candidates().zip(&self.entries).map(|(_, it)| it.state.load(SeqCst));
         let placeholders = states.filter(|state| state & PLACEHOLDER != 0);
-        placeholders.map(|state| &self.files[(state ^ PLACEHOLDER) as usize])
+        placeholders.map(|state| &self.files[index_of(state) as usize])
     }
 
     /// The descriptors that may be placeholders.
@@ -353,12 +371,10 @@ impl Lazy {
     /// then closes `real`. Nobody can use or close the descriptors until then, because the node takes the
     /// first close of the open file for that of `real`, which drops no lock.
     pub fn replace_placeholders(&self, real: OwnedFd, replace: impl Fn(BorrowedFd, RawFd)) {
-        let (table, state, busy) =
-            (self.process.table, PLACEHOLDER | self.index, BUSY | self.index);
+        let (table, busy) = (self.process.table, BUSY | self.index);
         for (fd, entry) in table.candidates().zip(&table.entries) {
-            if entry.state.load(SeqCst) == state
-                && entry.state.compare_exchange(state, busy, SeqCst, SeqCst).is_ok()
-            {
+            let claim = |state| (state & !SEQUENCE == PLACEHOLDER | self.index).then_some(busy);
+            if entry.state.fetch_update(SeqCst, SeqCst, claim).is_ok() {
                 replace(real.as_fd(), fd);
             }
         }
