@@ -326,6 +326,7 @@ test and its cost. An id is the letter of the review's area and a number. [The R
 - [V20. Under the library, `syncfs` did not wait if its descriptor's number had been used before](bug-v20-reused-number-hides-the-mount.md)
 - [V21. Over 64 upgrades at once dropped `fcntl` locks](bug-v21-many-upgrades-drop-locks.md)
 - [V22. The close that ends an upgrade dropped a lock that another thread had taken](bug-v22-upgrade-drops-a-later-lock.md)
+- [V21, V22. A restart in the middle of an upgrade dropped a later `fcntl` lock](bug-v22-restart-forgets-an-upgrade.md)
 - [V23. With 16,384 lazy files open, an exclusive create made its file and gave `EEXIST`](bug-v23-full-table-fails-a-create.md)
 - [V24. A listing skipped a name whose cookie was that of the one before](bug-v24-colliding-names.md)
 - [V25. Four calls did something else under the library than on the mount](bug-v25-library-differs-from-the-mount.md)

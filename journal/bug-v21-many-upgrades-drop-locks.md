@@ -27,8 +27,8 @@ Each lookup and open that a process makes through the mount searches that proces
 
 ## What remains
 
-For the next daemon, a shard records only its latest 1,024 upgrades. By reading, a lock can still be dropped if a thread stalls before its temporary close
-while that many others are made, and the daemon then restarts before the close.
+For the next daemon, a shard recorded only its latest 1,024 upgrades. By reading, a lock could still be dropped if a thread stalled before its temporary close
+while that many others were made, and the daemon then restarted before the close. That [has since been fixed](bug-v22-restart-forgets-an-upgrade.md), up to 1,024 unfinished upgrades.
 
 ## Attack
 

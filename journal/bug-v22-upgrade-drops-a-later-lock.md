@@ -28,7 +28,7 @@ Another thread's call on a descriptor that is being upgraded waits for one more 
 
 ## What remains
 
-A daemon that takes over in the middle of an upgrade knows only its process and file. By reading, it can take the close of another descriptor of that file for the upgrade's.
+A daemon that took over in the middle of an upgrade knew only its process and file. By reading, it could take the close of another descriptor of that file for the upgrade's. That [has since been fixed](bug-v22-restart-forgets-an-upgrade.md).
 
 ## Attack
 

@@ -44,8 +44,8 @@ pub struct Upgrades {
     /// directory. Only a lazy file is listed, and only once, which bounds this. None may be dropped to
     /// make room: its open would pass for an ordinary one, whose close drops the process's locks.
     expected: FxHashMap<ProcessId, Vec<(OpenId, Option<u32>)>>,
-    /// The opens that the engine has yet to answer.
-    opening: FxHashMap<CallId, (ProcessId, OpenId)>,
+    /// The opens that the engine has yet to answer, each with its thread.
+    opening: FxHashMap<CallId, (ProcessId, OpenId, u32)>,
 }
 
 impl Upgrades {
@@ -151,7 +151,7 @@ impl Server {
                 Some(handle),
             ) => {
                 if is_close(lock) {
-                    self.handle_close(id, call, handle)
+                    self.handle_close(id, call, handle, origin.thread)
                 } else {
                     let probe = LockProbe::from_range(lock.start, lock.end);
                     probe.map(|probe| self.register(probe, call, handle, lock))
@@ -172,10 +172,10 @@ impl Server {
         if let Ok(Reply::Found(dir, Inode { kind: Kind::Directory, .. })) = answer {
             self.directories.note_shown_to_kernel(*dir);
         }
-        if let Some((process, open)) = self.upgrades.opening.remove(&id)
+        if let Some((process, open, thread)) = self.upgrades.opening.remove(&id)
             && answer.is_ok()
         {
-            self.open_files.upgrade(open);
+            self.open_files.upgrade(open, thread);
             self.upgrades.forget(process, open);
             if let Some(channel) = self.newest_channel(process) {
                 channel.upgrades += 1;
@@ -253,11 +253,11 @@ impl Server {
     ) -> Option<Intercepted> {
         let process = call.caller.process;
         let lazy = self.lazy_file(process, file, open)?;
-        let is_first = !self.upgrades.opening.values().any(|&(_, other)| other == open);
+        let is_first = !self.upgrades.opening.values().any(|&(_, other, _)| other == open);
         let is_possible = !lazy.is_directory || matches!(call.op, Op::Open { .. });
         (is_first && is_possible && lazy.access == origin.access).then_some(())?;
         self.upgrades.forget(process, open);
-        self.upgrades.opening.insert(id, (process, open));
+        self.upgrades.opening.insert(id, (process, open, origin.thread));
         (call.file, call.handle, call.op) = (file, None, Op::GetAttr);
         call.caller.recipient = Recipient::Adoption;
         Some(Intercepted::Upgrade(lazy.handle))
@@ -361,7 +361,13 @@ impl Server {
     /// Revokes a process's access to a descriptor that it has closed. Waiting for the release would
     /// be too late if another process shares the open file, such as the parent of a child that
     /// drops its privileges.
-    fn handle_close(&mut self, id: CallId, call: &Call, handle: Handle) -> Option<Answer> {
+    fn handle_close(
+        &mut self,
+        id: CallId,
+        call: &Call,
+        handle: Handle,
+        thread: u32,
+    ) -> Option<Answer> {
         let (process, file) = (call.caller.process, call.file);
         for open in self.open_files.sharing(handle, process) {
             let entry = self.open_files.get(process, open).expect("it was just listed");
@@ -386,6 +392,6 @@ impl Server {
             }
         }
         let records = self.open_files.upgrades.as_mut()?;
-        records.ends_inherited(process, file, id).then_some(Ok(Reply::Done))
+        records.ends_inherited(process, thread, file, id).then_some(Ok(Reply::Done))
     }
 }
