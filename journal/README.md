@@ -342,6 +342,8 @@ test and its cost. An id is the letter of the review's area and a number. [The R
 - [After an upgrade from 0.2 by reloads, the bare mount refuses `sendfile`](bug-upgrade-by-reload-has-no-gate.md)
 - [A volume's number was given again after the root volume and the map had both gone back](bug-volume-number-given-twice.md)
 - [Beside a loop of `fallocate`, `access` and locks went by an old mode and size](bug-fallocate-keeps-old-attributes.md)
+- [Beside `fallocate`, another machine's `chmod` made locks fail](bug-new-mode-refuses-locks.md)
+- [A file's last close forgets that its mode has changed](bug-last-close-forgets-a-new-mode.md)
 - [V9. overlayfs could not copy up a file for a root without capabilities](bug-v9-overlay-copy-up.md)
 - [Machines that race to move a directory get `ESTALE`](bug-racing-moves-give-estale.md)
 - [The mount judged a file that was being written by its old mode](bug-written-file-keeps-old-mode.md)

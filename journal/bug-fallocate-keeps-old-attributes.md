@@ -43,3 +43,5 @@ Two SQLite writers got no error, but that build of SQLite made no `fallocate` ca
 **The fix causes needless errors without such a loop.** One process called `posix_fallocate`, `pwrite` and `fsync` for each record, another called `stat` and took a lock, and a second machine changed the mode five times a second.
 From 22 to 33% of the locks from the end gave `EIO`. For callers outside the node's pid namespace, so did 52 to 60% of the locks on a fixed byte. None did before the fix, or with `ftruncate` in place of `posix_fallocate`.
 One lookup that meets one `fallocate` puts the size in doubt for 500 ms, even if only the mode has changed. In one run such callers also got the error on a file that had had a single `fallocate`, beside writes and another machine's truncations.
+
+A change of mode [no longer has that effect](bug-new-mode-refuses-locks.md). A truncation still does.

@@ -960,6 +960,11 @@ A tester who wrote none of these changes read them.
 
 The verdict above found this change slightly looser. The test now does what that verdict proposed: it gives `accept-loss` for an unflushed mark only if that copy's next crash has really lost it.
 
+## `a_check_of_permissions_is_refused_until…`
+
+One of its assertions demanded that a missed refresh of the mode alone put the size in doubt, which was [the bug](bug-new-mode-refuses-locks.md). It now demands the opposite.
+The old demand has moved to `a_missed_refresh_puts_the_size_in_doubt_only_after_a_truncation`, which makes it for a truncation, alone and in four orders with changes of mode.
+
 ## Verdicts on the tests of lost leases and of copy-up
 
 A tester who wrote none of these changes read them.

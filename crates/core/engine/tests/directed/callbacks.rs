@@ -36,6 +36,21 @@ fn a_change_is_answered_once_the_kernel_knows_of_it_whatever_is_lost() {
 }
 
 #[test]
+fn a_kernel_is_told_whether_new_attributes_may_include_a_truncation() {
+    let chown = emberfs_types::SetAttr { uid: Some(1000), ..Default::default() };
+    let cut = emberfs_types::SetAttr { size: Some(0), ..chown };
+    for (change, is_cut) in [(chown, false), (cut, true)] {
+        let mut rig = Rig::new();
+        let (writer, _) = callbacks(&mut rig);
+        rig.begin(writer, Op::SetAttr(change));
+        rig.run(A_WHILE);
+        let told = rig.invalidation(D).unwrap();
+        assert!(told.shrunk, "the kernel does not fetch the attributes");
+        assert_eq!(told.is_only_for_attributes(), !is_cut);
+    }
+}
+
+#[test]
 fn an_fsync_and_a_lock_wait_in_place_of_a_write_that_did_not() {
     for op in [Op::Sync, lock(1)] {
         let mut rig = Rig::new();

@@ -20,6 +20,8 @@ pub struct Refreshes {
     /// Whether the file has had such an `fallocate`.
     pub was_extended: bool,
     is_missed: bool,
+    /// Whether one of the missed refreshes may have been needed to lower the size. Raising it needs none.
+    is_size_missed: bool,
     size_in_doubt_until: Instant,
     latest: RightsVersion,
     /// What `latest` was when the last refresh began.
@@ -36,15 +38,17 @@ impl Refreshes {
         self.fetching = self.latest;
     }
 
-    pub const fn miss(&mut self) {
+    pub const fn miss(&mut self, is_for_size: bool) {
         self.is_missed = true;
+        self.is_size_missed |= is_for_size;
     }
 
     /// Notes the end of an invalidation, and whether the kernel kept one of its lookups.
     pub fn end(&mut self, is_kept: bool, now: Instant) {
-        if self.is_missed && is_kept {
-            (self.is_missed, self.size_in_doubt_until) = (false, now + REACHING_DAEMON);
+        if self.is_size_missed && is_kept {
+            (self.is_size_missed, self.size_in_doubt_until) = (false, now + REACHING_DAEMON);
         }
+        self.is_missed &= !is_kept;
         if !self.is_missed {
             self.kept = self.fetching;
         }
@@ -55,7 +59,7 @@ impl Refreshes {
     }
 
     pub fn doubts_size(&self, now: Instant) -> bool {
-        self.is_missed || now < self.size_in_doubt_until
+        self.is_size_missed || now < self.size_in_doubt_until
     }
 
     /// The latest rights, unless the kernel has them.
