@@ -13,7 +13,7 @@ Any change to the file ended the report for every node. And the primary forgot a
 
 ## Fix
 
-A change or a lock now ends the report only for the node that made it (`note_change` in `engine/src/primary/lost_leases.rs`). The primary also keeps the filter of open files of each session that has ended, since a node can open nothing more until it has another.
+A change, or a lock that brings a write lease, now ends the report only for the node that made it (`note_change` in `engine/src/primary/lost_leases.rs`). The primary also keeps the filter of open files of each session that has ended, since a node can open nothing more until it has another.
 
 ### What remained
 
@@ -40,4 +40,4 @@ A tester who did not write the fix killed one of four real nodes with leased wri
 A read or a shared `flock` did not end the report. A `chmod` on the descriptor's own node did, which is the first case of what remains.
 
 A new descriptor got no error if its node had first written, appended, truncated, allocated, renamed, or changed the mode or times. On the primary's node, one that had changed nothing got one needless `EIO`, although that node had closed the file before the lease was given.
-That is the cost above. It also got the error after an exclusive `flock`, so not every lock ends the report. The loss of a holder together with the primary was not tried.
+That is the cost above. It also got the error after an exclusive `flock`, since no lock brings a write lease on that node. The loss of a holder together with the primary was not tried.
