@@ -32,4 +32,13 @@ Each upgrade reads one more record, and looks in `/proc` once for each slot that
 ## What remains
 
 A record is still lost if more than 1,024 upgrades on one shard are unfinished at once. That takes as many stalled threads, which a hostile local user could supply.
-A lock is then dropped only if the daemon also restarts in the middle of the victim's upgrade. `known_bug_too_many_unfinished_upgrades_lose_a_record` shows the lost record. We have not tried it on real nodes.
+A lock is then dropped only if the daemon also restarts in the middle of the victim's upgrade. `known_bug_too_many_unfinished_upgrades_lose_a_record` shows the lost record. The attack below showed the dropped lock on real nodes.
+
+## Attack
+
+A tester who did not write the fix ran up to 40 processes at once on real nodes. In each, one thread was delayed before its temporary close, for up to 2.5 s, while another opened and closed a stream, copied descriptors and locked the file.
+In half of them a third thread forked and spawned. After each round, a second node checked that the lock held, and that a real close released it.
+About 16,500 rounds, with 42 reloads, 16 crashes and 184 killed processes, had no hang, and no lock was dropped or kept without a fence. Without the fix, the runs with long delays dropped 231 locks in about 3,300 rounds.
+
+The limit under "What remains" is real. With 1,030 other processes stalled in upgrades, a reload or a crash dropped the lock without a fence. It held with 1,000 of them, and without the restart.
+While the table is that full, each upgrade looks in `/proc` about 1,000 times, and took from 1.3 to 12 ms on a busy machine.

@@ -43,3 +43,6 @@ A run that used to outlast an outage of 20 s then exits with 1, and blames write
 Each such attempt now takes 6 s again, and the message names both causes. Case W6c is the tester's script, and fails without this repair.
 
 Case W6b, by the same tester, heals the cut after half a second and demands that the backup has the write.
+
+A tester who did not write that repair killed two of a volume's three nodes. When they returned after 45 s, `backup run --recursive` succeeded after 49 s.
+When they did not return, it backed up the other volume, named the missing one, and exited with 1 after 55 s.

@@ -1022,7 +1022,11 @@ The simulator's stop copies the daemon's steps, and so gained [the stay for a re
 The tests in the daemon's `stopping.rs` now share the function that sets up a stop, and demand what they did.
 
 The stricter script that the verdict on W6 asked for is now case W6b.
+
 ## The records of upgrades name a thread
 
 `the_next_daemon_knows_the_close_that_ends_an_upgrade_and_no_other` now passes a thread to each call, since [a record names one](bug-v22-restart-forgets-an-upgrade.md).
 It keeps all its assertions, and adds that another thread's close does not match.
+
+A tester who did not write the change read it. **It is stricter.** The three earlier assertions keep their order, their ids and their restarts. The new one demands that another thread's close does not match, and the next then shows that it did not use up the record.
+The old test named no thread, so it never demanded that any thread's close matches. This verdict is from reading alone.
