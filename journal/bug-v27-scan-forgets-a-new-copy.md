@@ -34,4 +34,4 @@ The count wraps. The race would return if one open file were copied an exact mul
 A tester who did not write the fix read every use of an entry's state, and found none that takes the new bits for part of the file's index.
 In the rounds of [another attack](bug-v22-restart-forgets-an-upgrade.md#attack), one thread closed and copied descriptors while others upgraded, forked and spawned. None gave `EBADF`, hung or lost a lock.
 
-The wrap under "What remains" shows on real nodes. With 65,534 more copies added to case V27b, which makes 65,536 in all, the write gave `EBADF` and another machine got the lock. With one copy more or fewer, the case passed.
+The wrap under "What remains" shows on real nodes. With 65,534 more copies added to case V27b, which makes 65,536 in all, the write gave `EBADF` and another machine got the lock. With one copy more or fewer, the case passed. Case V27c is that expected failure.

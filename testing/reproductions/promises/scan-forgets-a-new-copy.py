@@ -1,5 +1,7 @@
 #!/usr/bin/python3 -B
-"""scan-forgets-a-new-copy.py BINARIES NEW_SCRATCH_DIRECTORY [spawn | no-delay]
+"""scan-forgets-a-new-copy.py BINARIES NEW_SCRATCH_DIRECTORY [spawn | no-delay] [OTHER_COPIES]
+
+With 65,534 other copies in between, the sequence number wraps.
 
 No fault. Under the library, one thread does what makes the library look at every descriptor. A seccomp filter delays it before and after one fcntl, as a busy processor could,
 and leaves the result as it is. Meanwhile another thread closes a copy of a descriptor, makes the copy again with dup, and locks the file. That lock must hold, and the descriptor must work."""
@@ -19,6 +21,7 @@ PROGRAM = r"""
 #include <signal.h>
 #include <spawn.h>
 #include <stdio.h>
+#include <stdlib.h>
 #include <string.h>
 #include <sys/prctl.h>
 #include <sys/syscall.h>
@@ -28,7 +31,7 @@ PROGRAM = r"""
 static sem_t before, closed, after, locked;
 static int fd;
 static char **words;
-static void wait_for(sem_t *it) { sem_timedwait(it, &(struct timespec){time(0) + 2}); }
+static void wait_for(sem_t *it) { sem_timedwait(it, &(struct timespec){time(0) + (atoi(words[3]) ? 40 : 2)}); }
 static void delay(int signal, siginfo_t *info, void *context) {
     static int calls;
     int is_first = !calls++ && strcmp(words[2], "no-delay");
@@ -63,6 +66,7 @@ int main(int count, char **arguments) {
     pthread_create(&thread, 0, other, 0), wait_for(&before);
     assert(!close(fd));
     sem_post(&closed), wait_for(&after);
+    for (int n = atoi(words[3]); n--;) { int c = fcntl(original, F_DUPFD, 100); close(c); }
     int next = dup(original);
     assert(!fcntl(next, F_SETLK, &(struct flock){.l_type = F_WRLCK}));
     sem_post(&locked), pthread_join(thread, 0);
@@ -75,7 +79,7 @@ def case():
     cluster = Cluster()
     program, top = cluster.dir + "/../program", cluster.mount(1)
     subprocess.run(["cc", "-xc", "-pthread", "-o", program, "-"], input=PROGRAM, text=True, check=True)
-    words = [program, top + "/file", (sys.argv[3:] or ["spawn"])[0]]
+    words = [program, top + "/file", (sys.argv[3:] or ["spawn"])[0], (sys.argv[4:] or ["0"])[0]]
     holder = subprocess.Popen([cluster.binary, "exec", "--", *words], stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
     assert (error := holder.stdout.readline()), "the program has died"
     complaints = [f"a write to an open descriptor gave '{error.strip()}'"] if error.strip() else []
