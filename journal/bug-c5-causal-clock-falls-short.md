@@ -33,3 +33,8 @@ In the engine's `directed/fences.rs`, `a_change_on_its_way_ends_with_its_lock_al
 ## Cost
 
 At version 2, a new primary's first renewals wait for one round trip to a replica, and so do those after a leap. A message's causal time now always takes nine bytes. Neither was measured.
+
+## Attack
+
+A tester who did not write the fix looked for needless errors on real nodes that did not trust their clocks. Four processes each held a lock in one volume and wrote to another, while a fifth node was restarted three times, each time with a date that was a further minute ahead.
+None of 1,675 rounds of a write, an `fsync` and a creation failed, and the slowest took 0.5 s. The audit's `u-leases` passed, with 14 takeovers that ended within 0.2 s of the lease's end. Nothing was found. The two orders that the fix is for were not run on real nodes.

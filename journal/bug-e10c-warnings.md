@@ -43,3 +43,16 @@ Two messages, a metadata entry of up to about 8 KiB for each node that has lost 
 
 An `fsync` that follows no write of its own can fail needlessly in more cases. In the third case the warning comes with the first change, so descriptors that were opened between the loss and that change count as older. And a holder that was passed over,
 200 ms after a takeover, may turn out to have lost nothing.
+
+## Attack
+
+A tester who did not write the fix ran it on real nodes, and found two bugs. Both were open when this was written.
+
+1. **A regression: the table of lost files can fill, and then `fsync` fails again and again.** A node made 65,536 files, and was killed together with the primary. Another node removed them. After that, all ten `fsync`s of one more file, which the lost node had
+   committed, gave `EIO`. Before the fix, or with 1,000 files, each node got one error. `name_suspects` names every file that an edit touches, even one that is being removed, and a full table cannot record that a node has been told.
+2. **A refused write spares its process.** After a neighbour's change, a process whose write got `EDQUOT` or `ENOSPC` was not told of the loss, although it had changed nothing. `pay_owed_error` spares it before the call is made. It was not told before the fix either.
+
+The rest held. An older descriptor got exactly one error after a neighbour's delivery or its own lock, on the mount and through the library, also when the primary was lost too. So it did after a reload and a handover, after `fchmod`,
+after a second loss, and on a node that had been cut off. Twelve processes delivered to shared mailboxes through seven kills of a busy writer's node, the primary or both. None got an error, and none of 7,071 confirmed deliveries was lost or doubled.
+
+The audit's `u-leases` passed, and so did `r-dovecot` with mdbox. `q-upgrade` from 0.2 lost nothing, and broke `available`, `deadline`, `errors`, `moved` and `torn`, as in [the fourth check](promise-check-4.md). All its breaches of `available` came before `finalize`. The machine was overloaded, and we did not trace them singly.

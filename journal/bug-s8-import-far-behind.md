@@ -25,3 +25,9 @@ Unchanged rows inside a span are still dropped, as in a [dense span](bug-s8-many
 ## Cost
 
 One more kind of entry in the log, in version 2. Once a copy is that far behind, one digest in every 32,768 records reads as many old ones, and writes a row of up to a few hundred kilobytes. That was not measured.
+
+## Attack
+
+A tester who did not write the fix kept a real replica down for 700,000 records of small overwrites, truncations and removals. Most files changed only in the first 32,000, which lie beyond the exact log. The replica returned and became the primary,
+and all 240 files matched a model. No copy was damaged in that run, so the stamps that a summary gives to lost rows were only read, and seemed right.
+No change log is written before version 2, and the audit's `q-upgrade` took three nodes back to 0.2 without a loss. Nothing was found.

@@ -1030,3 +1030,14 @@ It keeps all its assertions, and adds that another thread's close does not match
 
 A tester who did not write the change read it. **It is stricter.** The three earlier assertions keep their order, their ids and their restarts. The new one demands that another thread's close does not match, and the next then shows that it did not use up the record.
 The old test named no thread, so it never demanded that any thread's close matches. This verdict is from reading alone.
+
+## Verdicts on the tests of warnings, summaries and the causal clock
+
+A tester who wrote none of these changes read them.
+
+- **`a_lost_leased_write_is_reported_to_a_node_that_has_changed…`: stricter.** It must now pass, and also demands that the writer gets no error and the other process only one. The new expected failure is a different case.
+- **`a_lost_leased_write_is_reported_to_a_node_that_was_away_since…`: stricter in its demands, but its timing has changed.** It must now pass, with two lengths of absence. Both follow a new wait, so the original order, in which the node falls silent
+  just after its `open`, is no longer run. It should be added as a third case.
+- **`check_random_orders`: as strict.** Its seeds, draws and assertions are the same, and its last repairs end only when the whole copy is sound.
+- **The engine's rig: as strict.** A node in two shards now takes its kind of clock from the first, which every earlier caller already did. Dates still stand at 1970 unless a test asks otherwise.
+- **The golden files of version 2: as strict.** They gain the new messages, fields and entries. One sample of staged rows now shows `OpenFiles` instead of `EpochStart`, which other samples keep. No release has had version 2.
