@@ -34,3 +34,17 @@ The tester's script is statistical, so it is not kept. It had 47% of its locks r
 ## Cost
 
 None is known.
+
+## Attack
+
+A tester who did not write the fix ran it on four real nodes. One machine truncated, grew, `chown`ed and `chmod`ed three files in random orders. Another locked each from the end, and the first read the lock's range back.
+One file had a tight loop of `fallocate`, one had a loop with pauses, and one was mapped and had its bytes compared.
+
+With this build's invalidator no range was wrong and no page was old. That also held when the locker's daemon or the primary was reloaded or killed before, between or after those changes.
+With only growth by writes and changes of mode and owner, none of 910 locks beside `fallocate` failed. Before the fix, 415 of 482 did. A takeover or a reload still brings `EIO` beside such a loop, even with no truncation.
+The mapped file also showed no old page under a daemon or an invalidator of 0.2.
+
+**With an invalidator of 0.2, a lock can still get the wrong range.** That is the state after an upgrade by reloads, and it was so before this fix too. Beside the loop and another machine's truncations, the true end had two holders in 17 and 24 of 300 rounds, and in 20 and 29 before the fix.
+It did not without the loop, or once the node had been restarted. By the tester's reading, that invalidator cannot inspect a lock, so the daemon grants it if the file has the last size that the kernel was told, although the kernel has discarded that size.
+
+Callers outside the node's pid namespace and the library were not tried.

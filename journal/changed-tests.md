@@ -965,6 +965,10 @@ The verdict above found this change slightly looser. The test now does what that
 One of its assertions demanded that a missed refresh of the mode alone put the size in doubt, which was [the bug](bug-new-mode-refuses-locks.md). It now demands the opposite.
 The old demand has moved to `a_missed_refresh_puts_the_size_in_doubt_only_after_a_truncation`, which makes it for a truncation, alone and in four orders with changes of mode.
 
+**Verdict of a tester who did not write the change: as strict.** The steps and the demands about permissions are the same. The inverted assertion demanded a needless error: on real nodes, no lock had a wrong range after changes of mode and owner without that doubt.
+The demand that matters, a doubt after a missed truncation, is now made with a real truncation, which the old test never had. The new test has a gate and the old one had none, but `may_have_missed_size` does not depend on that.
+Neither checks that a lock is then refused. With an invalidator of 0.2 [it is not](bug-new-mode-refuses-locks.md#attack).
+
 ## Verdicts on the tests of lost leases and of copy-up
 
 A tester who wrote none of these changes read them.
