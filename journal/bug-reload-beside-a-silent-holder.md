@@ -31,3 +31,14 @@ Case K49r passed ten runs of ten with the fix. The read took 2.7 s in the one wh
 
 Such a stop takes about 1.1 s longer, and the node's own new calls wait meanwhile. It takes up to 2 s longer if the handover then fails, as it does if the primary is itself the node that is cut off.
 If the holder falls silent during a full wait for locks, the stop can last 4.2 s. A restart that takes over 0.35 s then fences the node's lock holders in every volume (K49). Before, those in the volume that it led were always fenced.
+
+## Attack
+
+A tester who did not write the fix ran 18 rounds on five real nodes and three volumes, each with and without the fix. They had one or two silent holders, a holder that is a replica or comes back, a primary that is itself cut off, and lock holders on the reloaded node.
+In the eleven rounds in which a read had got `EIO` and only holders were silent, it now took at most 3.0 s. No call took over 4.6 s. A primary that was cut off stayed up to 1.3 s longer, and no more of its clients failed. `random-plan 90402 150 all` passed, with 4.63 s as its longest call.
+
+The last cost above is real. With a holder frozen 0.97 s into the stop and a restart that was delayed by 0.5 s, lock holders in a volume that another node leads were fenced in both runs, and in neither without the fix.
+In one of them, that node's plain writes also got `EIO`, in every volume. With no delay or one of 0.2 s, nothing failed.
+
+Audit plans of reloads beside cuts broke `available` and `deadline`, with and without the fix. A node that is reloaded just after its link to another volume's primary was cut [stays for a takeover](bug-reload-during-takeover.md#repairs) that never comes, for up to 4.2 s.
+Its own calls in sound volumes then got `EIO` or took up to 6.1 s, on a busy machine. The same cuts and reloads passed when they were apart. Once, in an earlier build without this fix, a `sendfile` of 1 MiB that spanned such a stop sent parts of two writes. That was not repeated or traced.

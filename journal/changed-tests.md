@@ -1045,3 +1045,11 @@ A tester who wrote none of these changes read them.
 - **`check_random_orders`: as strict.** Its seeds, draws and assertions are the same, and its last repairs end only when the whole copy is sound.
 - **The engine's rig: as strict.** A node in two shards now takes its kind of clock from the first, which every earlier caller already did. Dates still stand at 1970 unless a test asks otherwise.
 - **The golden files of version 2: as strict.** They gain the new messages, fields and entries. One sample of staged rows now shows `OpenFiles` instead of `EpochStart`, which other samples keep. No release has had version 2.
+
+## Verdicts on the tests of the stay for a recall, and of two open remainders
+
+A tester who wrote none of these changes read them.
+
+- **The simulator's stop: as strict.** It has the daemon's new rule and limit, and no check, workload or seed has changed. A reload's disturbance lasts until the restart, so it is longer when the node stays, but what it excuses is decided as before.
+- **The tests in the daemon's `stopping.rs`: as strict.** Their setup has moved into a function, with the new field at a value that keeps no node. Their inputs and expected times are the same.
+- **Case K49r, the new tests in `leases.rs`, `deadlines.rs`, `fences.rs` and `orphans.rs`, and the rig's new query** are only additions. Both new expected failures name the message that they expect, so a failure of their setup would not normally pass for the bug.
