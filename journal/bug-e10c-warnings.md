@@ -56,3 +56,10 @@ The rest held. An older descriptor got exactly one error after a neighbour's del
 after a second loss, and on a node that had been cut off. Twelve processes delivered to shared mailboxes through seven kills of a busy writer's node, the primary or both. None got an error, and none of 7,071 confirmed deliveries was lost or doubled.
 
 The audit's `u-leases` passed, and so did `r-dovecot` with mdbox. `q-upgrade` from 0.2 lost nothing, and broke `available`, `deadline`, `errors`, `moved` and `torn`, as in [the fourth check](promise-check-4.md). All its breaches of `available` came before `finalize`. The machine was overloaded, and we did not trace them singly.
+
+## Repair
+
+Suspects now fill at most half of the table, which ends the regression. Case E10t is the tester's script, and fails without this repair. It is heavy, so it runs only by its id.
+The cost is that the loss goes unreported for a file that is changed after 32,768 others of the lost node, where it was 65,536.
+
+The refused write is open, with the expected failure E10u.

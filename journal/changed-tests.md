@@ -1053,3 +1053,7 @@ A tester who wrote none of these changes read them.
 - **The simulator's stop: as strict.** It has the daemon's new rule and limit, and no check, workload or seed has changed. A reload's disturbance lasts until the restart, so it is longer when the node stays, but what it excuses is decided as before.
 - **The tests in the daemon's `stopping.rs`: as strict.** Their setup has moved into a function, with the new field at a value that keeps no node. Their inputs and expected times are the same.
 - **Case K49r, the new tests in `leases.rs`, `deadlines.rs`, `fences.rs` and `orphans.rs`, and the rig's new query** are only additions. Both new expected failures name the message that they expect, so a failure of their setup would not normally pass for the bug.
+
+## A node that was away since before a handover, again
+
+The verdict above noted that the test had gained a wait, so that its original order no longer ran. That order is now its third case.

@@ -1,5 +1,32 @@
 # What the fixes cost in speed
 
+## After the fourth check
+
+We ran 3d6dfa5 ("before") and d47d9652 ("after") alternately, three times each, on an otherwise idle machine of 32 cores, with the two commands of the next section.
+Each cell has the three runs in order. We did not measure `pread` on the bare mount again.
+
+| row | figure | before | after |
+| --- | --- | --- | --- |
+| `write` | p50, µs | 476, 467, 474 | 549, 547, 548 |
+| | p99, µs | 989, 1128, 1064 | 1114, 1139, 1066 |
+| | p99 over the floor's | 0.93, 1.16, 1.08 | 1.25, 1.11, 1.11 |
+| `lmtp` | deliveries a second | 1344, 1355, 1281 | 1171, 1139, 1127 |
+| | over local ext4 | 0.62, 0.76, 0.71 | 0.64, 0.65, 0.67 |
+| `append,way=mount` | appends a second | 8862, 8228, 8308 | 5781, 4214, 4955 |
+| | over local ext4 | 0.48, 0.40, 0.52 | 0.34, 0.24, 0.31 |
+| takeover | from the fault to the first fsync and read, ms | 2940, 2950, 3006 | 2948, 3012, 2931 |
+| | from the lease's expiry to the same, ms | 22, 19, 22 | 23, 19, 26 |
+| | errors on healthy nodes | 0, 0, 0 | 0, 0, 0 |
+| | read p99 before it, ms | 2.00, 1.98, 1.66 | 3.48, 3.38, 3.91 |
+| | read p99 after it, ms | 3.60, 2.51, 2.35 | 3.88, 3.88, 4.10 |
+| a replica is lost and returns | longest fsync, ms | 27, 21, 8 | 27, 20, 18 |
+| handover | longest call, ms | 7, 8, 7 | 6, 7, 12 |
+
+- **Appends through the bare mount are 40% slower** in the median, and Dovecot's deliveries under the library 15% slower. Both are outside the earlier ranges.
+- **The p99 of the takeover benchmark's reads is 76% longer** before the fault. That also makes its ratio of after to before look better than it did.
+- The p50 of write + fsync is 16% longer. Its p99 is 5% longer, which is within the earlier range.
+- A takeover takes as long as before.
+
 ## With the gate
 
 We ran 3d6dfa5 ("before") and 56b6ad7 ("after") alternately, three times each, on an otherwise idle machine of 32 cores. Later fixes were not measured.

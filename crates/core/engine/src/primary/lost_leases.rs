@@ -281,7 +281,8 @@ impl Primary {
         let silent = || self.sessions.iter().find(|(_, it)| is_silent(it) && was_holder(it.id));
         if let Some((node, session, at)) =
             lost.or_else(|| silent().map(|(&node, _)| (node, stand_in, Instant::default())))
-            && files.len() < FILES_MAX
+            // A full table could not record that a node has been told, so fsyncs would go on failing.
+            && files.len() < FILES_MAX / 2
             && files
                 .get(&inode)
                 .is_none_or(|it| ![session, stand_in].contains(&it.session) && it.at <= at)

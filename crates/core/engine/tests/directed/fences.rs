@@ -1533,16 +1533,18 @@ fn known_bug_a_lost_leased_write_is_reported_to_a_process_that_has_changed_its_f
 #[test]
 fn a_lost_leased_write_is_reported_to_a_node_that_was_away_since_before_a_handover() {
     // Its session ends under the first primary, or under the second.
-    for away in [LONG, SHORT] {
-        assert_lost_lease_is_reported_after_a_handover(away);
+    for (open_for, away) in [(LONG, LONG), (LONG, SHORT), (Duration::ZERO, LONG)] {
+        assert_lost_lease_is_reported_after_a_handover(open_for, away);
     }
 }
 
-fn assert_lost_lease_is_reported_after_a_handover(away: Duration) {
+fn assert_lost_lease_is_reported_after_a_handover(open_for: Duration, away: Duration) {
     let mut rig = Rig::new();
     let file = rig.create(A).file;
     let (other, syncer) = (rig.open(B, file), rig.open(C, file));
-    rig.run(LONG);
+    if !open_for.is_zero() {
+        rig.run(open_for);
+    }
     let is_session_of_c = |from, message: &str| from == C && message.contains("SessionMessage");
     rig.lose(move |from, _, message| is_session_of_c(from, message));
     rig.run(away);

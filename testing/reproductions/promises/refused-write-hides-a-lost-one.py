@@ -1,0 +1,47 @@
+#!/usr/bin/python3 -B
+"""A write that is refused for a quota ends the report of a lost leased write, although it has changed nothing.
+
+With `control` as a third argument, that write is left out."""
+import errno, os, sys, time
+from small_cluster import *
+
+
+def outcome(call, *args):
+    try:
+        call(*args)
+    except OSError as error:
+        return errno.errorcode[error.errno]
+    return "ok"
+
+
+def case():
+    cluster = Cluster("--nodes", "5", "--engine-threads", "1")
+    volume = lambda node: cluster.mount(node) + "/v"
+    said = cluster.emberfs("volume", "create", volume(2), "--primary", 5, "--replicas", "2,3")
+    assert not said.returncode, said.stderr
+    with open(volume(2) + "/box", "w") as file:
+        os.fsync(file.fileno())
+    box = os.open(volume(1) + "/box", os.O_RDWR)
+
+    def lose_a_write():
+        file = os.open(volume(4) + "/box", os.O_WRONLY | os.O_APPEND)
+        for _ in range(60):
+            time.sleep(0.04), os.write(file, b"x")
+        cluster.dev("cut", 4), time.sleep(0.1), os.write(file, b"LOST"), cluster.dev("kill", 4)
+
+    def deliver():
+        file = os.open(volume(1) + "/box", os.O_WRONLY | os.O_APPEND)
+        os.write(file, b"mail"), os.fsync(file)
+
+    assert finish(spawn(lose_a_write), 30) == 0, "node 4 has had no write lease"
+    time.sleep(5)
+    assert finish(spawn(deliver), 10) == 0
+    assert not cluster.emberfs("volume", "set", volume(2), "--quota-bytes", 100).returncode
+    if "control" not in sys.argv[3:]:
+        assert outcome(os.pwrite, box, bytes(8192), 64) == "EDQUOT"
+    answer = outcome(os.fsync, box)
+    assert os.pread(box, 999, 0) == b"x" * 60 + b"mail"
+    return answer == "ok" and "the fsync has succeeded over a lost write, for a process that has changed nothing"
+
+
+main(case)
