@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
 use clap::Args;
-use emberfs_daemon::admin::{self, Request};
+use emberfs_admin::{self as admin, Request};
 use emberfs_replication::{Loss, WaitingFor};
 use emberfs_types::Position;
 

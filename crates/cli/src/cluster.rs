@@ -9,8 +9,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use emberfs_daemon::admin::{self, Request, Response};
-use emberfs_daemon::{Config, load_tls, mounts};
+use emberfs_admin::{self as admin, Config, Request, Response, load_tls, mounts};
 use emberfs_map::Map;
 use emberfs_map::Swap;
 use emberfs_placement::{Fleet, Step, Target};

@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use std::fmt::Write;
 
 use anyhow::{Context, Result};
-use emberfs_daemon::admin::Protocol;
-use emberfs_daemon::health::{Health, Problem};
+use emberfs_admin::Protocol;
+use emberfs_admin::health::{Health, Problem};
 use emberfs_types::{Member, MemberState, NodeId, Placement, Version, VolumeId};
 use serde::Serialize;
 

@@ -2,7 +2,7 @@
 
 use std::path::{Path, PathBuf};
 
-use emberfs_daemon::Config;
+use emberfs_admin::Config;
 use serde::Deserialize;
 
 /// The contents of `examples/dovecot/emberfs.toml`.

@@ -7,8 +7,8 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::Result;
-use emberfs_daemon::moves::{Location, SOCKET};
-use emberfs_daemon::{admin, mounts};
+use emberfs_admin::moves::{Location, SOCKET};
+use emberfs_admin::{self as admin, mounts};
 
 /// How often a daemon that is down is tried.
 const RETRY: Duration = Duration::from_millis(200);

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
-use emberfs_daemon::admin::{self, Request};
+use emberfs_admin::{self as admin, Request};
 use emberfs_types::{MemberState, NodeId, Version};
 
 use crate::cluster::{Cluster, with_retries};

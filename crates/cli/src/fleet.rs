@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use clap::{Args, Subcommand};
-use emberfs_daemon::admin::{self, Request};
+use emberfs_admin::{self as admin, Request};
 use emberfs_placement::{COPIES, Fleet};
 use emberfs_types::{Member, MemberState, NodeId, Placement};
 use serde::Serialize;

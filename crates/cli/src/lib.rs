@@ -38,7 +38,7 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use clap::{CommandFactory, Parser, Subcommand};
-use emberfs_daemon::admin::{self, Request};
+use emberfs_admin::{self as admin, Request};
 use emberfs_types::NodeId;
 
 pub use self::manual::write_pages as write_manual_pages;

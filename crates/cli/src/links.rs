@@ -8,7 +8,7 @@ use std::io::ErrorKind;
 use std::path::{self, Component, Path, PathBuf};
 
 use anyhow::{Result, ensure};
-use emberfs_daemon::{admin, mounts};
+use emberfs_admin::{self as admin, mounts};
 
 /// As in Linux.
 const LINKS_MAX: usize = 40;

@@ -13,9 +13,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
 use clap::Args;
-use emberfs_daemon::admin::{self, Request, Response};
-use emberfs_daemon::health::{Health, Problem};
-use emberfs_daemon::{Config, mounts};
+use emberfs_admin::health::{Health, Problem};
+use emberfs_admin::{self as admin, Config, Request, Response, mounts};
 use emberfs_replication::{RoleName, VolumeStatus};
 use emberfs_shm_server::Counts;
 use emberfs_types::FileId;

@@ -6,8 +6,8 @@ use std::time::{Duration, Instant};
 use std::{io, thread};
 
 use anyhow::{Context, Result};
-use emberfs_daemon::summary::Summary;
-use emberfs_daemon::{Config, load_tls};
+use emberfs_admin::summary::Summary;
+use emberfs_admin::{Config, load_tls};
 use emberfs_net::Querier;
 use emberfs_types::{Member, MemberState, NodeId, VolumeId, VolumeSpace};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};

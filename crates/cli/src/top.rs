@@ -14,8 +14,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use clap::Args;
-use emberfs_daemon::activity::{Busiest, Usage};
-use emberfs_daemon::admin::{self, Request, Response, Status};
+use emberfs_admin::activity::{Busiest, Usage};
+use emberfs_admin::{self as admin, Request, Response, Status};
 use emberfs_types::FileId;
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::termios::{self, OptionalActions, Termios};

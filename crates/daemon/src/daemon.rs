@@ -8,6 +8,8 @@ use std::os::fd::{AsFd, OwnedFd};
 use std::path::Path;
 use std::{env, fs, io, panic};
 
+use emberfs_admin::certificate::load_tls;
+use emberfs_admin::{Config, ConfigError, Polling};
 use emberfs_engine::{Engine, NodeState, Recovered};
 use emberfs_fuse::{DeviceError, InvalidatorLink, Session};
 use emberfs_journal::{FileJournal, MappedRecoveryTable};
@@ -18,11 +20,10 @@ use rustix::process::{Pid, Signal, getppid, set_parent_process_death_signal};
 use signal_hook::low_level::exit;
 use tracing::{error, info, warn};
 
-use crate::certificate::load_tls;
 use crate::core::{Core, Mailboxes, Parts};
 use crate::moves::Moves;
 use crate::process::{StopSignals, start_logging};
-use crate::{Config, ConfigError, Error, Polling, dirs, http, restart};
+use crate::{Error, dirs, http, restart};
 
 /// Holds the supervisor's pid, in the environment of a daemon. Its standard input is `/dev/fuse`.
 pub const SUPERVISOR_VARIABLE: &str = "EMBERFS_SUPERVISOR";
@@ -118,7 +119,7 @@ fn live(config: Result<Config, ConfigError>, path: &Path) -> Result<(), (Exit, E
     };
     let _span = tracing::info_span!("daemon", node = config.node.0).entered();
     // A supervisor of release 0.2 does not pass its paths on. A new recovery table would fence nobody.
-    if !config.runtime_dir().join(crate::admin::SUPERVISOR_SOCKET).exists() {
+    if !config.runtime_dir().join(emberfs_admin::SUPERVISOR_SOCKET).exists() {
         let fix = "undo the change of it or of `data_dir`, or restart the node";
         let error = ConfigError::field("runtime_dir", "is not the running supervisor's", fix);
         return Err(cannot_start(error.into()));

@@ -4,10 +4,10 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::process::ExitStatus;
 
+use emberfs_admin::{Config, ConfigError};
 use emberfs_types::NodeId;
 
 use crate::daemon::Exit;
-use crate::{Config, ConfigError};
 
 /// The errors that keep a node from starting, or make it stop.
 #[derive(Debug, thiserror::Error)]

@@ -15,34 +15,28 @@
 
 #![forbid(unsafe_code)]
 
-pub mod activity;
-pub mod admin;
-pub mod backup;
-pub mod certificate;
-mod config;
+mod activity;
+mod admin_socket;
+mod backup;
 mod core;
 mod daemon;
 mod dirs;
 mod eio_log;
 mod error;
-pub mod health;
 mod http;
 mod metrics;
 pub mod mount_point;
-pub mod mounts;
-pub mod moves;
+mod moves;
 mod process;
 mod restart;
-pub mod summary;
 mod supervisor;
 
 use std::path::Path;
 
-pub use certificate::load_tls;
-pub use config::{Config, ConfigError, LogFormat, Polling, TlsFiles};
+use emberfs_admin::Config;
+
 pub use dirs::check_identities;
 pub use dirs::remove_runtime;
-pub use emberfs_journal::FlushMethod;
 pub use error::Error;
 
 /// Runs a node until SIGINT or SIGTERM.

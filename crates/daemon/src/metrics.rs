@@ -5,16 +5,15 @@
 
 use std::fmt;
 
+use emberfs_admin::activity::Histogram;
+use emberfs_admin::backup::VolumeBackup;
+use emberfs_admin::{PeerStatus, Status};
 use emberfs_replication::{ReplicaStatus, RoleName, VolumeStatus};
 use emberfs_types::VolumeSpace;
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, NoLabelSet, prometheus_text};
 use prometheus_client::metrics::MetricType;
 use prometheus_client::registry::Registry;
-
-use crate::activity::Histogram;
-use crate::admin::{PeerStatus, Status};
-use crate::backup::VolumeBackup;
 
 pub const CONTENT_TYPE: &str = "text/plain; version=0.0.4";
 
@@ -103,35 +102,40 @@ type Labels = Vec<(&'static str, String)>;
 
 pub fn render(status: Status) -> String {
     let (mut registry, mut page) = (Registry::with_prefix("emberfs"), String::new());
-    registry.register_collector(Box::new(status));
+    registry.register_collector(Box::new(Metrics(status)));
     prometheus_text::encode(&mut page, &registry).expect("a string takes any text");
     page
 }
 
-impl Collector for Status {
+#[derive(Debug)]
+struct Metrics(Status);
+
+impl Collector for Metrics {
     fn encode(&self, mut page: DescriptorEncoder) -> fmt::Result {
+        let status = &self.0;
         let about = vec![
-            ("cluster", self.cluster.clone()),
-            ("node", self.node.to_string()),
-            ("version", self.version.clone()),
+            ("cluster", status.cluster.clone()),
+            ("node", status.node.to_string()),
+            ("version", status.version.clone()),
         ];
-        encode(&mut page, INFO, &[(about, self)])?;
-        encode_fsyncs(&mut page, &self.fsyncs)?;
-        encode(&mut page, NODE, &[(Labels::new(), self)])?;
-        let causes = self.eio.iter().map(|(it, count)| (vec![("cause", it.label().into())], count));
+        encode(&mut page, INFO, &[(about, status)])?;
+        encode_fsyncs(&mut page, &status.fsyncs)?;
+        encode(&mut page, NODE, &[(Labels::new(), status)])?;
+        let causes =
+            status.eio.iter().map(|(it, count)| (vec![("cause", it.label().into())], count));
         encode(&mut page, EIO, &causes.collect::<Vec<_>>())?;
 
         let (mut copies, mut replicas, mut backups) = (Vec::new(), Vec::new(), Vec::new());
         let mut spaces = Vec::new();
-        for copy in &self.engine.replication.volumes {
-            let path = self.path_of(copy.volume).to_owned();
+        for copy in &status.engine.replication.volumes {
+            let path = status.path_of(copy.volume).to_owned();
             let labels = vec![("volume", copy.volume.to_string()), ("path", path)];
             for replica in &copy.replicas {
                 let name = vec![("replica", replica.node.to_string())];
                 replicas.push(([labels.clone(), name].concat(), replica));
             }
-            backups.extend(self.backup.of(copy.volume).map(|it| (labels.clone(), it)));
-            let space = self.engine.space.iter().find(|(volume, _)| *volume == copy.volume);
+            backups.extend(status.backup.of(copy.volume).map(|it| (labels.clone(), it)));
+            let space = status.engine.space.iter().find(|(volume, _)| *volume == copy.volume);
             spaces.extend(space.map(|(_, space)| (labels.clone(), space)));
             copies.push((labels, copy));
         }
@@ -139,7 +143,7 @@ impl Collector for Status {
         encode(&mut page, SPACE, &spaces)?;
         encode(&mut page, REPLICA, &replicas)?;
         encode(&mut page, BACKUP, &backups)?;
-        let peers = self.peers.iter().map(|it| (vec![("peer", it.node.to_string())], it));
+        let peers = status.peers.iter().map(|it| (vec![("peer", it.node.to_string())], it));
         encode(&mut page, PEER, &peers.collect::<Vec<_>>())
     }
 }

@@ -11,13 +11,14 @@ use std::os::fd::{AsRawFd, OwnedFd};
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
+use emberfs_admin::{Config, mounts};
 use emberfs_fuse::Options;
 use rustix::fs::{CWD, IFlags, ioctl_getflags, ioctl_setflags};
 use rustix::io::Errno;
 use rustix::mount::{OpenTreeFlags, open_tree};
 use rustix::process::{Pid, getppid};
 
-use crate::{Config, Error, mounts};
+use crate::Error;
 
 /// The directory that a node's mount covers.
 pub(crate) enum Covered {

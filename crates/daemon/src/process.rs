@@ -9,6 +9,7 @@ use std::path::Path;
 use std::process::Command;
 use std::sync::Arc;
 
+use emberfs_admin::LogFormat;
 use emberfs_types::EioCause;
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use tracing::Level;
@@ -16,7 +17,6 @@ use tracing_appender::non_blocking::{NonBlockingBuilder, WorkerGuard};
 use tracing_subscriber::filter::Targets;
 use tracing_subscriber::prelude::*;
 
-use crate::LogFormat;
 use crate::eio_log::EioLog;
 
 /// Chooses what is logged, as in `debug` or `info,emberfs_net=debug`.

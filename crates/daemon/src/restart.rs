@@ -10,6 +10,7 @@ use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::Duration;
 use std::{fs, thread};
 
+use emberfs_admin::Config;
 use emberfs_engine::{KeptSession, LATE};
 use emberfs_fuse::{DeviceError, Outage, Processes};
 use emberfs_shm::now;
@@ -17,7 +18,7 @@ use emberfs_types::{CALL_DEADLINE, Instant, LEASE_TERM, ShardId, WAIT_MAX};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use tracing::{Span, warn};
 
-use crate::{Config, Error};
+use crate::Error;
 
 /// The file in the runtime directory that holds the time, in nanoseconds since boot.
 const RECORD: &str = "waiting-since";

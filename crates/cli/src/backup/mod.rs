@@ -12,9 +12,9 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use chrono::SecondsFormat;
 use clap::{Args, Subcommand};
+use emberfs_admin::backup::Settings;
+use emberfs_admin::{Config, mounts};
 use emberfs_backup::{Access, BackupId, Progress, Repository, Secret, Summary};
-use emberfs_daemon::backup::Settings;
-use emberfs_daemon::{Config, mounts};
 use serde_json::{Value, json};
 
 use crate::{packaged_config, print, show, status};

@@ -5,10 +5,10 @@ use std::path::{Component, Path, PathBuf};
 use anyhow::{Context, Result};
 use chrono::{DateTime, Local, NaiveDateTime, TimeDelta, Utc};
 use clap::Args;
+use emberfs_admin::{Config, mounts};
 use emberfs_backup::{
     BackupId, Error, MaybeMoved, Repository, RestoreOptions, RestorePlan, Restored,
 };
-use emberfs_daemon::{Config, mounts};
 use serde_json::{Value, json};
 
 use super::{summary_json, time, with_progress};

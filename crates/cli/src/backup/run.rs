@@ -7,9 +7,9 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
+use emberfs_admin::backup::{Message, Order, Report, Stage};
+use emberfs_admin::{self as admin, Request, Response};
 use emberfs_backup::{Access, Repository, Summary, in_run};
-use emberfs_daemon::admin::{self, Request, Response};
-use emberfs_daemon::backup::{Message, Order, Report, Stage};
 use emberfs_types::{AdminOp, Errno, FileId, Version};
 use serde_json::{Value, json};
 

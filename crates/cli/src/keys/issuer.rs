@@ -12,7 +12,7 @@ use std::fs::File;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use emberfs_daemon::certificate::REVOCATIONS_FILE;
+use emberfs_admin::certificate::REVOCATIONS_FILE;
 use emberfs_map::{Etcd, EtcdSettings, Location};
 use emberfs_net::{Authority, Credentials, Revocations, Serial, Tls, etcd_user};
 use emberfs_types::NodeId;

@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::{Args, Subcommand};
-use emberfs_daemon::admin::{self, Request};
+use emberfs_admin::{self as admin, Request};
 use emberfs_net::KeyStatus;
 use emberfs_types::NodeId;
 
@@ -122,7 +122,7 @@ pub fn expect_etcd_closed(issuer: &Issuer) -> Result<()> {
         "a revoked certificate may still write to etcd, through {}. Copy {} to the --client-crl-file of \
          its members, restart them one at a time, and confirm with `emberfs keys revoke`",
         list(members.iter()),
-        issuer.file(emberfs_daemon::certificate::REVOCATIONS_FILE).display()
+        issuer.file(emberfs_admin::certificate::REVOCATIONS_FILE).display()
     );
     Ok(())
 }
@@ -288,7 +288,7 @@ fn survey(issuer: &Issuer) -> Result<Reports> {
 
 fn revocation_problem(issuer: &Issuer, keys: &KeyStatus) -> Option<String> {
     (keys.revocations != issuer.revocations.number).then(|| {
-        let file = issuer.file(emberfs_daemon::certificate::REVOCATIONS_FILE);
+        let file = issuer.file(emberfs_admin::certificate::REVOCATIONS_FILE);
         format!(
             "has another list of revocations. Run `emberfs keys revoke`, or if it cannot reach etcd, copy {} {COPY_AND_RELOAD}",
             file.display()

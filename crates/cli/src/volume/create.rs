@@ -15,7 +15,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
-use emberfs_daemon::moves::Location;
+use emberfs_admin::moves::Location;
 use emberfs_placement::{COPIES, Fleet};
 use emberfs_types::{
     AdminOp, Ancestor, Errno, FileId, JunctionStage, MemberState, Name, NodeId, Ownership,

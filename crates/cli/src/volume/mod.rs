@@ -13,8 +13,8 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use clap::{Args, Subcommand};
-use emberfs_daemon::admin;
-use emberfs_daemon::moves::Location;
+use emberfs_admin as admin;
+use emberfs_admin::moves::Location;
 use emberfs_placement::Target;
 use emberfs_types::{NodeId, Placement};
 use serde::Serialize;

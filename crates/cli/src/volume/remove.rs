@@ -12,7 +12,7 @@ use std::{fs, thread};
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
-use emberfs_daemon::admin::{self, Request, Response};
+use emberfs_admin::{self as admin, Request, Response};
 
 use emberfs_types::{
     AdminOp, Epoch, Errno, FileId, JunctionStage, MemberState, NodeId, Placement, Reply, Version,

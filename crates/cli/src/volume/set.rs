@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail};
 use clap::Args;
-use emberfs_daemon::admin;
+use emberfs_admin as admin;
 use emberfs_types::{AdminOp, FileId, Reply, VolumeSpace};
 
 use crate::cluster::Cluster;

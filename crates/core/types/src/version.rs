@@ -18,11 +18,13 @@ pub struct Version(pub u8);
 impl Version {
     /// The oldest cluster version at which this build can run.
     pub const OLDEST: Self = Self(1);
-    /// The version of release 0.3. What it adds may be sent or stored only once the cluster is at it.
+    /// The version of release 0.3.
     pub const V2: Self = Self(2);
+    /// The version of release 0.4. What it adds may be sent or stored only once the cluster is at it.
+    pub const V3: Self = Self(3);
     /// The newest version that this build knows. `make next` builds a stand-in for the next release,
     /// which knows one more.
-    pub const NEWEST: Self = Self(Self::V2.0 + cfg!(feature = "next-version") as u8);
+    pub const NEWEST: Self = Self(Self::V3.0 + cfg!(feature = "next-version") as u8);
     /// The cluster versions at which this build can run.
     pub const SUPPORTED: RangeInclusive<Self> = Self::OLDEST..=Self::NEWEST;
 }

@@ -16,83 +16,21 @@
 mod dispatcher;
 mod job;
 mod scheduler;
-mod settings;
 mod state;
 
 use std::sync::Arc;
 use std::sync::mpsc::{self, SyncSender};
 use std::{io, thread};
 
-use emberfs_backup::{Access, BackupId, Summary};
+use emberfs_admin::backup::{Message, Order, Report, Settings, Stage, Status};
+use emberfs_admin::{self as admin, Config, Request, Response};
 use emberfs_rocks::Snapshots;
-use emberfs_types::{NodeId, Position, VolumeId};
-use serde::{Deserialize, Serialize};
+use emberfs_types::{NodeId, VolumeId};
 
-use crate::Config;
-use crate::admin::{self, Request, Response};
-pub use settings::Settings;
 use state::State;
-pub use state::{Status, VolumeBackup};
 
 /// Further messages are dropped.
 const INBOX_MAX: usize = 1024;
-
-/// A request to back up one volume.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Order {
-    /// A random id, with which the client asks for reports. It also names the backup's
-    /// [run](emberfs_backup::in_run).
-    pub id: u64,
-    /// The volume.
-    pub volume: VolumeId,
-    /// The node that is sent the reports.
-    pub report_to: NodeId,
-    /// How many attempts have failed. Each goes to the next replica.
-    pub attempt: u32,
-    /// The repository, if it is not the one that the nodes are configured with.
-    pub access: Option<Access>,
-    /// Whether to upload everything.
-    pub full: bool,
-    /// Whether the schedule asks for it, and not an operator.
-    pub scheduled: bool,
-}
-
-/// What the backup services of two nodes say to each other.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Message {
-    /// To the volume's primary.
-    Request(Order),
-    /// To the node that is to take the backup, with the position that it must include.
-    Run(Order, Position),
-    /// To [`Order::report_to`], twice a second.
-    Report(u64, Report),
-    /// To every copy of a volume, with the repository's URL.
-    BackedUp(VolumeId, String, BackupId),
-}
-
-/// The progress of an order.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Report {
-    /// The node that says so.
-    pub node: NodeId,
-    /// What it says.
-    pub stage: Stage,
-}
-
-/// The stages of an order.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Stage {
-    /// It is waiting or running, and has dealt with so many bytes.
-    Running(u64),
-    /// The backup exists.
-    Done(Summary),
-    /// It was scheduled, but a recent backup exists.
-    NotDue,
-    /// It has failed, but another attempt on another node may succeed.
-    TryAgain(String),
-    /// It has failed.
-    Failed(String),
-}
 
 /// What the service's threads share.
 struct Context {

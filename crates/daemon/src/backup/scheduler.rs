@@ -5,12 +5,12 @@ use std::collections::BTreeMap;
 use std::thread;
 use std::time::{Duration, Instant};
 
+use emberfs_admin as admin;
 use emberfs_backup::Repository;
 use emberfs_replication::RoleName;
 use emberfs_types::VolumeId;
 
 use super::{Context, Message, Order, Settings, Stage};
-use crate::admin;
 
 const TICK: Duration = Duration::from_secs(1);
 /// Nodes tell each other of their backups, so the listing only makes up for lost messages.

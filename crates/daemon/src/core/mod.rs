@@ -31,6 +31,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread::{self, JoinHandle};
 
+use emberfs_admin::{Config, Polling};
 use emberfs_engine::NodeState;
 use emberfs_fuse::Session;
 use emberfs_journal::{FileJournal, MappedRecoveryTable};
@@ -42,7 +43,7 @@ use tracing::{Span, info};
 
 use crate::moves::MoveFeed;
 use crate::process::StopSignals;
-use crate::{Config, Error, Polling, daemon, restart};
+use crate::{Error, daemon, restart};
 use balance::Balancer;
 use completion::Completions;
 use coordinator::{About, Coordinator};

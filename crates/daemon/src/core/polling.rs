@@ -14,11 +14,11 @@ use std::os::unix::fs::FileExt;
 use std::thread::{available_parallelism, yield_now};
 use std::time::Duration;
 
+use emberfs_admin::Polling;
 use emberfs_journal::FileJournal;
 use emberfs_types::Instant;
 
 use super::flusher::Flusher;
-use crate::Polling;
 
 /// How long a thread keeps polling after its last traffic. At 1,667 calls a second the mean gap is
 /// 0.6 ms, and about one gap in 600,000 is longer than this.

@@ -33,7 +33,7 @@ pub enum Control {
     /// What a copy has found in the scrub with this id.
     Found(u64, ScrubResult),
     /// For the backup service.
-    Backup(Box<crate::backup::Message>),
+    Backup(Box<emberfs_admin::backup::Message>),
     /// Only brings the receiver the sender's cluster version, as every message does.
     Finalized,
     /// The operator's order to remove a volume, with its nonce if the sender knows one. Version 2.

@@ -8,6 +8,7 @@ use std::os::fd::AsFd;
 use std::sync::Arc;
 use std::time::Duration;
 
+use emberfs_admin::Polling;
 use emberfs_shm::{now, thread_cpu_time};
 use emberfs_types::{Instant, ShardId};
 use rustix::event::{PollFd, PollFlags, poll};
@@ -20,7 +21,7 @@ use super::flusher::Flusher;
 use super::mailbox::Inbox;
 use super::polling::Poller;
 use super::shard::Shard;
-use crate::{Error, Polling};
+use crate::Error;
 
 /// The kernel's timeouts stand still while the machine is suspended, and our deadlines do not.
 const SLEEP_MAX: Duration = Duration::from_secs(1);

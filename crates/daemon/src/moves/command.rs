@@ -8,11 +8,11 @@ use std::process::{Command, Stdio};
 use std::time::{Duration, Instant};
 use std::{io, thread};
 
+use emberfs_admin::Config;
 use emberfs_types::Placement;
 use tracing::warn;
 
 use super::Moves;
-use crate::Config;
 use crate::daemon::SUPERVISOR_VARIABLE;
 
 /// A command that takes longer is killed, so that the next can run.

@@ -12,50 +12,17 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Condvar, Mutex, MutexGuard, mpsc};
 use std::thread;
 
+use emberfs_admin::Config;
+use emberfs_admin::moves::Location;
 use emberfs_map::WatchScope;
-use emberfs_types::{Epoch, MapEvent, NodeId, Placement, VolumeId};
+use emberfs_types::{MapEvent, NodeId, Placement, VolumeId};
 use futures_util::{Stream, stream};
-use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 
-use crate::{Config, Error};
+use crate::Error;
 
-/// In the runtime directory. Whoever connects gets a line of JSON for each volume, and then one for
-/// each move.
-pub const SOCKET: &str = "events.sock";
 /// How many changes a subscriber is given at once. This bounds the memory that a slow one holds.
 const BATCH: usize = 64;
-
-/// A placement as it is shown to operators and scripts, which rely on the field names.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Location {
-    /// The volume.
-    pub volume: VolumeId,
-    /// Where it appears in the namespace.
-    pub path: String,
-    /// The node that leads it, or is about to.
-    pub primary: NodeId,
-    /// The other nodes with a copy.
-    pub replicas: Vec<NodeId>,
-    /// The primary's epoch.
-    pub epoch: Epoch,
-}
-
-impl From<&Placement> for Location {
-    fn from(placement: &Placement) -> Self {
-        let &Placement { volume, primary, epoch, .. } = placement;
-        let replicas = placement.copies.iter().copied().filter(|&node| node != primary).collect();
-        Self { volume, path: placement.path.clone(), primary, replicas, epoch }
-    }
-}
-
-impl Location {
-    pub(crate) fn to_line(&self) -> Vec<u8> {
-        let mut line = serde_json::to_vec(self).expect("a location is plain data");
-        line.push(b'\n');
-        line
-    }
-}
 
 /// The coordinator's end of the feed. It never blocks, and queues only what the map has just sent.
 pub(crate) struct MoveFeed(mpsc::Sender<Placement>);

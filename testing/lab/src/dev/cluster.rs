@@ -14,8 +14,8 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use emberfs_daemon::admin::{self, Request, Response};
-use emberfs_daemon::{Config, mount_point, mounts};
+use emberfs_admin::{self as admin, Config, Request, Response, mounts};
+use emberfs_daemon::mount_point;
 use emberfs_harness::wait_for;
 use emberfs_placement::Step;
 use emberfs_types::{AdminOp, FileId, NodeId, Placement};

@@ -10,7 +10,7 @@ use std::fs::{self, File};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use emberfs_daemon::admin::{self, Fault, Request};
+use emberfs_admin::{self as admin, Fault, Request};
 use emberfs_types::NodeId;
 use serde::{Deserialize, Serialize};
 

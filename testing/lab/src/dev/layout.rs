@@ -6,7 +6,7 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
-use emberfs_daemon::Config;
+use emberfs_admin::Config;
 use emberfs_types::NodeId;
 
 /// A cluster's directory. Beside the [cluster specification](emberfs::cluster_spec) it holds:

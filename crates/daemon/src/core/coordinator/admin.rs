@@ -6,6 +6,9 @@ use std::path::Path;
 use std::sync::mpsc::SyncSender;
 use std::time::Duration;
 
+use emberfs_admin::activity::Histogram;
+use emberfs_admin::certificate::seconds_until;
+use emberfs_admin::{FAULTS_FILE, Fault, Outcome, PeerStatus, Protocol, Request, Response, Status};
 use emberfs_net::Tls;
 use emberfs_rocks::ScrubRequest;
 use emberfs_shm::now;
@@ -16,9 +19,6 @@ use tracing::warn;
 
 use super::{Coordinator, Keys};
 use crate::Error;
-use crate::activity::{Busiest, Histogram};
-use crate::admin::{FAULTS_FILE, Fault, Outcome, PeerStatus, Protocol, Request, Response, Status};
-use crate::certificate::seconds_until;
 use crate::core::Mailboxes;
 use crate::core::shard::Shard;
 use crate::core::wire::Control;
@@ -91,7 +91,7 @@ impl Coordinator {
             }
             Request::Activity => {
                 let windows = mailboxes.ask_all(|shard| shard.activity().look());
-                Ok(Response::Activity(Busiest::of(windows)))
+                Ok(Response::Activity(crate::activity::busiest(windows)))
             }
             Request::Step { volume, primary, step } if primary == me => {
                 self.take_step(volume, step).map(|()| Response::Done)
@@ -170,7 +170,7 @@ impl Coordinator {
             uptime: now() - self.about.started,
             map_down: self.map.is_down() || self.map.refuses_writes(),
             lacks_gate: !crate::daemon::has_gate(),
-            is_unmounted: crate::mounts::all()
+            is_unmounted: emberfs_admin::mounts::all()
                 .is_ok_and(|all| all.iter().all(|it| it.runtime_dir != runtime_dir)),
             certificate_seconds_left: tls.map(|tls| seconds_until(tls.expiry())),
             keys: tls.map(Tls::status),

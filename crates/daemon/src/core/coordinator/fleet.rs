@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use emberfs_admin::Config;
 use emberfs_engine::Refusal;
 use emberfs_placement::{Fleet, Order, Planner, Step, successor};
 use emberfs_replication::VolumeStatus;
@@ -11,7 +12,6 @@ use emberfs_types::{Instant, Member, MemberState, NodeId, ShardId, VolumeId};
 use tracing::{debug, info};
 
 use super::Coordinator;
-use crate::Config;
 
 /// The node's view of the other nodes, and its planner.
 pub struct Members {

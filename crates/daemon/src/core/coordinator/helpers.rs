@@ -8,15 +8,16 @@ use std::sync::mpsc::{self, SyncSender};
 use std::time::Duration;
 use std::{io, thread};
 
+use emberfs_admin::summary::Summary;
+use emberfs_admin::{self as admin, Request, Response};
 use emberfs_net::Query;
 use emberfs_types::NodeId;
 use rustix::event::{Timespec, poll};
 
 use super::Notice;
 use crate::Error;
-use crate::admin::{self, Progress, Request, Response, Server};
+use crate::admin_socket::{Progress, Server};
 use crate::core::mailbox::Mailbox;
-use crate::summary::Summary;
 
 /// Further lookups are dropped. The network asks again for as long as it needs one.
 const LOOKUPS_MAX: usize = 64;

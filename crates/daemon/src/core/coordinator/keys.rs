@@ -12,13 +12,13 @@ use std::io::{self, Write};
 use std::path::Path;
 use std::time::Duration;
 
+use emberfs_admin::certificate::{REVOCATIONS_FILE, load_tls};
 use emberfs_net::{Lane, Tls};
 use emberfs_shm::now;
 use emberfs_types::{Instant, NodeId, ShardId, Version};
 use tracing::{info, warn};
 
 use super::Coordinator;
-use crate::certificate::{REVOCATIONS_FILE, load_tls};
 use crate::core::wire::{Control, Wire};
 
 /// How often a node that knows of revocations tells its peers.

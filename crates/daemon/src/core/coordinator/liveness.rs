@@ -9,11 +9,11 @@ use std::collections::BTreeSet;
 use std::sync::mpsc::SyncSender;
 use std::time::Duration;
 
+use emberfs_admin::{Outcome, Response};
 use emberfs_shm::now;
 use emberfs_types::{Instant, NodeId, ShardId, Version, VolumeId};
 
 use super::Coordinator;
-use crate::admin::{Outcome, Response};
 use crate::core::shard::Shard;
 use crate::core::wire::Control;
 

@@ -12,6 +12,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::mpsc::{self, Receiver, TryRecvError};
 use std::time::Duration;
 
+use emberfs_admin::{Outcome, Response};
 use emberfs_replication::VolumeStatus;
 use emberfs_shm::now;
 use emberfs_types::{
@@ -22,7 +23,6 @@ use rand::seq::SliceRandom;
 
 use super::Coordinator;
 use super::map_cache::Heard;
-use crate::admin::{Outcome, Response};
 use crate::core::shard::{Input, Shard};
 use crate::core::wire::Control;
 

@@ -22,6 +22,7 @@ use std::mem::MaybeUninit;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::sync::Arc;
 
+use emberfs_admin::{Config, ConfigError};
 use emberfs_engine::{Admission, Message, Output, SyncPoint};
 use emberfs_fuse::{Handles, ProcStatus};
 use emberfs_net::{Accepted, Lane, Net, Settings, Tls};
@@ -41,8 +42,8 @@ use super::mailbox::Inbox;
 use super::polling::{self, Poller};
 use super::wire::{Control, Wire};
 use super::{Common, Engine};
+use crate::Error;
 use crate::activity::Activity;
-use crate::{Config, ConfigError, Error};
 use doubts::Doubts;
 use inspector::Inspector;
 pub use syncs::NodeSync;

@@ -4,10 +4,10 @@
 use std::collections::BTreeMap;
 use std::sync::mpsc::SyncSender;
 
+use emberfs_admin::{Outcome, Response};
 use emberfs_types::{AdminOp, Answer, Arrival, Call, CallId, Caller, FileId, Op, ProcessId};
 
 use super::Shard;
-use crate::admin::{Outcome, Response};
 
 /// The bit that marks an admin call's id. The library's calls have the next higher bit, and the
 /// kernel's have neither.

@@ -1,0 +1,98 @@
+//! The settings of a node's backup service, the messages that it takes, and its status.
+
+mod settings;
+
+use chrono::{DateTime, Utc};
+use emberfs_backup::{Access, BackupId, Summary};
+use emberfs_types::{NodeId, Position, VolumeId};
+use serde::{Deserialize, Serialize};
+
+pub use settings::{DEFAULT_RATE_MB, Settings};
+
+/// A request to back up one volume.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Order {
+    /// A random id, with which the client asks for reports. It also names the backup's
+    /// [run](emberfs_backup::in_run).
+    pub id: u64,
+    /// The volume.
+    pub volume: VolumeId,
+    /// The node that is sent the reports.
+    pub report_to: NodeId,
+    /// How many attempts have failed. Each goes to the next replica.
+    pub attempt: u32,
+    /// The repository, if it is not the one that the nodes are configured with.
+    pub access: Option<Access>,
+    /// Whether to upload everything.
+    pub full: bool,
+    /// Whether the schedule asks for it, and not an operator.
+    pub scheduled: bool,
+}
+
+/// What the backup services of two nodes say to each other.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Message {
+    /// To the volume's primary.
+    Request(Order),
+    /// To the node that is to take the backup, with the position that it must include.
+    Run(Order, Position),
+    /// To [`Order::report_to`], twice a second.
+    Report(u64, Report),
+    /// To every copy of a volume, with the repository's URL.
+    BackedUp(VolumeId, String, BackupId),
+}
+
+/// The progress of an order.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Report {
+    /// The node that says so.
+    pub node: NodeId,
+    /// What it says.
+    pub stage: Stage,
+}
+
+/// The stages of an order.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Stage {
+    /// It is waiting or running, and has dealt with so many bytes.
+    Running(u64),
+    /// The backup exists.
+    Done(Summary),
+    /// It was scheduled, but a recent backup exists.
+    NotDue,
+    /// It has failed, but another attempt on another node may succeed.
+    TryAgain(String),
+    /// It has failed.
+    Failed(String),
+}
+
+/// When the volumes that a node holds were last backed up.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Status {
+    /// The time between scheduled backups, if there is a schedule.
+    pub interval_seconds: Option<u64>,
+    /// Without a configured repository, the node knows only of backups since it started.
+    pub volumes: Vec<VolumeBackup>,
+}
+
+impl Status {
+    /// What is known of one volume.
+    pub fn of(&self, volume: VolumeId) -> Option<&VolumeBackup> {
+        self.volumes.iter().find(|backup| backup.volume == volume)
+    }
+}
+
+/// The last good backup of one volume.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct VolumeBackup {
+    /// The volume.
+    pub volume: VolumeId,
+    /// When the backup was taken, if there is one.
+    pub time: Option<DateTime<Utc>>,
+    /// How long ago that was.
+    pub age_seconds: Option<u64>,
+    /// Whether the schedule should have made a newer one long ago.
+    pub overdue: bool,
+    /// Why this node's last attempt to list or schedule one failed, if it did.
+    pub error: Option<String>,
+}

@@ -1,0 +1,621 @@
+//! A node's configuration file.
+//!
+//! Loading the file checks everything that can be checked without touching the node's data. Each
+//! error names the field and says how to correct it.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::net::{Ipv4Addr, SocketAddr};
+use std::os::unix::ffi::OsStrExt;
+use std::path::{Path, PathBuf};
+
+use emberfs_fuse::FailStop;
+use emberfs_journal::FlushMethod;
+use emberfs_map::Location;
+use emberfs_types::{ClusterId, NodeId, ShardId, Version};
+use serde::{Deserialize, Serialize};
+use siphasher::sip::SipHasher13;
+
+use crate::backup;
+use crate::config_error::ConfigError;
+
+const MB: usize = 1 << 20;
+/// Room for several of the largest records, and for those that are copied forward.
+const JOURNAL_MB_MIN: usize = 16;
+const CACHE_MB_MIN: usize = 16;
+const SIZE_MB_MAX: usize = 1 << 22;
+/// A Unix socket's whole path must fit in 108 bytes.
+const RUNTIME_DIR_MAX: usize = 80;
+/// A supervisor of release 0.2 sets none of these.
+const PINNED_VARIABLES: [&str; 4] = [
+    "EMBERFS_PINNED_MOUNT",
+    "EMBERFS_PINNED_DATA_DIR",
+    "EMBERFS_PINNED_LOG_DIR",
+    "EMBERFS_PINNED_RUNTIME_DIR",
+];
+
+/// What a node needs to know. Relative paths start at the directory of the file.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+#[expect(clippy::struct_excessive_bools, reason = "they are independent switches in a file")]
+pub struct Config {
+    /// The cluster's name. Nodes and data directories of another cluster are refused.
+    pub cluster: String,
+    /// Tells the cluster from others of the same name. Release 0.2 did not write it.
+    pub cluster_id: Option<ClusterId>,
+    /// The protocol version with which the cluster was founded, at which a new data directory starts.
+    /// Release 0.2 did not write it, and founded its clusters with the oldest version.
+    pub first_version: Option<Version>,
+    /// This node.
+    pub node: NodeId,
+    /// Where it listens for its peers.
+    pub listen: SocketAddr,
+    /// Where it serves HTTP, to anyone who can connect. The default is on loopback.
+    #[serde(default = "default_http")]
+    pub http: SocketAddr,
+    /// Where the file system appears.
+    pub mount: PathBuf,
+    /// The shared area, and the journal unless `log_dir` is set.
+    pub data_dir: PathBuf,
+    /// The journal. On tmpfs it stands in for persistent memory, and a reboot is a lost copy.
+    ///
+    /// On tmpfs, write + fsync through the mount had a median of 160 to 173 µs, against 455 to 507
+    /// µs on a disk (`journal/baseline.md`). That is not the default, because a power cut to two
+    /// servers then loses confirmed writes. Use tmpfs only for tests and measurements.
+    pub log_dir: Option<PathBuf>,
+    /// Sockets and the recovery table: what outlives the daemon but not the machine. See
+    /// [`Self::runtime_dir`] for the default.
+    pub runtime_dir: Option<PathBuf>,
+    /// Holds the daemon's pid while it runs.
+    pub pid_file: Option<PathBuf>,
+    /// The size of the journal, in MiB.
+    #[serde(default = "default_journal_mb")]
+    pub journal_mb: usize,
+    /// The size of all caches together, in MiB.
+    #[serde(default = "default_cache_mb")]
+    pub cache_mb: usize,
+    /// For how many seconds a replica may be unreachable before its copy is rebuilt elsewhere.
+    #[serde(default = "default_repair_after_s")]
+    pub repair_after_s: u64,
+    /// Whether directory changes are durable before their calls return.
+    ///
+    /// With it, a name survives a crash although nobody synced its directory. It is off because
+    /// every such call then waits for a commit, which POSIX does not ask for. Turn it on for
+    /// Postfix, and for any other program that never syncs a directory. Neither its gain nor its
+    /// cost was measured, and it has no journal entry of its own: `journal/mail.md` is about the
+    /// mail software, and `docs/mail.md` gives the reason.
+    #[serde(default)]
+    pub dirsync: bool,
+    /// Whether `CLOCK_BOOTTIME` counts the time for which the machine is paused. See
+    /// [`Self::trusts_clock`] for the default.
+    ///
+    /// It lets the node rely on leases and caches. On the primary, a 4 KiB read through the library
+    /// took 2 µs with it and 188 µs without, and an append with its fsync 187 µs and 420 µs. It is
+    /// off in a virtual machine, and on processors other than x86, because a clock that skips a
+    /// pause allows stale reads. Turn it on only if the hypervisor is known to keep that clock
+    /// running through every pause and migration (`journal/bug-c5-paused-clock.md`).
+    pub clock_runs_through_pauses: Option<bool>,
+    /// A setting of 0.2, which is refused unless it is false.
+    ///
+    /// It allowed shared mappings, which Cyrus needs, and no gain in speed was measured. It can
+    /// never be turned on again, because such a mapping cannot keep promise 3
+    /// (`journal/bug-m11-shared-mappings.md`).
+    #[serde(default, skip_serializing)]
+    pub shared_mappings: bool,
+    /// The path prefixes of programs that are killed instead of getting `EIO`.
+    ///
+    /// That keeps a program which ignores the error from corrupting its files, as Dovecot did to
+    /// its indexes. It gains no speed, and none was measured. The list is empty because most
+    /// programs handle `EIO`, and should not be killed. Name Dovecot's programs wherever it runs
+    /// (`journal/mail.md`).
+    #[serde(default)]
+    pub fail_stop: Vec<String>,
+    /// The names of files that are locks, and vanish when their holder exits or is fenced. One `*`
+    /// in a name stands for any bytes. Every node must have the same list.
+    ///
+    /// Without it, a dead server's lock file blocked one of Dovecot's mailboxes for two minutes.
+    /// With it, the file goes with its holder's session. The list is empty because an ordinary file
+    /// of such a name would vanish too. Name Dovecot's lock files wherever it runs
+    /// (`journal/mail.md`).
+    #[serde(default)]
+    pub lock_files: Vec<String>,
+    /// The most threads that run the shards. See [`Self::engine_threads`] for the default.
+    pub engine_threads: Option<usize>,
+    /// How a journal on a disk is made durable.
+    #[serde(default)]
+    pub journal_flush: FlushMethod,
+    /// When an engine thread polls instead of sleeping.
+    #[serde(default)]
+    pub polling: Polling,
+    /// How the log is written.
+    #[serde(default)]
+    pub log_format: LogFormat,
+    /// Whether a daemon that dies is started again without being asked.
+    #[serde(default = "yes")]
+    pub restart: bool,
+    /// A program and its arguments, run whenever this node gains or loses a volume.
+    ///
+    /// It lets a site send users to the node that now leads their volume. That gain was not
+    /// measured for this hook, and it has no journal entry of its own: see `docs/mail.md`. It is
+    /// off because only the site knows what to run. Set it if a proxy's routes must follow the
+    /// volumes.
+    #[serde(default)]
+    pub on_move: Vec<String>,
+    /// Whether the admin socket may inject faults. For test clusters only.
+    ///
+    /// It lets tests cut a real node off, and gains nothing that could be measured. It is off
+    /// because it would let a mistaken command stop a real server, and because such a node does not
+    /// seal its mount point. `emberfs dev` turns it on (`journal/test-clusters.md`).
+    #[serde(default)]
+    pub faults: bool,
+    /// Turns TLS off, so that anyone who can reach `listen` is trusted.
+    ///
+    /// That saves little: TLS added 1, 11 and 3 µs to the median round trip in three runs
+    /// (`journal/links.md`). It is off because an intruder could then read and change every file.
+    /// Turn it on only to measure or debug a cluster that nobody else can reach.
+    #[serde(default)]
+    pub plaintext: bool,
+    /// This node's credentials.
+    #[serde(default)]
+    pub tls: TlsFiles,
+    /// Where and how often the volumes are backed up. Without it, only `emberfs backup run` does so.
+    ///
+    /// Backups undo what replication cannot, such as a deletion or the loss of all three copies.
+    /// They are off because they need a repository and a key, which only the operator can give. Set
+    /// them up for any real mail. Mail's p99 was 1.14 to 1.41 times as long while one ran
+    /// (`journal/backups.md`).
+    pub backup: Option<backup::Settings>,
+    /// Where the map is kept.
+    pub map: Location,
+    /// The `host:port` of peers that this node must reach by another address than the map gives.
+    #[serde(default)]
+    pub peers: BTreeMap<NodeId, String>,
+}
+
+/// When an engine thread polls instead of sleeping.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Polling {
+    /// While there is traffic and the machine has cores to spare.
+    #[default]
+    Auto,
+    /// Poll even when idle, and have the journal's flusher poll too. For a node with two dedicated
+    /// cores.
+    ///
+    /// In three runs, write + fsync had a median of 388 to 456 µs, against 501 to 573 µs with a
+    /// sleeping flusher. The default has since gained about a tenth too. This is off because it
+    /// takes a second core from the mail processes, even at idle (`journal/waking-the-flusher.md`).
+    Always,
+    /// Never.
+    ///
+    /// A replica then used about a tenth of a core instead of a whole one. This is off because it
+    /// doubled the median latency, from about 100 µs to 200 µs. Choose it where cores matter more
+    /// than latency (`journal/core-loop.md`).
+    Never,
+}
+
+/// How the log is written, to standard error.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum LogFormat {
+    /// A line for each event, with its fields as `name=value`.
+    #[default]
+    Text,
+    /// A JSON object on each line.
+    ///
+    /// Choose it if a program collects the log. It is off because people read text more easily. No
+    /// difference in speed was measured, and it has no journal entry.
+    Json,
+}
+
+/// PEM files for mutual TLS.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields, default)]
+pub struct TlsFiles {
+    /// The certificate of the cluster's authority.
+    pub authority: PathBuf,
+    /// This node's certificate.
+    pub certificate: PathBuf,
+    /// This node's private key.
+    pub key: PathBuf,
+}
+
+impl Default for TlsFiles {
+    fn default() -> Self {
+        Self { authority: "ca.pem".into(), certificate: "node.pem".into(), key: "node.key".into() }
+    }
+}
+
+fn default_http() -> SocketAddr {
+    (Ipv4Addr::LOCALHOST, 7480).into()
+}
+
+const fn default_journal_mb() -> usize {
+    256
+}
+
+const fn default_cache_mb() -> usize {
+    512
+}
+
+/// Long enough for a server to reboot.
+const fn default_repair_after_s() -> u64 {
+    600
+}
+
+const fn yes() -> bool {
+    true
+}
+
+/// Only x86 processors have a line of `flags`, and with it a way to tell.
+fn is_bare_metal(cpuinfo: &str) -> bool {
+    let flags = cpuinfo.lines().find(|line| line.starts_with("flags"));
+    flags.is_some_and(|flags| !flags.split_whitespace().any(|flag| flag == "hypervisor"))
+}
+
+/// Joins a path to a directory that has no symbolic links in it.
+fn resolve(mut base: &Path, mut path: &Path) -> PathBuf {
+    while let (Ok(rest), Some(parent)) = (path.strip_prefix(".."), base.parent()) {
+        (base, path) = (parent, rest);
+    }
+    base.join(path).components().collect()
+}
+
+impl Config {
+    /// A configuration with these required fields, no peers, and the defaults.
+    pub fn new(
+        cluster: String,
+        node: NodeId,
+        listen: SocketAddr,
+        mount: PathBuf,
+        data_dir: PathBuf,
+        map: Location,
+    ) -> Self {
+        Self {
+            cluster,
+            cluster_id: None,
+            first_version: None,
+            node,
+            listen,
+            http: default_http(),
+            mount,
+            data_dir,
+            log_dir: None,
+            runtime_dir: None,
+            pid_file: None,
+            journal_mb: default_journal_mb(),
+            cache_mb: default_cache_mb(),
+            repair_after_s: default_repair_after_s(),
+            dirsync: false,
+            clock_runs_through_pauses: None,
+            shared_mappings: false,
+            fail_stop: Vec::new(),
+            lock_files: Vec::new(),
+            engine_threads: None,
+            journal_flush: FlushMethod::Direct,
+            polling: Polling::Auto,
+            log_format: LogFormat::Text,
+            restart: true,
+            on_move: Vec::new(),
+            faults: false,
+            plaintext: false,
+            tls: TlsFiles::default(),
+            backup: None,
+            map,
+            peers: BTreeMap::new(),
+        }
+    }
+
+    /// Reads and checks a file. The paths in the result are absolute.
+    pub fn load(path: &Path) -> Result<Self, ConfigError> {
+        let unreadable = |error| ConfigError::Read { path: path.into(), error };
+        let text = fs::read_to_string(path).map_err(unreadable)?;
+        let mut config: Self = toml::from_str(&text)
+            .map_err(|error| ConfigError::Syntax { path: path.into(), error: error.into() })?;
+        let file = fs::canonicalize(path).map_err(unreadable)?;
+        config.anchor(file.parent().expect("a file is in a directory"));
+        config.check()?;
+        Ok(config)
+    }
+
+    /// The paths that stay as they are while the supervisor runs, as variables for its children.
+    pub fn pinned_paths(&self) -> impl Iterator<Item = (&'static str, PathBuf)> {
+        let log_dir = self.log_dir.clone().unwrap_or_default();
+        let paths = [self.mount.clone(), self.data_dir.clone(), log_dir, self.runtime_dir()];
+        PINNED_VARIABLES.into_iter().zip(paths)
+    }
+
+    /// As [`Self::load`], for a child of the supervisor. The file may have been edited for the next
+    /// restart, but the locks, fences and records of this run are in the old directories.
+    pub fn load_supervised(path: &Path) -> Result<Self, ConfigError> {
+        let config = Self::load(path)?;
+        let [Some(mount), Some(data_dir), Some(log_dir), runtime_dir @ Some(_)] =
+            PINNED_VARIABLES.map(|name| std::env::var_os(name).map(PathBuf::from))
+        else {
+            return Ok(config);
+        };
+        let log_dir = Some(log_dir).filter(|dir| !dir.as_os_str().is_empty());
+        Ok(Self { mount, data_dir, log_dir, runtime_dir, ..config })
+    }
+
+    /// The mount point that a file names, even if its other lines are wrong.
+    pub fn mount_named_in(path: &Path) -> Option<PathBuf> {
+        #[derive(Deserialize)]
+        struct Line {
+            mount: PathBuf,
+        }
+        let (text, file) = (fs::read_to_string(path).ok()?, fs::canonicalize(path).ok()?);
+        let Line { mount } = text.lines().find_map(|line| toml::from_str(line).ok())?;
+        Some(resolve(file.parent()?, &mount))
+    }
+
+    /// The text of a file that [`Self::load`] would turn into this.
+    pub fn to_toml(&self) -> String {
+        toml::to_string(self).expect("a configuration with UTF-8 paths is valid TOML")
+    }
+
+    /// The programs that are killed instead of getting `EIO`.
+    pub fn fail_stop(&self) -> FailStop {
+        FailStop::new(&self.fail_stop)
+    }
+
+    /// The runtime directory. By default it is in memory, and named after the data directory so
+    /// that each start of one node finds the same one.
+    pub fn runtime_dir(&self) -> PathBuf {
+        self.runtime_dir.clone().unwrap_or_else(|| {
+            let spare = Some(self.spare_runtime_dir()).filter(|dir| dir.exists());
+            spare.unwrap_or_else(|| self.default_runtime_dir_in("/dev/shm"))
+        })
+    }
+
+    /// Stands in for the default runtime directory while it exists. Only root can make it, and a
+    /// supervisor does so if `/dev/shm` has no inode left.
+    pub fn spare_runtime_dir(&self) -> PathBuf {
+        self.default_runtime_dir_in("/run")
+    }
+
+    fn default_runtime_dir_in(&self, parent: &str) -> PathBuf {
+        let hash = SipHasher13::new().hash(self.data_dir.as_os_str().as_bytes());
+        format!("{parent}/emberfs-{hash:016x}").into()
+    }
+
+    /// The most threads that run the shards. By default a burst may take a third of the cores, and
+    /// the rest are left for the mail processes and for digestion.
+    pub fn engine_threads(&self) -> usize {
+        let cores = || std::thread::available_parallelism().map_or(1, usize::from);
+        self.engine_threads.unwrap_or_else(|| (cores() / 3).clamp(1, ShardId::COUNT))
+    }
+
+    /// Whether the node may rely on leases. By default only a machine that is known to have no
+    /// hypervisor may.
+    pub fn trusts_clock(&self) -> bool {
+        self.clock_runs_through_pauses.unwrap_or_else(|| {
+            // Xen's paravirtual guests do not always show the processor's flag.
+            !Path::new("/sys/hypervisor/type").exists()
+                && fs::read_to_string("/proc/cpuinfo").is_ok_and(|it| is_bare_metal(&it))
+        })
+    }
+
+    /// The directory that holds the journal.
+    pub fn journal_dir(&self) -> PathBuf {
+        self.log_dir.clone().unwrap_or_else(|| self.data_dir.join("log"))
+    }
+
+    /// See [`ClusterId::qualify`].
+    pub fn qualified_name(&self) -> String {
+        ClusterId::qualify(&self.cluster, self.cluster_id)
+    }
+
+    /// Prepares to use the cluster's map.
+    pub fn open_map(&self) -> Result<std::sync::Arc<dyn emberfs_map::Map>, emberfs_map::Error> {
+        self.map.open_for(self.cluster_id)
+    }
+
+    /// The directory that holds the shared area.
+    pub fn store_dir(&self) -> PathBuf {
+        self.data_dir.join("store")
+    }
+
+    /// Whether a daemon has ended so that the next one can rebuild the shared area's index.
+    pub fn awaits_index_rebuild(&self) -> bool {
+        emberfs_rocks::is_rebuild_requested(&self.store_dir())
+    }
+
+    /// The size of the journal, in bytes.
+    pub const fn journal_bytes(&self) -> usize {
+        self.journal_mb * MB
+    }
+
+    /// The size of all caches together, in bytes.
+    pub const fn cache_bytes(&self) -> usize {
+        self.cache_mb * MB
+    }
+
+    fn anchor(&mut self, base: &Path) {
+        let TlsFiles { authority, certificate, key } = &mut self.tls;
+        let required = [&mut self.mount, &mut self.data_dir, authority, certificate, key];
+        let map = match &mut self.map {
+            Location::Embedded(dir) => vec![Some(dir)],
+            Location::Etcd(etcd) => [
+                &mut etcd.ca,
+                &mut etcd.certificate,
+                &mut etcd.key,
+                &mut etcd.password_file,
+                &mut etcd.seal_key,
+            ]
+            .map(Option::as_mut)
+            .into(),
+        };
+        let optional = [self.log_dir.as_mut(), self.runtime_dir.as_mut(), self.pid_file.as_mut()];
+        for path in required.into_iter().chain(optional.into_iter().chain(map).flatten()) {
+            *path = resolve(base, path);
+        }
+        if let Some(backup) = &mut self.backup {
+            backup.anchor(|path| resolve(base, path));
+        }
+    }
+
+    /// Checks that a cluster's name can be part of the DNS name in a certificate.
+    pub fn check_cluster_name(name: &str) -> Result<(), ConfigError> {
+        let is_label = |byte: u8| matches!(byte, b'a'..=b'z' | b'0'..=b'9' | b'-');
+        if !(1..=63).contains(&name.len())
+            || !name.bytes().all(is_label)
+            || name.trim_matches('-') != name
+        {
+            let fix = "use 1 to 63 lower-case letters, digits and inner hyphens, as in \"mail-1\"";
+            return Err(ConfigError::field("cluster", format!("is {name:?}"), fix));
+        }
+        Ok(())
+    }
+
+    fn check(&self) -> Result<(), ConfigError> {
+        Self::check_cluster_name(&self.cluster)?;
+        if self.node == NodeId(0) {
+            return Err(ConfigError::field("node", "is 0", "number the nodes from 1"));
+        }
+        for (field, mb, least) in [
+            ("journal_mb", self.journal_mb, JOURNAL_MB_MIN),
+            ("cache_mb", self.cache_mb, CACHE_MB_MIN),
+        ] {
+            if !(least..=SIZE_MB_MAX).contains(&mb) {
+                let fix = format!("give a size in MiB from {least} to {SIZE_MB_MAX}");
+                return Err(ConfigError::field(field, format!("is {mb}"), fix));
+            }
+        }
+        if self.shared_mappings {
+            let fix = "a shared mapping can show stale data, so emberfs no longer offers any. Remove the setting, and restart the node";
+            return Err(ConfigError::field("shared_mappings", "is true", fix));
+        }
+        let is_too_wide = |name: &&String| *name == "*" || name.matches('*').count() > 1;
+        if let Some(name) = self.lock_files.iter().find(|it| is_too_wide(it) || it.contains('/')) {
+            let fix = "give a name with no `/` and at most one `*`, that only lock files can match";
+            return Err(ConfigError::field("lock_files", format!("has {name:?}"), fix));
+        }
+        if let Some(count) = self.engine_threads.filter(|it| !(1..=ShardId::COUNT).contains(it)) {
+            let fix = format!("give a number from 1 to {}, or leave it out", ShardId::COUNT);
+            return Err(ConfigError::field("engine_threads", format!("is {count}"), fix));
+        }
+        for (peer, address) in &self.peers {
+            let parts = address.rsplit_once(':');
+            if !parts.is_some_and(|(host, port)| !host.is_empty() && port.parse::<u16>().is_ok()) {
+                let problem = format!("gives {address:?} for node {peer}");
+                let fix = "write host:port, as in \"mail7.example.com:7400\"";
+                return Err(ConfigError::field("peers", problem, fix));
+            }
+        }
+        if matches!(&self.map, Location::Etcd(etcd) if etcd.endpoints.is_empty()) {
+            let fix = "list the members' URLs, as in [\"http://etcd1:2379\"]";
+            return Err(ConfigError::field("map.etcd.endpoints", "is empty", fix));
+        }
+        // The other nodes would ignore every entry that this one wrote.
+        if matches!(&self.map, Location::Etcd(etcd) if etcd.seal_key.is_none())
+            && self.cluster_id.is_some()
+        {
+            let fix =
+                "a cluster with a `cluster_id` needs the `seal.key` that `emberfs enroll` wrote";
+            return Err(ConfigError::field("map.etcd.seal_key", "is missing", fix));
+        }
+        self.backup.iter().try_for_each(|backup| backup.check(&self.mount))?;
+        self.check_dirs()
+    }
+
+    fn check_dirs(&self) -> Result<(), ConfigError> {
+        let runtime = self.runtime_dir();
+        let dirs = [
+            ("data_dir", Some(&self.data_dir)),
+            ("log_dir", self.log_dir.as_ref()),
+            ("runtime_dir", Some(&runtime)),
+        ];
+        for (field, dir) in dirs {
+            if dir.is_some_and(|dir| dir.starts_with(&self.mount)) {
+                let fix = "the node would deadlock on its own mount, so choose a directory outside `mount`";
+                return Err(ConfigError::field(field, "is inside the mount", fix));
+            }
+        }
+        if runtime.starts_with(&self.data_dir) {
+            let fix = "it must outlive a replaced disk, so choose a directory on tmpfs";
+            return Err(ConfigError::field("runtime_dir", "is inside `data_dir`", fix));
+        }
+        if runtime.as_os_str().len() > RUNTIME_DIR_MAX {
+            let fix =
+                format!("it holds Unix sockets, so keep the path within {RUNTIME_DIR_MAX} bytes");
+            return Err(ConfigError::field("runtime_dir", "is too long", fix));
+        }
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MINIMAL: &str = r#"
+        cluster = "mail"
+        node = 1
+        listen = "127.0.0.1:7400"
+        mount = "mnt"
+        data_dir = "data"
+        map.embedded = "map"
+        peers.2 = "mail2:7400"
+    "#;
+
+    fn load(text: &str) -> Result<Config, ConfigError> {
+        let dir = tempfile::tempdir().unwrap();
+        let path = dir.path().join("config.toml");
+        fs::write(&path, text).unwrap();
+        Config::load(&path)
+    }
+
+    #[test]
+    fn only_a_processor_that_shows_no_hypervisor_is_taken_for_bare_metal() {
+        assert!(is_bare_metal("processor\t: 0\nflags\t\t: fpu tsc lahf_lm\n"));
+        assert!(!is_bare_metal("processor\t: 0\nflags\t\t: fpu tsc hypervisor lahf_lm\n"));
+        assert!(!is_bare_metal("processor\t: 0\nFeatures\t: fp asimd\n"));
+    }
+
+    #[test]
+    fn a_minimal_file_gets_safe_defaults_and_absolute_paths() {
+        let config = load(MINIMAL).unwrap();
+        assert!(!config.plaintext && !config.faults && config.restart);
+        assert!(config.data_dir.is_absolute() && config.tls.key.is_absolute());
+        assert_eq!(config.peers[&NodeId(2)], "mail2:7400");
+    }
+
+    #[test]
+    fn what_is_written_loads_unchanged() {
+        let config = load(MINIMAL).unwrap();
+        assert_eq!(load(&config.to_toml()).unwrap(), config);
+    }
+
+    #[test]
+    fn a_wrong_field_is_named_with_its_fix() {
+        let cases = [
+            ("node = 1", "node = 0", "`node`", "from 1"),
+            ("node = 1", "", "`node`", "missing"),
+            ("node = 1", "node = 1\njournal = 9", "`journal`", "`journal_mb`"),
+            ("node = 1", "node = 1\njournal_mb = 1", "`journal_mb`", "from 16"),
+            ("node = 1", "node = 1\nengine_threads = 0", "`engine_threads`", "from 1"),
+            ("node = 1", "node = 1\npolling = \"yes\"", "polling", "`auto`"),
+            ("node = 1", "node = 1\nlog_dir = \"mnt/log\"", "`log_dir`", "outside `mount`"),
+            ("node = 1", "node = 1\nlock_files = [\"*\"]", "`lock_files`", "only lock files"),
+            ("\"mail\"", "\"Mail\"", "`cluster`", "lower-case"),
+            ("mail2:7400", "mail2", "`peers`", "host:port"),
+            (
+                "embedded = \"map\"",
+                "etcd = { endpoints = [], prefix = \"\" }",
+                "endpoints`",
+                "URLs",
+            ),
+            (
+                "map.embedded = \"map\"",
+                "cluster_id = \"5f0c3a9be1d27648\"\nmap.etcd = { endpoints = [\"a\"], prefix = \"\" }",
+                "seal_key`",
+                "emberfs enroll",
+            ),
+        ];
+        for (right, wrong, field, fix) in cases {
+            let message = load(&MINIMAL.replace(right, wrong)).unwrap_err().to_string();
+            assert!(message.contains(field) && message.contains(fix), "{wrong}: {message}");
+        }
+    }
+}

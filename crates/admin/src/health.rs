@@ -1,0 +1,348 @@
+//! Derives a node's health from its status: each problem, its severity, and its remedy.
+//!
+//! `emberfs status`, the readiness endpoint and the metrics all use this module, so they cannot
+//! disagree. It covers the volumes that the node holds or uses, as that node sees them.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use emberfs_engine::Unfinished;
+use emberfs_replication::{VolumeStatus, WaitingFor};
+use emberfs_types::{JunctionStage, NodeId, VolumeId};
+use serde::{Deserialize, Serialize};
+
+use crate::certificate;
+use crate::status::Status;
+
+/// Above this, writers are being paced noticeably.
+const JOURNAL_HIGH: f64 = 0.8;
+
+/// How many closed directories are reported. The status as JSON has them all.
+const UNFINISHED_MAX: usize = 64;
+
+const UNREPAIRABLE: &str = "Some blocks are damaged on every copy that can be reached, and give EIO. \
+    Bring back any node that is down. If a copy has been replaced, move the volume back to that node. \
+    Otherwise see \"Damaged blocks\" in the runbook.";
+
+/// From best to worst. The values are exit codes, and those that monitoring systems expect.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Health {
+    /// Nothing needs attention.
+    Healthy = 0,
+    /// Every volume is served, but with reduced redundancy or capacity.
+    Degraded = 1,
+    /// Some volume cannot be reached from this node.
+    Unavailable = 2,
+}
+
+/// Something that is wrong.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Problem {
+    /// How badly.
+    pub health: Health,
+    /// What it is, and what to do about it.
+    pub what: String,
+    /// The volumes that have it. Empty if it concerns the node as a whole.
+    pub volumes: Vec<VolumeId>,
+    /// Whether it may keep some files from every node, although it names no volume.
+    #[serde(default)]
+    pub hides_files: bool,
+}
+
+impl Status {
+    /// Everything that is wrong, worst first.
+    pub fn problems(&self) -> Vec<Problem> {
+        // One lost node causes the same problem for many volumes, so report it once.
+        let mut found = BTreeMap::<(Health, String), Vec<VolumeId>>::new();
+        found.extend(self.own_problems().map(|problem| (problem, Vec::new())));
+        let expiry =
+            self.certificate_seconds_left.and_then(|it| certificate::warning(self.node, it));
+        found.extend(expiry.map(|what| ((Health::Degraded, what), Vec::new())));
+        if self.keys.as_ref().is_some_and(|keys| keys.is_revoked) {
+            let what = "This node's certificate has been revoked, so its peers refuse it. See \"A node's files are stolen\" in the runbook.";
+            found.insert((Health::Unavailable, what.into()), Vec::new());
+        }
+        if let Some(version) = self.unsupported_protocol {
+            let what = format!(
+                "The cluster is at protocol version {version}, which this node's release does not \
+                 support, so its peers refuse it. Upgrade it."
+            );
+            found.insert((Health::Unavailable, what), Vec::new());
+        }
+        for copy in &self.engine.replication.volumes {
+            let outage = copy.waiting_for.iter().map(|cause| self.outage(copy, cause));
+            let lost = copy.unrepairable.iter().map(|_| UNREPAIRABLE.into());
+            let outage = outage.chain(lost).map(|what| (Health::Unavailable, what));
+            let risks = self.risks(copy).into_iter().map(|what| (Health::Degraded, what));
+            for problem in outage.chain(risks) {
+                found.entry(problem).or_default().push(copy.volume);
+            }
+        }
+        for &volume in &self.engine.undecodable {
+            let what = "This release cannot decode the volume's metadata, so it is not served. Keep its \
+                        copies, and install a release that can.";
+            found.entry((Health::Unavailable, what.into())).or_default().push(volume);
+        }
+        // The map may not list these volumes, so the problems are given as the node's own.
+        let mut hiding = BTreeSet::new();
+        for copy in self.engine.replication.volumes.iter().filter(|copy| copy.falsely_removed) {
+            let what = format!(
+                "The map says that volume {} ({}) is removed, but this node has had no order to \
+                 remove it, and keeps its copy. Start the other copies, which settle that. If it was \
+                 removed, drain this node and empty its disk. If nobody \
+                 ran `emberfs volume remove`, find out who can write to etcd.",
+                copy.volume,
+                self.path_of(copy.volume)
+            );
+            hiding.insert(what);
+        }
+        for volume in self.engine.unlisted.iter().take(UNFINISHED_MAX) {
+            hiding.insert(format!(
+                "No listing leads to volume {volume}, because an accepted loss took the way to it, \
+                 and that cannot be made again. Back the volume up or copy its files out, and then \
+                 run `emberfs volume remove` on it."
+            ));
+        }
+        for closed in self.engine.unfinished.iter().take(UNFINISHED_MAX) {
+            // A directory is empty while a command works on it.
+            if matches!(closed.stage, Some(JunctionStage::Creating | JunctionStage::Removing)) {
+                found.insert((Health::Degraded, unfinished(closed)), Vec::new());
+            } else {
+                hiding.insert(unfinished(closed));
+            }
+        }
+        found.extend(hiding.iter().map(|what| ((Health::Unavailable, what.clone()), Vec::new())));
+        for backup in self.backup.volumes.iter().filter(|backup| backup.overdue) {
+            let cause = backup.error.as_ref().map(|error| format!(" Last error: {error}."));
+            let what = format!(
+                "The backup is overdue. Try `emberfs backup run`.{}",
+                cause.unwrap_or_default()
+            );
+            found.entry((Health::Degraded, what)).or_default().push(backup.volume);
+        }
+        for volume in self.unreachable() {
+            let what = "The primary is unreachable. Run `emberfs status` on a node that has a copy: see `emberfs volume list`.";
+            found.entry((Health::Unavailable, what.into())).or_default().push(volume);
+        }
+        let problem = |((health, what), volumes)| Problem {
+            health,
+            hides_files: hiding.contains(&what),
+            what,
+            volumes,
+        };
+        found.into_iter().rev().map(problem).collect()
+    }
+
+    /// How bad the worst problem is.
+    pub fn health(&self) -> Health {
+        self.problems().first().map_or(Health::Healthy, |worst| worst.health)
+    }
+
+    /// Whether this node is worth sending clients to: it reaches at least one of its volumes. A
+    /// volume that is down for everybody must not take every node that uses it out of service.
+    pub fn is_ready(&self) -> bool {
+        let (copies, routes) = (&self.engine.replication.volumes, &self.engine.routes);
+        let reaches_one = match copies.as_slice() {
+            [] => routes.is_empty() || routes.iter().any(|route| !route.unreachable),
+            _ => copies.iter().any(|copy| copy.waiting_for.is_none()),
+        };
+        reaches_one && !self.placements.is_empty() && !self.is_unmounted
+    }
+
+    /// A volume's top directory within the cluster's namespace.
+    pub fn path_of(&self, volume: VolumeId) -> &str {
+        self.placements.iter().find(|found| found.volume == volume).map_or("?", |found| &found.path)
+    }
+
+    /// The volumes that the node uses without holding a copy, and cannot reach.
+    pub fn unreachable(&self) -> impl Iterator<Item = VolumeId> {
+        let copies = &self.engine.replication.volumes;
+        let lost = self.engine.routes.iter().filter(|route| route.unreachable);
+        lost.map(|route| route.volume).filter(|&it| copies.iter().all(|copy| copy.volume != it))
+    }
+
+    fn own_problems(&self) -> impl Iterator<Item = (Health, String)> {
+        [
+            (
+                self.placements.is_empty(),
+                Health::Unavailable,
+                "This node has not loaded the map yet. Check etcd, and `map` in the configuration.",
+            ),
+            (
+                self.is_unmounted,
+                Health::Unavailable,
+                "This node's mount has been unmounted, so no path leads to it. Restart the node.",
+            ),
+            (
+                self.map_down && !self.placements.is_empty(),
+                Health::Degraded,
+                "The map does not answer, or is full, so a failed primary cannot be replaced. Check etcd.",
+            ),
+            (
+                self.engine.replication.stalled,
+                Health::Degraded,
+                "This node's disk hangs, so it is handing its volumes over. Check the disk.",
+            ),
+            (
+                self.engine.replication.space_low,
+                Health::Degraded,
+                "This node's disk is full, so it leaves its volumes to the other copies. Free some \
+                 space, or enlarge the disk.",
+            ),
+            (
+                self.engine.replication.slow,
+                Health::Degraded,
+                "This node's disk is very slow, so it leaves its volumes to the other copies. Check \
+                 the disk.",
+            ),
+            (
+                self.journal_fill > JOURNAL_HIGH,
+                Health::Degraded,
+                "The journal is nearly full, so heavy writers are slowed. If this lasts, check the disk.",
+            ),
+        ]
+        .into_iter()
+        .filter(|&(is_so, ..)| is_so)
+        .map(|(_, health, what)| (health, what.into()))
+        .chain(self.engine.replication.forks.iter().map(|&volume| {
+            let what = format!(
+                "This node keeps a fork of volume {volume} ({}), which may have confirmed writes that the \
+                 volume lacks. See \
+                 \"A volume has forked\" in the runbook.",
+                self.path_of(volume)
+            );
+            (Health::Degraded, what)
+        }))
+    }
+
+    fn outage(&self, copy: &VolumeStatus, cause: &WaitingFor) -> String {
+        match cause {
+            // The other nodes may be well, so they must not be given up.
+            _ if self.unsupported_protocol.is_some() => {
+                "This node's copy takes no part until the node is upgraded.".into()
+            }
+            WaitingFor::Map => {
+                "No primary can be elected until the map answers. If this lasts, check etcd.".into()
+            }
+            WaitingFor::Confirmation => format!(
+                "The map has been restored, and may name former copies. Start every node that you \
+                 can, and then run: emberfs confirm-map {}",
+                self.mount.display()
+            ),
+            WaitingFor::Loss(loss) => format!(
+                "The copies on nodes {} are empty, damaged or given up, so confirmed writes may be \
+                 missing. Bring their disks back and restart them. To see what going on without \
+                 them would lose, run: emberfs accept-loss PATH",
+                list(loss.nodes.iter().copied())
+            ),
+            WaitingFor::Promise(_) => {
+                "Waiting a few seconds for the old primary's lease to expire.".into()
+            }
+            WaitingFor::Quorum if !copy.replicas.is_empty() => format!(
+                "No second copy answers. Bring back one of nodes {}, or the network to it.",
+                list(copy.replicas.iter().map(|replica| replica.node))
+            ),
+            WaitingFor::Quorum => {
+                "No second copy answers. Bring back a node, or the network to it.".into()
+            }
+            WaitingFor::Copies(nodes) => match nodes.as_slice() {
+                [] => "The copies are electing a primary.".into(),
+                [node] => format!(
+                    "Recovery waits for node {node}. Start it, or if it will never return, \
+                     run: emberfs give-up {node} {}",
+                    self.mount.display()
+                ),
+                _ => format!(
+                    "Recovery waits for nodes {}. Start them, or check the network.",
+                    list(nodes.iter().copied())
+                ),
+            },
+        }
+    }
+
+    fn risks(&self, copy: &VolumeStatus) -> Vec<String> {
+        let mut risks = Vec::new();
+        let is_behind = !copy.trusted || copy.incomplete || copy.importing_from.is_some();
+        if self.engine.replication.forks.contains(&copy.volume) {
+            risks.push("This node's copy belongs to a fork, and is not used.".into());
+        } else if copy.diverged {
+            risks.push(
+                "This node was given up, and has confirmed writes that the other copies lack. \
+                 Its copy is kept, and not used. See \"A node that was given up returns\" in the runbook."
+                    .into(),
+            );
+        } else if is_behind && copy.waiting_for.is_none() {
+            risks.push("This node's copy is catching up by itself.".into());
+        }
+        if (copy.damaged_files > 0 || copy.has_lost_rows) && copy.unrepairable.is_none() {
+            risks.push(
+                "Damaged blocks are being repaired from a peer. Check this node's disk.".into(),
+            );
+        }
+        if copy.out_of_space {
+            risks.push(
+                "Fewer than two copies have free space, so writes fail. Delete files, or enlarge the disks."
+                    .into(),
+            );
+        }
+        // A volume refuses writes for lack of space only if its primary's disk is full, or each
+        // replica is full or unusable. A replica with room must report the first case.
+        if let Some(primary) = copy.primary.filter(|_| copy.primary_space_low) {
+            risks.push(format!(
+                "The disk of the primary, node {primary}, is full, so writes fail unless it can hand the \
+                 volume over. Free some space there, and see `emberfs status --cluster`."
+            ));
+        }
+        // Without a quorum no copy can be moved, and the outage has said what to do.
+        for replica in copy.replicas.iter().filter(|_| copy.waiting_for.is_none()) {
+            let node = replica.node;
+            if replica.space_low {
+                risks.push(format!(
+                    "Node {node}'s disk is full, so the volume cannot lose another copy. Free some space, \
+                     enlarge the disk, or move its copies: emberfs node drain {node} {}",
+                    self.mount.display()
+                ));
+            } else if replica.slow {
+                risks.push(format!(
+                    "Node {node}'s disk is very slow, so the volume cannot lose another copy. Check the disk, \
+                     or move its copies: emberfs node drain {node} {}",
+                    self.mount.display()
+                ));
+            } else if !replica.live {
+                risks.push(format!(
+                    "Node {node} is unreachable, so the volume cannot lose another copy. Bring it back, or move \
+                     its copies: emberfs node drain {node} {}",
+                    self.mount.display()
+                ));
+            } else if !replica.is_in_sync() {
+                risks.push(format!(
+                    "Node {node} is catching up. Until it has, the volume cannot lose another copy."
+                ));
+            }
+        }
+        risks
+    }
+}
+
+fn unfinished(Unfinished { volume, stage, path }: &Unfinished) -> String {
+    let place = path.as_ref().map(|path| format!(" ({path})")).unwrap_or_default();
+    let cause = match stage {
+        Some(JunctionStage::Creating) => {
+            "its creation has not been finished. Start its nodes, and run `emberfs volume create \
+             --resume` on it"
+        }
+        Some(JunctionStage::Live) => "the map has lost the volume. Start the nodes that hold it",
+        Some(_) => "its removal has not been finished. Run `emberfs volume remove` on it again",
+        None => {
+            "the volume is closed. If its removal was interrupted, run `emberfs volume remove` on it \
+             again. If its creation was, run `emberfs volume create --resume`"
+        }
+    };
+    format!("The directory of volume {volume}{place} gives EIO, because {cause}.")
+}
+
+/// Sorts the nodes, so that volumes with the same problem get the same message.
+fn list(nodes: impl Iterator<Item = NodeId>) -> String {
+    let nodes: BTreeSet<_> = nodes.collect();
+    nodes.iter().map(ToString::to_string).collect::<Vec<_>>().join(", ")
+}

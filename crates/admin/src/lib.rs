@@ -1,0 +1,28 @@
+//! A node's configuration file and its admin protocol: all that the daemon and the `emberfs` command share.
+
+#![forbid(unsafe_code)]
+
+pub mod activity;
+pub mod backup;
+pub mod certificate;
+mod client;
+mod config;
+mod config_error;
+pub mod health;
+pub mod mounts;
+pub mod moves;
+mod protocol;
+mod status;
+pub mod summary;
+
+pub use certificate::load_tls;
+pub use client::{Error, ask, ask_async, ask_at, connect, locate, tell_at};
+pub use config::{Config, LogFormat, Polling, TlsFiles};
+pub use config_error::ConfigError;
+pub use emberfs_journal::FlushMethod;
+pub use emberfs_rocks::{Difference, Scrub, ScrubResult};
+pub use protocol::{
+    DAEMON_SOCKET, FAULTS_FILE, Fault, Outcome, Request, Response, SUPERVISOR_SOCKET, TIMEOUT,
+    Verdict, line,
+};
+pub use status::{PeerStatus, Protocol, Status};

@@ -1,0 +1,114 @@
+//! What a node says of itself.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use emberfs_types::{EioCause, NodeId, Placement, Version};
+use serde::{Deserialize, Serialize};
+
+use crate::activity::Histogram;
+use crate::backup;
+
+/// A node's status.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Status {
+    /// The cluster's name.
+    pub cluster: String,
+    /// The node.
+    pub node: NodeId,
+    /// The file that it was started with.
+    pub config: PathBuf,
+    /// Where the file system appears.
+    pub mount: PathBuf,
+    /// The version of emberfs that the daemon runs.
+    pub version: String,
+    /// The protocol versions that it uses and knows.
+    pub protocol: Protocol,
+    /// The version that its peers use, if this build does not support it.
+    #[serde(default)]
+    pub unsupported_protocol: Option<Version>,
+    /// The daemon's pid.
+    pub pid: u32,
+    /// How long the daemon has run.
+    pub uptime: Duration,
+    /// The share of the journal that is in use, from 0 to 1.
+    pub journal_fill: f64,
+    /// Whether the map has stopped answering, or refuses writes.
+    pub map_down: bool,
+    /// Whether the mount was made without a gate, as every mount of release 0.2 was.
+    #[serde(default)]
+    pub lacks_gate: bool,
+    /// Whether the mount has been detached, as by `umount -l`, while something keeps it in use.
+    #[serde(default)]
+    pub is_unmounted: bool,
+    /// The seconds until the certificate in use expires, negative once it has. `None` without TLS.
+    #[serde(default)]
+    pub certificate_seconds_left: Option<i64>,
+    /// Which certificates the node uses and trusts. `None` without TLS.
+    #[serde(default)]
+    pub keys: Option<emberfs_net::KeyStatus>,
+    /// The disk under the shared area.
+    pub space: emberfs_rocks::Space,
+    /// How long this machine's fsyncs have waited in the node.
+    pub fsyncs: Histogram,
+    /// How many of them gave an error.
+    pub failed_fsyncs: u64,
+    /// How many calls this node has failed with `EIO`, by cause.
+    pub eio: BTreeMap<EioCause, u64>,
+    /// The peers with which the node has exchanged messages, or tried to.
+    pub peers: Vec<PeerStatus>,
+    /// The node's view of the map, for the root and the volumes that it holds or uses.
+    pub placements: Vec<Placement>,
+    /// What its shared area has done.
+    pub store: emberfs_rocks::Counters,
+    /// When the volumes that it holds were last backed up.
+    pub backup: backup::Status,
+    /// Which processes use the client library.
+    pub library: emberfs_shm_server::Status,
+    /// What the engine says of its volumes and sessions.
+    pub engine: emberfs_engine::Status,
+}
+
+/// A node's protocol versions.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Protocol {
+    /// The cluster version, as far as the node knows.
+    pub in_use: Version,
+    /// The newest version that the node's build supports.
+    pub newest: Version,
+}
+
+impl Default for Protocol {
+    fn default() -> Self {
+        Self { in_use: Version::OLDEST, newest: Version::OLDEST }
+    }
+}
+
+impl fmt::Display for Protocol {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "protocol {}", self.in_use)?;
+        if self.newest > self.in_use {
+            write!(f, " until `emberfs finalize` raises it to {}", self.newest)?;
+        }
+        Ok(())
+    }
+}
+
+/// The state of the links to one peer.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PeerStatus {
+    /// The peer.
+    pub node: NodeId,
+    /// Whether a connection to it is open.
+    pub connected: bool,
+    /// Whether an injected fault drops traffic, one way or both.
+    pub cut: bool,
+    /// Bytes of messages sent to it.
+    pub sent_bytes: u64,
+    /// Bytes of messages received from it.
+    pub received_bytes: u64,
+    /// Messages to it that were dropped because there was no connection, or the queue was full.
+    pub dropped_messages: u64,
+}

@@ -1,0 +1,137 @@
+//! Volumes in every shard, on nodes whose numbers of engine threads differ and change.
+
+use std::fs::{self, File};
+use std::io::Write;
+use std::os::unix::fs::FileExt;
+use std::process::Command;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::thread;
+
+use emberfs_admin::{Config, FlushMethod};
+use emberfs_harness::{Cluster, Direction, Signal, wait_for};
+use emberfs_types::ShardId;
+
+use crate::{assert_everywhere, config, mail, small_cluster, status};
+
+/// With the root volume, these leave no shard empty.
+const VOLUMES: usize = 8;
+
+fn name(volume: usize) -> String {
+    format!("volume-{volume}/inbox")
+}
+
+/// Starts a cluster in which node 1 leads a volume in every shard.
+fn cluster() -> Cluster {
+    let cluster = small_cluster().start().unwrap();
+    for volume in 0..VOLUMES {
+        let dir = cluster.mount(1).join(format!("volume-{volume}"));
+        cluster.emberfs(&[&"volume", &"create", &"--primary=1", &dir]).unwrap();
+    }
+    cluster.wait_until_healthy().unwrap();
+    let copies = status(&cluster, 1).engine.replication.volumes;
+    assert!(ShardId::all().all(|shard| copies.iter().any(|it| ShardId::of(it.volume) == shard)));
+    cluster
+}
+
+fn reconfigure(cluster: &Cluster, node: u32, threads: usize, journal_flush: FlushMethod) {
+    let config = Config { engine_threads: Some(threads), journal_flush, ..config(cluster, node) };
+    fs::write(cluster.node_dir(node).join("config.toml"), config.to_toml()).unwrap();
+}
+
+/// Appends to every volume at once until `meanwhile` has returned, and adds what was confirmed to
+/// `saved`. A writer stops at its first error.
+fn deliver(cluster: &Cluster, saved: &mut [Vec<u8>], meanwhile: impl FnOnce()) {
+    let is_over = &AtomicBool::new(false);
+    thread::scope(|scope| {
+        let (started, have_started) = std::sync::mpsc::channel();
+        for (volume, saved) in saved.iter_mut().enumerate() {
+            let path = cluster.mount(1).join(name(volume));
+            let file = File::options().write(true).create(true).truncate(false).open(path).unwrap();
+            let started = started.clone();
+            scope.spawn(move || {
+                for count in (1..).take_while(|_| !is_over.load(Relaxed)) {
+                    let message = mail((saved.len() * VOLUMES + volume) as u64, 3000);
+                    let at = saved.len() as u64;
+                    if file.write_all_at(&message, at).and_then(|()| file.sync_all()).is_err() {
+                        break;
+                    }
+                    saved.extend(message);
+                    if count == 100 {
+                        started.send(()).unwrap();
+                    }
+                }
+            });
+        }
+        drop(started);
+        let all_started = have_started.iter().take(VOLUMES).count() == VOLUMES;
+        meanwhile();
+        is_over.store(true, Relaxed);
+        assert!(all_started, "a delivery failed before any fault");
+    });
+}
+
+#[test]
+fn confirmed_mail_outlives_crashes_that_change_the_threads_and_the_way_of_flushing() {
+    use FlushMethod::{Direct, Msync};
+    let (mut cluster, mut saved) = (cluster(), vec![Vec::new(); VOLUMES]);
+    for settings in [[(1, Msync), (9, Msync), (3, Direct)], [(9, Direct), (2, Direct), (1, Msync)]]
+    {
+        deliver(&cluster, &mut saved, || {
+            for (node, (threads, flush)) in (1..).zip(settings) {
+                reconfigure(&cluster, node, threads, flush);
+            }
+            cluster.kill_together(&[1, 2, 3]).unwrap();
+        });
+        cluster.stop(Signal::TERM).unwrap();
+        for (node, seed) in cluster.nodes().zip(1..) {
+            emberfs_journal::lose_unflushed(&config(&cluster, node).journal_dir(), seed).unwrap();
+        }
+        cluster.run().unwrap();
+        cluster.wait_until_healthy().unwrap();
+    }
+    deliver(&cluster, &mut saved, || {});
+    for (volume, saved) in saved.iter().enumerate() {
+        assert_everywhere(&cluster, &name(volume), saved);
+    }
+}
+
+#[test]
+fn a_restart_fences_the_lock_holders_of_each_shard_and_nobody_else() {
+    let cluster = cluster();
+    let open = |volume| File::create(cluster.mount(1).join(name(volume))).unwrap();
+    let mut files: Vec<_> = (0..VOLUMES).map(open).collect();
+    files.iter().step_by(2).for_each(|file| file.lock().unwrap());
+    cluster.kill(1).unwrap();
+    cluster.start(1).unwrap();
+    cluster.wait_until_healthy().unwrap();
+    wait_for("every route", || {
+        let routes = status(&cluster, 1).engine.routes;
+        routes.iter().all(|route| !route.unreachable).then_some(())
+    })
+    .unwrap();
+    for (volume, file) in files.iter_mut().enumerate() {
+        // A lock may guard files in any volume, so its holder is fenced in all of them.
+        let error = file.write_all(b"mail").and_then(|()| file.sync_all()).err();
+        assert_eq!(error.and_then(|it| it.raw_os_error()), Some(libc::EIO), "in volume {volume}");
+        let mut other = Command::new("dd");
+        other.args(["if=/dev/zero", "count=1", "conv=fsync", "status=none"]);
+        let is_saved = other.stdout(file.try_clone().unwrap()).status().unwrap().success();
+        assert_eq!(is_saved, !volume.is_multiple_of(2), "another process in volume {volume}");
+    }
+}
+
+#[test]
+fn a_process_that_is_fenced_in_several_shards_counts_once() {
+    let cluster = cluster();
+    let lock = |node, volume| {
+        let file = File::create(cluster.mount(node).join(name(volume))).ok()?;
+        file.try_lock().ok().map(|()| file)
+    };
+    let _lost = [0, 1].map(|volume| lock(2, volume).unwrap());
+    cluster.cut(2, None, Direction::Both).unwrap();
+    let _taken = [0, 1].map(|volume| wait_for("the lock", || lock(1, volume)).unwrap());
+    cluster.heal(2).unwrap();
+    let fenced = || Some(status(&cluster, 2).engine).filter(|it| it.counters.fences >= 2);
+    assert_eq!(wait_for("both fences", fenced).unwrap().fenced_processes, 1);
+}
