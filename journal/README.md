@@ -74,9 +74,9 @@ One page for each decision: the problem, what was tried with its numbers, and wh
 - [Checking the promises on real nodes](check.md)
 - [Clusters for tests: the real command, and nothing left behind](test-clusters.md)
 - [A tree that a storage engineer can read](readability.md)
-- [Attacking replication and the engine by reading](attacks.md)
-- [Fault tests that were changed, and whether they are as strict](changed-tests.md)
-- [Auditing the promises on separate machines](audit.md)
+- [Attacking replication and the engine by reading](checks/attacks.md)
+- [Fault tests that were changed, and whether they are as strict](checks/changed-tests.md)
+- [Auditing the promises on separate machines](checks/audit.md)
 - [From empty servers to moved mail](way-in.md)
 - [Revoking keys, and rotating the authority](keys.md)
 
@@ -85,265 +85,265 @@ One page for each decision: the problem, what was tried with its numbers, and wh
 A review of 3d6dfa5 confirmed over a hundred bugs. Each that has been fixed, or attempted, has a page: how it showed, its cause, the fix, its
 test and its cost. An id is the letter of the review's area and a number. [The README](../README.md#known-issues) lists those that are open.
 
-- [The promises, checked after the first fixes](promise-check-1.md)
-- [The second check of the promises after the review](promise-check-2.md)
-- [The third check of the promises after the review](promise-check-3.md)
-- [The fourth check of the promises after the review](promise-check-4.md)
+- [The promises, checked after the first fixes](checks/promise-check-1.md)
+- [The second check of the promises after the review](checks/promise-check-2.md)
+- [The third check of the promises after the review](checks/promise-check-3.md)
+- [The fourth check of the promises after the review](checks/promise-check-4.md)
 - [What the fixes cost in speed](cost-of-the-fixes.md)
-- [C1. While one server is dead, a restart of a second stops the volume](bug-c1-restart-beside-dead-node.md)
-- [C2. A reload during a rebuild did not hand over](bug-c2-reload-during-rebuild.md)
-- [C3. One volume without a quorum blocked every other rebuild on its primary](bug-c3-lost-volume-blocks-rebuilds.md)
-- [C4. A new copy that answered only heartbeats was never given up](bug-c4-silent-new-copy.md)
-- [C5. A paused virtual machine whose clock also stops serves stale data](bug-c5-paused-clock.md)
-- [C5 again. A late call outlasted its lock if a primary and its replica were paused together](bug-c5-all-clocks-stop.md)
-- [C5 again. The causal clock fell short after a restart or a leap](bug-c5-causal-clock-falls-short.md)
-- [C6. After `accept-loss`, a node gets `EIO` for good, or a lock stays held](bug-c6-sessions-outlive-a-loss.md)
-- [C7. A node that was given up could overwrite committed records](bug-c7-given-up-node-overwrites.md)
-- [C8. One replica that cannot reach etcd blocks a takeover](bug-c8-replica-without-etcd-blocks-takeover.md)
-- [C9. A cut between two replicas makes a planned handover an outage of 3 s](bug-c9-handover-is-undone.md)
-- [C10. A replica said "healthy" while its volume had no primary](bug-c10-replica-says-healthy.md)
-- [C11. A handover that loses etcd before its claim leaves the volume down](bug-c11-handover-loses-map.md)
-- [C11. `accept-loss` truncates a returning disk, chooses an unreadable copy, and reuses inode numbers](bug-c11-after-accept-loss.md)
-- [C12. A quiet shard stayed on a slow disk](bug-c12-quiet-shard-stays-on-slow-disk.md)
-- [C15. A handover restarted the wait for an unreachable node](bug-c15-handover-restarts-wait.md)
-- [E1. A killed writer's later write lands without its earlier one](bug-e1-killed-writer-leaves-gap.md)
-- [E2. A node that has not heard of a volume hides fsynced mail](bug-e2-old-map-hides-mail.md)
-- [E3. A killed lock holder's change lands under the next holder's lock](bug-e3-dead-holder-changes-file.md)
-- [E4. A killed waiter is given an `fcntl` lock, and keeps it](bug-e4-dead-waiter-keeps-lock.md)
-- [E5. The sticky bit does not hold between machines](bug-e5-sticky-bit-between-machines.md)
-- [E6, L4. Any user can take away all of a node's locks on a volume](bug-e6-refused-unlock-ends-session.md)
-- [E7. 4,096 waits for a lock stop a volume on that node](bug-e7-lock-waits-stop-volume.md)
-- [E9. An append is made twice](bug-e9-append-made-twice.md)
-- [E10a. A process that had inherited a `flock` lost it without being fenced](bug-e10a-inherited-lock-is-not-fenced.md)
-- [E10b. A writer's one error went to another file, and its next write followed a lost one](bug-e10b-error-spent-on-another-file.md)
-- [E10c. An fsync on a node that had been away succeeded over a lost write](bug-e10c-node-that-was-away.md)
-- [E10c. An fsync on another machine succeeded although a leased write was lost](bug-e10c-fsync-passes-lost-leased-write.md)
-- [E10d. An fsync succeeded although the rename that it waited for was lost](bug-e10d-fsync-passes-lost-rename.md)
-- [E11. One user's open files stopped all locking on a node](bug-e11-open-files-stop-locks.md)
-- [E12. Overwriting a sparse file gives `EDQUOT`](bug-e12-overwrite-gives-edquot.md)
-- [E13. One user's threads fill the daemon's memory](bug-e13-threads-fill-memory.md)
-- [E14. A lock file had two holders or outlived its own, and a removed file was not reclaimed](bug-e14-lock-files-and-orphans.md)
-- [E15, K28. A lock file had two holders if its maker's node did not list its name](bug-e15-lock-files-differ-between-nodes.md)
-- [E16. Beyond 32,768 fenced files, an fsync succeeded on a file that had lost a write](bug-e16-fences-are-forgotten.md)
-- [E17. Each later primary reported a lost lease holder again](bug-e17-lost-holder-reported-again.md)
-- [F1. A reader lost its lock, and no call told it](bug-f1-lost-lock-goes-unnoticed.md)
-- [F2. The mount hangs for ever if the daemon and the invalidator are killed together](bug-f2-killed-pair-hangs-mount.md)
-- [F3. During a truncate, `sendfile` gives zeros in place of all that is being cut off](bug-f3-truncate-sends-zeros.md)
-- [F4. Killing only the invalidator leaves stale bytes for good](bug-f4-killed-invalidator-leaves-stale-bytes.md)
-- [F5. A `fallocate` during a takeover stalls, fails, and fences its neighbours](bug-f5-fallocate-stalls-takeover.md)
-- [F6. A process that has released its byte-range lock is still fenced](bug-f6-released-range-fences.md)
-- [F7. Under the library, `sendfile` gives parts of two writes](bug-f7-sendfile-tears-writes.md)
-- [F8. `ESTALE` below a directory that another machine has moved](bug-f8-moved-directory-estale.md)
-- [F9. A `fail_stop` program sees `EIO`, and other programs see `EBADF`](bug-f9-fail-stop-sees-eio.md)
-- [F10. A takeover once failed an `fgetxattr` under the library](bug-f10-fgetxattr-in-takeover.md)
-- [H1. A reload fails calls at once if another call was slow a second earlier](bug-h1-reload-after-slow-call.md)
-- [H2. An append on a healthy node fails, or kills its program, in every takeover](bug-h2-append-fails-in-takeover.md)
-- [H3. One read through the library waits 6.9 s for unreachable nodes](bug-h3-long-library-read.md)
-- [H4. A lock file was taken from a live holder, who was not fenced](bug-h4-lock-file-taken-from-live-holder.md)
-- [H5. `sync` and `syncfs` succeeded, and saved nothing](bug-h5-sync-saves-nothing.md)
-- [H6. Under the library, a shared mapping returns old data after an fsync](bug-h6-stale-shared-mapping.md)
-- [H7a. A deadlock of `fcntl` locks over two volumes is never reported](bug-h7a-deadlock-across-volumes.md)
-- [H7b. Beside a frozen daemon, only the first call through the library ends in 5 s](bug-h7b-library-hangs-on-frozen-daemon.md)
-- [H8. `emberfs check` reports false breaches for long reads](bug-h8-checker-misjudges-long-reads.md)
-- [H9. One Maildir drill failed, and its message was not kept](bug-h9-maildir-drill-failed-once.md)
-- [I1. An import starts afresh after each restart](bug-i1-import-starts-afresh.md)
-- [K2. A replaced replica was not asked for what the others had lost](bug-k2-replaced-copy-not-asked.md)
-- [K4. A takeover failed calls that were already slow](bug-k4-takeover-fails-slow-call.md)
-- [K7. A fault that ends just as an election begins costs a second lease term](bug-k7-claim-after-renewal.md)
-- [K12. A shared area that hangs while it is idle delays one call](bug-k12-idle-disk-hangs.md)
-- [K24. The library's ARM64 trampoline had never run](bug-k24-arm64-trampoline.md)
-- [K27. Restoring the map brings back the top directory's old owner and mode](bug-k27-restore-reverts-top-directory.md)
-- [K31. A primary whose reads hung failed calls for 2 s](bug-k31-leased-write-needs-a-read.md)
-- [K43. A damaged block of a recent table cost rows that were sound](bug-k43-recent-table-costs-sound-rows.md)
-- [K44. A node with a damaged journal or index does not start on a full disk](bug-k44-damage-on-a-full-disk.md)
-- [K45. Rows that every copy has lost stop all backups of their volume](bug-k45-lost-rows-stop-backups.md)
-- [K49. A reload fences a process that keeps a lock](bug-k49-reload-fences-lock-holders.md)
-- [K49. A reload fenced the holders of locks during a takeover, or beside full disks](bug-k49-takeovers-and-full-disks.md)
-- [K53. A node that is refused for its release does not say so](bug-k53-refused-node-does-not-say-so.md)
-- [K59. Nodes with conflicting lists of revocations each accept a revoked certificate](bug-k59-conflicting-revocations.md)
-- [L1. An ordinary user reads and writes root's files](bug-l1-user-reads-roots-files.md)
-- [L2. Any local user can hang a node, or fill its runtime directory, through a process log](bug-l2-user-hangs-node-through-its-log.md)
-- [L3. Closing a copy of a descriptor discards writes that had returned](bug-l3-closing-a-copy-loses-writes.md)
-- [L5. Any user can make calls fail by holding the top directory's lock](bug-l5-top-directory-deadlock.md)
-- [L6. A lazy directory that cannot be upgraded sends calls elsewhere](bug-l6-lazy-directory-wrong-place.md)
-- [L7, E8. A user can ignore a quota](bug-l7-logged-writes-ignore-quota.md)
-- [L8. A writer that is killed leaves zeros before later writes](bug-l8-shared-offset-leaves-zeros.md)
-- [L9. `dup2` under a stream loses the stream's output](bug-l9-dup2-under-stream.md)
-- [L10. A signal handler that reopens a log misdirects writes](bug-l10-handler-reopens-log.md)
-- [L11. A user's own mount redirects root's calls](bug-l11-forged-mount-redirects-root.md)
-- [L12a. A user keeps other users' lock waiters asleep after a crash](bug-l12a-lock-waiter-misses-crash.md)
-- [L13. A lock outlives `waitpid`](bug-l13-lock-outlives-exit.md)
-- [L14. A thread gets the main thread's rights](bug-l14-threads-get-main-threads-rights.md)
-- [L15. One user can take all channels, and pin 12 GiB](bug-l15-one-user-takes-all-channels.md)
-- [L16. Smaller differences between the library and the mount](bug-l16-small-differences.md)
-- [M1. io_uring reads give bytes that the file never had, and its writes overwrite each other](bug-m1-io-uring-position.md)
-- [M2. Another machine's call overwrites or cuts off an append that was fsynced](bug-m2-unknown-caller-overwrites-append.md)
-- [M3. A local user can stop deliveries on other machines](bug-m3-user-blocks-invalidator.md)
-- [M4. `fchmod` goes by the owner that the kernel last saw](bug-m4-stale-owner.md)
-- [M5. `sendfile` on the bare mount gives old bytes, zeros, torn writes or a false end of file](bug-m5-stale-page-cache.md)
-- [M5f. The gate can undo another thread's `F_SETFL`](bug-m5f-gate-undoes-a-flag.md)
-- [M6. Two machines hold the same exclusive lock after an ordinary takeover](bug-m6-lock-from-poisoned-end.md)
-- [M7. Small writes failed when every disk was slow](bug-m7-small-writes-fail-on-slow-disks.md)
-- [M8. A crowd on one file or directory waits over 5 s through a takeover](bug-m8-crowd-exceeds-5s.md)
-- [M9. The invalidator deadlocks with a caller in the top directory](bug-m9-top-directory-deadlock.md)
-- [M10. Root's fsynced file lands under a stopped node's mount point](bug-m10-mail-under-stopped-node.md)
-- [M11. A store to a shared mapping is read, and then lost](bug-m11-shared-mappings.md)
-- [N1. The undo of a dead waiter's grant releases the next process's lock](bug-n1-undo-releases-next-lock.md)
-- [O1. One disk or server of an earlier cluster destroys a new one](bug-o1-old-cluster-destroys-new.md)
-- [O1b. A node starts on a disk that 0.2 wrote for another cluster of the same name](bug-o1b-disk-of-a-namesake.md)
-- [O2. One node's files can read any of root's files on every server](bug-o2-order-reads-roots-files.md)
-- [O3. A failed restore deletes any directory, as root](bug-o3-restore-deletes-any-directory.md)
-- [O4. One write to etcd erases every copy of a volume](bug-o4-map-erases-volume.md)
-- [O4b. `keys revoke` succeeds while the revoked certificate can still write to etcd](bug-o4b-revoke-claims-success.md)
-- [O5. A node that is cut off from etcd confirms writes that a volume hides, and reads stale names](bug-o5-cut-off-node-hides-files.md)
-- [O6. A new cluster's schedule buries the old cluster's backups](bug-o6-new-cluster-buries-backups.md)
-- [O7. One backup by a node whose clock is ahead stops all later ones](bug-o7-clock-stops-backups.md)
-- [O8. `restore --keep-going` loses files that it does not name](bug-o8-restore-skips-fence.md)
-- [O9. Backups go on using a damaged object](bug-o9-backups-reuse-damage.md)
-- [O9b. An object that gives `EIO` stops a volume's backups](bug-o9b-unreadable-object-stops-backups.md)
-- [O10. `backup prune` and `verify` take an unknown path for the root volume](bug-o10-prune-takes-wrong-volume.md)
-- [O11. A revoked node keeps its access through a primary that is cut off from etcd](bug-o11-revoked-node-keeps-access.md)
-- [O12. A local user poses as a node, and is sent any file of root's](bug-o12-user-poses-as-node.md)
-- [O13a. A restore gives a removed volume's files](bug-o13a-restore-of-remade-volume.md)
-- [O13b. A mailbox that moves between volumes can be in neither backup](bug-o13b-mailbox-moved-between-backups.md)
-- [O13c. The loss of a manifest goes unnoticed](bug-o13c-lost-manifest-unnoticed.md)
-- [W3. A restore leaves out a volume whose manifests are all lost](bug-only-manifest-is-lost.md)
-- [`status` takes another cluster's backup for a volume's last good one](bug-status-counts-foreign-backup.md)
-- [V26. Under the library, a rename keeps another thread's `flock` past its close](bug-rename-delays-an-unlock.md)
-- [V26. A look at every descriptor keeps another thread's `flock` past its close](bug-v26-scan-delays-an-unlock.md)
-- [V27. The library forgets a descriptor that another thread has just opened](bug-scan-forgets-a-new-descriptor.md)
-- [V27. The library forgot a descriptor that another thread had just made again with `dup`](bug-v27-scan-forgets-a-new-copy.md)
-- [W2. `restore --overwrite` deletes a file that it then cannot replace](bug-overwrite-deletes-before-link.md)
-- [O13d. A moved mailbox comes back without its newest mail](bug-o13d-moved-mail-is-in-no-backup.md)
-- [O13f. A backup fails while volumes keep being made inside its own](bug-o13f-new-volumes-starve-a-backup.md)
-- [W1. The restores of a rebuilt cluster bring back volumes that it does not have](bug-w1-rebuilt-cluster-revives-volumes.md)
-- [W5. A restore drops a moved message that had a second hard link](bug-w5-moved-hard-link-is-dropped.md)
-- [W6. `backup run` lacks a write that had returned before the command began](bug-w6-backup-lacks-a-leased-write.md)
-- [`prune` can remove the last backup that has a file](bug-prune-compares-totals-of-damage.md)
-- [`restore --at` leaves out volumes whose backups of that time have expired](bug-restore-omits-expired-volumes.md)
-- [O14. Everything says healthy while etcd refuses writes](bug-o14-full-etcd-looks-healthy.md)
-- [O15. A local user freezes the HTTP server](bug-o15-user-freezes-http.md)
-- [O16a. Six smaller faults of the commands](bug-o16a-smaller-faults.md)
-- [O16b. The migration guide switches a user whose mail was not copied](bug-o16b-migration-switches-wrong-user.md)
-- [P1. A new daemon misreads a left-over process log](bug-p1-leftover-log-misread.md)
-- [P2. A change that is in flight when the daemon dies gives `EIO`, but does not fence its process](bug-p2-change-in-doubt-not-fenced.md)
-- [P3. Anyone who can reach the peer port stops the cluster](bug-p3-stranger-stops-cluster.md)
-- [P4. Stopping a node deletes the evidence of a lost write](bug-p4-stop-deletes-logs.md)
-- [P5. One crash of a busy daemon keeps every later daemon from starting](bug-p5-too-many-leftover-logs.md)
-- [P6. A process's exit is missed, so that its locks stay](bug-p6-exit-is-missed.md)
-- [P7. The third reload in a row is an outage](bug-p7-third-reload-is-an-outage.md)
-- [S2. A record whose flush failed was acknowledged, and lost](bug-s2-failed-flush-acknowledged.md)
-- [S5. A full disk stays full, although every file is deleted](bug-s5-full-disk-stays-full.md)
-- [S7. One unreadable sector in a journal kept its node from starting](bug-s7-unreadable-journal-sector.md)
-- [S8. An import dropped the last sound version](bug-s8-import-drops-last-version.md)
-- [S8 again. A few thousand changes made an import drop every lost row](bug-s8-many-changes-drop-every-lost-row.md)
-- [S8 again. An import that was far behind dropped every lost row](bug-s8-import-far-behind.md)
-- [S9a. Two lost indexes needed `accept-loss`, although nothing was lost](bug-s9a-two-lost-indexes.md)
-- [S9b. One bad byte in the index stopped a volume while a copy was away](bug-s9b-damaged-index-and-absent-copy.md)
-- [S9c. Damage to the last flush lost a write silently](bug-s9c-last-flush-damaged.md)
-- [S9e. `fsck` read the caches instead of the disk](bug-s9e-fsck-reads-caches.md)
-- [T1. After a takeover, a Maildir gave one UID to two messages](bug-t1-uid-given-twice.md)
-- [T2. A fenced process got `ENOENT` or `EEXIST` in place of `EIO`](bug-t2-fenced-process-gets-enoent.md)
-- [T3. An `EXPUNGE` that succeeded left its message](bug-t3-expunge-left-its-message.md)
-- [T4. Differences that LTP and xfstests found under the library](bug-t4-outside-suites.md)
-- [U1. A dead lock holder's write replaces the next holder's fsynced one](bug-u1-lock-in-another-volume.md)
-- [U2. A late write of an interrupted `volume create` hides fsynced mail](bug-u2-late-create-hides-mail.md)
-- [U3. A lost copy was never rebuilt while its volume was written at over 32 MB/s](bug-u3-rebuild-never-ends.md)
-- [U4a. With 30,000 open files, a takeover fails calls](bug-u4a-many-files-fail-a-takeover.md)
-- [U4b. With 100,000 open files, old pages outlast a frozen daemon](bug-u4b-many-files-outlast-poisoning.md)
-- [U5. A fork's confirmed writes were erased without a report](bug-u5b-fork-erased-silently.md)
-- [U5. etcd and two nodes that go back together fork a volume](bug-u5-etcd-from-disk-copy.md)
-- [U6. After a pause of a whole node, `sendfile` gives tens of thousands of stale blocks](bug-u6-stale-blocks-after-pause.md)
-- [U7. A daemon that restarts while etcd is down serves nothing](bug-u7-restart-without-etcd.md)
-- [U8. A primary that dies just after `volume create` leaves the volume waiting for the operator](bug-u8-primary-dies-after-create.md)
-- [U9. Mail fell 10 s behind beside 200 heavy writers](bug-u9-mail-behind-heavy-writers.md)
-- [U10. Any user can keep a node from starting by filling `/dev/shm`](bug-u10-full-dev-shm.md)
-- [U11. `status` says healthy while an interrupted command keeps a directory failing](bug-u11-status-hides-closed-directory.md)
-- [V1. After `accept-loss`, listings and restores left out the volumes inside](bug-loss-hides-inner-volumes.md)
-- [V2. After etcd was restored, nodes sent one path to different directories](bug-restored-map-keeps-old-names.md)
-- [V3. A daemon that restarted after its paths were edited forgot every lock](bug-edited-paths-forget-locks.md)
-- [V4. `ln -f` gave `ESTALE` while another machine wrote to the file](bug-v4-ln-f-gives-estale.md)
-- [V5. `prune --keep-last` counted one `backup run` twice](bug-v5-prune-counts-a-run-twice.md)
-- [V7. A daemon's crash forgot the errors that its other processes were owed](bug-v7-crash-forgets-owed-errors.md)
-- [Calls failed just after a takeover, while the new primary was answering](bug-backlog-after-takeover.md)
-- [A burst of closes made `copy_file_range` give `EPERM` on the bare mount](bug-burst-of-closes-fails-copy.md)
-- [C13 and K6. A node ignored the primary after the map was restored](bug-c13-forgotten-epoch.md)
-- [Commands act on the wrong volume through a symbolic link, or for a mistyped path](bug-commands-ignore-links.md)
-- [W4. `volume remove` destroys another volume than its path leads to](bug-remove-resolves-dots-by-name.md)
-- [`O_CREAT` gave `ESTALE` if users on several machines shared a lock file](bug-create-of-anothers-file.md)
-- [An `O_CREAT` that lost a race took the kernel's size back](bug-create-takes-size-back.md)
-- [One damaged object stops the restore of intact volumes, even with `--keep-going`](bug-damage-stops-other-volumes-restore.md)
-- [Two diverged disks make `drain` hang, and a diverged copy vanishes from `status`](bug-diverged-copies-mislead.md)
-- [E10a again. An heir's logged write was made after its lock had passed on](bug-e10a-heir-closes-before-inspection.md)
-- [E10c again. Some processes were still not told of a lost leased write](bug-e10c-some-processes-are-not-told.md)
-- [E10c again. A lost leased write went unreported after another change, or to a node that was away](bug-e10c-changed-again-or-away.md)
-- [E10c again. A neighbour's change, a handover or a takeover still ended the report of a lost leased write](bug-e10c-warnings.md)
-- [Writes got `ENOSPC` after a handover, although the space was only waiting to be reclaimed](bug-enospc-after-a-handover.md)
-- [A restore that was finished after interruptions kept partial files, and the wrong owner on top](bug-finished-restore-keeps-leftovers.md)
-- [`/healthz` gave 503 behind requests that waited for the map](bug-flaky-healthz-behind-the-map.md)
-- [A walk over many files missed the cache when the cluster was on tmpfs](bug-flaky-walk-misses-the-cache.md)
-- [A former member kept its copy for ever after an accepted loss](bug-former-copy-kept-needlessly.md)
-- [A former member that had lost its shared area filled its journal for good](bug-former-copy-pins-journal.md)
-- [A change of primary reorders the waiters for a lock](bug-handover-reorders-waiters.md)
-- [A node that held back its next session took a sound primary for unreachable](bug-held-back-session-looks-like-outage.md)
-- [A former primary deposed its successor as a cut ended](bug-held-pre-votes-depose-successor.md)
-- [K29 and K30. Damage kept a volume from being handed over](bug-k29-damage-blocks-handover.md)
-- [K42 and S9d. A node whose `identity.toml` is deleted forgets the cluster version, and one whose file is damaged cannot start](bug-k42-lost-identity.md)
-- [K52 and K54. A new node finalizes its peers, and an old command drops fields of the map](bug-k52-k54-later-releases.md)
-- [K56 and K60. Undecodable metadata is not reported, and the list of revocations never shrinks](bug-k56-k60-undecodable-metadata-and-long-lists.md)
-- [A reload overwrote the record of each lock that it kept](bug-kept-lock-is-recorded-again.md)
-- [A killed process's fsync used up the error for a lost write](bug-killed-fsync-uses-up-error.md)
-- [L12b and L12c. `longjmp` and `pthread_cancel` do not end a wait for a lock](bug-l12bc-waits-for-locks.md)
-- [A slow invalidation took back the truncation of a mapped file](bug-late-invalidation-undoes-truncation.md)
-- [A paused primary's late reply made calls fail during its takeover](bug-late-renewal-counts-pause-twice.md)
-- [A late reply to `chmod` or `link` took the kernel's size back](bug-late-reply-takes-size-back.md)
-- [`link` gave `ENOENT` beside the removal of another link](bug-link-beside-unlink.md)
-- [A killed process could get a lock that nobody would release](bug-lock-outlives-failed-release.md)
-- [A logged write used up the error for a lost lock](bug-logged-write-uses-up-lost-lock.md)
-- [The kernel trusted its lookups in `rename` and `rmdir`, although another machine had changed the names](bug-lookup-before-rename-or-rmdir.md)
-- [A lost lock fenced its holder only in the volume of the lock](bug-lost-lock-fences-one-volume.md)
-- [After a daemon's crash, a removed file that nobody has open is not freed](bug-lost-open-keeps-file.md)
-- [A clock that is ahead makes a new volume look removed to a restore](bug-new-volume-looks-removed.md)
-- [A takeover just after an orderly stop failed fsyncs although nothing was lost](bug-orderly-stop-looks-like-lost-lease.md)
-- [Health probes of etcd hide the restore of a snapshot](bug-probes-hide-etcd-restore.md)
-- [A node that rebooted within 3 s ended its old sessions too early (E10c, U1)](bug-quick-reboot-ends-sessions-early.md)
-- [At a volume's quota, calls waited for 8 s and bystanders lost their locks](bug-quota-waits-add-up.md)
-- [A waiter that had inherited a lock lost its place in the queue](bug-heir-loses-its-place.md)
-- [`status` and `doctor` saw nothing wrong with a node whose mount was gone (W9)](bug-lazy-unmount-looks-healthy.md)
-- [A new node of a finalized cluster stayed at version 1 (W8)](bug-new-node-stays-at-version-1.md)
-- [A volume that was removed while the map lacked it came back, and hid confirmed files (W7)](bug-order-without-a-nonce.md)
-- [A borrowed id got past a `chmod` if its `open` crossed a reload](bug-reload-forgets-a-new-mode.md)
-- [A reload during a takeover makes calls take over 5 s](bug-reload-during-takeover.md)
-- [A primary that was reloaded beside a silent lease holder left with its lease](bug-reload-beside-a-silent-holder.md)
-- [After a reload from 0.2, `sendfile` could send part of a write](bug-reload-lets-sendfile-tear.md)
-- [A removed volume came back with its forgotten nodes](bug-removed-volume-returns.md)
-- [A restore does not sync a volume in the target that the backup lacks](bug-restore-does-not-sync-other-volume.md)
-- [A restore of the whole cluster loses the top directory's mode, group and attributes](bug-restore-loses-top-attributes.md)
-- [A restore mixed a directory's old files into the volume that had taken its place](bug-restore-mixes-old-directory-into-volume.md)
-- [Refreshing the kernel's sizes after an outage made calls on sound nodes fail](bug-restores-delay-calls-after-outage.md)
-- [S1 and S6. A snapshot fills the disk, and can keep it full for good](bug-s1-snapshot-fills-disk.md)
-- [S3 and S4. Reads gave `EIO` although their blocks could be repaired](bug-s3-reads-wait-for-many-repairs.md)
-- [V20. Under the library, `syncfs` did not wait if its descriptor's number had been used before](bug-v20-reused-number-hides-the-mount.md)
-- [V21. Over 64 upgrades at once dropped `fcntl` locks](bug-v21-many-upgrades-drop-locks.md)
-- [V22. The close that ends an upgrade dropped a lock that another thread had taken](bug-v22-upgrade-drops-a-later-lock.md)
-- [V21, V22. A restart in the middle of an upgrade dropped a later `fcntl` lock](bug-v22-restart-forgets-an-upgrade.md)
-- [V23. With 16,384 lazy files open, an exclusive create made its file and gave `EEXIST`](bug-v23-full-table-fails-a-create.md)
-- [V24. A listing skipped a name whose cookie was that of the one before](bug-v24-colliding-names.md)
-- [V25. Four calls did something else under the library than on the mount](bug-v25-library-differs-from-the-mount.md)
-- [V25. Three more calls do something else under the library than on the mount](bug-v25-three-more-differences.md)
-- [Under the library, readers that shared an offset skipped records](bug-shared-offset-skips-records.md)
-- [Under the library, a locked append could overwrite fsynced records](bug-stale-end-of-write-only-file.md)
-- [After a daemon's crash, a program that nobody had open gave `ETXTBSY`](bug-text-busy-after-a-crash.md)
-- [E10c. An fsync fails once after nodes at version 1 have stopped together](bug-e10c-stopped-together-at-version-1.md)
-- [Three waits of 7 to 8 s](bug-three-long-waits.md)
-- [Two seeds of replication's random tests failed](bug-two-seeds-of-replication.md)
-- [An unused session kept removed files, so writes at a quota failed](bug-unused-session-holds-up-reclaiming.md)
-- [After a daemon's crash, a library call waited out two outages in turn](bug-upgrade-and-call-wait-twice.md)
-- [After an upgrade from 0.2 by reloads, the bare mount refuses `sendfile`](bug-upgrade-by-reload-has-no-gate.md)
-- [A volume's number was given again after the root volume and the map had both gone back](bug-volume-number-given-twice.md)
-- [Beside a loop of `fallocate`, `access` and locks went by an old mode and size](bug-fallocate-keeps-old-attributes.md)
-- [Beside `fallocate`, another machine's `chmod` made locks fail](bug-new-mode-refuses-locks.md)
-- [A file's last close forgets that its mode has changed](bug-last-close-forgets-a-new-mode.md)
-- [V9. overlayfs could not copy up a file for a root without capabilities](bug-v9-overlay-copy-up.md)
-- [Machines that race to move a directory get `ESTALE`](bug-racing-moves-give-estale.md)
-- [The mount judged a file that was being written by its old mode](bug-written-file-keeps-old-mode.md)
+- [C1. While one server is dead, a restart of a second stops the volume](bugs/c1-restart-beside-dead-node.md)
+- [C2. A reload during a rebuild did not hand over](bugs/c2-reload-during-rebuild.md)
+- [C3. One volume without a quorum blocked every other rebuild on its primary](bugs/c3-lost-volume-blocks-rebuilds.md)
+- [C4. A new copy that answered only heartbeats was never given up](bugs/c4-silent-new-copy.md)
+- [C5. A paused virtual machine whose clock also stops serves stale data](bugs/c5-paused-clock.md)
+- [C5 again. A late call outlasted its lock if a primary and its replica were paused together](bugs/c5-all-clocks-stop.md)
+- [C5 again. The causal clock fell short after a restart or a leap](bugs/c5-causal-clock-falls-short.md)
+- [C6. After `accept-loss`, a node gets `EIO` for good, or a lock stays held](bugs/c6-sessions-outlive-a-loss.md)
+- [C7. A node that was given up could overwrite committed records](bugs/c7-given-up-node-overwrites.md)
+- [C8. One replica that cannot reach etcd blocks a takeover](bugs/c8-replica-without-etcd-blocks-takeover.md)
+- [C9. A cut between two replicas makes a planned handover an outage of 3 s](bugs/c9-handover-is-undone.md)
+- [C10. A replica said "healthy" while its volume had no primary](bugs/c10-replica-says-healthy.md)
+- [C11. A handover that loses etcd before its claim leaves the volume down](bugs/c11-handover-loses-map.md)
+- [C11. `accept-loss` truncates a returning disk, chooses an unreadable copy, and reuses inode numbers](bugs/c11-after-accept-loss.md)
+- [C12. A quiet shard stayed on a slow disk](bugs/c12-quiet-shard-stays-on-slow-disk.md)
+- [C15. A handover restarted the wait for an unreachable node](bugs/c15-handover-restarts-wait.md)
+- [E1. A killed writer's later write lands without its earlier one](bugs/e1-killed-writer-leaves-gap.md)
+- [E2. A node that has not heard of a volume hides fsynced mail](bugs/e2-old-map-hides-mail.md)
+- [E3. A killed lock holder's change lands under the next holder's lock](bugs/e3-dead-holder-changes-file.md)
+- [E4. A killed waiter is given an `fcntl` lock, and keeps it](bugs/e4-dead-waiter-keeps-lock.md)
+- [E5. The sticky bit does not hold between machines](bugs/e5-sticky-bit-between-machines.md)
+- [E6, L4. Any user can take away all of a node's locks on a volume](bugs/e6-refused-unlock-ends-session.md)
+- [E7. 4,096 waits for a lock stop a volume on that node](bugs/e7-lock-waits-stop-volume.md)
+- [E9. An append is made twice](bugs/e9-append-made-twice.md)
+- [E10a. A process that had inherited a `flock` lost it without being fenced](bugs/e10a-inherited-lock-is-not-fenced.md)
+- [E10b. A writer's one error went to another file, and its next write followed a lost one](bugs/e10b-error-spent-on-another-file.md)
+- [E10c. An fsync on a node that had been away succeeded over a lost write](bugs/e10c-node-that-was-away.md)
+- [E10c. An fsync on another machine succeeded although a leased write was lost](bugs/e10c-fsync-passes-lost-leased-write.md)
+- [E10d. An fsync succeeded although the rename that it waited for was lost](bugs/e10d-fsync-passes-lost-rename.md)
+- [E11. One user's open files stopped all locking on a node](bugs/e11-open-files-stop-locks.md)
+- [E12. Overwriting a sparse file gives `EDQUOT`](bugs/e12-overwrite-gives-edquot.md)
+- [E13. One user's threads fill the daemon's memory](bugs/e13-threads-fill-memory.md)
+- [E14. A lock file had two holders or outlived its own, and a removed file was not reclaimed](bugs/e14-lock-files-and-orphans.md)
+- [E15, K28. A lock file had two holders if its maker's node did not list its name](bugs/e15-lock-files-differ-between-nodes.md)
+- [E16. Beyond 32,768 fenced files, an fsync succeeded on a file that had lost a write](bugs/e16-fences-are-forgotten.md)
+- [E17. Each later primary reported a lost lease holder again](bugs/e17-lost-holder-reported-again.md)
+- [F1. A reader lost its lock, and no call told it](bugs/f1-lost-lock-goes-unnoticed.md)
+- [F2. The mount hangs for ever if the daemon and the invalidator are killed together](bugs/f2-killed-pair-hangs-mount.md)
+- [F3. During a truncate, `sendfile` gives zeros in place of all that is being cut off](bugs/f3-truncate-sends-zeros.md)
+- [F4. Killing only the invalidator leaves stale bytes for good](bugs/f4-killed-invalidator-leaves-stale-bytes.md)
+- [F5. A `fallocate` during a takeover stalls, fails, and fences its neighbours](bugs/f5-fallocate-stalls-takeover.md)
+- [F6. A process that has released its byte-range lock is still fenced](bugs/f6-released-range-fences.md)
+- [F7. Under the library, `sendfile` gives parts of two writes](bugs/f7-sendfile-tears-writes.md)
+- [F8. `ESTALE` below a directory that another machine has moved](bugs/f8-moved-directory-estale.md)
+- [F9. A `fail_stop` program sees `EIO`, and other programs see `EBADF`](bugs/f9-fail-stop-sees-eio.md)
+- [F10. A takeover once failed an `fgetxattr` under the library](bugs/f10-fgetxattr-in-takeover.md)
+- [H1. A reload fails calls at once if another call was slow a second earlier](bugs/h1-reload-after-slow-call.md)
+- [H2. An append on a healthy node fails, or kills its program, in every takeover](bugs/h2-append-fails-in-takeover.md)
+- [H3. One read through the library waits 6.9 s for unreachable nodes](bugs/h3-long-library-read.md)
+- [H4. A lock file was taken from a live holder, who was not fenced](bugs/h4-lock-file-taken-from-live-holder.md)
+- [H5. `sync` and `syncfs` succeeded, and saved nothing](bugs/h5-sync-saves-nothing.md)
+- [H6. Under the library, a shared mapping returns old data after an fsync](bugs/h6-stale-shared-mapping.md)
+- [H7a. A deadlock of `fcntl` locks over two volumes is never reported](bugs/h7a-deadlock-across-volumes.md)
+- [H7b. Beside a frozen daemon, only the first call through the library ends in 5 s](bugs/h7b-library-hangs-on-frozen-daemon.md)
+- [H8. `emberfs check` reports false breaches for long reads](bugs/h8-checker-misjudges-long-reads.md)
+- [H9. One Maildir drill failed, and its message was not kept](bugs/h9-maildir-drill-failed-once.md)
+- [I1. An import starts afresh after each restart](bugs/i1-import-starts-afresh.md)
+- [K2. A replaced replica was not asked for what the others had lost](bugs/k2-replaced-copy-not-asked.md)
+- [K4. A takeover failed calls that were already slow](bugs/k4-takeover-fails-slow-call.md)
+- [K7. A fault that ends just as an election begins costs a second lease term](bugs/k7-claim-after-renewal.md)
+- [K12. A shared area that hangs while it is idle delays one call](bugs/k12-idle-disk-hangs.md)
+- [K24. The library's ARM64 trampoline had never run](bugs/k24-arm64-trampoline.md)
+- [K27. Restoring the map brings back the top directory's old owner and mode](bugs/k27-restore-reverts-top-directory.md)
+- [K31. A primary whose reads hung failed calls for 2 s](bugs/k31-leased-write-needs-a-read.md)
+- [K43. A damaged block of a recent table cost rows that were sound](bugs/k43-recent-table-costs-sound-rows.md)
+- [K44. A node with a damaged journal or index does not start on a full disk](bugs/k44-damage-on-a-full-disk.md)
+- [K45. Rows that every copy has lost stop all backups of their volume](bugs/k45-lost-rows-stop-backups.md)
+- [K49. A reload fences a process that keeps a lock](bugs/k49-reload-fences-lock-holders.md)
+- [K49. A reload fenced the holders of locks during a takeover, or beside full disks](bugs/k49-takeovers-and-full-disks.md)
+- [K53. A node that is refused for its release does not say so](bugs/k53-refused-node-does-not-say-so.md)
+- [K59. Nodes with conflicting lists of revocations each accept a revoked certificate](bugs/k59-conflicting-revocations.md)
+- [L1. An ordinary user reads and writes root's files](bugs/l1-user-reads-roots-files.md)
+- [L2. Any local user can hang a node, or fill its runtime directory, through a process log](bugs/l2-user-hangs-node-through-its-log.md)
+- [L3. Closing a copy of a descriptor discards writes that had returned](bugs/l3-closing-a-copy-loses-writes.md)
+- [L5. Any user can make calls fail by holding the top directory's lock](bugs/l5-top-directory-deadlock.md)
+- [L6. A lazy directory that cannot be upgraded sends calls elsewhere](bugs/l6-lazy-directory-wrong-place.md)
+- [L7, E8. A user can ignore a quota](bugs/l7-logged-writes-ignore-quota.md)
+- [L8. A writer that is killed leaves zeros before later writes](bugs/l8-shared-offset-leaves-zeros.md)
+- [L9. `dup2` under a stream loses the stream's output](bugs/l9-dup2-under-stream.md)
+- [L10. A signal handler that reopens a log misdirects writes](bugs/l10-handler-reopens-log.md)
+- [L11. A user's own mount redirects root's calls](bugs/l11-forged-mount-redirects-root.md)
+- [L12a. A user keeps other users' lock waiters asleep after a crash](bugs/l12a-lock-waiter-misses-crash.md)
+- [L13. A lock outlives `waitpid`](bugs/l13-lock-outlives-exit.md)
+- [L14. A thread gets the main thread's rights](bugs/l14-threads-get-main-threads-rights.md)
+- [L15. One user can take all channels, and pin 12 GiB](bugs/l15-one-user-takes-all-channels.md)
+- [L16. Smaller differences between the library and the mount](bugs/l16-small-differences.md)
+- [M1. io_uring reads give bytes that the file never had, and its writes overwrite each other](bugs/m1-io-uring-position.md)
+- [M2. Another machine's call overwrites or cuts off an append that was fsynced](bugs/m2-unknown-caller-overwrites-append.md)
+- [M3. A local user can stop deliveries on other machines](bugs/m3-user-blocks-invalidator.md)
+- [M4. `fchmod` goes by the owner that the kernel last saw](bugs/m4-stale-owner.md)
+- [M5. `sendfile` on the bare mount gives old bytes, zeros, torn writes or a false end of file](bugs/m5-stale-page-cache.md)
+- [M5f. The gate can undo another thread's `F_SETFL`](bugs/m5f-gate-undoes-a-flag.md)
+- [M6. Two machines hold the same exclusive lock after an ordinary takeover](bugs/m6-lock-from-poisoned-end.md)
+- [M7. Small writes failed when every disk was slow](bugs/m7-small-writes-fail-on-slow-disks.md)
+- [M8. A crowd on one file or directory waits over 5 s through a takeover](bugs/m8-crowd-exceeds-5s.md)
+- [M9. The invalidator deadlocks with a caller in the top directory](bugs/m9-top-directory-deadlock.md)
+- [M10. Root's fsynced file lands under a stopped node's mount point](bugs/m10-mail-under-stopped-node.md)
+- [M11. A store to a shared mapping is read, and then lost](bugs/m11-shared-mappings.md)
+- [N1. The undo of a dead waiter's grant releases the next process's lock](bugs/n1-undo-releases-next-lock.md)
+- [O1. One disk or server of an earlier cluster destroys a new one](bugs/o1-old-cluster-destroys-new.md)
+- [O1b. A node starts on a disk that 0.2 wrote for another cluster of the same name](bugs/o1b-disk-of-a-namesake.md)
+- [O2. One node's files can read any of root's files on every server](bugs/o2-order-reads-roots-files.md)
+- [O3. A failed restore deletes any directory, as root](bugs/o3-restore-deletes-any-directory.md)
+- [O4. One write to etcd erases every copy of a volume](bugs/o4-map-erases-volume.md)
+- [O4b. `keys revoke` succeeds while the revoked certificate can still write to etcd](bugs/o4b-revoke-claims-success.md)
+- [O5. A node that is cut off from etcd confirms writes that a volume hides, and reads stale names](bugs/o5-cut-off-node-hides-files.md)
+- [O6. A new cluster's schedule buries the old cluster's backups](bugs/o6-new-cluster-buries-backups.md)
+- [O7. One backup by a node whose clock is ahead stops all later ones](bugs/o7-clock-stops-backups.md)
+- [O8. `restore --keep-going` loses files that it does not name](bugs/o8-restore-skips-fence.md)
+- [O9. Backups go on using a damaged object](bugs/o9-backups-reuse-damage.md)
+- [O9b. An object that gives `EIO` stops a volume's backups](bugs/o9b-unreadable-object-stops-backups.md)
+- [O10. `backup prune` and `verify` take an unknown path for the root volume](bugs/o10-prune-takes-wrong-volume.md)
+- [O11. A revoked node keeps its access through a primary that is cut off from etcd](bugs/o11-revoked-node-keeps-access.md)
+- [O12. A local user poses as a node, and is sent any file of root's](bugs/o12-user-poses-as-node.md)
+- [O13a. A restore gives a removed volume's files](bugs/o13a-restore-of-remade-volume.md)
+- [O13b. A mailbox that moves between volumes can be in neither backup](bugs/o13b-mailbox-moved-between-backups.md)
+- [O13c. The loss of a manifest goes unnoticed](bugs/o13c-lost-manifest-unnoticed.md)
+- [W3. A restore leaves out a volume whose manifests are all lost](bugs/only-manifest-is-lost.md)
+- [`status` takes another cluster's backup for a volume's last good one](bugs/status-counts-foreign-backup.md)
+- [V26. Under the library, a rename keeps another thread's `flock` past its close](bugs/rename-delays-an-unlock.md)
+- [V26. A look at every descriptor keeps another thread's `flock` past its close](bugs/v26-scan-delays-an-unlock.md)
+- [V27. The library forgets a descriptor that another thread has just opened](bugs/scan-forgets-a-new-descriptor.md)
+- [V27. The library forgot a descriptor that another thread had just made again with `dup`](bugs/v27-scan-forgets-a-new-copy.md)
+- [W2. `restore --overwrite` deletes a file that it then cannot replace](bugs/overwrite-deletes-before-link.md)
+- [O13d. A moved mailbox comes back without its newest mail](bugs/o13d-moved-mail-is-in-no-backup.md)
+- [O13f. A backup fails while volumes keep being made inside its own](bugs/o13f-new-volumes-starve-a-backup.md)
+- [W1. The restores of a rebuilt cluster bring back volumes that it does not have](bugs/w1-rebuilt-cluster-revives-volumes.md)
+- [W5. A restore drops a moved message that had a second hard link](bugs/w5-moved-hard-link-is-dropped.md)
+- [W6. `backup run` lacks a write that had returned before the command began](bugs/w6-backup-lacks-a-leased-write.md)
+- [`prune` can remove the last backup that has a file](bugs/prune-compares-totals-of-damage.md)
+- [`restore --at` leaves out volumes whose backups of that time have expired](bugs/restore-omits-expired-volumes.md)
+- [O14. Everything says healthy while etcd refuses writes](bugs/o14-full-etcd-looks-healthy.md)
+- [O15. A local user freezes the HTTP server](bugs/o15-user-freezes-http.md)
+- [O16a. Six smaller faults of the commands](bugs/o16a-smaller-faults.md)
+- [O16b. The migration guide switches a user whose mail was not copied](bugs/o16b-migration-switches-wrong-user.md)
+- [P1. A new daemon misreads a left-over process log](bugs/p1-leftover-log-misread.md)
+- [P2. A change that is in flight when the daemon dies gives `EIO`, but does not fence its process](bugs/p2-change-in-doubt-not-fenced.md)
+- [P3. Anyone who can reach the peer port stops the cluster](bugs/p3-stranger-stops-cluster.md)
+- [P4. Stopping a node deletes the evidence of a lost write](bugs/p4-stop-deletes-logs.md)
+- [P5. One crash of a busy daemon keeps every later daemon from starting](bugs/p5-too-many-leftover-logs.md)
+- [P6. A process's exit is missed, so that its locks stay](bugs/p6-exit-is-missed.md)
+- [P7. The third reload in a row is an outage](bugs/p7-third-reload-is-an-outage.md)
+- [S2. A record whose flush failed was acknowledged, and lost](bugs/s2-failed-flush-acknowledged.md)
+- [S5. A full disk stays full, although every file is deleted](bugs/s5-full-disk-stays-full.md)
+- [S7. One unreadable sector in a journal kept its node from starting](bugs/s7-unreadable-journal-sector.md)
+- [S8. An import dropped the last sound version](bugs/s8-import-drops-last-version.md)
+- [S8 again. A few thousand changes made an import drop every lost row](bugs/s8-many-changes-drop-every-lost-row.md)
+- [S8 again. An import that was far behind dropped every lost row](bugs/s8-import-far-behind.md)
+- [S9a. Two lost indexes needed `accept-loss`, although nothing was lost](bugs/s9a-two-lost-indexes.md)
+- [S9b. One bad byte in the index stopped a volume while a copy was away](bugs/s9b-damaged-index-and-absent-copy.md)
+- [S9c. Damage to the last flush lost a write silently](bugs/s9c-last-flush-damaged.md)
+- [S9e. `fsck` read the caches instead of the disk](bugs/s9e-fsck-reads-caches.md)
+- [T1. After a takeover, a Maildir gave one UID to two messages](bugs/t1-uid-given-twice.md)
+- [T2. A fenced process got `ENOENT` or `EEXIST` in place of `EIO`](bugs/t2-fenced-process-gets-enoent.md)
+- [T3. An `EXPUNGE` that succeeded left its message](bugs/t3-expunge-left-its-message.md)
+- [T4. Differences that LTP and xfstests found under the library](bugs/t4-outside-suites.md)
+- [U1. A dead lock holder's write replaces the next holder's fsynced one](bugs/u1-lock-in-another-volume.md)
+- [U2. A late write of an interrupted `volume create` hides fsynced mail](bugs/u2-late-create-hides-mail.md)
+- [U3. A lost copy was never rebuilt while its volume was written at over 32 MB/s](bugs/u3-rebuild-never-ends.md)
+- [U4a. With 30,000 open files, a takeover fails calls](bugs/u4a-many-files-fail-a-takeover.md)
+- [U4b. With 100,000 open files, old pages outlast a frozen daemon](bugs/u4b-many-files-outlast-poisoning.md)
+- [U5. A fork's confirmed writes were erased without a report](bugs/u5b-fork-erased-silently.md)
+- [U5. etcd and two nodes that go back together fork a volume](bugs/u5-etcd-from-disk-copy.md)
+- [U6. After a pause of a whole node, `sendfile` gives tens of thousands of stale blocks](bugs/u6-stale-blocks-after-pause.md)
+- [U7. A daemon that restarts while etcd is down serves nothing](bugs/u7-restart-without-etcd.md)
+- [U8. A primary that dies just after `volume create` leaves the volume waiting for the operator](bugs/u8-primary-dies-after-create.md)
+- [U9. Mail fell 10 s behind beside 200 heavy writers](bugs/u9-mail-behind-heavy-writers.md)
+- [U10. Any user can keep a node from starting by filling `/dev/shm`](bugs/u10-full-dev-shm.md)
+- [U11. `status` says healthy while an interrupted command keeps a directory failing](bugs/u11-status-hides-closed-directory.md)
+- [V1. After `accept-loss`, listings and restores left out the volumes inside](bugs/loss-hides-inner-volumes.md)
+- [V2. After etcd was restored, nodes sent one path to different directories](bugs/restored-map-keeps-old-names.md)
+- [V3. A daemon that restarted after its paths were edited forgot every lock](bugs/edited-paths-forget-locks.md)
+- [V4. `ln -f` gave `ESTALE` while another machine wrote to the file](bugs/v4-ln-f-gives-estale.md)
+- [V5. `prune --keep-last` counted one `backup run` twice](bugs/v5-prune-counts-a-run-twice.md)
+- [V7. A daemon's crash forgot the errors that its other processes were owed](bugs/v7-crash-forgets-owed-errors.md)
+- [Calls failed just after a takeover, while the new primary was answering](bugs/backlog-after-takeover.md)
+- [A burst of closes made `copy_file_range` give `EPERM` on the bare mount](bugs/burst-of-closes-fails-copy.md)
+- [C13 and K6. A node ignored the primary after the map was restored](bugs/c13-forgotten-epoch.md)
+- [Commands act on the wrong volume through a symbolic link, or for a mistyped path](bugs/commands-ignore-links.md)
+- [W4. `volume remove` destroys another volume than its path leads to](bugs/remove-resolves-dots-by-name.md)
+- [`O_CREAT` gave `ESTALE` if users on several machines shared a lock file](bugs/create-of-anothers-file.md)
+- [An `O_CREAT` that lost a race took the kernel's size back](bugs/create-takes-size-back.md)
+- [One damaged object stops the restore of intact volumes, even with `--keep-going`](bugs/damage-stops-other-volumes-restore.md)
+- [Two diverged disks make `drain` hang, and a diverged copy vanishes from `status`](bugs/diverged-copies-mislead.md)
+- [E10a again. An heir's logged write was made after its lock had passed on](bugs/e10a-heir-closes-before-inspection.md)
+- [E10c again. Some processes were still not told of a lost leased write](bugs/e10c-some-processes-are-not-told.md)
+- [E10c again. A lost leased write went unreported after another change, or to a node that was away](bugs/e10c-changed-again-or-away.md)
+- [E10c again. A neighbour's change, a handover or a takeover still ended the report of a lost leased write](bugs/e10c-warnings.md)
+- [Writes got `ENOSPC` after a handover, although the space was only waiting to be reclaimed](bugs/enospc-after-a-handover.md)
+- [A restore that was finished after interruptions kept partial files, and the wrong owner on top](bugs/finished-restore-keeps-leftovers.md)
+- [`/healthz` gave 503 behind requests that waited for the map](bugs/flaky-healthz-behind-the-map.md)
+- [A walk over many files missed the cache when the cluster was on tmpfs](bugs/flaky-walk-misses-the-cache.md)
+- [A former member kept its copy for ever after an accepted loss](bugs/former-copy-kept-needlessly.md)
+- [A former member that had lost its shared area filled its journal for good](bugs/former-copy-pins-journal.md)
+- [A change of primary reorders the waiters for a lock](bugs/handover-reorders-waiters.md)
+- [A node that held back its next session took a sound primary for unreachable](bugs/held-back-session-looks-like-outage.md)
+- [A former primary deposed its successor as a cut ended](bugs/held-pre-votes-depose-successor.md)
+- [K29 and K30. Damage kept a volume from being handed over](bugs/k29-damage-blocks-handover.md)
+- [K42 and S9d. A node whose `identity.toml` is deleted forgets the cluster version, and one whose file is damaged cannot start](bugs/k42-lost-identity.md)
+- [K52 and K54. A new node finalizes its peers, and an old command drops fields of the map](bugs/k52-k54-later-releases.md)
+- [K56 and K60. Undecodable metadata is not reported, and the list of revocations never shrinks](bugs/k56-k60-undecodable-metadata-and-long-lists.md)
+- [A reload overwrote the record of each lock that it kept](bugs/kept-lock-is-recorded-again.md)
+- [A killed process's fsync used up the error for a lost write](bugs/killed-fsync-uses-up-error.md)
+- [L12b and L12c. `longjmp` and `pthread_cancel` do not end a wait for a lock](bugs/l12bc-waits-for-locks.md)
+- [A slow invalidation took back the truncation of a mapped file](bugs/late-invalidation-undoes-truncation.md)
+- [A paused primary's late reply made calls fail during its takeover](bugs/late-renewal-counts-pause-twice.md)
+- [A late reply to `chmod` or `link` took the kernel's size back](bugs/late-reply-takes-size-back.md)
+- [`link` gave `ENOENT` beside the removal of another link](bugs/link-beside-unlink.md)
+- [A killed process could get a lock that nobody would release](bugs/lock-outlives-failed-release.md)
+- [A logged write used up the error for a lost lock](bugs/logged-write-uses-up-lost-lock.md)
+- [The kernel trusted its lookups in `rename` and `rmdir`, although another machine had changed the names](bugs/lookup-before-rename-or-rmdir.md)
+- [A lost lock fenced its holder only in the volume of the lock](bugs/lost-lock-fences-one-volume.md)
+- [After a daemon's crash, a removed file that nobody has open is not freed](bugs/lost-open-keeps-file.md)
+- [A clock that is ahead makes a new volume look removed to a restore](bugs/new-volume-looks-removed.md)
+- [A takeover just after an orderly stop failed fsyncs although nothing was lost](bugs/orderly-stop-looks-like-lost-lease.md)
+- [Health probes of etcd hide the restore of a snapshot](bugs/probes-hide-etcd-restore.md)
+- [A node that rebooted within 3 s ended its old sessions too early (E10c, U1)](bugs/quick-reboot-ends-sessions-early.md)
+- [At a volume's quota, calls waited for 8 s and bystanders lost their locks](bugs/quota-waits-add-up.md)
+- [A waiter that had inherited a lock lost its place in the queue](bugs/heir-loses-its-place.md)
+- [`status` and `doctor` saw nothing wrong with a node whose mount was gone (W9)](bugs/lazy-unmount-looks-healthy.md)
+- [A new node of a finalized cluster stayed at version 1 (W8)](bugs/new-node-stays-at-version-1.md)
+- [A volume that was removed while the map lacked it came back, and hid confirmed files (W7)](bugs/order-without-a-nonce.md)
+- [A borrowed id got past a `chmod` if its `open` crossed a reload](bugs/reload-forgets-a-new-mode.md)
+- [A reload during a takeover makes calls take over 5 s](bugs/reload-during-takeover.md)
+- [A primary that was reloaded beside a silent lease holder left with its lease](bugs/reload-beside-a-silent-holder.md)
+- [After a reload from 0.2, `sendfile` could send part of a write](bugs/reload-lets-sendfile-tear.md)
+- [A removed volume came back with its forgotten nodes](bugs/removed-volume-returns.md)
+- [A restore does not sync a volume in the target that the backup lacks](bugs/restore-does-not-sync-other-volume.md)
+- [A restore of the whole cluster loses the top directory's mode, group and attributes](bugs/restore-loses-top-attributes.md)
+- [A restore mixed a directory's old files into the volume that had taken its place](bugs/restore-mixes-old-directory-into-volume.md)
+- [Refreshing the kernel's sizes after an outage made calls on sound nodes fail](bugs/restores-delay-calls-after-outage.md)
+- [S1 and S6. A snapshot fills the disk, and can keep it full for good](bugs/s1-snapshot-fills-disk.md)
+- [S3 and S4. Reads gave `EIO` although their blocks could be repaired](bugs/s3-reads-wait-for-many-repairs.md)
+- [V20. Under the library, `syncfs` did not wait if its descriptor's number had been used before](bugs/v20-reused-number-hides-the-mount.md)
+- [V21. Over 64 upgrades at once dropped `fcntl` locks](bugs/v21-many-upgrades-drop-locks.md)
+- [V22. The close that ends an upgrade dropped a lock that another thread had taken](bugs/v22-upgrade-drops-a-later-lock.md)
+- [V21, V22. A restart in the middle of an upgrade dropped a later `fcntl` lock](bugs/v22-restart-forgets-an-upgrade.md)
+- [V23. With 16,384 lazy files open, an exclusive create made its file and gave `EEXIST`](bugs/v23-full-table-fails-a-create.md)
+- [V24. A listing skipped a name whose cookie was that of the one before](bugs/v24-colliding-names.md)
+- [V25. Four calls did something else under the library than on the mount](bugs/v25-library-differs-from-the-mount.md)
+- [V25. Three more calls do something else under the library than on the mount](bugs/v25-three-more-differences.md)
+- [Under the library, readers that shared an offset skipped records](bugs/shared-offset-skips-records.md)
+- [Under the library, a locked append could overwrite fsynced records](bugs/stale-end-of-write-only-file.md)
+- [After a daemon's crash, a program that nobody had open gave `ETXTBSY`](bugs/text-busy-after-a-crash.md)
+- [E10c. An fsync fails once after nodes at version 1 have stopped together](bugs/e10c-stopped-together-at-version-1.md)
+- [Three waits of 7 to 8 s](bugs/three-long-waits.md)
+- [Two seeds of replication's random tests failed](bugs/two-seeds-of-replication.md)
+- [An unused session kept removed files, so writes at a quota failed](bugs/unused-session-holds-up-reclaiming.md)
+- [After a daemon's crash, a library call waited out two outages in turn](bugs/upgrade-and-call-wait-twice.md)
+- [After an upgrade from 0.2 by reloads, the bare mount refuses `sendfile`](bugs/upgrade-by-reload-has-no-gate.md)
+- [A volume's number was given again after the root volume and the map had both gone back](bugs/volume-number-given-twice.md)
+- [Beside a loop of `fallocate`, `access` and locks went by an old mode and size](bugs/fallocate-keeps-old-attributes.md)
+- [Beside `fallocate`, another machine's `chmod` made locks fail](bugs/new-mode-refuses-locks.md)
+- [A file's last close forgets that its mode has changed](bugs/last-close-forgets-a-new-mode.md)
+- [V9. overlayfs could not copy up a file for a root without capabilities](bugs/v9-overlay-copy-up.md)
+- [Machines that race to move a directory get `ESTALE`](bugs/racing-moves-give-estale.md)
+- [The mount judged a file that was being written by its old mode](bugs/written-file-keeps-old-mode.md)

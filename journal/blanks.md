@@ -99,4 +99,4 @@ cache for each.
 - We thought that making blanks was off the caller's path, and so free. It is on everyone else's: the
   core heard nobody for 13 µs at a time, two dozen times in a row. Giving those wake-ups to a
   courier did not help the p99.
-- A reader who had not written it found more: [attacks.md](attacks.md).
+- A reader who had not written it found more: [attacks.md](checks/attacks.md).

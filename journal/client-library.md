@@ -123,7 +123,7 @@ forked child and its logs are not inherited, which covers `fork` with no handler
   withdrawal taking effect by the next turn. Reading its contract found that, and no test did.
 - A ticket that failed was retried by the real path. But FUSE truncates a running program *before*
   it says `ETXTBSY`, so the program died and the retry succeeded. pjdfstest caught it. (The mount
-  no longer truncates first: see [attacks.md](attacks.md).)
+  no longer truncates first: see [attacks.md](checks/attacks.md).)
 - The kernel needs a `stat` to learn that a directory has moved, and the library was taking them
   all. The random comparison with a local file system caught that.
 - A blocking lock is first tried through the log. A signal that came during the try was handled, and

@@ -30,7 +30,7 @@ Each cell has the three runs in order. We did not measure `pread` on the bare mo
 ## With the gate
 
 We ran 3d6dfa5 ("before") and 56b6ad7 ("after") alternately, three times each, on an otherwise idle machine of 32 cores. Later fixes were not measured.
-`emberfs dev` trusts its clock, so these figures leave out [what a virtual machine pays](bug-c5-paused-clock.md#cost). Each cell has the three runs in order.
+`emberfs dev` trusts its clock, so these figures leave out [what a virtual machine pays](bugs/c5-paused-clock.md#cost). Each cell has the three runs in order.
 
     scripts/compare --seconds 5 write lmtp append,way=mount
     target/release/emberfs bench takeover --rounds 1 --mailboxes 2000 --seconds 2
@@ -53,7 +53,7 @@ The `pread` rows are of 30,000 reads of one cached block of 4 KiB, from Python, 
 | a replica is lost and returns | longest fsync, ms | 5, 7, 18 | 24, 21, 25 |
 | handover | longest call, ms | 8, 10, 7 | 17, 7, 9 |
 
-- **A read on the bare mount takes four times as long**, because it waits for [the gate](bug-m5-stale-page-cache.md).
+- **A read on the bare mount takes four times as long**, because it waits for [the gate](bugs/m5-stale-page-cache.md).
 - **Appends through the bare mount fell by 30%** in the median, and Dovecot's deliveries under the library by 12%. Both are outside the earlier ranges.
 - The median p99 of write + fsync is 11% longer, which is within the earlier range. Its p50 is 13% longer.
 - We did not keep the length of the takeovers themselves from these runs.

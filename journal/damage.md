@@ -81,7 +81,7 @@ the node to the last, and a table's own index and footer cover all its keys. A t
 near the end of a table lost the whole store. Such blocks cannot be repaired by range, so the last twelfth of
 each table, and at least 256 KiB, has a spare copy. The row that says how far a copy has digested is
 stored at both ends of the keys for the same reason. RocksDB's manifest and the journal's label have
-spare copies too, since [an attack](attacks.md#attacking-the-rules-for-damage) showed what one bad bit in them cost.
+spare copies too, since [an attack](checks/attacks.md#attacking-the-rules-for-damage) showed what one bad bit in them cost.
 
 The spare copies of tables were not flushed at first, as if a power cut and damage never came together.
 The audit flips a byte in every table *after* a power cut, and most nodes that it struck lost their whole
@@ -174,7 +174,7 @@ block was not among the 1,024 that a copy keeps in memory.
 A new member's import reads every block, so it either stores a sound one, or stores the row in the same batch as the damage. An
 inspection also records what it finds, but skips that on a full disk. A copy that starts with such rows counts as damaged until it has read those blocks.
 
-A patch needs both copies at one position, so the old copy must become a learner before it can help ([K2](bug-k2-replaced-copy-not-asked.md)).
+A patch needs both copies at one position, so the old copy must become a learner before it can help ([K2](bugs/k2-replaced-copy-not-asked.md)).
 
 ## A move must not make a damaged copy the primary
 
@@ -182,7 +182,7 @@ In the audit of 225b3df, a move that was still pending handed a volume to a node
 A primary with lost rows normally hands over again at once. This one had just begun to replace a copy, and so it stayed. For 15 s, reads of those
 rows failed with `EIO`, although two copies were sound. A handover now waits for its successor's repair, unless the primary is itself damaged or sick.
 
-A damaged primary now also abandons a replacement, but only for a sound replica ([K29](bug-k29-damage-blocks-handover.md)).
+A damaged primary now also abandons a replacement, but only for a sound replica ([K29](bugs/k29-damage-blocks-handover.md)).
 
 ## A read must not wait behind thousands of repairs
 
@@ -197,6 +197,6 @@ We repeated the case on two busy processors: 600 MB of files, one byte in 50,000
 | before | 2, 0, 1, 6 | 3.1, 2.7, 3.0, 3.5 |
 | after | 0, 0, 0, 0 | 0.10, 0.11, 0.11, 0.14 |
 
-**We took that for the cure, and it is not.** On separate machines, with 64 readers over 17 volumes, reads [still failed](audit.md#what-was-found), some before `fsck` had begun
+**We took that for the cure, and it is not.** On separate machines, with 64 readers over 17 volumes, reads [still failed](checks/audit.md#what-was-found), some before `fsck` had begun
 to fill any table. We have not traced those. The change also cannot help if all three copies are that damaged, and reads then still took up to 3.6 s on one machine.
-The causes were found later ([S3 and S4](bug-s3-reads-wait-for-many-repairs.md)).
+The causes were found later ([S3 and S4](bugs/s3-reads-wait-for-many-repairs.md)).

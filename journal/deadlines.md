@@ -9,7 +9,7 @@
 
 **Problem.** Promise 5 is about a system call, but a node sees only requests. One `open` is several, and
 before each the kernel may hold it behind another process's call: on the file, on the directory, or for the
-mount's one rename lock. Every request had 4.6 s of its own. So the [audits](audit.md) saw 5.4 s in a crowd of
+mount's one rename lock. Every request had 4.6 s of its own. So the [audits](checks/audit.md) saw 5.4 s in a crowd of
 600, 6.9 s behind a primary that was heard and did not answer, and 6.8 s across two faults, and the
 checker excused all but the first.
 
@@ -77,7 +77,7 @@ lock holders for nothing.
 
 What is left is the guess itself, and it is a real loss. Just after a long wait, an unrelated call that must
 wait too gets `EIO` early where it would have been answered, and its directory then fails at once for 300 ms. That is in
-about one of the simulator's runs in 500 as it begins to read back ([changed-tests.md](changed-tests.md)).
+about one of the simulator's runs in 500 as it begins to read back ([changed-tests.md](checks/changed-tests.md)).
 
 Giving up the rule of 1.5 s had left a hole: three waits in one call could pass 5 s if only its requests were lost, and the
 primary was heard throughout. `a_path_has_five_seconds…` showed it, and for an hour we had that test use a cut instead.

@@ -59,7 +59,7 @@ another with the third dead, a commit needs both of the two, so one of them must
 
 ## The node that was not answered
 
-In [the second audit](audit.md#the-earlier-audits) a primary with a crawling disk answered other nodes at once, and one
+In [the second audit](checks/audit.md#the-earlier-audits) a primary with a crawling disk answered other nodes at once, and one
 not at all for 11 s. That run's state was not kept, so we cannot prove what happened in it. But a directed
 test gives just that picture at dd7c415, and so does the simulator once it looks for it.
 

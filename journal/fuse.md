@@ -91,7 +91,7 @@ shared mappings to be refused.
 the kernel start again, but only once, and a lock file can come and go twice. Opening it ourselves
 always works, but the kernel then checks no permission, since it believes the file new. So we open it
 ourselves when the caller owns it and the owner's bits allow it, and gave `ESTALE` otherwise.
-[The primary now judges](bug-create-of-anothers-file.md) most other cases.
+[The primary now judges](bugs/create-of-anothers-file.md) most other cases.
 
 ## Calls in flight when the daemon dies
 

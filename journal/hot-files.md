@@ -62,7 +62,7 @@ process's append (three runs each, on a busy machine):
 Such an fsync cannot be covered already, so most turns cost a whole commit under the lock, whichever
 call waits for it. Nor can the others be let off: the node does not know when they began. This bounds
 a mount near one append for each commit, and it is the queue that took 600 appenders to 5.4 s through
-a takeover ([audit.md](audit.md)). Failing the calls at its end would meet the letter of promise 5, by
+a takeover ([audit.md](checks/audit.md)). Failing the calls at its end would meet the letter of promise 5, by
 fencing processes on a volume that is working again. We did not.
 
 Since [watches](watches.md), an append also waits for the other mounts to raise their sizes: one more
@@ -142,7 +142,7 @@ being written, a crowd gets a *share* of each commit and the rest of it waits at
 The crowd is timed for longer than the mail runs, so its rates beside the mail are too high by the
 seconds that it had alone. The mail's median still doubles. Only the primary holds a crowd back, and
 only for mail in volumes that it leads. No write is kept for more than half a second and one commit: on
-slow disks the last of a crowd used to miss its deadline ([attacks.md](attacks.md)).
+slow disks the last of a crowd used to miss its deadline ([attacks.md](checks/attacks.md)).
 
 At 617cfd2 the mail's p99 beside a crowd is back at 2 to 4.5 ms (`git show 36a99df:docs/performance.md`), with the same share.
 We have not found out why.

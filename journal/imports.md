@@ -49,7 +49,7 @@ can now be a source, and can become the primary.
 "Caught up" includes the unpacking. The two columns were not run alternately, so they show only that
 staging costs less than the noise.
 
-Since protocol version 2, an import that is broken off is usually [resumed](bug-i1-import-starts-afresh.md) instead.
+Since protocol version 2, an import that is broken off is usually [resumed](bugs/i1-import-starts-afresh.md) instead.
 
 ## The price is room
 

@@ -24,7 +24,7 @@ asks to read file 1 and queues behind W, and A then asks for file 2, all three h
 
 **What it costs.** Readers that hold some other lock can still starve a writer, as on Linux. Waiters
 for the same exclusive lock are served in order whatever they hold. The table sees one volume, so a
-request says whether its process holds a lock in another, and [probes](bug-h7a-deadlock-across-volumes.md) find the cycles through several.
+request says whether its process holds a lock in another, and [probes](bugs/h7a-deadlock-across-volumes.md) find the cycles through several.
 
 **`flock` upgrades.** Linux drops the old lock before it waits, so two readers can both upgrade.
 Doing the same would need a record at the start of a wait. Instead the old lock stops counting while

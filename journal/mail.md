@@ -137,7 +137,7 @@ No file system can avoid that one, as an fsync lies between them. Each fault mee
 a partition failed after the cut had healed, and its message was not kept. It was not a wait that ran
 out. 90 further runs of that test, as busy, passed. Our best guess is that the final reading on the
 healed node met the fence on a file that had lost a write, which now kills the reader. Until it is seen
-again, lost mail or a damaged index is not ruled out. [A later search](bug-h9-maildir-drill-failed-once.md) found two more likely causes.
+again, lost mail or a damaged index is not ruled out. [A later search](bugs/h9-maildir-drill-failed-once.md) found two more likely causes.
 
 ## IDLE
 

@@ -30,13 +30,13 @@ In every mode, the operator now gives a destroyed node up only if another copy h
 
 | what | first seed | state |
 | --- | --- | --- |
-| [A killed process could get a lock that nobody would release.](bug-lock-outlives-failed-release.md) The old checks found this one. | 500200983 `--killing` | fixed |
-| [A reload overwrote the record of each lock that it kept.](bug-kept-lock-is-recorded-again.md) | 530101836 `--harsh` | fixed |
-| [A former primary deposed its successor as a cut ended.](bug-held-pre-votes-depose-successor.md) | 570602517 `--spaced` | fixed |
+| [A killed process could get a lock that nobody would release.](bugs/lock-outlives-failed-release.md) The old checks found this one. | 500200983 `--killing` | fixed |
+| [A reload overwrote the record of each lock that it kept.](bugs/kept-lock-is-recorded-again.md) | 530101836 `--harsh` | fixed |
+| [A former primary deposed its successor as a cut ended.](bugs/held-pre-votes-depose-successor.md) | 570602517 `--spaced` | fixed |
 | C14. A primary whose heartbeats get through, and nothing else, renews its lease for another second. The takeover then comes after the calls' deadline of 3.8 s. | 606 | open |
 | C11. A handover releases the lease before the successor claims. If the map fails in between, the volume waits for it. The review had found this, and it had been neither fixed nor listed. | 510101158 | open |
-| C15. A successor waits a whole term for each session that it inherits. So a handover restarts the wait for a node that is unreachable and has a file open. | 600901514 `--virtualized --caching` | [fixed](bug-c15-handover-restarts-wait.md) |
-| E17. The record of a session that was lost with the primary does not say which files have had their error. So every later primary fails one more `fsync` of each. | 820200596 `--spaced` | [fixed](bug-e17-lost-holder-reported-again.md) |
+| C15. A successor waits a whole term for each session that it inherits. So a handover restarts the wait for a node that is unreachable and has a file open. | 600901514 `--virtualized --caching` | [fixed](bugs/c15-handover-restarts-wait.md) |
+| E17. The record of a session that was lost with the primary does not say which files have had their error. So every later primary fails one more `fsync` of each. | 820200596 `--spaced` | [fixed](bugs/e17-lost-holder-reported-again.md) |
 
 E17 and C15 have since been fixed. C14 and C11 have not. The first needs a shorter wait for a replica's answer, which would depose primaries that are only busy. The second needs the claim to come before the release,
 which changes the election.

@@ -59,7 +59,7 @@ states. Three epochs have 4.2 million with two faults, and only 5.8 million with
   commit index with each record, and digests at once. An import is a long `Append`.
 - **In the lease model**, there is one file, and the stream is what the volume model guarantees. A
   route's part ends with its session. Logged writes, the ledger and who holds a lock are absent; two
-  of the faults in [attacks.md](attacks.md) were in just that last part, and one more in the first.
+  of the faults in [attacks.md](checks/attacks.md) were in just that last part, and one more in the first.
 
 One rule could not be shown to be needed: letting a lock bring the write lease while a backlog is
 open broke no property at the size of `locks` above.

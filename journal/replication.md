@@ -126,7 +126,7 @@ the copies now keep the record themselves: [restoring.md](restoring.md).
 The random test found that a node that had left kept its last undecided records for ever, and that
 they could fill its journal and stop its other volumes. It now drops them. That fix was too eager
 at first: a newcomer cannot tell being abandoned from a swap that is late, nor any copy from a map
-that was restored ([attacks.md](attacks.md)). So it waits for the primary's word.
+that was restored ([attacks.md](checks/attacks.md)). So it waits for the primary's word.
 
 ## Heartbeats are not enough
 

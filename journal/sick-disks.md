@@ -70,7 +70,7 @@ The rule of 4 s moves no volume in a burst, because any finished job restarts th
 
 ## Bursts on disks that are all slow
 
-[The audit of 6f96947](audit.md#the-earlier-audits) held five disks to 12 MiB/s under bursts, and hundreds of unrelated calls failed. We reproduced that on one machine, with
+[The audit of 6f96947](checks/audit.md#the-earlier-audits) held five disks to 12 MiB/s under bursts, and hundreds of unrelated calls failed. We reproduced that on one machine, with
 a loop device for each node and the kernel's block throttle. The cause was that nothing limited the bytes that were queued ahead of mail.
 
 | what went wrong | now |

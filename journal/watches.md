@@ -186,4 +186,4 @@ From `fs/fuse/file.c`, `fs/fuse/notify.c` and `mm/filemap.c`. The newer notifica
   `rename` may hold, and does nothing while the directory is in use. A new node id for the new place
   would work, but a process inside would keep the old one, whose `..` leads to the old parent for good.
   That is a wrong answer in place of an error that changes nothing, so the error stayed
-  until [F8](bug-f8-moved-directory-estale.md) gave a new id only to the call that would fail.
+  until [F8](bugs/f8-moved-directory-estale.md) gave a new id only to the call that would fail.

@@ -93,13 +93,13 @@ pub struct Config {
     /// took 2 µs with it and 188 µs without, and an append with its fsync 187 µs and 420 µs. It is
     /// off in a virtual machine, and on processors other than x86, because a clock that skips a
     /// pause allows stale reads. Turn it on only if the hypervisor is known to keep that clock
-    /// running through every pause and migration (`journal/bug-c5-paused-clock.md`).
+    /// running through every pause and migration (`journal/bugs/c5-paused-clock.md`).
     pub clock_runs_through_pauses: Option<bool>,
     /// A setting of 0.2, which is refused unless it is false.
     ///
     /// It allowed shared mappings, which Cyrus needs, and no gain in speed was measured. It can
     /// never be turned on again, because such a mapping cannot keep promise 3
-    /// (`journal/bug-m11-shared-mappings.md`).
+    /// (`journal/bugs/m11-shared-mappings.md`).
     #[serde(default, skip_serializing)]
     pub shared_mappings: bool,
     /// The path prefixes of programs that are killed instead of getting `EIO`.

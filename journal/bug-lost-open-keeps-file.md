@@ -1,32 +1,0 @@
-# After a daemon's crash, a removed file that nobody has open is not freed
-
-Found by a tester of the mount and the library.
-
-## How it showed
-
-16 processes opened and closed files on the bare mount, while their node's daemon was killed and started. The processes were then ended, and the files removed.
-After 12 such rounds, up to 18 files still counted against the quota, and one more restart of the daemon did not free them. No data is lost.
-
-## Cause
-
-The engine records an open's handle for the next daemon before the kernel has the reply. If the daemon dies in between, the kernel sends the request again and gets a new handle, so nothing ever closes the first.
-
-## Fix
-
-At version 2, the recovery table keeps the id of each open's request beside its handle. When that request is repeated, the next daemon closes the first handle (`undo_open`).
-
-**What remains.** The handle stays until the node is restarted if the request never reaches the next daemon's engine, as when its caller is killed meanwhile, or the supervisor fails the call. [The table for `ETXTBSY`](bug-text-busy-after-a-crash.md) has the same gap.
-`known_bug_an_open_that_fails_after…` shows it.
-
-## Test
-
-`an_open_whose_reply_is_lost_with_a_daemon_does_not_keep_its_file`, in the engine's directed tests, fails without the fix. `an_open_whose_reply_is_lost_is_repeated_with_a_new_handle` tests the mount's part.
-
-## Cost
-
-The recovery table has one more kind of entry in version 2. A daemon keeps the ids of the files that were open at its start.
-
-## Attack
-
-A tester who did not write the fix killed the daemons of four nodes 24 times, under 16 processes that opened 40 files about 160,000 times, four of them under the library. No `open` failed, and the descriptors that were still held could read their files after those had been removed. Once they were closed, every file was freed.
-When the kills came so fast that the supervisor failed the waiting calls, eight files were not freed, which fits what remains above.

@@ -1,0 +1,33 @@
+# V9. overlayfs could not copy up a file for a root without capabilities
+
+Found by a tester, in the attack on [a fix](written-file-keeps-old-mode.md#attack) that caused it.
+
+## How it showed
+
+A directory of the mount was the lower layer of an overlay. Root without capabilities, as in a container, got `EACCES` from a `chmod` of its own file of mode 000.
+
+## Cause
+
+overlayfs reads the file with the capabilities of whoever mounted it. Neither the request nor `/proc` shows those, so the primary judged the open by the caller's.
+
+## Fix
+
+The kernel's word is taken when root reads a file of its own, unless the file's mode or owner has changed elsewhere while it was open here (`fuse/src/capabilities.rs`). That lets nobody in, since an owner can change the mode anyway.
+
+**What remains.** The error stays for another user's file, and for an overlay that an ordinary user has mounted (case V9b).
+
+We first took the kernel's word for any open by root with `O_NOATIME`, which overlayfs uses and which the kernel allows only to an owner or with `CAP_FOWNER`. Case V9 still failed. A trace showed that overlayfs opens the file
+a second time without that flag, and that request looks like any other. To trust every such open would let a root without capabilities read other users' files whenever the kernel has an old mode, so we did not.
+
+## Test
+
+Case V9.
+
+## Cost
+
+None that we know of.
+
+## Attack
+
+A tester who did not write the fix had root without capabilities use files that another machine had just given mode 000, and an owner of 0, 1 or 1001. It opened them for reading, for writing and with `O_TRUNC`, and read a user attribute.
+All 48 calls gave `EACCES`, as on tmpfs. Half of them ran beside a loop of `fallocate`, which keeps the old mode in the kernel. These calls were made on the mount itself, and not through an overlay. By reading, the trust covers only files of user 0, and only reads.
