@@ -9,7 +9,7 @@ use std::net::{Ipv4Addr, SocketAddr};
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 
-use emberfs_fuse::FailStop;
+use emberfs_host::FailStop;
 use emberfs_journal::FlushMethod;
 use emberfs_map::Location;
 use emberfs_types::{ClusterId, NodeId, ShardId, Version};

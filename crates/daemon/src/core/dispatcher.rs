@@ -8,7 +8,8 @@ use std::mem::MaybeUninit;
 use std::os::fd::{AsFd, BorrowedFd};
 use std::sync::Arc;
 
-use emberfs_fuse::{Handles, PendingReply, Reader, Request, Space};
+use emberfs_fuse::{PendingReply, Reader, Request, Space};
+use emberfs_host::Handles;
 use emberfs_shm_server::Server;
 use emberfs_types::{Call, CallId, Event, LockMode, Op, ShardId};
 use rustix::event::{Timespec, epoll};

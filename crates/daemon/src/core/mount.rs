@@ -9,7 +9,8 @@ use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::path::{Path, PathBuf};
 use std::sync::{Mutex, MutexGuard};
 
-use emberfs_fuse::{Handles, Processes, Session};
+use emberfs_fuse::Session;
+use emberfs_host::{Handles, Processes};
 use emberfs_types::{CallId, ShardId};
 use rustix::event::epoll::{self, EventData, EventFlags};
 use tracing::warn;

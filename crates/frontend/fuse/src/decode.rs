@@ -1,6 +1,7 @@
 //! Decodes the kernel's requests into the engine's operations.
 
 use bytes::Bytes;
+use emberfs_host::Handles;
 use emberfs_types::{
     Create, Errno, FileId, Handle, InodeId, Kind, Lock, LockMode, LockOwner, Name, Op, R_OK,
     RenameMode, SetAttr, SetTime, SetXattr, Timestamp, Write, XattrCondition, Xattrs,
@@ -9,7 +10,6 @@ use zerocopy::FromBytes;
 
 use crate::abi::{self, opcode, set};
 use crate::encode::ReplyKind;
-use crate::handles::Handles;
 use crate::opening::Opening;
 
 /// The bytes that a listing's entry is expected to take. A wrong guess costs only time.

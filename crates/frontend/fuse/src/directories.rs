@@ -29,7 +29,7 @@ use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::Path;
 use std::time::Duration;
 
-use emberfs_shm::now;
+use emberfs_host::now;
 use emberfs_types::{Answer, Errno, FileId, InodeId, Instant, Kind, Reply, VolumeId};
 use rustc_hash::{FxBuildHasher, FxHashMap};
 use zerocopy::{FromBytes, IntoBytes};

@@ -22,7 +22,7 @@ use std::path::Path;
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
 use std::time::Duration;
 
-use emberfs_fuse::ProcStatus;
+use emberfs_host::ProcStatus;
 use emberfs_shm::{ExecCookie, Hints, Outcome, Start, mount_table};
 use emberfs_types::{Caller, FileId, Instant, ProcessId};
 use rustc_hash::FxHashMap;

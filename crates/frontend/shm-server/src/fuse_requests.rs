@@ -7,7 +7,7 @@
 //! the name in a pseudo directory, for which the kernel checks nothing. This is only the fallback,
 //! because the kernel accepts the size in a reply to a create even if it knows a newer one.
 
-use emberfs_fuse::{Origin, ProcStatus};
+use emberfs_host::{Origin, ProcStatus};
 use emberfs_shm::{LockProbe, OpenId, Probe};
 use emberfs_types::{
     Answer, Arrival, Call, CallId, Caller, Errno, FileId, Handle, Inode, InodeId, Kind, Lock,

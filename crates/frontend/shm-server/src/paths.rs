@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use emberfs_cache::Source;
-use emberfs_fuse::Handles;
+use emberfs_host::Handles;
 use emberfs_shm::{Attributes, Hints, Outcome, PathCall, Slot, Start};
 use emberfs_types::{
     Answer, Create, Errno, FileId, Handle, Inode, Kind, Name, Op, R_OK, RenameMode, SetAttr,

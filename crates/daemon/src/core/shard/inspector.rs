@@ -12,7 +12,8 @@ use std::process::Command;
 use std::sync::Arc;
 
 use emberfs_engine::{Inspection, LostLock};
-use emberfs_fuse::{Descriptors, ProcStatus, Processes};
+use emberfs_fuse::Descriptors;
+use emberfs_host::{ProcStatus, Processes};
 
 use super::Shard;
 use super::lanes::Lanes;

@@ -24,7 +24,7 @@ use std::sync::Arc;
 
 use emberfs_admin::{Config, ConfigError};
 use emberfs_engine::{Admission, Message, Output, SyncPoint};
-use emberfs_fuse::{Handles, ProcStatus};
+use emberfs_host::{Handles, ProcStatus};
 use emberfs_net::{Accepted, Lane, Net, Settings, Tls};
 use emberfs_shm::now;
 use emberfs_shm_server::{Server, Tree};
@@ -400,7 +400,7 @@ impl Shard {
                         }
                     }
                     Output::FindAncestors(process) => {
-                        if let Some(pids) = emberfs_fuse::ancestors(process.pid) {
+                        if let Some(pids) = emberfs_host::ancestors(process.pid) {
                             self.engine.handle_ancestors(process, pids);
                         }
                     }

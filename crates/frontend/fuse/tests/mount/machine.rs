@@ -8,7 +8,8 @@ use std::sync::{Arc, Mutex};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
-use emberfs_fuse::{Handles, MountError, Options, Processes, Request, Session, Space, StallView};
+use emberfs_fuse::{MountError, Options, Request, Session, Space, StallView};
+use emberfs_host::{Handles, Processes};
 use emberfs_types::{Answer, Call, Errno, ProcessId, ShardId, VolumeId};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use tempfile::TempDir;

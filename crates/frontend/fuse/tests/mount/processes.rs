@@ -4,7 +4,7 @@ use std::fs::{self, File};
 use std::process::Command;
 use std::thread;
 
-use emberfs_fuse::Processes;
+use emberfs_host::Processes;
 use emberfs_types::{Op, ProcessId};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 

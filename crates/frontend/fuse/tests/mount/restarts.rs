@@ -6,7 +6,8 @@ use std::os::fd::AsFd;
 use std::os::unix::fs::FileExt;
 use std::thread::{self, JoinHandle};
 
-use emberfs_fuse::{FailStop, MountError, Options, Outage, mount, unmount};
+use emberfs_fuse::{MountError, Options, Outage, mount, unmount};
+use emberfs_host::FailStop;
 use emberfs_types::{Arrival, Call, Op};
 
 use crate::errno;

@@ -13,14 +13,14 @@ use std::sync::{Mutex, mpsc};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
-use emberfs_shm::now;
+use emberfs_host::{ProcStatus, now};
 use emberfs_types::Errno;
 use rustix::fs::{AtFlags, OFlags, Statx, StatxFlags, fcntl_getfl, fcntl_setfl, statx};
 use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, pidfd_getfd, pidfd_open};
 
 use super::rounds::Rounds;
 use crate::page_cache::inspection;
-use crate::{ProcStatus, sys};
+use crate::sys;
 
 /// How many threads may be looking into one user's processes. The lower limit applies once twice the
 /// higher has been reached in all, since one person can have many user ids.

@@ -18,7 +18,7 @@ use std::sync::{Arc, Condvar, Mutex, MutexGuard};
 use std::thread;
 use std::time::Duration;
 
-use emberfs_shm::now;
+use emberfs_host::{FailStop, now};
 use emberfs_types::{Errno, Instant};
 use rustc_hash::FxHashMap;
 use rustix::fs::{AtFlags, Statx, StatxFlags, statx, tell};
@@ -27,7 +27,7 @@ use super::Gate;
 use super::callers::{self, Looking, Reading};
 use super::rounds::Rounds;
 use crate::page_cache::transfers::ANNOUNCING;
-use crate::{FailStop, sys};
+use crate::sys;
 
 /// How many threads wait for events. The kernel wakes them all for each.
 const READERS_MAX: usize = 4;

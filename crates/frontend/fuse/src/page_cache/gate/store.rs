@@ -10,7 +10,8 @@ use std::os::linux::net::SocketAddrExt;
 use std::os::unix::net::{SocketAddr, UnixDatagram};
 use std::{env, fs, io, thread};
 
-use emberfs_shm::{fd_passing, now};
+use emberfs_host::now;
+use emberfs_shm::fd_passing;
 use emberfs_types::Errno;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::{FdFlags, fcntl_setfd};

@@ -4,8 +4,9 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
-use emberfs_shm::now;
 use emberfs_types::Handle;
+
+use crate::now;
 
 /// Allocates one machine's handles, for both the mount and the library.
 ///

@@ -30,7 +30,7 @@ impl FailStop {
 
     /// Must come before an error is given to a thread. Until then the thread cannot end, so its
     /// number is still its own.
-    pub(crate) fn before_error(&self, tid: u32, errno: Errno) {
+    pub fn before_error(&self, tid: u32, errno: Errno) {
         if errno == Errno::EIO
             && self.covers(tid)
             && let Some(pid) = Pid::from_raw(tid.cast_signed())

@@ -6,8 +6,7 @@
 //!
 //! [`ProcessId::started`] is the pidfd's inode number, not the start time in `/proc/PID/stat`. That
 //! file is guarded by a lock that some kernels hold while `execve` closes files, and closing a file
-//! waits for this daemon. Before Linux 6.9 all pidfds share one inode. On those kernels, if a pid
-//! is reused while no daemon is running, the new process is mistaken for the old one.
+//! waits for this daemon.
 
 use std::io;
 use std::mem::{self, MaybeUninit};

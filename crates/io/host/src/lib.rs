@@ -1,0 +1,19 @@
+//! The machine that a node runs on: its clock, and the processes that call the file system.
+//!
+//! The mount and the library's server both build on this crate, so that they give one name to each
+//! process and each open file. Nothing here waits for a process, which may itself be waiting for the node.
+
+mod clock;
+mod fail_stop;
+mod handles;
+mod origin;
+mod proc_status;
+mod processes;
+mod sys;
+
+pub use clock::now;
+pub use fail_stop::FailStop;
+pub use handles::Handles;
+pub use origin::Origin;
+pub use proc_status::{ProcStatus, ancestors};
+pub use processes::Processes;
