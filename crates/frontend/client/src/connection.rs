@@ -17,7 +17,7 @@ use emberfs_shm::{
     ControlView, Counter, ExecCookie, FileCall, Generation, Handshake, Outcome, Probe, Published,
     Refusal, Request, Sender, Waiter, Woken, now,
 };
-use emberfs_types::{Errno, Instant, ShardId, Version, VolumeId, WAIT_MAX};
+use emberfs_types::{Errno, Instant, ShardId, VolumeId, WAIT_MAX};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::fs::OFlags;
 use rustix::io::{Errno as Raw, retry_on_intr};
@@ -102,8 +102,6 @@ pub struct Connection {
     /// The user who runs the node.
     owner: u32,
     pub fail_stop: bool,
-    /// The newest version whose requests the node takes.
-    pub version: Version,
     socket: HiddenDescriptor,
     /// Without one, the node takes no call on a path.
     _cookie: Option<ExecCookie>,
@@ -250,7 +248,7 @@ impl Connection {
         let (handshake, log, control) = Handshake::receive(socket.as_fd())?;
         (before..=now()).contains(&handshake.now).then_some(())?;
         let control = ControlView::map(control.as_fd()).ok()?;
-        control.device().is_none_or(|device| device == key.mount.device).then_some(())?;
+        (control.device() == key.mount.device).then_some(())?;
         Some(Self {
             sender: Sender::map(log.as_fd()).ok()?,
             control,
@@ -260,7 +258,6 @@ impl Connection {
             key,
             channel: handshake.channel,
             fail_stop: handshake.fail_stop,
-            version: handshake.version,
             socket: HiddenDescriptor::new(socket)?,
             _cookie: sys::preserving_errno(|| ExecCookie::new(handshake.channel).ok()),
             staging: Mutex::new(()),

@@ -5,7 +5,7 @@ use std::os::fd::{AsRawFd, BorrowedFd};
 use std::sync::MutexGuard;
 
 use emberfs_shm::{FileCall, Outcome, READ_MAX, Request, WRITE_MAX, now};
-use emberfs_types::{Errno, IO_MAX, Lock, Version};
+use emberfs_types::{Errno, IO_MAX, Lock};
 use rustix::fs::{OFlags, SeekFrom};
 use rustix::io::ReadWriteFlags;
 use rustix::process::{Resource, getrlimit};
@@ -403,8 +403,7 @@ pub fn seek(fd: BorrowedFd, offset: i64, whence: i32) -> Served<u64> {
 pub fn sync(fd: BorrowedFd) -> Served<()> {
     serve(fd, |open| {
         let holder = |id| (open.connection.serial, open.file, id);
-        let renews = open.connection.version >= Version::V2
-            && open.id().is_some_and(|id| open.grant().get(holder(id)).is_some());
+        let renews = open.id().is_some_and(|id| open.grant().get(holder(id)).is_some());
         let (reply, id) =
             open.ask_with_id(if renews { FileCall::SyncAndRenew } else { FileCall::Sync }, &[])?;
         if let Outcome::Written { token, .. } = reply.outcome {

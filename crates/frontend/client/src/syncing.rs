@@ -22,7 +22,7 @@ pub fn sync_mount(fd: BorrowedFd) -> Result<(), Errno> {
     }
     match fgetxattr(fd, SyncProbe::Syncfs.name(), &mut [0u8; 0]) {
         Ok(_) | Err(Raw::NODATA) => Ok(()),
-        // This is how other file systems refuse the name. Of ours, only release 0.2 does so.
+        // This is how other file systems refuse the name.
         Err(Raw::OPNOTSUPP | Raw::INVAL | Raw::RANGE | Raw::ACCESS | Raw::PERM)
             if !is_on_mount(fd) =>
         {

@@ -162,10 +162,7 @@ unsafe extern "C" fn mmap(
     let file = descriptor(fd).filter(|_| flags & libc::MAP_ANONYMOUS == 0);
     let map = || {
         file.map_or(Ok(()), |_| calls::upgrade(fd))?;
-        if file.is_some_and(calls::refresh) && flags & libc::MAP_SHARED != 0 {
-            // A mount that 0.2 made may allow the mapping, but it could show stale data.
-            return Err(Errno(libc::ENODEV));
-        }
+        file.map(calls::refresh);
         let access = ProtFlags::from_bits_retain(access.cast_unsigned());
         let raw_flags = MapFlags::from_bits_retain(flags.cast_unsigned());
         // The kernel ignores the descriptor of an anonymous mapping, and refuses this one otherwise.

@@ -1,10 +1,8 @@
 //! Calls on paths.
 
 use std::ffi::{c_char, c_int, c_uint};
-use std::io;
 
-use emberfs_client::Served;
-use emberfs_client::calls::{self, At};
+use emberfs_client::{Served, calls};
 use libc::{AT_EACCESS, AT_FDCWD, AT_SYMLINK_FOLLOW, AT_SYMLINK_NOFOLLOW, mode_t};
 
 use crate::hook::{at, buffer, count, here, hook, status, string};
@@ -65,8 +63,6 @@ hook!(linkat(from_dir: c_int, from: Path, to_dir: c_int, to: Path, flags: c_int)
     status(|| calls::link(from?, at(to_dir, to)?, flags != 0), next)
 });
 
-/// Beside a daemon of 0.2, the kernel refuses to rename a directory that it remembers in another place,
-/// until a `stat` has shown it the new one. The program's own no longer reach it.
 unsafe fn rename_at(names: [(c_int, Path); 2], flags: c_uint, next: impl Fn() -> c_int) -> c_int {
     let [from, to] = names.map(|(dir, path)| unsafe { at(dir, path) });
     let served =
@@ -78,16 +74,7 @@ unsafe fn rename_at(names: [(c_int, Path); 2], flags: c_uint, next: impl Fn() ->
         }
         result
     };
-    status(served, || {
-        let result = next();
-        if result == 0 || io::Error::last_os_error().raw_os_error() != Some(libc::ESTALE) {
-            return result;
-        }
-        for At(dir, path) in [from, to].into_iter().flatten() {
-            let _ = rustix::fs::statat(dir, path, rustix::fs::AtFlags::SYMLINK_NOFOLLOW);
-        }
-        next()
-    })
+    status(served, next)
 }
 
 hook!(rename(from: Path, to: Path) -> c_int, needs [(AT_FDCWD, from), (AT_FDCWD, to)], |next| rename_at([(AT_FDCWD, from), (AT_FDCWD, to)], 0, next));

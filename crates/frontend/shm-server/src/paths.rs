@@ -41,7 +41,7 @@ impl Server {
 
         let first = paths.split_to(paths.iter().position(|&byte| byte == 0).unwrap_or(paths.len()));
         let second = paths.slice(paths.len().min(1)..);
-        let opens = matches!(call, PathCall::Open { .. } | PathCall::Enter);
+        let opens = matches!(call, PathCall::Open { .. });
         if first.len().max(second.len()) >= libc::PATH_MAX as usize
             || second.contains(&0)
             || (opens && !self.open_files.has_room(channel.process))
@@ -173,14 +173,7 @@ impl Walker {
                 self.target(file).await.map(Conclusion::Data)
             }
             PathCall::Open { flags, mode } => self.open(place, flags, mode, handle).await,
-            PathCall::Enter => {
-                let (dir, inode) = self.reach(place, true).await?;
-                if inode.kind != Kind::Directory {
-                    return Err(Stop::Fail(Errno::ENOTDIR));
-                }
-                let (_, inode) = self.open_with(dir, handle, Op::Open { access: X_OK }).await?;
-                Ok(Conclusion::Opened { inode, access: 0, created: false })
-            }
+            PathCall::Enter => Err(Stop::Decline),
             PathCall::SetAttributes { attributes, follow } => {
                 let (file, inode) = self.reach(place, follow).await?;
                 let Attributes { mode, uid, gid, atime, mtime } = attributes;

@@ -50,17 +50,3 @@ pub fn peer_started(socket: BorrowedFd) -> io::Result<Option<u64>> {
     let pidfd = unsafe { OwnedFd::from_raw_fd(pidfd) };
     Ok(Some(rustix::fs::fstat(pidfd)?.st_ino))
 }
-
-/// Takes a write lease on a file, which keeps others from opening it until it is closed. That gives
-/// `WouldBlock` if anybody else has the file open or mapped.
-pub fn lease(file: BorrowedFd) -> io::Result<()> {
-    const F_SETSIG: libc::c_int = 10;
-    // An attempt to open the file signals us, and the usual signal would be fatal.
-    for (command, argument) in [(F_SETSIG, libc::SIGURG), (libc::F_SETLEASE, libc::F_WRLCK)] {
-        // SAFETY: both commands take an integer.
-        if unsafe { libc::fcntl(file.as_raw_fd(), command, argument) } != 0 {
-            return Err(io::Error::last_os_error());
-        }
-    }
-    Ok(())
-}

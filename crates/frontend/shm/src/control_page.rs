@@ -165,9 +165,9 @@ impl ControlView {
             .then_some(Epoch(before.1))
     }
 
-    /// The `st_dev` of the node's mount. A daemon of release 0.2 does not show it.
-    pub fn device(&self) -> Option<u64> {
-        Some(self.0.u64(DEVICE).load(SeqCst)).filter(|&device| device != 0)
+    /// The `st_dev` of the node's mount.
+    pub fn device(&self) -> u64 {
+        self.0.u64(DEVICE).load(SeqCst)
     }
 
     /// The generation counters.

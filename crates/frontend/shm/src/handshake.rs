@@ -37,7 +37,7 @@ pub struct Handshake {
 impl Handshake {
     /// Sends the handshake without waiting.
     pub fn send(self, socket: BorrowedFd, log: BorrowedFd, control: BorrowedFd) -> io::Result<()> {
-        fd_passing::send(socket, &self.encode(Version::OLDEST), [log, control])
+        fd_passing::send(socket, &self.encode(*Version::SUPPORTED.start()), [log, control])
     }
 
     /// The handshake, the log and the control page, if a node has sent them and offers a version

@@ -117,7 +117,7 @@ impl LockProbe {
 
 /// A reserved extended attribute, which stands for a call that the kernel does not pass on. Reading it
 /// from any file waits until every change that has returned on this machine is committed. That gives
-/// `ENODATA` if they are, and `EIO` if not. Anyone may read it, and release 0.2 gives `EOPNOTSUPP`.
+/// `ENODATA` if they are, and `EIO` if not. Anyone may read it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum SyncProbe {
     /// `sync`, which cannot fail, and so must not use up the report of a loss.

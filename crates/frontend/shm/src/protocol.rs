@@ -135,8 +135,7 @@ pub enum Start {
     WorkingDirectory(FileId),
     /// At the file of a real descriptor.
     Descriptor(u32, FileId),
-    /// At a file that was opened through the log: a lazy descriptor, or the lazy working directory
-    /// of release 0.2's library.
+    /// At the file of a lazy descriptor.
     Open(OpenId, FileId),
 }
 
@@ -164,8 +163,7 @@ pub enum PathCall {
     ReadLink,
     /// Opens or creates a regular file, or opens a directory. Gives [`Outcome::Opened`].
     Open { flags: i32, mode: u16 },
-    /// Opens a directory only for paths to start at, as `chdir` does in release 0.2's library. Gives
-    /// [`Outcome::Opened`].
+    /// No library of version 2 or later sends this, and the node declines it. It only keeps its place.
     Enter,
     /// `chmod`, `chown` or `utimensat`.
     SetAttributes { attributes: Attributes, follow: bool },
