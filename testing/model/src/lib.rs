@@ -6,6 +6,7 @@
 //! - [`volume`]: commit, the volume lease, takeover, handover, and restart with any disk.
 //! - [`leases`]: file leases and the writes under them, assuming the stream that `volume` checks.
 //! - [`next_holders`]: a lock that is granted ahead of its commit.
+//! - [`revocation`]: a change that relies on a lock in another volume.
 //!
 //! No model keeps a set of messages in flight. Anything that a node has ever sent can be acted on
 //! at any later time, any number of times, or never. That covers loss, duplication and reordering
@@ -19,6 +20,7 @@
 
 pub mod leases;
 pub mod next_holders;
+pub mod revocation;
 pub mod volume;
 
 use std::fmt::{self, Debug, Display};

@@ -4,6 +4,7 @@ use std::process::ExitCode;
 
 use emberfs_model::leases::Leases;
 use emberfs_model::next_holders::NextHolders;
+use emberfs_model::revocation::Revocation;
 use emberfs_model::volume::Volume;
 
 const USAGE: &str = "\
@@ -11,7 +12,8 @@ usage: emberfs-model commit EPOCHS WRITES FAULTS     the volume, without its lea
        emberfs-model volume EPOCHS WRITES FAULTS     the volume, with it
        emberfs-model leases CALLS CALLS LOCAL_WRITES GRANTS TAKEOVERS
        emberfs-model locks  CALLS CALLS LOCAL_WRITES GRANTS TAKEOVERS
-       emberfs-model next holders  TURNS TURNS TURNS TAKEOVERS";
+       emberfs-model next holders  TURNS TURNS TURNS TAKEOVERS
+       emberfs-model revocation NOTES TAKEOVERS";
 
 fn main() -> ExitCode {
     let mut arguments = std::env::args().skip(1);
@@ -39,6 +41,9 @@ fn main() -> ExitCode {
         }
         ("heirs", &[first, second, third, takeovers]) => {
             NextHolders { turns: [first, second, third], takeovers, flaw: None }.check(threads)
+        }
+        ("revocation", &[notes, takeovers]) => {
+            Revocation { notes, takeovers, flaw: None }.check(threads)
         }
         _ => {
             eprintln!("{USAGE}");

@@ -3,6 +3,7 @@
 use emberfs_model::Verdict;
 use emberfs_model::leases::{self, Leases};
 use emberfs_model::next_holders::{self, NextHolders};
+use emberfs_model::revocation::{self, Revocation};
 use emberfs_model::volume::{self, Volume};
 use emberfs_types::planted::Bug;
 
@@ -28,6 +29,7 @@ const LOCKS: Leases = Leases { local_writes: 0, locks: true, ..TWO_HOLDERS };
 const NEXT_HOLDER: Leases = Leases { calls: [2, 0], locks: true, next_holders: true, ..ONE_HOLDER };
 const TWO_TAKEOVERS: Leases = Leases { calls: [2, 0], takeovers: 2, ..ONE_HOLDER };
 const NEXT_HOLDERS: NextHolders = NextHolders { turns: [2, 1, 1], takeovers: 2, flaw: None };
+const REVOCATION: Revocation = Revocation { notes: 2, takeovers: 1, flaw: None };
 
 #[track_caller]
 fn assert_sound(verdict: &Verdict) {
@@ -92,6 +94,11 @@ fn a_lock_that_is_passed_to_its_next_holder_has_one_holder() {
     assert_sound(&NEXT_HOLDERS.check(THREADS));
 }
 
+#[test]
+fn no_change_follows_the_next_grant_of_its_lock_in_another_volume() {
+    assert_sound(&REVOCATION.check(THREADS));
+}
+
 /// One test for each row: the model, its flaw, and the property that must then fail.
 macro_rules! caught {
     ($module:ident::$model:ident: $($name:ident: $base:expr, $flaw:expr => $property:ident;)*) => {$(
@@ -139,6 +146,18 @@ caught! { next_holders::NextHolders:
     catches_a_lock_granted_before_its_next_holder_is_named: NEXT_HOLDERS, GrantUnnamedNextHolder => EXCLUSIVE;
     catches_a_refused_next_holder_left_in_the_metadata_entry: NEXT_HOLDERS, Planted(Bug::KeepRefusedNextHolder) => FREED;
     catches_a_forgotten_next_holder: NEXT_HOLDERS, ForgetNextHolders => EXCLUSIVE;
+}
+
+caught! { revocation::Revocation:
+    catches_a_lock_granted_before_the_revocation: REVOCATION, GrantBeforeRevoking => ORDERED;
+    catches_a_tag_whose_note_is_uncommitted: REVOCATION, UseUncommittedNote => ORDERED;
+    catches_a_call_under_an_uncommitted_grant: REVOCATION, UseUncommittedGrant => ORDERED;
+    catches_a_revocation_that_ends_with_a_session: REVOCATION, ForgetWithSession => ORDERED;
+    catches_a_parked_call_outlasting_its_revocation: REVOCATION, CheckOnArrival => ORDERED;
+    catches_a_revocation_acknowledged_before_its_commit: REVOCATION, AcknowledgeEarly => ORDERED;
+    catches_a_note_dropped_under_a_call: REVOCATION, DropOldNotes => ORDERED;
+    catches_an_unlock_under_a_change_in_doubt: REVOCATION, UnlockInDoubt => ORDERED;
+    catches_a_tag_without_an_epoch: REVOCATION, OmitEpoch => USABLE;
 }
 
 #[test]
