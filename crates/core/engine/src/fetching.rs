@@ -6,7 +6,7 @@
 
 use emberfs_types::{
     Damage, Epoch, Fetch, Journal, NodeId, Query, Reading, Record, RecoveryTable, SharedArea,
-    Version, VolumeId,
+    VolumeId,
 };
 
 use crate::Engine;
@@ -55,7 +55,7 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
         match Primary::load(volume, promotion, metadata, cache, env) {
             Ok(mut primary) => {
                 let is_mounted = self.namespace.row(volume).and_then(Row::parent_dir).is_some();
-                if is_mounted && env.shared.version >= Version::V2 {
+                if is_mounted {
                     primary.close_until_started();
                 }
                 self.primaries.insert(volume, primary)

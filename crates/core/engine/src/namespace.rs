@@ -35,9 +35,6 @@ pub(crate) struct Namespace {
     fixed: BTreeMap<FileId, Claims<Inode>>,
     /// The volumes whose removal has been ordered. Like the rows, they are never forgotten.
     destroyed: BTreeSet<VolumeId>,
-    /// From version 2 on, a fixed name cannot change before this node has heard why it is free. So an
-    /// entry that gives it another target is false.
-    pub hears_every_removal: bool,
     /// The top directory as an operator last set it, and when.
     top: Option<(Timestamp, Inode)>,
 }
@@ -57,15 +54,12 @@ impl<T: PartialEq> Claims<T> {
         self.0.first().map(|(value, _)| value)
     }
 
-    fn add(&mut self, value: T, overrides: bool) {
+    fn add(&mut self, value: T) {
         let at = self.0.iter().position(|(known, _)| *known == value).unwrap_or_else(|| {
             self.0.push((value, 0));
             self.0.len() - 1
         });
         self.0[at].1 += 1;
-        if overrides {
-            self.0[..=at].rotate_right(1);
-        }
     }
 
     /// Withdraws up to `count` claims of a value, and returns whether no claim is left.
@@ -139,11 +133,13 @@ impl Namespace {
 
     fn attach(&mut self, placement: &Placement) {
         for (dir, shown) in fixed_directories(placement) {
-            self.fixed.entry(dir).or_default().add(shown, false);
+            self.fixed.entry(dir).or_default().add(shown);
         }
         for (dir, name, target) in steps(placement) {
             let claims = self.names.entry(dir).or_default().entry(name).or_default();
-            claims.add(target, !self.hears_every_removal);
+            // A fixed name cannot change before this node has heard why it is free. So an entry that
+            // gives it another target is false, and the first claim stands.
+            claims.add(target);
         }
     }
 

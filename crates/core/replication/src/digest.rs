@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use emberfs_types::{Index, Instant, Position, ResumePoint, Staged, StoreJob, StoredCopy, Version};
+use emberfs_types::{Index, Instant, Position, ResumePoint, Staged, StoreJob, StoredCopy};
 
 use crate::commit::backpressure::FILL_EASY;
 use crate::context::Cx;
@@ -115,8 +115,7 @@ impl VolumeCopy {
     /// The shared area bounds the log.
     fn change_log_start(&self, cx: &Cx<'_>) -> Option<Index> {
         let start = if self.repairs.is_needed() { Index(0) } else { self.everywhere };
-        let is_possible = cx.version >= Version::V2 && !cx.disk.is_space_low();
-        (is_possible && start < self.area.offered).then_some(start)
+        (!cx.disk.is_space_low() && start < self.area.offered).then_some(start)
     }
 
     pub fn handle_digested(&mut self, cx: &mut Cx<'_>, index: Index) {

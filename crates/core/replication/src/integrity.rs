@@ -8,7 +8,7 @@
 //! A copy with damaged records in its journal usually knows where its log ended. While there is no
 //! primary, the others send it the records that it lacks, so three damaged logs can yield a whole one.
 
-use emberfs_types::{Index, Integrity, NodeId, Position, Record, Version};
+use emberfs_types::{Index, Integrity, NodeId, Position, Record};
 use serde::{Deserialize, Serialize};
 
 use crate::commit::ship::BATCH;
@@ -100,7 +100,6 @@ impl VolumeCopy {
                 || voters.clone().any(|(node, it)| node == copy || it.given_up.contains(&copy))
         };
         self.area.incomplete.is_some()
-            && cx.version >= Version::V2
             && readable
                 .map(|(_, it)| it.last.index)
                 .max()

@@ -8,7 +8,7 @@
 //! group ... | END_OF_GROUPS | capability bits | n | n ranges of users | ranges of groups
 //! ```
 
-use crate::{Caller, Op, SetAttr};
+use crate::Caller;
 
 /// Linux gives no group this id.
 const END_OF_GROUPS: u32 = u32::MAX;
@@ -66,21 +66,6 @@ impl Caller {
         })
     }
 
-    /// Puts a caller in the form of version 1, whose primary knows no capabilities. The kernel's
-    /// check must then do, unless they reach only one user, as anybody can arrange for their own.
-    /// Even those matter to a call that goes by a file's mode.
-    pub fn drop_capabilities(&mut self, op: &Op) {
-        let Some((_, users, _)) = self.capabilities() else { return };
-        let reaches_others = !matches!(users, [] | [[_, 1]]);
-        let goes_by_mode = matches!(
-            op,
-            Op::Open { .. } | Op::GetXattr(_) | Op::SetAttr(SetAttr { size: Some(_), .. })
-        );
-        let groups = self.groups.take().filter(|_| !reaches_others && !goes_by_mode);
-        self.groups =
-            groups.map(|all| all.into_iter().take_while(|&it| it != END_OF_GROUPS).collect());
-    }
-
     fn capabilities(&self) -> Option<(u32, &[IdRange], &[IdRange])> {
         let list = self.groups.as_deref()?;
         let start = list.iter().position(|&it| it == END_OF_GROUPS)?;
@@ -96,21 +81,8 @@ mod tests {
 
     #[test]
     fn the_ids_of_capabilities_are_never_taken_for_groups() {
-        let plain = Caller { uid: 7, gid: 7, groups: Some(vec![50]), ..Caller::default() };
-        let (mut alone, mut with_others) = (plain.clone(), plain.clone());
-        alone.add_capabilities(Capability::ALL, &[[7, 1]], &[[7, 1]]);
-        with_others.add_capabilities(Capability::ALL, &[[7, 1], [100, 9]], &[[0, u32::MAX]]);
-        assert_eq!((0..200).filter(|&it| with_others.is_in_group(it)).collect::<Vec<_>>(), [7, 50]);
-        alone.drop_capabilities(&Op::SetAttr(SetAttr::default()));
-        with_others.drop_capabilities(&Op::SetAttr(SetAttr::default()));
-        assert_eq!((alone, with_others.groups), (plain, None));
-    }
-
-    #[test]
-    fn version_1_leaves_an_open_by_root_of_a_user_namespace_to_the_kernel() {
-        let mut caller = Caller { uid: 7, gid: 7, groups: Some(vec![]), ..Caller::default() };
-        caller.add_capabilities(Capability::ALL, &[[7, 1]], &[[7, 1]]);
-        caller.drop_capabilities(&Op::Open { access: crate::R_OK });
-        assert_eq!(caller.groups, None);
+        let mut caller = Caller { uid: 7, gid: 7, groups: Some(vec![50]), ..Caller::default() };
+        caller.add_capabilities(Capability::ALL, &[[7, 1], [100, 9]], &[[0, u32::MAX]]);
+        assert_eq!((0..200).filter(|&it| caller.is_in_group(it)).collect::<Vec<_>>(), [7, 50]);
     }
 }

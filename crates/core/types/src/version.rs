@@ -16,7 +16,11 @@ use serde::{Deserialize, Serialize};
 pub struct Version(pub u8);
 
 impl Version {
+    /// The oldest version whose stored data and backups this build reads.
+    pub const OLDEST_READABLE: Self = Self(1);
     /// The oldest cluster version at which this build can run.
+    pub const OLDEST_RUNNABLE: Self = Self::V2;
+    /// The version of release 0.2.
     pub const OLDEST: Self = Self(1);
     /// The version of release 0.3.
     pub const V2: Self = Self(2);
@@ -27,6 +31,8 @@ impl Version {
     pub const NEWEST: Self = Self(Self::V3.0 + cfg!(feature = "next-version") as u8);
     /// The cluster versions at which this build can run.
     pub const SUPPORTED: RangeInclusive<Self> = Self::OLDEST..=Self::NEWEST;
+    /// The versions whose encodings this build reads.
+    pub const READABLE: RangeInclusive<Self> = Self::OLDEST_READABLE..=Self::NEWEST;
 }
 
 impl fmt::Display for Version {

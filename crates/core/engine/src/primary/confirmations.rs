@@ -12,7 +12,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use emberfs_replication::Ticket;
-use emberfs_types::{EioCause, Instant, Journal, LEASE_TERM, NodeId, SharedArea, Version};
+use emberfs_types::{EioCause, Instant, Journal, LEASE_TERM, NodeId, SharedArea};
 
 use super::parked::PARKED_MAX;
 use super::{Env, Job, Primary};
@@ -71,8 +71,7 @@ impl Primary {
         env: &mut Env<'_, J, S>,
     ) {
         let lead = env.shared.causal_clock.now() - env.shared.now;
-        let has_leapt =
-            env.shared.version >= Version::V2 && lead > self.unconfirmed.shared_lead + LEAP;
+        let has_leapt = lead > self.unconfirmed.shared_lead + LEAP;
         if env.shared.config.trusts_clock && !has_leapt {
             return self.respond(node, response, env.shared);
         }

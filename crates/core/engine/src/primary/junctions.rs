@@ -7,7 +7,7 @@ use emberfs_fs::{Context, Miss, Plan, WayStep, WayTarget};
 use emberfs_lease::Access;
 use emberfs_types::{
     Caller, Change, Edit, FileId, InodeId, Journal, Junction, JunctionStage, MetaKey, Name, Op,
-    Ownership, Placement, Reply, SessionId, SharedArea, Timestamp, Version, VolumeId,
+    Ownership, Placement, Reply, SessionId, SharedArea, Timestamp, VolumeId,
 };
 
 use super::{Env, Primary};
@@ -78,7 +78,7 @@ impl Primary {
         env: &mut Env<'_, J, S>,
     ) {
         self.adoption.awaits_fetch = false;
-        if env.shared.version < Version::V2 || !self.is_staying() {
+        if !self.is_staying() {
             return;
         }
         if !self.skip_lost_numbers(map, env) {

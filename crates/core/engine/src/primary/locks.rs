@@ -19,7 +19,7 @@ use emberfs_lease::{GrantReason, Holder, LockTable};
 use emberfs_types::planted::{Bug, is_planted};
 use emberfs_types::{
     Change, Edit, Errno, Index, Inode, InodeId, Instant, Journal, Kind, Lock, LockMode, NodeId, Op,
-    Reply, SessionId, SharedArea, Undecodable, Version,
+    Reply, SessionId, SharedArea, Undecodable,
 };
 
 use super::execute::{Outcome, Urgency};
@@ -138,10 +138,7 @@ impl Primary {
                 .table
                 .wait_holding(inode, holder, lock, holds_another, token)
                 .map(|()| false),
-            Err(Errno::EAGAIN)
-                if env.shared.version >= Version::V2
-                    && self.locks.test(inode, job.session, &lock).is_none() =>
-            {
+            Err(Errno::EAGAIN) if self.locks.test(inode, job.session, &lock).is_none() => {
                 Err(BEHIND_WAITER)
             }
             set => set.map(|_| true),
@@ -385,7 +382,7 @@ impl Primary {
             return None;
         }
         let file = self.fs.inode(env.area, job.request.inode).ok()??;
-        if file.kind == Kind::File && env.shared.version >= Version::V2 {
+        if file.kind == Kind::File {
             self.name_suspect(job.request.inode, file.writer);
         }
         let file = (file.kind == Kind::File).then_some(Inode { writer: job.session, ..file })?;

@@ -23,7 +23,7 @@ use bytes::Bytes;
 use emberfs_fs::Miss;
 use emberfs_types::{
     Change, Edit, EioCause, Epoch, InodeId, Instant, Journal, Kind, MetaKey, NodeId, SessionId,
-    SharedArea, Undecodable, Version, read_meta,
+    SharedArea, Undecodable, read_meta,
 };
 
 use super::replay::Owed;
@@ -320,9 +320,7 @@ impl Primary {
             *is_sent = true;
             losses.push((inode, files[&inode].session));
         }
-        if shared.version < Version::V2 {
-            unwarned.clear();
-        } else if !losses.is_empty() {
+        if !losses.is_empty() {
             let warning = Response::In(self.sessions[&node].id, ToSession::Warning(losses));
             self.respond(node, warning, shared);
         }
@@ -361,9 +359,6 @@ impl Primary {
 
     /// Brings the metadata entry up to date. Returns false if the journal has no room.
     pub(super) fn record_lost_leases<J: Journal, S>(&mut self, env: &mut Env<'_, J, S>) -> bool {
-        if env.shared.version < Version::V2 {
-            return true;
-        }
         if self.lost_leases.is_unrecorded {
             let (entry, pages) = self.lost_leases.entry();
             let edit = Edit::of([Change::put_meta(MetaKey::LostLeases, &entry)]);
@@ -463,10 +458,6 @@ impl Primary {
         env: &mut Env<'_, J, S>,
     ) {
         let Job { node, session, ref request, .. } = *job;
-        if env.shared.version < Version::V2 {
-            self.handle_loss_noted(node, request.inode, holder);
-            return self.fail(job, EioCause::Fenced, env);
-        }
         let errno = EioCause::Fenced.report(self.file(request.inode), request.caller.process.pid);
         let report = ToSession::LostLease(CallReply::plain(request, Err(errno)), holder);
         env.shared.counters.executed += 1;

@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use emberfs_lease::Access;
-use emberfs_types::{InodeId, Instant, Journal, NodeId, SessionId, SharedArea, Version};
+use emberfs_types::{InodeId, Instant, Journal, NodeId, SessionId, SharedArea};
 
 use super::{Env, Job, Primary};
 use crate::Shared;
@@ -116,7 +116,7 @@ impl Primary {
         job: &Job,
         env: &mut Env<'_, J, S>,
     ) -> Duration {
-        if env.shared.version < Version::V2 || !env.replicator.space_low(self.volume) {
+        if !env.replicator.space_low(self.volume) {
             return Duration::ZERO;
         }
         let wait = self.room_wait(job, env);

@@ -12,7 +12,7 @@ use std::time::Duration;
 use emberfs_types::planted::{Bug, is_planted};
 use emberfs_types::{
     Answer, Change, Edit, Epoch, Index, InodeId, Instant, Journal, LEASE_TERM, MetaKey, NodeId, Op,
-    Reply, SessionId, SharedArea, Undecodable, Version, read_meta,
+    Reply, SessionId, SharedArea, Undecodable, read_meta,
 };
 
 use super::replay::Owed;
@@ -259,11 +259,7 @@ impl Primary {
                     });
                     let (stuck, space) = (self.commits.stuck_for(now), self.space());
                     let renewed = ToSession::Renewed { sent, term, stuck, history, space };
-                    let response = if env.shared.version >= Version::V2 {
-                        Response::InAt(id, renewed, now + env.replicator.skipped_time())
-                    } else {
-                        Response::In(id, renewed)
-                    };
+                    let response = Response::InAt(id, renewed, now + env.replicator.skipped_time());
                     self.confirm_renewal(node, response, env);
                 }
             }
@@ -324,7 +320,7 @@ impl Primary {
         grants: &[Grant],
         shared: &Shared,
     ) {
-        if job.node == shared.config.node || shared.version < Version::V2 {
+        if job.node == shared.config.node {
             return;
         }
         let opened = match (&job.request.op, answer) {
@@ -340,7 +336,7 @@ impl Primary {
     /// Whether an fsync on another node could have to cover a change to the file that is made now.
     pub fn may_be_open_elsewhere(&self, inode: InodeId, shared: &Shared) -> bool {
         let mut others = self.sessions.iter().filter(|&(&node, _)| node != shared.config.node);
-        shared.version >= Version::V2 && others.any(|(_, it)| it.open_files.may_have(inode))
+        others.any(|(_, it)| it.open_files.may_have(inode))
     }
 
     fn abandon<J: Journal, S>(&mut self, node: NodeId, id: SessionId, env: &mut Env<'_, J, S>) {
@@ -529,7 +525,7 @@ impl Primary {
         let left = session.expires - now;
         // The node may have renewed since a handover that came to nothing.
         let is_stale = session.recorded_term.is_some_and(|(epoch, _)| epoch == self.epoch);
-        if env.shared.version < Version::V2 || !(is_stale || left + SILENCE_MAX < LEASE_TERM) {
+        if !(is_stale || left + SILENCE_MAX < LEASE_TERM) {
             return true;
         } else if !self.has_reserve(0, env) {
             return false;
@@ -567,8 +563,7 @@ impl Primary {
 
     fn record_closed<J: Journal, S>(&mut self, node: NodeId, env: &mut Env<'_, J, S>) {
         let session = &self.sessions[&node];
-        let records = env.shared.version >= Version::V2
-            && node != env.shared.config.node
+        let records = node != env.shared.config.node
             && !session.is_recorded_closed
             && !self.may_have_leased_writes(session)
             && self.has_reserve(0, env);
@@ -610,7 +605,7 @@ impl Primary {
         let metadata =
             slots.map(|slot| MetaKey::CachedReply(node, slot)).chain([MetaKey::Session(node)]);
         let mut edit = Edit::of(metadata.map(Change::RemoveMeta));
-        let absence = session.files_left_open().filter(|_| env.shared.version >= Version::V2);
+        let absence = session.files_left_open();
         let key = MetaKey::OpenFiles(node);
         match &absence {
             Some(files) if files.names_any() != Some(false) => {

@@ -13,7 +13,7 @@
 
 use std::time::Duration;
 
-use emberfs_types::{Instant, Lock, LockOwner, Op, RecoveryTable, Version};
+use emberfs_types::{Instant, Lock, LockOwner, Op, RecoveryTable};
 
 use super::{Pending, Route};
 use crate::Shared;
@@ -60,9 +60,6 @@ impl Route {
         writers: &mut Writers<L>,
         shared: &mut Shared,
     ) {
-        if shared.version < Version::V2 {
-            return;
-        }
         let (now, mut messages) = (shared.now, Vec::new());
         for (&request_id, sent) in &mut self.sent {
             let wait = &mut sent.pending;
@@ -90,9 +87,6 @@ impl Route {
         writers: &Writers<L>,
         shared: &mut Shared,
     ) {
-        if shared.version < Version::V2 {
-            return;
-        }
         let (holders, now, mut messages) = (&writers.lock_holders, shared.now, Vec::new());
         for (&request_id, sent) in
             self.sent.iter_mut().filter(|(_, it)| it.pending.waits_for_lock())

@@ -136,7 +136,7 @@ impl Route {
 
 #[test]
 fn a_kept_lock_keeps_its_entry_in_the_recovery_table() {
-    use emberfs_types::{Instant, PageCacheRole, ShardId, Version};
+    use emberfs_types::{Instant, PageCacheRole, ShardId};
 
     use crate::writers::{FreeSlots, LockHolders};
 
@@ -146,7 +146,6 @@ fn a_kept_lock_keeps_its_entry_in_the_recovery_table() {
             .unwrap()
     };
     let (mut writers, _) = recover(emberfs_journal::MemoryRecoveryTable::new(64), &[]);
-    writers.set_version(Version::V2);
     let (file, handle, caller) = (FileId::from_number(2), Handle(1), Caller::default());
     writers.opened_by(None, caller.process, handle, file);
     let call =

@@ -7,8 +7,7 @@ use emberfs_cache::Topic;
 use emberfs_lease::GrantNumber;
 use emberfs_types::planted::{Bug, is_planted};
 use emberfs_types::{
-    Answer, Call, FileId, InodeId, Instant, Lock, Op, PageCacheRole, RecoveryTable, Reply, Version,
-    Write,
+    Answer, Call, FileId, InodeId, Instant, Lock, Op, PageCacheRole, RecoveryTable, Reply, Write,
 };
 
 use super::Route;
@@ -187,11 +186,7 @@ impl Route {
     pub(super) fn report_stopping(&self, shared: &mut Shared) {
         let is_changing =
             || self.sent.values().any(|it| super::barriers::is_change(&it.pending.call.op));
-        if shared.is_stopping
-            && shared.version >= Version::V2
-            && self.leased.is_empty()
-            && !is_changing()
-        {
+        if shared.is_stopping && self.leased.is_empty() && !is_changing() {
             self.tell(InSession::Stopping, shared);
         }
     }

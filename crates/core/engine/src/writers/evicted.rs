@@ -7,7 +7,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use emberfs_types::{FileId, ProcessId, RecoveryTable, ShardId, Version, VolumeId};
+use emberfs_types::{FileId, ProcessId, RecoveryTable, ShardId, VolumeId};
 
 use super::{RecoveryEntry, Scope, Slot, Writers};
 
@@ -109,7 +109,7 @@ impl<L: RecoveryTable> Writers<L> {
 
     fn store_block(&mut self, number: u32) {
         let Block { bits, volume, .. } = self.evicted.blocks[&number];
-        if let Some(slot) = self.store(&RecoveryEntry::Evicted(volume, number, bits), Version::V2) {
+        if let Some(slot) = self.store(&RecoveryEntry::Evicted(volume, number, bits)) {
             let block = self.evicted.blocks.get_mut(&number).expect("it was just read");
             let older = std::mem::replace(&mut block.slots, vec![slot]);
             self.free(older);

@@ -10,7 +10,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use emberfs_types::{Call, Instant, LEASE_TERM, RecoveryTable, Version, VolumeId};
+use emberfs_types::{Call, Instant, LEASE_TERM, RecoveryTable, VolumeId};
 
 use super::lock_holders::{Guard, GuardTerm};
 use super::{RecoveryEntry, Slot, Writers};
@@ -77,8 +77,7 @@ impl<L: RecoveryTable> Writers<L> {
 
     /// Whether any session that the node has with a volume is one of which it knows nothing.
     pub fn has_forgotten_session(&self, volume: VolumeId) -> bool {
-        self.version >= Version::V2
-            && self.guards.known.as_ref().is_some_and(|known| !known.contains(&volume))
+        self.guards.known.as_ref().is_some_and(|known| !known.contains(&volume))
     }
 
     /// Whether a guarded change may still rely on the locks of such a session.
@@ -86,9 +85,8 @@ impl<L: RecoveryTable> Writers<L> {
         now < self.guards.earlier_until && self.has_forgotten_session(volume)
     }
 
-    /// The guard of a change that is about to be sent, if it needs one and the primary would heed it.
+    /// The guard of a change that is about to be sent, if it needs one.
     pub fn begin_guard(&self, call: &Call) -> Option<Guarded> {
-        (self.version >= Version::V2).then_some(())?;
         let (process, volume) = (call.caller.process, call.file.volume);
         let guard = self.lock_holders.begin_guard(process, volume, call.op.mutates())?;
         Some(Guarded { guard, is_recorded: false })
@@ -98,7 +96,7 @@ impl<L: RecoveryTable> Writers<L> {
     pub fn record_guard(&mut self, volume: VolumeId, guarded: &mut Guarded) {
         if !std::mem::replace(&mut guarded.is_recorded, true) {
             let (count, slot) = self.guards.recorded.remove(&volume).unwrap_or_default();
-            let slot = slot.or_else(|| self.store(&RecoveryEntry::Guarded(volume), Version::V2));
+            let slot = slot.or_else(|| self.store(&RecoveryEntry::Guarded(volume)));
             self.guards.recorded.insert(volume, (count + 1, slot));
         }
     }

@@ -8,9 +8,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use emberfs_types::{
-    Call, FileId, Handle, Instant, LockOwner, ProcessId, RecoveryTable, Version, VolumeId,
-};
+use emberfs_types::{Call, FileId, Handle, Instant, LockOwner, ProcessId, RecoveryTable, VolumeId};
 
 use super::lock_holders::{Shareable, Standing};
 use super::{Locker, RecoveryEntry, Slot, Writers};
@@ -72,7 +70,7 @@ impl<L: RecoveryTable> Writers<L> {
         let is_second = older.as_ref().is_some_and(|(older, ..)| older.owner != owner);
         owner.take_if(|_| is_second);
         let lock = LostLock { handle, file, taker, owner };
-        let newer = (is_second || slot.is_none()).then(|| self.store(&lock.entry(), Version::V2));
+        let newer = (is_second || slot.is_none()).then(|| self.store(&lock.entry()));
         let (slot, spare) = match newer.flatten() {
             Some(newer) => (Some(newer), slot),
             None => (slot, None),
@@ -94,7 +92,7 @@ impl<L: RecoveryTable> Writers<L> {
     pub(super) fn store_lost_locks(&mut self) {
         let unstored = self.heirs.lost.values().filter(|(.., slot)| slot.is_none());
         for lock in unstored.map(|it| it.0).collect::<Vec<_>>() {
-            let slot = self.store(&lock.entry(), Version::V2);
+            let slot = self.store(&lock.entry());
             self.heirs.lost.entry((lock.file.volume, lock.handle)).and_modify(|it| it.2 = slot);
         }
     }
@@ -109,7 +107,7 @@ impl<L: RecoveryTable> Writers<L> {
         let own = self.locks.iter().filter(|(key, (locker, _))| key.1 == owner && is_its(locker));
         for (key, locker) in own.map(|(&key, it)| (key, it.0)).collect::<Vec<_>>() {
             let locker = Locker { is_own: true, ..locker };
-            let newer = self.store(&RecoveryEntry::OwnLock(key.0.volume, locker), Version::V2);
+            let newer = self.store(&RecoveryEntry::OwnLock(key.0.volume, locker));
             let lock = self.locks.get_mut(&key).expect("it was just found");
             lock.0 = locker;
             if let Some(number) = self.held.get_mut(&lock.1.0).and_then(|(_, number)| number.take())
@@ -143,9 +141,7 @@ impl<L: RecoveryTable> Writers<L> {
                     .any(|owner| owner != closing && self.locker(call.file, owner) == process);
         if is_taker && self.handles.contains_key(&handle) {
             let entry = RecoveryEntry::Left(volume, handle);
-            let slot = (self.version >= Version::V2)
-                .then(|| self.reserve_for_lock(call.caller.uid))
-                .flatten();
+            let slot = self.reserve_for_lock(call.caller.uid);
             if let Some(slot) = &slot {
                 self.put(slot, &entry);
             }

@@ -15,8 +15,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use emberfs_types::{
-    Arrival, Call, Epoch, FileId, Handle, Op, ProcessId, RecoveryTable, SessionId, Version,
-    VolumeId,
+    Arrival, Call, Epoch, FileId, Handle, Op, ProcessId, RecoveryTable, SessionId, VolumeId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -129,7 +128,7 @@ impl<L: RecoveryTable> Writers<L> {
 
     /// Stores a file's loss afresh, and keeps those who have been told.
     fn restate(&mut self, file: FileId, cause: Cause, newest: Handle) {
-        let slot = self.store(&RecoveryEntry::Owed(file, cause, newest), Version::V2);
+        let slot = self.store(&RecoveryEntry::Owed(file, cause, newest));
         let Some(loss) = self.owed.get_mut(&file) else {
             return self.track_loss(file, cause, newest, slot);
         };
@@ -180,7 +179,7 @@ impl<L: RecoveryTable> Writers<L> {
     /// Like open files, these entries leave half the table to locks, writes and fences.
     fn store_if_room(&mut self, entry: &RecoveryEntry) -> Option<Slot> {
         let has_room = self.free.lock().len() > self.recovery_table.slots() as usize / 2;
-        has_room.then(|| self.store(entry, Version::V2))?
+        has_room.then(|| self.store(entry))?
     }
 
     /// Whether a call that is about to be made is an fsync that must fail. One that is owed an error only

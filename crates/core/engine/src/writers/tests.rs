@@ -9,12 +9,9 @@ const SLOTS: u32 = 1024;
 const WRITER: ProcessId = ProcessId { pid: 1, started: 1 };
 const OTHER: ProcessId = ProcessId { pid: 2, started: 2 };
 
-fn start(table: MemoryRecoveryTable, version: Version) -> Writers<MemoryRecoveryTable> {
+fn start(table: MemoryRecoveryTable) -> Writers<MemoryRecoveryTable> {
     let free = FreeSlots::of(&table);
-    let mut writers =
-        Writers::recover(table, ShardId::FIRST, free, LockHolders::default()).unwrap();
-    writers.set_version(version);
-    writers
+    Writers::recover(table, ShardId::FIRST, free, LockHolders::default()).unwrap()
 }
 
 fn call(process: ProcessId, inode: u64, op: Op) -> Call {
@@ -29,7 +26,7 @@ fn write() -> Op {
 #[test]
 fn more_fences_than_the_table_has_slots_outlive_a_restart() {
     for are_open in [false, true] {
-        let mut writers = start(MemoryRecoveryTable::new(SLOTS), Version::V2);
+        let mut writers = start(MemoryRecoveryTable::new(SLOTS));
         let files = 2..2 + u64::from(SLOTS);
         for inode in files.clone() {
             if are_open {
@@ -37,7 +34,7 @@ fn more_fences_than_the_table_has_slots_outlive_a_restart() {
             }
             writers.lose(Unconfirmed::of(&call(WRITER, inode, write())));
         }
-        let mut writers = start(writers.recovery_table, Version::V2);
+        let mut writers = start(writers.recovery_table);
         for inode in files {
             for call in [call(OTHER, inode, Op::Sync), call(WRITER, inode, write())] {
                 assert_eq!(writers.admit(&call), Err(EioCause::Fenced), "{call:?}");
@@ -48,25 +45,8 @@ fn more_fences_than_the_table_has_slots_outlive_a_restart() {
 }
 
 #[test]
-fn the_entries_of_version_2_are_stored_only_once_the_cluster_is_at_it() {
-    let mut writers = start(MemoryRecoveryTable::new(SLOTS), Version::OLDEST);
-    for inode in 2..u64::from(SLOTS) {
-        writers.lose(Unconfirmed::of(&call(WRITER, inode, write())));
-    }
-    for entry in (0..SLOTS).filter_map(|slot| writers.recovery_table.get(slot)) {
-        let entry = postcard::from_bytes(&entry).unwrap();
-        assert!(matches!(entry, RecoveryEntry::Fence(Scope::Process(..) | Scope::File(_), _)));
-    }
-    writers.set_version(Version::V2);
-    let mut writers = start(writers.recovery_table, Version::V2);
-    for inode in 2..u64::from(SLOTS) {
-        assert_eq!(writers.admit(&call(WRITER, inode, write())), Err(EioCause::Fenced));
-    }
-}
-
-#[test]
 fn a_file_that_was_never_made_leaves_no_fence() {
-    let mut writers = start(MemoryRecoveryTable::new(SLOTS), Version::V2);
+    let mut writers = start(MemoryRecoveryTable::new(SLOTS));
     let name = Name::new(b"new").unwrap();
     let create = Create { name, kind: Kind::File, mode: 0, device: 0, target: "".into() };
     let changes =
@@ -75,7 +55,7 @@ fn a_file_that_was_never_made_leaves_no_fence() {
         let (slot, epoch) = (writers.reserve().unwrap(), Epoch(1));
         writers.appended(slot, &call, [named, None], Position { epoch, index: Index(index) });
     }
-    let mut writers = start(writers.recovery_table, Version::V2);
+    let mut writers = start(writers.recovery_table);
     assert_eq!(writers.settle(VolumeId::ROOT, &[(Epoch(1), Index(1)), (Epoch(2), Index(10))]), 2);
     writers.forget(WRITER);
     assert!(writers.report_losses(OTHER));
@@ -84,7 +64,7 @@ fn a_file_that_was_never_made_leaves_no_fence() {
 
 #[test]
 fn neither_open_files_nor_one_users_locks_keep_another_user_from_locking() {
-    let mut writers = start(MemoryRecoveryTable::new(SLOTS), Version::V2);
+    let mut writers = start(MemoryRecoveryTable::new(SLOTS));
     for handle in 1..u64::from(SLOTS) {
         writers.opened(Handle(handle), FileId::ROOT, None);
     }
@@ -96,7 +76,7 @@ fn neither_open_files_nor_one_users_locks_keep_another_user_from_locking() {
 
 #[test]
 fn a_restart_fences_the_handles_that_the_table_had_no_room_for() {
-    let mut writers = start(MemoryRecoveryTable::new(SLOTS), Version::V2);
+    let mut writers = start(MemoryRecoveryTable::new(SLOTS));
     let [locked, other] = [u64::from(SLOTS) - 1, SLOTS.into()].map(Handle);
     for handle in 1..=other.0 {
         writers.opened(Handle(handle), FileId::ROOT, None);
@@ -110,7 +90,7 @@ fn a_restart_fences_the_handles_that_the_table_had_no_room_for() {
         PageCacheRole::Uncached,
     );
 
-    let mut writers = start(writers.recovery_table, Version::V2);
+    let mut writers = start(writers.recovery_table);
     for call in [through(other, WRITER), through(other, WRITER), through(locked, OTHER)] {
         assert_eq!(writers.admit(&call), Err(EioCause::Fenced));
     }
@@ -119,7 +99,7 @@ fn a_restart_fences_the_handles_that_the_table_had_no_room_for() {
 #[test]
 fn an_inspection_leaves_out_a_process_lock_and_distrusts_a_taker_that_has_closed_its_file() {
     for restarts in [false, true] {
-        let mut writers = start(MemoryRecoveryTable::new(SLOTS), Version::V2);
+        let mut writers = start(MemoryRecoveryTable::new(SLOTS));
         let through =
             |handle| Call { handle: Some(Handle(handle)), ..call(WRITER, handle, write()) };
         let owners =
@@ -131,7 +111,7 @@ fn an_inspection_leaves_out_a_process_lock_and_distrusts_a_taker_that_has_closed
         }
         writers.note_close(&through(2), LockOwner::Range(7));
         if restarts {
-            writers = start(start(writers.recovery_table, Version::V2).recovery_table, Version::V2);
+            writers = start(start(writers.recovery_table).recovery_table);
         } else {
             writers.end_session(VolumeId::ROOT);
         }
@@ -145,47 +125,47 @@ fn an_inspection_leaves_out_a_process_lock_and_distrusts_a_taker_that_has_closed
 
 #[test]
 fn a_new_mount_reports_the_leased_writes_that_were_lost_with_the_old_one() {
-    let mut writers = start(MemoryRecoveryTable::new(SLOTS), Version::V2);
+    let mut writers = start(MemoryRecoveryTable::new(SLOTS));
     let slot = writers.reserve().unwrap();
     writers.leased(slot, Unconfirmed::of(&call(WRITER, 2, write())));
     assert!(end_mount(&mut writers.recovery_table, |_| false));
-    assert!(start(writers.recovery_table, Version::V2).has_lost_leased(VolumeId::ROOT));
+    assert!(start(writers.recovery_table).has_lost_leased(VolumeId::ROOT));
 }
 
 #[test]
 fn a_lost_leased_write_is_remembered_through_several_mounts() {
-    let mut writers = start(MemoryRecoveryTable::new(SLOTS), Version::V2);
+    let mut writers = start(MemoryRecoveryTable::new(SLOTS));
     let slot = writers.reserve().unwrap();
     writers.leased(slot, Unconfirmed::of(&call(WRITER, 2, write())));
     for _ in 0..3 {
         assert!(end_mount(&mut writers.recovery_table, |_| false), "the table would be discarded");
-        writers = start(writers.recovery_table, Version::V2);
+        writers = start(writers.recovery_table);
         assert!(writers.has_lost_leased(VolumeId::ROOT));
     }
 }
 
 #[test]
 fn a_lost_leased_write_is_remembered_through_restarts_until_a_session_has_been_opened() {
-    let mut writers = start(MemoryRecoveryTable::new(SLOTS), Version::V2);
+    let mut writers = start(MemoryRecoveryTable::new(SLOTS));
     let slot = writers.reserve().unwrap();
     writers.leased(slot, Unconfirmed::of(&call(WRITER, 2, write())));
     for _ in 0..3 {
-        writers = start(writers.recovery_table, Version::V2);
+        writers = start(writers.recovery_table);
         assert!(writers.has_lost_leased(VolumeId::ROOT));
     }
     writers.begin_session(VolumeId::ROOT);
-    assert!(!start(writers.recovery_table, Version::V2).has_lost_leased(VolumeId::ROOT));
+    assert!(!start(writers.recovery_table).has_lost_leased(VolumeId::ROOT));
 }
 
 #[test]
 fn an_inspection_names_the_owner_of_an_fcntl_lock_that_may_be_an_open_files() {
-    let mut writers = start(MemoryRecoveryTable::new(SLOTS), Version::V2);
+    let mut writers = start(MemoryRecoveryTable::new(SLOTS));
     writers.opened(Handle(1), FileId::ROOT, None);
     let slot = writers.reserve_for_lock(0).unwrap();
     let locking = Call { handle: Some(Handle(1)), ..call(WRITER, 1, write()) };
     writers.locked(slot, &locking, LockOwner::Range(7), PageCacheRole::Uncached);
     for _ in 0..2 {
-        writers = start(writers.recovery_table, Version::V2);
+        writers = start(writers.recovery_table);
         let standing = writers.standing(&call(OTHER, 1, Op::GetAttr), Instant::default());
         assert_eq!(standing, Standing::Uninspected(VolumeId::ROOT));
         assert_eq!(writers.pop_inspection().unwrap().locks[0].owner, Some(7));
@@ -203,10 +183,7 @@ fn start_both(table: &MemoryRecoveryTable) -> [Writers<MemoryRecoveryTable>; 2] 
     let state = crate::NodeState::new(0, table);
     [VolumeId::ROOT, VolumeId(1)].map(|volume| {
         let (free, holders) = (state.free_slots.clone(), state.lock_holders.clone());
-        let mut writers =
-            Writers::recover(table.clone(), ShardId::of(volume), free, holders).unwrap();
-        writers.set_version(Version::V2);
-        writers
+        Writers::recover(table.clone(), ShardId::of(volume), free, holders).unwrap()
     })
 }
 

@@ -233,18 +233,6 @@ fn a_call_that_is_only_for_the_end_of_the_file_is_refused_anywhere_else() {
 }
 
 #[test]
-fn at_version_1_a_truncation_that_is_only_for_the_end_cuts_nothing_off() {
-    let mut rig = Rig::new();
-    rig.set_version(emberfs_types::Version::OLDEST);
-    let (writer, holder) = callbacks(&mut rig);
-    rig.call(holder, Op::Release).unwrap();
-    rig.call(writer, write("new")).unwrap();
-    let cut = Op::SetAttr(emberfs_types::SetAttr { size: Some(1), ..Default::default() });
-    let answer = rig.call_as(PageCacheRole::OnlyAtEnd, writer, cut);
-    assert!(matches!(answer, Ok(emberfs_types::Reply::Found(_, file)) if file.size > 1));
-}
-
-#[test]
 fn a_handover_does_not_restart_the_wait_for_a_node_that_is_unreachable() {
     let mut rig = Rig::of_guests();
     let writer = rig.create(C);

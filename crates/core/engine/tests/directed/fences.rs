@@ -394,24 +394,6 @@ fn a_node_that_was_away_is_told_of_a_takeover_that_it_won_itself_and_did_not_com
 }
 
 #[test]
-fn a_node_whose_session_is_from_version_1_remembers_through_a_crash_that_it_was_away() {
-    let mut rig = Rig::new();
-    rig.set_version(emberfs_types::Version::OLDEST);
-    let file = rig.create(B).file;
-    let syncer = rig.open(D, file);
-    rig.set_version(emberfs_types::Version::V2);
-    rig.run(Duration::from_secs(1));
-    isolate(&mut rig, D);
-    rig.run(LONG);
-    rig.lose(|from, to, _| [A, D].iter().any(|it| [from, to].contains(it)));
-    rig.crash(D);
-    rejoin(&mut rig);
-    rig.refresh_all(D);
-    assert!(rig.call(syncer, Op::Sync).is_err(), "the node has missed a takeover");
-    rig.call(syncer, Op::Sync).expect("it has been told");
-}
-
-#[test]
 fn a_node_that_was_away_fails_one_fsync_on_each_old_descriptor_only_if_it_missed_a_takeover() {
     for case in ["takeover", "takeover and crash", "handover", "earlier takeover"] {
         let mut rig = Rig::new();
@@ -1777,11 +1759,4 @@ fn sync_after_stopping_together(version: emberfs_types::Version) {
 #[test]
 fn no_fsync_fails_after_a_writers_node_has_stopped_with_the_primary() {
     sync_after_stopping_together(emberfs_types::Version::V2);
-}
-
-/// The stream of version 1 cannot say that a session has ended with no leased write.
-#[test]
-#[should_panic(expected = "although nothing was lost")]
-fn known_bug_no_fsync_fails_after_nodes_at_version_1_have_stopped_together() {
-    sync_after_stopping_together(emberfs_types::Version::OLDEST);
 }

@@ -134,7 +134,7 @@ fn the_guarded_file_gets_a_new_time_whenever_anyone_but_the_holder_removes_its_l
         ("neighbour", |rig, it| drop(rig.call(process(it.node, 999), remove(LOCK)).unwrap())),
     ];
     for (version, node) in
-        [Version::OLDEST, Version::V2].into_iter().flat_map(|it| [(it, A), (it, D)])
+        [Version::OLDEST_RUNNABLE, Version::NEWEST].into_iter().flat_map(|it| [(it, A), (it, D)])
     {
         for (ending, end) in endings {
             let mut rig = Rig::new();
@@ -145,9 +145,8 @@ fn the_guarded_file_gets_a_new_time_whenever_anyone_but_the_holder_removes_its_l
             end(&mut rig, holder);
             rig.run(SHORT);
             assert_eq!(look_up(&mut rig, process(B, 998), LOCK), Err(Errno::ENOENT));
-            let cannot_tell = (version, node, ending) == (Version::OLDEST, D, "neighbour");
             let is_touched = mtime(&mut rig, GUARDED) != before;
-            assert_eq!(is_touched, ending != "unlock" && !cannot_tell, "{ending} {node} {version}");
+            assert_eq!(is_touched, ending != "unlock", "{ending} {node} {version}");
         }
     }
 }

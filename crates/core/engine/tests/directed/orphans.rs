@@ -215,28 +215,6 @@ fn the_session_of_a_node_that_has_stopped_using_a_volume_does_not_hold_up_reclai
     assert_eq!(rig.status(A).counters.sessions_ended, 2);
 }
 
-/// In version 1 a node cannot say that it has closed its session for lack of use.
-#[test]
-#[should_panic(expected = "EDQUOT")]
-fn known_bug_an_unused_session_does_not_hold_up_reclaiming_at_version_1() {
-    let mut rig = Rig::new();
-    rig.set_version(emberfs_types::Version::OLDEST);
-    let root = Open { file: FileId::ROOT, ..rig.create(D) };
-    rig.call(Open { node: B, ..root }, Op::GetAttr).unwrap();
-    rig.call(root, Op::Admin(AdminOp::SetQuota { bytes: Some(4), files: None })).unwrap();
-    let began = rig.now();
-    rig.run(Duration::from_secs(27));
-    while rig.now() - began < Duration::from_secs(37) {
-        let file = rig.create(D);
-        let written = rig.call(file, write("mail"));
-        assert!(written.is_ok() || rig.now() - began > Duration::from_secs(30), "it is too early");
-        written.unwrap();
-        rig.call(file, Op::Release).unwrap();
-        let name = Name::new(file.pid.to_string().as_bytes()).unwrap();
-        rig.call(root, Op::Remove { name, directory: false }).unwrap();
-    }
-}
-
 #[test]
 fn a_removed_file_stays_while_it_is_open_although_sessions_are_closed() {
     let mut rig = Rig::new();

@@ -79,10 +79,7 @@ fn two_names_count_as_links_only_while_both_lead_to_the_file() {
         let mode = RenameMode::Exchange;
         let swap =
             Op::Rename { name: name("other"), to_dir: InodeId::ROOT, to_name: name("free"), mode };
-        rig.call(there, swap.clone()).unwrap();
-        assert_eq!(rig.call(here, both.clone()), Err(Errno::ESTALE));
         rig.call(there, swap).unwrap();
-        rig.set_version(emberfs_types::Version::OLDEST);
-        assert_eq!(rig.call(here, both.clone()), Err(Errno::ENOSYS), "0.2 could not decode it");
+        assert_eq!(rig.call(here, both.clone()), Err(Errno::ESTALE));
     }
 }

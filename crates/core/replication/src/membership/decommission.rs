@@ -17,7 +17,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use emberfs_types::{
-    EpochId, Index, InodeId, Instant, Integrity, NodeId, Position, StoreJob, StoredCopy, Version,
+    EpochId, Index, InodeId, Instant, Integrity, NodeId, Position, StoreJob, StoredCopy,
 };
 
 use crate::commit::primary::Leading;
@@ -77,11 +77,7 @@ impl VolumeCopy {
                 self.map.read_by(cx.now);
                 cx.links.entry(self.map.entry().primary).or_default();
                 let request = DecommissionRequest { serial, holds, committed };
-                let topic = if cx.version >= Version::V2 {
-                    Topic::DecommissionRequestWithLog(request, self.former_log())
-                } else {
-                    Topic::DecommissionRequest(request)
-                };
+                let topic = Topic::DecommissionRequestWithLog(request, self.former_log());
                 cx.send(self.map.entry().primary, self.volume, topic);
                 Erasure::Asking { serial, again: cx.now + ASK_EVERY }
             }

@@ -11,7 +11,7 @@
 //! volume. A member with the mark may still vote after a restart, until it hears from a primary.
 //! Otherwise a fork that won one election would shut the true copies out for good.
 
-use emberfs_types::{Epoch, EpochId, Index, Version};
+use emberfs_types::{Epoch, EpochId, Index};
 
 use crate::context::Cx;
 use crate::copy::VolumeCopy;
@@ -54,13 +54,11 @@ impl VolumeCopy {
     /// Gives an id to the epoch that this copy has just won, before its no-op record is appended. The
     /// caller persists it.
     pub fn name_epoch(&mut self, cx: &Cx<'_>) {
-        if cx.version >= Version::V2 {
-            // An incarnation is random, and wins an epoch at most once.
-            let id = cx.config.incarnation.0 as u32;
-            let follows = self.log.last().epoch;
-            self.members.lineage.0.retain(|it| it.epoch < self.epoch);
-            self.members.lineage.adopt(&[EpochId { epoch: self.epoch, follows, id }]);
-        }
+        // An incarnation is random, and wins an epoch at most once.
+        let id = cx.config.incarnation.0 as u32;
+        let follows = self.log.last().epoch;
+        self.members.lineage.0.retain(|it| it.epoch < self.epoch);
+        self.members.lineage.adopt(&[EpochId { epoch: self.epoch, follows, id }]);
     }
 
     /// The latest epoch of this log that has certainly committed a record, if its id is known. A primary

@@ -17,7 +17,7 @@
 
 use std::time::Duration;
 
-use emberfs_types::{CaughtUp, Instant, NodeId, Version};
+use emberfs_types::{CaughtUp, Instant, NodeId};
 
 use crate::commit::primary::Leading;
 use crate::context::Cx;
@@ -88,11 +88,10 @@ impl VolumeCopy {
         }
     }
 
-    /// Keeps what [`Self::resume_if_intact`] needs. At version 1 the next daemon may be of release
-    /// 0.2, which would go on without keeping it.
+    /// Keeps what [`Self::resume_if_intact`] needs.
     pub fn note_caught_up(&mut self, cx: &mut Cx<'_>) {
         let durable = self.area.durable.min(self.area.digested);
-        let counts = self.recovery == RecoveryState::CaughtUp && cx.version >= Version::V2;
+        let counts = self.recovery == RecoveryState::CaughtUp;
         let caught_up = counts.then_some(CaughtUp { epoch: self.epoch, durable });
         if std::mem::replace(&mut self.noted, caught_up) != caught_up {
             cx.journal.note_caught_up(self.volume, caught_up);

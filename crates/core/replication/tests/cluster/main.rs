@@ -9,5 +9,5 @@ mod random;
 mod scenarios;
 mod world;
 
-/// The cluster version at which nodes start. `version_1.rs` runs the same tests at the oldest.
+/// The cluster version at which nodes start. `unfinalized.rs` runs the same tests at the oldest.
 const VERSION: emberfs_types::Version = emberfs_types::Version::NEWEST;

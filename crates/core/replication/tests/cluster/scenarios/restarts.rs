@@ -96,13 +96,3 @@ fn a_shared_area_that_has_lost_what_bypassed_the_journal_voids_the_proof() {
     world.start(B);
     expect_no_primary(&mut world);
 }
-
-/// A daemon of release 0.2 may have run in between, and would not have kept the proof.
-#[test]
-fn nothing_is_proved_at_version_1() {
-    let mut world = running_at(Version::OLDEST);
-    world.crash(C);
-    world.kill_daemon(A);
-    world.start(A);
-    expect_no_primary(&mut world);
-}

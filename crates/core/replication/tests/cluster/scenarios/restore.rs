@@ -594,7 +594,7 @@ fn with_fork() -> World {
 #[test]
 #[should_panic(expected = "the true copies are shut out")]
 fn known_bug_a_fork_that_has_reached_a_later_epoch_does_not_shut_out_the_true_copies() {
-    let mut world = with_fork_at(emberfs_types::Version::V2, 8);
+    let mut world = with_fork_after(8);
     for node in [A, D, E] {
         world.start(node);
     }
@@ -602,12 +602,15 @@ fn known_bug_a_fork_that_has_reached_a_later_epoch_does_not_shut_out_the_true_co
     assert!(world.run_until(ms(60_000), is_led).is_some(), "the true copies are shut out");
 }
 
-/// Epochs have no ids at version 1, and `finalize` gives none to those that are past.
+/// Epochs have no ids at version 1, and a migration gives none to those that are past.
 #[test]
 #[should_panic(expected = "the writes of the fork are erased")]
 fn known_bug_a_fork_that_began_before_the_cluster_was_finalized_is_kept() {
-    let mut world = with_fork_at(emberfs_types::Version::OLDEST, 0);
-    world.version = emberfs_types::Version::V2;
+    let mut world = with_fork_after(0);
+    world.each(|world, node| {
+        let copies = world.node(node).disk.journal.durable.values_mut();
+        copies.filter_map(|copy| copy.metadata.as_mut()).for_each(|it| it.lineage.clear());
+    });
     let is_kept = |world: &mut World, node| {
         world.node(node).disk.store.now.get(&V).is_some_and(|it| it.stored.is_readable())
     };
@@ -619,8 +622,8 @@ fn known_bug_a_fork_that_began_before_the_cluster_was_finalized_is_kept() {
     assert!(is_kept(&mut world, B) && is_kept(&mut world, C), "the writes of the fork are erased");
 }
 
-/// As [`with_fork`], at any version, and with so many further elections in the fork.
-fn with_fork_at(version: emberfs_types::Version, elections: usize) -> World {
+/// As [`with_fork`], with so many further elections in the fork.
+fn with_fork_after(elections: usize) -> World {
     let elect = |world: &mut World, members: &[NodeId], count| {
         for _ in 0..count {
             let primary = world.primary(V).unwrap();
@@ -632,7 +635,7 @@ fn with_fork_at(version: emberfs_types::Version, elections: usize) -> World {
         world.each(World::crash);
         world.run(LEASE_TERM);
     };
-    let mut world = running_at(version);
+    let mut world = running();
     world.isolate(C);
     world.run(ms(100));
     let images = [A, B].map(|node| world.image(node));

@@ -1,9 +1,0 @@
-//! The tests of `main.rs`, in a cluster of release 0.2 that has not been finalized.
-
-mod disk;
-mod oracle;
-mod random;
-mod scenarios;
-mod world;
-
-const VERSION: emberfs_types::Version = emberfs_types::Version::OLDEST;
