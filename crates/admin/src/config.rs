@@ -16,8 +16,10 @@ use emberfs_types::{ClusterId, NodeId, ShardId, Version};
 use serde::{Deserialize, Serialize};
 use siphasher::sip::SipHasher13;
 
-use crate::backup;
 use crate::config_error::ConfigError;
+use crate::dovecot::DOVECOT;
+use crate::status::Protections;
+use crate::{backup, hypervisor};
 
 const MB: usize = 1 << 20;
 /// Room for several of the largest records, and for those that are copied forward.
@@ -26,6 +28,9 @@ const CACHE_MB_MIN: usize = 16;
 const SIZE_MB_MAX: usize = 1 << 22;
 /// A Unix socket's whole path must fit in 108 bytes.
 const RUNTIME_DIR_MAX: usize = 80;
+/// The required settings, and those whose lines an installation script replaces with the site's own.
+const ALWAYS_WRITTEN: [&str; 8] =
+    ["cluster", "node", "listen", "mount", "data_dir", "map", "http", "on_move"];
 /// A supervisor of release 0.2 sets none of these.
 const PINNED_VARIABLES: [&str; 4] = [
     "EMBERFS_PINNED_MOUNT",
@@ -102,23 +107,24 @@ pub struct Config {
     /// (`journal/bugs/m11-shared-mappings.md`).
     #[serde(default, skip_serializing)]
     pub shared_mappings: bool,
-    /// The path prefixes of programs that are killed instead of getting `EIO`.
+    /// The path prefixes of further programs that are killed instead of getting `EIO`.
     ///
     /// That keeps a program which ignores the error from corrupting its files, as Dovecot did to
-    /// its indexes. It gains no speed, and none was measured. The list is empty because most
-    /// programs handle `EIO`, and should not be killed. Name Dovecot's programs wherever it runs
-    /// (`journal/mail.md`).
+    /// its indexes. It gains no speed. The list is empty because most programs handle `EIO`, and
+    /// should not be killed. Name any that is known to ignore it (`journal/mail.md`).
     #[serde(default)]
     pub fail_stop: Vec<String>,
-    /// The names of files that are locks, and vanish when their holder exits or is fenced. One `*`
-    /// in a name stands for any bytes. Every node must have the same list.
+    /// The names of further files that are locks, and vanish when their holder exits or is fenced.
+    /// One `*` in a name stands for any bytes. Every node must have the same list.
     ///
-    /// Without it, a dead server's lock file blocked one of Dovecot's mailboxes for two minutes.
-    /// With it, the file goes with its holder's session. The list is empty because an ordinary file
-    /// of such a name would vanish too. Name Dovecot's lock files wherever it runs
-    /// (`journal/mail.md`).
+    /// Without it, a dead server's lock file blocks a mailbox until the mail software finds it
+    /// stale. The list is empty because an ordinary file of such a name would vanish too. Name the
+    /// lock files of any other mail software (`journal/mail.md`).
     #[serde(default)]
     pub lock_files: Vec<String>,
+    /// Whether Dovecot's programs and lock files are added to those two lists.
+    #[serde(default = "yes")]
+    pub protect_dovecot: bool,
     /// The most threads that run the shards. See [`Self::engine_threads`] for the default.
     pub engine_threads: Option<usize>,
     /// How a journal on a disk is made durable.
@@ -247,12 +253,6 @@ const fn yes() -> bool {
     true
 }
 
-/// Only x86 processors have a line of `flags`, and with it a way to tell.
-fn is_bare_metal(cpuinfo: &str) -> bool {
-    let flags = cpuinfo.lines().find(|line| line.starts_with("flags"));
-    flags.is_some_and(|flags| !flags.split_whitespace().any(|flag| flag == "hypervisor"))
-}
-
 /// Joins a path to a directory that has no symbolic links in it.
 fn resolve(mut base: &Path, mut path: &Path) -> PathBuf {
     while let (Ok(rest), Some(parent)) = (path.strip_prefix(".."), base.parent()) {
@@ -291,6 +291,7 @@ impl Config {
             shared_mappings: false,
             fail_stop: Vec::new(),
             lock_files: Vec::new(),
+            protect_dovecot: true,
             engine_threads: None,
             journal_flush: FlushMethod::Direct,
             polling: Polling::Auto,
@@ -349,14 +350,32 @@ impl Config {
         Some(resolve(file.parent()?, &mount))
     }
 
-    /// The text of a file that [`Self::load`] would turn into this.
+    /// The text of a file that [`Self::load`] would turn into this. It leaves out the settings that
+    /// are at their defaults, so that a later release's defaults reach the node.
     pub fn to_toml(&self) -> String {
-        toml::to_string(self).expect("a configuration with UTF-8 paths is valid TOML")
+        let table = |it| toml::Table::try_from(it).expect("a configuration has UTF-8 paths");
+        let Self { cluster, node, listen, mount, data_dir, map, .. } = self.clone();
+        let defaults = Self::new(cluster, node, listen, mount, data_dir, map);
+        let (mut settings, defaults) = (table(self), table(&defaults));
+        settings
+            .retain(|name, it| ALWAYS_WRITTEN.contains(&name) || defaults.get(name) != Some(it));
+        settings.to_string()
+    }
+
+    /// The whole lists of fail-stop programs and of lock files.
+    pub fn protections(&self) -> Protections {
+        let join = |own: &[String], dovecot: &[String]| {
+            own.iter().chain(dovecot.iter().filter(|_| self.protect_dovecot)).cloned().collect()
+        };
+        Protections {
+            fail_stop: join(&self.fail_stop, &DOVECOT.fail_stop),
+            lock_files: join(&self.lock_files, &DOVECOT.lock_files),
+        }
     }
 
     /// The programs that are killed instead of getting `EIO`.
     pub fn fail_stop(&self) -> FailStop {
-        FailStop::new(&self.fail_stop)
+        FailStop::new(&Vec::from_iter(self.protections().fail_stop))
     }
 
     /// The runtime directory. By default it is in memory, and named after the data directory so
@@ -389,11 +408,7 @@ impl Config {
     /// Whether the node may rely on leases. By default only a machine that is known to have no
     /// hypervisor may.
     pub fn trusts_clock(&self) -> bool {
-        self.clock_runs_through_pauses.unwrap_or_else(|| {
-            // Xen's paravirtual guests do not always show the processor's flag.
-            !Path::new("/sys/hypervisor/type").exists()
-                && fs::read_to_string("/proc/cpuinfo").is_ok_and(|it| is_bare_metal(&it))
-        })
+        self.clock_runs_through_pauses.unwrap_or_else(hypervisor::is_absent)
     }
 
     /// The directory that holds the journal.
@@ -486,6 +501,10 @@ impl Config {
             let fix = "a shared mapping can show stale data, so emberfs no longer offers any. Remove the setting, and restart the node";
             return Err(ConfigError::field("shared_mappings", "is true", fix));
         }
+        if self.fail_stop.iter().any(String::is_empty) {
+            let fix = "that would match every program, so give the start of a path";
+            return Err(ConfigError::field("fail_stop", "has an empty string", fix));
+        }
         let is_too_wide = |name: &&String| *name == "*" || name.matches('*').count() > 1;
         if let Some(name) = self.lock_files.iter().find(|it| is_too_wide(it) || it.contains('/')) {
             let fix = "give a name with no `/` and at most one `*`, that only lock files can match";
@@ -567,10 +586,25 @@ mod tests {
     }
 
     #[test]
-    fn only_a_processor_that_shows_no_hypervisor_is_taken_for_bare_metal() {
-        assert!(is_bare_metal("processor\t: 0\nflags\t\t: fpu tsc lahf_lm\n"));
-        assert!(!is_bare_metal("processor\t: 0\nflags\t\t: fpu tsc hypervisor lahf_lm\n"));
-        assert!(!is_bare_metal("processor\t: 0\nFeatures\t: fp asimd\n"));
+    fn dovecot_is_protected_even_if_the_file_has_empty_or_other_lists() {
+        let protections = |lines| load(&format!("{lines}{MINIMAL}")).unwrap().protections();
+        for lines in
+            ["", "fail_stop = []\nlock_files = []", "fail_stop = ['/a']\nlock_files = ['b']"]
+        {
+            let Protections { fail_stop, lock_files } = protections(lines);
+            assert!(fail_stop.contains("/usr/lib/dovecot/"), "{lines}");
+            assert!(lock_files.contains("dovecot-uidlist.lock"), "{lines}");
+        }
+        let own = protections("protect_dovecot = false\nlock_files = ['b']");
+        assert_eq!(own, Protections { fail_stop: [].into(), lock_files: ["b".into()].into() });
+    }
+
+    #[test]
+    fn a_setting_at_its_default_is_not_written() {
+        let text = Config { cache_mb: 99, ..toml::from_str(MINIMAL).unwrap() }.to_toml();
+        let written: toml::Table = text.parse().unwrap();
+        let names: Vec<_> = written.keys().filter(|it| !ALWAYS_WRITTEN.contains(&&***it)).collect();
+        assert_eq!(names, ["cache_mb", "peers"]);
     }
 
     #[test]
@@ -598,6 +632,7 @@ mod tests {
             ("node = 1", "node = 1\npolling = \"yes\"", "polling", "`auto`"),
             ("node = 1", "node = 1\nlog_dir = \"mnt/log\"", "`log_dir`", "outside `mount`"),
             ("node = 1", "node = 1\nlock_files = [\"*\"]", "`lock_files`", "only lock files"),
+            ("node = 1", "node = 1\nfail_stop = ['']", "`fail_stop`", "every program"),
             ("\"mail\"", "\"Mail\"", "`cluster`", "lower-case"),
             ("mail2:7400", "mail2", "`peers`", "host:port"),
             (

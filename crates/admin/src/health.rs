@@ -62,6 +62,18 @@ impl Status {
             let what = "This node's certificate has been revoked, so its peers refuse it. See \"A node's files are stolen\" in the runbook.";
             found.insert((Health::Unavailable, what.into()), Vec::new());
         }
+        if let Some(error) = &self.http_error {
+            let what = format!(
+                "This node serves no HTTP, which routing and monitoring need ({error}). Free that \
+                 address, or correct `http` and reload."
+            );
+            found.insert((Health::Degraded, what), Vec::new());
+        }
+        if !self.shared_racks.is_empty() {
+            let what = "Two copies are in one rack, so the loss of that rack would stop the volume. \
+                        Add a server in another rack if there is none, and run `emberfs rebalance`.";
+            found.insert((Health::Degraded, what.into()), self.shared_racks.clone());
+        }
         if let Some(version) = self.unsupported_protocol {
             let what = format!(
                 "The cluster is at protocol version {version}, which this node's release does not \

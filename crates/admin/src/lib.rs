@@ -8,7 +8,9 @@ pub mod certificate;
 mod client;
 mod config;
 mod config_error;
+mod dovecot;
 pub mod health;
+mod hypervisor;
 pub mod mounts;
 pub mod moves;
 mod protocol;
@@ -19,10 +21,11 @@ pub use certificate::load_tls;
 pub use client::{Error, ask, ask_async, ask_at, connect, locate, tell_at};
 pub use config::{Config, LogFormat, Polling, TlsFiles};
 pub use config_error::ConfigError;
+pub use dovecot::{DOVECOT, DovecotSettings};
 pub use emberfs_journal::FlushMethod;
 pub use emberfs_rocks::{Difference, Scrub, ScrubResult};
 pub use protocol::{
     DAEMON_SOCKET, FAULTS_FILE, Fault, Outcome, Request, Response, SUPERVISOR_SOCKET, TIMEOUT,
     Verdict, line,
 };
-pub use status::{PeerStatus, Protocol, Status};
+pub use status::{PeerStatus, Protections, Protocol, Status};

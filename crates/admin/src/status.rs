@@ -1,11 +1,11 @@
 //! What a node says of itself.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use emberfs_types::{EioCause, NodeId, Placement, Version};
+use emberfs_types::{EioCause, NodeId, Placement, Version, VolumeId};
 use serde::{Deserialize, Serialize};
 
 use crate::activity::Histogram;
@@ -43,6 +43,15 @@ pub struct Status {
     /// Whether the mount has been detached, as by `umount -l`, while something keeps it in use.
     #[serde(default)]
     pub is_unmounted: bool,
+    /// Why the node serves no HTTP, if it does not.
+    #[serde(default)]
+    pub http_error: Option<String>,
+    /// The volumes of which it holds a copy, and which have two copies in one rack.
+    #[serde(default)]
+    pub shared_racks: Vec<VolumeId>,
+    /// Its fail-stop programs and lock files.
+    #[serde(default)]
+    pub protections: Option<Protections>,
     /// The seconds until the certificate in use expires, negative once it has. `None` without TLS.
     #[serde(default)]
     pub certificate_seconds_left: Option<i64>,
@@ -69,6 +78,15 @@ pub struct Status {
     pub library: emberfs_shm_server::Status,
     /// What the engine says of its volumes and sessions.
     pub engine: emberfs_engine::Status,
+}
+
+/// The settings that protect mail software from a failure. Every node should have the same.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Protections {
+    /// The path prefixes of the programs that are killed instead of getting `EIO`.
+    pub fail_stop: BTreeSet<String>,
+    /// The names of the files that are locks.
+    pub lock_files: BTreeSet<String>,
 }
 
 /// A node's protocol versions.

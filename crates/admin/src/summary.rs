@@ -5,7 +5,7 @@ use emberfs_types::{VolumeId, VolumeSpace};
 use serde::{Deserialize, Serialize};
 
 use crate::health::Problem;
-use crate::status::{Protocol, Status};
+use crate::status::{Protections, Protocol, Status};
 
 /// A node's answer to a [query](emberfs_net::Query), which is sent as JSON.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -25,6 +25,8 @@ pub struct Summary {
     pub serves: Vec<(VolumeId, Option<VolumeSpace>)>,
     /// Which certificates it uses and trusts.
     pub keys: Option<emberfs_net::KeyStatus>,
+    /// Its fail-stop programs and lock files.
+    pub protections: Option<Protections>,
 }
 
 impl From<&Status> for Summary {
@@ -39,6 +41,7 @@ impl From<&Status> for Summary {
             available_bytes: status.space.available,
             disk_full: status.engine.replication.space_low,
             keys: status.keys.clone(),
+            protections: status.protections.clone(),
             problems: status.problems(),
             serves: served.map(|copy| (copy.volume, spaces.get(&copy.volume).copied())).collect(),
         }

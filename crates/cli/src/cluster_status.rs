@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use std::fmt::Write;
 
 use anyhow::{Context, Result};
-use emberfs_admin::Protocol;
 use emberfs_admin::health::{Health, Problem};
+use emberfs_admin::{Protections, Protocol};
 use emberfs_types::{Member, MemberState, NodeId, Placement, Version, VolumeId};
 use serde::Serialize;
 
@@ -69,8 +69,9 @@ impl Report {
         let (survey, placements) = (survey?, placements.context(advice)?);
 
         let in_use = survey.answers().map(|(_, summary)| summary.protocol.in_use).max();
+        let usual = usual_protections(&survey);
         let nodes: Vec<_> =
-            members.into_iter().filter_map(|it| Node::new(it, &survey, in_use)).collect();
+            members.into_iter().filter_map(|it| Node::new(it, &survey, in_use, usual)).collect();
         let mut reported = BTreeMap::<_, Vec<_>>::new();
         for (node, summary) in survey.answers() {
             for problem in &summary.problems {
@@ -146,6 +147,30 @@ impl Report {
     }
 }
 
+/// The lists that most nodes have.
+fn usual_protections(survey: &Survey) -> Option<&Protections> {
+    let mut counts = BTreeMap::<_, usize>::new();
+    for protections in survey.answers().flat_map(|(_, summary)| &summary.protections) {
+        *counts.entry(protections).or_default() += 1;
+    }
+    counts.into_iter().max_by_key(|&(_, count)| count).map(|(protections, _)| protections)
+}
+
+fn differences((own, usual): (&Protections, &Protections)) -> Vec<String> {
+    let lists = [
+        ("fail_stop", &own.fail_stop, &usual.fail_stop),
+        ("lock_files", &own.lock_files, &usual.lock_files),
+    ];
+    let differing = lists.into_iter().filter(|(_, own, usual)| own != usual);
+    let describe = differing.map(|(setting, own, usual)| {
+        format!(
+            "Its `{setting}` differs from other nodes' in {}. Give every node the same list.",
+            list(own.symmetric_difference(usual))
+        )
+    });
+    describe.collect()
+}
+
 /// Gives each problem one line, which names the nodes or volumes that have it.
 fn section(noun: &str, problems: impl Iterator<Item = (String, String)>) -> String {
     let mut groups = BTreeMap::<_, (usize, Vec<_>)>::new();
@@ -179,6 +204,7 @@ impl Node {
         Member { node, address, state, .. }: Member,
         survey: &Survey,
         in_use: Option<Version>,
+        usual: Option<&Protections>,
     ) -> Option<Self> {
         let answer = survey.of(node)?.as_ref();
         let problems = answer.iter().flat_map(|summary| &summary.problems);
@@ -186,6 +212,7 @@ impl Node {
         let refusal = unsupported.map(|version| {
             format!("Its peers refuse it. Install a release that supports protocol version {version}, and reload.")
         });
+        let own = answer.ok().and_then(|summary| summary.protections.as_ref());
         Some(Self {
             id: node,
             address,
@@ -200,6 +227,7 @@ impl Node {
                 .filter(|it| it.volumes.is_empty())
                 .map(|it| it.what.clone())
                 .chain(refusal)
+                .chain(own.zip(usual).into_iter().flat_map(differences))
                 .collect(),
         })
     }

@@ -44,7 +44,6 @@ use emberfs_types::NodeId;
 pub use self::manual::write_pages as write_manual_pages;
 pub use self::setup::{Tuning, etcd_settings};
 pub use self::status::expect_healthy;
-pub use dovecot::DovecotSettings;
 
 /// A replicated shared file system for mail fleets.
 #[derive(Parser)]

@@ -156,9 +156,10 @@ pub fn config_file(path: &Path) -> Result<PathBuf> {
     Ok(file)
 }
 
-/// Fails, with the worst problem, unless all is well.
+/// Fails, with the worst problem, unless all is well. Too few racks are not one that waiting could end.
 pub fn expect_healthy(mount: &Path) -> Result<()> {
-    ask(mount)?.problems().first().map_or(Ok(()), |problem| bail!("{}", problem.what))
+    let status = admin::Status { shared_racks: Vec::new(), ..ask(mount)? };
+    status.problems().first().map_or(Ok(()), |problem| bail!("{}", problem.what))
 }
 
 /// One line on a problem, naming the volumes that have it.

@@ -234,7 +234,9 @@ fn open(config: &Config, kept: Vec<emberfs_engine::KeptSession>) -> Result<Parts
         shard: ShardId::FIRST,
         dirsync: config.dirsync,
         trusts_clock: config.trusts_clock(),
-        lock_files: Vec::leak(config.lock_files.iter().map(|it| &*it.clone().leak()).collect()),
+        lock_files: Vec::leak(
+            config.protections().lock_files.into_iter().map(|it| &*it.leak()).collect(),
+        ),
         cache_bytes: engine_cache,
         log_bytes: config.journal_bytes(),
     };
@@ -254,7 +256,7 @@ fn open(config: &Config, kept: Vec<emberfs_engine::KeptSession>) -> Result<Parts
     };
     let engines = ShardId::all().map(start_engine).collect::<Result<_, _>>()?;
     let (moves, move_feed) = Moves::start(config, map.scope())?;
-    http::start(config, moves)?;
+    let http = http::start(config, moves)?;
     Ok(Parts {
         engines,
         journal,
@@ -262,6 +264,7 @@ fn open(config: &Config, kept: Vec<emberfs_engine::KeptSession>) -> Result<Parts
         store,
         map,
         move_feed,
+        http,
         tls,
         version,
         mailboxes,

@@ -1,8 +1,8 @@
 //! `emberfs volume set`.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use emberfs_admin as admin;
 use emberfs_types::{AdminOp, FileId, Reply, VolumeSpace};
@@ -12,7 +12,7 @@ use crate::{links, print, show};
 
 #[derive(Args)]
 pub struct Set {
-    /// Any path inside the volume
+    /// The volume's top directory
     path: PathBuf,
     /// The quota in bytes, such as 5000000, 500M or 2G. 0 removes the quota
     #[arg(long, value_name = "SIZE", value_parser = parse_size)]
@@ -27,18 +27,10 @@ pub struct Set {
 
 /// Parses a number of bytes, in which K, M, G and T are powers of 1,024 as they are for `dd`.
 fn parse_size(text: &str) -> Result<u64> {
-    let unit = text.trim_start_matches(|it: char| it.is_ascii_digit());
-    let shift = match unit.to_ascii_uppercase().trim_end_matches("IB") {
-        "" => Some(0),
-        "K" => Some(10),
-        "M" => Some(20),
-        "G" => Some(30),
-        "T" => Some(40),
-        _ => None,
-    };
-    let number = text[..text.len() - unit.len()].parse::<u64>().ok();
-    let bytes = number.zip(shift).and_then(|(number, shift)| number.checked_mul(1 << shift));
-    bytes.context("give a whole number, followed by K, M, G, T or nothing")
+    let bytes = parse_size::Config::new().with_binary().parse_size(text.trim()).ok();
+    // A fraction of a byte must not be taken for the 0 that removes a quota.
+    let is_exact = |&bytes: &u64| bytes > 0 || !text.contains(|it| matches!(it, '1'..='9'));
+    bytes.filter(is_exact).context("give a size such as 5000000, 500M, 1.5G or 2TB")
 }
 
 impl Set {
@@ -46,6 +38,14 @@ impl Set {
         let Self { path, quota_bytes: bytes, quota_files: files, json } = self;
         let path = links::follow_existing(&path)?;
         let placement = admin::locate(&path)?;
+        let inside = admin::mounts::containing(&path)?.map(|(_, inside)| inside);
+        ensure!(
+            bytes.or(files).is_none() || inside.as_deref() == Some(Path::new(&placement.path)),
+            "{} is only a part of the volume {}, and a quota limits a whole volume. Name the \
+             volume's top directory. To limit one user, use the mail software's own quota",
+            path.display(),
+            placement.path
+        );
         let root = FileId::root_of(placement.volume);
         let space =
             match Cluster::behind(&path)?.administer(root, AdminOp::SetQuota { bytes, files })? {
@@ -69,4 +69,16 @@ fn describe(path: &str, VolumeSpace { used, quota }: VolumeSpace) -> String {
     let bytes = format!("{} ({})", show::size(used.bytes), limit(quota.bytes.map(show::size)));
     let files = format!("{} files ({})", used.files, limit(quota.files.map(|it| it.to_string())));
     format!("{path} holds {bytes} in {files}")
+}
+
+#[test]
+fn sizes_are_accepted_as_people_write_them() {
+    for (text, bytes) in
+        [("0", 0), ("5000", 5000), ("1GB", 1 << 30), ("1.5G", 3 << 29), ("2 kib", 2048)]
+    {
+        assert_eq!(parse_size(text).unwrap(), bytes, "{text}");
+    }
+    for text in ["", "G", "-1", "1X", "0.1", "99999999T"] {
+        assert!(parse_size(text).is_err(), "{text}");
+    }
 }

@@ -65,6 +65,7 @@ pub struct Parts {
     pub store: emberfs_rocks::Service,
     pub map: emberfs_map::Service,
     pub move_feed: MoveFeed,
+    pub http: crate::http::Listening,
     pub tls: Option<Tls>,
     pub version: ClusterVersion,
     pub mailboxes: Mailboxes,
@@ -138,7 +139,7 @@ impl Core {
         let workers = workers
             .map(|(balancer, inbox)| Worker::new(&common, inbox, balancer, dispatcher.take()))
             .collect();
-        let about = About { config: config.clone(), file, started };
+        let about = About { config: config.clone(), file, started, http: parts.http };
         let (map, move_feed, inbox) = (parts.map, parts.move_feed, inboxes.coordinator);
         let coordinator =
             Coordinator::new(about, &common, inbox, map, move_feed, parts.signals, parts.tls)?;

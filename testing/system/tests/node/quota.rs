@@ -127,3 +127,16 @@ fn df_shows_the_quota_on_every_node() {
         assert!(top.f_blocks * top.f_frsize > 8 * MB, "other volumes show the disk");
     }
 }
+
+#[test]
+fn a_quota_on_one_users_directory_is_refused_and_changes_nothing() {
+    let (cluster, top) = with_quota("--quota-files", "100");
+    let ada = top(1).join("ada");
+    std::fs::create_dir(&ada).unwrap();
+    for limit in ["--quota-files=1", "--quota-files=0"] {
+        let refusal = cluster.emberfs(&[&"volume", &"set", &ada, &limit]).unwrap_err();
+        assert!(refusal.to_string().contains("only a part of the volume /user"), "{refusal}");
+    }
+    assert_eq!(statvfs(&ada).unwrap().f_files, 100);
+    assert_eq!(used(&cluster, &ada), used(&cluster, &top(1)));
+}

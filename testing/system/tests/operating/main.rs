@@ -7,6 +7,7 @@ mod false_health;
 mod fsck;
 mod guides;
 mod keys;
+mod misconfiguration;
 mod monitoring;
 mod package;
 mod screens;

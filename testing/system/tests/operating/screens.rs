@@ -62,7 +62,7 @@ fn doctor_passes_a_working_node_and_says_what_to_do_about_each_mistake() {
     assert!(Command::new("cp").arg("/bin/cat").arg(&worker).status().unwrap().success());
     let mut dovecot = Command::new(&worker).stdin(std::process::Stdio::piped()).spawn().unwrap();
     let advice = ["warn  dovecot", "dovecot/\" to `fail_stop`", "uidlist.lock\" to `lock_files`"];
-    doctor("dovecot-uidlist.lock", "other.lock", 0, &advice);
+    doctor("", "protect_dovecot = false\n", 0, &advice);
     dovecot.wait().unwrap();
 
     // A daemon of another release, whose status has other fields, must not stand in an upgrade's way.

@@ -172,6 +172,9 @@ impl Coordinator {
             lacks_gate: !crate::daemon::has_gate(),
             is_unmounted: emberfs_admin::mounts::all()
                 .is_ok_and(|all| all.iter().all(|it| it.runtime_dir != runtime_dir)),
+            http_error: self.about.http.error(),
+            shared_racks: self.members.shared_racks(self.about.config.node, &placements),
+            protections: Some(self.about.config.protections()),
             certificate_seconds_left: tls.map(|tls| seconds_until(tls.expiry())),
             keys: tls.map(Tls::status),
             eio: crate::eio_log::counts(),

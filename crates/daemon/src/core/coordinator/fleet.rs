@@ -8,7 +8,7 @@ use emberfs_engine::Refusal;
 use emberfs_placement::{Fleet, Order, Planner, Step, successor};
 use emberfs_replication::VolumeStatus;
 use emberfs_shm::now;
-use emberfs_types::{Instant, Member, MemberState, NodeId, ShardId, VolumeId};
+use emberfs_types::{Instant, Member, MemberState, NodeId, Placement, ShardId, VolumeId};
 use tracing::{debug, info};
 
 use super::Coordinator;
@@ -35,6 +35,16 @@ impl Members {
     /// Those of them in a node's group.
     pub fn expected_beside(&self, node: NodeId) -> impl Iterator<Item = NodeId> {
         self.group_of(node).filter(|&peer| self.fleet.state(peer) != Some(MemberState::Forgotten))
+    }
+
+    /// Those of a node's volumes that have two copies in one rack.
+    pub fn shared_racks(&self, node: NodeId, placements: &[Placement]) -> Vec<VolumeId> {
+        let shares = |copies: &[NodeId]| {
+            let mut pairs = copies.iter().flat_map(|one| copies.iter().map(move |it| (one, it)));
+            pairs.any(|(&one, &other)| one != other && self.fleet.share_rack(one, other))
+        };
+        let held = placements.iter().filter(|it| it.copies.contains(&node));
+        held.filter(|it| shares(&it.copies)).map(|it| it.volume).collect()
     }
 
     /// A node and the peers among whom its copies are placed.

@@ -55,6 +55,7 @@ pub struct About {
     pub config: Config,
     pub file: PathBuf,
     pub started: Instant,
+    pub http: crate::http::Listening,
 }
 
 /// What other threads post to the coordinator.
