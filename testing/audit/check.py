@@ -93,6 +93,7 @@ class Volume:
         self.far_outages = None  # those of the volume that has the straddlers' locks
         self.told, self.truncations = set(), collections.defaultdict(list)
         self.issued, self.returned, self.failed, self.takeovers = {}, collections.defaultdict(list), collections.defaultdict(list), []
+        self.lost_appends, self.covering = collections.defaultdict(list), collections.defaultdict(list)  # by log
         if not self.load_scans(run):
             return
         for path in tapes(run, number):
@@ -101,7 +102,7 @@ class Volume:
             self.breach("prefix", f"the scan has data of {writer}, which has no tape")
         for path, reads in self.reads.items():
             (self.log_reads if path in self.logs else self.private_reads)(path, reads)
-        self.exclusion(), self.far_exclusion(), self.availability()
+        self.exclusion(), self.far_exclusion(), self.availability(), self.coverage()
 
     def breach(self, rule, text):
         self.found.append((rule, text[:600]))
@@ -147,6 +148,7 @@ class Volume:
         node, who = int(head[0]), f"{me} ({head[2]}, node {head[0]}, {head[3]})"
         changes, synced, held, target, sure = [], [], None, None, calls[0].began if calls else 0
         self.last_call = max([self.last_call] + [call.began for call in calls[-1:]])
+        opened = {}
         for index, call in enumerate(calls):
             self.count[f"calls through the {head[3]}"] += 1
             self.count[call.verb if call.outcome == "ok" else f"error {call.outcome}"] += 1
@@ -171,6 +173,10 @@ class Volume:
                 synced.append((call.ended, len(changes)))
             if call.outcome == "EIO" and self.machines.faults.fail_stop:
                 self.breach("fail-stop", f"{who}: {call.line}")
+            if call.verb == "open":
+                opened[target] = call.ended
+            if (call.verb, call.outcome, call.args) == ("fsync", "ok", []) and target in self.logs:
+                self.covering[target].append((opened[target], who, call))
             if call.verb == "truncate":
                 self.truncations[me].append((call.began, call.ended))
             if call.verb == "lock":
@@ -214,14 +220,17 @@ class Volume:
             self.breach("durable", f"{who} fsynced change {needed}, but {survived} are left; first lost: {changes[survived].line}")
         if changes and survived == len(changes) and changes[-1].outcome not in UNSURE | {"ok"} and self.differed:
             self.breach("once", f"{who}: made, although refused: {changes[-1].line}")
+        for change in changes[survived:]:
+            if (change.verb, change.outcome) == ("append", "ok"):
+                self.lost_appends[change.args[0]].append((who, change))
         lost = sum(change.outcome == "ok" for change in changes[survived:])
         self.count.update({"writers": 1, "unsynced changes lost": lost, "writers that lost some": lost > 0})
 
     def failure(self, node, head, who, call, since, born, target):
         steps = range(since // STEP, call.ended // STEP + 1)
         own, down = any(step in self.own[str(node)] for step in steps), any(step in self.down for step in steps)
-        if head[2] == "straddler":  # It may have lost its lock in the other volume, also in an earlier turn.
-            own = own or self.far_fault(node, born, call.ended)
+        if head[2] == "straddler":  # It may have lost its lock in the other volume, since a fence would last have shown.
+            own = own or self.far_fault(node, since, call.ended) or self.machines.faults.in_turn(since - DEADLINE, call.ended, self.far_name, node)
         own = own or any(born < t + 3_000_000 and t < call.ended for t in self.machines.faults.remounts[str(node)])  # Old descriptors fail for good.
         if call.verb == "fsync" and not (own or down):
             # A file that lost a write on this machine fails the fsync of those who had it open, and of one more.
@@ -231,7 +240,7 @@ class Volume:
                 self.told.add((node, target, last * (born > last * STEP)))
         faults = self.machines.faults.during(since, call.ended)
         full = any(fault.endswith("full") for fault in faults)
-        if call.outcome == "ESTALE" and head[3] == "mount" and call.verb == "read" and call.args[0].endswith(".f"):
+        if call.outcome == "ESTALE" and head[3] == "mount" and call.verb == "read" and call.args[0].endswith(".f") and (call.answer == ["in-open"] or not (own or down)):
             self.breach("moved", f"+{(call.began - self.machines.start) / 1e6:.2f} {who}: {call.line}")
         elif call.outcome == "ENOENT" and (head[2], call.verb) == ("dotter", "unlock") and (own or down):
             pass  # The lock file ended with its session.
@@ -239,19 +248,26 @@ class Volume:
             self.breach("unmounted", f"+{(call.began - self.machines.start) / 1e6:.2f} {who}: {call.line}")
         elif call.outcome == "EDQUOT" and self.machines.faults.quota and call.verb not in ("fsync", "unlink", "rename", "rmdir", "exchange", "truncate", "punch", "unlock"):
             pass
-        elif call.outcome not in UNSURE and not (call.outcome == "ENOSPC" and full) and not (call.verb == "reread" and call.outcome == "ESTALE" and (own or down)):
+        elif call.outcome not in UNSURE and not (call.outcome == "ENOSPC" and full) and not (call.verb in ("read", "reread") and call.answer != ["in-open"] and call.outcome == "ESTALE" and (own or down)):
             self.breach("errors", f"+{(call.began - self.machines.start) / 1e6:.2f} {who}: {call.line}")
         elif not own and down and faults and all(fault.endswith("full") for fault in faults) and (
                 call.outcome != "ENOSPC" or call.verb in ("read", "reread", "open", "fstat", "unlink", "rmdir")):  # Full disks refuse only what needs room.
             self.failed["full", node, call.outcome, " + ".join(faults)].append((call.ended, who, call))
         elif own or down:
             self.count["errors that the documents allow"] += 1
-        elif self.machines.faults.in_turn(min(since, call.ended - 2_000_000) - DEADLINE, call.ended):
+        elif self.machines.faults.in_turn(min(since, call.ended - 2_000_000) - DEADLINE, call.ended, self.name, node):
             self.count["errors after two faults in turn"] += 1
         else:
             # The documents admit that an append through the mount can fail in a takeover, so those are told apart.
             rule = "poisoned" if (call.verb, head[3]) == ("append", "mount") and head[2] in ("appender", "crowder") and call.slowest == "-" and faults else "available"
             self.failed[rule, node, call.outcome, " + ".join(faults) or "no fault"].append((call.ended, who, call))
+
+    def coverage(self):
+        """An fsync covers every process's append that has returned. One that was made after the descriptor was opened cannot have been lost before."""
+        for path, appends in self.lost_appends.items():
+            for opened, who, fsync in self.covering[path]:
+                for writer, append in [it for it in appends if opened < it[1].began and it[1].ended < fsync.began][:1]:
+                    self.breach("covered", f"+{(fsync.began - self.machines.start) / 1e6:06.2f} {who}: {fsync.line} passed over the lost write of {writer}: {append.line}")
 
     def far_fault(self, node, a, b):
         self.far_outages = self.far_outages or self.machines.faults.outages(self.far_name, self.machines.start, self.machines.end)
@@ -298,7 +314,7 @@ class Volume:
         self.fsyncs.sort()
         times = [start, *(ended for ended, _ in self.fsyncs), self.last_call]
         for a, b in zip(times, times[1:]):
-            if b - a > DEADLINE and sum(step not in self.down for step in range(a // STEP, b // STEP)) * STEP > DEADLINE and not faults.in_turn(a - 200_000, b):
+            if b - a > DEADLINE and sum(step not in self.down for step in range(a // STEP, b // STEP)) * STEP > DEADLINE and not faults.in_turn(a - 200_000, b, self.name):
                 self.breach("takeover", f"{self.name} had no fsync from +{(a - start) / 1e6:.2f} to +{(b - start) / 1e6:.2f}, beside {faults.during(a, b)}")
         for path, waits in self.waits.items():  # No holder keeps a lock for long, so somebody must get it every few seconds.
             granted = sorted([start, self.machines.end] + [b for _, b, _, outcome in waits if outcome == "ok"])
@@ -311,7 +327,7 @@ class Volume:
             primary = faults.placed(self.name, t)[0]
             if verb in ("power", "crash", "pause", "cut", "oneway") and start < t and primary in who.split(",") + "".join(args[:1]).split(","):
                 a, b = max(((a, b) for a, b in zip(times, times[1:]) if t - 200_000 < a < t + LEASE), key=lambda gap: gap[1] - gap[0], default=(t, t))
-                if b - a > 1_500_000 and not faults.in_turn(t, b) and faults.placed(self.name, b + 1_000_000)[0] != primary and not self.down & set(range(t // STEP, b // STEP)):
+                if b - a > 1_500_000 and not faults.in_turn(t, b, self.name) and faults.placed(self.name, b + 1_000_000)[0] != primary and not self.down & set(range(t // STEP, b // STEP)):
                     self.takeovers.append((b - t - LEASE, verb))
 
     def appends(self, me, who, changes, synced):
@@ -414,12 +430,12 @@ class Volume:
             possible = [span for span in spans.get(content, []) if span[0] <= issued]
             needed = max(int(call.args[2]), synced.at(call.began))
             truncating = call.args[3:] and content.endswith(ZEROS) and any(a < call.ended and call.began < b for a, b in self.truncations[writer])
-            if truncating and who.endswith("mount)") and (not possible or possible[-1][1] < needed):
-                self.misread("zeros", who, call, "read zeros during a truncate")
-            elif call.args[3:] and (not possible or possible[-1][1] < needed) and self.mixes(history, changed, needed, min(issued, self.survived[writer]), content):
+            if call.args[3:] and (not possible or possible[-1][1] < needed) and self.mixes(history, changed, needed, min(issued, self.survived[writer]), content):
                 self.count["sendfiles that mixed current states"] += 1
                 if "BAD" in content and call.args[3] == "sendfile":
                     self.misread("torn", who, call, "sent part of a write")
+            elif truncating and who.endswith("mount)") and (not possible or possible[-1][1] < needed):
+                self.misread("zeros", who, call, "read zeros during a truncate")
             elif possible:
                 good.append((node, who, call, possible[0][0], possible[-1][1]))
             else:

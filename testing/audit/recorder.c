@@ -88,7 +88,7 @@ static void describe(FILE *out, const Sector *s, size_t bytes, off_t offset, int
 // ---- The tape. A line is begun before its calls and ended after them, so a kill leaves half a line.
 
 static int64_t longest, longest_began;
-static const char *longest_name;
+static const char *longest_name, *latest_call = "";
 
 static void say(const char *format, ...) {
     va_list a;
@@ -106,7 +106,7 @@ static void kill_in(long microseconds) {
     kill_in(!mortal ? 0 : pick(40) ? 50000 + pick(400000) : 10 + pick(400)))
 #define CALL(f, ...) ({ int64_t t = now(); long r = f(__VA_ARGS__); int e = errno; int64_t d = now() - t; \
     if (d > longest) longest = d, longest_began = t, longest_name = #f; \
-    errno = e; r; })
+    latest_call = "in-" #f; errno = e; r; })
 
 static int mounted(void) {
     FILE *table = setmntent("/proc/self/mounts", "r");
@@ -118,6 +118,7 @@ static void end(int error, const char *answer) {
     kill_in(0);
     const char *outcome = error < 0 ? "SHORT" : error ? strerrorname_np(error) : "ok";
     if (error == ENOENT && !mounted()) outcome = "UNMOUNTED";
+    if (error > 0 && !answer[0]) answer = latest_call;  // A step can have several calls.
     if (longest > 1000000) say(" %ld %s %s:%ld:%ld %s\n", now(), outcome, longest_name, longest_began, longest, answer);
     else say(" %ld %s - %s\n", now(), outcome, answer);
 }

@@ -41,6 +41,11 @@ def no_fsyncs(run):
         open(path, "w").writelines(lines)
 
 
+def passed_over(run):  # A process appends once, and that is lost, while others have the file open and go on to fsync it.
+    t = check.Machines(run).start + 5_000_000
+    open(run + "/1.tape", "w").write(f"2 1 drifter library\n{t} append v1/log/range0 1 | {t} ok - \n")
+
+
 RECORD = r"\d+\.\d+\*\d+"
 STALE_CELL = r"read (\S+/cell/\S+) \d+ \d+ \|.* ok - (0 (?:4096|8192) 0 \d+\.[1-9]\d?\*8.*)\n(?:.*\n){200,}?\d+ read \1 .* ok - (0 32768.*)"
 STALE_LOG = r"read (\S+/log/\S+) \d+ \d+ \|.* ok - (.*)\n(?:.*\n){300,}?\d+ read \1 .* ok - (?!\2)(.*)"
@@ -49,6 +54,7 @@ scans = lambda pattern, change: lambda run: edit(run, "*-v1.scan", pattern, chan
 tape = lambda pattern, change: lambda run: edit(run, "*.tape", pattern, change)
 MUTATIONS = [
     ("durable", "a mailbox loses its end", scans(rf"^(v1/log/0 0 {RECORD})\S*", r"\1")),
+    ("covered", "an fsync passes over another's lost write", passed_over),
     ("prefix", "a hole in a mailbox", scans(rf"^(v1/log/1 0 ){RECORD},", r"\1")),
     ("once", "an append made twice", scans(rf"^(v1/log/2 0 )({RECORD})(\S*)", r"\1\2\3,\2")),
     ("prefix", "appends out of order", scans(rf"^(v1/log/3 0 )({RECORD}),(\S*)", r"\1\3,\2")),
