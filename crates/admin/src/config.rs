@@ -31,7 +31,6 @@ const RUNTIME_DIR_MAX: usize = 80;
 /// The required settings, and those whose lines an installation script replaces with the site's own.
 const ALWAYS_WRITTEN: [&str; 8] =
     ["cluster", "node", "listen", "mount", "data_dir", "map", "http", "on_move"];
-/// A supervisor of release 0.2 sets none of these.
 const PINNED_VARIABLES: [&str; 4] = [
     "EMBERFS_PINNED_MOUNT",
     "EMBERFS_PINNED_DATA_DIR",

@@ -15,7 +15,7 @@ use emberfs_map::Swap;
 use emberfs_placement::{Fleet, Step, Target};
 use emberfs_types::Member;
 use emberfs_types::{
-    AdminOp, Answer, FileId, Junction, JunctionStage, NodeId, Placement, Reply, Version, VolumeId,
+    AdminOp, Answer, FileId, Junction, JunctionStage, NodeId, Placement, Reply, VolumeId,
 };
 
 use crate::presence::absent;
@@ -128,25 +128,6 @@ impl Cluster {
     pub fn administer(&self, dir: FileId, step: AdminOp) -> Result<Answer> {
         match admin::ask_at(&self.config.runtime_dir(), &Request::VolumeAdmin(dir, step))? {
             Response::VolumeAdmin(answer) => Ok(answer),
-            other => Err(other.unexpected().into()),
-        }
-    }
-
-    /// The cluster version. A new node learns that only from a peer's message, so one that is behind its
-    /// build is first made to hear from the root volume.
-    pub fn version(&self) -> Result<Version> {
-        if self.known_version()? < Version::NEWEST {
-            // No directory is closed for the root volume, so this only reads.
-            if let Err(errno) = self.administer(FileId::ROOT, AdminOp::Reopen(VolumeId::ROOT))? {
-                bail!("the root volume does not answer ({errno}); try again");
-            }
-        }
-        self.known_version()
-    }
-
-    fn known_version(&self) -> Result<Version> {
-        match admin::ask_at(&self.config.runtime_dir(), &Request::Status)? {
-            Response::Status(status) => Ok(status.protocol.in_use),
             other => Err(other.unexpected().into()),
         }
     }

@@ -1,17 +1,13 @@
 //! Shared mappings are never offered, and whoever asks for them is told so.
 
 use std::fs;
-use std::process::Command;
 
 use emberfs_admin::Config;
 use emberfs_harness::{Cluster, tool};
 use emberfs_system::EMBERFS;
 
 #[test]
-fn the_option_and_the_setting_of_earlier_releases_are_refused() {
-    let enroll = Command::new(*EMBERFS).args(["enroll", "--shared-mappings"]).output().unwrap();
-    assert!(String::from_utf8_lossy(&enroll.stderr).contains("no longer offers"));
-
+fn the_setting_of_earlier_releases_is_refused() {
     let cluster = Cluster::builder(*EMBERFS).start().unwrap();
     let (file, copy) = (cluster.node_dir(1).join("config.toml"), cluster.node_dir(1).join("copy"));
     let load = |value: bool| {

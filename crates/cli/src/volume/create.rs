@@ -19,7 +19,7 @@ use emberfs_admin::moves::Location;
 use emberfs_placement::{COPIES, Fleet};
 use emberfs_types::{
     AdminOp, Ancestor, Errno, FileId, JunctionStage, MemberState, Name, NodeId, Ownership,
-    Placement, Reply, Timestamp, Version, VolumeId,
+    Placement, Reply, Timestamp, VolumeId,
 };
 
 use super::batch::{BATCH, Batch};
@@ -125,18 +125,17 @@ impl Create {
         if may_lack_numbers {
             known.skip_lost_numbers(&cluster)?;
         }
-        let (mut batch, has_junctions) =
-            (Batch::new(self.quiet), cluster.version()? >= Version::V2);
+        let mut batch = Batch::new(self.quiet);
         let begun = self.paths.iter().enumerate().try_for_each(|(done, path)| {
             let path = cluster.path(&cluster.inside(path)?);
             batch.finish_if_blocking(&path)?;
             known.wanted = self.paths.len() - done;
             let failure = format!("cannot make {} a volume", path.display());
             // Entries are written one at a time, so that many commands cannot overload the map.
-            let registered = self.register(&cluster, &fleet, &mut known, &path, has_junctions);
+            let registered = self.register(&cluster, &fleet, &mut known, &path);
             if let Some((ownership, placement)) = registered.context(failure.clone())? {
                 let cluster = &cluster;
-                let job = move || finish(cluster, ownership, &placement, has_junctions);
+                let job = move || finish(cluster, ownership, &placement);
                 batch.add(path, move || job().context(failure));
             }
             Ok(())
@@ -169,12 +168,11 @@ impl Create {
         fleet: &Fleet,
         known: &mut KnownVolumes,
         path: &Path,
-        has_junctions: bool,
     ) -> Result<Option<(Ownership, Placement)>> {
         let inside = cluster.inside(path)?;
         if let Some(&volume) = known.paths.get(&inside) {
             ensure!(self.resume, "it is one already");
-            return if has_junctions { unstarted(cluster, path, volume) } else { Ok(None) };
+            return unstarted(cluster, path, volume);
         }
         match DirBuilder::new().mode(0o755).create(path) {
             Err(error) if error.kind() != ErrorKind::AlreadyExists => return Err(error.into()),
@@ -195,17 +193,13 @@ impl Create {
             eprintln!("Warning: {inside} has two copies in one rack, on nodes {one} and {two}.");
         }
         let number = known.number(cluster, dir.volume)?;
-        let volume = self.cover(cluster, dir, number, has_junctions)?;
-        let (way, ownership) = if has_junctions {
-            pinned_way_to(cluster, &inside, dir, volume, volume == number)?
-        } else {
-            (way, Ownership { uid: covered.uid(), gid: covered.gid(), mode: covered.mode() as u16 })
-        };
+        let volume = self.cover(cluster, dir, number)?;
+        let (way, ownership) = pinned_way_to(cluster, &inside, dir, volume, volume == number)?;
         let junction = way.last().map(|parent| (parent.dir, name));
         let (path, primary) = (inside, copies[0]);
         let mut placement =
             Placement { volume, path, junction, way, primary, copies, ..Placement::default() };
-        placement.nonce = has_junctions.then(rand::random);
+        placement.nonce = Some(rand::random());
         // This loses only to an attempt at the same volume that seemed to fail.
         if !with_retries(|| cluster.map.create(&placement))? {
             placement = cluster.placement(volume)?;
@@ -217,15 +211,8 @@ impl Create {
 
     /// Closes the directory that a volume is to cover, and returns that volume: `number`, or the one
     /// whose creation is resumed. Of two who race for one path, only one closes it.
-    fn cover(
-        &self,
-        cluster: &Cluster,
-        dir: FileId,
-        number: VolumeId,
-        has_junctions: bool,
-    ) -> Result<VolumeId> {
-        let op = if has_junctions { AdminOp::Cover(number) } else { AdminOp::Close(number) };
-        let owner = match cluster.administer(dir, op)? {
+    fn cover(&self, cluster: &Cluster, dir: FileId, number: VolumeId) -> Result<VolumeId> {
+        let owner = match cluster.administer(dir, AdminOp::Cover(number))? {
             Ok(Reply::Found(_, closed)) => closed.closed_for().context("it has not been closed")?,
             Err(Errno::ENOTEMPTY) => {
                 bail!("it is not empty; choose a new directory, and copy into it")
@@ -235,7 +222,7 @@ impl Create {
         if owner == number {
             return Ok(owner);
         }
-        let junction = if has_junctions { cluster.junction(dir.volume, owner)? } else { None };
+        let junction = cluster.junction(dir.volume, owner)?;
         if junction.is_some_and(|it| it.stage == JunctionStage::Creating) {
             ensure!(self.resume, "another command has begun that; to finish it, give --resume");
             eprintln!(
@@ -375,27 +362,18 @@ fn ancestor(dir: &Path) -> Result<Ancestor> {
 }
 
 /// Waits for a volume to answer, gives its top the owner and mode of what it covers, and describes it.
-fn finish(
-    cluster: &Cluster,
-    ownership: Ownership,
-    placement: &Placement,
-    has_junctions: bool,
-) -> Result<String> {
+fn finish(cluster: &Cluster, ownership: Ownership, placement: &Placement) -> Result<String> {
     let (path, root) = (cluster.path(&placement.path), FileId::root_of(placement.volume));
     let answers = || fs::metadata(&path).ok().filter(|found| found.ino() == root.number());
     wait_for("the new volume to answer", answers).with_context(|| {
         let (path, nodes) = (&placement.path, list(&placement.copies));
         format!("{path} is in the map, but are the nodes {nodes} all up?")
     })?;
-    if let Some((parent, _)) = placement.junction.as_ref().filter(|_| has_junctions) {
-        (cluster.administer(root, AdminOp::Start(ownership))?)
-            .context("it has not been started; run this command again with --resume")?;
-        cluster.advance_junction(parent.volume, placement.volume, JunctionStage::Live)?;
-    } else {
-        let Ownership { uid, gid, mode } = ownership;
-        (cluster.administer(root, AdminOp::Inherit { uid, gid, mode })?)
-            .context("its top directory still belongs to root; set its owner and mode by hand")?;
-    }
+    let (parent, _) = placement.junction.as_ref().context("it covers no directory")?;
+    (cluster.administer(root, AdminOp::Start(ownership))?)
+        .context("it has not been started; run this command again with --resume")?;
+    cluster.advance_junction(parent.volume, placement.volume, JunctionStage::Live)?;
+
     let Location { volume, path, primary, replicas, .. } = placement.into();
     let copies = format!("led by node {primary} with replicas on {}", list(replicas));
     Ok(format!("{path} is volume {volume}, {copies}."))

@@ -2,7 +2,6 @@
 //!
 //! It closes the volume, orders the nodes to remove it, deletes it from the map, and reopens the
 //! directory that it covered. Each step is idempotent, so an interrupted command can be run again.
-//! At protocol version 1 there is no order, and the nodes obey the map.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::os::unix::fs::MetadataExt;
@@ -15,8 +14,7 @@ use clap::Args;
 use emberfs_admin::{self as admin, Request, Response};
 
 use emberfs_types::{
-    AdminOp, Epoch, Errno, FileId, JunctionStage, MemberState, NodeId, Placement, Reply, Version,
-    VolumeId,
+    AdminOp, Epoch, Errno, FileId, JunctionStage, MemberState, NodeId, Placement, Reply, VolumeId,
 };
 
 use super::batch::Batch;
@@ -60,11 +58,10 @@ impl Remove {
             if found.is_removed() { &mut removed } else { &mut volumes }
                 .insert(found.path, found.volume);
         }
-        let audience = (cluster.version()? >= Version::V2).then(|| Audience::of(&cluster));
-        let audience = audience.transpose()?;
+        let audience = Audience::of(&cluster)?;
         let mut batch = Batch::default();
         let begun = self.paths.iter().try_for_each(|path| {
-            let (cluster, audience, inside) = (&cluster, audience.as_ref(), cluster.inside(path)?);
+            let (cluster, audience, inside) = (&cluster, &audience, cluster.inside(path)?);
             let (place, failure) =
                 (PathBuf::from(&inside), format!("cannot remove {}", path.display()));
             batch.finish_if_blocking(&place)?;
@@ -87,7 +84,7 @@ impl Remove {
     fn remove(
         &self,
         cluster: &Cluster,
-        audience: Option<&Audience>,
+        audience: &Audience,
         inside: &str,
         volume: VolumeId,
     ) -> Result<String> {
@@ -118,10 +115,6 @@ impl Remove {
             } else {
                 format!("Removed volume {volume}. {inside} is an empty directory again.")
             }
-        };
-        let Some(audience) = audience else {
-            remove_from_map(cluster, inside, volume).context(RUN_AGAIN)?;
-            return uncover(cluster, inside, volume).map(|()| done());
         };
 
         let above = cluster.path(Path::new(inside).parent().context("it is the top directory")?);
@@ -157,22 +150,22 @@ impl Remove {
     fn close(
         &self,
         cluster: &Cluster,
-        audience: Option<&Audience>,
+        audience: &Audience,
         volume: VolumeId,
         copies: &[NodeId],
     ) -> Result<()> {
         let top = FileId::root_of(volume);
-        if !self.destroy_files {
+        if self.destroy_files {
+            require_minority(copies, &audience.down)?;
+            // The volume may have no primary, and then the order is enough.
+            let closed = cluster.administer(top, AdminOp::Condemn)?;
+            ensure!(closed != Err(Errno::EBUSY), "it has volumes inside; remove those first");
+        } else {
             match cluster.administer(top, AdminOp::Close(volume))? {
                 Ok(_) => {}
                 Err(Errno::ENOTEMPTY) => bail!(HOLDS_FILES),
                 Err(errno) => bail!("cannot check that it is empty ({errno}); try again"),
             }
-        } else if let Some(audience) = audience {
-            require_minority(copies, &audience.down)?;
-            // The volume may have no primary, and then the order is enough.
-            let closed = cluster.administer(top, AdminOp::Condemn)?;
-            ensure!(closed != Err(Errno::EBUSY), "it has volumes inside; remove those first");
         }
         Ok(())
     }

@@ -67,7 +67,6 @@ impl Coordinator {
             Request::GiveUp(node) => return self.begin_probe(node, true, reply),
             Request::Locate(path) => return self.locate(&path, reply),
             Request::VolumeAdmin(_, op) if op.since() > version => Err(NOT_FINALIZED.into()),
-            Request::RemoveVolume(..) if version < Version::V2 => Err(NOT_FINALIZED.into()),
             Request::RemoveVolume(volume, nodes) => {
                 Ok(Response::Unconfirmed(self.order_removal(volume, nodes)))
             }
@@ -80,7 +79,7 @@ impl Coordinator {
                 let accept = move |shard: &mut Shard| shard.engine().accept_loss(volume, best);
                 if mailboxes.ask(ShardId::of(volume), accept) {
                     warn!(%volume, %best, "the operator accepts the loss of every later write");
-                    if version >= Version::V2 && volume != VolumeId::ROOT {
+                    if volume != VolumeId::ROOT {
                         self.volumes.restart(volume, now());
                     }
                     Ok(Response::Done)

@@ -15,7 +15,7 @@ use std::time::Duration;
 use emberfs_admin::certificate::{REVOCATIONS_FILE, load_tls};
 use emberfs_net::{Lane, Tls};
 use emberfs_shm::now;
-use emberfs_types::{Instant, NodeId, ShardId, Version};
+use emberfs_types::{Instant, NodeId, ShardId};
 use tracing::{info, warn};
 
 use super::Coordinator;
@@ -62,7 +62,7 @@ impl Coordinator {
     pub(super) fn announce_revocations(&mut self, now: Instant) {
         let Some(keys) = self.keys.as_mut().filter(|keys| now >= keys.announce_at) else { return };
         let (number, count) = keys.tls.revocations().extent();
-        if count == 0 || self.common.version.get() < Version::V2 {
+        if count == 0 {
             return;
         }
         keys.announce_at = now + ANNOUNCE_EVERY;

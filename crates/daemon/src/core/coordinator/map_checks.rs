@@ -7,7 +7,7 @@
 
 use std::collections::BTreeSet;
 
-use emberfs_types::{NodeId, Version};
+use emberfs_types::NodeId;
 
 use super::Coordinator;
 use crate::core::wire::Control;
@@ -43,11 +43,9 @@ impl Coordinator {
         }
     }
 
-    /// Nodes of release 0.2 cannot answer, so nobody is awaited at version 1.
     pub(super) fn report_unheard(&mut self) {
-        let (me, can_answer) = (self.about.config.node, self.common.version.get() >= Version::V2);
-        let is_awaited =
-            |node: &NodeId| can_answer && *node != me && !self.map_checks.settled.contains(node);
+        let me = self.about.config.node;
+        let is_awaited = |node: &NodeId| *node != me && !self.map_checks.settled.contains(node);
         let unheard: Vec<_> = self.members.expected_beside(me).filter(is_awaited).collect();
         if unheard != self.map_checks.unheard {
             self.map_checks.unheard.clone_from(&unheard);

@@ -17,7 +17,7 @@ use emberfs_replication::VolumeStatus;
 use emberfs_shm::now;
 use emberfs_types::{
     AdminOp, Epoch, Event, FileId, Instant, JunctionStage, MapEvent, MapRequest, NodeId, Ownership,
-    Placement, Reply, ShardId, Version, VolumeId,
+    Placement, Reply, ShardId, VolumeId,
 };
 use rand::seq::SliceRandom;
 
@@ -163,8 +163,7 @@ impl Coordinator {
     /// Asks this node's group for the orders behind the removals that only the map shows. A node that was
     /// forgotten has had none, and would otherwise take the entry for forged and revive the volume.
     pub(super) fn ask_for_orders(&self, copies: &[VolumeStatus]) {
-        let can_ask = self.common.version.get() >= Version::V2;
-        for copy in copies.iter().filter(|it| it.falsely_removed && can_ask).take(ASKED_MAX) {
+        for copy in copies.iter().filter(|it| it.falsely_removed).take(ASKED_MAX) {
             for node in self.members.expected_beside(self.about.config.node) {
                 self.send(node, Control::WantsRemoval(copy.volume));
             }
@@ -188,7 +187,6 @@ impl Coordinator {
         if let MapRequest::Swap { old, new } = &request
             && old.is_removed()
             && !new.is_removed()
-            && self.common.version.get() >= Version::V2
             && old.volume != VolumeId::ROOT
             && !(self.is_mounted_in_parent(new) && self.is_removal_denied(old.volume))
         {
