@@ -5,6 +5,7 @@
 //!
 //! - [`volume`]: commit, the volume lease, takeover, handover, and restart with any disk.
 //! - [`leases`]: file leases and the writes under them, assuming the stream that `volume` checks.
+//! - [`losses`]: an fsync over another machine's write, when that write is lost.
 //! - [`next_holders`]: a lock that is granted ahead of its commit.
 //! - [`revocation`]: a change that relies on a lock in another volume.
 //!
@@ -19,6 +20,7 @@
 #![forbid(unsafe_code)]
 
 pub mod leases;
+pub mod losses;
 pub mod next_holders;
 pub mod revocation;
 pub mod volume;

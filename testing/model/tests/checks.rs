@@ -2,6 +2,7 @@
 
 use emberfs_model::Verdict;
 use emberfs_model::leases::{self, Leases};
+use emberfs_model::losses::{self, Losses};
 use emberfs_model::next_holders::{self, NextHolders};
 use emberfs_model::revocation::{self, Revocation};
 use emberfs_model::volume::{self, Volume};
@@ -28,6 +29,7 @@ const TWO_HOLDERS: Leases = Leases { calls: [2, 1], ..ONE_HOLDER };
 const LOCKS: Leases = Leases { local_writes: 0, locks: true, ..TWO_HOLDERS };
 const NEXT_HOLDER: Leases = Leases { calls: [2, 0], locks: true, next_holders: true, ..ONE_HOLDER };
 const TWO_TAKEOVERS: Leases = Leases { calls: [2, 0], takeovers: 2, ..ONE_HOLDER };
+const LOSSES: Losses = Losses { takeovers: 2, window: 3, flaw: None };
 const NEXT_HOLDERS: NextHolders = NextHolders { turns: [2, 1, 1], takeovers: 2, flaw: None };
 const REVOCATION: Revocation = Revocation { notes: 2, takeovers: 1, flaw: None };
 
@@ -99,6 +101,11 @@ fn no_change_follows_the_next_grant_of_its_lock_in_another_volume() {
     assert_sound(&REVOCATION.check(THREADS));
 }
 
+#[test]
+fn an_fsync_covers_the_writes_of_other_machines_through_two_takeovers() {
+    assert_sound(&LOSSES.check(THREADS));
+}
+
 /// One test for each row: the model, its flaw, and the property that must then fail.
 macro_rules! caught {
     ($module:ident::$model:ident: $($name:ident: $base:expr, $flaw:expr => $property:ident;)*) => {$(
@@ -140,6 +147,22 @@ caught! { leases::Leases:
     catches_a_missed_write_appearing_an_epoch_later: TWO_TAKEOVERS, AcceptOldReplays => NOT_LATE;
     catches_an_ended_session_coming_back: ONE_HOLDER, HideEndings => NOT_LATE;
     catches_an_next_holders_missed_write_appearing: NEXT_HOLDER, IgnoreNextHolders => NOT_LATE;
+}
+
+caught! { losses::Losses:
+    catches_a_shared_file_leased_without_a_lock: LOSSES, LeaseSharedFile => COVERED;
+    catches_a_lease_that_outlasts_its_lock: LOSSES, UnlockKeepsLease => COVERED;
+    catches_a_change_that_hides_a_silent_holder: LOSSES, AwaitOnlyLastWriter => COVERED;
+    catches_a_loss_that_is_not_stored: LOSSES, ForgetLosses => COVERED;
+    catches_a_loss_that_names_no_locked_file: LOSSES, IgnoreLockedFiles => COVERED;
+    catches_a_loss_kept_from_a_node_that_was_away: LOSSES, IgnoreAbsence => COVERED;
+    catches_a_return_before_the_recall: LOSSES, ReturnBeforeRecall => COVERED;
+    catches_a_return_before_the_logs_are_drained: LOSSES, ReturnBeforeDrain => COVERED;
+    catches_a_write_logged_before_a_session_has_ended: LOSSES, LogBeforeEndingCommits => COVERED;
+    catches_an_fsync_ahead_of_the_news: LOSSES, SyncBeforeNews => COVERED;
+    catches_an_open_ahead_of_the_news: LOSSES, OpenBeforeNews => SPARED;
+    catches_a_change_that_cancels_an_error: LOSSES, SpareChanger => COVERED;
+    catches_a_lock_that_outruns_a_write: LOSSES, GrantBeforeCommit => PASSED_CLEAN;
 }
 
 caught! { next_holders::NextHolders:
