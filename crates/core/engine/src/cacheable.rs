@@ -60,8 +60,8 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Source for Engine<J, S, L> {
             return None;
         }
         let (answer, validity) = if self.serves(dir) {
-            let Self { shared, replicator, area, primaries, .. } = self;
-            let env = &Env { shared, replicator, area };
+            let Self { shared, replicator, area, primaries, writers, .. } = self;
+            let env = &Env { shared, replicator, area, handles: writers.handles() };
             let (answer, until) = primaries.get(&dir.volume)?.resolve(caller, dir, name, env)?;
             (answer, self.validity(&[Topic::Name(dir, name), Topic::Search(dir)], until)?)
         } else {
@@ -87,8 +87,8 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Source for Engine<J, S, L> {
             let (answer, validity) = self.peek_leased(caller, file, op.clone())?;
             return Some((answer.ok()?, validity));
         }
-        let Self { shared, replicator, area, primaries, .. } = self;
-        let env = &mut Env { shared, replicator, area };
+        let Self { shared, replicator, area, primaries, writers, .. } = self;
+        let env = &mut Env { shared, replicator, area, handles: writers.handles() };
         let (reply, until) = primaries.get_mut(&file.volume)?.peek(caller, file, op, env)?;
         Some((reply, self.validity(&[Topic::File(file)], until)?))
     }

@@ -40,8 +40,8 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
         promotion: Promotion,
         metadata: Result<Reading, Damage>,
     ) {
-        let Self { shared, replicator, area, cache, .. } = self;
-        let env = &mut Env { shared, replicator, area };
+        let Self { shared, replicator, area, cache, writers, .. } = self;
+        let env = &mut Env { shared, replicator, area, handles: writers.handles() };
         let metadata = match metadata {
             Ok(Reading::Meta(metadata)) => metadata,
             Ok(other) => unreachable!("{other:?} in place of metadata"),

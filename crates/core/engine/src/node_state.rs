@@ -11,11 +11,10 @@ use emberfs_replication::NodeTotals;
 use emberfs_types::{Instant, RecoveryTable};
 
 use crate::causal_clock::CausalClock;
+use crate::fencing::{FreeSlots, KeptSession, LockHolders, newest_handle};
 use crate::pending_changes::PendingChanges;
 use crate::primary::pacing::Pacer;
-use crate::route::KeptSession;
 use crate::stalls::Stalls;
-use crate::writers::{FreeSlots, LockHolders, newest_handle};
 
 /// The state that a node's [`Engine`](crate::Engine)s share.
 pub struct NodeState {

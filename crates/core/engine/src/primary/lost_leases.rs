@@ -4,7 +4,7 @@
 //! which knows that a write lease was never returned, but not whether anything was written under it.
 //! So it fails every fsync that waited for that lease. It also fails the next one, unless the file has been
 //! changed since, and the first from each node that had the file open, unless that node has changed it. That node then fails one for
-//! each of its other processes (`writers/owed_errors.rs`). An error counts as given only once its node has
+//! each of its other processes (`fencing/owed_errors.rs`). An error counts as given only once its node has
 //! acknowledged it, since the reply may be lost, and its caller or its daemon may have died.
 //!
 //! Those nodes are also *warned* at once, so that each knows which of its descriptors are older than the loss.

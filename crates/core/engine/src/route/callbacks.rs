@@ -12,8 +12,8 @@ use emberfs_types::{
 };
 
 use super::Route;
+use crate::fencing::Writers;
 use crate::message::{CallRequest, InSession, RequestId};
-use crate::writers::Writers;
 use crate::{Output, Shared};
 
 #[derive(Default)]

@@ -17,8 +17,8 @@ use emberfs_types::{Instant, Lock, LockOwner, Op, RecoveryTable};
 
 use super::{Pending, Route};
 use crate::Shared;
+use crate::fencing::Writers;
 use crate::message::{InSession, Probe};
-use crate::writers::Writers;
 
 /// How long a call waits before each probe of its own.
 const PROBE_EVERY: Duration = Duration::from_millis(500);

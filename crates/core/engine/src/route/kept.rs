@@ -5,51 +5,14 @@
 //! node has no change under way, and has returned its file leases, so the next daemon need not know of
 //! anything but the locks.
 
-use emberfs_types::{
-    Arrival, Call, Caller, FileId, Handle, InodeId, Lock, LockMode, LockOwner, Name, Op, ProcessId,
-    RecoveryTable, SessionId, VolumeId,
-};
-use serde::{Deserialize, Serialize};
+use emberfs_types::{Arrival, Call, Caller, FileId, Lock, LockMode, Op, RecoveryTable};
 
 use super::Route;
 use super::leased_writes::LeasedWrites;
 use super::session::Session;
 use crate::Shared;
-use crate::message::RequestId;
+use crate::fencing::{KeptLock, KeptLockFile, KeptSession, Slot, Writers};
 use crate::pending_changes::ChangeNumber;
-use crate::writers::{Slot, Writers};
-
-/// What the next daemon needs in order to go on with a session.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct KeptSession {
-    pub(crate) volume: VolumeId,
-    id: SessionId,
-    next_request_id: RequestId,
-    leased_writes: u64,
-    pub(crate) locks: Vec<KeptLock>,
-    pub(crate) lock_files: Vec<KeptLockFile>,
-}
-
-/// A lock file whose holder is alive.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct KeptLockFile {
-    pub dir: InodeId,
-    pub name: Name,
-    pub file: InodeId,
-    pub holder: ProcessId,
-}
-
-/// One owner's locks on one file.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct KeptLock {
-    pub inode: InodeId,
-    pub owner: LockOwner,
-    pub taker: ProcessId,
-    pub handle: Handle,
-    /// The taker's children do not inherit it.
-    pub is_own: bool,
-    pub ranges: Vec<(u64, u64)>,
-}
 
 impl Route {
     /// Whether no call is under way or in doubt.
@@ -136,9 +99,9 @@ impl Route {
 
 #[test]
 fn a_kept_lock_keeps_its_entry_in_the_recovery_table() {
-    use emberfs_types::{Instant, PageCacheRole, ShardId};
+    use emberfs_types::{Handle, Instant, LockOwner, PageCacheRole, SessionId, ShardId};
 
-    use crate::writers::{FreeSlots, LockHolders};
+    use crate::fencing::{FreeSlots, LockHolders};
 
     let recover = |table, offered: &[KeptSession]| {
         let free = FreeSlots::of(&table);

@@ -12,8 +12,8 @@ use emberfs_types::{
 
 use super::Route;
 use crate::Shared;
+use crate::fencing::{Unconfirmed, Writers};
 use crate::message::{CallRequest, Dedup, Grant, InSession, RequestId};
-use crate::writers::{Unconfirmed, Writers};
 
 /// A leased write smaller than this waits this long for the next call. An update to an index is
 /// several of them, and if the first went alone the rest would wait for a second flush.

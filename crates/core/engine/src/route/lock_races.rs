@@ -16,8 +16,8 @@ use super::barriers::is_unlock;
 use super::calls::unlocking;
 use super::{Pending, Route, Sent};
 use crate::Shared;
+use crate::fencing::Writers;
 use crate::message::InSession;
-use crate::writers::Writers;
 
 /// The owner for which a call takes or changes a lock.
 fn requester(call: &Call) -> Option<LockOwner> {

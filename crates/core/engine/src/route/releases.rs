@@ -22,9 +22,9 @@ use rustc_hash::FxHashSet;
 use super::barriers::{is_change, is_unlock, lock_barrier};
 use super::holdings::Tenure;
 use super::{Pending, Route};
+use crate::fencing::Writers;
 use crate::message::RequestId;
 use crate::pending_changes::{ChangeNumber, PendingChange};
-use crate::writers::Writers;
 use crate::{Config, Drain, Output, Shared};
 
 /// How long a caller waits for a release that is held. It is then answered, and the route goes on

@@ -64,7 +64,7 @@ impl<L: RecoveryTable> Writers<L> {
     pub(super) fn track_lost_lock(&mut self, locker: Locker, slot: Option<Slot>) {
         let Locker { process: taker, handle, mut owner, .. } = locker;
         let handle = handle.unwrap_or_default();
-        let Some(&(file, _)) = self.handles.get(&handle) else { return self.free(slot) };
+        let Some(file) = self.handles.file(handle) else { return self.free(slot) };
         let older = self.heirs.lost.remove(&(file.volume, handle));
         // If an open file has lost several locks, one of them may be its own.
         let is_second = older.as_ref().is_some_and(|(older, ..)| older.owner != owner);
@@ -97,38 +97,6 @@ impl<L: RecoveryTable> Writers<L> {
         }
     }
 
-    /// Learns that the locks of `owner` are a process's own. Nothing in a request for a lock tells
-    /// those from the locks of an open file description.
-    pub fn note_owner(&mut self, process: ProcessId, owner: LockOwner) {
-        if self.heirs.owners.insert(process, owner) == Some(owner) {
-            return;
-        }
-        let is_its = |locker: &Locker| locker.process == Some(process) && !locker.is_own;
-        let own = self.locks.iter().filter(|(key, (locker, _))| key.1 == owner && is_its(locker));
-        for (key, locker) in own.map(|(&key, it)| (key, it.0)).collect::<Vec<_>>() {
-            let locker = Locker { is_own: true, ..locker };
-            let newer = self.store(&RecoveryEntry::OwnLock(key.0.volume, locker));
-            let lock = self.locks.get_mut(&key).expect("it was just found");
-            lock.0 = locker;
-            if let Some(number) = self.held.get_mut(&lock.1.0).and_then(|(_, number)| number.take())
-            {
-                self.lock_holders.remove_shareable(key.0.volume, number);
-            }
-            if let Some(newer) = newer {
-                // The new slot takes over what is counted by the old one.
-                let older = std::mem::replace(&mut lock.1, newer);
-                let number = lock.1.0;
-                if let Some(holder) = self.held.remove(&older.0) {
-                    self.held.insert(number, holder);
-                }
-                if let Some(user) = self.lock_users.remove(&older.0) {
-                    self.lock_users.insert(number, user);
-                }
-                self.free(Some(older));
-            }
-        }
-    }
-
     /// Notes that a process has closed a descriptor, which ends the locks of `closing`.
     pub fn note_close(&mut self, call: &Call, closing: LockOwner) {
         let Some(handle) = call.handle.filter(|it| !self.heirs.left.contains_key(it)) else {
@@ -139,7 +107,7 @@ impl<L: RecoveryTable> Writers<L> {
             self.heirs.lost.get(&(volume, handle)).is_some_and(|it| it.0.taker == process)
                 || (self.lock_owners(call.file, handle).into_iter())
                     .any(|owner| owner != closing && self.locker(call.file, owner) == process);
-        if is_taker && self.handles.contains_key(&handle) {
+        if is_taker && self.handles.file(handle).is_some() {
             let entry = RecoveryEntry::Left(volume, handle);
             let slot = self.reserve_for_lock(call.caller.uid);
             if let Some(slot) = &slot {

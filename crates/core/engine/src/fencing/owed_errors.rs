@@ -50,6 +50,18 @@ pub(super) struct Loss {
     told: BTreeMap<ProcessId, Option<Slot>>,
 }
 
+#[derive(Default)]
+pub(super) struct OwedErrors {
+    /// The open files that may have lost another node's change.
+    files: BTreeMap<FileId, Loss>,
+    /// The holder of each file's last lost lease that this daemon has acknowledged.
+    noted: BTreeMap<FileId, SessionId>,
+    /// The same, for the last of which it has been warned.
+    warned: BTreeMap<FileId, SessionId>,
+    /// The last epoch in which the node had a session with each volume that it uses.
+    present: BTreeMap<VolumeId, (Epoch, Option<Slot>)>,
+}
+
 impl<L: RecoveryTable> Writers<L> {
     /// Takes an earlier daemon's entries, once the open files are known.
     pub(super) fn recover_owed_errors(&mut self, mut entries: Vec<(RecoveryEntry, Slot)>) {
@@ -65,20 +77,20 @@ impl<L: RecoveryTable> Writers<L> {
             match entry {
                 // A file can be open without an entry, if the table was half full.
                 RecoveryEntry::Owed(file, cause, newest)
-                    if self.is_open(file) || self.newest_slot.is_some() =>
+                    if self.is_open(file) || self.handles.may_be_incomplete() =>
                 {
                     self.track_loss(file, cause, newest, Some(slot));
                 }
-                RecoveryEntry::Told(file, process) if self.owed.contains_key(&file) => {
+                RecoveryEntry::Told(file, process) if self.owed.files.contains_key(&file) => {
                     self.track_told(file, process, Some(slot));
                 }
                 // Of two, the earlier stays. A volume without open files gets a new entry if it is used.
                 RecoveryEntry::Present(volume, epoch)
                     if self.open_in(volume).next().is_some()
-                        && self.present.get(&volume).is_none_or(|it| epoch < it.0) =>
+                        && self.owed.present.get(&volume).is_none_or(|it| epoch < it.0) =>
                 {
                     self.forget_presence(volume);
-                    self.present.insert(volume, (epoch, Some(slot)));
+                    self.owed.present.insert(volume, (epoch, Some(slot)));
                 }
                 _ => self.free(Some(slot)),
             }
@@ -88,10 +100,10 @@ impl<L: RecoveryTable> Writers<L> {
     /// Notes that the primary has failed an fsync, because `holder` was lost with the file's lease.
     pub fn note_lost_lease(&mut self, call: &Call, holder: SessionId) {
         let file = call.file;
-        if self.noted.len() >= NOTED_MAX {
-            self.noted.pop_first();
+        if self.owed.noted.len() >= NOTED_MAX {
+            self.owed.noted.pop_first();
         }
-        self.noted.insert(file, holder);
+        self.owed.noted.insert(file, holder);
         if !self.is_open(file) {
             return;
         }
@@ -107,11 +119,11 @@ impl<L: RecoveryTable> Writers<L> {
 
     /// Notes which descriptors are older than the loss of a file's lease with `holder`.
     pub fn note_warning(&mut self, file: FileId, holder: SessionId) {
-        if self.warned.len() >= NOTED_MAX {
-            self.warned.pop_first();
+        if self.owed.warned.len() >= NOTED_MAX {
+            self.owed.warned.pop_first();
         }
         let cause = self.cause(file);
-        if self.warned.insert(file, holder) == Some(holder)
+        if self.owed.warned.insert(file, holder) == Some(holder)
             || cause.warning.is_some_and(|it| it.0 == holder)
             || !self.is_open(file)
         {
@@ -119,7 +131,7 @@ impl<L: RecoveryTable> Writers<L> {
         }
         let warning = Some((holder, self.lock_holders.newest()));
         if cause.was_away || cause.holder == Some(holder) {
-            self.restate(file, Cause { warning, ..cause }, self.owed[&file].newest);
+            self.restate(file, Cause { warning, ..cause }, self.owed.files[&file].newest);
         } else {
             self.forget_told(file);
             self.restate(file, Cause { warning, ..Cause::default() }, Handle::default());
@@ -129,7 +141,7 @@ impl<L: RecoveryTable> Writers<L> {
     /// Stores a file's loss afresh, and keeps those who have been told.
     fn restate(&mut self, file: FileId, cause: Cause, newest: Handle) {
         let slot = self.store(&RecoveryEntry::Owed(file, cause, newest));
-        let Some(loss) = self.owed.get_mut(&file) else {
+        let Some(loss) = self.owed.files.get_mut(&file) else {
             return self.track_loss(file, cause, newest, slot);
         };
         (loss.cause, loss.newest) = (cause, newest);
@@ -139,31 +151,31 @@ impl<L: RecoveryTable> Writers<L> {
 
     /// The holder of a file's lost lease, if this node has taken on telling its processes.
     pub fn known_lost_lease(&self, file: FileId) -> Option<SessionId> {
-        self.cause(file).holder.or_else(|| self.noted.get(&file).copied())
+        self.cause(file).holder.or_else(|| self.owed.noted.get(&file).copied())
     }
 
     fn cause(&self, file: FileId) -> Cause {
-        self.owed.get(&file).map(|loss| loss.cause).unwrap_or_default()
+        self.owed.files.get(&file).map(|loss| loss.cause).unwrap_or_default()
     }
 
     /// Notes that the node has a session in this epoch, and has been told of any takeover that it missed.
     pub fn note_presence(&mut self, volume: VolumeId, epoch: Epoch) {
-        if self.present.get(&volume).is_none_or(|it| it.0 != epoch || it.1.is_none()) {
+        if self.owed.present.get(&volume).is_none_or(|it| it.0 != epoch || it.1.is_none()) {
             let slot = self.store_if_room(&RecoveryEntry::Present(volume, epoch));
             self.forget_presence(volume);
-            self.present.insert(volume, (epoch, slot));
+            self.owed.present.insert(volume, (epoch, slot));
         }
     }
 
     pub fn forget_presence(&mut self, volume: VolumeId) {
-        let slot = self.present.remove(&volume).and_then(|it| it.1);
+        let slot = self.owed.present.remove(&volume).and_then(|it| it.1);
         self.free(slot);
     }
 
     /// Takes the last takeover before the node was last without a session. The node has missed it, unless
     /// it has had a session in that epoch or a later one.
     pub fn note_takeover(&mut self, volume: VolumeId, takeover: Epoch) {
-        if self.present.get(&volume).is_none_or(|it| it.0 >= takeover) {
+        if self.owed.present.get(&volume).is_none_or(|it| it.0 >= takeover) {
             return;
         }
         let newest = self.lock_holders.newest();
@@ -178,14 +190,16 @@ impl<L: RecoveryTable> Writers<L> {
 
     /// Like open files, these entries leave half the table to locks, writes and fences.
     fn store_if_room(&mut self, entry: &RecoveryEntry) -> Option<Slot> {
-        let has_room = self.free.lock().len() > self.recovery_table.slots() as usize / 2;
+        let has_room = self.table.free_slots() > self.table.slots() / 2;
         has_room.then(|| self.store(entry))?
     }
 
     /// Whether a call that is about to be made is an fsync that must fail. One that is owed an error only
     /// by a warning goes to the primary first, which may have to report the same loss.
     pub fn pay_owed_error(&mut self, call: &Call) -> bool {
-        let Some(&Loss { cause, newest, .. }) = self.owed.get(&call.file) else { return false };
+        let Some(&Loss { cause, newest, .. }) = self.owed.files.get(&call.file) else {
+            return false;
+        };
         if call.op.changes_contents() && !cause.was_away {
             if cause.warning.is_none() {
                 self.forget_loss(call.file);
@@ -201,7 +215,7 @@ impl<L: RecoveryTable> Writers<L> {
     /// may have come while the call was in flight.
     pub fn fails_success(&mut self, call: &Call) -> bool {
         self.spare_changer(call);
-        let Some(loss) = self.owed.get(&call.file) else { return false };
+        let Some(loss) = self.owed.files.get(&call.file) else { return false };
         let is_spared = call.handle.is_some_and(|it| loss.spared.contains(&it));
         let warned = loss.cause.warning.filter(|_| !is_spared).map(|it| it.1);
         self.pay(call, loss.newest.max(warned.unwrap_or_default()))
@@ -211,7 +225,7 @@ impl<L: RecoveryTable> Writers<L> {
     fn spare_changer(&mut self, call: &Call) {
         let (file, process) = (call.file, call.caller.process);
         if call.op.changes_contents()
-            && let Some(loss) = self.owed.get_mut(&file)
+            && let Some(loss) = self.owed.files.get_mut(&file)
             && let Some((_, warned)) = loss.cause.warning
             && call.handle.is_none_or(|it| it <= warned)
         {
@@ -233,7 +247,7 @@ impl<L: RecoveryTable> Writers<L> {
 
     /// Counts a process as told. Returns false if it was already.
     fn tell(&mut self, file: FileId, process: ProcessId) -> bool {
-        let told = &self.owed[&file].told;
+        let told = &self.owed.files[&file].told;
         if told.contains_key(&process) {
             return false;
         } else if told.len() >= TOLD_MAX {
@@ -247,17 +261,17 @@ impl<L: RecoveryTable> Writers<L> {
     fn track_loss(&mut self, file: FileId, cause: Cause, newest: Handle, slot: Option<Slot>) {
         self.forget_loss(file);
         let (spared, told) = Default::default();
-        self.owed.insert(file, Loss { cause, newest, spared, slot, told });
+        self.owed.files.insert(file, Loss { cause, newest, spared, slot, told });
     }
 
     fn track_told(&mut self, file: FileId, process: ProcessId, slot: Option<Slot>) {
-        let loss = self.owed.get_mut(&file).expect("the caller found the loss");
+        let loss = self.owed.files.get_mut(&file).expect("the caller found the loss");
         let older = loss.told.insert(process, slot);
         self.free(older.flatten());
     }
 
     fn forget_told(&mut self, file: FileId) {
-        let told = self.owed.get_mut(&file).map(|loss| {
+        let told = self.owed.files.get_mut(&file).map(|loss| {
             loss.spared.clear();
             std::mem::take(&mut loss.told)
         });
@@ -265,7 +279,7 @@ impl<L: RecoveryTable> Writers<L> {
     }
 
     pub(super) fn forget_loss(&mut self, file: FileId) {
-        if let Some(loss) = self.owed.remove(&file) {
+        if let Some(loss) = self.owed.files.remove(&file) {
             self.free(loss.told.into_values().flatten().chain(loss.slot));
         }
     }

@@ -1,7 +1,10 @@
 //! What a restarted daemon finds in the recovery table.
 
 use emberfs_journal::MemoryRecoveryTable;
-use emberfs_types::{Create, Kind, Write};
+use emberfs_types::{
+    Arrival, Call, Caller, Create, EioCause, Epoch, FileId, Handle, Index, InodeId, Instant, Kind,
+    LockOwner, Name, Op, PageCacheRole, Position, ShardId, Write,
+};
 
 use super::*;
 
@@ -34,7 +37,7 @@ fn more_fences_than_the_table_has_slots_outlive_a_restart() {
             }
             writers.lose(Unconfirmed::of(&call(WRITER, inode, write())));
         }
-        let mut writers = start(writers.recovery_table);
+        let mut writers = start(writers.into_recovery_table());
         for inode in files {
             for call in [call(OTHER, inode, Op::Sync), call(WRITER, inode, write())] {
                 assert_eq!(writers.admit(&call), Err(EioCause::Fenced), "{call:?}");
@@ -55,11 +58,11 @@ fn a_file_that_was_never_made_leaves_no_fence() {
         let (slot, epoch) = (writers.reserve().unwrap(), Epoch(1));
         writers.appended(slot, &call, [named, None], Position { epoch, index: Index(index) });
     }
-    let mut writers = start(writers.recovery_table);
+    let mut writers = start(writers.into_recovery_table());
     assert_eq!(writers.settle(VolumeId::ROOT, &[(Epoch(1), Index(1)), (Epoch(2), Index(10))]), 2);
     writers.forget(WRITER);
     assert!(writers.report_losses(OTHER));
-    assert_eq!(writers.fences.into_keys().collect::<Vec<_>>(), [Scope::File(FileId::ROOT)]);
+    assert_eq!(writers.fences.scopes().collect::<Vec<_>>(), [Scope::File(FileId::ROOT)]);
 }
 
 #[test]
@@ -90,7 +93,7 @@ fn a_restart_fences_the_handles_that_the_table_had_no_room_for() {
         PageCacheRole::Uncached,
     );
 
-    let mut writers = start(writers.recovery_table);
+    let mut writers = start(writers.into_recovery_table());
     for call in [through(other, WRITER), through(other, WRITER), through(locked, OTHER)] {
         assert_eq!(writers.admit(&call), Err(EioCause::Fenced));
     }
@@ -111,7 +114,7 @@ fn an_inspection_leaves_out_a_process_lock_and_distrusts_a_taker_that_has_closed
         }
         writers.note_close(&through(2), LockOwner::Range(7));
         if restarts {
-            writers = start(start(writers.recovery_table).recovery_table);
+            writers = start(start(writers.into_recovery_table()).into_recovery_table());
         } else {
             writers.end_session(VolumeId::ROOT);
         }
@@ -128,8 +131,9 @@ fn a_new_mount_reports_the_leased_writes_that_were_lost_with_the_old_one() {
     let mut writers = start(MemoryRecoveryTable::new(SLOTS));
     let slot = writers.reserve().unwrap();
     writers.leased(slot, Unconfirmed::of(&call(WRITER, 2, write())));
-    assert!(end_mount(&mut writers.recovery_table, |_| false));
-    assert!(start(writers.recovery_table).has_lost_leased(VolumeId::ROOT));
+    let mut table = writers.into_recovery_table();
+    assert!(end_mount(&mut table, |_| false));
+    assert!(start(table).has_lost_leased(VolumeId::ROOT));
 }
 
 #[test]
@@ -138,8 +142,9 @@ fn a_lost_leased_write_is_remembered_through_several_mounts() {
     let slot = writers.reserve().unwrap();
     writers.leased(slot, Unconfirmed::of(&call(WRITER, 2, write())));
     for _ in 0..3 {
-        assert!(end_mount(&mut writers.recovery_table, |_| false), "the table would be discarded");
-        writers = start(writers.recovery_table);
+        let mut table = writers.into_recovery_table();
+        assert!(end_mount(&mut table, |_| false), "the table would be discarded");
+        writers = start(table);
         assert!(writers.has_lost_leased(VolumeId::ROOT));
     }
 }
@@ -150,11 +155,11 @@ fn a_lost_leased_write_is_remembered_through_restarts_until_a_session_has_been_o
     let slot = writers.reserve().unwrap();
     writers.leased(slot, Unconfirmed::of(&call(WRITER, 2, write())));
     for _ in 0..3 {
-        writers = start(writers.recovery_table);
+        writers = start(writers.into_recovery_table());
         assert!(writers.has_lost_leased(VolumeId::ROOT));
     }
     writers.begin_session(VolumeId::ROOT);
-    assert!(!start(writers.recovery_table).has_lost_leased(VolumeId::ROOT));
+    assert!(!start(writers.into_recovery_table()).has_lost_leased(VolumeId::ROOT));
 }
 
 #[test]
@@ -165,7 +170,7 @@ fn an_inspection_names_the_owner_of_an_fcntl_lock_that_may_be_an_open_files() {
     let locking = Call { handle: Some(Handle(1)), ..call(WRITER, 1, write()) };
     writers.locked(slot, &locking, LockOwner::Range(7), PageCacheRole::Uncached);
     for _ in 0..2 {
-        writers = start(writers.recovery_table);
+        writers = start(writers.into_recovery_table());
         let standing = writers.standing(&call(OTHER, 1, Op::GetAttr), Instant::default());
         assert_eq!(standing, Standing::Uninspected(VolumeId::ROOT));
         assert_eq!(writers.pop_inspection().unwrap().locks[0].owner, Some(7));
@@ -195,7 +200,7 @@ fn merged([first, second]: [Writers<MemoryRecoveryTable>; 2]) -> MemoryRecoveryT
             let is_its = |it: &Vec<u8>| {
                 postcard::from_bytes::<RecoveryEntry>(it).unwrap().volume() == volume
             };
-            writers.recovery_table.get(slot).filter(is_its).inspect(|entry| table.put(slot, entry));
+            writers.table.get(slot).filter(is_its).inspect(|entry| table.put(slot, entry));
         }
     }
     table

@@ -1,0 +1,230 @@
+//! The changes that have returned to this node's processes, and are not known to be committed.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use emberfs_types::{
+    Call, Epoch, FileId, Index, InodeId, Op, Position, ProcessId, RecoveryTable, VolumeId,
+};
+use serde::{Deserialize, Serialize};
+
+use super::{RecoveryEntry, Scope, Slot, Writers};
+
+/// A change that has returned to its process, and is not known to be committed.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Unconfirmed {
+    /// `None` once it has exited.
+    pub process: Option<ProcessId>,
+    pub volume: VolumeId,
+    /// The files whose fsync would have covered the change.
+    pub inodes: [Option<InodeId>; 2],
+}
+
+impl Unconfirmed {
+    pub fn of(call: &Call) -> Self {
+        let inodes = match call.op {
+            Op::Lock { .. } => [None, None],
+            Op::Rename { to_dir, .. } => [Some(call.file.inode), Some(to_dir)],
+            _ => [Some(call.file.inode), None],
+        };
+        Self { process: Some(call.caller.process), volume: call.file.volume, inodes }
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Changes {
+    /// In order of position.
+    appended: BTreeMap<VolumeId, VecDeque<(Position, Unconfirmed, Option<Slot>)>>,
+    /// The files that those changes have made.
+    created: BTreeMap<(VolumeId, Position), InodeId>,
+    /// In the order written.
+    leased: BTreeMap<VolumeId, VecDeque<(Unconfirmed, Slot)>>,
+    /// The volumes whose last session took leased writes with it, until there is a new one.
+    lost_leased: BTreeMap<VolumeId, Option<Slot>>,
+}
+
+impl Changes {
+    /// The volumes in which this node has appended changes as primary.
+    pub fn volumes(&self) -> impl Iterator<Item = VolumeId> {
+        self.appended.keys().copied()
+    }
+
+    /// The processes that made those changes.
+    pub fn authors(&self) -> impl Iterator<Item = ProcessId> {
+        self.appended.values().flatten().filter_map(|(_, it, _)| it.process)
+    }
+
+    pub fn forget(&mut self, process: ProcessId) {
+        let appended = self.appended.values_mut().flatten().map(|(_, it, _)| &mut it.process);
+        let leased = self.leased.values_mut().flatten().map(|(it, _)| &mut it.process);
+        for author in appended.chain(leased) {
+            author.take_if(|author| *author == process);
+        }
+    }
+}
+
+impl<L: RecoveryTable> Writers<L> {
+    /// Whether every change that a process has been told of is committed.
+    pub fn is_settled(&self) -> bool {
+        self.changes.appended.values().all(VecDeque::is_empty)
+            && self.changes.leased.values().all(VecDeque::is_empty)
+    }
+
+    /// Records an unstable change. `named` are the files that it gave a name or took one from, whose
+    /// fsyncs cover it too.
+    pub fn appended(
+        &mut self,
+        slot: Slot,
+        call: &Call,
+        named: [Option<InodeId>; 2],
+        position: Position,
+    ) {
+        let mut change = Unconfirmed::of(call);
+        if let Op::Rename { .. } = call.op {
+            let moved = Unconfirmed { process: None, inodes: named, ..change };
+            let slot = self.store(&RecoveryEntry::Appended(moved, position));
+            self.track_appended(moved, position, false, slot);
+        } else {
+            change.inodes[1] = named[0];
+        }
+        let is_create = matches!(call.op, Op::Create(_));
+        if is_create {
+            self.put(&slot, &RecoveryEntry::Created(change, position));
+        } else {
+            self.put(&slot, &RecoveryEntry::Appended(change, position));
+        }
+        self.track_appended(change, position, is_create, Some(slot));
+    }
+
+    pub(super) fn track_appended(
+        &mut self,
+        change: Unconfirmed,
+        position: Position,
+        is_create: bool,
+        slot: Option<Slot>,
+    ) {
+        if let Some(inode) = change.inodes[1].filter(|_| is_create) {
+            self.changes.created.insert((change.volume, position), inode);
+        }
+        self.changes.appended.entry(change.volume).or_default().push_back((position, change, slot));
+    }
+
+    /// Forgets the changes of the current epoch up to `committed`.
+    pub fn confirm(&mut self, volume: VolumeId, committed: Position) {
+        let is_committed = |(position, ..): &mut (Position, _, _)| {
+            position.epoch == committed.epoch && position.index <= committed.index
+        };
+        while let Some((position, _, slot)) =
+            self.changes.appended.get_mut(&volume).and_then(|all| all.pop_front_if(is_committed))
+        {
+            self.changes.created.remove(&(volume, position));
+            self.free(slot);
+        }
+    }
+
+    /// Each volume's last change that is not known to be committed.
+    pub fn last_appended(&self) -> impl Iterator<Item = (VolumeId, Position)> {
+        self.changes.appended.iter().filter_map(|(&volume, all)| Some((volume, all.back()?.0)))
+    }
+
+    pub fn has_appended_upto(&self, volume: VolumeId, position: Position) -> bool {
+        self.changes
+            .appended
+            .get(&volume)
+            .and_then(VecDeque::front)
+            .is_some_and(|it| it.0 <= position)
+    }
+
+    pub fn oldest_appended(&self, volume: VolumeId) -> Option<Epoch> {
+        Some(self.changes.appended.get(&volume)?.front()?.0.epoch)
+    }
+
+    /// Settles the changes of ended epochs, given where each epoch began. A change survived if its
+    /// epoch did, and it comes before the start of the next. Returns how many were lost.
+    pub fn settle(&mut self, volume: VolumeId, history: &[(Epoch, Index)]) -> u64 {
+        let Some(&(current, _)) = history.last() else { return 0 };
+        let (mut lost, mut unmade) = (0, BTreeSet::new());
+        while let Some((position, change, slot)) = (self.changes.appended.get_mut(&volume))
+            .and_then(|all| all.pop_front_if(|(position, ..)| position.epoch < current))
+        {
+            let survived = history
+                .windows(2)
+                .any(|pair| pair[0].0 == position.epoch && position.index < pair[1].1);
+            let created = self.changes.created.remove(&(volume, position));
+            if !survived {
+                unmade.extend(created);
+                let (mut change, changes_names) = (change, change.inodes[1].is_some());
+                // Nobody can open a file that was never made, so only its open handles need a fence.
+                for inode in &mut change.inodes {
+                    if let Some(inode) = inode.take_if(|inode| unmade.contains(inode)) {
+                        self.fence(Scope::File(FileId { volume, inode }), true);
+                    }
+                }
+                if changes_names {
+                    change.inodes[1] = change.inodes[1].or(change.inodes[0]);
+                }
+                self.lose(change);
+                lost += 1;
+            }
+            self.free(slot);
+        }
+        lost
+    }
+
+    pub fn leased(&mut self, slot: Slot, change: Unconfirmed) {
+        self.put(&slot, &RecoveryEntry::Leased(change));
+        self.changes.leased.entry(change.volume).or_default().push_back((change, slot));
+    }
+
+    /// Forgets the oldest leased write, which is committed.
+    pub fn confirm_leased(&mut self, volume: VolumeId) {
+        let oldest = self.changes.leased.get_mut(&volume).and_then(VecDeque::pop_front);
+        self.free(oldest.map(|(_, slot)| slot));
+    }
+
+    /// Whether the primary has yet to learn that the last session may have lost leased writes.
+    pub fn has_lost_leased(&self, volume: VolumeId) -> bool {
+        self.changes.lost_leased.contains_key(&volume) || self.has_forgotten_session(volume)
+    }
+
+    fn note_lost_leased(&mut self, volume: VolumeId) {
+        let slot = self.changes.lost_leased.remove(&volume).flatten();
+        let slot = slot.or_else(|| self.store(&RecoveryEntry::LostLeased(volume)));
+        self.changes.lost_leased.insert(volume, slot);
+    }
+
+    pub fn begin_session(&mut self, volume: VolumeId) {
+        let slot = self.changes.lost_leased.remove(&volume).flatten();
+        self.free(slot);
+        self.guards.begin_session(volume);
+    }
+
+    pub(super) fn lose_leased(&mut self, change: Unconfirmed, slot: Slot) {
+        self.note_lost_leased(change.volume);
+        self.lose(change);
+        self.free(Some(slot));
+    }
+
+    /// Fences all who have an uncommitted leased write in a volume. Returns how many writes those are.
+    pub(super) fn lose_leased_in(&mut self, volume: VolumeId) -> usize {
+        let writes = self.changes.leased.remove(&volume).unwrap_or_default();
+        let count = writes.len();
+        for (change, slot) in writes {
+            self.lose_leased(change, slot);
+        }
+        count
+    }
+
+    pub(super) fn recover_lost_leased(&mut self, volume: VolumeId, slot: Slot) {
+        self.changes.lost_leased.insert(volume, Some(slot));
+    }
+
+    /// Puts the recovered changes in order, and stores what found no slot until recovery had freed some.
+    pub(super) fn finish_recovering_changes(&mut self) {
+        for appended in self.changes.appended.values_mut() {
+            appended.make_contiguous().sort_by_key(|&(position, ..)| position);
+        }
+        for volume in self.changes.lost_leased.keys().copied().collect::<Vec<_>>() {
+            self.note_lost_leased(volume);
+        }
+    }
+}

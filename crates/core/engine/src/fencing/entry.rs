@@ -1,0 +1,166 @@
+//! The entries of the recovery table, and what can be read from a table while no engine has it.
+
+use std::collections::BTreeSet;
+
+use emberfs_types::{CallId, Epoch, FileId, Handle, Position, ProcessId, RecoveryTable, VolumeId};
+use serde::{Deserialize, Serialize};
+
+use super::{Fence, Locker, Scope, Unconfirmed, evicted, owed_errors};
+
+/// An entry of the recovery table.
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) enum RecoveryEntry {
+    Open(Handle, FileId),
+    /// Appended here as primary. A later primary can say whether it survived.
+    Appended(Unconfirmed, Position),
+    /// Written under a lease. Only this incarnation can deliver it.
+    Leased(Unconfirmed),
+    Lock(VolumeId, Locker),
+    Fence(Scope, Fence),
+    /// As [`Self::Appended`], for the change that made its second file.
+    Created(Unconfirmed, Position),
+    /// A numbered block of the filter of [`Evicted`] fences, of this volume's shard.
+    Evicted(VolumeId, u32, evicted::Bits),
+    /// Who took the lock that a fenced handle has lost.
+    LostLock(VolumeId, Locker),
+    /// An upper bound on the handles of this shard's open files that have no entry in the table.
+    Newest(VolumeId, Handle),
+    /// As [`Self::Lock`], for a lock that [is its process's own](Locker::is_own).
+    OwnLock(VolumeId, Locker),
+    /// The taker of this handle's lock has closed a descriptor for it.
+    Left(VolumeId, Handle),
+    /// As [`Self::Lock`], for an `fcntl` lock with [this owner](Locker::owner).
+    RangeLock(VolumeId, Locker, u64),
+    /// As [`Self::LostLock`], for the same.
+    LostRangeLock(VolumeId, Locker, u64),
+    /// A change that relies on a lock in another volume is on its way to this one.
+    Guarded(VolumeId),
+    /// The primary has yet to learn that the last session lost leased writes.
+    LostLeased(VolumeId),
+    /// This file may have lost another node's change. Each process is owed a failed fsync on the handles
+    /// up to this one.
+    Owed(FileId, owed_errors::Cause, Handle),
+    /// This process has had that error.
+    Told(FileId, ProcessId),
+    /// The last epoch in which the node had a session.
+    Present(VolumeId, Epoch),
+    /// As [`Self::Open`], with the call that opened it. If that is repeated, its caller never got this handle.
+    OpenedIn(Handle, FileId, CallId),
+}
+
+impl RecoveryEntry {
+    pub const fn volume(&self) -> VolumeId {
+        match *self {
+            Self::Open(_, file)
+            | Self::OpenedIn(_, file, _)
+            | Self::Owed(file, ..)
+            | Self::Told(file, _) => file.volume,
+            Self::Appended(change, _) | Self::Created(change, _) | Self::Leased(change) => {
+                change.volume
+            }
+            Self::Lock(volume, _)
+            | Self::LostLock(volume, _)
+            | Self::Newest(volume, _)
+            | Self::OwnLock(volume, _)
+            | Self::Left(volume, _)
+            | Self::Guarded(volume)
+            | Self::Present(volume, _)
+            | Self::LostLeased(volume)
+            | Self::RangeLock(volume, ..)
+            | Self::LostRangeLock(volume, ..)
+            | Self::Evicted(volume, ..) => volume,
+            Self::Fence(scope, _) => scope.volume(),
+        }
+    }
+}
+
+/// The files that were open when the last daemon ended.
+pub fn open_files(recovery_table: &impl RecoveryTable) -> BTreeSet<FileId> {
+    let entries = (0..recovery_table.slots()).filter_map(|slot| recovery_table.get(slot));
+    let file_in = |entry: Vec<u8>| match postcard::from_bytes(&entry) {
+        Ok(RecoveryEntry::Open(_, file) | RecoveryEntry::OpenedIn(_, file, _)) => Some(file),
+        _ => None,
+    };
+    entries.filter_map(file_in).collect()
+}
+
+/// The greatest handle that was open when the last daemon ended, in any shard.
+pub(crate) fn newest_handle(recovery_table: &impl RecoveryTable) -> Handle {
+    let entries = (0..recovery_table.slots()).filter_map(|slot| recovery_table.get(slot));
+    let handle_in = |entry: Vec<u8>| match postcard::from_bytes(&entry) {
+        Ok(
+            RecoveryEntry::Open(handle, _)
+            | RecoveryEntry::OpenedIn(handle, ..)
+            | RecoveryEntry::Newest(_, handle),
+        ) => Some(handle),
+        _ => None,
+    };
+    entries.filter_map(handle_in).max().unwrap_or_default()
+}
+
+/// Removes the entries that end with a mount. Returns whether any process that `is_alive` may still
+/// have to get an error for a lost write or lock, here or on another node. If none may, the whole table
+/// can be discarded.
+pub fn end_mount(
+    recovery_table: &mut impl RecoveryTable,
+    mut is_alive: impl FnMut(ProcessId) -> bool,
+) -> bool {
+    let mut is_needed = false;
+    for slot in 0..recovery_table.slots() {
+        let Some(entry) = recovery_table.get(slot) else { continue };
+        let process = match postcard::from_bytes(&entry) {
+            Ok(
+                RecoveryEntry::Open(..)
+                | RecoveryEntry::OpenedIn(..)
+                | RecoveryEntry::LostLock(..)
+                | RecoveryEntry::LostRangeLock(..)
+                | RecoveryEntry::Newest(..)
+                | RecoveryEntry::Left(..)
+                | RecoveryEntry::Owed(..)
+                | RecoveryEntry::Told(..)
+                | RecoveryEntry::Present(..)
+                | RecoveryEntry::Fence(_, Fence { is_reported: true, .. }),
+            ) => {
+                recovery_table.clear(slot);
+                None
+            }
+            Ok(RecoveryEntry::Appended(change, _) | RecoveryEntry::Created(change, _)) => {
+                change.process
+            }
+            Ok(
+                RecoveryEntry::Lock(_, locker)
+                | RecoveryEntry::OwnLock(_, locker)
+                | RecoveryEntry::RangeLock(_, locker, _),
+            ) => locker.process,
+            Ok(RecoveryEntry::Fence(Scope::Process(process, _) | Scope::Writes(process, _), _)) => {
+                Some(process)
+            }
+            Ok(RecoveryEntry::Fence(..) | RecoveryEntry::Evicted(..)) => None,
+            // The primary must hear of a lost leased write, for which another node's fsync may wait.
+            // A guarded change may still be made, whatever has become of its process.
+            // A supervisor keeps its release through upgrades, so an unknown entry may be a fence.
+            Ok(
+                RecoveryEntry::Leased(_) | RecoveryEntry::LostLeased(_) | RecoveryEntry::Guarded(_),
+            )
+            | Err(_) => {
+                is_needed = true;
+                None
+            }
+        };
+        is_needed = is_needed || process.is_some_and(&mut is_alive);
+    }
+    is_needed
+}
+
+#[test]
+fn golden() {
+    emberfs_golden::Golden::new("recovery-table").postcard::<RecoveryEntry>("entry").check();
+}
+
+#[test]
+fn an_old_supervisor_keeps_the_entries_of_a_later_release() {
+    let (mut recovery_table, unknown) = (emberfs_journal::MemoryRecoveryTable::new(1), vec![127]);
+    recovery_table.put(0, &unknown);
+    assert!(end_mount(&mut recovery_table, |_| false));
+    assert_eq!(recovery_table.get(0), Some(unknown));
+}

@@ -1,0 +1,156 @@
+//! The files that this node's processes have open.
+
+use std::collections::BTreeMap;
+
+use emberfs_types::{Call, CallId, FileId, Handle, InodeId, ProcessId, RecoveryTable, VolumeId};
+use rustc_hash::FxHashMap;
+
+use super::{RecoveryEntry, Scope, Slot, Writers};
+
+/// A shard's open files.
+#[derive(Default)]
+pub(crate) struct Handles {
+    newest: Handle,
+    files: BTreeMap<Handle, (FileId, Option<Slot>)>,
+    /// Who opened each of those, unless that was under an earlier daemon.
+    openers: FxHashMap<Handle, ProcessId>,
+    /// The handles that earlier daemons opened, by the call that did so.
+    earlier_opens: BTreeMap<CallId, Handle>,
+    /// How many handles each file has.
+    counts: BTreeMap<FileId, u32>,
+    /// The slot of the [`RecoveryEntry::Newest`] entry, and the handle that recovery found in it.
+    newest_slot: Option<Slot>,
+    unrecorded: Handle,
+}
+
+impl Handles {
+    pub const fn newest(&self) -> Handle {
+        self.newest
+    }
+
+    pub fn file(&self, handle: Handle) -> Option<FileId> {
+        self.files.get(&handle).map(|it| it.0)
+    }
+
+    pub fn is_open(&self, file: FileId) -> bool {
+        self.counts.contains_key(&file)
+    }
+
+    pub fn volumes(&self) -> impl Iterator<Item = VolumeId> {
+        self.counts.keys().map(|file| file.volume)
+    }
+
+    /// Whether a file may be open without an entry, because the table was half full.
+    pub const fn may_be_incomplete(&self) -> bool {
+        self.newest_slot.is_some()
+    }
+}
+
+impl<L: RecoveryTable> Writers<L> {
+    pub fn opened_by(
+        &mut self,
+        id: Option<CallId>,
+        process: ProcessId,
+        handle: Handle,
+        file: FileId,
+    ) {
+        // A handle that is opened again is already in use.
+        let is_new = !self.handles.files.contains_key(&handle);
+        self.opened(handle, file, id.filter(|_| is_new));
+        self.handles.openers.insert(handle, process);
+    }
+
+    /// Closes the handle that an earlier daemon opened for a call which is now repeated with `handle`.
+    pub fn undo_open(&mut self, id: CallId, handle: Handle) {
+        if let Some(lost) = self.handles.earlier_opens.remove(&id).filter(|&it| it != handle) {
+            self.closed(lost);
+        }
+    }
+
+    pub fn opener(&self, handle: Handle) -> Option<ProcessId> {
+        self.handles.openers.get(&handle).copied()
+    }
+
+    pub(super) fn opened(&mut self, handle: Handle, file: FileId, id: Option<CallId>) {
+        // Open files leave half the table to locks, writes and fences. The next daemon does not know
+        // of one without a slot, but a fence must still cover its handle.
+        let mut slot = None;
+        if self.table.free_slots() > self.table.slots() / 2 {
+            let entry = match id {
+                Some(id) => RecoveryEntry::OpenedIn(handle, file, id),
+                None => RecoveryEntry::Open(handle, file),
+            };
+            slot = self.store(&entry);
+        } else {
+            let newest = RecoveryEntry::Newest(file.volume, self.handles.newest.max(handle));
+            if let Some(slot) = self.store(&newest) {
+                let older = self.handles.newest_slot.replace(slot);
+                self.free(older);
+            }
+        }
+        self.track_open(handle, file, slot);
+    }
+
+    fn track_open(&mut self, handle: Handle, file: FileId, slot: Option<Slot>) {
+        self.closed(handle);
+        self.handles.newest = self.handles.newest.max(handle);
+        self.lock_holders.note_handle(handle);
+        self.handles.files.insert(handle, (file, slot));
+        *self.handles.counts.entry(file).or_default() += 1;
+        self.fences.keep_while_open(file);
+    }
+
+    pub fn closed(&mut self, handle: Handle) {
+        let Some((file, slot)) = self.handles.files.remove(&handle) else { return };
+        self.free(slot);
+        self.handles.openers.remove(&handle);
+        self.remove_fence(Scope::Handle(handle, file.volume));
+        self.close_lost_lock(file.volume, handle);
+        let count = self.handles.counts.get_mut(&file).expect("every handle is counted");
+        *count -= 1;
+        if *count == 0 {
+            self.handles.counts.remove(&file);
+            self.forget_loss(file);
+            self.retire_fence(Scope::File(file));
+        }
+    }
+
+    pub fn open_in(&self, volume: VolumeId) -> impl Iterator<Item = InodeId> {
+        let from = self.handles.counts.range(FileId { volume, inode: InodeId(0) }..);
+        from.take_while(move |(file, _)| file.volume == volume).map(|(file, _)| file.inode)
+    }
+
+    pub fn is_open(&self, file: FileId) -> bool {
+        self.handles.is_open(file)
+    }
+
+    /// Gives the handle of a call that takes a lock an entry, without which a restart could not fence it.
+    pub(super) fn record_locked_handle(&mut self, call: &Call) {
+        if let Some(handle) = call.handle
+            && let Some((_, None)) = self.handles.files.get(&handle)
+            && let Some(slot) = self.reserve_for_lock(call.caller.uid)
+        {
+            self.put(&slot, &RecoveryEntry::Open(handle, call.file));
+            self.handles.files.insert(handle, (call.file, Some(slot)));
+        }
+    }
+
+    pub(super) fn recover_open(
+        &mut self,
+        handle: Handle,
+        file: FileId,
+        id: Option<CallId>,
+        slot: Slot,
+    ) {
+        self.track_open(handle, file, Some(slot));
+        self.handles.earlier_opens.extend(id.map(|id| (id, handle)));
+    }
+
+    pub(super) fn recover_newest(&mut self, handle: Handle, slot: Slot) {
+        let Handles { newest, newest_slot, unrecorded, .. } = &mut self.handles;
+        // Of two, the one that is kept must be the greater.
+        let spare = if handle >= *unrecorded { newest_slot.replace(slot) } else { Some(slot) };
+        (*newest, *unrecorded) = (handle.max(*newest), handle.max(*unrecorded));
+        self.free(spare);
+    }
+}

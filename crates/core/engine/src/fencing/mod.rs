@@ -1,0 +1,125 @@
+//! Fencing: tracks what this node has acknowledged to its own processes, and which of them must get
+//! an error because it was lost (R6).
+//!
+//! A write may return before it is committed. If it is then lost, its process must get an error
+//! before any later write of its own is accepted. Otherwise its files would hold a later write
+//! without an earlier one. This must hold across a crash of the daemon. So each unstable write is
+//! put in the recovery table *before* it is acknowledged, and a fence is put there before the entry
+//! that it replaces is cleared.
+//!
+//! Fencing lies below routing, and knows nothing of routes or primaries. Each kind of state has a module,
+//! and only that module's part of [`Writers`] can reach its fields.
+
+mod changes;
+mod entry;
+mod evicted;
+mod fences;
+mod guards;
+mod handles;
+mod heirs;
+mod lock_holders;
+mod locks;
+mod owed_errors;
+mod recovery;
+mod table;
+#[cfg(test)]
+mod tests;
+
+use emberfs_types::{ProcessId, RecoveryTable, VolumeId};
+
+use changes::Changes;
+pub(crate) use changes::Unconfirmed;
+use entry::RecoveryEntry;
+pub(crate) use entry::newest_handle;
+pub use entry::{end_mount, open_files};
+use evicted::Evicted;
+pub use fences::RefusedRead;
+use fences::{Fence, Fences, Scope};
+pub(crate) use guards::Guarded;
+use guards::Guards;
+pub(crate) use handles::Handles;
+use heirs::Heirs;
+pub use heirs::{Inspection, LostLock};
+pub(crate) use lock_holders::{GuardTerm, LockHolders, Standing};
+use locks::{Locker, Locks};
+use owed_errors::OwedErrors;
+pub use recovery::KeptSession;
+pub(crate) use recovery::{KeptLock, KeptLockFile};
+use table::Table;
+pub(crate) use table::{FreeSlots, Slot};
+
+/// What one shard knows of the node's processes: what they have open, what they could lose, and what
+/// they have lost.
+pub(crate) struct Writers<L> {
+    table: Table<L>,
+    handles: Handles,
+    changes: Changes,
+    locks: Locks,
+    fences: Fences,
+    evicted: Evicted,
+    owed: OwedErrors,
+    heirs: Heirs,
+    guards: Guards,
+    pub lock_holders: LockHolders,
+}
+
+impl<L: RecoveryTable> Writers<L> {
+    fn new(recovery_table: L, free: FreeSlots, lock_holders: LockHolders) -> Self {
+        Self {
+            evicted: Evicted::new(recovery_table.slots()),
+            table: Table::new(recovery_table, free),
+            handles: Handles::default(),
+            changes: Changes::default(),
+            locks: Locks::default(),
+            fences: Fences::default(),
+            owed: OwedErrors::default(),
+            heirs: Heirs::default(),
+            guards: Guards::default(),
+            lock_holders,
+        }
+    }
+
+    pub const fn handles(&self) -> &Handles {
+        &self.handles
+    }
+
+    /// The volumes that have open files, or changes that are not known to be committed.
+    pub fn volumes(&self) -> impl Iterator<Item = VolumeId> {
+        self.handles.volumes().chain(self.changes.volumes()).chain(self.guards.earlier_volumes())
+    }
+
+    /// Whether a session with the volume is needed even while no calls are made.
+    pub fn depends_on(&self, volume: VolumeId) -> bool {
+        self.open_in(volume).next().is_some()
+            || self.oldest_appended(volume).is_some()
+            || self.locks.has_lock_file_in(volume)
+    }
+
+    /// Fences all who had a lock or a leased write through a volume's session. Returns how many.
+    pub fn end_session(&mut self, volume: VolumeId) -> u64 {
+        let lost = self.lose_leased_in(volume) + self.lose_locks_in(volume);
+        self.lock_holders.end_session(volume);
+        lost as u64
+    }
+
+    pub fn processes(&self) -> Vec<ProcessId> {
+        let mut processes = self.fenced();
+        processes.extend(self.fences.scopes().filter_map(|scope| match scope {
+            Scope::Writes(process, _) => Some(process),
+            _ => None,
+        }));
+        processes.extend(self.changes.authors());
+        processes.extend(self.lockers().flatten());
+        processes.into_iter().collect()
+    }
+
+    /// Forgets a process that has exited, so that no fence is left or later raised for it.
+    pub fn forget(&mut self, process: ProcessId) {
+        self.heirs.owners.remove(&process);
+        for scope in self.fences_of(process).collect::<Vec<_>>() {
+            self.remove_fence(scope);
+        }
+        self.changes.forget(process);
+        self.locks.forget(process);
+    }
+}

@@ -1,0 +1,122 @@
+//! The slots of the recovery table, and how they are shared out.
+//!
+//! Open files may fill half of the table, and locks and writes three quarters. The rest is kept for
+//! fences, which cannot be refused.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use emberfs_types::{RECOVERY_ENTRY_MAX, RecoveryTable};
+use rustc_hash::FxHashMap;
+
+use super::{RecoveryEntry, Writers};
+use crate::counts::count_down;
+
+/// An empty slot of the recovery table, reserved for one entry.
+#[derive(Debug)]
+pub(crate) struct Slot(pub(super) u32);
+
+/// The empty slots of the recovery table, which a node's shards share. A slot is used only by the shard
+/// that has taken it from here.
+#[derive(Clone)]
+pub(crate) struct FreeSlots(Arc<Mutex<Vec<u32>>>);
+
+impl FreeSlots {
+    pub fn of(recovery_table: &impl RecoveryTable) -> Self {
+        let empty =
+            (0..recovery_table.slots()).rev().filter(|&slot| recovery_table.get(slot).is_none());
+        Self(Arc::new(Mutex::new(empty.collect())))
+    }
+
+    fn lock(&self) -> MutexGuard<'_, Vec<u32>> {
+        self.0.lock().expect("a panic ends the daemon")
+    }
+}
+
+/// One shard's access to the recovery table.
+pub(super) struct Table<L> {
+    entries: L,
+    free: FreeSlots,
+    /// The user for whose lock each slot was set aside, and how many each user has.
+    lock_users: BTreeMap<u32, u32>,
+    locks_of_user: FxHashMap<u32, u32>,
+}
+
+impl<L: RecoveryTable> Table<L> {
+    pub fn new(entries: L, free: FreeSlots) -> Self {
+        Self { entries, free, lock_users: BTreeMap::new(), locks_of_user: FxHashMap::default() }
+    }
+
+    pub fn slots(&self) -> usize {
+        self.entries.slots() as usize
+    }
+
+    pub fn free_slots(&self) -> usize {
+        self.free.lock().len()
+    }
+
+    pub fn get(&self, slot: u32) -> Option<Vec<u8>> {
+        self.entries.get(slot)
+    }
+
+    /// Counts a lock's new slot against the user of its old one.
+    pub fn move_lock(&mut self, from: &Slot, to: &Slot) {
+        if let Some(user) = self.lock_users.remove(&from.0) {
+            self.lock_users.insert(to.0, user);
+        }
+    }
+}
+
+impl<L: RecoveryTable> Writers<L> {
+    #[cfg(test)]
+    pub fn into_recovery_table(self) -> L {
+        self.table.entries
+    }
+
+    /// Sets a slot aside for a lock. The last eighth of the table that [`Self::reserve`] would give
+    /// is kept for writes, and for users who have few locks.
+    pub fn reserve_for_lock(&mut self, user: u32) -> Option<Slot> {
+        let slots = self.table.entries.slots();
+        let has_many =
+            self.table.locks_of_user.get(&user).is_some_and(|&count| count > (slots / 128).max(8));
+        if has_many && self.table.free.lock().len() <= slots as usize / 8 * 3 {
+            return None;
+        }
+        let slot = self.reserve()?;
+        self.table.lock_users.insert(slot.0, user);
+        *self.table.locks_of_user.entry(user).or_default() += 1;
+        Some(slot)
+    }
+
+    /// Sets a slot aside, unless so few are left that they are kept for fences.
+    pub fn reserve(&mut self) -> Option<Slot> {
+        let mut free = self.table.free.lock();
+        (free.len() > self.table.entries.slots() as usize / 4).then(|| free.pop().map(Slot))?
+    }
+
+    pub fn free(&mut self, slot: impl IntoIterator<Item = Slot>) {
+        for Slot(slot) in slot {
+            if let Some(user) = self.table.lock_users.remove(&slot) {
+                count_down(&mut self.table.locks_of_user, &user);
+            }
+            self.remove_holder(slot);
+            self.table.entries.clear(slot);
+            self.table.free.lock().push(slot);
+        }
+    }
+
+    pub(super) fn put(&mut self, slot: &Slot, recovery_entry: &RecoveryEntry) {
+        let mut entry = [0; RECOVERY_ENTRY_MAX];
+        self.table.entries.put(
+            slot.0,
+            postcard::to_slice(recovery_entry, &mut entry).expect("an entry fits a slot"),
+        );
+    }
+
+    /// Puts an entry in any free slot, if there is one.
+    pub(super) fn store(&mut self, recovery_entry: &RecoveryEntry) -> Option<Slot> {
+        let slot = Slot(self.table.free.lock().pop()?);
+        self.put(&slot, recovery_entry);
+        Some(slot)
+    }
+}
