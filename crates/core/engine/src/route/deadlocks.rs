@@ -11,14 +11,15 @@
 //! The fair queue could close a cycle too, so a process that holds a lock overtakes waiters. Whether it has
 //! inherited one takes an inspection, which is made only for a request that a waiter may have held up.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use emberfs_types::{Instant, Lock, LockOwner, Op, RecoveryTable};
+use emberfs_types::{Errno, Instant, Lock, LockOwner, Op, RecoveryTable};
 
 use super::{Pending, Route};
 use crate::Shared;
 use crate::fencing::Writers;
-use crate::message::{InSession, Probe};
+use crate::message::{InSession, Probe, WaitId};
 
 /// How long a call waits before each probe of its own.
 const PROBE_EVERY: Duration = Duration::from_millis(500);
@@ -29,14 +30,30 @@ const ORIGINS_MAX: usize = 1024;
 /// How long a request that does not wait for its lock waits for the inspection of its process.
 const HEIR_SEARCH_MAX: Duration = Duration::from_millis(500);
 
+/// A wait's part in the search for deadlocks.
+#[derive(Debug)]
+pub(super) struct Probing {
+    /// When it last sent a probe of its own, and last took those of others.
+    sent_at: Instant,
+    taken_at: Instant,
+    /// The latest probe of each other wait that it has passed on.
+    passed: BTreeMap<WaitId, Instant>,
+}
+
+impl Probing {
+    pub const fn new(now: Instant) -> Self {
+        Self { sent_at: now, taken_at: now, passed: BTreeMap::new() }
+    }
+}
+
 impl Pending {
     /// Takes a refusal for which only a waiter is to blame. Returns whether the request is to be made
     /// once more, because its process may have inherited a lock.
     pub(super) fn begin_heir_search<L: RecoveryTable>(&mut self, writers: &mut Writers<L>) -> bool {
         let (process, last_lock) = (self.call.caller.process, writers.lock_holders.serial());
         matches!(self.call.op, Op::Lock { wait: false, .. })
-            && !self.has_raced
-            && self.heir_of.replace(last_lock).is_none()
+            && self.race.is_none()
+            && self.lock_wait.heir_of.replace(last_lock).is_none()
             && (writers.look_for_inherited_lock(process, last_lock)
                 || writers.lock_holders.holds_any(process))
     }
@@ -46,7 +63,7 @@ impl Pending {
         writers: &mut Writers<L>,
         now: Instant,
     ) -> bool {
-        let Some(last_lock) = self.heir_of else { return false };
+        let Some(last_lock) = self.lock_wait.heir_of else { return false };
         now < self.arrived + HEIR_SEARCH_MAX
             && writers.look_for_inherited_lock(self.call.caller.process, last_lock)
     }
@@ -64,12 +81,13 @@ impl Route {
         for (&request_id, sent) in &mut self.sent {
             let wait = &mut sent.pending;
             let is_in_queue =
-                wait.waits_for_lock() && wait.polls_at.is_none() && !sent.is_by_holder;
-            if !is_in_queue || wait.has_raced || now < wait.arrived + PROBE_EVERY {
+                wait.waits_for_lock() && !wait.lock_wait.polls() && !sent.is_by_holder;
+            if !is_in_queue || wait.race.is_some() || now < wait.arrived + PROBE_EVERY {
                 continue;
             }
             let process = wait.call.caller.process;
-            let last_lock = *wait.heir_of.get_or_insert_with(|| writers.lock_holders.serial());
+            let last_lock =
+                *wait.lock_wait.heir_of.get_or_insert_with(|| writers.lock_holders.serial());
             if !writers.look_for_inherited_lock(process, last_lock)
                 && writers.lock_holders.shares_any(process)
             {
@@ -97,25 +115,26 @@ impl Route {
                 continue;
             };
             let origin = (shared.config.node, self.volume, request_id);
-            let mut probes = holders.probes(owner, std::mem::replace(&mut sent.probes_taken, now));
+            let mut probes =
+                holders.probes(owner, std::mem::replace(&mut sent.probing.taken_at, now));
             if probes.iter().any(|it| it.origin == origin) {
                 // Only the primary knows whether the lock has been granted meanwhile.
-                (sent.pending.interrupted, sent.pending.is_deadlocked) = (true, true);
+                sent.pending.lock_wait.interrupt(Errno::EDEADLK);
                 messages.push(InSession::Call(sent.request(request_id)));
                 continue;
             }
             let sends_probes = holders.holds_outside(sent.pending.call.caller.process, self.volume);
-            if sent.passed.len() >= ORIGINS_MAX {
-                sent.passed.clear();
+            if sent.probing.passed.len() >= ORIGINS_MAX {
+                sent.probing.passed.clear();
             }
             // A probe that runs into a cycle of other waits ends when it has been round once.
             probes.retain(|it| {
-                let last = sent.passed.entry(it.origin).or_default();
+                let last = sent.probing.passed.entry(it.origin).or_default();
                 let is_new = std::mem::replace(last, it.sent.max(*last)) < it.sent;
                 is_new && !(sends_probes && it.origin < origin)
             });
-            if sends_probes && now - sent.probed >= PROBE_EVERY {
-                sent.probed = now;
+            if sends_probes && now - sent.probing.sent_at >= PROBE_EVERY {
+                sent.probing.sent_at = now;
                 probes.push(Probe { origin, sent: now });
             }
             messages.extend((!probes.is_empty()).then(|| InSession::Probes(request_id, probes)));

@@ -14,7 +14,7 @@ use emberfs_types::{Call, Errno, Lock, LockMode, LockOwner, Op, PageCacheRole, R
 
 use super::barriers::is_unlock;
 use super::calls::unlocking;
-use super::{Pending, Route, Sent};
+use super::{Pending, Race, Route, Sent};
 use crate::Shared;
 use crate::fencing::Writers;
 use crate::message::InSession;
@@ -38,7 +38,8 @@ impl Route {
         let Some(handle) = release.handle else { return };
         self.cancel_waits(|it| it.call.handle == Some(handle), writers, shared);
         let mut owners = writers.lock_owners(release.file, handle);
-        let own = self.pending_mut().filter(|it| it.call.handle == Some(handle) && !it.has_raced);
+        let own =
+            self.pending_mut().filter(|it| it.call.handle == Some(handle) && it.race.is_none());
         owners.extend(own.filter_map(|it| requester(&it.call)));
         for owner in owners {
             let is_new_owners = |Pending { id, call, .. }: &Pending| {
@@ -46,7 +47,9 @@ impl Route {
                     && matches!(call.op, Op::Lock { lock, .. } if lock.owner == owner)
             };
             for Sent { pending, .. } in self.sent.values_mut() {
-                pending.has_raced |= is_new_owners(pending) && requester(&pending.call).is_some();
+                if is_new_owners(pending) && requester(&pending.call).is_some() {
+                    pending.race = Some(Race::GrantMustBeUndone);
+                }
             }
             let (mut later, earlier) = self.queued.drain(..).partition(is_new_owners);
             self.queued = earlier;
@@ -84,7 +87,7 @@ impl Route {
     ) {
         let is_wait = |it: &Pending| {
             requester(&it.call).is_some()
-                && (it.has_raced || matches!(it.call.op, Op::Lock { wait: true, .. }))
+                && (it.race.is_some() || matches!(it.call.op, Op::Lock { wait: true, .. }))
                 && is_chosen(it)
         };
         while let Some(at) = self.queued.iter().position(is_wait) {
@@ -93,7 +96,8 @@ impl Route {
         }
         let mut requests = Vec::new();
         for (&request_id, sent) in self.sent.iter_mut().filter(|(_, it)| is_wait(&it.pending)) {
-            (sent.pending.has_raced, sent.pending.interrupted) = (true, true);
+            sent.pending.race = Some(Race::GrantMustBeUndone);
+            sent.pending.lock_wait.interrupt(Errno::EINTR);
             requests.push(sent.request(request_id));
         }
         for request in requests.into_iter().filter(|_| self.is_ready()) {
@@ -111,7 +115,7 @@ impl Route {
                 && matches!(owner, LockOwner::Range(_))
                 && it.call.caller.process != call.caller.process;
             (it.call.file, requester(&it.call)) == (call.file, Some(owner))
-                && (it.has_raced || is_predecessors)
+                && (it.race.is_some() || is_predecessors)
         })
     }
 
@@ -124,11 +128,10 @@ impl Route {
         shared: &mut Shared,
     ) {
         let undo = unlocking(&pending.call, lock);
-        if pending.interrupted {
-            let answer = pending.interruption();
-            self.finish(pending, answer, writers, shared);
+        if let Some(errno) = pending.lock_wait.interruption() {
+            self.finish(pending, Err(errno), writers, shared);
         } else {
-            pending.has_raced = false;
+            pending.race = None;
             self.queued.push_back(pending);
         }
         let before = self.queued.len();
