@@ -1,0 +1,59 @@
+//! What an engine asks of its daemon.
+
+use emberfs_types::{
+    Answer, Call, CallId, Invalidation, MapRequest, NodeId, PageCacheRole, Placement, ProcessId,
+    StoreJob, VolumeId,
+};
+
+use crate::message::RequestId;
+use crate::{Inspection, Message, RefusedRead};
+
+/// Something for the daemon to do. Outputs are to be taken in the order given.
+#[derive(Debug)]
+pub enum Output {
+    /// Answer a call.
+    Answer(CallId, Answer),
+    /// This engine will not answer a call, because it has turned out to concern a volume of
+    /// another shard. Nothing has been done, and that shard's engine can be given the call.
+    Forward(CallId, Box<Call>, PageCacheRole),
+    /// Tell the kernel that a file has changed, before giving any later answer. Calls on other
+    /// machines wait until the daemon reports back with [`Engine::handle_invalidated`](crate::Engine::handle_invalidated).
+    Invalidation(Invalidation),
+    /// Have every shard hand in, or decline, the changes that a process has begun through the
+    /// library. Its lock is released only after the daemon has called [`Engine::handle_drained`](crate::Engine::handle_drained).
+    Drain(Drain),
+    /// Call [`Engine::renew_session`](crate::Engine::renew_session) on the engine of this volume's shard. This only saves time.
+    Renew(VolumeId),
+    /// A lock that calls are queueing for has changed hands. This is a hint for scheduling only.
+    LockPassed,
+    /// Find out which open files a process has. Its calls wait until the daemon
+    /// reports back with [`Engine::handle_inspected`](crate::Engine::handle_inspected).
+    Inspect(Inspection),
+    /// Give this to [`Engine::handle_seen_refusal`](crate::Engine::handle_seen_refusal) before any later answer, unless its thread is in the
+    /// library's upgrade of a descriptor, which keeps the error from the program.
+    CheckRefusal(RefusedRead),
+    /// Give [`Engine::handle_ancestors`](crate::Engine::handle_ancestors) the ancestors of a process, unless it has exited.
+    FindAncestors(ProcessId),
+    /// Make every process wait for its next write to each file, and hand in what they have logged before
+    /// any later message. Another node is opening a file to which they may log writes.
+    StopLogging,
+    /// Send a message. It may be lost.
+    Send(NodeId, Message),
+    /// Run a job on the shared area.
+    Store(StoreJob),
+    /// Ask the map.
+    Map(MapRequest),
+    /// Remember this map entry, and write it back if the map is restored without it.
+    Remember(Box<Placement>),
+    /// The shared area is beyond repair: start again with an empty one.
+    StoreDamaged,
+}
+
+/// See [`Output::Drain`].
+#[derive(Clone, Copy, Debug)]
+pub struct Drain {
+    /// The process, which is closing a locked file or has exited.
+    pub process: ProcessId,
+    pub(crate) volume: VolumeId,
+    pub(crate) id: RequestId,
+}

@@ -1,0 +1,191 @@
+//! Takes the calls of local processes, and what the daemon finds out about those processes.
+
+use emberfs_types::{
+    Call, CallId, FileId, Handle, Invalidation, Journal, PageCacheRole, ProcessId, RecoveryTable,
+    ShardId, SharedArea, VolumeId,
+};
+
+use crate::fencing::Unconfirmed;
+use crate::route::Route;
+use crate::{Drain, Engine, Fragment, Inspection, Output, RefusedRead, primary};
+
+impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
+    /// Takes a call by a local process. It gets exactly one answer, often at once, or is
+    /// [forwarded](Output::Forward).
+    pub fn handle_call(&mut self, id: CallId, call: Call) {
+        self.handle_call_with_role(id, call, PageCacheRole::Bypassed);
+    }
+
+    /// The same, for a call that has to do with what the kernel remembers.
+    pub fn handle_call_with_role(&mut self, id: CallId, call: Call, role: PageCacheRole) {
+        self.shared.counters.calls += 1;
+        self.route_call(id, call, role);
+    }
+
+    pub(crate) fn route_call(&mut self, id: CallId, mut call: Call, role: PageCacheRole) {
+        if let Some(answer) = self.namespace.answer(&mut call) {
+            return self.shared.answer(id, answer);
+        }
+        let volume = call.file.volume;
+        if ShardId::of(volume) != self.shared.config.shard {
+            return self.shared.outputs.push_back(Output::Forward(id, call.into(), role));
+        }
+        let route = self.routes.entry(volume).or_insert_with(|| {
+            let mut route = Route::new(volume, self.shared.now, self.first_request_id);
+            if let Some(row) = self.namespace.row(volume) {
+                route.follow(row.primary, row.epoch, &mut self.shared);
+            }
+            route
+        });
+        if role != PageCacheRole::Cached
+            && let Some(session) =
+                route.needs_no_message(&call, &mut self.writers, &mut self.shared)
+            && let Some(primary) = self.primaries.get_mut(&volume)
+        {
+            let Self { shared, replicator, area, writers, .. } = self;
+            let env = &mut primary::Env { shared, replicator, area, handles: writers.handles() };
+            if let Some(answer) = primary.answer_at_once(session, &mut call, env) {
+                return self.shared.answer(id, answer);
+            }
+        }
+        route.handle_call(id, call, role, &mut self.writers, &mut self.shared);
+        self.deliver_loopback();
+    }
+
+    /// Takes a fragment of a write whose call is yet to come. It is of use only to a primary here.
+    pub fn handle_fragment(&mut self, Fragment { volume, data, range }: Fragment) {
+        self.with_primary(volume, |primary, env| primary.send_ahead(&data, range, env));
+    }
+
+    /// How many bytes of the volumes that are led here are on their way to being committed.
+    pub fn uncommitted(&self) -> usize {
+        self.primaries.keys().map(|&volume| self.replicator.uncommitted(volume)).sum()
+    }
+
+    /// Ends a wait for a lock with `EINTR`, unless the lock has been granted already.
+    pub fn handle_interrupt(&mut self, id: CallId) {
+        for route in self.routes.values_mut() {
+            route.handle_interrupt(id, &mut self.writers, &mut self.shared);
+        }
+        self.deliver_loopback();
+    }
+
+    /// Fences a process and a file for a logged write that an earlier daemon may not have made (R6).
+    pub fn handle_lost_write(&mut self, process: ProcessId, file: FileId) {
+        let inodes = [Some(file.inode), None];
+        self.writers.lose(Unconfirmed { process: Some(process), volume: file.volume, inodes });
+        self.shared.note_fences(1);
+    }
+
+    /// Notes that a process makes calls to this shard through the library, until it exits.
+    pub fn handle_process_log(&mut self, process: ProcessId) {
+        self.shared.pending_changes.add_log(process, self.shared.config.shard);
+        self.shared.find_ancestors(process);
+    }
+
+    /// Takes the pids of all of a process's ancestors. If it dies in the middle of a change, only their
+    /// locks and those that it shared then wait for that change.
+    pub fn handle_ancestors(&mut self, process: ProcessId, pids: Vec<u32>) {
+        self.shared.pending_changes.note_ancestors(process, pids.into());
+    }
+
+    /// Renews a volume's session at once, since a call on another volume waits for that.
+    pub fn renew_session(&mut self, volume: VolumeId) {
+        if let Some(route) = self.routes.get_mut(&volume) {
+            route.renew_now(&mut self.shared);
+        }
+    }
+
+    /// Takes word that an [`Output::Drain`] has been carried out.
+    pub fn handle_drained(&mut self, drain: Drain) {
+        if let Some(route) = self.routes.get_mut(&drain.volume) {
+            route.handle_drained(drain, &mut self.writers, &mut self.shared);
+        }
+        self.deliver_loopback();
+    }
+
+    /// Looks for exits that have not been reported yet, if a call that is about to be handed in
+    /// releases a lock. Its caller may have reaped a child that was killed in the middle of a change.
+    pub fn check_exits_before(&mut self, call: &Call, mut is_alive: impl FnMut(ProcessId) -> bool) {
+        let route = self.routes.get(&call.file.volume);
+        let Some(tenure) = route.and_then(|it| it.tenure_ended_by(call, false)) else { return };
+        let changes = &self.shared.pending_changes;
+        for process in changes.authors(tenure.since).into_iter().filter(|&it| !is_alive(it)) {
+            changes.abandon(process, None);
+        }
+    }
+
+    /// Fences a process that gets `EIO`, from the library or while no daemon ran, for a change that
+    /// may or may not be made (R6).
+    pub fn handle_doubt(&mut self, process: ProcessId, volume: VolumeId) {
+        self.writers.fence_for_earlier_doubt(process, volume);
+        self.shared.note_fences(1);
+        // The primary may have parked the change, and drops it only with the old daemon's session.
+        // A route opens a new one at once, while the process's locks in other volumes are passing on.
+        let (now, first_request_id) = (self.shared.now, self.first_request_id);
+        let route =
+            self.routes.entry(volume).or_insert_with(|| Route::new(volume, now, first_request_id));
+        if let Some(row) = self.namespace.row(volume) {
+            route.follow(row.primary, row.epoch, &mut self.shared);
+        }
+    }
+
+    /// Fences a process that the mount is about to give `EIO` for a change that this engine still has.
+    /// The locks that it may have relied on do not pass on until the change has ended.
+    pub fn handle_abandoned(&mut self, process: ProcessId, volume: VolumeId) {
+        self.shared.pending_changes.abandon(process, None);
+        self.shared.find_ancestors(process);
+        self.writers.fence_in_doubt(process, volume);
+        self.shared.note_fences(1);
+    }
+
+    /// Forgets a process that has exited.
+    pub fn handle_exit(&mut self, process: ProcessId) {
+        self.shared.pending_changes.abandon(process, None);
+        self.shared.pending_changes.remove_log(process, self.shared.config.shard);
+        for route in self.routes.values_mut().filter(|route| route.has_calls()) {
+            route.refuse_fenced_writes(process, &mut self.writers, &mut self.shared);
+            route.handle_exit(process, &self.shared.config);
+            self.exited.extend(route.has_call_of(process).then_some(process));
+        }
+        self.writers.forget(process);
+        // A shard that has yet to hear of the exit may still have logged writes to refuse.
+        if !self.shared.pending_changes.has_log(process) {
+            self.writers.lock_holders.forget(process);
+        }
+        for file in self.writers.take_lock_files(process) {
+            let route = self.routes.get_mut(&file.volume).expect("a lock file keeps its route");
+            route.disown_lock_file(process, file, &mut self.writers, &mut self.shared);
+        }
+        self.deliver_loopback();
+    }
+
+    /// Takes the name that the kernel gives a process as the owner of its `fcntl` locks.
+    pub fn note_lock_owner(&mut self, process: ProcessId, owner: emberfs_types::LockOwner) {
+        self.writers.note_owner(process, owner);
+    }
+
+    /// Takes word that the call of an [`Output::CheckRefusal`] was the program's own.
+    pub fn handle_seen_refusal(&mut self, refused: RefusedRead) {
+        self.writers.count_refused(refused);
+    }
+
+    /// Takes those open files of an [`Output::Inspect`] that its process has a descriptor for.
+    pub fn handle_inspected(&mut self, inspection: &Inspection, found: &[Handle]) {
+        if self.writers.inspected(inspection, found) {
+            self.shared.note_fences(1);
+        }
+        for route in self.routes.values_mut() {
+            route.send_queued(&mut self.writers, &mut self.shared);
+        }
+        self.deliver_loopback();
+    }
+
+    /// Takes word that the kernel has been told of an [`Output::Invalidation`].
+    pub fn handle_invalidated(&mut self, invalidation: &Invalidation) {
+        if let Some(route) = self.routes.get_mut(&invalidation.file.volume) {
+            route.handle_invalidated(invalidation, &mut self.shared);
+        }
+        self.deliver_loopback();
+    }
+}

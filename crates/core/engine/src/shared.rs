@@ -1,0 +1,140 @@
+//! What an engine's routes and primaries have in common.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use emberfs_cache::{Generations, Topic};
+use emberfs_types::{
+    Answer, CallId, Epoch, FileId, Instant, NodeId, ProcessId, Timestamp, Version, VolumeId,
+};
+use rustc_hash::FxHashMap;
+
+use crate::message::{Body, SessionMessage};
+use crate::pending_changes::PendingChanges;
+use crate::primary::journal_space::Shortage;
+use crate::primary::pacing::Pacer;
+use crate::stalls::Stalls;
+use crate::{Config, Counters, Message, Output, TICK, causal_clock};
+
+/// What routes and primaries have in common: the time, and the ways out.
+pub(crate) struct Shared {
+    pub config: Config,
+    pub now: Instant,
+    pub wall: Timestamp,
+    pub causal_clock: causal_clock::CausalClock,
+    /// The cluster version. Nothing that a later version has added may be sent or stored.
+    pub version: Version,
+    /// Counts the daemon's batches of inputs.
+    pub batch: u64,
+    /// See [`Engine::dentry_generation`](crate::Engine::dentry_generation).
+    pub dentry_generation: u64,
+    /// How many logged writes to each file have returned to their processes, and not been made yet.
+    pub logged: FxHashMap<FileId, u32>,
+    /// The open files to which processes have been allowed to log writes, and the batch in which that
+    /// was [stopped](Output::StopLogging), if it was.
+    pub loggable: FxHashMap<FileId, Option<u64>>,
+    /// Through these the caches of local processes are revoked. Without them nothing is cached.
+    pub generations: Option<Generations>,
+    pub stalls: Stalls,
+    pub pacer: Pacer,
+    pub pending_changes: PendingChanges,
+    /// The volumes led here in which changes wait for room.
+    pub shortages: BTreeMap<VolumeId, Shortage>,
+    /// Until when writes to hot files must yield to ordinary mail, in any volume led here.
+    pub mail_until: Instant,
+    /// When timers are next looked at.
+    pub wake: Instant,
+    /// When the engine started, from which periodic work is timed.
+    pub origin: Instant,
+    pub outputs: VecDeque<Output>,
+    /// Messages from this node to itself.
+    pub loopback: VecDeque<SessionMessage>,
+    pub counters: Counters,
+    /// The daemon is about to stop, so it takes no file lease.
+    pub is_stopping: bool,
+    /// When the changes that wait for room get `ENOSPC` at the latest, because the daemon is stopping.
+    pub room_waits_end: Instant,
+}
+
+impl Shared {
+    pub fn send(&mut self, to: NodeId, volume: VolumeId, epoch: Epoch, body: Body) {
+        let message = SessionMessage { volume, epoch, body };
+        if to == self.config.node {
+            self.loopback.push_back(message);
+        } else {
+            self.outputs.push_back(Output::Send(to, self.stamp(message.into())));
+        }
+    }
+
+    /// Adds the time by the causal clock, to the messages that carry it.
+    pub fn stamp(&self, message: Message) -> Message {
+        message.at(self.causal_clock.now())
+    }
+
+    /// Invalidates what local processes have cached about a topic.
+    pub fn revoke(&self, topic: Topic<'_>) {
+        if let Some(generations) = &self.generations {
+            generations.revoke(topic);
+        }
+    }
+
+    /// Invalidates all that local processes have cached.
+    pub fn revoke_all(&self) {
+        if let Some(generations) = &self.generations {
+            generations.revoke_all();
+        }
+    }
+
+    /// Counts new fences. A fenced descriptor must fail, so it may not be read from a cache (R6).
+    pub fn note_fences(&mut self, count: u64) {
+        self.counters.fences += count;
+        self.revoke_all();
+    }
+
+    /// Stops processes from logging writes to a file. Returns whether they have stopped, and all that
+    /// they logged has reached the engine.
+    pub fn stop_logging(&mut self, file: FileId) -> bool {
+        let Some(stopped) = self.loggable.get_mut(&file) else { return true };
+        if stopped.is_none() {
+            self.outputs.push_back(Output::StopLogging);
+        }
+        if *stopped.get_or_insert(self.batch) < self.batch {
+            self.loggable.remove(&file);
+            return true;
+        }
+        self.wake_at(self.now);
+        false
+    }
+
+    /// Stops processes from logging writes to a volume, until it is known what other nodes have open.
+    pub fn stop_logging_in(&mut self, volume: VolumeId) {
+        if self.loggable.keys().any(|file| file.volume == volume) {
+            self.outputs.push_back(Output::StopLogging);
+        }
+    }
+
+    pub fn find_ancestors(&mut self, process: ProcessId) {
+        if !self.pending_changes.knows_ancestors(process) {
+            self.outputs.push_back(Output::FindAncestors(process));
+        }
+    }
+
+    pub fn answer(&mut self, id: CallId, answer: Answer) {
+        self.outputs.push_back(Output::Answer(id, answer));
+    }
+
+    pub fn wake_at(&mut self, at: Instant) {
+        self.wake = self.wake.min(at);
+    }
+
+    /// When to repeat what is done once in each `period`. Every wake looks at every volume, so they
+    /// all share one phase: with a phase each, the work would grow with the square of their number.
+    pub fn next_period(&self, period: Duration) -> Instant {
+        let periods = (self.now - self.origin).as_nanos() / period.as_nanos() + 1;
+        self.origin + Duration::from_nanos((periods * period.as_nanos()) as u64)
+    }
+
+    pub fn wake_soon(&mut self) {
+        self.wake_at(self.now + TICK);
+    }
+}

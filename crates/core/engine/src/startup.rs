@@ -1,0 +1,169 @@
+//! Starts an engine from its settings, and from what the last daemon left.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use emberfs_replication as replication;
+use emberfs_replication::Replicator;
+use emberfs_types::{
+    Edit, Incarnation, Instant, Journal, JournalCopy, NodeId, RecoveryTable, ShardId, SharedArea,
+    StoredCopy, Timestamp, Undecodable, Version, VolumeId,
+};
+use rustc_hash::FxHashMap;
+
+use crate::fencing::Writers;
+use crate::namespace::Namespace;
+use crate::route::Route;
+use crate::{Counters, Engine, KeptSession, NodeState, Shared};
+
+/// What a node is, and how much it may keep.
+#[derive(Clone, Copy, Debug)]
+pub struct Config {
+    /// This node.
+    pub node: NodeId,
+    /// This run of the node's daemon.
+    pub incarnation: Incarnation,
+    /// Which of the node's volumes the engine serves.
+    pub shard: ShardId,
+    /// Whether a change of names is committed before it returns.
+    pub dirsync: bool,
+    /// Whether the clock is known to run while the machine is paused. If not, the node answers
+    /// nothing on the strength of a lease alone (R10).
+    pub trusts_clock: bool,
+    /// The names of files that are locks. One `*` in a name stands for any bytes.
+    pub lock_files: &'static [&'static str],
+    /// Memory for the inodes and names of volumes led here, and for files held under lease.
+    pub cache_bytes: usize,
+    /// The size of the journal.
+    pub log_bytes: usize,
+}
+
+/// What a starting node found on its disk.
+#[derive(Clone, Debug, Default)]
+pub struct Recovered {
+    /// In the journal.
+    pub journal: BTreeMap<VolumeId, JournalCopy>,
+    /// In the shared area.
+    pub stored: BTreeMap<VolumeId, StoredCopy>,
+    /// A time by which the previous incarnation was certainly dead.
+    pub started: Instant,
+    /// Whether the node stopped in disorder and has since lost its recovery table, as after a crash of
+    /// its machine. Nothing then shows what its old sessions had under way.
+    pub has_lost_table: bool,
+    /// A number that changes whenever the table is lost in that way, and stays the same otherwise.
+    pub table_id: u64,
+}
+
+impl Recovered {
+    /// Takes out what belongs to one shard.
+    #[must_use]
+    pub fn split_off(&mut self, shard: ShardId) -> Self {
+        Self {
+            journal: self.journal.extract_if(.., |&id, _| ShardId::of(id) == shard).collect(),
+            stored: self.stored.extract_if(.., |&id, _| ShardId::of(id) == shard).collect(),
+            started: self.started,
+            has_lost_table: self.has_lost_table,
+            table_id: self.table_id,
+        }
+    }
+}
+
+impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
+    /// Starts an engine. It leads nothing and trusts nothing until it has heard from the map (R13).
+    pub fn new(
+        config: Config,
+        node_state: &NodeState,
+        journal: J,
+        area: S,
+        recovery_table: L,
+        recovered: Recovered,
+        now: Instant,
+    ) -> Result<Self, Undecodable> {
+        let Config { node, incarnation, log_bytes, .. } = config;
+        let Recovered { journal: records, stored, started, has_lost_table, table_id } = recovered;
+        for record in records.values().flat_map(|copy| &copy.records) {
+            Edit::decode(&record.body)?;
+        }
+        let replication = replication::Config { node, incarnation, log_bytes };
+        // This daemon would not notice the removal of a lock file whose name it no longer lists.
+        let is_listed =
+            |it: &KeptSession| it.lock_files.iter().all(|it| config.is_lock_file(&it.name));
+        let offered: Vec<_> =
+            node_state.kept_sessions.iter().filter(|it| is_listed(it)).cloned().collect();
+        let (mut writers, kept) = Writers::recover_keeping(
+            recovery_table,
+            config.shard,
+            node_state.free_slots.clone(),
+            node_state.lock_holders.clone(),
+            &offered,
+        )?;
+        writers.note_start(started, table_id);
+        if has_lost_table {
+            writers.note_lost_table();
+        }
+        let mut routes: BTreeMap<_, _> =
+            writers.volumes().map(|volume| (volume, Route::new(volume, now, 1))).collect();
+        for route in routes.values_mut() {
+            route.register_open_files(&writers);
+        }
+        for (session, slots) in kept {
+            let route =
+                routes.entry(session.volume).or_insert_with_key(|&it| Route::new(it, now, 1));
+            route.resume(session, slots, node_state.pending_changes.next(), &mut writers);
+        }
+        let mut replicator = Replicator::new(replication, journal, records, stored, started, now)
+            .sharing(node_state.totals.clone());
+        replicator.set_trusts_clock(config.trusts_clock);
+        Ok(Self {
+            shared: Shared {
+                config,
+                now,
+                wall: Timestamp::default(),
+                causal_clock: node_state.causal_clock.clone(),
+                version: Version::OLDEST_RUNNABLE,
+                batch: 0,
+                dentry_generation: 0,
+                logged: FxHashMap::default(),
+                loggable: FxHashMap::default(),
+                generations: None,
+                stalls: node_state.stalls.clone(),
+                pacer: node_state.pacer.clone(),
+                pending_changes: node_state.pending_changes.clone(),
+                shortages: BTreeMap::new(),
+                mail_until: now,
+                wake: now,
+                origin: now,
+                outputs: VecDeque::new(),
+                loopback: VecDeque::new(),
+                counters: Counters::default(),
+                is_stopping: false,
+                room_waits_end: Instant::NEVER,
+            },
+            namespace: Namespace::default(),
+            routes,
+            first_request_id: 1,
+            writers,
+            primaries: BTreeMap::new(),
+            promotions: BTreeMap::new(),
+            fetched: BTreeSet::new(),
+            exited: BTreeSet::new(),
+            replicator,
+            area,
+            cache: node_state.cache.clone(),
+        })
+    }
+
+    /// Sets the cluster version, which never falls.
+    pub fn set_version(&mut self, version: Version) {
+        if std::mem::replace(&mut self.shared.version, version) != version {
+            self.replicator.set_version(version);
+        }
+    }
+
+    /// Ends the sessions that were [handed on](NodeState::resuming), and fences the holders of their
+    /// locks. The engine must not have run yet.
+    pub fn end_kept_sessions(&mut self) {
+        for route in self.routes.values_mut() {
+            route.end_kept_session(&mut self.writers, &mut self.shared);
+        }
+    }
+}

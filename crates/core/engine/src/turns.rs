@@ -1,0 +1,243 @@
+//! Runs the timers, and carries messages among the routes, the primaries, the replicator and the peers.
+
+use std::time::Duration;
+
+use emberfs_replication as replication;
+use emberfs_replication::Notice;
+use emberfs_types::{
+    Instant, Journal, NodeId, ProcessId, RecoveryTable, SharedArea, Timestamp, VolumeId,
+};
+
+use crate::fetching::Promotion;
+use crate::message::{Body, Request, Response, SessionMessage};
+use crate::primary::Primary;
+use crate::{Engine, Message, Output, message, primary};
+
+/// A gap between turns that means this node was not running, rather than its peers not answering.
+const PAUSE: Duration = Duration::from_secs(1);
+
+impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
+    /// Sets the clocks. They must be read after the calls and messages that are then handed in, so
+    /// that a lease is checked after the call began (R10).
+    pub fn set_time(&mut self, now: Instant, wall: Timestamp) {
+        if now - self.shared.wake > PAUSE {
+            let late = now - self.shared.wake;
+            tracing::warn!(
+                ?late,
+                "the daemon was not running; the library gives EIO after 5 s of that"
+            );
+            self.routes.values_mut().for_each(|route| route.handle_pause(now));
+            self.primaries.values_mut().for_each(|primary| primary.handle_pause(now));
+            self.shared.stalls.clear();
+            self.shared.wake = now;
+        }
+        self.shared.now = now;
+        self.shared.wall = wall;
+        if self.shared.batch == 0 {
+            self.shared.causal_clock.start_from(wall, now);
+        }
+        self.shared.causal_clock.advance(now);
+        self.shared.batch += 1;
+    }
+
+    /// Takes a message from the same shard of a peer.
+    pub fn handle_message(&mut self, from: NodeId, message: Message) {
+        if let message::Kind::ReplicationAt(_, time) | message::Kind::SessionAt(_, time) = message.0
+        {
+            self.shared.causal_clock.hear(time, self.shared.now);
+        }
+        match message.0 {
+            message::Kind::Replication(message) | message::Kind::ReplicationAt(message, _) => {
+                self.replicator.handle_message(self.shared.now, from, message);
+            }
+            message::Kind::Session(message) | message::Kind::SessionAt(message, _) => {
+                self.deliver(from, message);
+            }
+        }
+        self.settle();
+    }
+
+    /// Runs timers and ships what the last inputs appended. Returns when it must next be called.
+    pub fn turn(&mut self) -> Instant {
+        self.offer_room();
+        self.resume_fetched();
+        if self.shared.now >= self.shared.wake {
+            self.shared.wake = Instant::NEVER;
+            self.shared.stalls.forget_old(self.shared.now);
+            for route in self.routes.values_mut() {
+                route.tick(&mut self.writers, &mut self.shared);
+                route.search(&self.namespace, &mut self.shared);
+            }
+            let is_done =
+                |&it: &ProcessId| !self.routes.values().any(|route| route.has_call_of(it));
+            for process in self.exited.extract_if(.., is_done) {
+                self.writers.forget(process);
+                if !self.shared.pending_changes.has_log(process) {
+                    self.writers.lock_holders.forget(process);
+                }
+            }
+            for (_, idle) in self.routes.extract_if(.., |_, route| route.is_idle(self.shared.now)) {
+                self.first_request_id = self.first_request_id.max(idle.next_request_id());
+            }
+            self.deliver_loopback();
+            let Self { shared, replicator, area, writers, .. } = self;
+            for primary in self.primaries.values_mut() {
+                let env =
+                    &mut primary::Env { shared, replicator, area, handles: writers.handles() };
+                primary.tick(env);
+                primary.adopt_junctions(&self.namespace, env);
+            }
+            self.settle();
+        }
+        loop {
+            let deadline = self.replicator.turn(self.shared.now);
+            if !self.settle() {
+                return deadline.min(self.shared.wake);
+            }
+        }
+    }
+
+    fn offer_room(&mut self) {
+        let mut queue: Vec<_> = self.shared.shortages.iter().map(|(&id, &it)| (it, id)).collect();
+        queue.sort_unstable();
+        for (first, volume) in queue {
+            self.with_primary(volume, |primary, env| primary.offer_room(first, env));
+        }
+    }
+
+    /// The next thing for the daemon to do.
+    pub fn poll(&mut self) -> Option<Output> {
+        self.shared
+            .outputs
+            .pop_front()
+            .or_else(|| self.writers.pop_inspection().map(Output::Inspect))
+    }
+
+    /// The journal, for the daemon to flush.
+    pub fn journal_mut(&mut self) -> &mut J {
+        self.replicator.journal_mut()
+    }
+
+    pub(crate) fn with_primary<T>(
+        &mut self,
+        volume: VolumeId,
+        act: impl FnOnce(&mut Primary, &mut primary::Env<'_, J, S>) -> T,
+    ) -> Option<T> {
+        let Self { shared, replicator, area, primaries, writers, .. } = self;
+        let primary = primaries.get_mut(&volume)?;
+        Some(act(
+            primary,
+            &mut primary::Env { shared, replicator, area, handles: writers.handles() },
+        ))
+    }
+
+    /// Passes on all that the parts have said to each other. Returns whether the replicator gave
+    /// any notice, after which there may be more to ship.
+    pub(crate) fn settle(&mut self) -> bool {
+        let mut noticed = false;
+        self.deliver_loopback();
+        while let Some(output) = self.replicator.poll() {
+            let output = match output {
+                replication::Output::Send(to, message) => {
+                    Output::Send(to, self.shared.stamp(message.into()))
+                }
+                replication::Output::Store(job) => Output::Store(job),
+                replication::Output::Map(request) => Output::Map(request),
+                replication::Output::Remember(entry) => Output::Remember(entry),
+                replication::Output::Notice(notice) => {
+                    self.handle_notice(notice);
+                    self.deliver_loopback();
+                    noticed = true;
+                    continue;
+                }
+            };
+            self.shared.outputs.push_back(output);
+        }
+        noticed
+    }
+
+    fn handle_notice(&mut self, notice: Notice) {
+        let node = self.shared.config.node;
+        match notice {
+            Notice::Promoted { volume, epoch, tail, previous, planned } => {
+                tracing::info!(%volume, %epoch, previous = previous.map(|it| it.0), planned, "now the primary");
+                let failed_primary = previous.filter(|&previous| !planned && previous != node);
+                self.promote(volume, Promotion { epoch, tail, failed_primary, planned });
+            }
+            Notice::Deposed { volume, planned } => {
+                tracing::info!(%volume, planned, "no longer the primary");
+                self.shared.revoke_all();
+                self.primaries.remove(&volume);
+                self.promotions.remove(&volume);
+                self.shared.shortages.remove(&volume);
+                if let Some(route) = self.routes.get_mut(&volume) {
+                    route.handle_deposed(planned, &mut self.shared);
+                }
+            }
+            Notice::Committed { volume, index } => {
+                let Self { shared, replicator, area, primaries, writers, .. } = self;
+                if let Some(primary) = primaries.get_mut(&volume) {
+                    primary.handle_committed(
+                        index,
+                        &mut primary::Env { shared, replicator, area, handles: writers.handles() },
+                    );
+                    writers.confirm(volume, primary.position(index));
+                }
+            }
+            Notice::Confirmed { volume } => {
+                self.with_primary(volume, Primary::handle_confirmed);
+            }
+            Notice::Digested { volume, index } => {
+                self.with_primary(volume, |primary, env| {
+                    primary.handle_digested(index, env.shared);
+                });
+            }
+            Notice::WantsHandover { volume, to } => {
+                // The replicator asks again if this attempt comes to nothing.
+                self.with_primary(volume, |primary, env| primary.hand_over(to, env));
+            }
+        }
+    }
+
+    pub(crate) fn deliver_loopback(&mut self) {
+        while let Some(message) = self.shared.loopback.pop_front() {
+            self.deliver(self.shared.config.node, message);
+        }
+    }
+
+    fn deliver(&mut self, from: NodeId, SessionMessage { volume, epoch, body }: SessionMessage) {
+        match body {
+            Body::Response(response) => {
+                if let Some(route) = self.routes.get_mut(&volume) {
+                    route.handle_response(
+                        from,
+                        epoch,
+                        response,
+                        &mut self.writers,
+                        &mut self.shared,
+                    );
+                }
+            }
+            Body::Request(request) => match self.primaries.get(&volume).map(Primary::epoch) {
+                Some(led) if led == epoch && !matches!(request, Request::Search) => {
+                    self.with_primary(volume, |primary, env| primary.handle(from, request, env));
+                }
+                Some(led) if led >= epoch => {
+                    let moved = Response::Moved { primary: self.shared.config.node };
+                    self.shared.send(from, volume, led, Body::Response(moved));
+                }
+                // The sender follows no earlier epoch, so the volume must move past this one.
+                Some(_) => self.replicator.handle_claim(self.shared.now, volume, epoch),
+                // The map tells only a volume's holders where it has gone, so they pass that on. If
+                // there is no news, the sender keeps asking until it finds a primary that is ready.
+                None => {
+                    let news = self.namespace.row(volume);
+                    if let Some(row) = news.filter(|row| row.epoch > epoch && !row.is_removed()) {
+                        let moved = Response::Moved { primary: row.primary };
+                        self.shared.send(from, volume, row.epoch, Body::Response(moved));
+                    }
+                }
+            },
+        }
+    }
+}
