@@ -117,18 +117,15 @@ impl Locks {
 }
 
 impl Primary {
-    /// Executes a lock request. Returns the job if the journal has no space to record the result.
+    /// Executes a lock request. The journal must [have space](Self::can_record_locks) for the result.
     pub(super) fn lock<J: Journal, S: SharedArea>(
         &mut self,
         job: Job,
         lock: Lock,
         wait: bool,
         env: &mut Env<'_, J, S>,
-    ) -> Option<Job> {
+    ) {
         let inode = job.request.inode;
-        if !self.can_record_locks(inode, env) {
-            return Some(job);
-        }
         let holder = Holder { session: job.session, process: job.request.caller.process };
         let token = (job.node, job.request.request_id);
         let holds_another = job.request.is_by_holder;
@@ -150,7 +147,6 @@ impl Primary {
         }
         self.locks.unsettled.insert(inode);
         self.settle_locks(env);
-        None
     }
 
     /// Passes a search for a deadlock on to the nodes whose `fcntl` locks keep a call waiting.
@@ -283,7 +279,11 @@ impl Primary {
         }
     }
 
-    fn can_record_locks<J: Journal, S>(&self, inode: InodeId, env: &Env<'_, J, S>) -> bool {
+    pub(super) fn can_record_locks<J: Journal, S>(
+        &self,
+        inode: InodeId,
+        env: &Env<'_, J, S>,
+    ) -> bool {
         // One more lock adds far less to the entry than the slack that every record is given.
         self.can_append(LOCKS_ENTRY_MAX, env)
             || match self.locks.table.meta_change(inode) {

@@ -101,7 +101,7 @@ fn an_fsync_fails_if_a_change_to_the_names_of_its_file_is_lost() {
         rig.call(process(A, 1000), create("other")).unwrap();
         let Ok(Reply::Found(file, _)) = rig.call(mover, create("tmp")) else { panic!() };
         let syncer = rig.open(A, file);
-        rig.call(syncer, Op::Sync).unwrap();
+        rig.run(SHORT);
         isolate(&mut rig, A);
         let change = match case {
             0 => rename("tmp", "new"),
