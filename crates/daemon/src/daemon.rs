@@ -40,12 +40,6 @@ pub const LOST_TABLE_VARIABLE: &str = "EMBERFS_LOST_TABLE";
 pub const PROOF_VARIABLE: &str = "EMBERFS_RESTART_PROOF";
 /// The same for the memory in which the daemon keeps what it has heard of the map.
 pub const MAP_CACHE_VARIABLE: &str = "EMBERFS_MAP_CACHE";
-/// Has a node that allows faults use its mount as it must before Linux 6.9.
-///
-/// It lets a test on a new kernel take that path, and gains nothing else, so nothing was measured.
-/// It is off because calls in flight then fail when the daemon dies. Set it only in tests
-/// (`journal/fuse.md`).
-const OLD_KERNEL_VARIABLE: &str = "EMBERFS_OLD_KERNEL";
 /// Names a [`Bug`] to plant, in a build that can have them.
 ///
 /// It shows that `emberfs check` can fail, and gains no speed. It is off because each bug breaks a
@@ -137,32 +131,23 @@ fn live(config: Result<Config, ConfigError>, path: &Path) -> Result<(), (Exit, E
 }
 
 fn start(config: &Config, path: &Path, since: Instant) -> Result<Core, Error> {
+    if !has_gate() {
+        return Err(Error::MountLacksGate);
+    }
     // The next daemon assumes that this one is gone once it gets the lock, so only our exit may
     // release it.
     std::mem::forget(dirs::claim_data(config)?);
     dirs::forget_stop(config)?;
     let device = io::stdin().as_fd().try_clone_to_owned()?;
     let (kept_until, kept) = restart::take_sessions(&config.runtime_dir())?;
-    let prepare =
-        || Ok((open(config, kept)?, InvalidatorLink::connect(&config.runtime_dir(), has_gate())));
+    let prepare = || Ok((open(config, kept)?, InvalidatorLink::connect(&config.runtime_dir())));
     let (mut parts, link) = restart::refusing_late_calls(config, device.as_fd(), since, prepare)?;
     if now() >= kept_until {
         parts.engines.iter_mut().for_each(Engine::end_kept_sessions);
     }
-    let session = if config.faults && env::var_os(OLD_KERNEL_VARIABLE).is_some() {
-        Session::resume_without_resending(device.as_fd())
-    } else {
-        Session::resume(device)
-    };
-    let mut session = session?.with_fail_stop(config.fail_stop());
-    match link {
-        Ok(link) => session.page_cache().attach(link),
-        // Nothing may be served without it (R10). The supervisor stops the node once it has died.
-        Err(error) if error.kind() != io::ErrorKind::NotFound => {
-            return Err(Error::Invalidator(error));
-        }
-        Err(error) => warn!("pages may go stale until the supervisor is restarted: {error}"),
-    }
+    let mut session = Session::resume(device)?.with_fail_stop(config.fail_stop());
+    // Nothing may be served without it (R10). The supervisor stops the node once it has died.
+    session.page_cache().attach(link.map_err(Error::Invalidator)?);
     let started = parts.started;
     let core = Core::new(config, fs::canonicalize(path)?, session, parts)?;
     info!(listen = %config.listen, took = ?(now() - started), "running");

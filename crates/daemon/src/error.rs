@@ -47,6 +47,15 @@ pub enum Error {
     )]
     WouldHide(PathBuf),
     #[error(transparent)]
+    Unsupported(#[from] emberfs_host::Unsupported),
+    #[error(
+        "cannot watch the mount's reads with fanotify: {0}. A node needs a kernel with \
+         CONFIG_FANOTIFY_ACCESS_PERMISSIONS, and cannot run in a user namespace"
+    )]
+    Gate(io::Error),
+    #[error("the mount was made without the gate, which a reload cannot add: restart the node")]
+    MountLacksGate,
+    #[error(transparent)]
     Mount(#[from] emberfs_fuse::MountError),
     #[error(transparent)]
     Device(#[from] emberfs_fuse::DeviceError),

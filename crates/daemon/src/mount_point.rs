@@ -116,9 +116,7 @@ fn set_immutable(point: &Path, is_immutable: bool) -> io::Result<()> {
 pub(crate) fn block(point: &Path, runtime_dir: &Path) {
     if is_bare(point) {
         deny_access(point);
-        let source = runtime_dir.to_string_lossy().into_owned();
-        // Dropping the descriptor disconnects the mount.
-        if let Err(error) = emberfs_fuse::mount(point, &Options { source, gate: None }) {
+        if let Err(error) = emberfs_fuse::mount_dead(point, &runtime_dir.to_string_lossy()) {
             eprintln!("Warning: the mount point looks like an empty file system: {error}");
         }
     }

@@ -92,23 +92,3 @@ pub fn sendfile(file: &File, offset: u64, len: usize) -> io::Result<String> {
     rustix::fs::sendfile(writer, file, Some(&mut { offset }), len)?;
     io::read_to_string(reader)
 }
-
-/// As [`sendfile`], on a mount without the gate. That refuses the call until the file has been read through
-/// a mapping, so this does that if it must.
-pub fn sendfile_from_pages(file: &File, offset: u64, len: usize) -> io::Result<String> {
-    match sendfile(file, offset, len) {
-        Err(error) if error.kind() == io::ErrorKind::InvalidInput => {
-            read_through_mapping(file).and_then(|()| sendfile(file, offset, len))
-        }
-        result => result,
-    }
-}
-
-/// Has the kernel read a file's first page. If that fails, so will the caller's next read.
-#[expect(unsafe_code, reason = "mapping a file is unsafe")]
-fn read_through_mapping(file: &File) -> io::Result<()> {
-    use rustix::mm::{MapFlags, ProtFlags, mmap, munmap};
-    let flags = MapFlags::PRIVATE | MapFlags::POPULATE;
-    // SAFETY: the mapping is new, and is removed without having been used.
-    Ok(unsafe { munmap(mmap(std::ptr::null_mut(), 1, ProtFlags::READ, flags, file, 0)?, 1) }?)
-}

@@ -346,32 +346,3 @@ fn a_wrong_command_says_what_to_do_instead() {
         assert!(said.contains(advice), "{said}");
     }
 }
-
-#[test]
-fn an_ordinary_user_can_run_a_cluster_and_make_a_volume() {
-    // The device gets the mode that udev gives it, which it lacks in a container.
-    const AS_NOBODY: &str = "mount -t tmpfs dev dev && mknod -m 666 dev/fuse c 10 229 &&
-        mount --bind dev/fuse /dev/fuse &&
-        exec setpriv --reuid=65534 --regid=65534 --clear-groups sh -ec \"$0\"";
-    const SESSION: &str = "mkfifo said
-        ./emberfs dev --dir c --journal-mb=16 --cache-mb=16 >said &
-        trap 'kill $!; wait' EXIT
-        exec <said
-        until read -r word rest; [ \"${word:?it did not start}\" = ready: ]; do :; done
-        ./emberfs volume create c/mnt/1/mail >&2
-        echo hello >c/mnt/1/mail/inbox
-        cat c/mnt/2/mail/inbox
-        stat -c '%u %a' c/mnt/3/mail";
-    if !rustix::process::geteuid().is_root() {
-        return;
-    }
-    let dir = tempfile::tempdir().unwrap();
-    fs::set_permissions(dir.path(), PermissionsExt::from_mode(0o777)).unwrap();
-    fs::create_dir(dir.path().join("dev")).unwrap();
-    fs::copy(*EMBERFS, dir.path().join("emberfs")).unwrap();
-    fs::copy(format!("{}-lab", *EMBERFS), dir.path().join("emberfs-lab")).unwrap();
-    let mut command = Command::new("timeout");
-    command.args(["120", "unshare", "--mount", "sh", "-c", AS_NOBODY, SESSION]);
-    let output = command.current_dir(dir.path()).output().unwrap();
-    assert_eq!(String::from_utf8_lossy(&output.stdout), "hello\n65534 755\n", "{output:?}");
-}

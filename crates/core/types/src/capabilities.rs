@@ -37,7 +37,21 @@ impl Capability {
     }
 }
 
+/// Among the bits of the capabilities: the caller may have groups that are not listed.
+const GROUPS_UNKNOWN: u32 = 1 << 31;
+
 impl Caller {
+    /// Has the caller judged by its user and its group alone.
+    pub fn set_groups_unknown(&mut self) {
+        self.groups = None;
+        self.add_capabilities(GROUPS_UNKNOWN, &[], &[]);
+    }
+
+    /// Whether the caller may be in any group.
+    pub fn has_unknown_groups(&self) -> bool {
+        self.capabilities().is_some_and(|(bits, ..)| bits & GROUPS_UNKNOWN != 0)
+    }
+
     /// Gives a caller, whose groups are complete, capabilities over the files of these ids.
     pub fn add_capabilities(&mut self, bits: u32, users: &[IdRange], groups: &[IdRange]) {
         let list = self.groups.get_or_insert_default();

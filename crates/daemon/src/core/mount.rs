@@ -78,10 +78,7 @@ impl Mount {
 
     /// Leaves further requests for the next daemon, or for the unmount.
     pub fn stop_serving(&self) {
-        let mut session = self.session();
-        if !session.postpone_new_requests() {
-            epoll::delete(&self.epoll, &*session).expect("the device is in the set");
-        }
+        self.session().postpone_new_requests();
     }
 
     /// Tells the next daemon which requests this one has read, but not acted on.

@@ -7,8 +7,6 @@ use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 pub const MAJOR: u32 = 7;
 pub const MINOR: u32 = 40;
-/// Linux 5.11, the first to leave the clearing of set-id bits wholly to the daemon.
-pub const MINOR_MIN: u32 = 33;
 
 /// Set in the id of a request that the kernel sends for a second time.
 pub const RESENT: u64 = 1 << 63;
@@ -102,7 +100,6 @@ pub const OPEN_KILL_SUIDGID: u32 = 1 << 0;
 pub const OPEN_TO_EXECUTE: i32 = 1 << 5;
 /// Set in every read but those that fill a page.
 pub const READ_LOCKOWNER: u32 = 1 << 1;
-pub const WRITE_CACHE: u32 = 1 << 0;
 pub const WRITE_KILL_SUIDGID: u32 = 1 << 2;
 
 macro_rules! layouts {

@@ -110,14 +110,9 @@ impl Device {
         }
     }
 
-    /// Asks the kernel to requeue the requests that were read but not answered. Returns false if
-    /// the kernel is too old for that.
-    pub fn resend(&self) -> io::Result<bool> {
-        match self.send(0, abi::NOTIFY_RESEND, &[]) {
-            Ok(()) => Ok(true),
-            Err(Os::INVAL) => Ok(false),
-            Err(error) => Err(error.into()),
-        }
+    /// Asks the kernel to requeue the requests that were read but not answered.
+    pub fn resend(&self) -> io::Result<()> {
+        Ok(self.send(0, abi::NOTIFY_RESEND, &[])?)
     }
 
     /// Raises the kernel's cached size of a file to at least `size`. It blocks on the daemon if the

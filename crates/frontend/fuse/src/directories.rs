@@ -70,9 +70,6 @@ pub struct Directories {
     attempts: FxHashMap<Dentry, Attempt>,
     /// The unanswered requests that can give a directory a dentry.
     asked: FxHashMap<u64, Dentry>,
-    /// The unanswered requests that set a directory's attributes, each with its node.
-    setting: FxHashMap<u64, u64>,
-    top_owner: Owner,
     table: Option<File>,
     free_slots: Vec<usize>,
 }
@@ -87,17 +84,6 @@ struct Node {
     /// How often the kernel has been given it, less what it has forgotten.
     lookups: u64,
     slot: usize,
-    owner: Owner,
-}
-
-/// Whether the kernel takes a directory for root's. Under a new daemon it may.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-enum Owner {
-    #[default]
-    Root,
-    /// It has been told of another owner, but perhaps only after it had checked a call that is yet to come.
-    FormerlyRoot,
-    Other,
 }
 
 /// A parent's node id, and the hash of a name.
@@ -196,7 +182,7 @@ impl Directories {
         let mut this = Self { table: Some(table), serial: now().0 >> 10, ..Self::default() };
         for (slot, record) in fs::read(&path)?.chunks_exact(size_of::<Record>()).enumerate() {
             let [node, dir, parent, former] = Record::read_from_bytes(record).expect("it is whole");
-            let known = Node { dir, parent, former, lookups: 1, slot, owner: Owner::Root };
+            let known = Node { dir, parent, former, lookups: 1, slot };
             if node == 0 {
                 this.free_slots.push(slot);
             } else if let Some(twice) = this.nodes.insert(node, known) {
@@ -215,38 +201,6 @@ impl Directories {
         number.map(FileId::from_number).ok_or(Errno::ESTALE)
     }
 
-    fn owner(&mut self, node: u64) -> Option<&mut Owner> {
-        let top = (node == FileId::ROOT.number()).then_some(&mut self.top_owner);
-        top.or_else(|| self.nodes.get_mut(&node).map(|it| &mut it.owner))
-    }
-
-    /// Whether the kernel may have checked the change of attributes that has just arrived against root as
-    /// the directory's owner. It checks the next such change only after this one.
-    pub fn may_have_seemed_roots(&mut self, node: u64) -> bool {
-        let Some(owner) = self.owner(node) else { return false };
-        let may_have = *owner != Owner::Other || is_substitute(node);
-        if *owner == Owner::FormerlyRoot {
-            *owner = Owner::Other;
-        }
-        may_have
-    }
-
-    /// Notes the owner that an answer gives the kernel.
-    fn note_owner(&mut self, unique: u64, answer: &Answer) {
-        let set = self.setting.remove(&unique);
-        if let Ok(Reply::Found(file, inode)) = answer
-            && let Some(owner) = self.owner(file.number())
-        {
-            *owner = match *owner {
-                _ if inode.uid == 0 => Owner::Root,
-                Owner::Root | Owner::FormerlyRoot if set != Some(file.number()) => {
-                    Owner::FormerlyRoot
-                }
-                _ => Owner::Other,
-            };
-        }
-    }
-
     /// Must see every request, in order.
     pub fn note_request(&mut self, header: &abi::InHeader, mut args: Arguments) {
         let mut dentries = [None; 2];
@@ -261,7 +215,6 @@ impl Directories {
             }
             // No thread waits for these.
             opcode::INTERRUPT | opcode::RELEASE | opcode::RELEASEDIR => return,
-            opcode::SETATTR => _ = self.setting.insert(header.unique, header.node),
             opcode::LOOKUP | opcode::MKDIR => {
                 if header.opcode == opcode::MKDIR {
                     _ = args.take::<abi::MkdirIn>();
@@ -355,12 +308,6 @@ impl Directories {
     /// Must see the answer to every request. Returns the node id to reply with, if the answer gives a
     /// directory a dentry.
     pub fn note_answer(&mut self, unique: u64, tid: u32, answer: &Answer) -> Option<u64> {
-        let node = self.choose_node(unique, tid, answer);
-        self.note_owner(unique, answer);
-        node
-    }
-
-    fn choose_node(&mut self, unique: u64, tid: u32, answer: &Answer) -> Option<u64> {
         let dentry = self.asked.remove(&unique);
         if let (Some(dentry), Ok(Reply::Found(file, _))) = (dentry, answer)
             && self.attempts.get(&dentry).is_some_and(|it| it.dir != file.number())
@@ -451,8 +398,7 @@ impl Directories {
             }
             None if len < NODES_MAX => {
                 let slot = self.free_slots.pop().unwrap_or(len);
-                let known =
-                    Node { dir, parent, former: parent, lookups: 1, slot, owner: Owner::Other };
+                let known = Node { dir, parent, former: parent, lookups: 1, slot };
                 self.nodes.insert(node, known);
             }
             None => return,
@@ -501,24 +447,4 @@ impl Directories {
 
 pub fn dentry(parent: u64, args: &mut Arguments) -> Option<Dentry> {
     Some(Dentry(parent, FxBuildHasher.hash_one(args.string().ok()?)))
-}
-
-#[test]
-fn a_directory_seems_roots_until_the_kernel_has_surely_checked_against_another_owner() {
-    let (mut directories, dir) = (Directories::default(), FileId::ROOT);
-    let owned_by = |uid| {
-        let inode =
-            emberfs_types::Inode::empty(Kind::Directory, 0, emberfs_types::Timestamp::default());
-        Ok(Reply::Found(dir, emberfs_types::Inode { uid, ..inode }))
-    };
-    directories.note_answer(1, 0, &owned_by(0));
-    assert!(directories.may_have_seemed_roots(dir.number()));
-    directories.note_answer(2, 0, &owned_by(1000));
-    assert!(directories.may_have_seemed_roots(dir.number()), "the check may have come first");
-    assert!(!directories.may_have_seemed_roots(dir.number()));
-
-    directories.note_answer(3, 0, &owned_by(0));
-    directories.setting.insert(4, dir.number());
-    directories.note_answer(4, 0, &owned_by(1000));
-    assert!(!directories.may_have_seemed_roots(dir.number()), "its own chown has told the kernel");
 }

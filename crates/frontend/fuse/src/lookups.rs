@@ -14,7 +14,7 @@
 //! both in one call.
 
 use emberfs_types::{
-    Answer, Call, Errno, FileId, Inode, Kind, Name, Op, RenameMode, Reply, Timestamp, VolumeId,
+    Answer, Call, Errno, FileId, Kind, Name, Op, RenameMode, Reply, Timestamp, VolumeId,
 };
 use rustc_hash::FxHashMap;
 
@@ -31,17 +31,14 @@ pub struct Lookups {
     asked: FxHashMap<u64, Asked>,
     threads: FxHashMap<u32, Thread>,
     older: FxHashMap<u32, Thread>,
-    /// The directories that callers outside our pid namespace have found, since those all have the thread
-    /// id 0. The second table has the older ones.
-    found_by_any: [FxHashMap<Dentry, FileId>; 2],
 }
 
 #[derive(Debug)]
 struct Asked {
     dentry: Dentry,
     call: Option<Call>,
-    /// The first answer, while the primary is being asked to find its file under the source's name too.
-    confirming: Option<(FileId, Inode)>,
+    /// The file of the first answer, while the primary is being asked to find it under the source's name too.
+    confirming: Option<FileId>,
 }
 
 #[derive(Debug, Default)]
@@ -96,9 +93,6 @@ impl Lookups {
         };
         let thread = self.thread(header.pid)?;
         thread.is_in_a_row = false;
-        if header.pid == 0 {
-            return self.found_by_any.iter().find_map(|it| it.get(&victim?)).copied();
-        }
         let found = thread.found.as_ref();
         found.filter(|it| it.is_directory && Some(it.dentry) == victim).map(|it| it.file)
     }
@@ -133,12 +127,7 @@ impl Lookups {
     /// Gives a further call, if that must decide whether a rename's source and target are links of one file.
     pub fn confirm(&mut self, unique: u64, tid: u32, answer: &mut Answer) -> Option<Call> {
         let asked = self.asked.get_mut(&unique)?;
-        // Before version 2 the first answer has to do.
-        if let Some((file, inode)) = asked.confirming.take_if(|_| *answer == Err(Errno::ENOSYS)) {
-            *answer = Ok(Reply::Found(file, inode));
-            return None;
-        }
-        let (None, &Ok(Reply::Found(file, inode))) = (asked.confirming, &*answer) else {
+        let (None, &Ok(Reply::Found(file, _))) = (asked.confirming, &*answer) else {
             return None;
         };
         let target = asked.dentry;
@@ -146,7 +135,7 @@ impl Lookups {
         let asked = self.asked.get_mut(&unique)?;
         let call = asked.call.as_ref().filter(|it| it.file.volume == dir.volume)?;
         let Op::Lookup(name) = call.op.clone() else { return None };
-        asked.confirming = Some((file, inode));
+        asked.confirming = Some(file);
         Some(Call { op: Op::LookupLink { name, other_dir: dir.inode, other_name }, ..call.clone() })
     }
 
@@ -158,7 +147,7 @@ impl Lookups {
             let (is_directory, changed) = (inode.kind == Kind::Directory, inode.ctime);
             let has_links = !is_directory && inode.links >= 2;
             let misleads = match confirming {
-                Some((source, _)) => source != file,
+                Some(source) => source != file,
                 // A rename changes the time of a file, unless the last change had the same time.
                 None => (self.same_source(tid, dentry, file))
                     .is_some_and(|it| !has_links || it.changed != changed),
@@ -179,56 +168,9 @@ impl Lookups {
             // Here too the source is kept.
             return;
         }
-        if tid == 0 {
-            self.note_found_by_any(dentry, found.as_ref());
-        }
         if self.threads.len() == THREADS_MAX {
             self.older = std::mem::take(&mut self.threads);
         }
         self.threads.insert(tid, Thread { found, is_in_a_row: true });
     }
-
-    fn note_found_by_any(&mut self, dentry: Dentry, found: Option<&Found>) {
-        let [newer, older] = &mut self.found_by_any;
-        newer.remove(&dentry);
-        older.remove(&dentry);
-        if newer.len() == THREADS_MAX {
-            *older = std::mem::take(newer);
-        }
-        newer.extend(found.filter(|it| it.is_directory).map(|it| (dentry, it.file)));
-    }
-}
-
-#[test]
-fn an_rmdir_from_outside_the_pid_namespace_names_its_directory_after_anothers_lookup() {
-    let mut lookups = Lookups::default();
-    let inode = Inode::empty(Kind::Directory, 0, Timestamp::default());
-    let mut ask = |opcode, name: &[u8], number| {
-        let header = abi::InHeader { opcode, node: FileId::ROOT.number(), ..Default::default() };
-        let victim = lookups.note_request(&header, Arguments(name));
-        lookups.check_answer(0, 0, &mut Ok(Reply::Found(FileId::from_number(number), inode)));
-        victim
-    };
-    ask(opcode::LOOKUP, b"folder\0", 7);
-    ask(opcode::LOOKUP, b"other\0", 8);
-    assert_eq!(ask(opcode::RMDIR, b"folder\0", 0), Some(FileId::from_number(7)));
-}
-
-/// All callers outside our pid namespace have the id 0, so another's request seems to end the row.
-#[test]
-#[should_panic(expected = "both renames succeed")]
-fn known_bug_a_caller_outside_the_pid_namespace_can_lose_a_race_to_rename() {
-    let mut lookups = Lookups::default();
-    let inode = Inode::empty(Kind::File, 0, Timestamp::default());
-    let mut ask = |opcode, name: &[u8]| {
-        let (node, file) = (FileId::ROOT.number(), FileId::from_number(7));
-        let header = abi::InHeader { opcode, node, ..Default::default() };
-        let mut answer = Ok(Reply::Found(file, inode));
-        lookups.note_request(&header, Arguments(name));
-        lookups.check_answer(header.unique, header.pid, &mut answer);
-        answer
-    };
-    ask(opcode::LOOKUP, b"free\0").unwrap();
-    ask(opcode::GETATTR, b"").unwrap();
-    assert_eq!(ask(opcode::LOOKUP, b"held\0"), Err(Errno::ESTALE), "both renames succeed");
 }

@@ -1,22 +1,18 @@
 //! Mounting and unmounting, and the `FUSE_INIT` handshake that fixes the mount's features for its
-//! lifetime. Root mounts directly, and other users go through `fusermount3`.
+//! lifetime.
 
 use std::io;
 use std::os::fd::{AsFd, AsRawFd, OwnedFd};
 use std::os::unix::fs::MetadataExt;
-use std::os::unix::net::UnixStream;
 use std::path::{Path, PathBuf};
-use std::process::Command;
 
-use emberfs_shm::fd_passing;
 use emberfs_types::IO_MAX;
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::mount::{
-    FsMountFlags, FsOpenFlags, MountAttrFlags, MountFlags, MoveMountFlags, UnmountFlags,
-    fsconfig_create, fsconfig_set_flag, fsconfig_set_string, fsmount, fsopen, move_mount,
+    FsMountFlags, FsOpenFlags, MountAttrFlags, MoveMountFlags, UnmountFlags, fsconfig_create,
+    fsconfig_set_flag, fsconfig_set_string, fsmount, fsopen, move_mount,
 };
-use rustix::net::RecvFlags;
-use rustix::process::{getegid, geteuid};
+use rustix::process::getegid;
 use zerocopy::IntoBytes;
 
 use crate::Gate;
@@ -35,12 +31,12 @@ const FEATURES: u64 = feature::POSIX_LOCKS
     | feature::AUTO_INVAL_DATA;
 
 /// How a mount is made.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug)]
 pub struct Options {
     /// What `/proc/self/mountinfo` shows as the mount's source.
     pub source: String,
-    /// The gate that is to watch the mount. This needs root.
-    pub gate: Option<Gate>,
+    /// The gate that is to watch the mount.
+    pub gate: Gate,
 }
 
 /// Why there is no mount.
@@ -49,14 +45,6 @@ pub enum MountError {
     /// A live FUSE file system is there.
     #[error("{0} is already mounted: stop what serves it, or choose another mount point")]
     Busy(PathBuf),
-    /// The kernel lacks a feature.
-    #[error("{what} needs Linux {version} or later")]
-    OldKernel {
-        /// The feature that is missing.
-        what: &'static str,
-        /// The first version that has it.
-        version: &'static str,
-    },
     /// The system refused.
     #[error("cannot mount {path}: {error}")]
     Io {
@@ -72,6 +60,18 @@ pub enum MountError {
 /// The mount lives while any copy of the descriptor is open. Its callers wait while no
 /// [`crate::Session`] is reading, so the holder itself must not touch `path` meanwhile.
 pub fn mount(path: &Path, options: &Options) -> Result<OwnedFd, MountError> {
+    on_free_point(path, || attach(path, options, MoveMountFlags::empty()))
+}
+
+/// Leaves a disconnected mount at `path`, on which every call gives `ENOTCONN`.
+pub fn mount_dead(path: &Path, source: &str) -> Result<(), MountError> {
+    on_free_point(path, || {
+        let (_, detached) = create(source)?;
+        move_to(path, &detached, MoveMountFlags::empty())
+    })
+}
+
+fn on_free_point<T>(path: &Path, mount: impl FnOnce() -> io::Result<T>) -> Result<T, MountError> {
     let failed = |error| MountError::Io { path: path.to_owned(), error };
     while rustix::fs::statfs(path).is_err_and(|error| error == rustix::io::Errno::NOTCONN) {
         unmount(path).map_err(failed)?;
@@ -80,21 +80,11 @@ pub fn mount(path: &Path, options: &Options) -> Result<OwnedFd, MountError> {
     if is_fuse_root(path).map_err(failed)? {
         return Err(MountError::Busy(path.to_owned()));
     }
-    if options.gate.is_some() {
-        return attach(path, options, MoveMountFlags::empty()).map_err(failed);
-    }
-    let mount = if geteuid().is_root() { mount_directly } else { mount_through_helper };
-    let device = mount(path, &options.source).map_err(failed)?;
-    let agreed = handshake(&device).map_err(failed).flatten();
-    if agreed.is_err() {
-        // Closing the device kills the mount in any case. This only tidies up.
-        let _ = unmount(path);
-    }
-    agreed.map(|()| device)
+    mount().map_err(failed)
 }
 
 /// As [`mount()`], for a path on which a mount of ours has died. The new mount goes beneath that
-/// before it is removed, so no call finds the bare directory. This needs root, and Linux 6.5.
+/// before it is removed, so no call finds the bare directory.
 pub fn replace_mount(path: &Path, options: &Options) -> io::Result<OwnedFd> {
     let device = attach(path, options, MoveMountFlags::MOVE_MOUNT_BENEATH)?;
     unmount(path).map(|()| device)
@@ -102,39 +92,45 @@ pub fn replace_mount(path: &Path, options: &Options) -> io::Result<OwnedFd> {
 
 /// Makes a mount that nobody can reach, readies it, and only then attaches it at `path`.
 fn attach(path: &Path, options: &Options, flags: MoveMountFlags) -> io::Result<OwnedFd> {
+    let (device, detached) = create(&options.source)?;
+    handshake(&device)?;
+    options.gate.watch(detached.as_fd(), &Device::new(device.try_clone()?)?)?;
+    move_to(path, &detached, flags).map(|()| device)
+}
+
+/// Gives the device of a new file system, and its mount, which is not attached anywhere.
+fn create(source: &str) -> io::Result<(OwnedFd, OwnedFd)> {
     let device = Device::open()?;
     let context = fsopen("fuse", FsOpenFlags::FSOPEN_CLOEXEC)?;
-    let settings = format!("subtype=emberfs,{}", root_settings(&device));
-    for setting in settings.split(',') {
-        match setting.split_once('=') {
-            Some((key, value)) => fsconfig_set_string(&context, key, value)?,
-            None => fsconfig_set_flag(&context, setting)?,
-        }
+    for (key, value) in [
+        ("source", source),
+        ("subtype", "emberfs"),
+        ("fd", &device.as_raw_fd().to_string()),
+        ("rootmode", "40000"),
+        ("user_id", "0"),
+        ("group_id", &getegid().as_raw().to_string()),
+    ] {
+        fsconfig_set_string(&context, key, value)?;
     }
-    fsconfig_set_string(&context, "source", &options.source)?;
+    fsconfig_set_flag(&context, "default_permissions")?;
+    fsconfig_set_flag(&context, "allow_other")?;
     fsconfig_create(&context)?;
     let attributes = MountAttrFlags::MOUNT_ATTR_NOSUID
         | MountAttrFlags::MOUNT_ATTR_NODEV
         | MountAttrFlags::MOUNT_ATTR_NOATIME;
-    let detached = fsmount(&context, FsMountFlags::FSMOUNT_CLOEXEC, attributes)?;
-    handshake(&device)?.map_err(io::Error::other)?;
-    if let Some(gate) = &options.gate {
-        gate.watch(detached.as_fd(), &Device::new(device.try_clone()?)?)?;
-    }
+    Ok((device, fsmount(&context, FsMountFlags::FSMOUNT_CLOEXEC, attributes)?))
+}
+
+fn move_to(path: &Path, detached: &OwnedFd, flags: MoveMountFlags) -> io::Result<()> {
     let flags =
         flags | MoveMountFlags::MOVE_MOUNT_F_EMPTY_PATH | MoveMountFlags::MOVE_MOUNT_T_SYMLINKS;
-    move_mount(&detached, "", rustix::fs::CWD, path, flags)?;
-    Ok(device)
+    Ok(move_mount(detached, "", rustix::fs::CWD, path, flags)?)
 }
 
 /// Removes the mount at once, even if it is in use or nothing serves it. Files that are still open
 /// give `ENOTCONN`, at the latest when the descriptor that [`mount()`] gave is closed.
 pub fn unmount(path: &Path) -> io::Result<()> {
-    if geteuid().is_root() {
-        Ok(rustix::mount::unmount(path, UnmountFlags::FORCE | UnmountFlags::DETACH)?)
-    } else {
-        run_helper(Command::new("fusermount3").args(["-u", "-z", "--"]).arg(path))
-    }
+    Ok(rustix::mount::unmount(path, UnmountFlags::FORCE | UnmountFlags::DETACH)?)
 }
 
 fn is_fuse_root(path: &Path) -> io::Result<bool> {
@@ -142,69 +138,17 @@ fn is_fuse_root(path: &Path) -> io::Result<bool> {
         && path.metadata()?.dev() != path.join("..").metadata()?.dev())
 }
 
-fn mount_directly(path: &Path, source: &str) -> io::Result<OwnedFd> {
-    let device = Device::open()?;
-    let data = std::ffi::CString::new(root_settings(&device))?;
-    let flags = MountFlags::NOSUID | MountFlags::NODEV | MountFlags::NOATIME;
-    rustix::mount::mount(source, path, "fuse.emberfs", flags, &*data)?;
-    Ok(device)
-}
-
-fn root_settings(device: &OwnedFd) -> String {
-    let (fd, gid) = (device.as_raw_fd(), getegid().as_raw());
-    format!("fd={fd},rootmode=40000,user_id=0,group_id={gid},default_permissions,allow_other")
-}
-
-fn mount_through_helper(path: &Path, source: &str) -> io::Result<OwnedFd> {
-    let source = source.replace('\\', "\\\\").replace(',', "\\,");
-    let mut options = format!("fsname={source},subtype=emberfs,default_permissions,noatime");
-    let settings = std::fs::read_to_string("/etc/fuse.conf").unwrap_or_default();
-    if settings.lines().any(|line| line.trim() == "user_allow_other") {
-        options.push_str(",allow_other");
-    } else {
-        tracing::warn!("only this user can use the mount: /etc/fuse.conf lacks user_allow_other");
-    }
-
-    // The helper opens the device and mounts it, then passes it back over a socket.
-    let (ours, theirs) = UnixStream::pair()?;
-    run_helper(
-        Command::new("fusermount3")
-            .args(["-o", &options, "--"])
-            .arg(path)
-            .env("_FUSE_COMMFD", "0")
-            .stdin(OwnedFd::from(theirs)),
-    )?;
-    let passed = fd_passing::receive(ours.as_fd(), RecvFlags::CMSG_CLOEXEC);
-    let ([_], [device]) =
-        passed.ok_or_else(|| io::Error::other("fusermount3 passed no descriptor"))?;
-    Ok(device)
-}
-
-fn run_helper(command: &mut Command) -> io::Result<()> {
-    let output = command.output().map_err(|error| {
-        io::Error::new(error.kind(), format!("fusermount3, of the package fuse3: {error}"))
-    })?;
-    if output.status.success() {
-        Ok(())
-    } else {
-        Err(io::Error::other(String::from_utf8_lossy(&output.stderr).trim().to_owned()))
-    }
-}
-
-/// Answers `FUSE_INIT`. The inner error means that the kernel is too old.
-fn handshake(device: &OwnedFd) -> io::Result<Result<(), MountError>> {
+/// Answers `FUSE_INIT`.
+fn handshake(device: &OwnedFd) -> io::Result<()> {
     let (device, mut buffer) = (Device::new(device.try_clone()?)?, Device::buffer());
     rustix::io::retry_on_intr(|| poll(&mut [PollFd::new(&device, PollFlags::IN)], None))?;
     let request = device.read(&mut buffer).map_err(io::Error::other)?;
     let (header, mut args) = request.ok_or(io::ErrorKind::UnexpectedEof)?;
     let offer: abi::InitIn = args.take()?;
-    if header.opcode != opcode::INIT || offer.major != abi::MAJOR || offer.minor < abi::MINOR_MIN {
-        return Ok(Err(MountError::OldKernel { what: "the mount", version: "5.11" }));
+    if header.opcode != opcode::INIT || offer.major != abi::MAJOR || offer.minor < abi::MINOR {
+        return Err(io::Error::other("this kernel's FUSE is older than that of Linux 6.9"));
     }
-    let mut offered = u64::from(offer.flags);
-    if offered & feature::INIT_EXT != 0 {
-        offered |= u64::from(args.take::<u32>()?) << 32;
-    }
+    let offered = u64::from(offer.flags) | u64::from(args.take::<u32>()?) << 32;
 
     let features = (FEATURES | feature::INIT_EXT) & offered;
     let choice = abi::InitOut {
@@ -223,22 +167,5 @@ fn handshake(device: &OwnedFd) -> io::Result<Result<(), MountError>> {
         ..Default::default()
     };
     device.reply(header.unique, Ok(choice.as_bytes()));
-    Ok(Ok(()))
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    /// As root, every other test mounts directly.
-    #[test]
-    fn the_helper_mounts_with_a_source_that_needs_escaping() {
-        let dir = tempfile::tempdir().unwrap();
-        let device = mount_through_helper(dir.path(), "/run/a,b").unwrap();
-        let agreed = handshake(&device);
-        let mounts = std::fs::read_to_string("/proc/self/mountinfo");
-        unmount(dir.path()).unwrap();
-        agreed.unwrap().unwrap();
-        assert!(mounts.unwrap().contains(" - fuse.emberfs /run/a,b "));
-    }
+    Ok(())
 }

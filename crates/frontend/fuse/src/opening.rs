@@ -144,11 +144,6 @@ impl Opening {
         self.flags & libc::O_ACCMODE != libc::O_WRONLY
     }
 
-    /// Whether the descriptor will be one that appends.
-    pub fn appends(&self) -> bool {
-        self.flags & libc::O_APPEND != 0 && self.access() & W_OK != 0
-    }
-
     /// The descriptor's handle, if the open ends once its present call has succeeded.
     pub fn handle(&self) -> Option<Handle> {
         matches!(self.step, Step::Create | Step::Open(_)).then_some(self.handle)

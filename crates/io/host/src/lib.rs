@@ -9,6 +9,7 @@ mod handles;
 mod origin;
 mod proc_status;
 mod processes;
+mod requirements;
 mod sys;
 
 pub use clock::now;
@@ -17,3 +18,4 @@ pub use handles::Handles;
 pub use origin::Origin;
 pub use proc_status::{ProcStatus, ancestors};
 pub use processes::Processes;
+pub use requirements::{Unsupported, check_kernel, check_privileges};

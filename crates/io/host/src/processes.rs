@@ -51,7 +51,7 @@ struct Watched {
 
 impl Processes {
     /// Stands for the kernel itself, and for every process outside the daemon's pid namespace. It
-    /// never ends.
+    /// never ends, and may only close files.
     pub const UNKNOWN: ProcessId = ProcessId { pid: 0, started: 0 };
 
     /// An empty table. Raises the limit on open files as far as it may, since each entry is one.

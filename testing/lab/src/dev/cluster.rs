@@ -32,6 +32,8 @@ const TICK: Duration = Duration::from_millis(25);
 const GRACE: Duration = Duration::from_secs(3);
 
 pub fn run(dir: &Path, options: &Options) -> Result<()> {
+    emberfs_host::check_kernel()?;
+    emberfs_host::check_privileges()?;
     files::make_dir(dir)?;
     let layout = Layout::new(dir)?;
     let _lock = layout.lock()?;

@@ -7,7 +7,6 @@ use std::os::unix::net::UnixListener;
 use std::path::Path;
 use std::process::Command;
 
-use emberfs_fuse::Options;
 use emberfs_system::EMBERFS;
 
 use crate::small_cluster;
@@ -32,8 +31,7 @@ fn a_command_asks_no_user_who_has_made_the_directory_that_a_dead_mount_names() {
     let impostor = UnixListener::bind(runtime_dir.join("admin.sock")).unwrap();
     impostor.set_nonblocking(true).unwrap();
     for source in [runtime_dir.to_str().unwrap(), "unavailable"] {
-        let options = Options { source: source.into(), gate: None };
-        drop(emberfs_fuse::mount(&point, &options).unwrap());
+        emberfs_fuse::mount_dead(&point, source).unwrap();
         let said = complaint(&point, dir.path());
         emberfs_fuse::unmount(&point).unwrap();
         assert_eq!(impostor.accept().unwrap_err().kind(), ErrorKind::WouldBlock, "{said}");

@@ -40,10 +40,7 @@ fn read_mapped(byte: &memmap2::Mmap) -> io::Result<String> {
 
 /// A cluster, and a file of which node 2 has the first page.
 fn paged() -> (Cluster, File) {
-    paged_in(small_cluster().start().unwrap())
-}
-
-fn paged_in(cluster: Cluster) -> (Cluster, File) {
+    let cluster = small_cluster().start().unwrap();
     let file = File::create(cluster.mount(1).join("inbox")).unwrap();
     file.write_all_at(b"a", 0).and_then(|()| file.write_all_at(b"z", FAR)).unwrap();
     let file = File::open(cluster.mount(2).join("inbox")).unwrap();
@@ -198,18 +195,6 @@ fn no_page_or_end_of_file_outlasts_an_invalidator_that_is_killed() {
     send_signal(all[0], Signal::KILL).unwrap();
     wait_for("the node to end", || have_ended(&all)).unwrap();
     let answers = [0, FAR + 1].map(|offset| emberfs_harness::sendfile(&file, offset, 1));
-    _ = emberfs_fuse::unmount(&cluster.mount(2));
-    assert!(answers.iter().all(Result::is_err), "{answers:?}");
-}
-
-/// With the gate, those calls fail whether or not the supervisor has the files poisoned.
-#[test]
-fn no_page_or_end_of_file_outlasts_an_invalidator_that_is_killed_without_the_gate() {
-    let (cluster, file) = paged_in(small_cluster().env("EMBERFS_NO_GATE", "1").start().unwrap());
-    let all = helper_processes(&cluster, 2);
-    send_signal(all[0], Signal::KILL).unwrap();
-    wait_for("the node to end", || have_ended(&all)).unwrap();
-    let answers = [0, FAR + 1].map(|at| emberfs_harness::sendfile_from_pages(&file, at, 1));
     _ = emberfs_fuse::unmount(&cluster.mount(2));
     assert!(answers.iter().all(Result::is_err), "{answers:?}");
 }

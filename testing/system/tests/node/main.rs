@@ -11,6 +11,7 @@ mod mount_point;
 mod moves;
 mod owners;
 mod quota;
+mod requirements;
 mod restart;
 mod shards;
 mod sick_disks;

@@ -74,11 +74,7 @@ fn a_node_does_not_hide_mail_that_was_delivered_before_its_first_start() {
     deliver(&point.join("inbox"), b"early").unwrap();
     for is_below_dead_mount in [false, true] {
         if is_below_dead_mount {
-            emberfs_fuse::mount(
-                &point,
-                &emberfs_fuse::Options { source: "dead".into(), ..Default::default() },
-            )
-            .unwrap();
+            emberfs_fuse::mount_dead(&point, "dead").unwrap();
         }
         let mut command = in_earnest(&cluster, 2, cluster.command());
         let mut node = command.stderr(Stdio::piped()).spawn().unwrap();

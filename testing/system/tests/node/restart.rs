@@ -112,29 +112,6 @@ fn a_mount_fails_calls_while_its_daemon_stays_down_and_then_serves_the_same_desc
     assert_everywhere(&cluster, "inbox", b"hello again");
 }
 
-#[test]
-fn a_change_that_an_old_kernel_fails_when_the_daemon_dies_fences_its_process() {
-    let cluster = small_cluster().env("EMBERFS_OLD_KERNEL", "1").start().unwrap();
-    let path = cluster.mount(2).join("inbox");
-    deliver(&cluster.mount(1).join("inbox"), b"hello").unwrap();
-    let file = File::options().write(true).open(&path).unwrap();
-    file.write_all_at(b"H", 0).and_then(|()| file.sync_all()).unwrap();
-    cluster.reload(2).and_then(|()| cluster.wait_until_healthy()).unwrap();
-    file.sync_all().expect("a reload fences nobody");
-
-    cluster.cut(2, None, Direction::Both).unwrap();
-    thread::scope(|scope| {
-        let writer = scope.spawn(|| file.write_all_at(b" in doubt", 5));
-        let is_waiting = || status(&cluster, 2).engine.routes.iter().any(|route| route.waiting > 0);
-        wait_for("the write", || (is_waiting() || writer.is_finished()).then_some(())).unwrap();
-        end_daemon(&cluster, 2, Signal::KILL);
-        writer.join().unwrap().unwrap_err();
-    });
-    cluster.heal(2).and_then(|()| cluster.start(2)).unwrap();
-    cluster.wait_until_healthy().unwrap();
-    assert_eq!(file.write_all_at(b" later", 14).unwrap_err().raw_os_error(), Some(libc::EIO));
-}
-
 /// A healthy cluster whose supervisors restart their daemons, as those of a real one do.
 fn restarting_cluster() -> Cluster {
     let mut cluster = small_cluster().start().unwrap();

@@ -66,13 +66,3 @@ fn a_nodes_entry_can_be_changed_whatever_its_version() {
     cluster.emberfs(&[&"node", &"drain", &"--undo", &"3", &cluster.mount(1)]).unwrap();
     assert_eq!(third().state, MemberState::Active);
 }
-
-#[test]
-fn the_doctor_warns_of_a_mount_without_a_gate_and_allows_the_reload() {
-    let warning = "warn  mount     it has no gate";
-    let cluster = Cluster::builder(*EMBERFS).options(SMALL).env("EMBERFS_NO_GATE", "1");
-    let cluster = cluster.start().unwrap();
-    expect(&mut doctor(&cluster, 2), 0, &[warning, "systemctl restart emberfs"]);
-    drop(cluster);
-    assert!(!outcome(&mut doctor(&crate::healthy_cluster(), 2)).1.contains(warning));
-}

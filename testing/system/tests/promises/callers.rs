@@ -58,20 +58,6 @@ fn uring(
     usize::try_from(result).map_err(|_| io::Error::from_raw_os_error(-result))
 }
 
-/// A cluster whose nodes may not inspect this process.
-fn cluster_that_cannot_trace() -> Cluster {
-    // A process may not trace one that has a capability which it lacks itself.
-    let start = || {
-        const CAP_SYS_PTRACE: libc::c_ulong = 19;
-        // SAFETY: the arguments are plain integers. Only this thread and its children are affected.
-        unsafe { libc::prctl(libc::PR_CAPBSET_DROP, CAP_SYS_PTRACE, 0usize, 0usize, 0usize) };
-        cluster(3)
-    };
-    // The harness's own thread, which starts the commands of all tests, must keep the capability.
-    drop(cluster(3));
-    thread::spawn(start).join().unwrap()
-}
-
 /// Node 2 begins a call, and node 1 appends before node 2's daemon has read the request. Gives the
 /// call's result, and what the file then holds after its first contents.
 fn race_with_append<T: Send>(
@@ -141,8 +127,8 @@ fn io_uring_neither_overwrites_a_racing_append_nor_cuts_it_off() {
 }
 
 #[test]
-fn a_caller_that_cannot_be_traced_neither_overwrites_a_racing_append_nor_cuts_it_off() {
-    let cluster = cluster_that_cannot_trace();
+fn a_call_at_the_kernels_size_neither_overwrites_a_racing_append_nor_cuts_it_off() {
+    let cluster = cluster(3);
     assert_overwrites_nothing(race_with_append(&cluster, append_by_flag));
     let fail = |file: &File| {
         rustix::fs::fcntl_setfl(file, rustix::fs::OFlags::DIRECT)?;
@@ -168,10 +154,8 @@ fn rwf_noappend_writes_at_its_offset() {
     let cluster = cluster(3);
     let file = inbox(&cluster, 2).unwrap();
     let flags = ReadWriteFlags::from_bits_retain(libc::RWF_NOAPPEND.cast_unsigned());
-    // Linux has the flag since 6.9.
-    if pwritev2(&file, &[IoSlice::new(b"AV")], 1, flags) != Err(rustix::io::Errno::OPNOTSUPP) {
-        assert_eq!(read(&file).unwrap(), "sAVed");
-    }
+    pwritev2(&file, &[IoSlice::new(b"AV")], 1, flags).unwrap();
+    assert_eq!(read(&file).unwrap(), "sAVed");
 }
 
 /// The node used to read the control blocks, with one of the invalidator's 256 threads for each caller.

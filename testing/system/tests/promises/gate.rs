@@ -341,7 +341,6 @@ fn let_lease_run_out(cluster: &Cluster) {
     thread::sleep(LEASE_TERM);
 }
 
-/// Without the gate, these files would be poisoned for the last half second of the lease.
 #[test]
 fn appends_of_any_kind_and_fionread_are_right_late_in_a_takeover() {
     let cluster = cluster(4);

@@ -1,6 +1,4 @@
 //! Calls that the kernel serves from what it remembers, on a file that another machine changes.
-//!
-//! These tests run twice: behind the gate, and as part of `without_gate`.
 
 #![allow(unsafe_code)]
 
@@ -21,8 +19,7 @@ use memmap2::MmapOptions;
 use rustix::io::{ReadWriteFlags, pwritev2};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
-use super::{HAS_GATE, cluster, send};
-use crate::{assert_eio, in_time, inbox, read, save};
+use crate::{assert_eio, cluster, in_time, inbox, read, save, send};
 
 /// Commands of `io_submit`.
 const READ: u64 = 0;
@@ -326,14 +323,7 @@ fn calls_that_go_by_the_kernels_size_wait_out_a_takeover() {
         scope.spawn(|| assert_eq!(sendfile(&sent, 0).unwrap().trim_end_matches('!'), "saved"));
         scope.spawn(|| assert!((5..=6).contains(&sought.seek(SeekFrom::End(0)).unwrap())));
         thread::sleep(LEASE_TERM / 4);
-        if HAS_GATE {
-            appended.write_all(b"!").unwrap();
-        } else if let failed @ Err(_) = appended.write(b"!") {
-            // One that begins on a poisoned file writes nothing, and costs the descriptor nothing.
-            assert_eio(failed);
-            assert_eq!(read(&appended).unwrap(), "saved");
-            appended.write_all(b"!").unwrap();
-        }
+        appended.write_all(b"!").unwrap();
         assert_eq!(appended.stream_position().unwrap(), 6);
     });
 }

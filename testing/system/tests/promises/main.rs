@@ -8,7 +8,6 @@ mod kernel;
 mod leases;
 mod sqlite;
 mod takeover;
-mod without_gate;
 
 use std::fs::{self, File};
 use std::io::{self, Write};
@@ -30,9 +29,6 @@ fn every_promise_holds_through_every_kind_of_fault() {
     let [verdict, faults] = [&output.stdout, &output.stderr].map(|it| String::from_utf8_lossy(it));
     assert!(output.status.success(), "{faults}{verdict}");
 }
-
-/// Whether the nodes of [`cluster`] have the gate.
-const HAS_GATE: bool = true;
 
 fn cluster(nodes: u32) -> Cluster {
     start(Cluster::builder(*EMBERFS).nodes(nodes))

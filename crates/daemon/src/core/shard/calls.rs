@@ -33,7 +33,7 @@ impl Shard {
         else {
             return self.replies.extend(session.take_replies().map(Reply::Mount));
         };
-        let (origin, can_resend) = (session.origin(id), session.can_resend());
+        let origin = session.origin(id);
         drop(session);
         if let Some(owner) = origin.lock_owner {
             self.engine.note_lock_owner(call.caller.process, owner);
@@ -47,13 +47,7 @@ impl Shard {
             }
             Intercepted::Passed
                 if self.must_postpone(&call) && self.common.mount.session().postpone(id) => {}
-            Intercepted::Passed if can_resend => self.admit(id, call),
-            Intercepted::Passed => {
-                match self.doubts.note(&self.common.runtime_dir, id, &call, self.now) {
-                    Ok(()) => self.admit(id, call),
-                    Err(_) => _ = self.answer_mount(id, Err(Errno::ENOSPC)),
-                }
-            }
+            Intercepted::Passed => self.admit(id, call),
         }
     }
 
@@ -65,9 +59,6 @@ impl Shard {
     /// Ends the mount's waits for locks without answering them, so that the kernel gives them to the next
     /// daemon. No session can be handed on while one is under way.
     pub(in crate::core) fn withdraw_lock_waits(&mut self) {
-        if !self.common.mount.session().can_resend() {
-            return;
-        }
         for id in self.engine.lock_waits().into_iter().filter(|&id| !Server::owns(id)) {
             self.withdrawn.insert(id);
             self.engine.handle_interrupt(id);
@@ -242,8 +233,7 @@ impl Shard {
             session.abandon_overdue(self.id, self.now, &mut EngineStalls(&mut self.engine));
         let (next, again) = session.tick(self.now, &EngineCallbacks(&self.engine, self.id));
         mount::report_invalidations(&mut session, &self.common.mailboxes);
-        self.tend_at =
-            next.min(crowds_due).min(self.doubts.tidy(self.now, |id| session.owes_answer(id)));
+        self.tend_at = next.min(crowds_due);
         drop(session);
         for (id, call) in again {
             self.hand_in_from_mount(id, call);

@@ -12,7 +12,6 @@
 //! Each source of input is limited per turn, so a flood from one source cannot starve the others.
 
 mod calls;
-mod doubts;
 mod inspector;
 mod lanes;
 mod syncs;
@@ -44,7 +43,6 @@ use super::wire::{Control, Wire};
 use super::{Common, Engine};
 use crate::Error;
 use crate::activity::Activity;
-use doubts::Doubts;
 use inspector::Inspector;
 pub use syncs::NodeSync;
 use volume_admin::VolumeAdmin;
@@ -98,7 +96,6 @@ pub struct Shard {
     net: Net<Wire>,
     library: Server,
     handles: Handles,
-    doubts: Doubts,
     volume_admin: VolumeAdmin,
     inspector: Inspector,
     /// Bounded by the threads that wait in the kernel.
@@ -183,7 +180,6 @@ impl Shard {
             net,
             library,
             handles: common.mount.handles(),
-            doubts: Doubts::default(),
             volume_admin: VolumeAdmin::default(),
             syncs: Vec::new(),
             inspector: Inspector::new(config.mount.clone()),

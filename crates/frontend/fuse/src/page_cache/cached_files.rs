@@ -2,15 +2,15 @@
 //! this list.
 //!
 //! Each volume has a deadline, shortly before the primary may stop telling this node of changes.
-//! The daemon keeps extending it. If it passes, the invalidator [poisons](super::poison) the
-//! volume's files (R10).
+//! The daemon keeps extending it. If it passes, the invalidator drops the pages of the volume's
+//! files, and the [gate](super::gate) guards their sizes (R10).
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use emberfs_types::{FileId, InodeId, Instant, VolumeId};
 
-/// How long the invalidator has to poison a volume's files, before the node's callbacks run out.
+/// How long the invalidator has to drop a volume's pages, before the node's callbacks run out.
 pub const MARGIN: Duration = Duration::from_millis(500);
 
 #[derive(Debug, Default)]
@@ -18,10 +18,6 @@ pub struct CachedFiles {
     /// Each file, and whether the kernel has read pages of it.
     pub files: BTreeMap<FileId, bool>,
     pub deadlines: BTreeMap<VolumeId, Instant>,
-    /// The files that have a descriptor with `O_APPEND`. An append to a poisoned file fails, or kills
-    /// its program with `SIGXFSZ`. So at a deadline these are poisoned only if they have pages, which
-    /// shows that somebody has mapped them.
-    pub appended: BTreeSet<FileId>,
 }
 
 impl CachedFiles {

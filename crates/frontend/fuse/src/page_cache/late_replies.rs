@@ -96,8 +96,7 @@ impl LateReplies {
         let (is_crossed, was_short) = earlier.unwrap_or_default();
         let reply = LateReply { unique, tid, is_crossed, was_short, ..LateReply::default() };
         self.files.insert(file, reply);
-        // All the threads outside our pid namespace have this id.
-        self.threads.extend((tid != 0).then_some((tid, file)));
+        self.threads.insert(tid, file);
     }
 
     /// Whether this request is the file's, and has no answer yet.

@@ -7,7 +7,7 @@
 use std::collections::hash_map::Entry;
 
 use emberfs_types::{FileId, Handle};
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 /// Two uses of a file, each of which excludes the other.
@@ -26,8 +26,6 @@ pub struct Programs {
     counts: FxHashMap<(FileId, Use), usize>,
     /// The handles that earlier daemons opened, by the kernel's id for the request.
     inherited: FxHashMap<u64, Handle>,
-    /// The files that have been open for writing ever since an earlier daemon.
-    written_earlier: FxHashSet<FileId>,
 }
 
 impl Programs {
@@ -56,11 +54,6 @@ impl Programs {
     pub fn inherit(&mut self, handle: Handle, file: FileId, held: Use, id: u64) {
         self.insert(handle, file, held);
         self.inherited.insert(id, handle);
-        self.written_earlier.extend((held == Use::Write).then_some(file));
-    }
-
-    pub fn was_written_earlier(&self, file: FileId) -> bool {
-        self.written_earlier.contains(&file)
     }
 
     /// Removes such a handle, since the kernel never had the reply.
@@ -78,10 +71,8 @@ impl Programs {
     fn uncount(&mut self, ended: Option<(FileId, Use)>) {
         if let Some(Entry::Occupied(mut count)) = ended.map(|it| self.counts.entry(it)) {
             *count.get_mut() -= 1;
-            if *count.get() == 0
-                && let ((file, Use::Write), _) = count.remove_entry()
-            {
-                self.written_earlier.remove(&file);
+            if *count.get() == 0 {
+                count.remove();
             }
         }
     }

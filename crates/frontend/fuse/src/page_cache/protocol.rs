@@ -30,7 +30,7 @@ pub enum Command {
     Untrack(FileId),
     /// The daemon is about to send a reply that would be wrong if it arrived after the deadline.
     Replying(InFlightReply),
-    /// Restores the size of a file that may be poisoned.
+    /// Refreshes the size of a file whose deadline has passed.
     Restore(FileId),
     /// Drops the pages that hold `start..end`, and raises `i_size` to `size`. With `look_up` it first
     /// looks the file up, which is the only way to lower `i_size`. With `poll`, another command is
@@ -49,16 +49,16 @@ pub enum Command {
         size: u64,
         has_pages: bool,
     },
-    /// Only a daemon of 0.2 sends this. It asks which system call a thread is in.
+    /// Retired.
     Inspect {
         tid: u32,
         call: u64,
     },
-    /// Whether a file has a descriptor with `O_APPEND`. It is sent only after [`Report::Extended`].
+    /// Retired.
     SetAppended(FileId, bool),
-    /// The answer to [`Report::Extended`]. A daemon of 0.2 serves lookups only in the top directory.
+    /// A daemon's second command. Only an invalidator of protocol version 2 needs it.
     UseLookupDirectory,
-    /// The answer to [`Report::Gated`]. The daemon relies on the gate, so no size need be poisoned.
+    /// A daemon's first command, likewise.
     UseGate,
     /// A handle has begun to write or to execute a file, by the request with this id, or has been closed.
     SetUse(Handle, Option<(FileId, Use, u64)>),
@@ -85,15 +85,16 @@ pub enum Report {
     /// With whether the size could be restored.
     Restored(FileId, bool),
     Invalidated(FileId),
+    /// Retired.
     Inspected {
         call: u64,
         syscall: Syscall,
     },
-    /// It follows the list of files, if the invalidator knows the commands that 0.2 lacked.
+    /// Retired.
     Extended,
-    /// Before that, each file that was spared at a deadline while there was no daemon.
+    /// Retired.
     Spared(FileId),
-    /// On a mount with a gate, each [`Command::SetUse`] that is still in force follows.
+    /// After the list of files, each [`Command::SetUse`] that is still in force.
     InUse(Handle, FileId, Use, u64),
     /// This ends that list.
     Gated,
@@ -103,7 +104,7 @@ pub enum Report {
     },
 }
 
-/// What a daemon of 0.2 is told of a system call.
+/// Part of a retired report.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Syscall {
     /// Whether its write is an append, if that is known.
@@ -131,14 +132,14 @@ pub struct InvalidatorLink {
     pub(super) connection: Connection,
     /// The files that earlier daemons have tracked, with whether each has pages.
     pub(super) inherited: Vec<(FileId, bool)>,
-    /// If the mount has a gate, the files that are being written or executed.
-    pub(super) programs: Option<Programs>,
+    /// The files that are being written or executed.
+    pub(super) programs: Programs,
 }
 
 impl InvalidatorLink {
     /// Connects, and waits for the invalidator. One that has been killed keeps its socket until its own
     /// requests to the mount have been answered, so somebody must fail those if this takes long.
-    pub fn connect(runtime_dir: &Path, has_gate: bool) -> io::Result<Self> {
+    pub fn connect(runtime_dir: &Path) -> io::Result<Self> {
         let mut stream = UnixStream::connect(runtime_dir.join(SOCKET))?;
         let pid = rustix::net::sockopt::socket_peercred(&stream)?.pid.as_raw_pid().cast_unsigned();
         resume(pid);
@@ -148,8 +149,8 @@ impl InvalidatorLink {
         {
             inherited.push(file);
         }
-        let mut programs = has_gate.then(Programs::default);
-        while let Some(programs) = &mut programs {
+        let mut programs = Programs::default();
+        loop {
             match stream.read_exact(&mut frame).map(|()| postcard::from_bytes(&frame))? {
                 Ok(Report::InUse(handle, file, held, id)) => {
                     programs.inherit(handle, file, held, id);
@@ -158,7 +159,10 @@ impl InvalidatorLink {
                 _ => {}
             }
         }
-        Ok(Self { connection: Connection::new(stream, pid)?, inherited, programs })
+        let mut connection = Connection::new(stream, pid)?;
+        connection.send(Command::UseGate);
+        connection.send(Command::UseLookupDirectory);
+        Ok(Self { connection, inherited, programs })
     }
 }
 

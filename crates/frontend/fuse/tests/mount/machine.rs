@@ -1,14 +1,14 @@
 //! A real mount, served by a thread that can be told to stall, meddle and die.
 
 use std::collections::BTreeMap;
-use std::os::fd::{AsFd, OwnedFd};
+use std::os::fd::OwnedFd;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
-use emberfs_fuse::{MountError, Options, Request, Session, Space, StallView};
+use emberfs_fuse::{Gate, MountError, Options, Request, Session, Space, StallView};
 use emberfs_host::{Handles, Processes};
 use emberfs_types::{Answer, Call, Errno, ProcessId, ShardId, VolumeId};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
@@ -40,6 +40,11 @@ impl StallView for &Shared {
     }
 }
 
+/// Nobody keeps this gate, which lets every call pass once it has been dropped.
+pub fn options() -> Options {
+    Options { source: "test".into(), gate: Gate::new().unwrap() }
+}
+
 pub struct Machine {
     pub device: OwnedFd,
     dir: TempDir,
@@ -50,13 +55,13 @@ pub struct Machine {
 
 impl Machine {
     pub fn new() -> Self {
-        let options = Options { source: "test".into(), gate: None };
+        let options = options();
         Self::serving(Arc::new(Mutex::new(Files::new())), &options).unwrap()
     }
 
     /// Another mount of the same files, of which this one's kernel state knows nothing.
     pub fn neighbour(&self) -> Self {
-        let options = Options { source: "neighbour".into(), gate: None };
+        let options = options();
         Self::serving(self.shared.files.clone(), &options).unwrap()
     }
 
@@ -116,10 +121,6 @@ impl Machine {
 
     pub fn start(&mut self) {
         self.serve(Session::resume(self.device.try_clone().unwrap()).unwrap());
-    }
-
-    pub fn start_as_on_an_old_kernel(&mut self) {
-        self.serve(Session::resume_without_resending(self.device.as_fd()).unwrap());
     }
 
     fn serve(&mut self, mut session: Session) {

@@ -347,27 +347,6 @@ fn a_file_that_is_renamed_without_a_change_of_its_time_is_not_taken_for_two_link
     pass_token(0);
 }
 
-#[test]
-fn before_version_2_a_rename_between_two_links_succeeds_if_the_file_has_not_changed() {
-    for step in [0, 1] {
-        let here = Machine::new();
-        fs::write(here.path("log"), "").unwrap();
-        let mut seconds = 0;
-        here.answer_with(move |files, call| {
-            files.link("log", "current");
-            let is_new = matches!(call.op, Op::LookupLink { .. });
-            let mut answer = if is_new { Err(Errno::ENOSYS) } else { files.execute(call) };
-            if let Ok(Reply::Found(_, inode)) = &mut answer {
-                seconds += step;
-                (inode.links, inode.ctime.seconds) = (2, seconds);
-            }
-            Some(answer)
-        });
-        let error = fs::rename(here.path("log"), here.path("current")).err();
-        assert_eq!(error.and_then(|it| it.raw_os_error()), (step > 0).then_some(libc::ESTALE));
-    }
-}
-
 /// The file is under whichever name is looked up, and never under both. Each answer adds `step` to its time.
 fn pass_token(step: i64) {
     let here = Machine::new();

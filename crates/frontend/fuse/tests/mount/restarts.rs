@@ -6,12 +6,12 @@ use std::os::fd::AsFd;
 use std::os::unix::fs::FileExt;
 use std::thread::{self, JoinHandle};
 
-use emberfs_fuse::{MountError, Options, Outage, mount, unmount};
+use emberfs_fuse::{MountError, Outage, mount, unmount};
 use emberfs_host::FailStop;
 use emberfs_types::{Arrival, Call, Op};
 
 use crate::errno;
-use crate::machine::{Machine, eventually};
+use crate::machine::{Machine, eventually, options};
 
 fn is_write(call: &Call) -> bool {
     matches!(call.op, Op::Write(_))
@@ -32,38 +32,15 @@ fn kept_open(machine: &Machine) -> &'static File {
     Box::leak(Box::new(File::create(machine.path("file")).unwrap()))
 }
 
-fn kernel_resends() -> bool {
-    let release = fs::read_to_string("/proc/sys/kernel/osrelease").unwrap();
-    let mut version = release.split(['.', '-']).map(|number| number.parse::<u32>().unwrap());
-    (version.next(), version.next()) >= (Some(6), Some(9))
-}
-
 #[test]
 fn the_next_daemon_is_given_the_calls_that_the_last_one_held() {
     let mut machine = Machine::new();
     let file = kept_open(&machine);
     let writer = kill_during_a_write(&mut machine, file);
     machine.start();
-    if kernel_resends() {
-        writer.join().unwrap().unwrap();
-        assert_eq!(machine.await_call(is_write).arrival, Arrival::Repeated);
-        assert_eq!(fs::read(machine.path("file")).unwrap(), b"held");
-    } else {
-        assert_eq!(errno(writer.join().unwrap()), libc::ECONNABORTED);
-    }
-}
-
-#[test]
-fn without_resending_held_calls_fail_and_open_files_go_on_working() {
-    let mut machine = Machine::new();
-    machine.kill();
-    machine.start_as_on_an_old_kernel();
-    let file = kept_open(&machine);
-    let writer = kill_during_a_write(&mut machine, file);
-    machine.start_as_on_an_old_kernel();
-    assert_eq!(errno(writer.join().unwrap()), libc::ECONNABORTED);
-    file.write_all_at(b"later", 0).unwrap();
-    assert_eq!(fs::read(machine.path("file")).unwrap(), b"later");
+    writer.join().unwrap().unwrap();
+    assert_eq!(machine.await_call(is_write).arrival, Arrival::Repeated);
+    assert_eq!(fs::read(machine.path("file")).unwrap(), b"held");
 }
 
 #[test]
@@ -86,14 +63,12 @@ fn an_outage_fails_calls_and_keeps_releases_for_the_next_daemon() {
 
     drop(outage);
     machine.start();
-    if kernel_resends() {
-        machine.await_call(|call| call.op == Op::Release && call.handle == handle);
-    }
+    machine.await_call(|call| call.op == Op::Release && call.handle == handle);
 }
 
 #[test]
 fn a_dead_mount_is_replaced_and_a_live_one_is_not() {
-    let options = Options { source: "test".into(), gate: None };
+    let options = options();
     let machine = Machine::new();
     assert!(matches!(mount(&machine.path(""), &options), Err(MountError::Busy(_))));
 

@@ -13,7 +13,7 @@ use std::sync::{Mutex, mpsc};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
-use emberfs_host::{ProcStatus, now};
+use emberfs_host::now;
 use emberfs_types::Errno;
 use rustix::fs::{AtFlags, OFlags, Statx, StatxFlags, fcntl_getfl, fcntl_setfl, statx};
 use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, pidfd_getfd, pidfd_open};
@@ -47,8 +47,6 @@ pub enum Reading {
     /// Likewise `copy_file_range`.
     Copy(RawFd, u64),
     Other,
-    /// Its thread cannot be inspected, or is outside our pid namespace.
-    Hidden,
 }
 
 /// The numbers of a 32-bit x86 program's calls, or none. `/proc` does not say which table a number is
@@ -103,7 +101,8 @@ fn retry<T, P>(
     outcome
 }
 
-/// Inspects a thread that waits at the gate. Gives `None` if its user has had its share.
+/// Inspects a thread that waits at the gate. Gives `None` if it is outside our pid namespace or cannot be
+/// inspected, or if its user has had its share.
 pub(super) fn reading(tid: u32, rounds: &Rounds) -> Option<Reading> {
     const READS: [libc::c_long; 5] =
         [libc::SYS_read, libc::SYS_pread64, libc::SYS_readv, libc::SYS_preadv, libc::SYS_preadv2];
@@ -112,7 +111,7 @@ pub(super) fn reading(tid: u32, rounds: &Rounds) -> Option<Reading> {
         None => Some(Err(Errno::EPERM)),
     };
     let call = retry(FALLING_ASLEEP, look, |pause| rounds.await_turn(pause)).transpose().ok()?;
-    let Some((Some(number), registers)) = call else { return Some(Reading::Hidden) };
+    let Some((Some(number), registers)) = call else { return None };
     let is = |native, others| number == native || of_32_bits(others).contains(&number);
     Some(match registers[..] {
         // A thread of the kernel has no stack or program, and shows the call that started it.
@@ -174,10 +173,7 @@ fn is_direct(tid: u32, source: RawFd) -> bool {
 
 fn borrow(tid: u32, source: RawFd) -> Option<OwnedFd> {
     const PIDFD_THREAD: PidfdFlags = PidfdFlags::from_bits_retain(libc::O_EXCL.cast_unsigned());
-    let open = |id: u32, flags| pidfd_open(Pid::from_raw(id.cast_signed())?, flags).ok();
-    // Before Linux 6.9 only a whole process can be named.
-    let owner = open(tid, PIDFD_THREAD)
-        .or_else(|| open(ProcStatus::read(tid).ok()?.tgid, PidfdFlags::empty()))?;
+    let owner = pidfd_open(Pid::from_raw(tid.cast_signed())?, PIDFD_THREAD).ok()?;
     pidfd_getfd(owner, source, PidfdGetfdFlags::empty()).ok()
 }
 

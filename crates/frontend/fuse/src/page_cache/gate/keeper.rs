@@ -145,16 +145,8 @@ impl Keeper {
                 self.check_copy(&fresh, may_have_been_stale())?;
                 callers::make_direct(tid, source, &cached)
             }
-            // It may be `copy_file_range`.
-            Reading::Hidden if self.refresh(file, tid)?.stx_size > cached.stx_size => {
-                if may_have_been_stale() {
-                    Err(Errno::EPERM)
-                } else {
-                    Ok(())
-                }
-            }
             Reading::Other => self.refresh(file, tid).map(drop),
-            Reading::Plain | Reading::Hidden => Ok(()),
+            Reading::Plain => Ok(()),
         }
     }
 

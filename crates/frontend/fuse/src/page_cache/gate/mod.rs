@@ -28,7 +28,6 @@ use std::time::Duration;
 use emberfs_types::Errno;
 use rustix::fs::CWD;
 use rustix::io::ioctl_fionread;
-use rustix::thread::{CapabilitySet, capabilities};
 use zerocopy::IntoBytes;
 
 use crate::abi::{self, opcode};
@@ -49,12 +48,8 @@ const DOUBT_OFFSET: u64 = 1;
 pub struct Gate(Arc<OwnedFd>);
 
 impl Gate {
-    /// Makes a group that watches nothing yet. This needs `CAP_SYS_ADMIN`, and `CAP_SYS_PTRACE` to tell
-    /// one call from another.
+    /// Makes a group that watches nothing yet.
     pub fn new() -> io::Result<Self> {
-        if !capabilities(None)?.effective.contains(CapabilitySet::SYS_PTRACE) {
-            return Err(io::ErrorKind::PermissionDenied.into());
-        }
         // Only a group of this class may choose the error of a call that it denies.
         let flags = libc::FAN_CLASS_PRE_CONTENT
             | libc::FAN_CLOEXEC

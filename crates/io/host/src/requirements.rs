@@ -1,0 +1,69 @@
+//! What a node needs of its machine. A node refuses to start without it, and `emberfs doctor` says so
+//! beforehand (`journal/one-configuration.md`).
+
+use std::fs;
+
+use rustix::thread::{CapabilitySet, capabilities};
+
+/// The first Linux that gives a dead daemon's requests to the next, and each pidfd an inode of its own.
+const LINUX_MIN: [u32; 2] = [6, 9];
+
+/// Why a node cannot run here. Each message ends with the remedy.
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+#[expect(missing_docs, reason = "the messages say it")]
+pub enum Unsupported {
+    #[error("Linux {0} is too old for a node: install 6.9 or later")]
+    OldKernel(String),
+    #[error(
+        "a node needs CAP_SYS_ADMIN and CAP_SYS_PTRACE, and this process lacks {0}: \
+         run it as root, and in a container add both capabilities"
+    )]
+    Capability(&'static str),
+    #[error(
+        "a node must inspect its callers, which `kernel.yama.ptrace_scope = 3` forbids: \
+         set that to 2 or less, and reboot"
+    )]
+    NoTracing,
+    #[error(
+        "/proc does not show this pid namespace: mount it afresh, as `unshare --mount-proc` does"
+    )]
+    ForeignProc,
+}
+
+/// Gives the kernel's release, if a node can run on it.
+pub fn check_kernel() -> Result<String, Unsupported> {
+    check_release(rustix::system::uname().release().to_string_lossy().into_owned())
+}
+
+fn check_release(release: String) -> Result<String, Unsupported> {
+    let numbers = release.split(|it: char| !it.is_ascii_digit()).flat_map(str::parse::<u32>);
+    if numbers.take(2).ge(LINUX_MIN) { Ok(release) } else { Err(Unsupported::OldKernel(release)) }
+}
+
+/// Checks that this process may mount, watch the mount's reads, and look into their callers.
+pub fn check_privileges() -> Result<(), Unsupported> {
+    let held = capabilities(None).map_or(CapabilitySet::empty(), |it| it.effective);
+    let needed = [
+        (CapabilitySet::SYS_ADMIN, "CAP_SYS_ADMIN"),
+        (CapabilitySet::SYS_PTRACE, "CAP_SYS_PTRACE"),
+    ];
+    if let Some((_, name)) = needed.into_iter().find(|it| !held.contains(it.0)) {
+        Err(Unsupported::Capability(name))
+    } else if fs::read("/proc/sys/kernel/yama/ptrace_scope").is_ok_and(|it| it == b"3\n") {
+        Err(Unsupported::NoTracing)
+    } else if fs::read_link("/proc/self").ok() != Some(std::process::id().to_string().into()) {
+        Err(Unsupported::ForeignProc)
+    } else {
+        Ok(())
+    }
+}
+
+#[test]
+fn releases_are_compared_by_their_numbers() {
+    for release in ["6.9.0", "6.12.124+deb13-amd64", "7.0-rc1"] {
+        assert_eq!(check_release(release.into()), Ok(release.into()));
+    }
+    for release in ["6.8.12-generic", "6.1.0-40-amd64", "5.15.0", ""] {
+        assert_eq!(check_release(release.into()), Err(Unsupported::OldKernel(release.into())));
+    }
+}
