@@ -43,6 +43,11 @@ tests:
         values: 1x40
       - series: emberfs_volume_backup_overdue{instance="b", volume="1", path="/v"}
         values: 0x20 1x20
+      # A node without a schedule has no say.
+      - series: emberfs_volume_backup_overdue{instance="c", volume="1", path="/v"}
+        values: 0x40
+      - series: emberfs_volume_backup_scheduled{instance="c", volume="1", path="/v"}
+        values: 0x40
     alert_rule_test:
       - {alertname: EmberfsBackupOverdue, eval_time: 25m}
       - alertname: EmberfsBackupOverdue
@@ -52,6 +57,21 @@ tests:
             exp_annotations:
               summary: "Volume /v has missed three backups in a row."
               action: "Run `emberfs status` on its primary. Runbook: A backup is overdue or damaged."
+  - name: a volume whose nodes lack the schedule of the others is reported
+    interval: 1m
+    input_series:
+      - series: emberfs_volume_backup_scheduled{instance="a", volume="1", path="/v"}
+        values: 1x70
+      - series: emberfs_volume_backup_scheduled{instance="b", volume="2", path="/w"}
+        values: 0x70
+    alert_rule_test:
+      - alertname: EmberfsBackupUnscheduled
+        eval_time: 65m
+        exp_alerts:
+          - exp_labels: {severity: warning, volume: "2", path: /w}
+            exp_annotations:
+              summary: "The cluster has scheduled backups, but no node with a copy of /w takes any."
+              action: "Give its nodes the [backup] section of the others. Runbook: A backup is overdue or damaged."
   - name: a certificate gives a warning a month ahead, and wakes somebody once it has expired
     interval: 1m
     input_series:

@@ -80,12 +80,21 @@ groups:
           summary: "The disk of {{ $labels.instance }} has hung, is very slow, or has given back damaged data."
           action: "Damage is repaired from a peer. Check the disk, and drain the node if it is failing."
       - alert: EmberfsBackupOverdue
-        expr: min by (volume, path) (emberfs_volume_backup_overdue) == 1
+        expr: min by (volume, path) (emberfs_volume_backup_overdue unless emberfs_volume_backup_scheduled == 0) == 1
         for: 10m
         labels: {severity: warning}
         annotations:
           summary: "Volume {{ $labels.path }} has missed three backups in a row."
           action: "Run `emberfs status` on its primary. Runbook: A backup is overdue or damaged."
+      - alert: EmberfsBackupUnscheduled
+        expr: >-
+          max by (volume, path) (emberfs_volume_backup_scheduled) == 0
+          and on () max(emberfs_volume_backup_scheduled) == 1
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "The cluster has scheduled backups, but no node with a copy of {{ $labels.path }} takes any."
+          action: "Give its nodes the [backup] section of the others. Runbook: A backup is overdue or damaged."
       - alert: EmberfsJournalFull
         expr: emberfs_journal_fill_ratio > 0.8
         for: 5m

@@ -84,6 +84,11 @@ const BACKUP: &[Family<VolumeBackup>] = &[
 ];
 
 #[rustfmt::skip]
+const BACKUP_SCHEDULE: &[Family<emberfs_admin::backup::Status>] = &[
+    ("volume_backup_scheduled", "Whether this copy's node has a schedule, without which no backup counts as overdue.", |it| it.interval_seconds.is_some().into()),
+];
+
+#[rustfmt::skip]
 const REPLICA: &[Family<ReplicaStatus>] = &[
     ("replica_in_sync", "Whether a replica could take over at once, as its primary sees it.", |it| it.is_in_sync().into()),
     ("replica_lag_records", "Records that a replica has not flushed.", |it| it.lag_records as f64),
@@ -143,6 +148,8 @@ impl Collector for Metrics {
         encode(&mut page, SPACE, &spaces)?;
         encode(&mut page, REPLICA, &replicas)?;
         encode(&mut page, BACKUP, &backups)?;
+        let schedules = backups.into_iter().map(|(labels, _)| (labels, &status.backup));
+        encode(&mut page, BACKUP_SCHEDULE, &schedules.collect::<Vec<_>>())?;
         let peers = status.peers.iter().map(|it| (vec![("peer", it.node.to_string())], it));
         encode(&mut page, PEER, &peers.collect::<Vec<_>>())
     }

@@ -1,5 +1,6 @@
 //! `emberfs backup`. Only `run` needs a cluster: the other commands need the repository and its key.
 
+mod inherit;
 mod inspect;
 mod restore;
 mod run;
@@ -18,6 +19,7 @@ use emberfs_backup::{Access, BackupId, Progress, Repository, Secret, Summary};
 use serde_json::{Value, json};
 
 use crate::{packaged_config, print, show, status};
+pub use inherit::inherit_settings;
 
 const REDRAW: Duration = Duration::from_millis(250);
 

@@ -50,7 +50,13 @@ struct Dispatcher<'a> {
 impl Dispatcher<'_> {
     fn handle(&mut self, message: Message) {
         let Context { config, state, .. } = &**self.context;
+        let has_schedule = config.backup.as_ref().is_some_and(|it| it.interval().is_some());
         match message {
+            Message::Request(order)
+                if order.scheduled && order.report_to != config.node && has_schedule =>
+            {
+                self.context.report(&order, Stage::NotDue);
+            }
             Message::Request(order) => match self.choose_copy(&order) {
                 Some((node, position)) => self.context.send(node, Message::Run(order, position)),
                 None => self.refuse(&order, "it is not the volume's primary"),

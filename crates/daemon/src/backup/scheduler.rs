@@ -1,13 +1,17 @@
 //! Schedules the backups of the volumes that this node leads. It reads the time of each volume's
 //! last backup from the repository, so a new primary needs no state from the old one.
+//!
+//! A primary's node may lack the settings for backups. So a replica orders a backup that is late, and
+//! the primary obeys unless it has a schedule of its own.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::thread;
 use std::time::{Duration, Instant};
 
 use emberfs_admin as admin;
 use emberfs_backup::Repository;
-use emberfs_replication::RoleName;
+use emberfs_replication::{RoleName, VolumeStatus};
 use emberfs_types::VolumeId;
 
 use super::{Context, Message, Order, Settings, Stage};
@@ -25,6 +29,8 @@ struct Schedule {
     list_at: Instant,
     /// The order under way, and when it was given.
     order: Option<(u64, Instant)>,
+    /// Whether that order was given as a replica. Its setbacks then say nothing about the primary's own.
+    is_stand_in: bool,
     failures: u32,
     not_before: Instant,
 }
@@ -53,7 +59,13 @@ impl Scheduler<'_> {
         for copy in &status.engine.replication.volumes {
             let schedule = before.remove(&copy.volume).unwrap_or_else(|| {
                 self.context.state.note_backup(copy.volume, None);
-                Schedule { list_at: now, order: None, failures: 0, not_before: now }
+                Schedule {
+                    list_at: now,
+                    order: None,
+                    is_stand_in: false,
+                    failures: 0,
+                    not_before: now,
+                }
             });
             self.volumes.insert(copy.volume, schedule);
         }
@@ -90,14 +102,17 @@ impl Scheduler<'_> {
             schedule.follow(context, volume, interval.min(RETRY_AFTER));
         }
         let age = |volume| context.state.age(volume).unwrap_or(Duration::MAX);
-        let copies = status.engine.replication.volumes.iter();
-        let led = copies.filter(|copy| copy.role == RoleName::Primary).map(|copy| copy.volume);
         let is_idle = |it: &Schedule| it.order.is_none() && it.not_before <= now;
-        let mut due: Vec<_> =
-            led.filter(|&it| age(it) >= interval && is_idle(&self.volumes[&it])).collect();
-        due.sort_by_cached_key(|&volume| std::cmp::Reverse(age(volume)));
+        let is_due = |copy: &&VolumeStatus| {
+            let wait =
+                if copy.role == RoleName::Primary { interval } else { interval + interval / 10 };
+            age(copy.volume) >= wait && is_idle(&self.volumes[&copy.volume])
+        };
+        let due = status.engine.replication.volumes.iter().filter(is_due);
+        let mut due: Vec<_> = due.filter_map(|it| Some((it.volume, it.primary?))).collect();
+        due.sort_by_cached_key(|&(volume, primary)| (primary != status.node, Reverse(age(volume))));
         let under_way = self.volumes.values().filter(|it| it.order.is_some()).count();
-        for volume in due.into_iter().take(ORDERS_MAX.saturating_sub(under_way)) {
+        for (volume, primary) in due.into_iter().take(ORDERS_MAX.saturating_sub(under_way)) {
             let schedule = self.volumes.get_mut(&volume).expect("every copy is tracked");
             let order = Order {
                 id: rand::random(),
@@ -109,7 +124,8 @@ impl Scheduler<'_> {
                 scheduled: true,
             };
             schedule.order = Some((order.id, Instant::now()));
-            context.send(status.node, Message::Request(order));
+            schedule.is_stand_in = primary != status.node;
+            context.send(primary, Message::Request(order));
         }
     }
 }
@@ -118,11 +134,17 @@ impl Schedule {
     /// Looks whether the order under way has ended, and how.
     fn follow(&mut self, context: &Context, volume: VolumeId, retry_after: Duration) {
         let Some((order, given)) = self.order else { return };
-        let error = match context.state.report(order).map(|it| (it.node, it.stage)) {
+        let report = context.state.report(order).map(|it| (it.node, it.stage));
+        let is_shown = !self.is_stand_in || matches!(report, Some((_, Stage::Failed(_))));
+        let error = match report {
             Some((_, Stage::Running(_))) => return,
             None if given.elapsed() < ORDER_TIMEOUT => return,
             None => Some("the node that was taking it does not answer".into()),
-            Some((_, Stage::Done(_) | Stage::NotDue)) => None,
+            Some((_, Stage::Done(_))) => None,
+            Some((_, Stage::NotDue)) => {
+                self.not_before = Instant::now() + retry_after;
+                None
+            }
             Some((node, Stage::TryAgain(error) | Stage::Failed(error))) => {
                 Some(format!("node {node}: {error}"))
             }
@@ -130,7 +152,9 @@ impl Schedule {
         self.order = None;
         self.failures = if error.is_some() { self.failures.wrapping_add(1) } else { 0 };
         if let Some(error) = error {
-            context.state.note_error(volume, error);
+            if is_shown {
+                context.state.note_error(volume, error);
+            }
             self.not_before = Instant::now() + retry_after;
         }
     }

@@ -143,8 +143,12 @@ impl Repo {
 
     /// Restarts a cluster with this repository, and more settings, in each node's configuration.
     fn configure(&self, cluster: &mut Cluster, settings: &str) {
+        self.configure_only(&Vec::from_iter(cluster.nodes()), cluster, settings);
+    }
+
+    fn configure_only(&self, nodes: &[u32], cluster: &mut Cluster, settings: &str) {
         cluster.stop(Signal::TERM).unwrap();
-        for node in cluster.nodes() {
+        for &node in nodes {
             let path = cluster.node_dir(node).join("config.toml");
             let mut file = File::options().append(true).open(path).unwrap();
             let (url, key) = (&self.url, self.path("key").display().to_string());

@@ -143,3 +143,18 @@ fn the_schedule_of_a_new_cluster_does_not_bury_a_backup_whose_newest_manifest_is
     wait_for("the schedule", || (is_refused() || is_buried()).then_some(())).unwrap();
     assert!(!is_buried());
 }
+
+#[test]
+fn a_volume_is_backed_up_although_only_one_of_its_replicas_has_the_settings() {
+    let (mut cluster, repo) = (healthy(builder()), Repo::in_directory());
+    repo.configure_only(&[3], &mut cluster, "interval_s = 1");
+    let (mail, into) = (cluster.mount(1).join("mail"), repo.path("into"));
+    cluster.emberfs(&[&"volume", &"create", &mail, &"--primary=1", &"--replicas=2,3"]).unwrap();
+    deliver(&mail.join("inbox"), b"mail").unwrap();
+    let restore =
+        || repo.command(&[&"restore", &"/mail/inbox", &"--into", &into]).output().unwrap();
+    wait_for("a scheduled backup", || restore().status.success().then_some(())).unwrap();
+    let has_schedule = r#"emberfs_volume_backup_scheduled{volume="1",path="/mail"} 1"#;
+    let judges = [1, 3].map(|node| metrics(&cluster, node).contains(has_schedule));
+    assert_eq!(judges, [false, true]);
+}
