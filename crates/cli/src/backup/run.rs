@@ -10,7 +10,7 @@ use clap::Args;
 use emberfs_admin::backup::{Message, Order, Report, Stage};
 use emberfs_admin::{self as admin, Request, Response};
 use emberfs_backup::{Access, Repository, Summary, in_run};
-use emberfs_types::{AdminOp, Errno, FileId, Version};
+use emberfs_types::{AdminOp, Errno, FileId};
 use serde_json::{Value, json};
 
 use super::{Location, summary_json, time};
@@ -51,8 +51,6 @@ struct Task {
     /// When the order was given, or is to be.
     given: Instant,
     is_given: bool,
-    /// Whether the cluster knows [`AdminOp::Settle`].
-    can_settle: bool,
     bytes: u64,
 }
 
@@ -76,16 +74,8 @@ impl Options {
                 full: self.full,
                 scheduled: false,
             };
-            let (given, can_settle) = (Instant::now(), status.protocol.in_use >= Version::V2);
-            waiting.push_back(Task {
-                volume,
-                path,
-                order,
-                given,
-                is_given: false,
-                can_settle,
-                bytes: 0,
-            });
+            let given = Instant::now();
+            waiting.push_back(Task { volume, path, order, given, is_given: false, bytes: 0 });
         }
         if self.dry_run {
             let paths = waiting.iter().map(|task| &task.volume);
@@ -247,11 +237,8 @@ impl Task {
     }
 
     /// Has the primary collect the writes that have returned under a lease, or through a process's log.
-    /// Returns false if it could not. Version 1 has no such call.
+    /// Returns false if it could not.
     fn settle(&self) -> Result<bool> {
-        if !self.can_settle {
-            return Ok(true);
-        }
         let request = Request::VolumeAdmin(FileId::root_of(self.order.volume), AdminOp::Settle);
         match admin::ask(&self.path, &request)? {
             // A volume that has other trouble, such as full disks, needs its backup all the more.

@@ -1,6 +1,6 @@
 //! Backups of volumes in object storage, and restores from them.
 //!
-//! A backup is one volume at one committed position. It is made of immutable objects:
+//! A backup is one volume at one committed position. All objects but the catalogs are immutable:
 //!
 //! ```text
 //! config                       the format, and what is needed to check a key
@@ -9,6 +9,8 @@
 //! data/VOLUME/BACKUP_N         a pack of file contents, or a sorted table of the index
 //! locks/VOLUME/BACKUP_PARENT   a backup that is running
 //! damaged/VOLUME/BACKUP_N      an object that has been found damaged
+//! catalogs/VOLUME              names the backups and locks, in case a listing lacks one
+//! catalogs/volumes             names the volumes, likewise
 //! ```
 //!
 //! The index is a log-structured merge tree of attributes, directory entries and extents. A backup
@@ -22,6 +24,7 @@
 #![forbid(unsafe_code)]
 
 mod backup;
+mod catalog;
 mod crypto;
 mod error;
 mod index;

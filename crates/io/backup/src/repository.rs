@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::crypto::{self, Cipher, MasterKey, Secret};
 use crate::manifest::{BackupId, Manifest, Object, ObjectId, Summary};
 use crate::storage::{self, Storage};
-use crate::{Error, Result, parallel};
+use crate::{Error, Result, catalog, parallel};
 
 /// The version of everything that is stored. It changes with any type that is.
 const FORMAT: u32 = 1;
@@ -90,9 +90,11 @@ impl Repository {
         if !url.contains("://") {
             fs::create_dir_all(url).map_err(Error::file(url))?;
         }
-        let storage = Storage::connect(url, &access.variables)?;
+        let storage = Storage::probe(url, &access.variables)?;
         match storage.get(CONFIG) {
-            Err(Error::Missing(_)) if storage.list("manifests")?.is_empty() => {}
+            Err(Error::Missing(_))
+                if storage.list("manifests")?.is_empty()
+                    && !storage.exists(catalog::VOLUMES)? => {}
             Ok(_) | Err(Error::Missing(_)) => return Err(Error::AlreadyARepository(url.clone())),
             Err(error) => return Err(error),
         }
@@ -106,8 +108,7 @@ impl Repository {
 
     /// Opens a repository, and checks the key.
     pub fn open(access: &Access) -> Result<Self> {
-        let storage = Storage::connect(&access.url, &access.variables)?;
-        let config = match storage.get(CONFIG) {
+        let config = match Storage::probe(&access.url, &access.variables)?.get(CONFIG) {
             Err(Error::Missing(_)) => return Err(Error::NotARepository(access.url.clone())),
             config => serde_json::from_slice::<Config>(&config?).ok(),
         };
@@ -126,7 +127,7 @@ impl Repository {
         if key.pseudonym(b"") != config.key_check {
             return Err(Error::WrongKey(access.url.clone()));
         }
-        Ok(Self { storage, key })
+        Ok(Self { storage: Storage::connect(&access.url, &access.variables)?, key })
     }
 
     /// Makes a backup fail, even one that waits for the store, once `cancel` gives a reason.
@@ -170,28 +171,14 @@ impl Repository {
         VolumeStore { repository: self, prefix: self.prefix(path) + VOLUME_MARKER }
     }
 
-    /// The volumes at or below `path` that have objects of this kind, with the objects' last names.
-    pub(crate) fn volumes_with(
-        &self,
-        kind: &str,
-        path: &[u8],
-    ) -> Result<BTreeMap<String, Vec<String>>> {
-        let mut volumes = BTreeMap::<_, Vec<_>>::new();
-        for listed in self.storage.list(&format!("{kind}{}", self.prefix(path)))? {
-            if let Some((prefix, name)) = listed.name[kind.len()..].rsplit_once('/') {
-                volumes.entry(prefix.to_owned()).or_default().push(name.to_owned());
-            }
-        }
-        Ok(volumes)
-    }
-
     /// The volumes at or below `path`, each with its backups in order.
     pub(crate) fn volumes_below(&self, path: &[u8]) -> Result<Vec<VolumeBackups<'_>>> {
-        let volumes = self.volumes_with("manifests", path)?.into_iter().map(|(prefix, names)| {
-            let ids = names.iter().filter_map(|name| name.parse().ok()).collect();
-            (VolumeStore { repository: self, prefix }, ids)
-        });
-        Ok(volumes.collect())
+        let mut volumes = parallel::map(self.known_volumes(path)?, |prefix| {
+            let volume = VolumeStore { repository: self, prefix };
+            volume.backups().map(|ids| (volume, ids))
+        })?;
+        volumes.retain(|(_, ids)| !ids.is_empty());
+        Ok(volumes)
     }
 
     /// The volumes above `path`, outermost first, each with its backups in order.
@@ -219,7 +206,7 @@ impl Repository {
         // A volume whose first backup has not ended has only a lock.
         if volumes.is_empty()
             && components(path).next().is_some()
-            && self.volumes_with("locks", path)?.is_empty()
+            && self.known_volumes(path)?.is_empty()
         {
             return Err(Error::Refused(format!(
                 "{} is in no backup that can be read. The path starts at the top of the file \
@@ -232,28 +219,20 @@ impl Repository {
 
     /// The backups that have lost their manifests, of the volumes at, below and above `path`.
     pub(crate) fn lost_backups(&self, path: &[u8]) -> Result<Vec<(VolumeStore<'_>, BackupId)>> {
-        let mut receipts = self.volumes_with("receipts", path)?;
-        let names: Vec<_> = components(path).collect();
-        for depth in 0..names.len() {
-            let volume = self.volume(&names[..depth].join(&b'/'));
-            let ids = volume.receipts()?.iter().map(ToString::to_string).collect();
-            receipts.insert(volume.prefix, ids);
-        }
-        // A receipt is written after its manifest, and deleted before it. So the manifests must be
-        // listed between two listings of the receipts.
-        let volumes = self.volumes_above(path)?.into_iter().chain(self.volumes_below(path)?);
-        let manifests: BTreeMap<_, _> = volumes.map(|(it, ids)| (it.prefix, ids)).collect();
-        let mut lost = Vec::new();
-        for (prefix, ids) in receipts {
-            let mut ids: Vec<BackupId> = ids.iter().filter_map(|id| id.parse().ok()).collect();
-            ids.retain(|id| manifests.get(&prefix).is_none_or(|found| !found.contains(id)));
-            if !ids.is_empty() {
-                let volume = VolumeStore { repository: self, prefix };
-                let remaining = volume.receipts()?.into_iter().filter(|id| ids.contains(id));
-                lost.extend(remaining.map(|id| (volume.clone(), id)));
+        let (mut prefixes, names) =
+            (self.known_volumes(path)?, components(path).collect::<Vec<_>>());
+        prefixes.extend((0..names.len()).map(|it| self.volume(&names[..it].join(&b'/')).prefix));
+        let lost = parallel::map(prefixes, |prefix| {
+            let (volume, mut lost) = (VolumeStore { repository: self, prefix }, Vec::new());
+            let (receipts, backups) = (volume.receipts()?, volume.backups()?);
+            for id in receipts.into_iter().filter(|id| !backups.contains(id)) {
+                if volume.has_lost_manifest(id)? {
+                    lost.push((volume.clone(), id));
+                }
             }
-        }
-        Ok(lost)
+            Ok(lost)
+        })?;
+        Ok(lost.concat())
     }
 
     pub(crate) fn is_above(&self, volume: &VolumeStore<'_>, path: &[u8]) -> bool {
@@ -261,9 +240,16 @@ impl Repository {
     }
 
     /// Each name is hashed by itself, so that a listing finds the volumes below a path.
-    fn prefix(&self, path: &[u8]) -> String {
+    pub(crate) fn prefix(&self, path: &[u8]) -> String {
         components(path).flat_map(|name| ["/".into(), self.key.pseudonym(name)]).collect()
     }
+}
+
+/// Whether this has the form of a volume's prefix.
+pub fn is_prefix(text: &str) -> bool {
+    let is_pseudonym = |it: &str| !it.is_empty() && it.bytes().all(|it| it.is_ascii_hexdigit());
+    let names = text.strip_suffix(VOLUME_MARKER).filter(|_| text.starts_with('/'));
+    names.is_some_and(|names| names.split('/').skip(1).all(is_pseudonym))
 }
 
 /// The names in a path.
@@ -285,10 +271,13 @@ impl VolumeStore<'_> {
         &self.repository.storage
     }
 
-    /// The volume's backups, oldest first.
-    pub fn backups(&self) -> Result<Vec<BackupId>> {
-        let listed = self.storage().list(&format!("manifests{}", self.prefix))?;
-        Ok(listed.iter().filter_map(|it| it.name.rsplit('/').next()?.parse().ok()).collect())
+    pub fn has_manifest(&self, id: BackupId) -> Result<bool> {
+        self.storage().exists(&self.manifest_name(id))
+    }
+
+    /// Whether a backup that has been complete is gone, and not by `prune`, which deletes the receipt first.
+    pub fn has_lost_manifest(&self, id: BackupId) -> Result<bool> {
+        Ok(!self.has_manifest(id)? && self.storage().exists(&self.receipt_name(id))?)
     }
 
     pub fn manifest_name(&self, id: BackupId) -> String {
@@ -305,12 +294,6 @@ impl VolumeStore<'_> {
         let mut object = Vec::new();
         cipher.append_value(&mut object, manifest);
         self.storage().put(&cipher.object, object)
-    }
-
-    /// The backups that are known to have been complete, oldest first.
-    pub fn receipts(&self) -> Result<Vec<BackupId>> {
-        let listed = self.storage().list(&format!("receipts{}", self.prefix))?;
-        Ok(listed.iter().filter_map(|it| it.name.rsplit('/').next()?.parse().ok()).collect())
     }
 
     /// Records that a backup is complete, so that the loss of its manifest will show.
@@ -341,7 +324,7 @@ impl VolumeStore<'_> {
         Ok(Object { size, hash, live: size })
     }
 
-    /// The packs and tables that exist, with their sizes.
+    /// The packs and tables that are listed, with their sizes.
     pub fn objects(&self) -> Result<BTreeMap<ObjectId, u64>> {
         let listed = self.storage().list(&format!("data{}", self.prefix))?;
         Ok(listed.iter().filter_map(|it| Some((object_id(&it.name)?, it.size))).collect())

@@ -3,6 +3,7 @@
 //! No request waits for ever: each has a deadline, and can be cancelled while it waits.
 
 use std::collections::BTreeMap;
+use std::io;
 use std::ops::Range;
 use std::pin::pin;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -15,28 +16,43 @@ use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
-use object_store::{ClientConfigKey, ObjectStore, ObjectStoreExt, RetryConfig};
+use object_store::{BackoffConfig, ClientConfigKey, ObjectStore, ObjectStoreExt, RetryConfig};
 use rustix::io::Errno;
 use tokio::runtime::{self, Runtime};
+use walkdir::WalkDir;
 
 use crate::{Error, Result};
 
 /// The S3 client has shorter timeouts of its own. This one is for a directory that hangs.
 const DEADLINE: Duration = Duration::from_mins(10);
 const CANCEL_POLL: Duration = Duration::from_millis(100);
-const RETRIES: usize = 5;
-const RETRY_TIMEOUT: Duration = Duration::from_secs(30);
+/// For how long a request to S3 is repeated after a timeout, a broken connection or a server's error.
+const RETRY_FOR: Duration = Duration::from_mins(5);
+/// The same for the first request, whose failure usually means a wrong address.
+const FIRST_RETRY_FOR: Duration = Duration::from_secs(8);
+const BACKOFF_MAX: Duration = Duration::from_secs(3);
 /// How many ranged reads one call has in flight.
 const CONCURRENT_READS: usize = 8;
 
 /// Returns the reason to stop, once there is one.
 pub type Cancel = Box<dyn Fn() -> Option<String> + Send + Sync>;
 
+/// Is given a prefix and its true listing, and returns what a faulty store would.
+#[cfg(test)]
+type SpoilListing = Box<dyn Fn(&str, Vec<Listed>) -> Vec<Listed> + Send + Sync>;
+
 /// An entry of a listing.
+#[derive(Clone)]
 pub struct Listed {
     pub name: String,
     pub size: u64,
     pub modified: DateTime<Utc>,
+}
+
+impl From<object_store::ObjectMeta> for Listed {
+    fn from(found: object_store::ObjectMeta) -> Self {
+        Self { name: found.location.to_string(), size: found.size, modified: found.last_modified }
+    }
 }
 
 pub struct Storage {
@@ -46,14 +62,27 @@ pub struct Storage {
     runtime: Option<Runtime>,
     cancel: Cancel,
     downloaded: AtomicU64,
+    #[cfg(test)]
+    pub spoil_listing: Option<SpoilListing>,
 }
 
 impl Storage {
     /// `variables` are the `AWS_*` variables, which only S3 uses.
     pub fn connect(url: &str, variables: &BTreeMap<String, String>) -> Result<Self> {
+        Self::new(url, variables, RETRY_FOR)
+    }
+
+    /// As [`Self::connect`], for finding out soon whether the store is there at all.
+    pub fn probe(url: &str, variables: &BTreeMap<String, String>) -> Result<Self> {
+        Self::new(url, variables, FIRST_RETRY_FOR)
+    }
+
+    fn new(url: &str, variables: &BTreeMap<String, String>, retry_for: Duration) -> Result<Self> {
         let failed = |cause: String| Error::Storage { repository: url.into(), cause };
         let store: Box<dyn ObjectStore> = match url.split_once("://") {
-            Some(("s3", rest)) => s3(rest, variables).map_err(|error| failed(error.to_string()))?,
+            Some(("s3", rest)) => {
+                s3(rest, variables, retry_for).map_err(|error| failed(error.to_string()))?
+            }
             Some(_) => return Err(failed("it is neither a directory nor s3://BUCKET".into())),
             None => {
                 let dir = LocalFileSystem::new_with_prefix(url);
@@ -68,6 +97,8 @@ impl Storage {
             runtime: Some(runtime.build().map_err(|error| failed(error.to_string()))?),
             cancel: Box::new(|| None),
             downloaded: AtomicU64::new(0),
+            #[cfg(test)]
+            spoil_listing: None,
         })
     }
 
@@ -98,10 +129,16 @@ impl Storage {
         Ok(bytes)
     }
 
-    /// When an object was stored, by the store's clock.
-    pub fn modified(&self, name: &str) -> Result<DateTime<Utc>> {
-        let found = self.wait(self.store.head(&name.into()))?;
-        found.map(|it| it.last_modified).map_err(|error| self.failed(&error))
+    /// An object's size, and when it was stored by the store's clock, if it exists.
+    pub fn find(&self, name: &str) -> Result<Option<Listed>> {
+        match self.wait(self.store.head(&name.into()))? {
+            Err(object_store::Error::NotFound { .. }) => Ok(None),
+            found => Ok(Some(found.map_err(|error| self.failed(&error))?.into())),
+        }
+    }
+
+    pub fn exists(&self, name: &str) -> Result<bool> {
+        Ok(self.find(name)?.is_some())
     }
 
     /// Reads parts of objects, and returns them in order.
@@ -126,16 +163,19 @@ impl Storage {
         }
     }
 
-    /// The objects below a prefix, at any depth, in order of name.
+    /// Objects below a prefix, at any depth. Some may be missing, and some may have been deleted.
     pub fn list(&self, prefix: &str) -> Result<Vec<Listed>> {
-        let listing = self.store.list(Some(&prefix.into())).map_ok(|found| Listed {
-            name: found.location.to_string(),
-            size: found.size,
-            modified: found.last_modified,
-        });
-        let listed = self.wait(listing.try_collect())?;
-        let mut listed: Vec<_> = listed.map_err(|error| self.failed(&error))?;
-        listed.sort_unstable_by(|a, b| a.name.cmp(&b.name));
+        if self.url.contains("://") {
+            let listing = self.store.list(Some(&prefix.into())).map_ok(Listed::from);
+            return self.wait(listing.try_collect())?.map_err(|error| self.failed(&error));
+        }
+        let (top, below) = (self.url.clone(), prefix.to_owned());
+        let walk = async { tokio::task::spawn_blocking(move || walk(&top, &below)).await? };
+        let listed = self.wait(walk)?.map_err(|error| self.failed(&error))?;
+        #[cfg(test)]
+        if let Some(spoil) = &self.spoil_listing {
+            return Ok(spoil(prefix, listed));
+        }
         Ok(listed)
     }
 
@@ -170,9 +210,9 @@ impl Storage {
         }
     }
 
-    fn failed(&self, error: &object_store::Error) -> Error {
+    fn failed(&self, error: &(dyn std::error::Error + 'static)) -> Error {
         // The client's own message leaves out the root cause, such as a refused connection.
-        let causes = std::iter::successors(Some(error as &dyn std::error::Error), |it| it.source());
+        let causes = std::iter::successors(Some(error), |it| it.source());
         let (mut cause, root) = (error.to_string(), causes.last().unwrap_or(error).to_string());
         if !cause.contains(&root) {
             cause = format!("{cause}: {root}");
@@ -188,6 +228,22 @@ impl Drop for Storage {
             runtime.shutdown_background();
         }
     }
+}
+
+/// Lists a repository in a directory. The client's own listing leaves out a file whose `stat` fails.
+fn walk(top: &str, prefix: &str) -> io::Result<Vec<Listed>> {
+    let describe = |entry: walkdir::Result<walkdir::DirEntry>| -> io::Result<_> {
+        let entry = entry?;
+        let (found, name) = (entry.metadata()?, entry.path().strip_prefix(top).ok());
+        let (size, modified) = (found.len(), found.modified()?.into());
+        let name = name.and_then(|it| it.to_str()).filter(|_| found.is_file());
+        Ok(name.map(|name| Listed { name: name.into(), size, modified }))
+    };
+    let entries = WalkDir::new(std::path::Path::new(top).join(prefix)).follow_links(true);
+    let found = entries.into_iter().filter_map(|entry| describe(entry).transpose());
+    found
+        .filter(|it| !matches!(it, Err(error) if error.kind() == io::ErrorKind::NotFound))
+        .collect()
 }
 
 /// Whether a directory's disk could not read a sector, or its file system found a wrong checksum.
@@ -263,6 +319,7 @@ pub fn expect_self_contained(variables: &BTreeMap<String, String>) -> Result<()>
 fn s3(
     location: &str,
     variables: &BTreeMap<String, String>,
+    retry_timeout: Duration,
 ) -> object_store::Result<Box<dyn ObjectStore>> {
     let (bucket, prefix) = location.split_once('/').unwrap_or((location, ""));
     let mut builder = AmazonS3Builder::new();
@@ -278,8 +335,34 @@ fn s3(
     if variables.iter().any(is_plain) {
         builder = builder.with_allow_http(true);
     }
-    let retry =
-        RetryConfig { max_retries: RETRIES, retry_timeout: RETRY_TIMEOUT, ..Default::default() };
+    let backoff = BackoffConfig { max_backoff: BACKOFF_MAX, ..BackoffConfig::default() };
+    let retry = RetryConfig { backoff, max_retries: usize::MAX, retry_timeout };
     let store = builder.with_bucket_name(bucket).with_retry(retry).build()?;
     Ok(Box::new(PrefixStore::new(store, Path::parse(prefix)?)))
+}
+
+#[test]
+fn a_read_outlasts_a_store_that_asks_it_to_slow_down() {
+    use std::io::{BufRead, BufReader, Write};
+
+    let server = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let endpoint = format!("http://{}", server.local_addr().unwrap());
+    std::thread::spawn(move || {
+        for status in [503; 7].into_iter().chain([200]) {
+            let (mut client, _) = server.accept().unwrap();
+            BufReader::new(&client).lines().map(io::Result::unwrap).find(String::is_empty);
+            write!(
+                client,
+                "HTTP/1.1 {status} -\r\nConnection: close\r\nContent-Length: 4\r\n\r\nmail"
+            )
+            .unwrap();
+        }
+    });
+    let variables = [
+        ("AWS_ENDPOINT_URL", &*endpoint),
+        ("AWS_ACCESS_KEY_ID", "x"),
+        ("AWS_SECRET_ACCESS_KEY", "x"),
+    ];
+    let variables = variables.map(|(name, value)| (name.into(), value.into())).into();
+    assert_eq!(Storage::connect("s3://bucket", &variables).unwrap().get("inbox").unwrap(), "mail");
 }

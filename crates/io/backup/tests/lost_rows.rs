@@ -66,7 +66,6 @@ fn a_lost_row_costs_a_backup_only_its_neighbours_and_no_restore_hides_the_loss()
                 same_history_only: true,
                 run: 0,
                 has_every_mount_point: &|_| true,
-                keeps_receipts: true,
                 bytes_per_second: u64::MAX,
                 skips_damage: &|_| true,
             };
@@ -124,7 +123,6 @@ fn prune_keeps_the_last_backup_of_a_file_although_a_later_one_lacks_no_more_byte
             same_history_only: false,
             run: 0,
             has_every_mount_point: &|_| true,
-            keeps_receipts: true,
             bytes_per_second: u64::MAX,
             skips_damage: &|_| true,
         };

@@ -42,7 +42,6 @@ fn a_stalled_backup_does_not_make_a_new_volume_look_removed() {
             run: 0,
             // This stands for the primary. The test of a node that is cut off has a real one.
             has_every_mount_point: &|_| is_current,
-            keeps_receipts: true,
             bytes_per_second: u64::MAX,
             skips_damage: &|_| false,
         };
@@ -84,7 +83,6 @@ fn a_snapshot_may_lack_a_new_volume_only_within_the_margin() {
             same_history_only: true,
             run: 0,
             has_every_mount_point: &|_| true,
-            keeps_receipts: true,
             bytes_per_second: u64::MAX,
             skips_damage: &|_| false,
         };

@@ -143,7 +143,7 @@ impl Repo {
 
     /// Restarts a cluster with this repository, and more settings, in each node's configuration.
     fn configure(&self, cluster: &mut Cluster, settings: &str) {
-        self.configure_only(&Vec::from_iter(cluster.nodes()), cluster, settings);
+        self.configure_only(&cluster.nodes().collect::<Vec<_>>(), cluster, settings);
     }
 
     fn configure_only(&self, nodes: &[u32], cluster: &mut Cluster, settings: &str) {

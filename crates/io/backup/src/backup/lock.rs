@@ -7,10 +7,14 @@
 //! a wrong guess, or a wrong clock, can make a backup fail, but cannot leave one that lacks
 //! objects.
 
+use std::collections::BTreeMap;
+use std::fmt;
+use std::str::FromStr;
+
 use chrono::{DateTime, TimeDelta, Utc};
 use emberfs_types::Timestamp;
 
-use crate::manifest::BackupId;
+use crate::manifest::{BackupId, ObjectId};
 use crate::repository::VolumeStore;
 use crate::{Error, Result, parallel};
 
@@ -18,7 +22,7 @@ const ABANDONED_AFTER: TimeDelta = TimeDelta::hours(6);
 /// How far a node's clock may be ahead of the store's. S3 refuses requests at about this skew.
 const SKEW_MAX: TimeDelta = TimeDelta::minutes(15);
 
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Lock {
     pub backup: BackupId,
     pub parent: Option<BackupId>,
@@ -29,7 +33,7 @@ impl Lock {
     /// date far in the future would pass to them all. The store's time is then taken instead.
     pub fn take(volume: &VolumeStore<'_>, time: DateTime<Utc>, run: u64) -> Result<Self> {
         let lock = Self::take_at(volume, time, run)?;
-        let stored = volume.storage().modified(&lock.name(volume))?;
+        let stored = volume.storage().find(&lock.name(volume))?.map_or(time, |it| it.modified);
         if time - stored <= SKEW_MAX {
             return Ok(lock);
         }
@@ -56,6 +60,7 @@ impl Lock {
         loop {
             let lock = Self { backup: BackupId::new(time, parent).joining(run), parent };
             volume.storage().put(&lock.name(volume), Vec::new())?;
+            volume.enter_in_catalogs(Some(lock)).inspect_err(|_| _ = lock.release(volume))?;
             // A `prune` that has not seen the lock keeps the newest backup, and may delete any other.
             parent = volume.backups()?.pop();
             if parent == lock.parent {
@@ -65,20 +70,32 @@ impl Lock {
         }
     }
 
-    /// The volume's locks, each with whether its backup seems dead.
-    pub fn list(volume: &VolumeStore<'_>, now: DateTime<Utc>) -> Result<Vec<(Self, bool)>> {
-        let is_old = |time: DateTime<Utc>| now - time > ABANDONED_AFTER;
-        let mut locks = Vec::new();
-        for listed in volume.storage().list(&format!("locks{}", volume.prefix))? {
-            let Some(lock) = Self::parse(&listed.name) else { continue };
-            let is_dead = is_old(listed.modified) && {
-                let objects = volume.storage().list(&format!("data{}", volume.prefix))?;
-                let own = lock.backup.to_string();
-                objects.iter().filter(|it| it.name.contains(&own)).all(|it| is_old(it.modified))
-            };
-            locks.push((lock, is_dead));
+    /// Whether the backup has written nothing for a long time. `listed` has the volume's objects.
+    pub fn seems_dead(
+        self,
+        volume: &VolumeStore<'_>,
+        listed: &BTreeMap<ObjectId, u64>,
+    ) -> Result<bool> {
+        let is_recent = |name: String| -> Result<_> {
+            let found = volume.storage().find(&name)?;
+            Ok(found.map(|it| Utc::now() - it.modified <= ABANDONED_AFTER))
+        };
+        if is_recent(self.name(volume))? != Some(false) {
+            return Ok(false);
         }
-        Ok(locks)
+        // The listing may lack the latest objects. Packs have even numbers, and tables odd ones.
+        for parity in [0, 1] {
+            let is_own = |id: &&ObjectId| id.backup == self.backup && id.number % 2 == parity;
+            let last = listed.keys().rfind(is_own).map_or(parity, |id| id.number);
+            for number in (last..u32::MAX).step_by(2) {
+                match is_recent(volume.object_name(ObjectId { backup: self.backup, number }))? {
+                    Some(true) => return Ok(false),
+                    Some(false) => {}
+                    None => break,
+                }
+            }
+        }
+        Ok(true)
     }
 
     /// Fails if `prune` has taken the backup for dead.
@@ -103,13 +120,23 @@ impl Lock {
     }
 
     fn name(self, volume: &VolumeStore<'_>) -> String {
-        let parent = self.parent.map_or_else(|| "none".into(), |parent| parent.to_string());
-        format!("locks{}/{}_{parent}", volume.prefix, self.backup)
+        format!("locks{}/{self}", volume.prefix)
     }
+}
 
-    pub fn parse(name: &str) -> Option<Self> {
-        let (backup, parent) = name.rsplit('/').next()?.split_once('_')?;
-        Some(Self { backup: backup.parse().ok()?, parent: parent.parse().ok() })
+impl fmt::Display for Lock {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let parent = self.parent.map_or_else(|| "none".into(), |parent| parent.to_string());
+        write!(f, "{}_{parent}", self.backup)
+    }
+}
+
+impl FromStr for Lock {
+    type Err = ();
+
+    fn from_str(name: &str) -> std::result::Result<Self, ()> {
+        let (backup, parent) = name.split_once('_').ok_or(())?;
+        Ok(Self { backup: backup.parse()?, parent: parent.parse().ok() })
     }
 }
 

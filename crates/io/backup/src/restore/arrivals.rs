@@ -10,7 +10,6 @@ use std::path::Path;
 use chrono::Utc;
 
 use super::RestorePlan;
-use crate::backup::Lock;
 use crate::manifest::{BackupId, Summary};
 use crate::{Repository, Result};
 
@@ -44,13 +43,11 @@ impl Arrival {
 impl Repository {
     pub(super) fn arrivals(&self) -> Result<Vec<Arrival>> {
         let mut arrivals = Vec::new();
-        for (prefix, names) in self.volumes_with(KIND, b"/")? {
-            arrivals.extend(names.iter().filter_map(|name| {
-                let (id, cluster) = name.split_once('_')?;
-                let (prefix, cluster) = (prefix.clone(), cluster.to_owned());
-                Some(Arrival { prefix, cluster, id: id.parse().ok()? })
-            }));
-        }
+        arrivals.extend(self.storage.list(KIND)?.iter().filter_map(|listed| {
+            let (prefix, name) = listed.name[KIND.len()..].rsplit_once('/')?;
+            let (id, cluster) = name.split_once('_')?;
+            Some(Arrival { prefix: prefix.into(), cluster: cluster.into(), id: id.parse().ok()? })
+        }));
         Ok(arrivals)
     }
 }
@@ -66,8 +63,10 @@ impl RestorePlan<'_> {
         }
         // A backup from before the restore must not look later, whatever the clocks say. Each
         // writes its manifest before it deletes its lock.
-        let locks = repository.volumes_with("locks", b"/")?.into_values().flatten();
-        let locks = locks.filter_map(|name| Some(Lock::parse(&name)?.backup));
+        let locks = crate::parallel::map(repository.known_volumes(b"/")?, |prefix| {
+            crate::repository::VolumeStore { repository, prefix }.locks()
+        })?;
+        let locks = locks.into_iter().flatten().map(|lock| lock.backup);
         let ended = repository.volumes_below(b"/")?.into_iter().flat_map(|(_, ids)| ids);
         let id = BackupId::new(Utc::now(), locks.chain(ended).max());
         let cluster = repository.key.pseudonym(qualified_name()?.as_bytes());

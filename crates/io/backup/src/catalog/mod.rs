@@ -1,0 +1,136 @@
+//! Finds the volumes, backups and locks of a repository without trusting a listing.
+//!
+//! A store can answer a listing with a page that is cut short, empty or out of date, and no error. Only
+//! a request for one object by its name is trusted. So a backup enters its names in *catalogs*, which
+//! have fixed names, before it uploads anything. Whatever a catalog has and a listing lacks is then
+//! asked for by name.
+//!
+//! An entry says only that an object may exist, so `prune` need not write here. Not every store has
+//! conditional writes, so of two backups that write one catalog at the same moment, one may undo the
+//! other's entry. Each enters itself again when it commits, along with all that the listings show.
+
+#[cfg(test)]
+mod tests;
+
+use std::collections::BTreeSet;
+
+use crate::backup::Lock;
+use crate::manifest::BackupId;
+use crate::repository::{VolumeStore, is_prefix};
+use crate::storage::Storage;
+use crate::{Error, Repository, Result, parallel};
+
+/// The catalog of the volumes' prefixes.
+pub const VOLUMES: &str = "catalogs/volumes";
+/// How often a backup writes a catalog that others keep replacing.
+const WRITES_MAX: usize = 32;
+
+/// A catalog is lines of text. They are parts of objects' names, so they need no encryption.
+type Lines = BTreeSet<String>;
+
+fn read(storage: &Storage, name: &str) -> Result<Lines> {
+    match storage.get(name) {
+        Err(Error::Missing(_)) => Ok(Lines::new()),
+        bytes => Ok(String::from_utf8_lossy(&bytes?).lines().map(Into::into).collect()),
+    }
+}
+
+/// Replaces a catalog by what `wanted` makes of it, until it lacks none of that.
+fn update(storage: &Storage, name: &str, wanted: impl Fn(&Lines) -> Result<Lines>) -> Result<()> {
+    for _ in 0..WRITES_MAX {
+        let stored = match read(storage, name) {
+            // A bad sector must not stop the backups.
+            Err(Error::Faulty(_)) => None,
+            stored => Some(stored?),
+        };
+        let wanted = wanted(stored.as_ref().unwrap_or(&Lines::new()))?;
+        if stored.is_some_and(|stored| wanted.is_subset(&stored)) {
+            return Ok(());
+        }
+        storage.put(name, Vec::from_iter(wanted).join("\n").into())?;
+    }
+    Err(Error::Refused(format!("the repository does not give back what is written to {name}")))
+}
+
+impl Repository {
+    /// The prefixes of the volumes at or below `path` that have, or have had, a backup or a lock.
+    pub(crate) fn known_volumes(&self, path: &[u8]) -> Result<BTreeSet<String>> {
+        let (mut prefixes, above) = (read(&self.storage, VOLUMES)?, self.prefix(path));
+        prefixes.retain(|it| it.starts_with(&above) && is_prefix(it));
+        for kind in ["locks", "manifests", "receipts"] {
+            let listed = self.storage.list(&format!("{kind}{above}"))?;
+            let names = listed.iter().filter_map(|it| it.name.strip_prefix(kind)?.rsplit_once('/'));
+            prefixes.extend(names.map(|(prefix, _)| prefix.to_owned()));
+        }
+        Ok(prefixes)
+    }
+}
+
+impl VolumeStore<'_> {
+    /// The volume's backups, oldest first.
+    pub fn backups(&self) -> Result<Vec<BackupId>> {
+        let mut catalog = self.catalog()?;
+        loop {
+            let backups = self.existing("manifests", &catalog)?;
+            // The newest may have been pruned meanwhile, in favour of one that had not yet begun.
+            let before = std::mem::replace(&mut catalog, self.catalog()?);
+            if catalog.is_subset(&before) {
+                return Ok(backups);
+            }
+        }
+    }
+
+    /// The backups that are known to have been complete, oldest first.
+    pub fn receipts(&self) -> Result<Vec<BackupId>> {
+        self.existing("receipts", &self.catalog()?)
+    }
+
+    /// The locks of the backups that are running, or that have died.
+    pub fn locks(&self) -> Result<Vec<Lock>> {
+        self.existing("locks", &self.catalog()?)
+    }
+
+    /// Brings the catalogs up to date, and enters a backup whose lock exists.
+    pub fn enter_in_catalogs(&self, own: Option<Lock>) -> Result<()> {
+        update(self.storage(), &self.catalog_name(), |stored| {
+            // A backup writes its manifest before it deletes its lock.
+            let locks: Vec<Lock> = self.existing("locks", stored)?.into_iter().chain(own).collect();
+            let ended = [self.existing("manifests", stored)?, self.existing("receipts", stored)?];
+            let ids = ended.into_iter().flatten().chain(locks.iter().map(|lock| lock.backup));
+            Ok(ids.map(|id| id.to_string()).chain(locks.iter().map(Lock::to_string)).collect())
+        })?;
+        if own.is_none() {
+            return Ok(());
+        }
+        update(self.storage(), VOLUMES, |stored| Ok(stored | &[self.prefix.clone()].into()))
+    }
+
+    fn catalog_name(&self) -> String {
+        format!("catalogs{}", self.prefix)
+    }
+
+    fn catalog(&self) -> Result<Lines> {
+        read(self.storage(), &self.catalog_name())
+    }
+
+    /// The volume's objects of one kind, in order. The store is asked for each one on which the listing
+    /// and the catalog disagree, and for the last on which they agree, since both may be out of date.
+    fn existing<T>(&self, kind: &str, catalog: &Lines) -> Result<Vec<T>>
+    where
+        T: std::str::FromStr + std::fmt::Display + Copy + Ord + Send + Sync,
+    {
+        let dir = format!("{kind}{}", self.prefix);
+        let exists = |id: &T| self.storage().exists(&format!("{dir}/{id}"));
+        let entered: BTreeSet<T> = catalog.iter().filter_map(|line| line.parse().ok()).collect();
+        let listed = self.storage().list(&dir)?;
+        let listed: BTreeSet<T> =
+            listed.iter().filter_map(|it| it.name.rsplit('/').next()?.parse().ok()).collect();
+        let mut found = &listed & &entered;
+        while found.last().map(exists).transpose()? == Some(false) {
+            found.pop_last();
+        }
+        let asked = parallel::map(&listed ^ &entered, |id| Ok(exists(&id)?.then_some(id)))?;
+        found.extend(asked.into_iter().flatten());
+        Ok(found.into_iter().collect())
+    }
+}
