@@ -48,8 +48,11 @@ pub struct Config {
     /// Tells the cluster from others of the same name. Release 0.2 did not write it.
     pub cluster_id: Option<ClusterId>,
     /// The protocol version with which the cluster was founded, at which a new data directory starts.
-    /// Release 0.2 did not write it, and founded its clusters with the oldest version.
+    /// Release 0.2 did not write it. `emberfs migrate` writes the version to which it takes the cluster.
     pub first_version: Option<Version>,
+    /// Whether `emberfs migrate` gave the cluster its id. See [`Self::name_in_backups`].
+    #[serde(default)]
+    pub migrated: bool,
     /// This node.
     pub node: NodeId,
     /// Where it listens for its peers.
@@ -274,6 +277,7 @@ impl Config {
             cluster,
             cluster_id: None,
             first_version: None,
+            migrated: false,
             node,
             listen,
             http: default_http(),
@@ -418,6 +422,12 @@ impl Config {
     /// See [`ClusterId::qualify`].
     pub fn qualified_name(&self) -> String {
         ClusterId::qualify(&self.cluster, self.cluster_id)
+    }
+
+    /// The name that the cluster's backups carry. A migration does not change it, so that the backups
+    /// from before and after it are one history.
+    pub fn name_in_backups(&self) -> String {
+        ClusterId::qualify(&self.cluster, self.cluster_id.filter(|_| !self.migrated))
     }
 
     /// Prepares to use the cluster's map.

@@ -100,7 +100,7 @@ pub struct Protocol {
 
 impl Default for Protocol {
     fn default() -> Self {
-        Self { in_use: Version::OLDEST, newest: Version::OLDEST }
+        Self { in_use: Version::OLDEST_RUNNABLE, newest: Version::OLDEST_RUNNABLE }
     }
 }
 

@@ -22,6 +22,7 @@ mod keys;
 mod lab;
 mod links;
 mod manual;
+mod migrate;
 mod paths;
 mod presence;
 mod remote;
@@ -110,6 +111,16 @@ enum Command {
     /// node can be rolled back. Afterwards none can. The command is refused unless every node is up
     /// and has been upgraded.
     Finalize(finalize::Finalize),
+    /// Take a stopped cluster that release 0.2 founded to this release
+    ///
+    /// Stop the mail software and every node, and install this release everywhere. Run `emberfs
+    /// migrate --dir DIR` on the administrator's machine. Then copy DIR/migration.json to each server,
+    /// run `emberfs migrate --apply migration.json` there, and start the node. This cannot be undone.
+    /// If either step is interrupted, run it again. A server that is down can take its step later.
+    ///
+    /// The cluster gets an id, and a key that authenticates the entries of its map. A cluster that was
+    /// finalized under release 0.3 also runs without those, and can be migrated at any later time.
+    Migrate(migrate::Migrate),
     /// Declare a node's copies lost for good, so that recovery stops waiting for them
     ///
     /// When fewer than two copies of a volume have stayed up, as after a power cut, recovery waits
@@ -152,7 +163,13 @@ pub fn main() -> ExitCode {
         (Some(dir), Command::Keys(keys::Command::Reload { .. })) => remote::run(&dir, None),
         // These need the authority's key, which is on this machine.
         (None, command)
-        | (_, command @ (Command::Init(_) | Command::Enroll(_) | Command::Keys(_))) => run(command),
+        | (
+            _,
+            command @ (Command::Init(_)
+            | Command::Enroll(_)
+            | Command::Keys(_)
+            | Command::Migrate(_)),
+        ) => run(command),
         (Some(dir), Command::Node(command)) => remote::run(&dir, command.forgets()),
         (Some(dir), _) => remote::run(&dir, None),
     })
@@ -187,6 +204,7 @@ fn run(command: Command) -> Result<ExitCode> {
         Command::Keys(command) => keys::run(command)?,
         Command::Node(node) => node.run()?,
         Command::Rebalance(rebalance) => rebalance.run()?,
+        Command::Migrate(command) => command.run()?,
         Command::Finalize(finalize) => finalize.run()?,
         Command::AcceptLoss(arguments) => accept_loss::run(&arguments)?,
         Command::ConfirmMap(confirm) => confirm.run()?,

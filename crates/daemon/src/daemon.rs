@@ -23,12 +23,11 @@ use tracing::{error, info, warn};
 use crate::core::{Core, Mailboxes, Parts};
 use crate::moves::Moves;
 use crate::process::{StopSignals, start_logging};
-use crate::{Error, dirs, http, restart};
+use crate::{Error, dirs, http, identity, migration, restart};
 
 /// Holds the supervisor's pid, in the environment of a daemon. Its standard input is `/dev/fuse`.
 pub const SUPERVISOR_VARIABLE: &str = "EMBERFS_SUPERVISOR";
-/// Is set in the environment of a daemon whose standard output is a socket to the supervisor's keeper
-/// of process logs. A supervisor of release 0.2 has none.
+/// Tells a daemon of release 0.3, after a rollback, that its standard output is the [`log_keeper`].
 pub const KEEPER_VARIABLE: &str = "EMBERFS_LOG_KEEPER";
 /// Is 1 in the environment of a daemon whose mount has a gate.
 pub const GATE_VARIABLE: &str = "EMBERFS_GATE";
@@ -36,7 +35,7 @@ pub const GATE_VARIABLE: &str = "EMBERFS_GATE";
 /// The supervisor sets this to 1 if sessions may still exist that the recovery table knows nothing of.
 pub const LOST_TABLE_VARIABLE: &str = "EMBERFS_LOST_TABLE";
 /// Holds the number of an inherited descriptor: the supervisor's memory for the
-/// [`RestartProof`](emberfs_journal::RestartProof). A supervisor of release 0.2 has none.
+/// [`RestartProof`](emberfs_journal::RestartProof).
 pub const PROOF_VARIABLE: &str = "EMBERFS_RESTART_PROOF";
 /// The same for the memory in which the daemon keeps what it has heard of the map.
 pub const MAP_CACHE_VARIABLE: &str = "EMBERFS_MAP_CACHE";
@@ -71,17 +70,17 @@ pub fn has_gate() -> bool {
     env::var_os(GATE_VARIABLE).is_some_and(|it| it == "1")
 }
 
-/// The socket to the supervisor's keeper of process logs, if it has one.
-pub fn log_keeper() -> io::Result<Option<OwnedFd>> {
-    env::var_os(KEEPER_VARIABLE).map(|_| io::stdout().as_fd().try_clone_to_owned()).transpose()
+/// The socket to the supervisor's keeper of process logs, which is the standard output.
+pub fn log_keeper() -> io::Result<OwnedFd> {
+    io::stdout().as_fd().try_clone_to_owned()
 }
 
-/// Opens the supervisor's memory that `variable` names, if there is any. A daemon that ran without
+/// Opens the supervisor's memory that `variable` names. A daemon that ran without
 /// keeping it would leave it stale, so a failure is fatal.
-pub fn inherited(variable: &str) -> Result<Option<fs::File>, Error> {
-    let Some(descriptor) = env::var_os(variable) else { return Ok(None) };
+pub fn inherited(variable: &str) -> Result<fs::File, Error> {
+    let descriptor = env::var_os(variable).ok_or(Error::OldSupervisor)?;
     let path = Path::new("/proc/self/fd").join(descriptor);
-    fs::File::options().read(true).write(true).open(&path).map(Some).map_err(Error::file(&path))
+    fs::File::options().read(true).write(true).open(&path).map_err(Error::file(&path))
 }
 
 pub fn main(path: &Path, supervisor: Pid) -> ! {
@@ -112,12 +111,7 @@ fn live(config: Result<Config, ConfigError>, path: &Path) -> Result<(), (Exit, E
         (if is_full { Exit::NoRuntimeRoom } else { Exit::CannotStart }, error)
     };
     let _span = tracing::info_span!("daemon", node = config.node.0).entered();
-    // A supervisor of release 0.2 does not pass its paths on. A new recovery table would fence nobody.
-    if !config.runtime_dir().join(emberfs_admin::SUPERVISOR_SOCKET).exists() {
-        let fix = "undo the change of it or of `data_dir`, or restart the node";
-        let error = ConfigError::field("runtime_dir", "is not the running supervisor's", fix);
-        return Err(cannot_start(error.into()));
-    }
+    inherited(PROOF_VARIABLE).map_err(cannot_start)?;
     let since = restart::waiting_since(&config.runtime_dir());
     start(&config, path, since).map_err(cannot_start)?.run(since).map_err(|error| match error {
         Error::Device(DeviceError::Unmounted) => (Exit::Unmounted, error),
@@ -137,7 +131,6 @@ fn start(config: &Config, path: &Path, since: Instant) -> Result<Core, Error> {
     // The next daemon assumes that this one is gone once it gets the lock, so only our exit may
     // release it.
     std::mem::forget(dirs::claim_data(config)?);
-    dirs::forget_stop(config)?;
     let device = io::stdin().as_fd().try_clone_to_owned()?;
     let (kept_until, kept) = restart::take_sessions(&config.runtime_dir())?;
     let prepare = || Ok((open(config, kept)?, InvalidatorLink::connect(&config.runtime_dir())));
@@ -154,18 +147,6 @@ fn start(config: &Config, path: &Path, since: Instant) -> Result<Core, Error> {
     Ok(core)
 }
 
-fn check_authorities(
-    config: &Config,
-    version: emberfs_types::Version,
-    tls: &emberfs_net::Tls,
-) -> Result<(), Error> {
-    // Only `emberfs dev` keeps its map in a directory, and it gives each cluster a random name.
-    if matches!(config.map, emberfs_map::Location::Etcd(_)) {
-        dirs::check_revocations(config, tls)?;
-    }
-    dirs::check_authorities(config, version, &tls.status().authorities)
-}
-
 fn open(config: &Config, kept: Vec<emberfs_engine::KeptSession>) -> Result<Parts, Error> {
     // The lease promises of an earlier daemon expire one term after this moment (R13), so read the
     // clock first.
@@ -173,8 +154,8 @@ fn open(config: &Config, kept: Vec<emberfs_engine::KeptSession>) -> Result<Parts
     let signals = StopSignals::catch()?;
     plant_bug();
     let tls = load_tls(config)?;
-    let version = dirs::cluster_version(config)?;
-    tls.iter().try_for_each(|it| check_authorities(config, version.get(), it))?;
+    let version = identity::cluster_version(config)?;
+    tls.iter().try_for_each(|it| identity::check_authority(config, it))?;
     let (mailboxes, inboxes) = Mailboxes::new(config.engine_threads())?;
 
     let (journal, recovery) = open_journal(config)?;
@@ -278,9 +259,8 @@ fn open_journal(config: &Config) -> Result<(FileJournal, emberfs_journal::Recove
         opened => opened,
     };
     let (journal, mut recovery) = opened.map_err(|error| Error::Log("journal", error))?;
-    if let Some(file) = inherited(PROOF_VARIABLE)? {
-        journal.resume_proof(file, &mut recovery)?;
-    }
+    journal.resume_proof(inherited(PROOF_VARIABLE)?, &mut recovery)?;
+    migration::add_nonces(config, &mut recovery);
     if journal.is_volatile() {
         warn!("the journal is on tmpfs, in place of persistent memory: a reboot loses this copy");
     }

@@ -13,6 +13,9 @@ use crate::daemon::Exit;
 #[derive(Debug, thiserror::Error)]
 #[expect(missing_docs, reason = "the messages say it")]
 pub enum Error {
+    /// A reload cannot replace the supervisor.
+    #[error("the node's supervisor is still of release 0.2: run `systemctl restart emberfs`")]
+    OldSupervisor,
     #[error(transparent)]
     Config(#[from] ConfigError),
     #[error("{} is in use by another emberfs node: stop that one first", .0.display())]
@@ -38,6 +41,20 @@ pub enum Error {
         .0.display()
     )]
     OtherAuthority(PathBuf),
+    #[error(
+        "{} is at protocol version 1, which this release does not run. Nothing has been changed. Stop \
+         every node, run `emberfs migrate --dir DIR` on the administrator's machine, and then run \
+         `emberfs migrate --apply migration.json` on each server. If the cluster has been finalized \
+         under release 0.3, and only this node missed that, add `first_version = 2` to its config.toml instead",
+        .0.display()
+    )]
+    Unmigrated(PathBuf),
+    #[error(
+        "the cluster has been migrated, but {} has not. Copy migration.json from the administrator's \
+         directory, and run `emberfs migrate --apply migration.json` on this server",
+        .0.display()
+    )]
+    NodeUnmigrated(PathBuf),
     #[error("cannot use {}: {}", .0.display(), .1)]
     File(PathBuf, io::Error),
     #[error(

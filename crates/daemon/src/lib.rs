@@ -24,7 +24,9 @@ mod dirs;
 mod eio_log;
 mod error;
 mod http;
+mod identity;
 mod metrics;
+mod migration;
 pub mod mount_point;
 mod moves;
 mod process;
@@ -35,9 +37,10 @@ use std::path::Path;
 
 use emberfs_admin::Config;
 
-pub use dirs::check_identities;
 pub use dirs::remove_runtime;
 pub use error::Error;
+pub use identity::check_identities;
+pub use migration::MigratingDirs;
 
 /// Runs a node until SIGINT or SIGTERM.
 ///

@@ -48,6 +48,10 @@ pub struct Options {
     /// again and finalize. No call may fail
     #[arg(long, value_name = "COMMAND", conflicts_with_all = ["faults", "repeats", "at_once"])]
     upgrade_to: Option<PathBuf>,
+    /// Start at the previous protocol version, and finalize after half of the faults. With
+    /// --repeats=0, no call may fail
+    #[arg(long, conflicts_with = "upgrade_to")]
+    finalize: bool,
     /// The parent directory for the cluster and the history [default: the temporary directory]
     #[arg(long, value_name = "DIR")]
     under: Option<PathBuf>,
@@ -70,6 +74,7 @@ pub fn run(options: &Options) -> Result<bool> {
     let builds = options.upgrade_to.as_deref().map(stage).transpose()?;
     let command = builds.as_ref().map_or(command, Builds::command);
     let builder = Cluster::builder(command).nodes(load.nodes).under(under);
+    let builder = builder.options(options.finalize.then_some("--unfinalized"));
     let cluster = builder.options(SIZES).options(&options.dev).start()?;
     let kinds = if options.faults.is_empty() { Kind::value_variants() } else { &options.faults };
     let kinds = if builds.is_some() { &[] } else { kinds };
@@ -79,8 +84,9 @@ pub fn run(options: &Options) -> Result<bool> {
     let outcome = keep_logs(&cluster, out.path()).and(outcome);
     drop(cluster);
     let recording = Recording::read(slice::from_ref(&out.path().to_owned()))?;
+    let is_only_upgraded = builds.is_some() || (options.finalize && rounds.is_empty());
     let held =
-        verdict::print(&recording) & (builds.is_none() || verdict::print_failures(&recording));
+        verdict::print(&recording) & (!is_only_upgraded || verdict::print_failures(&recording));
     if options.keep || !held || outcome.is_err() {
         out.disable_cleanup(true);
         println!("\nThe record and the nodes' logs are in {}", out.path().display());
@@ -101,6 +107,8 @@ fn exercise(
         let mut machine = Machine::new(&options.load, node, 0, dirs, out.to_owned())?;
         if let Some(builds) = builds {
             machine.prepare_for_upgrade(builds.command());
+        } else if options.finalize && rounds.is_empty() {
+            machine.prepare_for_upgrade(installed_command()?);
         }
         Ok(machine)
     };
@@ -115,9 +123,12 @@ fn exercise(
         let work = |machine| scope.spawn(move || Machine::work(machine, goes_on));
         let client_groups: Vec<_> = machines.iter().map(work).collect();
         let mut rng = SmallRng::seed_from_u64(!options.load.seed);
+        let (early, late) = rounds.split_at(if options.finalize { rounds.len() / 2 } else { 0 });
         let outcome = begin_without_faults(cluster, &injector, &options.load, &mut rng)
             .and_then(|()| builds.map_or(Ok(()), |builds| upgrade::play(builds, cluster)))
-            .and_then(|()| inject_rounds(cluster, &injector, rounds, &mut rng));
+            .and_then(|()| inject_rounds(cluster, &injector, early, &mut rng))
+            .and_then(|()| if options.finalize { upgrade::finalize(cluster) } else { Ok(()) })
+            .and_then(|()| inject_rounds(cluster, &injector, late, &mut rng));
         is_over.store(true, Relaxed);
         outcome?;
         let mut tally = Tally::default();

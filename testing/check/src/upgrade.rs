@@ -12,7 +12,7 @@ const MIXTURE_LASTS: Duration = Duration::from_millis(500);
 
 /// Takes a cluster that runs the installed build through all the steps.
 pub fn play(builds: &Builds, cluster: &Cluster) -> Result<()> {
-    let finalize = || cluster.emberfs(&[&"finalize", &cluster.mount(1)]);
+    let try_to_finalize = || cluster.emberfs(&[&"finalize", &cluster.mount(1)]);
     let (_, old) = protocol(cluster, 1)?;
     for step in ["upgrade", "rollback", "second upgrade"] {
         builds.install_other()?;
@@ -24,10 +24,18 @@ pub fn play(builds: &Builds, cluster: &Cluster) -> Result<()> {
                 "after the {step}, node {node} supports protocol {newest}, and before, {old}"
             );
             let is_mixed = node != *cluster.nodes().end();
-            ensure!(!is_mixed || finalize().is_err(), "a mixed cluster has been finalized");
+            ensure!(!is_mixed || try_to_finalize().is_err(), "a mixed cluster has been finalized");
         }
     }
-    eprint!("{}", finalize()?);
+    finalize(cluster)
+}
+
+/// Finalizes a cluster whose nodes all run the new build.
+pub fn finalize(cluster: &Cluster) -> Result<()> {
+    let (old, new) = protocol(cluster, 1)?;
+    ensure!(old < new, "the cluster is at protocol {new} before it is finalized");
+    cluster.emberfs(&[&"finalize", &cluster.mount(1)])?;
+    eprintln!("finalized from protocol {old} to {new}");
     // This has the new build read back what it has stored, and the others take over from it.
     thread::sleep(MIXTURE_LASTS);
     reload(cluster, 1, "restart")?;

@@ -212,7 +212,7 @@ pub struct ProcessId {
 }
 
 /// Tells a cluster from others of the same name. `emberfs init` draws it at random. A cluster that
-/// release 0.2 founded has none.
+/// release 0.2 founded has none until `emberfs migrate` draws one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(into = "String", try_from = "String")]
 pub struct ClusterId(pub u64);

@@ -1,6 +1,6 @@
 //! The protocol version: one number for everything that emberfs sends or stores.
 //!
-//! A build reads every version in [`Version::SUPPORTED`], and writes only what the *cluster
+//! A build reads every version in [`Version::READABLE`], and writes only what the *cluster
 //! version* allows. That stays where it is while builds are upgraded or rolled back, until the
 //! operator finalizes. A later version only adds to the encodings of an earlier one, so no decoder
 //! needs to know which version it is reading.
@@ -20,8 +20,7 @@ impl Version {
     pub const OLDEST_READABLE: Self = Self(1);
     /// The oldest cluster version at which this build can run.
     pub const OLDEST_RUNNABLE: Self = Self::V2;
-    /// The version of release 0.2.
-    pub const OLDEST: Self = Self(1);
+    pub(crate) const OLDEST: Self = Self::OLDEST_READABLE;
     /// The version of release 0.3.
     pub const V2: Self = Self(2);
     /// The version of release 0.4. What it adds may be sent or stored only once the cluster is at it.
@@ -30,7 +29,7 @@ impl Version {
     /// which knows one more.
     pub const NEWEST: Self = Self(Self::V3.0 + cfg!(feature = "next-version") as u8);
     /// The cluster versions at which this build can run.
-    pub const SUPPORTED: RangeInclusive<Self> = Self::OLDEST..=Self::NEWEST;
+    pub const SUPPORTED: RangeInclusive<Self> = Self::OLDEST_RUNNABLE..=Self::NEWEST;
     /// The versions whose encodings this build reads.
     pub const READABLE: RangeInclusive<Self> = Self::OLDEST_READABLE..=Self::NEWEST;
 }

@@ -124,7 +124,7 @@ impl Core {
             store,
             completions,
             version: parts.version,
-            library: emberfs_shm_server::NodeWide::new(daemon::log_keeper()?).into(),
+            library: emberfs_shm_server::NodeWide::new(Some(daemon::log_keeper()?)).into(),
             node_state,
             kept_sessions: std::sync::Mutex::default(),
             runtime_dir: config.runtime_dir(),

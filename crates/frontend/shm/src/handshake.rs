@@ -45,7 +45,7 @@ impl Handshake {
     pub fn receive(socket: BorrowedFd) -> Option<(Self, OwnedFd, OwnedFd)> {
         let (bytes, [log, control]) =
             fd_passing::receive(socket, RecvFlags::DONTWAIT | RecvFlags::CMSG_CLOEXEC)?;
-        Some((Self::decode(bytes, &Version::SUPPORTED)?, log, control))
+        Some((Self::decode(bytes, &Version::READABLE)?, log, control))
     }
 
     fn encode(self, oldest: Version) -> [u8; 16] {

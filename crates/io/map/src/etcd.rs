@@ -21,6 +21,7 @@
 //! has a leader again, and the swap is resent if the entry is unchanged.
 
 mod era;
+mod rewrite;
 mod users;
 mod watch;
 

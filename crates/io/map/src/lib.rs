@@ -10,6 +10,7 @@
 mod embedded;
 mod etcd;
 mod format;
+mod migration;
 mod removals;
 mod restore;
 mod seal;
@@ -25,6 +26,7 @@ use serde::{Deserialize, Serialize};
 
 pub use embedded::Embedded;
 pub use etcd::Etcd;
+pub use migration::{MigrationProgress, Nonces};
 pub use restore::KnownEntries;
 pub use seal::SealKey;
 pub use service::{REQUEST_TIMEOUT, Service, WatchScope};
@@ -53,7 +55,8 @@ pub enum Error {
     /// An entry has the id of another cluster, or lacks this one's.
     #[error(
         "the map belongs to another cluster of the same name: correct `map`, or enroll this server \
-         in that cluster with an empty `data_dir`"
+         in that cluster with an empty `data_dir`. If release 0.2 founded this cluster, finish both \
+         steps of `emberfs migrate` instead"
     )]
     Foreign,
     /// A swap named a volume that was never created.
@@ -211,7 +214,8 @@ pub struct EtcdSettings {
     pub user: Option<String>,
     /// A file that holds the user's password.
     pub password_file: Option<PathBuf>,
-    /// A file that holds the cluster's [`SealKey`]. A cluster that release 0.2 founded has none.
+    /// A file that holds the cluster's [`SealKey`]. A cluster that release 0.2 founded has none
+    /// until it is migrated.
     pub seal_key: Option<PathBuf>,
 }
 

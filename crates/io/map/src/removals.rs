@@ -299,8 +299,23 @@ mod tests {
     }
 
     #[test]
+    fn after_a_migration_an_order_of_version_1_spares_a_later_volume_with_its_number_and_path() {
+        let (removals, mut nonces) = (Removals::default(), crate::Nonces::default());
+        removals.keep_order(VolumeId(1), Some("/a".into()), None);
+        removals.keep_order(VolumeId(2), Some("/b".into()), None);
+        nonces.offer(&live(1, "/a", 1), 7);
+        nonces.offer(&Placement { copies: Vec::new(), ..live(2, "/b", 2) }, 8);
+        let is_revival = |mut entry| {
+            nonces.apply(&mut entry);
+            removals.is_revival(&entry)
+        };
+        assert!(!is_revival(live(1, "/a", 1)), "a later volume is taken for the removed one");
+        assert!(is_revival(live(2, "/b", 1)), "a stale copy brings a removed volume back");
+    }
+
+    #[test]
     #[should_panic(expected = "a later volume is taken for the removed one")]
-    fn known_bug_volumes_from_version_1_are_told_apart_only_by_number_and_path() {
+    fn known_bug_until_a_migration_volumes_from_version_1_are_told_apart_only_by_number_and_path() {
         let removals = Removals::default();
         removals.keep_order(VolumeId(1), Some("/a".into()), None);
         let is_revival = removals.is_revival(&live(1, "/a", 1));

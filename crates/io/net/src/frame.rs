@@ -204,7 +204,7 @@ mod tests {
     fn encode(messages: &[Message], checked: bool) -> Vec<u8> {
         let mut outbox = Outbox::default();
         for message in messages {
-            outbox.push(message.clone(), Version::OLDEST, checked).unwrap();
+            outbox.push(message.clone(), Version::OLDEST_RUNNABLE, checked).unwrap();
         }
         outbox.pending().to_vec()
     }

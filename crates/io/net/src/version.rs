@@ -41,6 +41,12 @@ pub enum VersionError {
         newest = .1.end()
     )]
     Unsupported(Version, RangeInclusive<Version>),
+    /// A peer is at a version that this build only reads.
+    #[error(
+        "it is at protocol version {0}, which this emberfs does not run. Upgrade that node. If the \
+         whole cluster is at that version, see `emberfs migrate --help`"
+    )]
+    Retired(Version),
     /// The disk has failed.
     #[error("protocol version {0} cannot be recorded in identity.toml ({1}): check the disk")]
     Unrecorded(Version, io::ErrorKind),
@@ -76,6 +82,9 @@ impl ClusterVersion {
 
     /// As [`Self::check`], for the version that a peer uses.
     pub(crate) fn check_peer(&self, version: Version) -> Result<(), VersionError> {
+        if version < *self.0.supported.start() {
+            return Err(VersionError::Retired(version));
+        }
         self.check(version).inspect_err(|_| {
             *self.0.refused.lock().expect("copying does not panic") =
                 Some((version, Instant::now()));
@@ -107,6 +116,6 @@ impl ClusterVersion {
 impl Default for ClusterVersion {
     /// For an end of a connection that stores nothing.
     fn default() -> Self {
-        Self::new(Version::OLDEST, Version::SUPPORTED, |_| Ok(()))
+        Self::new(Version::OLDEST_RUNNABLE, Version::SUPPORTED, |_| Ok(()))
     }
 }

@@ -54,6 +54,9 @@ struct Options {
     /// Keep the map in the etcd cluster with these client URLs, instead of in DIR
     #[arg(long, value_name = "URLS", value_delimiter = ',')]
     etcd: Vec<String>,
+    /// Found a new cluster at the previous protocol version, as if it awaited `emberfs finalize`
+    #[arg(long)]
+    unfinalized: bool,
     #[command(flatten)]
     tuning: Tuning,
 }

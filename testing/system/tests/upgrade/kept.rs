@@ -27,11 +27,12 @@ fn archive(version: Version) -> PathBuf {
 #[test]
 fn every_golden_data_directory_opens() {
     let newest = archive(Version::NEWEST);
-    if emberfs_golden::is_updating() && !(newest.exists() && catch_unwind(|| open(&newest)).is_ok())
+    if emberfs_golden::is_updating()
+        && !(newest.exists() && catch_unwind(|| open(Version::NEWEST)).is_ok())
     {
         create(&newest);
     }
-    emberfs_golden::versions().for_each(|version| open(&archive(version)));
+    emberfs_golden::versions().for_each(open);
 }
 
 /// Larger than an extent, and different at every offset within one.
@@ -121,8 +122,18 @@ fn create(archive: &Path) {
     tar(&cluster, &options, archive);
 }
 
-fn open(archive: &Path) {
-    let mut cluster = start();
+fn open(version: Version) {
+    let mut cluster = if version < Version::OLDEST_RUNNABLE {
+        crate::migration::migrated(version)
+    } else {
+        unpack(start(), version)
+    };
+    cluster.run().unwrap();
+    check(&cluster);
+}
+
+/// Stops a cluster, and gives it the disks, the map and the backup of a version.
+pub fn unpack(mut cluster: Cluster, version: Version) -> Cluster {
     cluster.stop(Signal::TERM).unwrap();
     let identity = |node| cluster.node_dir(node).join("data/identity.toml");
     let read = |node| toml::from_slice::<toml::Table>(&fs::read(identity(node)).unwrap()).unwrap();
@@ -130,14 +141,17 @@ fn open(archive: &Path) {
     for part in PARTS {
         _ = fs::remove_dir_all(cluster.dir().join(part));
     }
-    tar(&cluster, &["--extract", "--no-same-owner"], archive);
+    tar(&cluster, &["--extract", "--no-same-owner"], &archive(version));
     for node in cluster.nodes() {
         let mut kept = read(node);
         kept["cluster"] = name.clone();
         fs::write(identity(node), kept.to_string()).unwrap();
     }
+    cluster
+}
 
-    cluster.run().unwrap();
+/// Checks that a running cluster has all that was unpacked.
+pub fn check(cluster: &Cluster) {
     for node in cluster.nodes() {
         let mail = cluster.mount(node).join("mail");
         cluster.move_volume(&mail, node).unwrap();
@@ -151,6 +165,6 @@ fn open(archive: &Path) {
     deliver(&cluster.mount(1).join("mail/journaled/small"), b" and new").unwrap();
     cluster.emberfs(&[&"fsck", &"--all", &cluster.mount(1)]).unwrap();
     let restored = cluster.mount(1).join("restored");
-    backup(&cluster, &[&"restore", &"/mail/digested", &"--into", &restored]);
+    backup(cluster, &[&"restore", &"/mail/digested", &"--into", &restored]);
     check_files(&restored);
 }

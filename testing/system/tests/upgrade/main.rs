@@ -2,6 +2,7 @@
 //! Once it is finalized, that build puts a change in its records that this one cannot decode.
 
 mod kept;
+mod migration;
 
 use std::io::{self, BufRead, BufReader, Write};
 use std::os::unix::fs::FileExt;
@@ -54,6 +55,28 @@ fn an_upgrade_a_rollback_and_finalizing_fail_no_call() {
     let output = check.output().unwrap();
     let [verdict, steps] = [&output.stdout, &output.stderr].map(|it| String::from_utf8_lossy(it));
     assert!(output.status.success() && verdict.contains("no call failed"), "{steps}{verdict}");
+}
+
+/// Runs `emberfs check` on a cluster that starts at the previous release's version.
+fn check_finalizing(options: &[&str]) -> String {
+    let mut check = Command::new(*EMBERFS);
+    check.args(["check", "--clients=4", "--contenders=2", "--finalize"]).args(options);
+    let output = check.output().unwrap();
+    let [verdict, steps] = [&output.stdout, &output.stderr].map(|it| String::from_utf8_lossy(it));
+    let raised = format!("finalized from protocol {} to {THIS}", Version::OLDEST_RUNNABLE);
+    assert!(output.status.success() && steps.contains(&raised), "{steps}{verdict}");
+    verdict.into()
+}
+
+#[test]
+fn finalizing_from_the_previous_version_under_load_fails_no_call() {
+    let verdict = check_finalizing(&["--repeats=0"]);
+    assert!(verdict.contains("no call failed"), "{verdict}");
+}
+
+#[test]
+fn faults_before_and_after_finalizing_from_the_previous_version_break_no_promise() {
+    check_finalizing(&["--faults=kill", "--repeats=2", "--at-once=1"]);
 }
 
 #[test]

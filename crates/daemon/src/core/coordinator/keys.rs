@@ -110,8 +110,7 @@ impl Coordinator {
         for list in [&keys.tls.revocations().pem].into_iter().chain(&keys.in_map) {
             tls.offer_revocations(list);
         }
-        let (config, version) = (&self.about.config, self.common.version.get());
-        crate::dirs::record_authorities(config, version, &tls.status().authorities);
+        crate::identity::record_authorities(&self.about.config, &tls.status().authorities);
         keys.tls = tls;
         self.apply_keys();
         Ok(())

@@ -13,7 +13,7 @@ use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
 
-use emberfs_types::{Event, MapEvent, Member, Placement, Version, VolumeId};
+use emberfs_types::{Event, MapEvent, Member, Placement, VolumeId};
 use serde::{Deserialize, Serialize};
 use tracing::warn;
 
@@ -33,7 +33,7 @@ pub enum Heard {
 }
 
 pub struct MapCache {
-    /// `None` under a supervisor of release 0.2, or after a failure.
+    /// `None` after a failure.
     file: Option<File>,
     /// What this cluster's lines begin with. The configuration may name another after a reload.
     prefix: String,
@@ -44,12 +44,11 @@ pub struct MapCache {
 }
 
 impl MapCache {
-    /// At version 1 the last daemon may have been of release 0.2, which leaves the cache stale.
-    pub fn open(file: Option<File>, cluster: &str, version: Version) -> Self {
+    pub fn open(file: File, cluster: &str) -> Self {
         let prefix = format!("{cluster:?} ");
-        let mut this = Self { file, prefix, len: 0, compact_at: 0, inherited: None };
+        let mut this = Self { file: Some(file), prefix, len: 0, compact_at: 0, inherited: None };
         this.attempt(|this, file| {
-            this.len = if version >= Version::V2 { file.metadata()?.len() } else { 0 };
+            this.len = file.metadata()?.len();
             // This also drops a line that a killed daemon has left unfinished.
             this.compact(file, 0)
         });
@@ -204,7 +203,7 @@ mod tests {
     }
 
     fn start(file: &File, heard: &[Heard]) -> MapCache {
-        let mut cache = MapCache::open(Some(file.try_clone().unwrap()), "mail", Version::V2);
+        let mut cache = MapCache::open(file.try_clone().unwrap(), "mail");
         for heard in heard {
             cache.add(heard);
         }
@@ -235,9 +234,8 @@ mod tests {
         assert_eq!(start(&file, &[]).recall(), []);
         assert_eq!(start(&file, &[volume(2, "/b", 1), volume(0, "/", 1)]).recall(), []);
         assert_eq!(start(&file, &[]).recall(), [volume(2, "/b", 1), volume(0, "/", 1)]);
-        for (cluster, version) in [("mail", Version::OLDEST), ("another", Version::V2)] {
-            start(&file, &[volume(0, "/", 1)]);
-            assert_eq!(MapCache::open(file.try_clone().ok(), cluster, version).recall(), []);
-        }
+
+        start(&file, &[volume(0, "/", 1)]);
+        assert_eq!(MapCache::open(file, "another").recall(), []);
     }
 }

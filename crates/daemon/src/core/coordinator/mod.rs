@@ -124,7 +124,6 @@ impl Coordinator {
             map_cache: MapCache::open(
                 daemon::inherited(MAP_CACHE_VARIABLE)?,
                 &about.config.qualified_name(),
-                common.version.get(),
             ),
             move_feed,
             resolver: Resolver::start(mailbox.clone())?,
