@@ -8,7 +8,7 @@ use emberfs_mail::failover::{self, Fault};
 const MESSAGES: usize = 15;
 
 fn check(fault: Fault, format: Format, ways: [Way; 3]) {
-    let site = crate::site(format, ways);
+    let site = super::site(format, ways);
     let report = failover::run(&site, fault, MESSAGES, |_| {}).unwrap();
     println!("{report:?}");
     assert_eq!(report.found, report.accepted);

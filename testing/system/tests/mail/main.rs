@@ -11,7 +11,9 @@ use emberfs_mail::{Dovecot, Format, Imap, Message, Sender, Site, Way};
 use emberfs_system::EMBERFS;
 
 fn cluster() -> Builder {
-    Cluster::builder(*EMBERFS).options(["--journal-mb=16", "--cache-mb=16"])
+    let trusts_clock = env!("CARGO_CRATE_NAME") != "untrusted_clock";
+    let clock = format!("--clock-runs-through-pauses={trusts_clock}");
+    Cluster::builder(*EMBERFS).options(["--journal-mb=16", "--cache-mb=16", &clock])
 }
 
 fn site(format: Format, ways: [Way; 3]) -> Site {

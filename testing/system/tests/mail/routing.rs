@@ -9,7 +9,7 @@ use emberfs_harness::{Signal, wait_for};
 use emberfs_mail::{Dovecot, Format, Imap, Message, Site, Way};
 use emberfs_system::EMBERFS;
 
-use crate::{cluster, deliver, inbox};
+use super::{cluster, deliver, inbox};
 
 #[test]
 fn users_are_served_at_their_primary_and_follow_it_when_it_moves() {

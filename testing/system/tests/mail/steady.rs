@@ -3,7 +3,7 @@
 use emberfs_harness::wait_for;
 use emberfs_mail::{Format, Imap, Message, Sender, Site, Way};
 
-use crate::{assert_no_warnings, cluster, site};
+use super::{assert_no_warnings, cluster, site};
 
 const ROUNDS: u64 = 20;
 
