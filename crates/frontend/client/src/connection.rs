@@ -28,9 +28,10 @@ use rustix::thread::{NanosleepRelativeResult, nanosleep, sched_yield};
 
 use crate::Served;
 use crate::cache::ProcessCache;
+use crate::hidden::{Hidden, LOCK_OWNERS, SOCKETS};
 use crate::mounts::{MOUNTS_MAX, MountId};
 use crate::process::Process;
-use crate::sys::{self, HiddenDescriptor, move_to_high_number};
+use crate::sys;
 
 /// A call fails when its node has not run for this long (R11).
 const NODE_TIMEOUT: Duration = WAIT_MAX;
@@ -55,11 +56,6 @@ const BUSY_MAX: Duration = Duration::from_millis(50);
 
 pub const CHANNELS_MAX: usize = MOUNTS_MAX * ShardId::COUNT;
 
-/// These are not wiped by `fork`, so that a child can [close](close_sockets) the sockets that it
-/// inherits.
-static SOCKETS: [AtomicU64; CHANNELS_MAX] = [const { AtomicU64::new(0) }; _];
-/// The pseudo file that each channel [keeps open](Connection::probe_lock_owner). A child inherits it.
-static LOCK_OWNERS: [AtomicU64; CHANNELS_MAX] = [const { AtomicU64::new(0) }; _];
 static SERIAL: AtomicU32 = AtomicU32::new(1);
 /// The time up to which the process has used its share of busy polling. All its connections draw on
 /// this one budget. With one each, a process that used eight shards busy-polled most of the time.
@@ -80,6 +76,14 @@ impl ChannelKey {
 
     const fn index(self) -> usize {
         self.mount.index * ShardId::COUNT + self.shard.index()
+    }
+
+    fn socket(self) -> &'static Hidden {
+        &SOCKETS[self.index()]
+    }
+
+    fn lock_owner(self) -> &'static Hidden {
+        &LOCK_OWNERS[self.index()]
     }
 }
 
@@ -102,7 +106,8 @@ pub struct Connection {
     /// The user who runs the node.
     owner: u32,
     pub fail_stop: bool,
-    socket: HiddenDescriptor,
+    /// Whether the pseudo file that is kept open is this channel's, and not an earlier one's.
+    has_lock_owner: AtomicBool,
     /// Without one, the node takes no call on a path.
     _cookie: Option<ExecCookie>,
     /// Held while staging a write, because the node keeps only one staged write per channel.
@@ -201,12 +206,12 @@ impl Process {
     #[cold]
     #[inline(never)]
     fn reconnect(&self, key: ChannelKey) -> Option<()> {
-        let _cancellation = sys::NoCancellation::new();
         let slot = &self.channels[key.index()];
         // A child that was made without the C library may be running in this memory.
         if now() < Instant(slot.retry_at.load(Relaxed)) || self.pid != rustix::process::getpid() {
             return None;
         }
+        let _guards = (sys::BlockedSignals::new(), sys::NoCancellation::new());
         let mut connection = slot.connection.try_write().ok()?;
         if connection.take().is_some() || slot.retry_at.load(Relaxed) != 0 {
             // The device's number may have passed to another mount. The caller may have found this
@@ -218,15 +223,15 @@ impl Process {
                 return None;
             }
         }
-        close_socket(&SOCKETS[key.index()]);
+        key.socket().close();
         let node = self.mounts.socket(key.mount, key.shard).zip(self.mounts.owner(key.mount));
         *connection =
             node.and_then(|(path, owner)| Connection::connect(key, path.as_bytes(), owner));
         if connection.is_none() {
+            key.socket().close();
             slot.retry_at.store((now() + RETRY_AFTER).0, Relaxed);
         }
-        SOCKETS[key.index()].store(connection.as_ref()?.socket.to_bits(), Relaxed);
-        Some(())
+        connection.as_ref().map(drop)
     }
 }
 
@@ -235,17 +240,18 @@ impl Connection {
     fn connect(key: ChannelKey, path: &[u8], owner: u32) -> Option<Self> {
         is_trusted(owner).then_some(())?;
         let flags = SocketFlags::CLOEXEC | SocketFlags::NONBLOCK;
-        let socket = move_to_high_number(
-            socket_with(AddressFamily::UNIX, SocketType::STREAM, flags, None).ok()?,
+        let (socket, address) = (key.socket(), SocketAddrUnix::new(path).ok()?);
+        socket.keep(
+            socket_with(AddressFamily::UNIX, SocketType::STREAM, flags, None).ok()?.as_fd(),
         )?;
         let before = now();
-        connect(&socket, &SocketAddrUnix::new(path).ok()?).ok()?;
+        socket.with(|socket| connect(socket, &address))?.ok()?;
         // A mount can name any node as its source, so the node must prove that the mount is its own.
-        let node = sys::preserving_errno(|| fd_passing::peer(socket.as_fd())).ok()?;
-        (node.uid == owner).then_some(())?;
-        retry_on_intr(|| poll(&mut [PollFd::new(&socket, PollFlags::IN)], Some(&HANDSHAKE_MAX)))
+        (socket.with(fd_passing::peer)?.ok()?.uid == owner).then_some(())?;
+        let polled = sys::borrow(socket.number()?);
+        retry_on_intr(|| poll(&mut [PollFd::new(&polled, PollFlags::IN)], Some(&HANDSHAKE_MAX)))
             .ok()?;
-        let (handshake, log, control) = Handshake::receive(socket.as_fd())?;
+        let (handshake, log, control) = socket.with(Handshake::receive)??;
         (before..=now()).contains(&handshake.now).then_some(())?;
         let control = ControlView::map(control.as_fd()).ok()?;
         (control.device() == key.mount.device).then_some(())?;
@@ -258,7 +264,7 @@ impl Connection {
             key,
             channel: handshake.channel,
             fail_stop: handshake.fail_stop,
-            socket: HiddenDescriptor::new(socket)?,
+            has_lock_owner: AtomicBool::new(false),
             _cookie: sys::preserving_errno(|| ExecCookie::new(handshake.channel).ok()),
             staging: Mutex::new(()),
             was_slow: Default::default(),
@@ -276,19 +282,14 @@ impl Connection {
         let names = [Probe::Directory, Probe::LockOwner { channel: self.channel }];
         let flags = OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL | OFlags::CLOEXEC;
         let file = process.mounts.open_probe(self.key.mount, &names, flags).ok()?;
-        let kept = HiddenDescriptor::new(move_to_high_number(file)?)?;
-        let old = LOCK_OWNERS[self.key.index()].swap(kept.to_bits(), Relaxed);
-        // If the program has closed the old one, the new one may have its number and its inode.
-        HiddenDescriptor::from_bits(old)
-            .filter(|_| old != kept.to_bits())
-            .inspect(|old| old.close());
+        self.key.lock_owner().keep(file.as_fd())?;
+        self.has_lock_owner.store(true, Relaxed);
         Some(())
     }
 
     /// Makes sure that the end of the process waits for the release of its `fcntl` locks.
     pub fn guard_exit(&self, process: &Process) -> Option<()> {
-        let kept = HiddenDescriptor::from_bits(LOCK_OWNERS[self.key.index()].load(Relaxed));
-        let is_open = kept.is_some_and(|it| it.inode() == self.channel && it.get().is_some());
+        let is_open = self.has_lock_owner.load(Relaxed) && self.key.lock_owner().number().is_some();
         if is_open { Some(()) } else { self.probe_lock_owner(process) }
     }
 
@@ -379,7 +380,10 @@ impl Connection {
     fn is_usable(&self) -> bool {
         let needs_doorbell = self.control.is_asleep() || self.sender.is_idle();
         let has_thawed = self.frozen_at.load(Relaxed) != u64::MAX && !self.is_frozen();
-        if self.control.is_dead() || has_thawed || (needs_doorbell && self.socket.get().is_none()) {
+        if self.control.is_dead()
+            || has_thawed
+            || (needs_doorbell && self.key.socket().number().is_none())
+        {
             self.sender.close();
         }
         !self.sender.is_closed()
@@ -394,7 +398,7 @@ impl Connection {
     /// Rings the doorbell. False, with the log closed, if the daemon is gone.
     fn ring(&self) -> bool {
         let flags = SendFlags::DONTWAIT | SendFlags::NOSIGNAL;
-        let sent = self.socket.get().map(|socket| send(socket, &[0], flags));
+        let sent = self.key.socket().with(|socket| send(socket, &[0], flags));
         let gone = matches!(sent, Some(Err(Raw::PIPE | Raw::CONNRESET)));
         if gone {
             self.sender.close();
@@ -495,17 +499,6 @@ impl Connection {
 /// or crash the process by truncating its log. The effective user can change between two calls.
 fn is_trusted(owner: u32) -> bool {
     owner == 0 || owner == geteuid().as_raw()
-}
-
-fn close_socket(kept: &AtomicU64) {
-    if let Some(socket) = HiddenDescriptor::from_bits(kept.swap(0, Relaxed)) {
-        socket.close();
-    }
-}
-
-/// For a child that has just been forked. The node must see a socket close when its process ends.
-pub extern "C" fn close_sockets() {
-    SOCKETS.iter().for_each(close_socket);
 }
 
 /// Converts an outcome into a call's result. `success` extracts the value from a successful

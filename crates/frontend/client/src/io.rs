@@ -325,10 +325,13 @@ pub(crate) const fn errno(error: rustix::io::Errno) -> Errno {
 
 /// Serves a read or a write. Its steps must all find the same file behind the descriptor, so a `dup2`
 /// or `close` by another thread waits for it, and so do signal handlers, as they would for the kernel.
-fn serve_transfer(fd: BorrowedFd, call: impl FnOnce(Descriptor) -> Served<usize>) -> Served<usize> {
+fn serve_transfer(
+    fd: BorrowedFd,
+    call: impl FnOnce(Descriptor, &BlockedSignals) -> Served<usize>,
+) -> Served<usize> {
     let entry = Process::get()?.table.entry(fd.as_raw_fd()).filter(|entry| !entry.is_foreign())?;
-    let _signals = BlockedSignals::new();
-    entry.transferring(|| with_descriptor(fd, call))
+    let signals = BlockedSignals::new();
+    entry.transferring(|| with_descriptor(fd, |descriptor| call(descriptor, &signals)))
 }
 
 /// `writev`, or with an offset `pwritev`.
@@ -343,7 +346,7 @@ pub fn write_as(
     offset: Option<u64>,
     extra: i32,
 ) -> Served<usize> {
-    serve_transfer(fd, |descriptor| {
+    serve_transfer(fd, |descriptor, signals| {
         let flags = descriptor.flags_for(OFlags::WRONLY)?.bits().cast_signed() | extra;
         // `O_SYNC` includes the bit of `O_DSYNC`.
         let (appends, sync) = (flags & libc::O_APPEND != 0, flags & libc::O_DSYNC != 0);
@@ -355,9 +358,10 @@ pub fn write_as(
             _ => open.write_in_pieces(data, len, target),
         };
         if offset.is_none() && !appends {
-            descriptor.owns_offset().then_some(())?;
+            // Anybody may write to a real descriptor without our lock, so only the kernel can keep those in order.
+            let Backing::Lazy(lazy) = descriptor.backing else { return None };
             touch(data);
-            let _offset = descriptor.process.table.offset_lock(descriptor.file).take();
+            let _offset = lazy.lock.take_while(signals);
             return descriptor.serve(write);
         }
         let served = descriptor.serve(write);
@@ -370,7 +374,7 @@ pub fn write_as(
 
 /// `readv`, or with an offset `preadv`.
 pub fn read(fd: BorrowedFd, buffers: &mut [IoSliceMut], offset: Option<u64>) -> Served<usize> {
-    serve_transfer(fd, |descriptor| {
+    serve_transfer(fd, |descriptor, _| {
         let len = descriptor.flags_for(OFlags::RDONLY).and(total(buffers))?;
         match (offset, descriptor.backing) {
             (Some(offset), _) => descriptor.serve(|open| open.read_at(buffers, offset, len)),

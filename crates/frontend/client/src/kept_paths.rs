@@ -53,8 +53,8 @@ pub fn renamed(from: At, to: At) {
 
 /// The lazy files that have a path. A reference to one would keep its `flock` past another thread's close.
 fn kept_paths() -> impl Iterator<Item = (&'static LazyFile, Path)> {
-    let files = Process::get().into_iter().flat_map(|process| process.table.unreferenced_files());
-    files.filter_map(|file| Some((file, kept(file)?)))
+    let files = Process::get().into_iter().flat_map(|process| process.table.placeholders());
+    files.filter_map(|(_, file)| Some((file, kept(file)?)))
 }
 
 fn kept(file: &LazyFile) -> Option<Path> {

@@ -22,20 +22,21 @@
 //!   unusual, or if the ring cannot take it. Calls still stay in order, because the node reads the
 //!   process log before any request from the mount (R2).
 //! - [`calls`] never allocates, starts no thread and preserves `errno`. It never waits indefinitely
-//!   for another thread, except for one that is upgrading a descriptor or writing at a shared offset,
-//!   with its signals blocked.
+//!   for another thread, except for one that holds the lock of the same open file.
 
 mod cache;
 mod connection;
 mod descriptors;
 mod directory;
 mod file;
+mod file_lock;
+mod hidden;
 mod io;
 mod kept_paths;
 mod locks;
 mod mounts;
+mod mutex;
 mod nesting;
-mod offsets;
 mod open_file;
 mod paths;
 mod process;
@@ -57,10 +58,11 @@ pub mod calls {
     pub use emberfs_shm::Attributes;
 
     pub use crate::descriptors::{
-        closing, closing_range, duplicate, forget, get_flags, is_lazy_directory, leave_to_kernel,
-        set_close_on_exec, set_flags, was_created,
+        Number, close_range, closing, duplicate, forget, get_flags, is_lazy_directory,
+        leave_to_kernel, set_close_on_exec, set_flags, was_created,
     };
     pub use crate::directory::read_entries;
+    pub use crate::hidden::{is_hidden, vacate};
     pub use crate::io::{
         allocate, fstat, is_on_mount, offset, read, refresh, seek, sync, truncate, write, write_as,
     };

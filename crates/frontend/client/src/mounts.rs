@@ -22,7 +22,7 @@ use rustix::io::Errno;
 use rustix::time::{ClockId, clock_gettime};
 
 use crate::connection::Retry;
-use crate::sys::NoCancellation;
+use crate::sys::{BlockedSignals, NoCancellation};
 
 /// A process that uses more mounts than this uses the rest through the kernel.
 pub const MOUNTS_MAX: usize = 8;
@@ -257,7 +257,7 @@ impl Mounts {
     #[cold]
     #[inline(never)]
     fn scan_for(&self, wanted: MountKey) -> bool {
-        let _cancellation = NoCancellation::new();
+        let _guards = (BlockedSignals::new(), NoCancellation::new());
         let Ok(mut table) = self.table.try_write() else { return false };
         // The first is of the main thread, which may have exited.
         let open = |path| open(path, OFlags::CLOEXEC, Mode::empty());

@@ -16,7 +16,7 @@ use rustix::mm::{Advice, MapFlags, ProtFlags, madvise, mmap_anonymous, munmap};
 use rustix::process::{Pid, getpid};
 
 use crate::connection::{CHANNELS_MAX, ChannelSlot};
-use crate::descriptors::template;
+use crate::hidden::TEMPLATE;
 use crate::locks::LockedFiles;
 use crate::mounts::Mounts;
 use crate::table::Table;
@@ -62,7 +62,7 @@ impl Process {
         // SAFETY: it is `FULL`, and so written once and for all. It is shared through its own locks.
         let process = unsafe { (*pages.process.get()).assume_init_ref() };
         let is_child = process.lends_memory.load(Relaxed) && process.pid != getpid();
-        let is_apart = process.has_private_descriptors.load(Relaxed) && template().is_none();
+        let is_apart = process.has_private_descriptors.load(Relaxed) && TEMPLATE.number().is_none();
         (!is_child && !is_apart).then_some(process)
     }
 

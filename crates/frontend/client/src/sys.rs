@@ -7,17 +7,11 @@ use std::cell::Cell;
 use std::ffi::{c_int, c_long};
 use std::mem::{self, ManuallyDrop};
 use std::ops::{Deref, DerefMut};
-use std::os::fd::{AsFd, AsRawFd, BorrowedFd, FromRawFd, IntoRawFd, OwnedFd, RawFd};
+use std::os::fd::{AsRawFd, BorrowedFd, FromRawFd, OwnedFd, RawFd};
 use std::ptr;
 
-use emberfs_types::{FileId, VolumeId};
-use rustix::fs::{AtFlags, StatxFlags, statx};
-use rustix::io::{DupFlags, fcntl_dupfd_cloexec};
+use rustix::io::{DupFlags, fcntl_getfd};
 use rustix::mm::{Advice, MapFlags, ProtFlags, madvise, mmap_anonymous, munmap};
-use rustix::process::{Resource, getrlimit};
-
-/// The library's own descriptors are kept out of the way of the numbers that programs choose by hand.
-const HIDDEN_FROM: u64 = 512;
 
 /// Does something and puts `errno` back.
 pub fn preserving_errno<T>(act: impl FnOnce() -> T) -> T {
@@ -67,16 +61,8 @@ pub fn close(fd: RawFd) {
     unsafe { rustix::io::close(fd) };
 }
 
-/// Moves a descriptor to a high number.
-#[expect(clippy::needless_pass_by_value, reason = "the low number is to be closed")]
-pub fn move_to_high_number(fd: OwnedFd) -> Option<OwnedFd> {
-    copy_to_high_number(fd.as_fd())
-}
-
-/// Copies a descriptor to a high number.
-pub fn copy_to_high_number(fd: BorrowedFd) -> Option<OwnedFd> {
-    let limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
-    fcntl_dupfd_cloexec(fd, HIDDEN_FROM.min(limit / 4 * 3) as i32).ok()
+pub fn is_open(fd: RawFd) -> bool {
+    fd >= 0 && fcntl_getfd(borrow(fd)).is_ok()
 }
 
 /// Keeps this thread from being cancelled until it is dropped. The library closes descriptors of its
@@ -214,68 +200,12 @@ static ON_LOAD: extern "C" fn() = {
     extern "C" fn on_load() {
         crate::settings::read_environment();
         preserving_errno(crate::locks::note_inherited_files);
-        let in_child = crate::connection::close_sockets;
+        let in_child = crate::hidden::close_sockets;
         // SAFETY: the handlers make only system calls, as is allowed around a fork.
         unsafe { libc::pthread_atfork(Some(before_fork), None, Some(in_child)) };
     }
     on_load
 };
-
-/// A descriptor that belongs to the library. The program does not know of it, so it may have closed
-/// it and reused the number. The library identifies it by its inode, and uses it only while that
-/// matches.
-#[derive(Clone, Copy, Debug)]
-pub struct HiddenDescriptor {
-    number: RawFd,
-    inode: u32,
-}
-
-impl HiddenDescriptor {
-    /// Takes over a socket, or the pseudo file of a lock owner.
-    pub fn new(fd: OwnedFd) -> Option<Self> {
-        Some(Self { inode: Self::inode_of(fd.as_fd())?, number: fd.into_raw_fd() })
-    }
-
-    fn inode_of(fd: BorrowedFd) -> Option<u32> {
-        let flags = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;
-        let found = statx(fd, c"", flags, StatxFlags::INO).ok()?;
-        let mode = u32::from(found.stx_mode);
-        let is_pseudo = mode == libc::S_IFREG
-            && FileId::from_number(found.stx_ino).volume == VolumeId::RESERVED;
-        (mode & libc::S_IFMT == libc::S_IFSOCK || is_pseudo).then_some(found.stx_ino as u32)
-    }
-
-    /// The low half of the inode's number.
-    pub const fn inode(self) -> u32 {
-        self.inode
-    }
-
-    /// The descriptor, if the process still has it.
-    pub fn get(&self) -> Option<BorrowedFd<'_>> {
-        // SAFETY: if the number is closed or reused, the one call made on it here only looks.
-        let fd = unsafe { BorrowedFd::borrow_raw(self.number) };
-        (Self::inode_of(fd) == Some(self.inode)).then_some(fd)
-    }
-
-    pub fn close(self) {
-        if self.get().is_some() {
-            // SAFETY: the number has just been seen to be the descriptor that `new` took over.
-            unsafe { rustix::io::close(self.number) };
-        }
-    }
-
-    /// Never zero.
-    pub fn to_bits(self) -> u64 {
-        u64::from(self.inode) << 32 | u64::from(self.number.cast_unsigned() + 1)
-    }
-
-    pub fn from_bits(bits: u64) -> Option<Self> {
-        Some(Self {
-            number: (bits as u32).checked_sub(1)?.cast_signed(),
-            inode: (bits >> 32) as u32,
-        })
-    }
-}
 
 /// Memory that starts as zeros, belongs to this process, and is not inherited by a forked child.
 pub struct PrivateMemory(&'static mut [u8]);

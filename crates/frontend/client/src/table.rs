@@ -1,10 +1,9 @@
 //! The descriptor table: the kind of each descriptor, and the lazy files behind the placeholders.
 //!
-//! The table takes no lock, so a signal handler can use it in the middle of another call. A thread
-//! waits without limit only for another thread's upgrade, which runs with signals blocked. Zeroed
+//! Reading the table takes no lock. An entry that stands for a lazy file changes only under that
+//! [file's lock](crate::file_lock), or by a thread to which the kernel has just given its number. Zeroed
 //! memory is a valid empty table.
 
-use std::hash::BuildHasher;
 use std::mem::ManuallyDrop;
 use std::ops::Deref;
 use std::os::fd::{AsFd, BorrowedFd, IntoRawFd, OwnedFd, RawFd};
@@ -14,43 +13,30 @@ use std::time::Duration;
 
 use emberfs_shm::{Generation, OpenId, WriteToken, now};
 use emberfs_types::FileId;
-use rustc_hash::FxBuildHasher;
 use rustix::thread::nanosleep;
 
 use crate::connection::ChannelKey;
 use crate::mounts::MountId;
-use crate::offsets::OffsetLock;
+use crate::mutex::Mutex;
 use crate::process::Process;
 
 /// Higher descriptors are used through the kernel.
 pub const DESCRIPTORS_MAX: usize = 1 << 16;
 const LAZY_FILES_MAX: usize = 1 << 14;
 pub const KEPT_PATH_MAX: usize = 512;
-/// Files that share one of these locks wait for each other's writes, so there are many.
-const OFFSET_LOCKS: usize = 1 << 10;
 
 /// The states of an [`Entry`].
 const UNKNOWN: u32 = 0;
 /// Left to the kernel, mostly because it was not on a mount. The number may since have passed to another
 /// file, so only a call that the kernel can make just as well may go by this.
 const FOREIGN: u32 = 1;
-/// The placeholder is being replaced. The other bits say which lazy file it stood for.
-const BUSY: u32 = 1 << 30;
-/// A placeholder. The lowest bits say which lazy file it stands for.
+/// A placeholder. The other bits say which lazy file it stands for.
 const PLACEHOLDER: u32 = 1 << 31;
-/// The bits between a placeholder's file and its flags. They tell it from the file's earlier placeholders.
-const SEQUENCE: u32 = BUSY - LAZY_FILES_MAX as u32;
-const _: () = assert!(LAZY_FILES_MAX.is_power_of_two());
 
-/// Which lazy file a placeholder's state stands for.
-const fn index_of(state: u32) -> u32 {
-    state % LAZY_FILES_MAX as u32
+/// Which lazy file a state stands for, if any.
+fn index_of(state: u32) -> Option<u32> {
+    (state & PLACEHOLDER != 0).then_some(state & !PLACEHOLDER)
 }
-
-/// The phases of a [`LazyFile`].
-const LAZY: u8 = 0;
-const UPGRADING: u8 = 1;
-const UPGRADED: u8 = 2;
 
 /// The offset of a file whose upgrade has given its offset to the kernel.
 const IN_KERNEL: u64 = u64::MAX;
@@ -63,7 +49,8 @@ pub struct Table {
     files: [LazyFile; LAZY_FILES_MAX],
     /// How many calls each thread is [inside](crate::nesting).
     pub depths: [AtomicU32; crate::nesting::DEPTHS],
-    offset_locks: [OffsetLock; OFFSET_LOCKS],
+    /// Covers the [library's own descriptors](crate::hidden).
+    pub hidden: Mutex,
 }
 
 /// One descriptor number.
@@ -95,9 +82,8 @@ pub struct LazyFile {
     is_taken: AtomicBool,
     /// One for each placeholder and each call under way.
     references: AtomicU32,
-    /// Has the [`SEQUENCE`] of the next placeholder.
-    next_sequence: AtomicU32,
-    phase: AtomicU8,
+    /// See [`crate::file_lock`].
+    pub lock: Mutex,
     mount: AtomicU8,
     device: AtomicU64,
     file: AtomicU64,
@@ -123,10 +109,6 @@ pub struct Lazy {
     pub process: &'static Process,
     index: u32,
 }
-
-/// The state in which an entry was found to stand for a lazy file.
-#[derive(Clone, Copy)]
-pub struct Attachment(u32);
 
 fn pause() {
     let _ = nanosleep(&Duration::from_micros(20).try_into().expect("it is a valid time"));
@@ -165,23 +147,10 @@ impl Grant {
 }
 
 impl Entry {
-    /// The state, once no upgrade is changing it.
-    fn settled_state(&self) -> u32 {
-        loop {
-            match self.state.load(SeqCst) {
-                state if state & BUSY != 0 => pause(),
-                state => return state,
-            }
-        }
-    }
-
     fn replace_state(&self, process: &'static Process, new: u32) -> Option<Lazy> {
-        loop {
-            let old = self.settled_state();
-            if old == new || self.state.compare_exchange(old, new, SeqCst, SeqCst).is_ok() {
-                return (old & PLACEHOLDER != 0).then(|| Lazy { process, index: index_of(old) });
-            }
-        }
+        // Most entries are never written, and so take no memory.
+        (self.state.load(SeqCst) != new).then_some(())?;
+        index_of(self.state.swap(new, SeqCst)).map(|index| Lazy { process, index })
     }
 
     pub fn is_foreign(&self) -> bool {
@@ -234,25 +203,29 @@ impl Entry {
         self.open.store(open.0, SeqCst);
     }
 
-    /// The lazy file that the entry stands for.
-    pub fn lazy(&self, process: &'static Process) -> Option<Lazy> {
-        self.attachment(process).map(|(lazy, _)| lazy)
+    /// The lazy file that the entry stands for. This takes no reference, so it delays no close, and the
+    /// place may pass to another file at any time.
+    pub fn peek<'a>(&self, table: &'a Table) -> Option<&'a LazyFile> {
+        index_of(self.state.load(SeqCst)).map(|index| &table.files[index as usize])
     }
 
-    /// The same, with what [`Self::detach_if_still`] needs.
-    pub fn attachment(&self, process: &'static Process) -> Option<(Lazy, Attachment)> {
+    /// A reference to the lazy file that the entry stands for.
+    pub fn lazy(&self, process: &'static Process) -> Option<Lazy> {
         loop {
-            let state = Some(self.settled_state()).filter(|state| state & PLACEHOLDER != 0)?;
-            let index = index_of(state);
+            let index = index_of(self.state.load(SeqCst))?;
             let references = &process.table.files[index as usize].references;
             let add = |count: u32| (count > 0).then(|| count + 1);
             if references.fetch_update(SeqCst, SeqCst, add).is_ok() {
                 let lazy = Lazy { process, index };
-                if self.state.load(SeqCst) == state {
-                    return Some((lazy, Attachment(state)));
+                if self.stands_for(&lazy) {
+                    return Some(lazy);
                 }
             }
         }
+    }
+
+    fn stands_for(&self, lazy: &Lazy) -> bool {
+        self.state.load(SeqCst) == PLACEHOLDER | lazy.index
     }
 
     /// Forgets what the entry was, and gives back its reference if it had one.
@@ -260,17 +233,17 @@ impl Entry {
         self.replace_state(process, UNKNOWN)
     }
 
-    /// As [`Self::detach`], but only if the entry has not been attached again, even to the same file.
-    pub fn detach_if_still(&self, process: &'static Process, seen: Attachment) -> Option<Lazy> {
-        let swapped = self.state.compare_exchange(seen.0, UNKNOWN, SeqCst, SeqCst);
-        swapped.is_ok().then(|| Lazy { process, index: index_of(seen.0) })
+    /// As [`Self::detach`], if the entry stands for this file. Returns whether it did.
+    pub fn detach_from(&self, lazy: &Lazy) -> bool {
+        let swapped =
+            self.state.compare_exchange(PLACEHOLDER | lazy.index, UNKNOWN, SeqCst, SeqCst);
+        swapped.inspect(|_| _ = lazy.references.fetch_sub(1, SeqCst)).is_ok()
     }
 
     /// Makes the entry stand for a lazy file.
     pub fn attach(&self, lazy: &Lazy) {
         lazy.references.fetch_add(1, SeqCst);
-        let sequence = lazy.next_sequence.fetch_add(LAZY_FILES_MAX as u32, Relaxed) & SEQUENCE;
-        drop(self.replace_state(lazy.process, PLACEHOLDER | sequence | lazy.index));
+        drop(self.replace_state(lazy.process, PLACEHOLDER | lazy.index));
     }
 }
 
@@ -290,16 +263,9 @@ impl Table {
         self.lazy_count.load(SeqCst) > 0
     }
 
-    pub fn offset_lock(&self, file: FileId) -> &OffsetLock {
-        &self.offset_locks[FxBuildHasher.hash_one(file.number()) as usize % OFFSET_LOCKS]
-    }
-
-    /// The lazy files that have descriptors. This takes no reference, so it delays no close, and the
-    /// place of each may pass to another file at any time.
-    pub fn unreferenced_files(&self) -> impl Iterator<Item = &LazyFile> {
-        let states = self.candidates().zip(&self.entries).map(|(_, it)| it.state.load(SeqCst));
-        let placeholders = states.filter(|state| state & PLACEHOLDER != 0);
-        placeholders.map(|state| &self.files[index_of(state) as usize])
+    /// Each placeholder, and a [peek](Entry::peek) at its file.
+    pub fn placeholders(&self) -> impl Iterator<Item = (RawFd, &LazyFile)> {
+        self.candidates().zip(&self.entries).filter_map(|(fd, entry)| Some((fd, entry.peek(self)?)))
     }
 
     /// The descriptors that may be placeholders.
@@ -350,7 +316,6 @@ impl Lazy {
         let table = process.table;
         table.lazy_count.fetch_add(1, SeqCst);
         let new = &table.files[index];
-        new.phase.store(LAZY, Relaxed);
         new.mount.store(opened.mount.index as u8, Relaxed);
         new.device.store(opened.mount.device, Relaxed);
         new.file.store(opened.file.number(), Relaxed);
@@ -368,24 +333,17 @@ impl Lazy {
     }
 
     /// Calls `replace` for each placeholder of this file, which must make it a real descriptor, and
-    /// then closes `real`. Nobody can use or close the descriptors until then, because the node takes the
-    /// first close of the open file for that of `real`, which drops no lock.
+    /// then closes `real`. The caller has the file's lock, and the entries change last. So nobody can use or
+    /// close the descriptors until then, which matters because the node takes the first close of the open
+    /// file for that of `real`, which drops no lock.
     pub fn replace_placeholders(&self, real: OwnedFd, replace: impl Fn(BorrowedFd, RawFd)) {
-        let (table, busy) = (self.process.table, BUSY | self.index);
-        for (fd, entry) in table.candidates().zip(&table.entries) {
-            let claim = |state| (state & !SEQUENCE == PLACEHOLDER | self.index).then_some(busy);
-            if entry.state.fetch_update(SeqCst, SeqCst, claim).is_ok() {
-                replace(real.as_fd(), fd);
-            }
-        }
-        // The library's own hook for `close` could wait for one of these entries.
+        let table = self.process.table;
+        let own = || table.candidates().zip(&table.entries).filter(|(_, it)| it.stands_for(self));
+        own().for_each(|(fd, _)| replace(real.as_fd(), fd));
         crate::sys::close(real.into_raw_fd());
-        for (_, entry) in table.candidates().zip(&table.entries) {
-            if entry.state.load(SeqCst) == busy {
-                entry.set_real(self.file(), self.open());
-                entry.state.store(UNKNOWN, SeqCst);
-                self.references.fetch_sub(1, SeqCst);
-            }
+        for (_, entry) in own() {
+            entry.set_real(self.file(), self.open());
+            entry.detach_from(self);
         }
     }
 }
@@ -423,28 +381,14 @@ impl LazyFile {
         self.is_directory.load(Relaxed)
     }
 
-    /// Whether the file has been upgraded. Waits for an upgrade that is under way.
+    /// Whether an upgrade has got its real descriptor, and so may have replaced placeholders.
+    pub fn has_real_descriptor(&self) -> bool {
+        self.offset.load(SeqCst) == IN_KERNEL
+    }
+
+    /// Whether the file has been upgraded. Waits for an upgrade that is replacing the placeholders.
     pub fn is_upgraded(&self) -> bool {
-        loop {
-            match self.phase.load(SeqCst) {
-                UPGRADING => pause(),
-                phase => return phase == UPGRADED,
-            }
-        }
-    }
-
-    /// Takes the right to upgrade the file. False if another thread has upgraded it.
-    pub fn begin_upgrade(&self) -> bool {
-        while self.phase.compare_exchange(LAZY, UPGRADING, SeqCst, SeqCst).is_err() {
-            if self.is_upgraded() {
-                return false;
-            }
-        }
-        true
-    }
-
-    pub fn end_upgrade(&self, succeeded: bool) {
-        self.phase.store(if succeeded { UPGRADED } else { LAZY }, SeqCst);
+        self.has_real_descriptor().then(|| drop(self.lock.take())).is_some()
     }
 
     /// Gives up the offset, for an upgrade that can no longer fail.
@@ -477,7 +421,7 @@ impl Deref for Lazy {
 impl Drop for Lazy {
     fn drop(&mut self) {
         if self.references.fetch_sub(1, SeqCst) == 1 {
-            if !self.is_upgraded() {
+            if !self.has_real_descriptor() {
                 crate::descriptors::close_at_node(self.process, self);
             }
             self.process.table.lazy_count.fetch_sub(1, SeqCst);

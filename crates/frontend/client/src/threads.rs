@@ -15,7 +15,7 @@ use rustix::thread::gettid;
 
 use crate::process::Process;
 use crate::settings;
-use crate::sys::NoCancellation;
+use crate::sys::{BlockedSignals, NoCancellation};
 
 /// The longest that such a change can go unnoticed.
 const RECHECK_AFTER: Duration = Duration::from_millis(10);
@@ -46,7 +46,7 @@ pub fn is_like_main_thread(process: &Process) -> bool {
 #[cold]
 #[inline(never)]
 fn describe(status: &CStr, root: &CStr) -> Option<[u64; 3]> {
-    let _cancellation = NoCancellation::new();
+    let _guards = (BlockedSignals::new(), NoCancellation::new());
     let mut text = [0; 2048];
     let status = open(status, OFlags::CLOEXEC, Mode::empty()).ok()?;
     let len = rustix::io::read(status, &mut text).ok()?;

@@ -16,11 +16,13 @@ use rustix::fs::{fcntl_setfl, fstat, open, seek, statx};
 use rustix::io::{Errno as Raw, FdFlags, fcntl_getfd};
 
 use crate::connection::{Retry, conclude};
-use crate::descriptors::{self, is_placeholder, lazy, replace};
+use crate::descriptors::{self, is_placeholder, replace};
+use crate::file_lock::{Locked, lock_file};
+use crate::hidden::{SPARE, is_hidden};
 use crate::mounts::ShortPath;
 use crate::paths::At;
 use crate::process::Process;
-use crate::sys::{self, BlockedSignals, NoCancellation};
+use crate::sys::{self, BlockedSignals};
 use crate::table::{Lazy, LazyFile};
 
 /// Whether the process has anything to upgrade.
@@ -33,12 +35,16 @@ pub fn placeholders_end() -> RawFd {
     Process::get().map_or(0, |process| process.table.candidates().end)
 }
 
-/// Makes a descriptor real if it is lazy. If that fails, so must the program's call.
+/// Makes a descriptor real if it is lazy. If that fails, so must the program's call. It does fail
+/// for one of the library's own descriptors.
 pub fn upgrade(fd: RawFd) -> Result<(), Errno> {
     /// A signal that comes during an upgrade is handled just after it, and its handler may open another
     /// file under the same number.
     const TRIES: usize = 16;
-    let lazy_files = std::iter::from_fn(|| lazy(fd));
+    if is_hidden(fd) {
+        return Err(Errno::EBADF);
+    }
+    let lazy_files = std::iter::from_fn(|| lock_file(Process::get()?, fd));
     lazy_files.take(TRIES).try_for_each(|it| upgrade_file(&it).map_err(|errno| report(&it, errno)))
 }
 
@@ -73,11 +79,12 @@ pub fn upgrade_all() {
 /// Upgrades what the process may be unable to upgrade with other credentials: the directories, which
 /// need their whole path, and the files of a mount that not every user can reach.
 pub fn before_credentials_change() {
+    let Some(process) = Process::get() else { return };
     let mut last = None;
     upgrade_those(|lazy| {
         let mount = lazy.key().mount;
         let known = last.filter(|&(known, _)| known == mount);
-        let judge = || (mount, lazy.process.mounts.is_open_to_all(mount));
+        let judge = || (mount, process.mounts.is_open_to_all(mount));
         lazy.is_directory() || !last.insert(known.unwrap_or_else(judge)).1
     });
 }
@@ -93,11 +100,18 @@ pub fn before_exit() {
     });
 }
 
-fn upgrade_those(mut is_wanted: impl FnMut(&Lazy) -> bool) {
-    let Some(process) = Process::get().filter(|it| it.table.has_lazy_files()) else { return };
-    for lazy in process.table.candidates().filter_map(lazy).filter(|lazy| is_wanted(lazy)) {
-        let _ = upgrade_file(&lazy);
-    }
+fn upgrade_those(mut is_wanted: impl FnMut(&LazyFile) -> bool) {
+    scan(|_, lazy| is_wanted(lazy)).for_each(|lazy| _ = upgrade_file(&lazy));
+}
+
+/// Locks each wanted file in turn. Until then the scan has no hold on a file, so it neither waits for
+/// one that it does not want, nor keeps one open past its `close`.
+fn scan(mut is_wanted: impl FnMut(RawFd, &LazyFile) -> bool) -> impl Iterator<Item = Locked> {
+    let placeholders = Process::get().into_iter().flat_map(|process| process.table.placeholders());
+    // Locking an entry without a placeholder clears it, or waits for the end of its upgrade.
+    let due =
+        placeholders.filter(move |&(fd, it)| !is_placeholder(sys::borrow(fd)) || is_wanted(fd, it));
+    due.filter_map(|(fd, _)| lock_file(Process::get()?, fd))
 }
 
 pub fn upgrade_file(lazy: &Lazy) -> Result<(), Errno> {
@@ -108,9 +122,9 @@ pub fn upgrade_file(lazy: &Lazy) -> Result<(), Errno> {
 /// not called if the file has been upgraded already.
 #[cold]
 pub fn upgrade_file_after(lazy: &Lazy, first: impl FnOnce(BorrowedFd)) -> Result<(), Errno> {
-    let _guards = (BlockedSignals::for_upgrade(), NoCancellation::new());
-    let _offset = lazy.process.table.offset_lock(lazy.file()).take();
-    if !lazy.begin_upgrade() {
+    let signals = BlockedSignals::for_upgrade();
+    let _guard = lazy.lock.take_while(&signals);
+    if lazy.has_real_descriptor() {
         return Ok(());
     }
     let open = || {
@@ -121,7 +135,7 @@ pub fn upgrade_file_after(lazy: &Lazy, first: impl FnOnce(BorrowedFd)) -> Result
         }
     };
     let real = match open() {
-        Err(Errno(libc::EMFILE)) if descriptors::close_spare(lazy.process) => open(),
+        Err(Errno(libc::EMFILE)) if SPARE.close() => open(),
         real => real,
     };
     // The node knows that closing this first descriptor must not drop the process's locks.
@@ -135,7 +149,6 @@ pub fn upgrade_file_after(lazy: &Lazy, first: impl FnOnce(BorrowedFd)) -> Result
             }
         });
     });
-    lazy.end_upgrade(result.is_ok());
     descriptors::keep_spare();
     result
 }
@@ -278,9 +291,7 @@ pub fn before_exec() -> Result<(), Errno> {
 }
 
 fn upgrade_flocks(is_passed_on: impl Fn(RawFd) -> bool) -> Result<(), Errno> {
-    let Some(process) = Process::get() else { return Ok(()) };
-    let locked = |fd| lazy(fd).filter(|it| it.may_hold_flock.load(SeqCst) && is_passed_on(fd));
-    (process.table.candidates().filter_map(locked))
+    scan(|fd, lazy| lazy.may_hold_flock.load(SeqCst) && is_passed_on(fd))
         .try_for_each(|it| upgrade_file(&it).map_err(|errno| report(&it, errno)))
 }
 
@@ -289,7 +300,7 @@ fn upgrade_flocks(is_passed_on: impl Fn(RawFd) -> bool) -> Result<(), Errno> {
 pub fn setting_descriptor_limit<T>(call: impl FnOnce() -> T) -> T {
     upgrade_all();
     let result = call();
-    if Process::get().is_some_and(descriptors::close_spare) {
+    if SPARE.close() {
         descriptors::keep_spare();
     }
     result

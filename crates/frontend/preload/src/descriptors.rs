@@ -3,7 +3,7 @@
 use std::ffi::{c_char, c_int, c_uint, c_ulong};
 use std::os::fd::IntoRawFd;
 
-use emberfs_client::calls;
+use emberfs_client::calls::{self, Number};
 use libc::{AT_FDCWD, FILE, mode_t};
 
 use crate::hook::{at, descriptor, fail, hook, is_plausible, past_placeholders, status};
@@ -50,7 +50,7 @@ unsafe fn open_existing(
     if flags & libc::O_CREAT == 0 { unsafe { open_at(dir, path, flags, 0, next) } } else { next() }
 }
 
-hook!(open | open64(path: *const c_char, flags: c_int, mode: mode_t) -> c_int, needs [(AT_FDCWD, path)],
+hook!(open | __open | __open64 | open64(path: *const c_char, flags: c_int, mode: mode_t) -> c_int, needs [(AT_FDCWD, path)],
     |next| open_at(AT_FDCWD, path, flags, mode, next));
 hook!(openat | openat64(dir: c_int, path: *const c_char, flags: c_int, mode: mode_t) -> c_int, needs [(dir, path)],
     |next| open_at(dir, path, flags, mode, next));
@@ -91,23 +91,34 @@ hook!(fclose(stream: *mut FILE) -> c_int, |next| {
     next()
 });
 
-hook!(close(fd: c_int) -> c_int, |next| {
+hook!(close | __close(fd: c_int) -> c_int, |next| unless_hidden(fd, || {
     calls::closing(fd);
     next()
-});
-hook!(closefrom(first: c_int) -> c_int, |next| {
-    calls::closing_range(first.max(0).cast_unsigned()..=c_uint::MAX, 0);
-    next()
-});
-hook!(close_range(first: c_uint, last: c_uint, flags: c_uint) -> c_int, |next| {
-    calls::closing_range(first..=last, flags);
-    next()
+}));
+hook!(closefrom(first: c_int) -> c_int, |next| match close_range(first.max(0).cast_unsigned(), c_uint::MAX, 0) {
+    0 => 0,
+    // The C library has another way, for a sandbox that refuses the system call.
+    _ => next(),
 });
 
-hook!(dup(old: c_int) -> c_int, |next| calls::duplicate(old, None, next));
-hook!(dup2(old: c_int, new: c_int) -> c_int, |next| calls::duplicate(old, Some(new), next));
+#[unsafe(no_mangle)]
+pub extern "C" fn close_range(first: c_uint, last: c_uint, flags: c_uint) -> c_int {
+    let close = |first: c_uint, last: c_uint| {
+        let arguments = [first, last, flags, 0, 0, 0].map(|it| it as usize);
+        unsafe { crate::syscall::unhooked(libc::SYS_close_range as usize, arguments) as c_int }
+    };
+    calls::in_call(|| calls::close_range(first..=last, flags, close))
+}
+
+/// Makes a call that works on a placeholder too, unless the descriptor is one of the library's own.
+fn unless_hidden(fd: c_int, next: impl FnOnce() -> c_int) -> c_int {
+    if calls::is_hidden(fd) { fail(libc::EBADF).into() } else { next() }
+}
+
+hook!(dup(old: c_int) -> c_int, |next| calls::duplicate(old, Number::Lowest, next));
+hook!(dup2 | __dup2(old: c_int, new: c_int) -> c_int, |next| calls::duplicate(old, Number::Exactly(new), next));
 hook!(dup3(old: c_int, new: c_int, flags: c_int) -> c_int,
-    |next| if flags & !libc::O_CLOEXEC == 0 { calls::duplicate(old, Some(new), next) } else { next() });
+    |next| if flags & !libc::O_CLOEXEC == 0 { calls::duplicate(old, Number::Exactly(new), next) } else { next() });
 
 /// Makes a call that needs a real descriptor.
 fn upgraded(fd: c_int, next: impl FnOnce() -> c_int) -> c_int {
@@ -143,12 +154,14 @@ fn set_flags(fd: c_int, flags: c_int, next: impl FnOnce() -> c_int) -> c_int {
     )
 }
 
-hook!(fcntl | fcntl64(fd: c_int, command: c_int, argument: *mut libc::flock) -> c_int, |next| {
+hook!(fcntl | __fcntl | fcntl64(fd: c_int, command: c_int, argument: *mut libc::flock) -> c_int, |next| {
     match command {
-        libc::F_GETFD | libc::F_SETFD => next(),
-        libc::F_DUPFD | libc::F_DUPFD_CLOEXEC => calls::duplicate(fd, None, next),
-        libc::F_GETFL => calls::get_flags(fd.max(-1)).unwrap_or_else(next),
-        F_CREATED_QUERY => calls::was_created(fd.max(-1)).map_or_else(next, c_int::from),
+        libc::F_GETFD | libc::F_SETFD => unless_hidden(fd, next),
+        libc::F_DUPFD | libc::F_DUPFD_CLOEXEC => {
+            calls::duplicate(fd, Number::From(argument.addr().cast_signed() as c_int), next)
+        }
+        libc::F_GETFL => calls::get_flags(fd.max(-1)).unwrap_or_else(|| unless_hidden(fd, next)),
+        F_CREATED_QUERY => calls::was_created(fd.max(-1)).map_or_else(|| unless_hidden(fd, next), c_int::from),
         libc::F_SETFL => set_flags(fd, argument.addr().cast_signed() as c_int, next),
         libc::F_SETLK | libc::F_SETLKW | libc::F_GETLK => {
             status(|| lock_range(fd, command, argument), || lock_through_kernel(fd, || kernel_lock(fd, argument, next)))

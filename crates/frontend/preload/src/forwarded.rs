@@ -12,10 +12,10 @@ use emberfs_client::calls;
 use emberfs_types::Errno;
 use libc::AT_FDCWD;
 
-use crate::hook::{Failure, Next, is_plausible, look_up_at_load, pass_on, upgrade_at};
+use crate::hook::{hook, is_plausible, pass_on, upgrade_at};
 use crate::trampoline::{Arguments, Prepare, forward};
 
-const fn integer(argument: usize) -> c_int {
+pub const fn integer(argument: usize) -> c_int {
     argument.cast_signed() as c_int
 }
 
@@ -52,7 +52,18 @@ pass_on!(descriptor::<0>;
     fgetxattr fsetxattr flistxattr fremovexattr sync_file_range readahead getdirentries
     getdirentries64);
 // These fail on a file in any case, but programs tell files from sockets and terminals by the error.
-pass_on!(descriptor::<0>; send recv getsockopt getsockname getpeername tcgetattr);
+pass_on!(descriptor::<0>;
+    send __send recv __recv_chk recvfrom recvmsg recvmmsg getsockopt setsockopt getsockname
+    getpeername listen accept accept4 shutdown sockatmark
+    tcgetattr tcsetattr tcdrain tcflow tcflush tcgetpgrp tcsetpgrp tcgetsid tcsendbreak login_tty
+    grantpt unlockpt inotify_rm_watch signalfd timerfd_gettime
+    timerfd_settime);
+// A signal handler often runs inside these, and that need not make its descriptors real.
+forward!(@ Prepare::Fallible(descriptor::<0>); epoll_wait epoll_pwait epoll_pwait2);
+// These do not fail with -1, or have more than six arguments.
+forward!(|arguments| _ = descriptor::<0>(arguments);
+    ttyname ttyname_r __ttyname_r_chk ptsname ptsname_r __ptsname_r_chk __recvfrom_chk);
+pass_on!(descriptor::<0>; isfdtype eventfd_read eventfd_write);
 pass_on!(|arguments| descriptor::<0>(arguments).and_then(|()| descriptor::<1>(arguments)); tee);
 pass_on!(descriptor::<0>; vmsplice);
 // A trampoline cannot tell when its function has returned, so the number stays real, as a stream's does.
@@ -61,44 +72,50 @@ forward!(@ Prepare::Fallible(|arguments| {
     descriptor::<0>(arguments)
 }); dprintf __dprintf_chk);
 pass_on!(descriptor::<0>; vdprintf __vdprintf_chk);
-pass_on!(descriptor::<1>; backtrace_symbols_fd);
-pass_on!(descriptor::<2>; epoll_ctl);
+pass_on!(descriptor::<1>; backtrace_symbols_fd __backtrace_symbols_fd);
+pass_on!(|arguments| descriptor::<0>(arguments).and_then(|()| descriptor::<2>(arguments)); epoll_ctl);
 
 forward!(path::<0>;
     truncate truncate64 statfs statfs64 statvfs statvfs64 mknod mkfifo realpath
     __realpath_chk canonicalize_file_name setxattr lsetxattr
     removexattr lremovexattr mkstemp mkstemp64 mkostemp mkostemp64 mkstemps mkstemps64 mkostemps
     mkostemps64 mkdtemp mktemp ftok glob glob64 ftw ftw64 setmntent catopen swapon
-    swapoff acct utmpname utmpxname updwtmp updwtmpx);
-forward!(path::<1>; inotify_add_watch __xmknod);
-pass_on!(path_at; mknodat mkfifoat name_to_handle_at open_tree fspick futimesat scandirat scandirat64);
+    swapoff acct utmpname utmpxname updwtmp updwtmpx __statfs __setmntent tempnam);
+forward!(path::<1>; inotify_add_watch __xmknod dlmopen);
+pass_on!(|arguments| upgrade_at(integer(arguments[1]), pointer(arguments[2])); __xmknodat);
+pass_on!(path_at;
+    openat2 mknodat mkfifoat name_to_handle_at open_tree fspick futimesat scandirat scandirat64);
 // `dlopen` goes by its caller's address, which the trampoline keeps.
 forward!(path::<0>; nftw nftw64 dlopen);
 forward!(before_chdir; chdir);
 pass_on!(|arguments| descriptor::<0>(arguments).map(|()| calls::before_chdir()); fchdir);
 
 forward!(everything;
-    posix_spawn_file_actions_init freopen freopen64 sendmmsg fanotify_mark open_by_handle_at);
+    posix_spawn_file_actions_init freopen freopen64 sendmmsg fanotify_mark open_by_handle_at
+    fsconfig pidfd_getfd fts_open fts64_open);
 forward!(@ Prepare::Fallible(|_| calls::before_exec());
     execve execv execvp execvpe execl execlp execle fexecve execveat);
 // The handler for `fork` upgrades the other files.
-forward!(@ Prepare::Fallible(|_| calls::before_child()); fork daemon forkpty);
+forward!(@ Prepare::Fallible(|_| calls::before_child()); fork __fork daemon forkpty);
 forward!(@ Prepare::Fallible(|_| before_spawn()); _Fork system wordexp);
-forward!(@ Prepare::Fallible(|_| calls::before_child().map(|()| calls::before_vfork())); vfork);
+forward!(@ Prepare::Fallible(|_| calls::before_child().map(|()| calls::before_vfork())); vfork __vfork);
 forward!(@ Prepare::Replaceable(|_| Ok(before_spawn().err().map(|_| failed_spawn as *const c_void)));
     posix_spawn posix_spawnp);
+// These return their error. That is `ENOSYS` before glibc 2.39, on which callers use `posix_spawn`.
+hook!(pidfd_spawn | pidfd_spawnp(a: usize, b: usize, c: usize, d: usize, e: usize, f: usize) -> c_int,
+    |next| before_spawn().map_or_else(|errno| errno.0, |()| match next() { -1 => libc::ENOSYS, result => result }));
 forward!(@ Prepare::Replaceable(|_| Ok(before_spawn().err().map(|_| failed_popen as *const c_void))); popen);
 forward!(|_| calls::before_thread(); pthread_create thrd_create);
-forward!(@ Prepare::Fallible(|_| before_clone()); clone);
+forward!(@ Prepare::Fallible(|_| before_clone()); clone __clone);
 // These make their calls later, from threads of the C library's own.
 forward!(|_| calls::use_real_descriptors();
     aio_read aio_read64 aio_write aio_write64 aio_fsync aio_fsync64 lio_listio lio_listio64);
 
-fn before_spawn() -> Result<(), Errno> {
+pub fn before_spawn() -> Result<(), Errno> {
     calls::before_child().map(|()| calls::upgrade_all())
 }
 
-fn before_clone() -> Result<(), Errno> {
+pub fn before_clone() -> Result<(), Errno> {
     calls::before_thread();
     calls::before_child().map(|()| calls::before_vfork())
 }
@@ -126,11 +143,18 @@ unsafe fn socket_path(address: *const libc::sockaddr_un, len: libc::socklen_t) {
     }
 }
 
-forward!(|arguments| unsafe { socket_path(pointer(arguments[1]), arguments[2] as u32) }; bind connect);
-forward!(|arguments| unsafe { socket_path(pointer(arguments[4]), arguments[5] as u32) }; sendto);
+/// Argument 0 is a socket, and argument `N` an address, whose length follows it.
+unsafe fn socket_and_address<const N: usize>(arguments: &Arguments) -> Result<(), Errno> {
+    unsafe { socket_path(pointer(arguments[N]), arguments[N + 1] as u32) };
+    descriptor::<0>(arguments)
+}
+
+pass_on!(socket_and_address::<1>; bind connect __connect);
+pass_on!(socket_and_address::<4>; sendto);
 
 /// The descriptors that a message passes to another process.
 unsafe fn passed_descriptors(arguments: &Arguments) -> Result<(), Errno> {
+    descriptor::<0>(arguments)?;
     let message = pointer::<libc::msghdr>(arguments[1]);
     if !calls::has_lazy_files() || !is_plausible(message, size_of::<libc::msghdr>()) {
         return Ok(());
@@ -164,7 +188,7 @@ unsafe fn polled_descriptors(arguments: &Arguments) {
     }
 }
 
-pass_on!(|arguments| { polled_descriptors(arguments); Ok(()) }; poll ppoll __poll_chk __ppoll_chk);
+pass_on!(|arguments| { polled_descriptors(arguments); Ok(()) }; poll __poll ppoll __poll_chk __ppoll_chk);
 
 unsafe fn selected_descriptors(arguments: &Arguments) -> Result<(), Errno> {
     let sets = arguments[1..4].iter().map(|&set| pointer::<u64>(set));
@@ -180,116 +204,4 @@ unsafe fn selected_descriptors(arguments: &Arguments) -> Result<(), Errno> {
     Ok(())
 }
 
-pass_on!(selected_descriptors; select pselect);
-
-/// `syscall()` upgrades everything, unless the call is one that is known to need less.
-fn system_call(arguments: &Arguments) -> Result<(), Errno> {
-    let fd = integer(arguments[1]).max(-1);
-    match arguments[0].cast_signed() as libc::c_long {
-        libc::SYS_futex
-        | libc::SYS_futex_waitv
-        | libc::SYS_gettid
-        | libc::SYS_getpid
-        | libc::SYS_getrandom
-        | libc::SYS_getcpu
-        | libc::SYS_membarrier
-        | libc::SYS_clock_gettime
-        | libc::SYS_sched_yield
-        | libc::SYS_sched_getaffinity
-        | libc::SYS_tgkill
-        | libc::SYS_timer_create
-        | libc::SYS_timer_delete
-        | libc::SYS_memfd_create
-        | libc::SYS_pidfd_open
-        | libc::SYS_capget => {}
-        libc::SYS_close => calls::closing(fd),
-        libc::SYS_close_range => {
-            calls::closing_range(arguments[1] as u32..=arguments[2] as u32, arguments[3] as u32);
-        }
-        libc::SYS_fcntl
-        | libc::SYS_fstat
-        | libc::SYS_getdents64
-        | libc::SYS_lseek
-        | libc::SYS_read
-        | libc::SYS_write => calls::upgrade(fd)?,
-        libc::SYS_clone | libc::SYS_clone3 => before_clone()?,
-        #[cfg(target_arch = "x86_64")]
-        libc::SYS_fork => before_spawn()?,
-        #[cfg(target_arch = "x86_64")]
-        libc::SYS_vfork => calls::before_child().map(|()| calls::before_vfork())?,
-        libc::SYS_execve | libc::SYS_execveat => calls::before_exec()?,
-        // Without the C library's wrappers, all of these change one thread alone.
-        libc::SYS_setfsuid | libc::SYS_setfsgid => {
-            calls::leave_paths_to_kernel();
-            calls::upgrade_all();
-        }
-        libc::SYS_setuid
-        | libc::SYS_setgid
-        | libc::SYS_setreuid
-        | libc::SYS_setregid
-        | libc::SYS_setresuid
-        | libc::SYS_setresgid => {
-            calls::before_thread_changes();
-            calls::upgrade_all();
-        }
-        libc::SYS_capset | libc::SYS_setgroups | libc::SYS_unshare | libc::SYS_setns => {
-            calls::before_thread_changes();
-            calls::use_real_descriptors();
-        }
-        // The library would not hear of what these change, or of the calls that follow.
-        libc::SYS_io_setup
-        | libc::SYS_io_uring_setup
-        | libc::SYS_umask
-        | libc::SYS_chroot
-        | libc::SYS_pivot_root
-        | libc::SYS_mount
-        | libc::SYS_umount2
-        | libc::SYS_move_mount
-        | libc::SYS_mount_setattr => calls::use_real_descriptors(),
-        _ => calls::upgrade_all(),
-    }
-    Ok(())
-}
-
-static SYSCALL: Next = Next::new("syscall\0");
-look_up_at_load!(SYSCALL);
-
-/// `syscall()`, as one call that a signal handler is known to interrupt.
-unsafe extern "C-unwind" fn whole_system_call(
-    number: usize,
-    first: usize,
-    second: usize,
-    third: usize,
-    fourth: usize,
-    fifth: usize,
-    sixth: usize,
-) -> isize {
-    type Function = unsafe extern "C-unwind" fn(usize, ...) -> isize;
-    let next = unsafe { std::mem::transmute::<*mut c_void, Option<Function>>(SYSCALL.get()) };
-    calls::in_call(|| {
-        let prepared = system_call(&[number, first, second, third, fourth, fifth]);
-        match prepared.and(next.ok_or(Errno::ENOSYS)) {
-            Ok(next) => unsafe { next(number, first, second, third, fourth, fifth, sixth) },
-            Err(errno) => Failure::with(errno.0),
-        }
-    })
-}
-
-/// The mount refuses transfers, so the library makes them even for `syscall()`.
-fn system_call_or_transfer(arguments: &Arguments) -> Result<Option<*const c_void>, Errno> {
-    match arguments[0].cast_signed() as libc::c_long {
-        libc::SYS_sendfile | libc::SYS_splice | libc::SYS_copy_file_range => {
-            Ok(Some(crate::transfer::by_number as *const c_void))
-        }
-        // These do not come back to the frame that made them.
-        libc::SYS_clone | libc::SYS_clone3 | libc::SYS_rt_sigreturn => {
-            system_call(arguments).map(|()| None)
-        }
-        #[cfg(target_arch = "x86_64")]
-        libc::SYS_vfork => system_call(arguments).map(|()| None),
-        libc::SYS_futex => Ok(None),
-        _ => Ok(Some(whole_system_call as *const c_void)),
-    }
-}
-
-forward!(@ Prepare::Replaceable(system_call_or_transfer); syscall);
+pass_on!(selected_descriptors; select __select pselect);

@@ -90,7 +90,7 @@ impl Need for (c_int, *const c_char) {
 }
 
 pub unsafe fn upgrade_at(dir: c_int, path: *const c_char) -> Result<(), Errno> {
-    if !calls::has_lazy_files() {
+    if !calls::has_lazy_files() && !calls::is_hidden(dir) {
         return Ok(());
     }
     unsafe { at(dir, path) }.map_or_else(|| calls::upgrade(dir), calls::upgrade_path)

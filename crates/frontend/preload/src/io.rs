@@ -88,11 +88,11 @@ fn optional(offset: off_t) -> Option<off_t> {
     (offset != -1).then_some(offset)
 }
 
-hook!(read(fd: c_int, into: *mut c_void, len: usize) -> isize, needs [fd],
+hook!(read | __read(fd: c_int, into: *mut c_void, len: usize) -> isize, needs [fd],
     |next| count(|| read_into(fd, into, len, HERE), next));
 hook!(__read_chk(fd: c_int, into: *mut c_void, len: usize, room: usize) -> isize, needs [fd],
     |next| count(|| (len <= room).then(|| read_into(fd, into, len, HERE))?, next));
-hook!(pread | pread64(fd: c_int, into: *mut c_void, len: usize, offset: off_t) -> isize, needs [fd],
+hook!(pread | pread64 | __pread64(fd: c_int, into: *mut c_void, len: usize, offset: off_t) -> isize, needs [fd],
     |next| count(|| read_into(fd, into, len, Some(offset)), next));
 hook!(__pread_chk | __pread64_chk(fd: c_int, into: *mut c_void, len: usize, offset: off_t, room: usize) -> isize, needs [fd],
     |next| count(|| (len <= room).then(|| read_into(fd, into, len, Some(offset)))?, next));
@@ -103,9 +103,9 @@ hook!(preadv | preadv64(fd: c_int, vector: *const iovec, len: c_int, offset: off
 hook!(preadv2 | preadv64v2(fd: c_int, vector: *const iovec, len: c_int, offset: off_t, flags: c_int) -> isize, needs [fd],
     |next| count(|| (flags == 0).then(|| read_pieces(fd, vector, len, optional(offset)))?, next));
 
-hook!(write(fd: c_int, from: *const c_void, len: usize) -> isize, needs [fd],
+hook!(write | __write(fd: c_int, from: *const c_void, len: usize) -> isize, needs [fd],
     |next| count(|| write_from(fd, from, len, HERE), next));
-hook!(pwrite | pwrite64(fd: c_int, from: *const c_void, len: usize, offset: off_t) -> isize, needs [fd],
+hook!(pwrite | pwrite64 | __pwrite64(fd: c_int, from: *const c_void, len: usize, offset: off_t) -> isize, needs [fd],
     |next| count(|| write_from(fd, from, len, Some(offset)), next));
 hook!(writev(fd: c_int, vector: *const iovec, len: c_int) -> isize, needs [fd],
     |next| count(|| write_pieces(fd, vector, len, HERE, 0), next));
@@ -128,7 +128,7 @@ hook!(sync() -> c_int, |next| {
 hook!(ftruncate | ftruncate64(fd: c_int, size: off_t) -> c_int, needs [fd],
     |next| status(|| calls::truncate(descriptor(fd)?, size.try_into().ok()?), next));
 
-hook!(lseek | lseek64(fd: c_int, offset: off_t, whence: c_int) -> off_t, needs [fd], |next| {
+hook!(lseek | __lseek | lseek64(fd: c_int, offset: off_t, whence: c_int) -> off_t, needs [fd], |next| {
     match descriptor(fd).and_then(|fd| calls::seek(fd, offset, whence)) {
         Some(moved) => moved.map_or_else(|errno| fail(errno.0).into(), u64::cast_signed),
         None => next(),

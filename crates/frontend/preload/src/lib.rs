@@ -23,6 +23,7 @@ mod locks;
 mod paths;
 mod process;
 mod stat;
+mod syscall;
 mod trampoline;
 mod transfer;
 mod xattr;
