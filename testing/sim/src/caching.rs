@@ -3,7 +3,7 @@
 //!
 //! A process reads the counters directly, so it goes on doing so while its daemon is frozen or dead.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use emberfs_cache::{
@@ -34,7 +34,6 @@ pub struct Entries {
     process: ProcessId,
     generations: Generations,
     encoded: Vec<u8>,
-    may_log: Option<Handle>,
 }
 
 /// A process's side.
@@ -42,7 +41,6 @@ pub struct ProcessCache {
     cache: Box<Cache>,
     generations: Generations,
     own_writes: OwnWrites,
-    logging: BTreeSet<Handle>,
 }
 
 impl ProcessCache {
@@ -95,7 +93,7 @@ impl NodeCaching {
             _ => {}
         }
         let (generations, encoded) = (self.generations.clone(), batch.finish());
-        Some(Entries { process: caller.process, generations, encoded, may_log })
+        Some(Entries { process: caller.process, generations, encoded })
     }
 }
 
@@ -119,27 +117,16 @@ impl World {
     pub fn store_entries(
         &mut self,
         shard: ShardId,
-        Entries { process, generations, encoded, may_log }: Entries,
+        Entries { process, generations, encoded }: Entries,
     ) {
         let Some(process) = self.processes.get_mut(&process.pid) else { return };
         let cache = process.caches.entry(shard).or_insert_with(|| ProcessCache {
             cache: Cache::boxed(),
             generations,
             own_writes: OwnWrites::default(),
-            logging: BTreeSet::new(),
         });
         // The process has one thread, so it has logged nothing since it made the call.
         cache.cache.insert(&encoded, cache.own_writes.count());
-        cache.logging.extend(may_log);
-    }
-
-    /// Whether the node has allowed logged writes through a call's descriptor. That matters only
-    /// where there are caches.
-    pub fn may_log(&self, call: &Call) -> bool {
-        let cache =
-            self.processes[&call.caller.process.pid].caches.get(&ShardId::of(call.file.volume));
-        !self.setup.has_caches
-            || cache.zip(call.handle).is_some_and(|(cache, handle)| cache.logging.contains(&handle))
     }
 
     pub fn cached_answer(&self, node: NodeId, call: &Call) -> Option<Answer> {

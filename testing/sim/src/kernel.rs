@@ -7,8 +7,8 @@ use std::ops::Range;
 use std::time::Duration;
 
 use emberfs_types::{
-    Answer, Arrival, Call, CallId, Epoch, Errno, FileId, Instant, NodeId, Op, ProcessId, ShardId,
-    VolumeId,
+    Answer, Arrival, Call, CallId, Epoch, Errno, FileId, Handle, Instant, NodeId, Op, ProcessId,
+    Reply, ShardId, VolumeId,
 };
 
 use crate::daemon::Engine;
@@ -71,6 +71,8 @@ pub struct Kernel {
     pub notices: BTreeMap<ShardId, Notices>,
     /// The processes that log.
     pub loggers: BTreeSet<ProcessId>,
+    /// The descriptors through which each shard lets them log, because a write that waited has said so.
+    pub write_tokens: BTreeSet<(ShardId, Handle)>,
     /// The unanswered calls that wait in the library, in the scenarios that kill their processes.
     pub through_library: BTreeSet<CallId>,
     pub dying: BTreeMap<ProcessId, Dying>,
@@ -133,6 +135,15 @@ impl Kernel {
         for requests in &mut self.requests {
             requests.push(Request::Exit(process));
         }
+    }
+
+    /// The open file for which an answer brings a write token, if the engine allows that.
+    pub fn wants_token(&self, id: CallId, answer: &Answer) -> Option<(FileId, Handle)> {
+        let Call { caller, file, handle, arrival, .. } = &self.unanswered.get(&id)?.call;
+        (matches!(answer, Ok(Reply::Written { .. }))
+            && *arrival == Arrival::Waiting
+            && self.loggers.contains(&caller.process))
+        .then_some((*file, (*handle)?))
     }
 
     pub fn is_fsync(&self, id: CallId) -> bool {

@@ -221,11 +221,12 @@ impl World {
 
     fn permit_for(&self, node: NodeId, call: &Call) -> Option<Arrival> {
         let (machine, process) = (self.machine(node), call.caller.process);
-        let notices = machine.kernel.notices.get(&ShardId::of(call.file.volume))?;
+        let shard = ShardId::of(call.file.volume);
+        let notices = machine.kernel.notices.get(&shard)?;
         let &(epoch, until) = notices.permits.get(&call.file.volume)?;
         (matches!(call.op, Op::Write(Write { sync: false, .. }))
             && machine.kernel.loggers.contains(&process)
-            && self.may_log(call)
+            && machine.kernel.write_tokens.contains(&(shard, call.handle?))
             && !notices.fenced.contains(&process)
             && machine.clock.read(self.now()) < until)
             .then_some(Arrival::Logged(epoch))
