@@ -29,6 +29,7 @@ mod coverage;
 mod daemon;
 mod damage;
 mod event_queue;
+mod far_locks;
 mod faults;
 mod kernel;
 mod killings;

@@ -45,6 +45,8 @@ pub struct Process {
     /// Empty until the present daemon has answered one of its calls.
     pub caches: BTreeMap<ShardId, ProcessCache>,
     descriptors: BTreeMap<File, (FileId, Handle)>,
+    /// For each open counter, the descriptor of the [file that guards it](World::far_lock).
+    far_locks: BTreeMap<File, (FileId, Handle)>,
     /// What it is resting before, or doing.
     step: Option<Step>,
     /// When it began that.
@@ -78,12 +80,13 @@ impl Process {
     }
 
     fn lock(&self, file: File, kind: LockKind, mode: LockMode, wait: bool) -> Call {
+        let (locked, handle) = *self.far_locks.get(&file).unwrap_or(&self.descriptors[&file]);
         let owner = match kind {
             LockKind::Fcntl => self.lock_owner,
-            LockKind::Flock => LockOwner::Flock(self.descriptors[&file].1),
+            LockKind::Flock => LockOwner::Flock(handle),
         };
         let lock = Lock { owner, mode, start: 0, end: Lock::END, pid: self.who.writer };
-        self.on_descriptor(file, Op::Lock { lock, wait })
+        Call { handle: Some(handle), ..self.on(locked, Op::Lock { lock, wait }) }
     }
 }
 
@@ -108,6 +111,7 @@ impl World {
             duty,
             caches: BTreeMap::new(),
             descriptors: BTreeMap::new(),
+            far_locks: BTreeMap::new(),
             step: None,
             began: None,
             names: Vec::new(),
@@ -147,7 +151,7 @@ impl World {
         if let (Some(step), Some(began)) = (process.step, process.began) {
             self.record(process.who, began, step, Outcome::CutShort);
         }
-        process.descriptors.into_values().collect()
+        process.descriptors.into_values().chain(process.far_locks.into_values()).collect()
     }
 
     fn process_mut(&mut self, writer: u32) -> &mut Process {
@@ -247,8 +251,10 @@ impl World {
         let (handle, plan) = (self.new_handle(), self.setup.plan);
         let process = &self.processes[&writer];
         let in_parent = |op| process.on(self.directory(file.parent()), op);
-        // A write under a lease returns at once, which leaves no time to kill a lock's holder in it.
-        let sync = self.setup.has_killings && matches!(file.place, Place::Counter(_));
+        // A write under a lease returns at once, which leaves no time for its lock or its writer to end.
+        let waits =
+            self.setup.has_killings || (self.setup.has_far_locks && !writer.is_multiple_of(4));
+        let sync = waits && matches!(file.place, Place::Counter(_));
         let write = |offset, stamp| {
             let data = plan.bytes(stamp).into();
             process.on_descriptor(file, Op::Write(Write { offset, data, sync, drop_setid: false }))
@@ -296,17 +302,27 @@ impl World {
         }
     }
 
+    fn release(&mut self, writer: u32, file: File) {
+        let process = self.process_mut(writer);
+        let (node, near) = (process.node(), process.descriptors.remove(&file));
+        for (file, handle) in near.into_iter().chain(process.far_locks.remove(&file)) {
+            let (caller, handle) = (Caller::default(), Some(handle));
+            self.call(
+                node,
+                Call { caller, file, handle, op: Op::Release, arrival: Arrival::Waiting },
+            );
+        }
+    }
+
     fn after(&mut self, writer: u32, call: &Call, answer: Answer) -> Next {
         let (handle, plan) = (Some(self.new_handle()), self.setup.plan);
+        let step @ Step { file, action } =
+            self.processes[&writer].step.expect("a step is under way");
+        let far_lock = self.far_lock(file);
         let process = self.process_mut(writer);
-        let step @ Step { file, action } = process.step.expect("a step is under way");
         let outcome = match (action, &call.op, answer) {
             (Action::Close, _, answer) => {
-                let release =
-                    Call { caller: Caller::default(), ..process.on_descriptor(file, Op::Release) };
-                process.descriptors.remove(&file);
-                let node = process.node();
-                self.call(node, release);
+                self.release(writer, file);
                 answer.map_or_else(|errno| Outcome::from_errno(errno.0), |_| Outcome::Done)
             }
             (Action::Create, Op::Lookup(_), Ok(_)) => Outcome::Exists,
@@ -328,6 +344,14 @@ impl World {
             (Action::Stat, Op::Lookup(_), Ok(Reply::Found(found, _))) => {
                 return Next::Call(process.on(found, Op::GetAttr));
             }
+            (Action::Open, Op::Open { .. }, Ok(_)) if far_lock == Some(call.file) => {
+                process.far_locks.extend(call.handle.map(|it| (file, (call.file, it))));
+                Outcome::Done
+            }
+            (Action::Open, Op::Open { .. }, Err(errno)) if far_lock == Some(call.file) => {
+                self.release(writer, file);
+                Outcome::from_errno(errno.0)
+            }
             (Action::Open | Action::Stat, _, Err(Errno::ESTALE)) if !process.has_retried => {
                 process.has_retried = true;
                 return Next::Call(self.first_call(writer, step));
@@ -336,6 +360,12 @@ impl World {
                 match call.handle {
                     Some(handle) => drop(process.descriptors.insert(file, (found, handle))),
                     None => drop(self.folders.insert(file, found)),
+                }
+                if let Some(far) = far_lock.filter(|_| action == Action::Open) {
+                    let open = self.processes[&writer].on(far, Op::Open { access: 6 });
+                    return Next::Call(Call { handle, ..open });
+                } else if let Place::Counter(_) = file.place {
+                    self.counters.insert(file, found);
                 }
                 Outcome::Done
             }
