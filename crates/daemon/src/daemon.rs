@@ -206,10 +206,8 @@ fn open(config: &Config, kept: Vec<emberfs_engine::KeptSession>) -> Result<Parts
         cache_bytes: engine_cache,
         log_bytes: config.journal_bytes(),
     };
-    let has_lost_table = env::var_os(LOST_TABLE_VARIABLE).is_some_and(|it| it == "1");
     let table_id = dirs::table_id(config, settings.incarnation.0);
-    let mut recovered =
-        Recovered { journal: recovery.copies, stored, started, has_lost_table, table_id };
+    let mut recovered = Recovered { journal: recovery.copies, stored, started, table_id };
     let node_state = NodeState::new(engine_cache, &recovery_table).resuming(kept);
     // The engines count their timers from one moment, so that those of an idle node share wake-ups.
     let opened = now();

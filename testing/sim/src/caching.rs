@@ -24,7 +24,7 @@ const BATCH_BYTES: usize = 32 << 10;
 pub struct NodeCaching {
     generations: Generations,
     loggers: Loggers,
-    /// The descriptors through which writes may be logged: those that have made a write and waited.
+    /// The descriptors through which writes may be logged, or once could be.
     logging: BTreeMap<Handle, (FileId, ProcessId)>,
     calls: BTreeMap<CallId, (Call, Sequence)>,
 }
@@ -64,11 +64,11 @@ impl NodeCaching {
         &mut self,
         id: CallId,
         answer: &Answer,
+        may_log: Option<(FileId, Handle)>,
         engine: &mut Engine,
     ) -> Option<Entries> {
-        let (Call { caller, file, handle, op, .. }, since) = self.calls.remove(&id)?;
-        let may_log = handle.filter(|_| matches!(answer, Ok(Reply::Written { .. })));
-        if let Some(handle) = may_log
+        let (Call { caller, file, op, .. }, since) = self.calls.remove(&id)?;
+        if let Some((file, handle)) = may_log
             && self.logging.insert(handle, (file, caller.process)).is_none()
         {
             self.loggers.add(file, caller.process, &self.generations);

@@ -71,7 +71,7 @@ pub struct Kernel {
     pub notices: BTreeMap<ShardId, Notices>,
     /// The processes that log.
     pub loggers: BTreeSet<ProcessId>,
-    /// The descriptors through which each shard lets them log, because a write that waited has said so.
+    /// The descriptors through which each shard lets them log.
     pub write_tokens: BTreeSet<(ShardId, Handle)>,
     /// The unanswered calls that wait in the library, in the scenarios that kill their processes.
     pub through_library: BTreeSet<CallId>,
@@ -139,11 +139,13 @@ impl Kernel {
 
     /// The open file for which an answer brings a write token, if the engine allows that.
     pub fn wants_token(&self, id: CallId, answer: &Answer) -> Option<(FileId, Handle)> {
-        let Call { caller, file, handle, arrival, .. } = &self.unanswered.get(&id)?.call;
-        (matches!(answer, Ok(Reply::Written { .. }))
-            && *arrival == Arrival::Waiting
-            && self.loggers.contains(&caller.process))
-        .then_some((*file, (*handle)?))
+        let Call { caller, file, handle, op, arrival } = &self.unanswered.get(&id)?.call;
+        let file = match (op, answer, arrival) {
+            (Op::Write(_), Ok(_), Arrival::Waiting) => file,
+            (Op::Create(_), Ok(Reply::Found(created, _)), _) => created,
+            _ => return None,
+        };
+        self.loggers.contains(&caller.process).then_some((*file, (*handle)?))
     }
 
     pub fn is_fsync(&self, id: CallId) -> bool {

@@ -31,6 +31,7 @@ const fn exposure(bug: Bug) -> (&'static [Trouble], Option<Rule>) {
         Bug::ForgetLostRows => (&[Trouble::DamagedIndexes], Some(Rule::Durable)),
         Bug::KeepRefusedNextHolder => (&[Trouble::Cut(Cut::All), Trouble::Handover], None),
         Bug::SkipCacheDeadline => (&[Trouble::Pause], Some(Rule::Fresh)),
+        Bug::OutlastLock => (&[Trouble::Pause, Trouble::Kill(Disk::Same)], Some(Rule::Exclusion)),
         Bug::CacheDespiteLoggers => (&[Trouble::Pause], None),
     }
 }
@@ -51,6 +52,7 @@ fn every_planted_bug_is_caught() {
                     scenario.caching()
                 }
                 Bug::CacheDespiteLoggers => scenario.caching().logging(),
+                Bug::OutlastLock => scenario.straddling().virtualized(),
                 _ => scenario,
             }
         };

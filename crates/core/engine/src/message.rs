@@ -13,6 +13,7 @@ use emberfs_types::{
 use serde::{Deserialize, Serialize};
 
 use crate::open_files::OpenFiles;
+use crate::tags::{Reliance, Revocation, Tag};
 
 /// A message between two nodes.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -22,9 +23,9 @@ pub struct Message(pub(crate) Kind);
 pub(crate) enum Kind {
     Replication(replication::Message),
     Session(SessionMessage),
-    /// A heartbeat or its answer, with the sender's [causal clock](crate::causal_clock). Since version 2.
+    /// As [`Self::Replication`], with a time that is ignored. Only release 0.3 sends it.
     ReplicationAt(replication::Message, Instant),
-    /// As [`Self::Session`], with the same. Since version 2.
+    /// As [`Self::Session`], likewise.
     SessionAt(SessionMessage, Instant),
 }
 
@@ -32,18 +33,6 @@ impl Message {
     /// Whether the message belongs on the connection that is kept free of bulk data.
     pub fn is_heartbeat(&self) -> bool {
         matches!(&self.0, Kind::Replication(message) | Kind::ReplicationAt(message, _) if message.is_heartbeat())
-    }
-
-    /// Adds the sender's causal clock. Heartbeats take it to the replicas, since after a takeover one of
-    /// them ends the sessions.
-    pub(crate) fn at(self, time: Instant) -> Self {
-        Self(match self.0 {
-            Kind::Replication(message) if message.is_heartbeat() => {
-                Kind::ReplicationAt(message, time)
-            }
-            Kind::Session(message) => Kind::SessionAt(message, time),
-            other => other,
-        })
     }
 
     /// Whether the message acknowledges records, and so should take whichever connection is
@@ -65,7 +54,7 @@ impl From<SessionMessage> for Message {
     }
 }
 
-/// A message between a route and a primary.
+/// A message between a route and a primary, or between two primaries.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct SessionMessage {
     pub volume: VolumeId,
@@ -77,9 +66,11 @@ pub(crate) struct SessionMessage {
 pub(crate) enum Body {
     Request(Request),
     Response(Response),
+    /// Since version 3.
+    Revocation(Revocation),
 }
 
-/// Names one attempt to open a session, so that a repeat of it opens no second one.
+/// Names one of a daemon's requests, so that a repeat of it, or the answer to it, can be recognized.
 pub(crate) type Attempt = (Incarnation, u64);
 
 /// From a route to a primary.
@@ -104,7 +95,7 @@ pub(crate) enum Request {
         sent: Instant,
         past: Past,
     },
-    /// As [`InSession::Close`], and is answered with [`Response::Abandoned`]. Since version 2.
+    /// As [`InSession::Close`], and is answered with [`Response::Abandoned`]. Only release 0.3 sends it.
     Abandon(SessionId),
 }
 
@@ -114,7 +105,7 @@ pub(crate) struct Past {
     /// See [`Recovered::table_id`](crate::Recovered::table_id). The node knows nothing of a session that
     /// was opened with another id.
     pub table_id: u64,
-    /// The daemon has not yet run for a lease term, so an earlier one's guarded changes may still be made.
+    /// An earlier daemon's changes may have [deadlines](Deadline) that have yet to pass.
     pub is_recent: bool,
     /// Leased writes were lost with that session.
     pub has_lost_writes: bool,
@@ -159,7 +150,7 @@ pub(crate) enum InSession {
     /// A call whose [`CallRequest::is_by_holder`] is set. Since version 2.
     CallByHolder(CallRequest),
     /// A change that relies on a lock in another volume. It may be made only before `until`, or
-    /// before the later time that a resend names. Since version 2.
+    /// before the later time that a resend names. Only in version 2.
     GuardedCall {
         call: CallRequest,
         is_by_holder: bool,
@@ -188,6 +179,20 @@ pub(crate) enum InSession {
     Unused,
     /// Acknowledges [`ToSession::Warning`]. Since version 2.
     Warned(Vec<(InodeId, SessionId)>),
+    /// A call that relies on locks in other volumes. Since version 3.
+    TaggedCall {
+        call: Box<CallRequest>,
+        is_by_holder: bool,
+        premise: Option<emberfs_types::Premise>,
+        tags: Vec<Tag>,
+    },
+    /// Asks for a tag for the calls to `volume` that rely on this session's locks. Since version 3.
+    WantTag {
+        volume: VolumeId,
+        asked: Attempt,
+    },
+    /// Asks for the revocation of a note's tag. Since version 3.
+    Withdraw(Position),
 }
 
 /// When the locks that a guarded call relies on could pass on.
@@ -195,7 +200,7 @@ pub(crate) enum InSession {
 pub(crate) struct Deadline {
     /// By the primary's clock.
     pub primary: Instant,
-    /// By the [causal clock](crate::causal_clock), which a primary heeds if its own may stop.
+    /// By a second clock, which only release 0.3 has.
     pub causal: Instant,
 }
 
@@ -246,6 +251,9 @@ pub(crate) struct CallRequest {
     /// Between nodes, [`InSession::CallByHolder`] says this.
     #[serde(skip)]
     pub is_by_holder: bool,
+    /// Between nodes, the variant of [`InSession`] says this too.
+    #[serde(skip)]
+    pub reliance: Reliance,
 }
 
 /// How the primary detects a duplicate of a request, so that the call is applied once (R6).
@@ -285,7 +293,7 @@ pub(crate) enum Response {
         session: SessionId,
     },
     In(SessionId, ToSession),
-    /// As [`Self::In`], with the time on the primary's clock. Since version 2.
+    /// As [`Self::In`], with the time on the primary's clock. Only in version 2.
     InAt(SessionId, ToSession, Instant),
     /// No request of this session will be executed any more. Since version 2.
     Abandoned(SessionId),
@@ -337,6 +345,15 @@ pub(crate) enum ToSession {
     HasRoom,
     /// These files have just lost their write leases with these sessions. Since version 2.
     Warning(Vec<(InodeId, SessionId)>),
+    /// Answers [`InSession::WantTag`]. The note, and every lock that was granted before the request, is
+    /// committed. Since version 3.
+    Tag {
+        volume: VolumeId,
+        note: Position,
+        asked: Attempt,
+    },
+    /// Answers [`InSession::Withdraw`]: the tag has been revoked. Since version 3.
+    Withdrawn(Position),
 }
 
 /// Names a wait for a lock among all nodes and volumes.

@@ -10,7 +10,6 @@ use emberfs_fs::Cache;
 use emberfs_replication::NodeTotals;
 use emberfs_types::{Instant, RecoveryTable};
 
-use crate::causal_clock::CausalClock;
 use crate::fencing::{FreeSlots, KeptSession, LockHolders, newest_handle};
 use crate::pending_changes::PendingChanges;
 use crate::primary::pacing::Pacer;
@@ -19,7 +18,6 @@ use crate::stalls::Stalls;
 /// The state that a node's [`Engine`](crate::Engine)s share.
 pub struct NodeState {
     pub(crate) cache: Cache,
-    pub(crate) causal_clock: CausalClock,
     pub(crate) free_slots: FreeSlots,
     pub(crate) kept_sessions: Vec<KeptSession>,
     pub(crate) lock_holders: LockHolders,
@@ -37,7 +35,6 @@ impl NodeState {
         lock_holders.note_handle(newest_handle(recovery_table));
         Self {
             cache: Cache::new(cache_bytes / 2),
-            causal_clock: CausalClock::default(),
             free_slots: FreeSlots::of(recovery_table),
             lock_holders,
             kept_sessions: Vec::new(),

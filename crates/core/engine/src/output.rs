@@ -2,7 +2,7 @@
 
 use emberfs_types::{
     Answer, Call, CallId, Invalidation, MapRequest, NodeId, PageCacheRole, Placement, ProcessId,
-    StoreJob, VolumeId,
+    ShardId, StoreJob, VolumeId,
 };
 
 use crate::message::RequestId;
@@ -22,8 +22,11 @@ pub enum Output {
     /// Have every shard hand in, or decline, the changes that a process has begun through the
     /// library. Its lock is released only after the daemon has called [`Engine::handle_drained`](crate::Engine::handle_drained).
     Drain(Drain),
-    /// Call [`Engine::renew_session`](crate::Engine::renew_session) on the engine of this volume's shard. This only saves time.
-    Renew(VolumeId),
+    /// Call [`Engine::wake_route`](crate::Engine::wake_route) on the engine of this volume's shard. This only
+    /// saves time.
+    Wake(VolumeId),
+    /// Give this node's message to the engine of another shard. It may be lost.
+    Relay(ShardId, NodeId, Message),
     /// A lock that calls are queueing for has changed hands. This is a hint for scheduling only.
     LockPassed,
     /// Find out which open files a process has. Its calls wait until the daemon

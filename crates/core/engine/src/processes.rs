@@ -89,11 +89,12 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
         self.shared.pending_changes.note_ancestors(process, pids.into());
     }
 
-    /// Renews a volume's session at once, since a call on another volume waits for that.
-    pub fn renew_session(&mut self, volume: VolumeId) {
+    /// Has a volume's route act at once on what another has left for it.
+    pub fn wake_route(&mut self, volume: VolumeId) {
         if let Some(route) = self.routes.get_mut(&volume) {
-            route.renew_now(&mut self.shared);
+            route.wake(&mut self.writers, &mut self.shared);
         }
+        self.deliver_loopback();
     }
 
     /// Takes word that an [`Output::Drain`] has been carried out.

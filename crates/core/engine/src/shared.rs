@@ -9,19 +9,20 @@ use emberfs_types::{
 };
 use rustc_hash::FxHashMap;
 
+use crate::fencing::LockHolders;
 use crate::message::{Body, SessionMessage};
 use crate::pending_changes::PendingChanges;
 use crate::primary::journal_space::Shortage;
 use crate::primary::pacing::Pacer;
 use crate::stalls::Stalls;
-use crate::{Config, Counters, Message, Output, TICK, causal_clock};
+use crate::{Config, Counters, Output, TICK};
 
 /// What routes and primaries have in common: the time, and the ways out.
 pub(crate) struct Shared {
     pub config: Config,
     pub now: Instant,
     pub wall: Timestamp,
-    pub causal_clock: causal_clock::CausalClock,
+    pub lock_holders: LockHolders,
     /// The cluster version. Nothing that a later version has added may be sent or stored.
     pub version: Version,
     /// Counts the daemon's batches of inputs.
@@ -62,13 +63,8 @@ impl Shared {
         if to == self.config.node {
             self.loopback.push_back(message);
         } else {
-            self.outputs.push_back(Output::Send(to, self.stamp(message.into())));
+            self.outputs.push_back(Output::Send(to, message.into()));
         }
-    }
-
-    /// Adds the time by the causal clock, to the messages that carry it.
-    pub fn stamp(&self, message: Message) -> Message {
-        message.at(self.causal_clock.now())
     }
 
     /// Invalidates what local processes have cached about a topic.

@@ -46,10 +46,8 @@ pub struct Recovered {
     pub stored: BTreeMap<VolumeId, StoredCopy>,
     /// A time by which the previous incarnation was certainly dead.
     pub started: Instant,
-    /// Whether the node stopped in disorder and has since lost its recovery table, as after a crash of
-    /// its machine. Nothing then shows what its old sessions had under way.
-    pub has_lost_table: bool,
-    /// A number that changes whenever the table is lost in that way, and stays the same otherwise.
+    /// A number that changes whenever the node has stopped in disorder and lost its recovery table, as in a
+    /// crash of its machine. Nothing then shows what its old sessions had under way.
     pub table_id: u64,
 }
 
@@ -61,7 +59,6 @@ impl Recovered {
             journal: self.journal.extract_if(.., |&id, _| ShardId::of(id) == shard).collect(),
             stored: self.stored.extract_if(.., |&id, _| ShardId::of(id) == shard).collect(),
             started: self.started,
-            has_lost_table: self.has_lost_table,
             table_id: self.table_id,
         }
     }
@@ -79,7 +76,7 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
         now: Instant,
     ) -> Result<Self, Undecodable> {
         let Config { node, incarnation, log_bytes, .. } = config;
-        let Recovered { journal: records, stored, started, has_lost_table, table_id } = recovered;
+        let Recovered { journal: records, stored, started, table_id } = recovered;
         for record in records.values().flat_map(|copy| &copy.records) {
             Edit::decode(&record.body)?;
         }
@@ -97,9 +94,6 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
             &offered,
         )?;
         writers.note_start(started, table_id);
-        if has_lost_table {
-            writers.note_lost_table();
-        }
         let mut routes: BTreeMap<_, _> =
             writers.volumes().map(|volume| (volume, Route::new(volume, now, 1))).collect();
         for route in routes.values_mut() {
@@ -118,7 +112,7 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
                 config,
                 now,
                 wall: Timestamp::default(),
-                causal_clock: node_state.causal_clock.clone(),
+                lock_holders: node_state.lock_holders.clone(),
                 version: Version::OLDEST_RUNNABLE,
                 batch: 0,
                 dentry_generation: 0,

@@ -5,7 +5,7 @@ use std::time::Duration;
 use emberfs_replication as replication;
 use emberfs_replication::Notice;
 use emberfs_types::{
-    Instant, Journal, NodeId, ProcessId, RecoveryTable, SharedArea, Timestamp, VolumeId,
+    Instant, Journal, NodeId, ProcessId, RecoveryTable, ShardId, SharedArea, Timestamp, VolumeId,
 };
 
 use crate::fetching::Promotion;
@@ -33,19 +33,11 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
         }
         self.shared.now = now;
         self.shared.wall = wall;
-        if self.shared.batch == 0 {
-            self.shared.causal_clock.start_from(wall, now);
-        }
-        self.shared.causal_clock.advance(now);
         self.shared.batch += 1;
     }
 
     /// Takes a message from the same shard of a peer.
     pub fn handle_message(&mut self, from: NodeId, message: Message) {
-        if let message::Kind::ReplicationAt(_, time) | message::Kind::SessionAt(_, time) = message.0
-        {
-            self.shared.causal_clock.hear(time, self.shared.now);
-        }
         match message.0 {
             message::Kind::Replication(message) | message::Kind::ReplicationAt(message, _) => {
                 self.replicator.handle_message(self.shared.now, from, message);
@@ -64,6 +56,7 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
         if self.shared.now >= self.shared.wake {
             self.shared.wake = Instant::NEVER;
             self.shared.stalls.forget_old(self.shared.now);
+            self.writers.forget_passed_deadlines(self.shared.now);
             for route in self.routes.values_mut() {
                 route.tick(&mut self.writers, &mut self.shared);
                 route.search(&self.namespace, &mut self.shared);
@@ -85,6 +78,7 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
                 let env =
                     &mut primary::Env { shared, replicator, area, handles: writers.handles() };
                 primary.tick(env);
+                primary.revoke_notes(&self.namespace, env);
                 primary.adopt_junctions(&self.namespace, env);
             }
             self.settle();
@@ -138,9 +132,7 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
         self.deliver_loopback();
         while let Some(output) = self.replicator.poll() {
             let output = match output {
-                replication::Output::Send(to, message) => {
-                    Output::Send(to, self.shared.stamp(message.into()))
-                }
+                replication::Output::Send(to, message) => Output::Send(to, message.into()),
                 replication::Output::Store(job) => Output::Store(job),
                 replication::Output::Map(request) => Output::Map(request),
                 replication::Output::Remember(entry) => Output::Remember(entry),
@@ -217,6 +209,13 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
                         &mut self.shared,
                     );
                 }
+            }
+            Body::Revocation(_) if ShardId::of(volume) != self.shared.config.shard => {
+                let message = SessionMessage { volume, epoch, body }.into();
+                self.shared.outputs.push_back(Output::Relay(ShardId::of(volume), from, message));
+            }
+            Body::Revocation(revocation) => {
+                self.with_primary(volume, |it, env| it.handle_revocation(from, revocation, env));
             }
             Body::Request(request) => match self.primaries.get(&volume).map(Primary::epoch) {
                 Some(led) if led == epoch && !matches!(request, Request::Search) => {

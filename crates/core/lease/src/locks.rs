@@ -332,12 +332,16 @@ impl<W: Clone + Eq> LockTable<W> {
         Some((token, claim.holder, claim.lock))
     }
 
-    /// Drops the locks and waiters of every session that `keep` does not accept, and gives the files
-    /// that had any, in order.
-    pub fn retain_sessions(&mut self, keep: impl Fn(SessionId) -> bool) -> Vec<InodeId> {
-        let ends = |claim: &OwnedLock| !keep(claim.holder.session);
+    /// Drops the locks of every session that `may_hold` does not accept, and likewise the waiters. Gives the
+    /// files that had any, in order.
+    pub fn retain_sessions(
+        &mut self,
+        may_hold: impl Fn(SessionId) -> bool,
+        may_wait: impl Fn(SessionId) -> bool,
+    ) -> Vec<InodeId> {
+        let ends = |claim: &OwnedLock| !may_hold(claim.holder.session);
         let locked = self.held.iter().filter(|(_, held)| held.iter().any(ends));
-        let awaited = self.waits.extract_if(.., |_, (_, claim)| ends(claim));
+        let awaited = self.waits.extract_if(.., |_, (_, claim)| !may_wait(claim.holder.session));
         let mut inodes: Vec<_> =
             locked.map(|(&inode, _)| inode).chain(awaited.map(|(_, (inode, _))| inode)).collect();
         inodes.sort_unstable();
@@ -346,7 +350,7 @@ impl<W: Clone + Eq> LockTable<W> {
             self.replace(inode, self.held(inode).iter().copied().filter(|c| !ends(c)).collect());
         }
         self.queues.retain(|_, queue| {
-            queue.retain(|waiter| !ends(&waiter.claim));
+            queue.retain(|waiter| may_wait(waiter.claim.holder.session));
             !queue.is_empty()
         });
         inodes

@@ -239,7 +239,8 @@ fn an_ended_session_leaves_no_lock_and_no_waiter() {
     block(&mut table, FILE, whole(1, Exclusive)).unwrap();
     block(&mut table, OTHER_FILE, whole(2, Exclusive)).unwrap();
 
-    assert_eq!(table.retain_sessions(|it| it != holder(0).session), [FILE, OTHER_FILE]);
+    let lives = |it| it != holder(0).session;
+    assert_eq!(table.retain_sessions(lives, lives), [FILE, OTHER_FILE]);
     assert_eq!(table.meta_change(FILE), Change::RemoveMeta(MetaKey::Locks(FILE)));
     assert_eq!(grants(&mut table, FILE), [1]);
     assert_eq!(set(&mut table, OTHER_FILE, whole(3, Unlocked)), Ok(true));

@@ -42,11 +42,13 @@ pub enum Bug {
     RecoverFromLostCopies,
     /// The rows of a damaged index block are taken never to have existed (R18).
     ForgetLostRows,
+    /// A call is executed although its lock in another volume has passed on (R6).
+    OutlastLock,
 }
 
 impl Bug {
     /// Every bug.
-    pub const ALL: [Self; 18] = [
+    pub const ALL: [Self; 19] = [
         Self::ConfirmBeforeReplicating,
         Self::SkipFlush,
         Self::SkipEpochCheck,
@@ -65,6 +67,7 @@ impl Bug {
         Self::CacheDespiteLoggers,
         Self::RecoverFromLostCopies,
         Self::ForgetLostRows,
+        Self::OutlastLock,
     ];
 }
 

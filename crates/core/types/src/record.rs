@@ -226,6 +226,11 @@ pub enum MetaKey {
     ReportedLeases(u8),
     /// The files that a node may have had open when its last session ended.
     OpenFiles(NodeId),
+    /// Says that a session's locks are relied on in another volume. The key is the note's own position. Since
+    /// version 3.
+    Note(Position),
+    /// The latest of that other volume's notes under which this node's calls are refused. Since version 3.
+    Revoked(NodeId, VolumeId),
     /// Stands in for what the next release will add, in the build that `make next` makes.
     #[cfg(feature = "next-version")]
     NextVersion,

@@ -183,7 +183,7 @@ impl<L: RecoveryTable> Writers<L> {
 
     /// Whether the primary has yet to learn that the last session may have lost leased writes.
     pub fn has_lost_leased(&self, volume: VolumeId) -> bool {
-        self.changes.lost_leased.contains_key(&volume) || self.has_forgotten_session(volume)
+        self.changes.lost_leased.contains_key(&volume)
     }
 
     fn note_lost_leased(&mut self, volume: VolumeId) {
@@ -195,7 +195,6 @@ impl<L: RecoveryTable> Writers<L> {
     pub fn begin_session(&mut self, volume: VolumeId) {
         let slot = self.changes.lost_leased.remove(&volume).flatten();
         self.free(slot);
-        self.guards.begin_session(volume);
     }
 
     pub(super) fn lose_leased(&mut self, change: Unconfirmed, slot: Slot) {

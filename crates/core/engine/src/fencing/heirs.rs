@@ -136,21 +136,9 @@ impl<L: RecoveryTable> Writers<L> {
         standing
     }
 
-    /// Asks for an inspection, if a change that `arrived` after the lock numbered `last_lock` may rely
-    /// on a lock in another volume that has not been confirmed since.
-    pub fn rule_out_inheritance(
-        &mut self,
-        call: &Call,
-        last_lock: u64,
-        arrived: Instant,
-    ) -> Standing {
-        let (process, holders) = (call.caller.process, &self.lock_holders);
-        let other =
-            holders.unconfirmed_and_unchecked(process, call.file.volume, last_lock, arrived);
-        other.map_or(Standing::Clear, |other| {
-            self.heirs.wanted.extend(holders.inspect(process, other));
-            Standing::Uninspected(other)
-        })
+    /// Asks for an inspection of a process for a volume's locks, unless one is under way.
+    pub fn inspect(&mut self, process: ProcessId, volume: VolumeId) {
+        self.heirs.wanted.extend(self.lock_holders.inspect(process, volume));
     }
 
     /// Asks for an inspection, unless it is known whether a process holds or shares any lock up to the

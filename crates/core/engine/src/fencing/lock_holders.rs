@@ -5,8 +5,10 @@
 //! fenced in every volume. A change that has been sent already is stopped by its [`Guard`].
 //!
 //! A lock of an open file is also that of whoever has inherited the file. Nobody is inspected for that
-//! until such a lock is lost, or its session may have expired. If the clock may stop, that is so before
-//! every change.
+//! until such a lock is lost, or its session may have expired. The exception is a call that would
+//! otherwise need a [tag](crate::tags).
+
+mod guards;
 
 use std::collections::BTreeMap;
 use std::sync::atomic::AtomicU64;
@@ -18,6 +20,8 @@ use emberfs_types::{Handle, Instant, LockOwner, NodeId, ProcessId, ShardId, Volu
 
 use super::{Inspection, LostLock};
 use crate::message::{Probe, WaitId};
+use guards::Tags;
+pub(crate) use guards::{Guard, TagRequests};
 
 /// A route takes a probe at its next renewal. One that is dropped is sent again.
 const PROBE_LIFE: Duration = Duration::from_secs(1);
@@ -39,16 +43,12 @@ struct Table {
     held: BTreeMap<(ProcessId, VolumeId), u32>,
     /// The number of each volume's session, and until when it is sure to last.
     sessions: BTreeMap<VolumeId, (u64, Instant)>,
-    /// When the last answered renewal of each was sent.
+    tags: BTreeMap<VolumeId, Tags>,
+    /// At version 2: when the last answered renewal of each session was sent, and the latest deadline that
+    /// rests on it. An earlier daemon's deadlines may rest on any.
     renewed: BTreeMap<VolumeId, Instant>,
-    /// Until when each is sure to last by the causal clock.
-    causal: BTreeMap<VolumeId, Instant>,
-    /// As `sessions`, for those that their routes have given up and not yet replaced.
-    ended: BTreeMap<VolumeId, (u64, Instant)>,
-    /// How many guards rest on each session.
-    guards: BTreeMap<u64, u32>,
-    /// How many volumes may yet make a guarded change of an earlier daemon.
-    earlier_guards: u32,
+    promised: BTreeMap<VolumeId, Instant>,
+    promised_earlier: Instant,
     /// The locks that other processes than their takers may share.
     shareable: BTreeMap<VolumeId, Shareables>,
     inspected: BTreeMap<(ProcessId, VolumeId), Inspected>,
@@ -104,30 +104,6 @@ pub(crate) enum Standing {
     Unsure(Instant),
 }
 
-/// The sessions whose locks a change to another volume may rely on. The change's primary is told until
-/// when all of them are sure to last, and makes the change only before then. None of them is replaced
-/// before then either, for as long as the guard exists.
-#[derive(Debug)]
-pub(crate) struct Guard {
-    process: ProcessId,
-    /// A loss with a later number than this ends the guard for good.
-    since: u64,
-    /// Each session's volume and number, and whether the process is known to have a lock in it.
-    sessions: Vec<(VolumeId, u64, bool)>,
-}
-
-/// For how long a [`Guard`] is known to hold.
-#[derive(Clone, Copy, Debug, Default)]
-pub(crate) struct GuardTerm {
-    pub until: Instant,
-    /// The same, by the [causal clock](crate::causal_clock).
-    pub causal: Instant,
-    /// If the clock may stop, when the earliest renewal that this rests on was sent. Otherwise never.
-    pub renewed: Instant,
-    /// A volume whose last renewal was too early to count.
-    pub awaits_renewal: Option<VolumeId>,
-}
-
 fn all_of(process: ProcessId) -> std::ops::RangeInclusive<(ProcessId, VolumeId)> {
     (process, VolumeId(0))..=(process, VolumeId(u32::MAX))
 }
@@ -157,10 +133,6 @@ impl Table {
         locks.take_while(|(it, _)| **it <= last_lock).any(|(_, it)| it.lock.taker != Some(process))
     }
 
-    fn is_confirmed(&self, volume: VolumeId, time: Instant) -> bool {
-        self.renewed.get(&volume).is_some_and(|&sent| sent > time)
-    }
-
     fn may_share_lost(&self, process: ProcessId, volume: VolumeId) -> bool {
         self.shareable.get(&volume).is_some_and(|it| it.lost > 0)
             && self.unchecked(process, volume).any(|it| it.is_lost)
@@ -171,14 +143,6 @@ impl Table {
         both.is_some_and(|(found, all)| {
             found.shares.iter().any(|it| all.by_number.contains_key(it))
         })
-    }
-
-    fn drop_guard(&mut self, session: u64) {
-        let count = self.guards.get_mut(&session).expect("every guard is counted");
-        *count -= 1;
-        if *count == 0 {
-            self.guards.remove(&session);
-        }
     }
 
     fn inspect(&mut self, process: ProcessId, volume: VolumeId) -> Option<Inspection> {
@@ -295,36 +259,6 @@ impl LockHolders {
         *renewed = sent.max(*renewed);
     }
 
-    /// The other volumes in which a process has or shares a lock, and whose sessions are not known to have
-    /// lasted beyond `time`. That takes no clock that runs through a pause.
-    pub fn unconfirmed(
-        &self,
-        process: ProcessId,
-        volume: VolumeId,
-        time: Instant,
-    ) -> Vec<VolumeId> {
-        let table = self.lock();
-        let held = table.held.range(all_of(process)).map(|(&(_, other), _)| other);
-        let shared = table.shareable.keys().copied().filter(|&it| table.shares(process, it));
-        held.chain(shared).filter(|&it| it != volume && !table.is_confirmed(it, time)).collect()
-    }
-
-    /// Another such volume, with a lock up to the number `last_lock` for which the process has yet to be
-    /// inspected.
-    pub fn unconfirmed_and_unchecked(
-        &self,
-        process: ProcessId,
-        volume: VolumeId,
-        last_lock: u64,
-        time: Instant,
-    ) -> Option<VolumeId> {
-        let table = self.lock();
-        let mut others = table.shareable.keys().copied().filter(|&it| it != volume);
-        others.find(|&it| {
-            !table.is_confirmed(it, time) && table.has_unchecked(process, it, last_lock)
-        })
-    }
-
     /// A number that no earlier lock exceeds.
     pub fn serial(&self) -> u64 {
         self.lock().serial
@@ -337,45 +271,29 @@ impl LockHolders {
         } else {
             let number = table.take_number();
             table.sessions.insert(volume, (number, until));
-            table.ended.remove(&volume);
         }
-    }
-
-    /// As [`Self::renew_session`], by the causal clock.
-    pub fn renew_causally(&self, volume: VolumeId, until: Instant) {
-        let mut table = self.lock();
-        let earlier = table.causal.entry(volume).or_default();
-        *earlier = until.max(*earlier);
     }
 
     pub fn end_session(&self, volume: VolumeId) {
         let mut table = self.lock();
-        table.causal.remove(&volume);
+        table.sessions.remove(&volume);
+        table.tags.remove(&volume);
         table.renewed.remove(&volume);
-        if let Some(session) =
-            table.sessions.remove(&volume).filter(|it| table.guards.contains_key(&it.0))
-        {
-            table.ended.insert(volume, session);
-        }
     }
 
     /// Whether a volume's last session may be replaced, which passes its locks on at once.
     pub fn may_replace_session(&self, volume: VolumeId, now: Instant) -> bool {
         let table = self.lock();
-        let is_needed =
-            |&(number, until): &(u64, Instant)| now < until && table.guards.contains_key(&number);
         // An heir could log a write, and close its descriptor before it is inspected.
         let heir_may_log = table.shareable.get(&volume).is_some_and(|it| it.lost > 0)
             && table.permits.iter().any(|(&other, &(until, _))| other != volume && now < until);
-        table.earlier_guards == 0
-            && !heir_may_log
-            && !table.ended.get(&volume).is_some_and(is_needed)
+        let promised = table.promised.get(&volume).copied().unwrap_or_default();
+        !heir_may_log && now >= promised.max(table.promised_earlier)
     }
 
-    /// Counts the volumes that may yet make a guarded change of an earlier daemon.
-    pub fn count_earlier_guards(&self, change: i32) {
-        let count = &mut self.lock().earlier_guards;
-        *count = count.strict_add_signed(change);
+    /// Replaces no session before this time, since an earlier daemon's change may rely on any.
+    pub fn promise_all(&self, until: Instant) {
+        self.lock().promised_earlier = until;
     }
 
     pub fn standing(&self, process: ProcessId, volume: VolumeId, now: Instant) -> Standing {
@@ -482,86 +400,5 @@ impl LockHolders {
         let mut table = self.lock();
         table.losers.remove(&process);
         table.inspected.extract_if(all_of(process), |_, _| true).for_each(drop);
-    }
-
-    /// The guard of a call that is about to be sent to `volume`, if it needs one.
-    pub(super) fn begin_guard(
-        &self,
-        process: ProcessId,
-        volume: VolumeId,
-        is_change: bool,
-    ) -> Option<Guard> {
-        let table = &mut *self.lock();
-        let held = table.held.range(all_of(process)).map(|(&(_, it), _)| (it, true));
-        let shareable = table.shareable.keys().map(|&it| (it, false));
-        let sessions = held.chain(shareable).filter(|&(other, _)| other != volume);
-        let sessions: Vec<_> =
-            sessions.map(|(it, holds)| (it, table.session(it).0, holds)).collect();
-        for &(_, session, _) in &sessions {
-            *table.guards.entry(session).or_default() += 1;
-        }
-        // Another shard may have lost the lock since the change was admitted.
-        let has_lost = is_change
-            && table
-                .losers
-                .get(&process)
-                .is_some_and(|it| !it.is_told && it.fenced_in != Some(volume));
-        let since = if has_lost { 0 } else { table.serial };
-        (has_lost || !sessions.is_empty()).then_some(Guard { process, since, sessions })
-    }
-
-    /// Until when a guarded change may be made, as far as is known now. A process that `may_be_gone`
-    /// cannot be cleared by an inspection, since it has closed its descriptors.
-    pub(super) fn guarded_until(
-        &self,
-        guard: &mut Guard,
-        (may_be_gone, now): (bool, Instant),
-        since: Option<Instant>,
-        wanted: &mut impl Extend<Inspection>,
-    ) -> GuardTerm {
-        let (mut table, process) = (self.lock(), guard.process);
-        if table.losers.get(&process).is_some_and(|it| it.number > guard.since) {
-            return GuardTerm::default();
-        }
-        let mut term = GuardTerm {
-            until: Instant::NEVER,
-            causal: Instant::NEVER,
-            renewed: Instant::NEVER,
-            awaits_renewal: None,
-        };
-        guard.sessions.retain_mut(|&mut (volume, session, ref mut holds)| {
-            let (current, mut until) = table.session(volume);
-            let renewed = table.renewed.get(&volume).copied().unwrap_or_default();
-            let is_too_early = since.is_some_and(|since| renewed < since);
-            if current != session || is_too_early || table.may_share_lost(process, volume) {
-                until = Instant::default();
-            }
-            *holds |= table.shares(process, volume);
-            if now >= until && !*holds && !may_be_gone {
-                if table.unchecked(process, volume).next().is_none() {
-                    table.drop_guard(session);
-                    return false;
-                }
-                wanted.extend(table.inspect(process, volume));
-            }
-            term.until = term.until.min(until);
-            let causal = table.causal.get(&volume).filter(|_| until != Instant::default());
-            term.causal = term.causal.min(causal.copied().unwrap_or_default());
-            if since.is_some() {
-                term.renewed = term.renewed.min(renewed);
-            }
-            if is_too_early && current == session {
-                term.awaits_renewal = Some(volume);
-            }
-            true
-        });
-        term
-    }
-
-    pub(super) fn end_guard(&self, guard: Guard) {
-        let mut table = self.lock();
-        for (_, session, _) in guard.sessions {
-            table.drop_guard(session);
-        }
     }
 }

@@ -14,12 +14,12 @@ mod changes;
 mod entry;
 mod evicted;
 mod fences;
-mod guards;
 mod handles;
 mod heirs;
 mod lock_holders;
 mod locks;
 mod owed_errors;
+mod past;
 mod recovery;
 mod table;
 #[cfg(test)]
@@ -35,14 +35,13 @@ pub use entry::{end_mount, open_files};
 use evicted::Evicted;
 pub use fences::RefusedRead;
 use fences::{Fence, Fences, Scope};
-pub(crate) use guards::Guarded;
-use guards::Guards;
 pub(crate) use handles::Handles;
 use heirs::Heirs;
 pub use heirs::{Inspection, LostLock};
-pub(crate) use lock_holders::{GuardTerm, LockHolders, Standing};
+pub(crate) use lock_holders::{Guard, LockHolders, Standing, TagRequests};
 use locks::{Locker, Locks};
 use owed_errors::OwedErrors;
+use past::PastSessions;
 pub use recovery::KeptSession;
 pub(crate) use recovery::{KeptLock, KeptLockFile};
 use table::Table;
@@ -59,7 +58,7 @@ pub(crate) struct Writers<L> {
     evicted: Evicted,
     owed: OwedErrors,
     heirs: Heirs,
-    guards: Guards,
+    past: PastSessions,
     pub lock_holders: LockHolders,
 }
 
@@ -74,7 +73,7 @@ impl<L: RecoveryTable> Writers<L> {
             fences: Fences::default(),
             owed: OwedErrors::default(),
             heirs: Heirs::default(),
-            guards: Guards::default(),
+            past: PastSessions::default(),
             lock_holders,
         }
     }
@@ -85,7 +84,7 @@ impl<L: RecoveryTable> Writers<L> {
 
     /// The volumes that have open files, or changes that are not known to be committed.
     pub fn volumes(&self) -> impl Iterator<Item = VolumeId> {
-        self.handles.volumes().chain(self.changes.volumes()).chain(self.guards.earlier_volumes())
+        self.handles.volumes().chain(self.changes.volumes())
     }
 
     /// Whether a session with the volume is needed even while no calls are made.

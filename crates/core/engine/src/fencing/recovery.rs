@@ -88,7 +88,7 @@ impl<L: RecoveryTable> Writers<L> {
                 RecoveryEntry::Evicted(volume, number, bits) => {
                     this.evicted.merge(volume, number, bits, Some(slot));
                 }
-                RecoveryEntry::Guarded(volume) => this.recover_guards(volume, slot),
+                RecoveryEntry::Guarded(volume) => this.recover_deadline(volume, slot),
                 RecoveryEntry::LostLeased(id) => this.recover_lost_leased(id, slot),
                 RecoveryEntry::Leased(change) => writes.push((change, slot)),
                 RecoveryEntry::Lock(volume, locker) => locks.push((volume, locker, slot)),

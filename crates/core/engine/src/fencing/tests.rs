@@ -212,23 +212,18 @@ fn lock_root(writers: &mut Writers<MemoryRecoveryTable>) {
 }
 
 #[test]
-fn a_restarted_daemon_passes_no_lock_on_while_a_change_under_it_may_be_on_its_way() {
+fn at_version_2_a_restarted_daemon_passes_no_lock_on_while_a_change_under_it_may_be_on_its_way() {
     let (started, other) = (Instant(1), VolumeId(1));
-    for is_answered in [false, true] {
+    for has_passed in [false, true] {
         let [mut locks, mut data] = start_both(&MemoryRecoveryTable::new(SLOTS));
         lock_root(&mut locks);
-        let mut guarded = data.begin_guard(&change_elsewhere()).unwrap();
-        data.record_guard(other, &mut guarded);
-        if is_answered {
-            data.end_guard(other, guarded);
-        }
+        data.record_deadline(other, Instant(2));
+        data.forget_passed_deadlines(Instant(1 + u64::from(has_passed)));
         let [locks, mut data] = start_both(&merged([locks, data]));
         data.note_start(started, 0);
-        data.end_stale_guards(other, started);
-        assert_eq!(locks.lock_holders.may_replace_session(VolumeId::ROOT, started), is_answered);
-        assert_eq!(data.volumes().any(|it| it == other), !is_answered);
-        data.end_stale_guards(other, started + emberfs_types::LEASE_TERM);
-        assert!(locks.lock_holders.may_replace_session(VolumeId::ROOT, started));
+        assert_eq!(locks.lock_holders.may_replace_session(VolumeId::ROOT, started), has_passed);
+        let later = started + emberfs_types::LEASE_TERM;
+        assert!(locks.lock_holders.may_replace_session(VolumeId::ROOT, later));
     }
 }
 

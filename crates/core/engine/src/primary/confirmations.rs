@@ -4,9 +4,6 @@
 //! A call waits before it is executed, so every kind of answer is covered: reads, errors, locks and
 //! unstable changes. A write that has already returned reveals nothing, and does not wait. The reply
 //! to a renewal waits too, because it extends another node's file leases.
-//!
-//! On any node, that reply also waits after the [causal clock](crate::causal_clock) has leapt, until a replica
-//! has heard the new time. A successor must count the session's last term from no earlier a time (C5).
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -21,19 +18,13 @@ use crate::message::Response;
 /// A renewal that has waited this long shows that the replicas are silent, and not merely far away.
 const OVERDUE: Duration = Duration::from_secs(1);
 
-/// A shorter leap of the causal clock does no harm, since a successor gives each session a whole lease term more.
-const LEAP: Duration = Duration::from_secs(1);
-
 /// Both queues are in the order of their tickets.
 #[derive(Default)]
 pub(super) struct Unconfirmed {
     /// The sessions' limits on outstanding calls bound these.
     jobs: VecDeque<(Ticket, Job)>,
-    /// With the time of each, and the causal clock's lead then. They are dropped after a lease term, when
-    /// they could extend nothing.
-    renewals: VecDeque<(Ticket, Instant, Duration, NodeId, Response)>,
-    /// How far the causal clock was ahead of the local one when a replica is last known to have heard it.
-    shared_lead: Duration,
+    /// With the time of each. They are dropped after a lease term, when they could extend nothing.
+    renewals: VecDeque<(Ticket, Instant, NodeId, Response)>,
 }
 
 impl Unconfirmed {
@@ -70,13 +61,11 @@ impl Primary {
         response: Response,
         env: &mut Env<'_, J, S>,
     ) {
-        let lead = env.shared.causal_clock.now() - env.shared.now;
-        let has_leapt = lead > self.unconfirmed.shared_lead + LEAP;
-        if env.shared.config.trusts_clock && !has_leapt {
+        if env.shared.config.trusts_clock {
             return self.respond(node, response, env.shared);
         }
         let ticket = env.replicator.take_ticket(self.volume);
-        self.unconfirmed.renewals.push_back((ticket, env.shared.now, lead, node, response));
+        self.unconfirmed.renewals.push_back((ticket, env.shared.now, node, response));
     }
 
     /// Calls go first, since a route resends those that a later renewal has overtaken.
@@ -89,10 +78,9 @@ impl Primary {
                 self.start_confirmed(job, env);
             }
         }
-        while let Some((.., lead, node, response)) =
+        while let Some((.., node, response)) =
             self.unconfirmed.renewals.pop_front_if(|it| env.replicator.is_confirmed(volume, it.0))
         {
-            self.unconfirmed.shared_lead = lead;
             self.respond(node, response, env.shared);
         }
     }

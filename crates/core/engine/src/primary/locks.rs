@@ -18,11 +18,12 @@ use bytes::Bytes;
 use emberfs_lease::{GrantReason, Holder, LockTable};
 use emberfs_types::planted::{Bug, is_planted};
 use emberfs_types::{
-    Change, Edit, Errno, Index, Inode, InodeId, Instant, Journal, Kind, Lock, LockMode, NodeId, Op,
-    Reply, SessionId, SharedArea, Undecodable,
+    Change, Edit, EioCause, Errno, Index, Inode, InodeId, Instant, Journal, Kind, Lock, LockMode,
+    NodeId, Op, Reply, SessionId, SharedArea, Undecodable,
 };
 
 use super::execute::{Outcome, Urgency};
+use super::parked::PARKED_MAX;
 use super::{Env, Job, Primary, Session};
 use crate::Shared;
 use crate::message::{BEHIND_WAITER, CallRequest, Grant, Probe, RequestId, Response, ToSession};
@@ -248,10 +249,48 @@ impl Primary {
         self.settle_locks(env);
     }
 
-    /// Drops the locks and the waits of sessions that have ended.
+    /// The live sessions, and those that have ended and whose [tags](crate::tags) are not all revoked yet.
+    pub(super) fn sessions_with_locks(&self) -> impl Iterator<Item = SessionId> {
+        self.sessions.values().map(|it| it.id).chain(self.notes.sessions())
+    }
+
+    /// Fails the calls that have waited long for the locks of these ended sessions. Those stay held until
+    /// another volume answers, and no call may wait for an unreachable volume without limit (R11).
+    pub(super) fn fail_waits_behind<J: Journal, S: SharedArea>(
+        &mut self,
+        ended: &[SessionId],
+        env: &mut Env<'_, J, S>,
+    ) {
+        let is_stuck = |job: &Job| {
+            let CallRequest { inode, op: Op::Lock { lock, .. }, .. } = job.request else {
+                return false;
+            };
+            let owners = || self.locks.table.blocking_owners(inode, job.session, lock);
+            env.shared.now - job.arrived >= PARKED_MAX
+                && owners().iter().any(|it| ended.contains(&it.0))
+        };
+        let stuck = self.locks.waits.iter().filter(|(_, wait)| is_stuck(&wait.job));
+        for (token, inode) in
+            stuck.map(|(&token, it)| (token, it.job.request.inode)).collect::<Vec<_>>()
+        {
+            if self.can_record_locks(inode, env) {
+                let wait = self.locks.waits.remove(&token).expect("it was just found");
+                self.locks.table.cancel(inode, &token);
+                self.locks.unrecorded.extend(wait.named.map(|_| inode));
+                self.locks.unsettled.insert(inode);
+                let errno =
+                    EioCause::Blocked.report(self.file(inode), wait.job.request.caller.process.pid);
+                self.refuse_lock(&wait.job, errno, env);
+            }
+        }
+        self.settle_locks(env);
+    }
+
+    /// Drops the waits of the sessions that have ended, and their locks unless they [keep them](Self::sessions_with_locks).
     pub(super) fn drop_ended_locks(&mut self) {
-        let inodes =
-            self.locks.table.retain_sessions(|id| self.sessions.values().any(|it| it.id == id));
+        let holders: BTreeSet<_> = self.sessions_with_locks().collect();
+        let is_live = |id| self.sessions.values().any(|it| it.id == id);
+        let inodes = self.locks.table.retain_sessions(|id| holders.contains(&id), is_live);
         self.locks.unrecorded.extend(&inodes);
         self.locks.unsettled.extend(inodes);
     }

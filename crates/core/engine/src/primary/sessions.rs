@@ -12,18 +12,19 @@ use std::time::Duration;
 use emberfs_types::planted::{Bug, is_planted};
 use emberfs_types::{
     Answer, Change, Edit, Epoch, Index, InodeId, Instant, Journal, LEASE_TERM, MetaKey, NodeId, Op,
-    Reply, SessionId, SharedArea, Undecodable, read_meta,
+    Reply, SessionId, SharedArea, Undecodable, Version, read_meta,
 };
 
 use super::replay::Owed;
 use super::{Env, HandoverState, Job, Primary};
 use crate::Shared;
 use crate::message::{
-    Attempt, CallReply, CallRequest, Deadline, Dedup, Grant, InSession, Opening, Past, Request,
-    RequestId, Response, SLOTS, ToSession,
+    Attempt, CallReply, CallRequest, Dedup, Grant, InSession, Opening, Past, Request, RequestId,
+    Response, SLOTS, ToSession,
 };
 use crate::open_files::KnownOpen;
 use crate::stalls::LATE;
+use crate::tags::Reliance;
 
 /// This extra slot of the reply cache holds the session's count of leased writes.
 const LEASED_SLOT: u16 = SLOTS;
@@ -81,8 +82,6 @@ pub(super) struct Session {
     pub is_recorded_closed: bool,
     /// The calls that have been accepted and not yet answered.
     pub in_progress: BTreeSet<RequestId>,
-    /// Until when those of them that are [guarded](InSession::GuardedCall) may be executed.
-    pub deadlines: BTreeMap<RequestId, Deadline>,
     pub open_files: KnownOpen,
 }
 
@@ -114,7 +113,6 @@ impl Session {
             handed_on_until: Instant::NEVER,
             is_recorded_closed: false,
             in_progress,
-            deadlines: BTreeMap::new(),
             open_files: KnownOpen::default(),
         }
     }
@@ -259,7 +257,11 @@ impl Primary {
                     });
                     let (stuck, space) = (self.commits.stuck_for(now), self.space());
                     let renewed = ToSession::Renewed { sent, term, stuck, history, space };
-                    let response = Response::InAt(id, renewed, now + env.replicator.skipped_time());
+                    let response = if env.shared.version < Version::V3 {
+                        Response::InAt(id, renewed, now + env.replicator.skipped_time())
+                    } else {
+                        Response::In(id, renewed)
+                    };
                     self.confirm_renewal(node, response, env);
                 }
             }
@@ -268,12 +270,22 @@ impl Primary {
                 self.accept(job(CallRequest { is_by_holder: true, ..request }), env);
             }
             InSession::GuardedCall { call, is_by_holder, until } => {
-                self.accept_guarded(job(CallRequest { is_by_holder, ..call }), Some(until), env);
+                let reliance = Reliance::Until(until.primary);
+                self.accept(job(CallRequest { is_by_holder, reliance, ..call }), env);
             }
             InSession::CallOnPremise { mut call, is_by_holder, until, premise } => {
                 (call.is_by_holder, call.caller.premise) = (is_by_holder, Some(premise));
-                self.accept_guarded(job(*call), until, env);
+                if let Some(until) = until {
+                    call.reliance = Reliance::Until(until.primary);
+                }
+                self.accept(job(*call), env);
             }
+            InSession::TaggedCall { mut call, is_by_holder, premise, tags } => {
+                (call.is_by_holder, call.caller.premise) = (is_by_holder, premise);
+                self.accept(job(CallRequest { reliance: Reliance::Tags(tags), ..*call }), env);
+            }
+            InSession::WantTag { volume, asked } => self.give_tag((node, id), volume, asked, env),
+            InSession::Withdraw(tag) => self.withdraw_note((node, id), tag, env.shared),
             InSession::Probes(wait, probes) => self.pass_probes((node, wait), &probes, env.shared),
             InSession::LossNoted(inode, holder) => self.handle_loss_noted(node, inode, holder),
             InSession::Warned(losses) => self.handle_warned(node, &losses, env),
@@ -349,26 +361,6 @@ impl Primary {
         }
     }
 
-    fn accept_guarded<J: Journal, S: SharedArea>(
-        &mut self,
-        job: Job,
-        until: Option<Deadline>,
-        env: &mut Env<'_, J, S>,
-    ) {
-        let Some(until) = until else { return self.accept(job, env) };
-        let (node, request_id) = (job.node, job.request.request_id);
-        let session = self.sessions.get_mut(&node).expect("the caller found the session");
-        let deadline = session.deadlines.entry(request_id).or_default();
-        deadline.primary = until.primary.max(deadline.primary);
-        deadline.causal = until.causal.max(deadline.causal);
-        self.accept(job, env);
-        if let Some(session) =
-            self.sessions.get_mut(&node).filter(|it| !it.in_progress.contains(&request_id))
-        {
-            session.deadlines.remove(&request_id);
-        }
-    }
-
     fn accept<J: Journal, S: SharedArea>(&mut self, job: Job, env: &mut Env<'_, J, S>) {
         let session = self.sessions.get_mut(&job.node).expect("the caller found the session");
         let request_id = job.request.request_id;
@@ -404,8 +396,8 @@ impl Primary {
     }
 
     /// Notes what may have been lost with a session that its node wants to replace. Returns whether it
-    /// may be replaced now. One that the node has forgotten is treated as if it had expired, so its locks
-    /// do not pass on while a guarded change may rely on them.
+    /// may be replaced now. One that the node has forgotten is treated as if it had expired. At version 2
+    /// that takes until the deadlines of any changes that rely on its locks have passed.
     fn settle_past<J: Journal, S>(
         &mut self,
         node: NodeId,
@@ -632,6 +624,7 @@ impl Primary {
         }
         self.leases.end_session(id);
         self.end_callbacks(node, env.shared);
+        self.notes.end_session(id, env.shared);
         self.drop_ended_locks();
         self.parked.end_session(id);
         self.locks.end_waits(id);

@@ -8,8 +8,6 @@ use emberfs_fs::Miss;
 pub(super) enum Wait {
     /// The leased writes that its session made before it (R2).
     EarlierWrites,
-    /// Word that a lock in another volume, on which it relies, is still held.
-    LockElsewhere,
     /// The volume lease (R10).
     VolumeLease,
     /// Local processes, to stop logging writes.

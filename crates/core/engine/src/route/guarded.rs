@@ -1,115 +1,263 @@
-//! Calls that rely on a lock in another volume, and so must not take effect once that lock is lost (R6).
+//! A route's part in [keeping a call from outlasting a lock](crate::tags) in another volume.
+//!
+//! Such a call is *guarded*. It stays in the queue until it has what its primary needs in order to check the
+//! lock. If the primary refuses it, it has changed nothing and goes back to the queue. So it fails alone, and
+//! never ends the session.
 
 use std::time::Duration;
 
-use emberfs_types::{Call, Instant, NodeId, Op, PageCacheRole, RecoveryTable};
+use emberfs_types::{
+    Arrival, EioCause, Epoch, Instant, RecoveryTable, Version, VolumeId, less_drift,
+};
 
-use super::barriers::{is_change, is_unlock};
+use super::barriers::is_change;
 use super::calls::is_read;
-use super::primary_clock::PrimaryClock;
 use super::{Pending, Route, Sent};
-use crate::Shared;
-use crate::fencing::{GuardTerm, Standing, Writers};
+use crate::fencing::{Guard, TagRequests, Writers};
+use crate::message::{CallRequest, Deadline, InSession};
+use crate::tags::{Reliance, Tag};
+use crate::{Output, Shared};
 
-/// How long a call waits for the session that holds its process's lock in another volume. That
-/// outlasts a takeover there, and ends before a timeout would count against this volume's primary.
-const OTHER_SESSION_WAIT: Duration = Duration::from_secs(2);
+/// How long a call waits for an inspection that may show that its process has inherited no lock. It is then
+/// sent as if the process had. A note would be quicker, but makes one volume's locks depend on another.
+const INSPECTION_WAIT: Duration = Duration::from_millis(50);
 
-/// A call that has waited for its own primary still gives that session this long from its expiry.
-const OTHER_SESSION_GRACE: Duration = Duration::from_secs(1);
+/// How often a waiting call has other routes ask their primaries.
+const ASK_INTERVAL: Duration = Duration::from_millis(50);
 
-/// How long a change waits for another volume's renewal. That outlasts a takeover there.
-const RENEWAL_WAIT: Duration = Duration::from_millis(3400);
+/// A queued call's progress towards being guarded.
+#[derive(Debug, Default)]
+pub(super) struct GuardWait {
+    /// See [`LockHolders::guard`](crate::fencing::LockHolders::guard).
+    last_lock: Option<u64>,
+    inspected_by: Option<Instant>,
+    ask_at: Instant,
+}
+
+/// What a call was last sent with.
+#[derive(Debug)]
+pub(super) struct Guarded {
+    guard: Guard,
+    reliance: Reliance,
+    reading: Option<ClockReading>,
+}
+
+impl Guarded {
+    pub fn reliance(&self) -> Reliance {
+        self.reliance.clone()
+    }
+}
+
+/// The call must stay in the queue.
+pub(super) struct NotYet;
+
+/// At version 2: the time on the primary's clock in one of its replies. That clock has since advanced at least as
+/// far as this node's.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct ClockReading {
+    pub epoch: Epoch,
+    pub time: Instant,
+    pub arrived: Instant,
+}
 
 impl Route {
-    /// Until when a call waits for another volume's session, which may have expired `since`. The kernel
-    /// keeps other processes out of a directory meanwhile, so its calls do not wait in vain twice.
-    pub(super) fn other_session_deadline(&self, pending: &Pending, since: Instant) -> Instant {
-        if self.failed_lapse == Some(since) && pending.role != PageCacheRole::Bypassed {
-            since + OTHER_SESSION_WAIT
-        } else {
-            (pending.arrived + OTHER_SESSION_WAIT).max(since + OTHER_SESSION_GRACE)
-        }
-    }
-}
-
-impl Pending {
-    /// Whether the call must not take effect once its process has lost a lock.
-    pub(super) fn may_rely_on_locks(&self) -> bool {
-        self.id.is_some() && !is_unlock(&self.call) && !matches!(self.call.op, Op::Admin(_))
+    fn checks_locally(&self, shared: &Shared) -> bool {
+        shared.config.trusts_clock && self.primary == Some(shared.config.node)
     }
 
-    /// What the caller's locks in other volumes mean for the call just now.
-    pub(super) fn standing<L: RecoveryTable>(
-        &mut self,
-        writers: &mut Writers<L>,
-        shared: &mut Shared,
-    ) -> Standing {
-        if !self.may_rely_on_locks() {
-            return Standing::Clear;
-        }
-        match writers.standing(&self.call, shared.now) {
-            Standing::Clear if !shared.config.trusts_clock && is_change(&self.call.op) => {
-                self.await_renewals(writers, shared)
-            }
-            standing => standing,
-        }
-    }
-
-    /// Has a change wait until the locks that its process has in other volumes, or may have inherited,
-    /// are confirmed. The clock may have skipped their expiry.
-    fn await_renewals<L: RecoveryTable>(
-        &mut self,
-        writers: &mut Writers<L>,
-        shared: &mut Shared,
-    ) -> Standing {
-        let (process, volume) = (self.call.caller.process, self.call.file.volume);
-        let others = writers.lock_holders.unconfirmed(process, volume, self.arrived);
-        if others.is_empty() {
-            return writers.rule_out_inheritance(&self.call, self.last_lock, self.arrived);
-        }
-        if !std::mem::replace(&mut self.has_asked_for_renewals, true) {
-            shared.outputs.extend(others.into_iter().map(crate::Output::Renew));
-        }
-        Standing::Unsure(self.arrived + RENEWAL_WAIT.saturating_sub(OTHER_SESSION_GRACE))
-    }
-
-    /// Whether a reply could show the work of the next holder of the caller's lock in another volume.
-    pub(super) fn may_have_read_without_lock<L: RecoveryTable>(
+    /// Guards a call that is about to be sent for the first time, if it may rely on a lock in another volume.
+    pub(super) fn guard<L: RecoveryTable>(
         &self,
-        writers: &Writers<L>,
-        now: Instant,
-    ) -> bool {
-        let Call { caller, file, op, .. } = &self.call;
-        is_read(op)
-            && self.may_rely_on_locks()
-            && writers.is_in_doubt(caller.process, file.volume, now)
+        pending: &mut Pending,
+        writers: &mut Writers<L>,
+        shared: &mut Shared,
+    ) -> Result<Option<Guarded>, NotYet> {
+        // A logged write needs no guard, because the lock's next holder would wait for it (R9).
+        // A read's reply is checked instead, unless the clock may stop.
+        let (op, process) = (&pending.call.op, pending.call.caller.process);
+        let needs_guard = pending.may_rely_on_locks()
+            && pending.call.arrival == Arrival::Waiting
+            && (is_change(op) || (is_read(op) && !shared.config.trusts_clock));
+        let wait = &mut pending.guard_wait;
+        let guard =
+            || shared.lock_holders.guard(process, self.volume, is_change(op), &mut wait.last_lock);
+        let Some(guard) = needs_guard.then(guard).flatten() else { return Ok(None) };
+        if self.checks_locally(shared) {
+            let reliance = Reliance::Local(guard.clone().into());
+            return Ok(Some(Guarded { guard, reliance, reading: None }));
+        }
+        let suspected = shared.lock_holders.suspected(&guard);
+        if !suspected.is_empty()
+            && shared.now < *wait.inspected_by.get_or_insert(shared.now + INSPECTION_WAIT)
+        {
+            for volume in suspected {
+                writers.inspect(process, volume);
+            }
+            return Err(NotYet);
+        }
+        if shared.version < Version::V3 {
+            let mut guarded = Guarded { guard, reliance: Reliance::None, reading: None };
+            self.set_deadline(&mut guarded, writers, shared);
+            return Ok(Some(guarded));
+        }
+        match shared.lock_holders.tags(&guard, self.volume, wait.last_lock.unwrap_or_default()) {
+            Ok(tags) => Ok(Some(Guarded { guard, reliance: Reliance::Tags(tags), reading: None })),
+            Err(missing) => {
+                if shared.now >= wait.ask_at {
+                    wait.ask_at = shared.now + ASK_INTERVAL;
+                    shared.outputs.extend(missing.into_iter().map(Output::Wake));
+                }
+                Err(NotYet)
+            }
+        }
     }
-}
 
-impl Sent {
-    pub(super) fn guarded_until(&self) -> Option<GuardTerm> {
-        self.guard.as_ref().map(|&(_, until)| until)
-    }
-
-    /// Brings the call's guard up to date before it is sent to `primary`. Returns whether the guard had
-    /// run out, and now holds again.
-    pub(super) fn extend_guard<L: RecoveryTable>(
-        &mut self,
-        primary: Option<NodeId>,
-        clock: &PrimaryClock,
+    /// Brings a guard up to date before its call is resent. Returns whether the primary would now accept a call
+    /// that it could not before.
+    pub(super) fn refresh_guard<L: RecoveryTable>(
+        &self,
+        guarded: &mut Guarded,
         writers: &mut Writers<L>,
         shared: &mut Shared,
     ) -> bool {
-        let Some((guarded, term)) = &mut self.guard else { return false };
-        if primary != Some(shared.config.node) && self.pending.call.op.mutates() {
-            writers.record_guard(self.pending.call.file.volume, guarded);
+        match guarded.reliance {
+            Reliance::Tags(_) => false,
+            Reliance::Local(_) if self.checks_locally(shared) => false,
+            _ if shared.version < Version::V3 => self.set_deadline(guarded, writers, shared),
+            // The primary gives the call's earlier answer if it has one, and otherwise refuses it.
+            _ => {
+                guarded.reliance = Reliance::Tags(vec![Tag::void()]);
+                false
+            }
         }
-        let may_be_gone = self.pending.is_abandoned(shared);
-        let since = (!shared.config.trusts_clock).then(|| clock.known_since());
-        let later = writers.guarded_until(guarded, may_be_gone, shared.now, since);
-        let earlier = std::mem::replace(term, later);
-        shared.outputs.extend(later.awaits_renewal.map(crate::Output::Renew));
-        earlier.until <= shared.now && shared.now < later.until
+    }
+
+    /// At version 2, gives a call a deadline on the primary's clock. If this node's clock may stop, the locks'
+    /// sessions must have been renewed since the reading, or a pause in between would go unnoticed.
+    fn set_deadline<L: RecoveryTable>(
+        &self,
+        guarded: &mut Guarded,
+        writers: &mut Writers<L>,
+        shared: &mut Shared,
+    ) -> bool {
+        let is_current = |it: &ClockReading| it.epoch == self.epoch;
+        guarded.reading = guarded.reading.filter(is_current).or(self.reading.filter(is_current));
+        let mut deadline = Instant::default();
+        if let Some(ClockReading { time, arrived, .. }) = guarded.reading {
+            let since = (!shared.config.trusts_clock).then_some(arrived);
+            match shared.lock_holders.promise(&guarded.guard, since) {
+                Ok(until) if until > arrived => {
+                    writers.record_deadline(self.volume, until);
+                    deadline = time + less_drift(until - arrived);
+                }
+                Ok(_) => {}
+                Err(stale) => shared.outputs.extend(stale.into_iter().map(Output::Wake)),
+            }
+        }
+        let earlier = std::mem::replace(&mut guarded.reliance, Reliance::Until(deadline));
+        matches!(earlier, Reliance::Until(it) if it == Instant::default() && it < deadline)
+    }
+
+    pub(super) fn send_call(&self, mut call: CallRequest, shared: &mut Shared) {
+        assert!(!matches!(call.reliance, Reliance::Local(_)) || self.checks_locally(shared));
+        let (is_by_holder, premise) = (call.is_by_holder, call.caller.premise);
+        let until = match call.reliance {
+            Reliance::Until(primary) => Some(Deadline { primary, causal: Instant::NEVER }),
+            _ => None,
+        };
+        let request = match (&mut call.reliance, premise, until) {
+            (Reliance::Tags(tags), ..) => {
+                let tags = std::mem::take(tags);
+                InSession::TaggedCall { call: call.into(), is_by_holder, premise, tags }
+            }
+            (_, Some(premise), _) => {
+                InSession::CallOnPremise { call: call.into(), is_by_holder, until, premise }
+            }
+            (_, None, Some(until)) => InSession::GuardedCall { call, is_by_holder, until },
+            (_, None, None) => InSession::Call(call),
+        };
+        self.tell(request, shared);
+    }
+
+    /// Takes the primary's refusal of a guarded call. Its lock may be lost, or only its tag may be old.
+    pub(super) fn handle_revoked<L: RecoveryTable>(
+        &mut self,
+        mut sent: Sent,
+        writers: &mut Writers<L>,
+        shared: &mut Shared,
+    ) {
+        let guarded = sent.guard.take();
+        if let Some(Guarded { reliance: Reliance::Tags(tags), .. }) = &guarded {
+            shared.lock_holders.forget_tags(tags, self.volume);
+        }
+        let mut pending = self.retire(sent, writers);
+        // No fence would stop a change whose process has exited, or has been told of its loss meanwhile.
+        let is_lost = guarded.is_none_or(|it| shared.lock_holders.has_lost(&it.guard));
+        if pending.id.is_none()
+            || (pending.call.op.mutates() && (is_lost || pending.is_abandoned(shared)))
+        {
+            self.fail(pending, EioCause::Fenced, writers, shared);
+        } else {
+            pending.guard_wait.ask_at = shared.now;
+            self.queued.push_front(pending);
+        }
+        self.send_queued(writers, shared);
+    }
+
+    /// Has the tags of a change revoked, since its session has ended here and its primary may not know that.
+    /// Until then no change of this route stops being in doubt, so no lock that it relies on is released.
+    pub(super) fn doubt_guard(&mut self, sent: &mut Sent, shared: &mut Shared) {
+        if let Some(Guarded { guard, reliance: Reliance::Tags(tags), .. }) =
+            sent.guard.take_if(|_| sent.pending.call.op.mutates())
+        {
+            shared.lock_holders.forget_tags(&tags, self.volume);
+            self.doubted_tags.extend(shared.lock_holders.doubt_tags(&guard, tags));
+        }
+    }
+
+    /// Whether a change of an ended session may yet be made, however long ago that session has expired here.
+    pub(super) fn has_doubted_tags(&mut self, shared: &Shared) -> bool {
+        self.doubted_tags.retain(|&tag| shared.lock_holders.is_doubted(tag));
+        !self.doubted_tags.is_empty()
+    }
+
+    /// Does what another route has [asked for](Output::Wake).
+    pub fn wake<L: RecoveryTable>(&mut self, writers: &mut Writers<L>, shared: &mut Shared) {
+        if shared.version < Version::V3 {
+            self.renew_now(shared);
+        }
+        self.ask_about_tags(shared);
+        self.send_queued(writers, shared);
+    }
+
+    /// Asks the primary for the tags that other routes want, and withdraws those that they doubt.
+    pub(super) fn ask_about_tags(&self, shared: &mut Shared) {
+        // Until then it is not known whether every grant has survived the takeover.
+        if !self.is_ready() {
+            return;
+        }
+        let TagRequests { wanted, doubted, asked } =
+            shared.lock_holders.take_tag_requests(self.volume);
+        for note in doubted {
+            self.tell(InSession::Withdraw(note), shared);
+        }
+        for volume in wanted {
+            let asked = (shared.config.incarnation, asked);
+            self.tell(InSession::WantTag { volume, asked }, shared);
+        }
+    }
+
+    /// Takes a tag for the calls to `volume`. A session can outlive a daemon, whose numbers then mean nothing.
+    pub(super) fn handle_tag(
+        &self,
+        volume: VolumeId,
+        note: emberfs_types::Position,
+        (incarnation, asked): crate::message::Attempt,
+        shared: &mut Shared,
+    ) {
+        if incarnation == shared.config.incarnation {
+            shared.lock_holders.add_tag(Tag { volume: self.volume, note }, volume, asked);
+            shared.outputs.push_back(Output::Wake(volume));
+        }
     }
 }

@@ -86,6 +86,7 @@ impl Route {
             returned: true,
             repeated: false,
             is_by_holder: false,
+            reliance: crate::tags::Reliance::None,
             has_callback: self.has_callback(call.file.inode),
         };
 

@@ -211,6 +211,9 @@ impl Route {
 
     /// Forgets the changes in doubt whose sessions are gone by `time`.
     pub(super) fn end_doubts(&mut self, time: Instant, shared: &mut Shared) {
+        if self.has_doubted_tags(shared) {
+            return shared.wake_soon();
+        }
         while let Some((number, _)) = self.in_doubt.pop_front_if(|(_, until)| *until <= time) {
             shared.pending_changes.end(number);
         }

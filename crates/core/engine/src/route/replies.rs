@@ -16,6 +16,7 @@ use crate::fencing::{Unconfirmed, Writers};
 use crate::message::{BEHIND_WAITER, CallReply, Dedup, InSession, RequestId};
 use crate::primary::pacing::PAUSE_MAX;
 use crate::stalls::Wait;
+use crate::tags::REVOKED;
 
 /// A paced call is answered this long after it arrived, at the latest. The rest of the five seconds
 /// is for a large write's way to the daemon, which can take over a second on an overloaded machine.
@@ -54,6 +55,9 @@ impl Route {
         };
         sent.pending.was_lost = repeated;
         self.liveness.call_answered(sent.at);
+        if answer == Err(REVOKED) {
+            return self.handle_revoked(sent, writers, shared);
+        }
         if answer == Err(BEHIND_WAITER) && matches!(sent.pending.call.op, Op::Lock { .. }) {
             if sent.pending.begin_heir_search(writers) {
                 self.take_grants(grants, None, shared);
@@ -82,6 +86,9 @@ impl Route {
         if let Some(position) = unconfirmed {
             let slot = sent.unconfirmed.take().expect("only a call with a slot is unstable");
             writers.appended(slot, call, named, position);
+            if sent.lock.is_some() {
+                shared.lock_holders.note_unstable_grant(self.volume);
+            }
         }
         let (mut undo, mut raced_grant) = (None, None);
         match (&call.op, &answer) {
@@ -199,9 +206,6 @@ impl Route {
         }
         writers.free(sent.unconfirmed);
         writers.free(sent.lock);
-        if let Some((guarded, _)) = sent.guard {
-            writers.end_guard(self.volume, guarded);
-        }
         sent.pending
     }
 

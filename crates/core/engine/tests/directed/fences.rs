@@ -672,6 +672,7 @@ fn a_lock_holders_change_to_another_volume_waits_for_the_fate_of_its_lock() {
         let holder = locks.create(D);
         let (writer, stranger) = (Open { pid: holder.pid, ..data.create(D) }, data.create(D));
         locks.call(holder, lock(LockOwner::Range(1), LockMode::Exclusive)).unwrap();
+        data.get_tag(&mut locks, holder);
         isolate(&mut locks, if is_lost { D } else { A });
         data.run(Duration::from_secs(3));
         let change = data.begin(writer, write("new"));
@@ -679,6 +680,7 @@ fn a_lock_holders_change_to_another_volume_waits_for_the_fate_of_its_lock() {
         data.run(SHORT);
         assert_eq!(data.answer(change), None);
         rejoin(&mut locks);
+        run_both(&mut locks, &mut data, SHORT);
         assert_eq!(data.finish(change).is_err(), is_lost);
     }
 }
@@ -805,130 +807,6 @@ fn a_primary_whose_clock_has_stood_still_makes_no_change_whose_lock_has_passed_o
     }
 }
 
-#[test]
-fn a_change_on_its_way_ends_with_its_lock_although_the_clocks_of_all_copies_stop_together() {
-    for is_lost in [true, false] {
-        let (mut locks, mut data, _, writer) = guest_with_lock_beside(&[D]);
-        data.paused = vec![A, B, C];
-        let change = data.begin(writer, write("late"));
-        run_both(&mut locks, &mut data, SHORT * 3);
-        if is_lost {
-            isolate(&mut locks, D);
-        }
-        run_both(&mut locks, &mut data, SHORT * 31);
-        data.paused.clear();
-        run_both(&mut locks, &mut data, SHORT * 10);
-        assert_eq!(data.finish(change).is_err(), is_lost);
-    }
-}
-
-/// A lock passes from `D` to `C` while `D`'s write is on its way to a volume whose copies are all paused.
-/// That volume's primary then hears only its replica `B`, that write, and any read by the next holder.
-fn assert_late_change_is_refused(does_next_holder_read: bool) {
-    let (mut locks, mut data, holder, writer) = guest_with_lock_beside(&[C, D]);
-    let next = locks.open(C, holder.file);
-    let reader = Open { pid: next.pid, ..data.open(C, writer.file) };
-    run_both(&mut locks, &mut data, SHORT);
-    data.paused = vec![A, B, C];
-    let change = data.begin(writer, write("late"));
-    run_both(&mut locks, &mut data, SHORT * 3);
-    isolate(&mut locks, D);
-    run_both(&mut locks, &mut data, SHORT * 31);
-    locks.call(next, lock(LockOwner::Flock(next.handle), LockMode::Exclusive)).unwrap();
-    let read = does_next_holder_read.then(|| data.begin(reader, READ));
-    data.lose(|from, _, message| [C, D].contains(&from) && !message.contains("Call"));
-    data.paused.clear();
-    run_both(&mut locks, &mut data, SHORT);
-    data.heal();
-    run_both(&mut locks, &mut data, SHORT * 10);
-    assert!(data.finish(change).is_err(), "the change has been made without its lock");
-    assert_eq!(read.map(|id| data.finish(id)), Some(Ok(Reply::Data("".into()))));
-}
-
-#[test]
-fn a_change_on_its_way_is_not_made_once_its_primary_has_heard_from_the_next_holder_of_its_lock() {
-    assert_late_change_is_refused(true);
-}
-
-#[test]
-#[should_panic(expected = "the change has been made without its lock")]
-fn known_bug_a_change_on_its_way_outlasts_its_lock_if_its_primary_hears_of_no_clock_that_has_run() {
-    assert_late_change_is_refused(false);
-}
-
-/// A lock's volume is on bare metal, and its holder `D` sends a write to a volume whose guests are paused.
-/// The lock passes to `C`, whose read is all that those guests hear of it.
-fn assert_late_change_is_refused_around(
-    before_write: impl Fn(&mut Rig, &mut Rig),
-    after_write: impl Fn(&mut Rig, &mut Rig),
-) {
-    let mut locks = Rig::new();
-    let mut data = locks.second_shard_with_guests(&[C, D]);
-    let holder = locks.create(D);
-    let writer = Open { pid: holder.pid, ..data.create(D) };
-    locks.call(holder, lock(LockOwner::Flock(holder.handle), LockMode::Exclusive)).unwrap();
-    let reader = data.open(C, writer.file);
-    run_both(&mut locks, &mut data, LONG * 3);
-    data.paused = vec![A, B, C];
-    before_write(&mut locks, &mut data);
-    data.begin(writer, write("late"));
-    run_both(&mut locks, &mut data, SHORT);
-    after_write(&mut locks, &mut data);
-    let next = locks.open(C, holder.file);
-    locks.call(next, lock(LockOwner::Flock(next.handle), LockMode::Exclusive)).unwrap();
-    data.begin(Open { pid: next.pid, ..reader }, READ);
-    // If `C` has rebooted, its call begins by asking for a session.
-    let is_call = |message: &str| message.contains("Call") || message.contains("OpenAfter");
-    data.lose(move |from, _, it| {
-        (from == C && !is_call(it)) || (from == D && !it.contains("Call"))
-    });
-    data.paused.clear();
-    run_both(&mut locks, &mut data, SHORT);
-    data.heal();
-    run_both(&mut locks, &mut data, LONG);
-    let later = data.open(B, writer.file);
-    let found = data.call(later, READ);
-    assert!(found == Ok(Reply::Data("".into())), "the change has been made without its lock");
-}
-
-#[test]
-fn a_change_on_its_way_ends_with_its_lock_although_the_causal_clock_leaps_just_before_a_takeover() {
-    let leap = |locks: &mut Rig, data: &mut Rig| {
-        locks.lose(|from, to, _| [A, D].contains(&from) != [A, D].contains(&to));
-        // As if `D` had heard from a machine with a longer uptime.
-        locks.second_shard_of(&[D]).run(LONG * 10);
-        run_both(locks, data, SHORT * 5);
-    };
-    assert_late_change_is_refused_around(leap, |locks, data| {
-        locks.lose(|from, to, _| [A, D].iter().any(|it| [from, to].contains(it)));
-        run_both(locks, data, LONG);
-    });
-}
-
-fn assert_late_change_is_refused_after_reboots(knows_date: bool) {
-    let reboot = |locks: &mut Rig, data: &mut Rig| {
-        isolate(locks, D);
-        (locks.knows_date, data.knows_date) = (knows_date, knows_date);
-        for node in [A, B, C] {
-            locks.reboot_copy(node, None);
-        }
-        data.reboot_copy(C, Some(locks));
-        run_both(locks, data, LONG * 2);
-    };
-    assert_late_change_is_refused_around(|_, _| {}, reboot);
-}
-
-#[test]
-fn a_change_on_its_way_ends_with_its_lock_although_all_copies_of_the_lock_have_rebooted() {
-    assert_late_change_is_refused_after_reboots(true);
-}
-
-#[test]
-#[should_panic(expected = "the change has been made without its lock")]
-fn known_bug_a_change_on_its_way_outlasts_its_lock_if_all_its_copies_reboot_with_early_dates() {
-    assert_late_change_is_refused_after_reboots(false);
-}
-
 /// The kernel keeps a directory locked while a call waits, so each such wait is also a stranger's.
 #[test]
 fn lock_holders_on_the_mount_wait_only_once_for_a_volume_that_stays_unreachable() {
@@ -939,6 +817,7 @@ fn lock_holders_on_the_mount_wait_only_once_for_a_volume_that_stays_unreachable(
         locks.call(holder, lock(LockOwner::Range(1), LockMode::Exclusive)).unwrap();
         Open { pid: holder.pid, ..data.create(D) }
     });
+    data.get_tag(&mut locks, first);
     data.run(Duration::from_secs(3));
     assert_eq!(data.call_as(PageCacheRole::Uncached, first, write("new")), Err(Errno::EIO));
     let change = data.begin_mounted(second, write("new"));

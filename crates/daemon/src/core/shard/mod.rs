@@ -384,9 +384,14 @@ impl Shard {
                     Output::Forward(id, call, role) => was_called |= self.forward(id, *call, role),
                     Output::Invalidation(invalidation) => self.invalidate(invalidation, poller),
                     Output::Drain(drain) => self.drain(drain),
-                    Output::Renew(volume) => {
-                        let renew = move |shard: &mut Self| shard.engine.renew_session(volume);
-                        self.common.mailboxes.tell(ShardId::of(volume), renew);
+                    Output::Wake(volume) => {
+                        let wake = move |shard: &mut Self| shard.engine.wake_route(volume);
+                        self.common.mailboxes.tell(ShardId::of(volume), wake);
+                    }
+                    Output::Relay(to, from, message) => {
+                        let relay =
+                            move |shard: &mut Self| shard.engine.handle_message(from, message);
+                        self.common.mailboxes.tell(to, relay);
                     }
                     Output::Inspect(inspection) => self.inspect(inspection)?,
                     Output::CheckRefusal(refused) => {

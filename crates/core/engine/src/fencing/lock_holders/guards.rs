@@ -1,0 +1,208 @@
+//! Which sessions' locks a call relies on, and the [tags](crate::tags) that the node has for them.
+//!
+//! The route of the call's volume and the route of the lock's volume may be in different shards, so they
+//! meet in the table of [`LockHolders`]. All that it knows of a session's tags ends with that session.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use emberfs_types::{Instant, Position, ProcessId, VolumeId};
+
+use super::{LockHolders, Table, all_of};
+use crate::tags::Tag;
+
+/// The sessions whose locks a call to another volume may rely on.
+#[derive(Clone, Debug)]
+pub(crate) struct Guard {
+    process: ProcessId,
+    /// A loss with a later number than this ends the guard for good.
+    since: u64,
+    /// Each session's volume and number.
+    sessions: Vec<(VolumeId, u64)>,
+}
+
+/// What is known of the notes of one session.
+#[derive(Default)]
+pub(super) struct Tags {
+    /// For each other volume: the note, and the table's serial number when that was asked for.
+    known: BTreeMap<VolumeId, (Position, u64)>,
+    /// The volumes for which a call waits for a tag.
+    wanted: BTreeSet<VolumeId>,
+    /// The notes whose tags are on changes in doubt, until they have been revoked.
+    doubted: BTreeSet<Position>,
+    /// The number of the last lock that was granted ahead of its commit.
+    last_unstable: u64,
+}
+
+/// What a route must ask of its primary on behalf of other routes.
+#[derive(Default)]
+pub(crate) struct TagRequests {
+    pub wanted: BTreeSet<VolumeId>,
+    pub doubted: BTreeSet<Position>,
+    /// The number to give to [`LockHolders::add_tag`] with each answer.
+    pub asked: u64,
+}
+
+impl Table {
+    fn has_lost(&self, guard: &Guard) -> bool {
+        self.losers.get(&guard.process).is_some_and(|it| it.number > guard.since)
+    }
+
+    fn held_until(&self, guard: &Guard) -> Instant {
+        let until = |&(volume, session): &(VolumeId, u64)| match self.session(volume) {
+            (current, until)
+                if current == session && !self.may_share_lost(guard.process, volume) =>
+            {
+                until
+            }
+            _ => Instant::default(),
+        };
+        let until = guard.sessions.iter().map(until).min().unwrap_or(Instant::NEVER);
+        if self.has_lost(guard) { Instant::default() } else { until }
+    }
+}
+
+impl LockHolders {
+    /// The guard of a call that is about to be sent to `volume`, if it needs one. `last_lock` is the number of
+    /// the node's latest lock when the call first asked, since it cannot have inherited a later one.
+    pub fn guard(
+        &self,
+        process: ProcessId,
+        volume: VolumeId,
+        is_change: bool,
+        last_lock: &mut Option<u64>,
+    ) -> Option<Guard> {
+        let table = self.lock();
+        let last_lock = *last_lock.get_or_insert(table.serial);
+        let held = table.held.range(all_of(process)).map(|(&(_, it), _)| it);
+        let shared = table.shareable.keys().copied().filter(|&it| {
+            !table.held.contains_key(&(process, it))
+                && (table.shares(process, it) || table.has_unchecked(process, it, last_lock))
+        });
+        let others = held.chain(shared).filter(|&other| other != volume);
+        let sessions: Vec<_> = others.map(|it| (it, table.session(it).0)).collect();
+        // Another shard may have lost the lock since the change was admitted.
+        let loser = table.losers.get(&process).filter(|_| is_change);
+        let has_lost = loser.is_some_and(|it| !it.is_told && it.fenced_in != Some(volume));
+        let since = if has_lost { 0 } else { table.serial };
+        (has_lost || !sessions.is_empty()).then_some(Guard { process, since, sessions })
+    }
+
+    /// The guard's volumes in which its process is not known to have a lock. An inspection may clear it.
+    pub fn suspected(&self, guard: &Guard) -> Vec<VolumeId> {
+        let (table, process) = (self.lock(), guard.process);
+        let volumes = guard.sessions.iter().map(|it| it.0);
+        volumes
+            .filter(|&it| !table.held.contains_key(&(process, it)) && !table.shares(process, it))
+            .collect()
+    }
+
+    /// Until when the guard's locks are sure to be held, by this node's clock.
+    pub fn held_until(&self, guard: &Guard) -> Instant {
+        self.lock().held_until(guard)
+    }
+
+    /// Whether the guard's process has lost a lock since the guard was made.
+    pub fn has_lost(&self, guard: &Guard) -> bool {
+        self.lock().has_lost(guard)
+    }
+
+    /// Notes that a lock has been granted ahead of its commit, which the tags known so far do not cover.
+    pub fn note_unstable_grant(&self, volume: VolumeId) {
+        let mut table = self.lock();
+        table.tags.entry(volume).or_default().last_unstable = table.take_number();
+    }
+
+    /// The tags for a guarded call to `volume`. If some are missing, this notes that they are wanted, and
+    /// gives the volumes whose routes must ask for them.
+    pub fn tags(
+        &self,
+        guard: &Guard,
+        volume: VolumeId,
+        last_lock: u64,
+    ) -> Result<Vec<Tag>, Vec<VolumeId>> {
+        let mut table = self.lock();
+        let (mut found, mut missing) = (Vec::new(), Vec::new());
+        // The tags of a later session say nothing about the guard's locks.
+        if table.held_until(guard) == Instant::default() {
+            return Err(missing);
+        }
+        for &(other, _) in &guard.sessions {
+            let tags = table.tags.entry(other).or_default();
+            let covers_grants = |it: &&(_, u64)| it.1 >= tags.last_unstable.min(last_lock);
+            if let Some(&(note, _)) = tags.known.get(&volume).filter(covers_grants) {
+                found.push(Tag { volume: other, note });
+            } else {
+                tags.wanted.insert(volume);
+                missing.push(other);
+            }
+        }
+        if missing.is_empty() { Ok(found) } else { Err(missing) }
+    }
+
+    pub fn take_tag_requests(&self, volume: VolumeId) -> TagRequests {
+        let table = &mut *self.lock();
+        table.tags.get_mut(&volume).map_or_else(TagRequests::default, |tags| TagRequests {
+            wanted: std::mem::take(&mut tags.wanted),
+            doubted: tags.doubted.clone(),
+            asked: table.serial,
+        })
+    }
+
+    /// Takes a tag for the calls to `volume`.
+    pub fn add_tag(&self, tag: Tag, volume: VolumeId, asked: u64) {
+        let mut table = self.lock();
+        let known = table.tags.entry(tag.volume).or_default().known.entry(volume).or_default();
+        *known = (tag.note.max(known.0), asked.max(known.1));
+    }
+
+    /// Forgets tags of which `volume` has refused at least one.
+    pub fn forget_tags(&self, tags: &[Tag], volume: VolumeId) {
+        let mut table = self.lock();
+        for tag in tags {
+            if let Some(Tags { known, .. }) = table.tags.get_mut(&tag.volume)
+                && known.get(&volume).is_some_and(|it| it.0 == tag.note)
+            {
+                known.remove(&volume);
+            }
+        }
+    }
+
+    /// Has the tags of a change revoked, because it will never be answered. Gives those that can still hold up
+    /// an unlock. The others are of sessions that have ended, whose locks their primaries keep.
+    pub fn doubt_tags(&self, guard: &Guard, mut tags: Vec<Tag>) -> Vec<Tag> {
+        let mut table = self.lock();
+        tags.retain(|it| guard.sessions.contains(&(it.volume, table.session(it.volume).0)));
+        for tag in &tags {
+            table.tags.entry(tag.volume).or_default().doubted.insert(tag.note);
+        }
+        tags
+    }
+
+    pub fn is_doubted(&self, tag: Tag) -> bool {
+        self.lock().tags.get(&tag.volume).is_some_and(|it| it.doubted.contains(&tag.note))
+    }
+
+    pub fn note_withdrawn(&self, tag: Tag) {
+        if let Some(tags) = self.lock().tags.get_mut(&tag.volume) {
+            tags.doubted.remove(&tag.note);
+        }
+    }
+
+    /// At version 2: as [`Self::held_until`], and none of the guard's sessions is replaced before that time.
+    /// Fails with the volumes whose sessions have had no renewal answered that was sent `since` some time.
+    pub fn promise(&self, guard: &Guard, since: Option<Instant>) -> Result<Instant, Vec<VolumeId>> {
+        let mut table = self.lock();
+        let volumes = guard.sessions.iter().map(|it| it.0);
+        let stale: Vec<_> =
+            volumes.clone().filter(|it| table.renewed.get(it).copied() < since).collect();
+        if !stale.is_empty() {
+            return Err(stale);
+        }
+        let until = table.held_until(guard);
+        for volume in volumes {
+            let promised = table.promised.entry(volume).or_default();
+            *promised = until.max(*promised);
+        }
+        Ok(until)
+    }
+}

@@ -1,0 +1,399 @@
+//! A lock passes on only after the volumes in which it was relied on have revoked its tags.
+
+use std::cell::Cell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use emberfs_types::{
+    Answer, CallId, Errno, FileId, Lock, LockMode, LockOwner, Name, NodeId, Op, PageCacheRole,
+    Placement, Reply, Version, VolumeId,
+};
+
+use crate::rig::{A, B, C, D, Open, Rig, create, write};
+
+const MOMENT: Duration = Duration::from_millis(100);
+const SECOND: Duration = Duration::from_secs(1);
+const EXPIRY: Duration = Duration::from_millis(3200);
+const READ: Op = Op::Read { offset: 0, len: 100 };
+
+fn set(by: Open, mode: LockMode, wait: bool) -> Op {
+    let lock = Lock { owner: LockOwner::Flock(by.handle), mode, start: 0, end: Lock::END, pid: 0 };
+    Op::Lock { lock, wait }
+}
+
+fn flock(by: Open, wait: bool) -> Op {
+    set(by, LockMode::Exclusive, wait)
+}
+
+fn isolate(rig: &mut Rig, node: NodeId) {
+    rig.lose(move |from, to, _| from == node || to == node);
+}
+
+/// Two volumes, and a process that has a file open in each.
+struct Pair {
+    locks: Rig,
+    data: Rig,
+    holder: Open,
+    writer: Open,
+    /// Another node's descriptor for the holder's file.
+    rival: Open,
+}
+
+impl Pair {
+    fn of(mut locks: Rig, mut data: Rig, node: NodeId) -> Self {
+        let holder = locks.create(node);
+        let (writer, rival) =
+            (Open { pid: holder.pid, ..data.create(node) }, locks.open(C, holder.file));
+        let mut pair = Self { locks, data, holder, writer, rival };
+        pair.run(MOMENT);
+        pair.locks.call(holder, flock(holder, false)).unwrap();
+        pair.run(MOMENT);
+        pair
+    }
+
+    /// The process is on `node`, and has locked its file in the first volume.
+    fn on(node: NodeId, locks: Rig) -> Self {
+        let data = locks.second_shard();
+        Self::of(locks, data, node)
+    }
+
+    /// The process is on `D`, and the second volume's copies are guests. They are paused with their clocks
+    /// stopped, while its write is on its way to them.
+    fn with_late_write(locks: Rig) -> (Self, CallId) {
+        let data = locks.second_shard_with_guests(&[D]);
+        let mut pair = Self::of(locks, data, D);
+        pair.data.paused = vec![A, B, C];
+        let change = pair.data.begin(pair.writer, write("late"));
+        pair.run(MOMENT);
+        (pair, change)
+    }
+
+    fn run(&mut self, span: Duration) {
+        let Self { locks, data, .. } = self;
+        let until = locks.now().max(data.now()) + span;
+        while locks.now().min(data.now()) < until {
+            let behind = if locks.now() < data.now() { &mut *locks } else { &mut *data };
+            behind.run(Duration::from_millis(1));
+        }
+    }
+
+    /// Waits for the answer to a call on either volume.
+    fn finish(&mut self, id: CallId) -> Answer {
+        for _ in 0..5000 {
+            if let Some(answer) = self.locks.answer(id).or(self.data.answer(id)) {
+                return answer;
+            }
+            self.run(Duration::from_millis(1));
+        }
+        panic!("a call hangs")
+    }
+
+    fn call(&mut self, open: Open, op: Op) -> Answer {
+        let rig = if open.file.volume == VolumeId::ROOT { &mut self.locks } else { &mut self.data };
+        let id = rig.begin(open, op);
+        self.finish(id)
+    }
+
+    fn rival_gets_lock(&mut self) -> bool {
+        match self.call(self.rival, flock(self.rival, false)) {
+            Err(Errno::EAGAIN) => false,
+            answer => answer.map(|_| true).unwrap(),
+        }
+    }
+
+    fn contents(&mut self) -> String {
+        let reader = self.data.open(B, self.writer.file);
+        let Ok(Reply::Data(data)) = self.call(reader, READ) else { panic!("the read has failed") };
+        String::from_utf8_lossy(&data).into()
+    }
+
+    /// Has the second volume's copies go on, and keeps the calls of `node` from them until the rival has the lock.
+    fn assert_late_call_is_refused(&mut self, node: NodeId) {
+        self.data.delay(move |from, _, message| from == node && message.contains("Call"));
+        self.data.paused.clear();
+        assert_eq!(self.call(self.rival, flock(self.rival, true)), Ok(Reply::Done));
+        self.data.heal();
+        self.run(MOMENT);
+        assert_ne!(self.contents(), "late", "the change has been made without its lock");
+    }
+}
+
+#[test]
+fn a_change_on_its_way_ends_with_its_lock_although_its_primary_hears_of_no_clock_that_has_run() {
+    for locks in [Rig::new(), Rig::of_guests()] {
+        let (mut pair, change) = Pair::with_late_write(locks);
+        isolate(&mut pair.locks, D);
+        pair.run(EXPIRY);
+        pair.assert_late_call_is_refused(D);
+        assert_eq!(pair.finish(change), Err(Errno::EIO));
+    }
+}
+
+#[test]
+fn a_change_on_its_way_that_beats_the_revocation_comes_before_the_next_grant() {
+    let (mut pair, change) = Pair::with_late_write(Rig::of_guests());
+    isolate(&mut pair.locks, D);
+    pair.run(EXPIRY);
+    assert!(!pair.rival_gets_lock(), "the lock has passed on under a change");
+    pair.data.paused.clear();
+    assert_eq!(pair.call(pair.rival, flock(pair.rival, true)), Ok(Reply::Done));
+    let (seen, is_made) = (pair.contents(), pair.finish(change).is_ok());
+    assert_eq!((seen.as_str(), pair.contents()), (if is_made { "late" } else { "" }, seen.clone()));
+}
+
+#[test]
+fn a_change_on_its_way_is_made_if_its_lock_has_lasted_through_the_pause() {
+    let (mut pair, change) = Pair::with_late_write(Rig::of_guests());
+    pair.run(EXPIRY);
+    pair.data.paused.clear();
+    pair.finish(change).unwrap();
+    assert_eq!(pair.contents(), "late");
+}
+
+#[test]
+fn a_change_on_its_way_ends_with_its_lock_although_the_lock_has_a_takeover() {
+    let (mut pair, _) = Pair::with_late_write(Rig::new());
+    // The second volume's `A` is another machine, which the revocation reaches.
+    pair.locks.lose(|from, to, message| {
+        [A, D].iter().any(|it| [from, to].contains(it)) && !message.contains("Revoke")
+    });
+    // The writer's node does not give its session up meanwhile.
+    pair.data.paused.push(D);
+    pair.run(EXPIRY * 2);
+    pair.assert_late_call_is_refused(D);
+}
+
+#[test]
+fn a_change_on_its_way_ends_with_its_lock_although_all_copies_of_the_lock_have_rebooted() {
+    let (mut pair, _) = Pair::with_late_write(Rig::new());
+    isolate(&mut pair.locks, D);
+    pair.data.paused.push(D);
+    for node in [A, B, C] {
+        pair.locks.reboot_copy(node);
+    }
+    pair.run(EXPIRY * 4);
+    pair.rival = pair.locks.open(C, pair.holder.file);
+    pair.assert_late_call_is_refused(D);
+}
+
+#[test]
+fn a_change_on_its_way_ends_with_its_lock_when_its_node_is_back_at_once() {
+    let reboot_twice = |rig: &mut Rig, node| {
+        rig.reboot(node);
+        rig.restart_after_reboot(node);
+    };
+    for restart in [Rig::crash, Rig::reboot, reboot_twice] {
+        let (mut pair, _) = Pair::with_late_write(Rig::new());
+        restart(&mut pair.locks, D);
+        let began = pair.locks.now();
+        pair.locks.create(D);
+        assert!(pair.locks.now() - began < MOMENT, "the node has waited for its old session");
+        assert!(!pair.rival_gets_lock());
+        pair.assert_late_call_is_refused(D);
+    }
+}
+
+#[test]
+fn a_parked_call_does_not_outlast_the_revocation() {
+    let mut pair = Pair::on(D, Rig::new());
+    pair.call(pair.writer, write("old")).unwrap();
+    isolate(&mut pair.locks, D);
+    pair.run(2 * SECOND);
+    // The change waits for this reader's lease.
+    pair.data.open(B, pair.writer.file);
+    pair.data.lose(|from, _, message| from == B && message.contains("Return("));
+    let change = pair.data.begin(pair.writer, write("late"));
+    assert_eq!(pair.call(pair.rival, flock(pair.rival, true)), Ok(Reply::Done));
+    pair.data.heal();
+    assert_eq!(pair.finish(change), Err(Errno::EIO));
+    assert_eq!(pair.contents(), "old");
+}
+
+#[test]
+fn a_call_that_is_parked_on_its_own_node_does_not_outlast_its_lock() {
+    let mut pair = Pair::on(B, Rig::new());
+    pair.data.hand_over(A, B);
+    isolate(&mut pair.locks, B);
+    pair.run(SECOND);
+    pair.data.open(D, pair.writer.file);
+    pair.data.lose(|from, _, message| from == D && message.contains("Return("));
+    let change = pair.data.begin(pair.writer, write("late"));
+    assert_eq!(pair.call(pair.rival, flock(pair.rival, true)), Ok(Reply::Done));
+    pair.data.heal();
+    assert_eq!(pair.finish(change), Err(Errno::EIO));
+    assert_eq!(pair.contents(), "");
+}
+
+#[test]
+fn a_tag_stays_revoked_in_its_nodes_next_session() {
+    for op in [write("late"), READ] {
+        let mut pair = Pair::on(D, Rig::of_guests());
+        pair.call(pair.writer, write("old")).unwrap();
+        (pair.locks.paused, pair.data.paused) = (vec![D], vec![D]);
+        pair.run(EXPIRY + SECOND);
+        assert!(pair.rival_gets_lock());
+        // The node's other shard has yet to learn that the lock is lost.
+        pair.data.paused.clear();
+        pair.run(SECOND / 2);
+        assert_eq!(pair.call(pair.writer, op), Err(Errno::EIO));
+        assert_eq!(pair.contents(), "old");
+    }
+}
+
+#[test]
+fn a_call_waits_for_the_commit_of_its_lock() {
+    let mut pair = Pair::on(A, Rig::new());
+    pair.data.hand_over(A, B);
+    pair.call(pair.writer, write("old")).unwrap();
+    pair.call(pair.holder, set(pair.holder, LockMode::Unlocked, false)).unwrap();
+    pair.run(MOMENT);
+    isolate(&mut pair.locks, A);
+    pair.call(pair.holder, flock(pair.holder, false)).expect("it is granted ahead of its commit");
+    pair.data.delay(|from, _, message| from == A && message.contains("Call"));
+    pair.data.begin(pair.writer, write("late"));
+    pair.assert_late_call_is_refused(A);
+}
+
+#[test]
+fn a_note_is_not_dropped_under_a_call() {
+    let (mut pair, _) = Pair::with_late_write(Rig::new());
+    pair.data.paused.push(D);
+    pair.run(Duration::from_secs(70));
+    isolate(&mut pair.locks, D);
+    pair.run(EXPIRY);
+    pair.assert_late_call_is_refused(D);
+}
+
+#[test]
+fn a_note_ends_with_age_and_its_node_then_gets_another() {
+    for writes_again in [true, false] {
+        let mut pair = Pair::on(D, Rig::new());
+        pair.call(pair.writer, write("old")).unwrap();
+        pair.run(Duration::from_secs(61));
+        if writes_again {
+            pair.call(pair.writer, write("new")).unwrap();
+        }
+        pair.data.paused = vec![A, B, C];
+        isolate(&mut pair.locks, D);
+        pair.run(EXPIRY);
+        assert_eq!(pair.rival_gets_lock(), !writes_again);
+    }
+}
+
+#[test]
+fn an_unlock_waits_for_the_revocation_of_a_change_that_has_timed_out() {
+    let (mut pair, change) = Pair::with_late_write(Rig::new());
+    assert_eq!(pair.finish(change), Err(Errno::EIO));
+    pair.call(pair.holder, set(pair.holder, LockMode::Unlocked, false)).unwrap();
+    pair.run(Duration::from_secs(15));
+    assert!(!pair.rival_gets_lock(), "the lock has passed on under a change");
+    // The change is all that will ever arrive from its node.
+    pair.data.lose(|from, _, message| from == D && !message.contains("TaggedCall"));
+    pair.assert_late_call_is_refused(D);
+}
+
+#[test]
+fn the_next_holders_kernel_knows_of_a_change_that_beat_the_revocation() {
+    let mut pair = Pair::on(D, Rig::new());
+    pair.call(pair.writer, write("old")).unwrap();
+    let cached = Open { file: pair.writer.file, ..pair.rival };
+    pair.data.call_as(PageCacheRole::Cached, cached, Op::Open { access: 4 }).unwrap();
+    isolate(&mut pair.locks, D);
+    pair.run(2 * SECOND);
+    pair.data.begin(pair.writer, write("just in time"));
+    pair.run(SECOND + SECOND / 2);
+    assert!(!pair.rival_gets_lock());
+    assert_eq!(pair.data.refresh(C), Some(12));
+    pair.run(MOMENT);
+    assert!(pair.rival_gets_lock());
+}
+
+/// Only the locks of a dead session that relied on the dead volume stay held.
+#[test]
+fn a_dead_volume_holds_no_other_volumes_locks() {
+    let (mut pair, _) = Pair::with_late_write(Rig::new());
+    let (top, name) = (FileId::root_of(VolumeId::ROOT), "dovecot-uidlist.lock");
+    let in_top = |open| Open { file: top, handle: emberfs_types::Handle(999), ..open };
+    let look_up = || Op::Lookup(Name::new(name.as_bytes()).unwrap());
+    pair.call(in_top(pair.holder), create(name)).unwrap();
+    let bystander = pair.locks.create(B);
+    pair.call(bystander, flock(bystander, false)).unwrap();
+    pair.locks.reboot(D);
+    isolate(&mut pair.locks, B);
+
+    let newcomer = pair.locks.create(D);
+    pair.call(newcomer, flock(newcomer, false)).expect("the node's next session does not wait");
+    assert_eq!(pair.call(pair.rival, flock(pair.rival, true)), Err(Errno::EIO));
+    pair.call(in_top(pair.rival), look_up()).expect("the lock file is still held");
+    let next = pair.locks.open(C, bystander.file);
+    pair.call(next, flock(next, false)).expect("a session without a note loses its locks");
+
+    for node in [A, C] {
+        pair.locks.tell(node, Placement { copies: Vec::new(), ..pair.data.entry() });
+    }
+    pair.run(SECOND);
+    assert!(pair.rival_gets_lock(), "the removal of the volume ends the wait");
+    assert_eq!(pair.call(in_top(pair.rival), look_up()), Err(Errno::ENOENT));
+}
+
+#[test]
+fn a_call_whose_lock_has_lapsed_fails_alone() {
+    let mut pair = Pair::on(D, Rig::new());
+    let bystander = pair.data.create(D);
+    pair.call(pair.writer, write("old")).unwrap();
+    pair.call(bystander, flock(bystander, false)).unwrap();
+    isolate(&mut pair.locks, D);
+    pair.run(SECOND);
+    pair.data.delay(|from, _, message| from == D && message.contains("Call"));
+    let change = pair.data.begin(pair.writer, write("late"));
+    pair.assert_late_call_is_refused(D);
+    assert_eq!(pair.finish(change), Err(Errno::EIO));
+    pair.run(EXPIRY);
+    pair.call(bystander, write("fine")).expect("its session has lasted");
+}
+
+#[test]
+fn neither_a_stranger_nor_a_call_to_its_own_node_makes_a_note() {
+    for (node, is_holder, needs_note) in [(D, false, false), (A, true, false), (D, true, true)] {
+        let mut pair = Pair::on(node, Rig::new());
+        let before = pair.locks.copy(A).last;
+        let writer = if is_holder { pair.writer } else { Open { pid: 1000, ..pair.writer } };
+        pair.call(writer, write("mail")).unwrap();
+        assert_eq!(pair.locks.copy(A).last != before, needs_note);
+    }
+}
+
+#[test]
+fn at_version_2_a_deadline_stops_a_late_change_and_nothing_new_is_sent() {
+    for mut locks in [Rig::new(), Rig::of_guests()] {
+        let mut data = locks.second_shard();
+        locks.set_version(Version::V2);
+        data.set_version(Version::V2);
+        let mut pair = Pair::of(locks, data, D);
+        let is_new = Rc::new(Cell::new(false));
+        for rig in [&mut pair.locks, &mut pair.data] {
+            let is_new = Rc::clone(&is_new);
+            rig.lose(move |_, _, message| message.contains("Tag") && is_new.replace(true));
+        }
+        pair.call(pair.writer, write("old")).unwrap();
+        isolate(&mut pair.locks, D);
+        pair.data.delay(|from, _, message| from == D && message.contains("Call"));
+        pair.data.begin(pair.writer, write("late"));
+        pair.assert_late_call_is_refused(D);
+        assert!(!is_new.get());
+    }
+}
+
+#[test]
+fn a_change_that_is_on_its_way_as_the_cluster_is_finalized_is_made() {
+    let mut pair = Pair::on(D, Rig::new());
+    pair.locks.set_version(Version::V2);
+    pair.data.set_version(Version::V2);
+    pair.run(SECOND);
+    pair.data.lose(|_, _, message| message.contains("GuardedCall"));
+    let change = pair.data.begin(pair.writer, write("mail"));
+    pair.locks.set_version(Version::V3);
+    pair.data.set_version(Version::V3);
+    pair.finish(change).unwrap();
+    assert_eq!(pair.contents(), "mail");
+}
