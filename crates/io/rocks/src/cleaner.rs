@@ -4,6 +4,10 @@
 //! That keeps the segments at about 1.4 times the live data. If files are removed uniformly at
 //! random, which is the worst case, the cleaner then writes about one byte for each that it frees.
 //!
+//! That much garbage would fill a disk that is three quarters full of live data. So with less than a
+//! quarter of the disk available, a segment is cleaned once its share of garbage reaches the share of the
+//! disk that is available. Garbage then settles at under a third of the room beside the live data.
+//!
 //! The segment's [summary](crate::summary) names the files to look at, so the work depends on the
 //! size of a segment and not on the size of the store.
 
@@ -48,12 +52,19 @@ impl Cleaner {
         let segments = shared.disk.segments();
         self.copied.retain(|&id, _| segments.exists(id));
         let copied: u64 = self.copied.values().sum();
+        let space = shared.space();
+        // A backup gives up once half of the available space has gone, so leave that to the writers.
+        let (available, copied_max) = if is_tight {
+            (0.0, room / 2)
+        } else {
+            (space.available as f64 / space.total.max(1) as f64, space.available / 32)
+        };
         let is_possible = |(id, usage): &(u64, Usage)| {
             usage.used <= room
                 && !self.postponed.contains_key(id)
-                && (copied < room / 2 || !segments.is_in_snapshot(*id))
+                && (copied < copied_max || !segments.is_in_snapshot(*id))
         };
-        let candidates = candidates(shared.disk.closed_segments(), segment_bytes, is_tight);
+        let candidates = candidates(shared.disk.closed_segments(), segment_bytes, available);
         let Some((victim, usage)) = candidates.into_iter().find(is_possible) else { return false };
 
         match shared.disk.owners(victim) {
@@ -70,20 +81,22 @@ impl Cleaner {
     }
 }
 
-/// The segments that are worth cleaning now, emptiest first.
+/// The segments that are worth cleaning now, emptiest first. `available` is that share of the disk, or
+/// zero if space is tight.
 fn candidates(
     mut closed: Vec<(u64, Usage)>,
     segment_bytes: u64,
-    is_tight: bool,
+    available: f64,
 ) -> Vec<(u64, Usage)> {
     closed.retain(|(_, usage)| usage.used > 0);
     let live: u64 = closed.iter().map(|(_, usage)| usage.used).sum();
     let garbage: u64 = closed.iter().map(|(_, usage)| usage.garbage()).sum();
-    if !is_tight && garbage <= segment_bytes.max(live / 8 * 3) {
+    let [least, most] = [TIGHT_GARBAGE_SHARE, GARBAGE_SHARE].map(|share| 1.0 / share as f64);
+    if available >= most && garbage <= segment_bytes.max(live / 8 * 3) {
         return Vec::new();
     }
-    let share = if is_tight { TIGHT_GARBAGE_SHARE } else { GARBAGE_SHARE };
-    closed.retain(|(_, usage)| usage.garbage() >= usage.len / share);
+    let share = available.clamp(least, most);
+    closed.retain(|(_, usage)| usage.garbage() as f64 >= usage.len as f64 * share);
     closed.sort_by_key(|(_, usage)| usage.used * 1024 / usage.len);
     closed
 }
@@ -112,6 +125,50 @@ fn relocate(shared: &Shared, segment: u64, owners: Vec<Owner>, mut is_tight: boo
         // The cleaner sleeps for half of the time, unless space is tight.
         if step.ended || !shared.sleep(if is_tight { Duration::ZERO } else { started.elapsed() }) {
             return;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Replaces files uniformly on a disk with this percentage of live data. Returns the share of the disk
+    /// that is available in the end, and the bytes that are cleaned for each that is written.
+    fn settle(percent: usize) -> (f64, f64) {
+        const SEGMENTS: f64 = 1000.0;
+        const LEN: u64 = 64 << 20;
+        let full = (0, Usage { len: LEN, used: LEN });
+        let mut closed = vec![full; 10 * percent];
+        let available = |closed: &[_]| 1.0 - closed.len() as f64 / SEGMENTS;
+        let (mut tail, mut written, mut cleaned) = (0, 0, 0);
+        for _ in 0..1000 {
+            for (_, usage) in &mut closed {
+                let replaced = usage.used / 500;
+                (usage.used, tail, written) =
+                    (usage.used - replaced, tail + replaced, written + replaced);
+            }
+            loop {
+                closed.extend(std::iter::repeat_n(full, (tail / LEN) as usize));
+                tail %= LEN;
+                let numbered = (0..).zip(closed.iter().map(|it| it.1)).collect();
+                let Some(&(at, usage)) = candidates(numbered, LEN, available(&closed)).first()
+                else {
+                    break;
+                };
+                closed.swap_remove(at as usize);
+                (tail, cleaned) = (tail + usage.used, cleaned + usage.used);
+            }
+        }
+        (available(&closed), cleaned as f64 / written as f64)
+    }
+
+    #[test]
+    fn garbage_leaves_most_of_the_room_beside_the_live_data() {
+        for (percent, cost_max) in [(50, 1.5), (75, 5.0), (85, 10.0)] {
+            let ((available, cost), live) = (settle(percent), percent as f64 / 100.0);
+            println!("{live}: {available:.3} available, {cost:.1} cleaned");
+            assert!(available > (1.0 - live) * 0.6 && cost < cost_max);
         }
     }
 }
