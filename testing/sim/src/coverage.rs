@@ -44,6 +44,7 @@ paths! {
     Patches: "patches applied",
     NodesLost: "nodes destroyed for good",
     Imports: "snapshots imported",
+    LoggedExports: "snapshots exported from the change log",
     LossesAmidImports: "losses of power while two other nodes were importing or repairing",
     Wraps: "runs of a daemon in which its journal wrapped around",
     Fences: "processes fenced",

@@ -110,12 +110,12 @@ impl VolumeCopy {
         Instant::NEVER
     }
 
-    /// The record after which the shared area should log changes, if any (R18). A damaged copy keeps
+    /// The record after which another copy may need the change log (R14, R18). A damaged copy keeps
     /// the log for a replica that has been replaced, too. A disk that is low on space keeps none.
     /// The shared area bounds the log.
     fn change_log_start(&self, cx: &Cx<'_>) -> Option<Index> {
         let start = if self.repairs.is_needed() { Index(0) } else { self.everywhere };
-        (!cx.disk.is_space_low() && start < self.area.offered).then_some(start)
+        (!cx.disk.is_space_low()).then_some(start)
     }
 
     pub fn handle_digested(&mut self, cx: &mut Cx<'_>, index: Index) {

@@ -1,12 +1,13 @@
-//! The change log: which keys were changed by the records that another copy has yet to receive.
+//! The change log: which keys were changed by the latest records, and by those that another copy has yet
+//! to receive. An export [finds](crate::changed) in it what to send, so that it need not visit every file.
 //!
-//! A copy that is behind may hold the last sound version of what this one has lost (R18). It may keep
+//! A copy that is behind may also hold the last sound version of what this one has lost (R18). It may keep
 //! that version only if no later record has changed it. Stamps are too coarse to show that: a lost range
 //! has the index of the loss, and an extent has that of the last write which a digest merged into it.
 //! The change log has the exact keys and indexes.
 //!
 //! Each digest adds one row, which says what records it covers. Only an unbroken series of rows is
-//! used, so a row that was lost, trimmed or never written costs precision and nothing else.
+//! used, so a row that was lost, trimmed or never written costs time or precision and nothing else.
 //!
 //! The oldest rows of a long log are folded into one *summary*, which names a bounded number of spans that
 //! hold all their keys.
@@ -25,15 +26,15 @@ use crate::{Batch, Rows, View};
 /// Lost ranges are not split into more parts than this, since a chunk may have to name them all.
 const PARTS_MAX: usize = 4096;
 
-/// The log names the exact keys of at least this many records. Each takes about a hundred bytes.
-pub const EXACT_RECORDS: u64 = 1 << 19;
+/// Trimming reads no more than this of the rows that it removes.
+const TRIM_BYTES_MAX: usize = 4 << 20;
 
 /// The most spans in a summary.
 const SPANS_MAX: usize = PARTS_MAX / 4;
 
 /// What a change is made to.
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-enum Target {
+pub enum Target {
     Row(Key),
     Bytes(InodeId, u64, u64),
     File(InodeId),
@@ -53,9 +54,9 @@ impl Target {
 }
 
 #[derive(Serialize, Deserialize)]
-struct Logged {
-    index: Index,
-    target: Target,
+pub struct Logged {
+    pub index: Index,
+    pub target: Target,
     is_removal: bool,
 }
 
@@ -63,9 +64,9 @@ struct Logged {
 #[derive(Serialize, Deserialize)]
 pub struct Row {
     /// It covers the records after this one.
-    after: Index,
+    pub after: Index,
     /// The last change to each target, oldest first.
-    changes: Vec<Logged>,
+    pub changes: Vec<Logged>,
 }
 
 /// Collects one digest's row.
@@ -125,8 +126,18 @@ pub fn trim(
     after: Index,
     through: Index,
 ) -> Result<(), Damage> {
-    if after < through {
-        key::clear(view, batch, key::borrow(&rows(volume, after, through)), |_, _, _| Ok(()))?;
+    if after >= through {
+        return Ok(());
+    }
+    let keys = rows(volume, after, through);
+    let (mut rows, mut bytes) = (view.scan(key::borrow(&keys)), 0);
+    while let Some((key, value)) = rows.next()? {
+        bytes += value.len().max(TRIM_BYTES_MAX / key::POINT_DELETES_MAX);
+        if bytes > TRIM_BYTES_MAX {
+            batch.delete_range(key..&keys.end);
+            break;
+        }
+        batch.delete(key);
     }
     Ok(())
 }
@@ -201,7 +212,8 @@ fn common_prefix(a: &[u8], b: &[u8]) -> usize {
     a.iter().zip(b).take_while(|(a, b)| a == b).count()
 }
 
-fn rows(volume: VolumeId, after: Index, through: Index) -> Range<Key> {
+/// The keys of the rows that end after `after`, and no later than `through`.
+pub fn rows(volume: VolumeId, after: Index, through: Index) -> Range<Key> {
     let beyond = |index| key::following(&key::changes(volume, index));
     beyond(after)..beyond(through)
 }

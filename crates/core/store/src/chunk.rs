@@ -88,6 +88,9 @@ pub enum Item<E> {
     File { id: InodeId, row: Versioned, holes: Vec<Range<u64>>, extents: Vec<E> },
     /// A directory that has changed, and all or the next part of its listing.
     Directory { id: InodeId, row: Versioned, listing: Page<Name, Entry> },
+    /// A directory that has changed, and what some of its names now stand for, in the order of their keys.
+    /// It came with version 3.
+    Names { id: InodeId, row: Versioned, names: Vec<(Name, Option<Entry>)> },
 }
 
 /// The bytes of one extent.
@@ -209,6 +212,10 @@ impl Body {
                 Item::Directory { id, listing, .. } => {
                     (one(*id), listing.is_ordered(|name| key::entry(volume, *id, name)))
                 }
+                Item::Names { id, names, .. } => {
+                    let keys = names.iter().map(|(name, _)| key::entry(volume, *id, name));
+                    (one(*id), keys.is_sorted_by(|a, b| a < b))
+                }
             };
             let ordered = next <= inodes.start && inodes.start < inodes.end;
             next = inodes.end;
@@ -252,6 +259,7 @@ mod tests {
         let row = Versioned { version: Index(1), inode };
         let entry = Entry { inode: InodeId(3), kind: Kind::File };
         let rows = vec![(Name::new(b"a").unwrap(), entry)];
+        let names = vec![(Name::new(b"b").unwrap(), Some(entry))];
         let extents = vec![Run {
             offset: u64::MAX - 9,
             stamp: Index(1),
@@ -273,7 +281,8 @@ mod tests {
                 },
                 Item::Absent(InodeId(2)..InodeId(3)),
                 Item::File { id: InodeId(3), row, holes: vec![0..5, 7..9], extents },
-                Item::Absent(InodeId(4)..InodeId(u64::MAX)),
+                Item::Names { id: InodeId(4), row, names },
+                Item::Absent(InodeId(5)..InodeId(u64::MAX)),
             ],
             metadata: Some(Page { after: None, rows: metadata, ends: true }),
             unread: Unread::default(),

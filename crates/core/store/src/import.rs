@@ -59,6 +59,23 @@ pub fn item(
             let keys = key::listing(volume, *id, listing.after.as_ref());
             page(view, batch, keys, &rows.collect(), listing.ends, unchanged)
         }
+        Item::Names { id, row, names } => {
+            batch.put(&key::inode(volume, *id), &key::encode(row));
+            let mut described = Vec::new();
+            for (name, entry) in names {
+                let (key, wanted) =
+                    (key::entry(volume, *id, name), entry.as_ref().map(key::encode));
+                // A name that was put over itself could not be retracted.
+                if view.get(&key, |_| ())?.is_some() {
+                    key::remove(batch, &key);
+                }
+                if let Some(value) = wanted {
+                    batch.put(&key, &value);
+                }
+                described.push(key::only(&key));
+            }
+            Ok(described)
+        }
     }
 }
 

@@ -69,10 +69,10 @@ pub fn spare_copy(volume: VolumeId) -> Key {
     join(&[b"z", &volume.0.to_be_bytes()])
 }
 
-/// The keys of all of a volume's tables.
-pub fn keys_of(volume: VolumeId) -> Range<Vec<u8>> {
-    let table = |table| join(&[b"v", &volume.0.to_be_bytes(), &[table]]).to_vec();
-    table(0)..table(u8::MAX)
+/// The keys of a volume's change log, and those of all its tables.
+pub fn keys_of(volume: VolumeId) -> [Range<Vec<u8>>; 2] {
+    let first = |kind, next| join(&[&[kind], &volume.0.to_be_bytes(), &[next]]).to_vec();
+    (*b"lv").map(|kind| first(kind, 0)..first(kind, u8::MAX))
 }
 
 /// The keys that a volume's rows can have, table by table.

@@ -16,6 +16,7 @@
 
 #![forbid(unsafe_code)]
 
+mod changed;
 mod changes;
 pub mod checksum;
 mod chunk;
@@ -31,6 +32,7 @@ mod memory;
 mod patch;
 mod ranges;
 mod reader;
+mod retention;
 mod scrub;
 mod snapshot;
 mod stage;
@@ -39,6 +41,7 @@ mod sweep;
 mod worker;
 mod writer;
 
+pub use changed::Changed;
 pub use export::Exports;
 pub use extent::INLINE_MAX;
 pub use key::{GROUP_PREFIX, MEDIUM_KEYS, SUMMARY_KEYS, keys_of};

@@ -5,9 +5,10 @@ use std::sync::Arc;
 
 use emberfs_types::{Block, Damage, Entry, Index, Inode, InodeId, Kind, Name, Position, VolumeId};
 
+use crate::changed::{self, Changed};
 use crate::extent::Extent;
 use crate::key::{self, Table, Versioned};
-use crate::lost::{Checked, LostRanges};
+use crate::lost::{Checked, CopyRow, LostRanges};
 use crate::{Rows, View};
 
 /// The most rows that one call returns.
@@ -70,6 +71,25 @@ impl<V: View> VolumeSnapshot<V> {
     fn passes_over(&self, table: Table, inodes: &Range<InodeId>) -> bool {
         let overlaps = |lost: &LostRanges| lost.overlaps(&key::groups(self.volume, table, inodes));
         self.passed_over.as_deref().is_some_and(overlaps)
+    }
+
+    /// At most `limit` of the inodes, from `first` on, that were made, changed or removed after `earlier`.
+    /// Each call reads all of the change log after that record, so `limit` should be large.
+    ///
+    /// `None` means that the caller must visit every inode: the log does not reach back that far, or
+    /// `earlier` is not known to be in this copy's history. The caller must know that `earlier` is a
+    /// position of the same volume in the same cluster.
+    pub fn changed_since(
+        &self,
+        earlier: Position,
+        first: InodeId,
+        limit: usize,
+    ) -> Result<Option<Changed>, Damage> {
+        let epoch_ends = CopyRow::read(&self.view, self.volume)?.epoch_ends;
+        if !earlier.is_within(self.position, &epoch_ends) {
+            return Ok(None);
+        }
+        changed::since(&self.view, self.volume, earlier.index..self.position.index, first, limit)
     }
 
     /// The last record that the snapshot includes.

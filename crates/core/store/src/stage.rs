@@ -130,6 +130,7 @@ fn store(batch: &mut impl Batch, volume: VolumeId, item: Item<Run>) -> Item<Stor
     match item {
         Item::Absent(inodes) => Item::Absent(inodes),
         Item::Directory { id, row, listing } => Item::Directory { id, row, listing },
+        Item::Names { id, row, names } => Item::Names { id, row, names },
         Item::File { id, row, holes, extents } => {
             let store = |run: &Run| {
                 let extent = Extent::store(batch, (volume, id, run.offset), run.stamp, &run.bytes);

@@ -6,6 +6,7 @@
 
 use bytes::Bytes;
 use emberfs_types::Damage;
+use serde::{Deserialize, Serialize};
 
 use crate::extent::Extent;
 use crate::key::{self, Key};
@@ -17,7 +18,7 @@ const ROW_COST: usize = 64;
 const SEEK_COST: usize = 1024;
 
 /// How far a walk has got.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Sweep {
     next: Option<Key>,
 }

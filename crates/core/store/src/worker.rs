@@ -35,6 +35,21 @@ impl<M: Medium> Worker<M> {
         self.writer.set_exact_records(records);
     }
 
+    /// See [`Exports::set_window_keys`].
+    pub fn set_window_keys(&mut self, keys: usize) {
+        self.exports.set_window_keys(keys);
+    }
+
+    /// See [`Writer::set_change_log_bytes`].
+    pub fn set_change_log_bytes(&mut self, bytes: u64) {
+        self.writer.set_change_log_bytes(bytes);
+    }
+
+    /// See [`Exports::logged`].
+    pub fn logged_exports(&self) -> u64 {
+        self.exports.logged()
+    }
+
     /// A reader of the same medium.
     pub fn reader(&self) -> Reader<M> {
         self.writer.reader()
@@ -70,7 +85,7 @@ impl<M: Medium> Worker<M> {
         Ok(match job {
             StoreJob::Digest(volume, records) => vec![self.writer.digest(volume, &records)?],
             StoreJob::DigestAhead(volume, records, behind) => {
-                vec![self.writer.digest_ahead(volume, &records, behind)?]
+                vec![self.writer.digest_ahead(volume, &records, Some(behind))?]
             }
             StoreJob::Checkpoint => {
                 self.medium.make_durable()?;

@@ -19,6 +19,7 @@ use crate::chunk::Body;
 use crate::digest::Digest;
 use crate::extent::Extent;
 use crate::lost::{CopyRow, LostRows};
+use crate::retention::Retention;
 use crate::stage::{ITEMS_PER_BATCH, StagedRows};
 use crate::suspects::{self, Inspection};
 use crate::{Batch, Fault, Medium, Move, Reader, View, import, key, patch};
@@ -51,10 +52,7 @@ pub struct Writer<M> {
     /// For each copy with staged batches, a lower bound on their numbers. Without it, every step
     /// would scan the tombstones of the steps before it.
     unstaged: BTreeMap<VolumeId, u64>,
-    /// For each copy, an index up to which its change log has been trimmed, for the same reason.
-    trimmed: BTreeMap<VolumeId, Index>,
-    /// How many records a change log has at least, before its older rows are summarized.
-    exact_records: u64,
+    retention: Retention,
     /// For each copy with more suspect blocks than one inspection reads: where the last one began, and
     /// where it stopped.
     inspected: BTreeMap<VolumeId, [Option<Block>; 2]>,
@@ -95,15 +93,14 @@ impl<M: Medium> Writer<M> {
         }
         drop(view);
         let labelled = format.is_some();
-        let (imports, unstaged, trimmed, inspected) = Default::default();
+        let (imports, unstaged, retention, inspected) = Default::default();
         Ok(Self {
             medium,
             copies,
             lost,
             imports,
             unstaged,
-            trimmed,
-            exact_records: changes::EXACT_RECORDS,
+            retention,
             inspected,
             labelled,
             broken: false,
@@ -127,20 +124,26 @@ impl<M: Medium> Writer<M> {
 
     /// Folds in committed records. Any that are digested already are skipped.
     pub fn digest(&mut self, volume: VolumeId, records: &[Record]) -> Result<StoreEvent, Fault> {
-        self.digest_ahead(volume, records, Index(u64::MAX))
+        self.digest_ahead(volume, records, None)
     }
 
     /// Shortens the exact part of change logs, so that tests can reach its end.
     pub fn set_exact_records(&mut self, records: u64) {
-        self.exact_records = records.max(1);
+        self.retention.set_exact_records(records);
     }
 
-    /// Does a [`StoreJob::DigestAhead`](emberfs_types::StoreJob::DigestAhead).
+    /// Sets the room that the change logs of all copies may take while no other copy is behind.
+    pub fn set_change_log_bytes(&mut self, bytes: u64) {
+        self.retention.set_bytes(bytes);
+    }
+
+    /// Does a [`StoreJob::DigestAhead`](emberfs_types::StoreJob::DigestAhead). Without `behind`, it drops
+    /// the change log.
     pub fn digest_ahead(
         &mut self,
         volume: VolumeId,
         records: &[Record],
-        behind: Index,
+        behind: Option<Index>,
     ) -> Result<StoreEvent, Fault> {
         self.unless_broken(|this| {
             let mut row = this.row(volume);
@@ -153,7 +156,8 @@ impl<M: Medium> Writer<M> {
             row.stored.resume = None;
             let mut digest = Digest::new(volume);
             let known = row.stored.digested.index;
-            let mut log = Recorder::new(known.max(behind));
+            let cut = this.retention.cut(volume, this.copies.len(), known, behind);
+            let mut log = Recorder::new(cut.logs_after());
             for record in records.iter().skip_while(|record| record.position.index <= known) {
                 let expected = row.stored.digested.index.next();
                 assert_eq!(record.position.index, expected, "a gap in volume {volume}");
@@ -163,17 +167,11 @@ impl<M: Medium> Writer<M> {
             let medium = this.medium.clone();
             let mut batch = medium.batch();
             digest.apply(&medium.view(), &mut batch)?;
-            let trimmed = this.trimmed.get(&volume).copied().unwrap_or_default();
-            changes::trim(&medium.view(), &mut batch, volume, trimmed, known.min(behind))?;
-            let (step, digested) = (this.exact_records.div_ceil(16), row.stored.digested.index);
-            if digested.0 / step > known.0 / step {
-                let through = Index(known.0.saturating_sub(this.exact_records));
-                let after = trimmed.max(known.min(behind));
-                changes::summarize(&medium.view(), &mut batch, volume, after, through)?;
-            }
-            log.write(&mut batch, volume, row.stored.digested.index);
+            let digested = row.stored.digested.index;
+            cut.apply(&medium.view(), &mut batch, digested)?;
+            log.write(&mut batch, volume, digested);
             this.commit(batch, volume, row)?;
-            this.trimmed.insert(volume, trimmed.max(known.min(behind)));
+            this.retention.note(&cut);
             Ok(StoreEvent::Digested(volume, this.copy(volume).digested))
         })
     }
@@ -199,6 +197,10 @@ impl<M: Medium> Writer<M> {
             patch::mend(&medium.view(), volume, &mut body.items)?;
             body.drop_older_damage();
             let mut batch = medium.batch();
+            if last && body.since == Index(0) {
+                // An erasure that was cut short leaves its change log, which may be of another history.
+                changes::trim(&medium.view(), &mut batch, volume, Index(0), Index(u64::MAX))?;
+            }
             for damage in body.damaged() {
                 let Damage::Block(_, block) = damage else { continue };
                 suspects::record(&mut batch, volume, &block);
@@ -278,7 +280,7 @@ impl<M: Medium> Writer<M> {
             let stored = StoredCopy { incomplete: Some(held), ..StoredCopy::default() };
             // An import that follows describes every row afresh.
             this.commit(batch, volume, CopyRow { stored, ..CopyRow::default() })?;
-            this.trimmed.remove(&volume);
+            this.retention.forget(volume);
             Ok(StoreEvent::Erased(volume, next))
         })
     }

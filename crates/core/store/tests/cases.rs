@@ -21,7 +21,7 @@ fn copy_of(history: &History) -> (MemoryMedium, Worker) {
 }
 
 fn since(since: Index) -> Wanted {
-    Wanted { since, ..Wanted::default() }
+    Wanted { since, takes_names: since.0.is_multiple_of(2), ..Wanted::default() }
 }
 
 /// Whether a chunk is accepted. If its import ends with it, either way, that is unstaged.

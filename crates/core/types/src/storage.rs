@@ -169,9 +169,15 @@ impl ResumePoint {
     /// Whether a snapshot, whose earlier epochs ended as given, has every record that is staged. One
     /// that is older does not, and nor does one that follows an accepted loss of those records.
     pub fn is_within(&self, snapshot: Position, epoch_ends: &[Position]) -> bool {
-        let newest = self.newest;
+        self.newest.is_within(snapshot, epoch_ends)
+    }
+}
+
+impl Position {
+    /// Whether a snapshot, whose earlier epochs ended as given, is known to include this record.
+    pub fn is_within(self, snapshot: Self, epoch_ends: &[Self]) -> bool {
         let mut ends = std::iter::once(&snapshot).chain(epoch_ends);
-        ends.any(|end| end.epoch == newest.epoch && end.index >= newest.index)
+        ends.any(|end| end.epoch == self.epoch && end.index >= self.index)
     }
 }
 
@@ -314,6 +320,10 @@ pub struct Wanted {
     /// lacks any of that is exported from the beginning. It is sent beside the rest.
     #[serde(skip)]
     pub resume: Option<ResumePoint>,
+    /// Whether it may be sent single names of a directory, and not only whole listings. The source sets
+    /// this from the cluster version.
+    #[serde(skip)]
+    pub takes_names: bool,
 }
 
 /// One chunk of a snapshot transfer, about a megabyte. Chunks are imported in order, each once.
@@ -337,8 +347,8 @@ pub struct Chunk {
 pub enum StoreJob {
     /// Folds in committed records that follow on from the digested position, atomically.
     Digest(VolumeId, Vec<Record>),
-    /// The same, while another copy may have only the records up to the index. The shared area keeps
-    /// a log of what later records change, so that an import costs that copy nothing else (R18).
+    /// The same, but keeps the change log, which [`Self::Digest`] drops. Another copy may have only the
+    /// records up to the index, so the log should reach back at least that far (R14, R18).
     DigestAhead(VolumeId, Vec<Record>, Index),
     /// Makes all earlier jobs durable.
     Checkpoint,

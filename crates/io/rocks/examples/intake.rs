@@ -17,8 +17,8 @@ use bytes::Bytes;
 use clap::Parser;
 use emberfs_rocks::{Config, Reader, Service};
 use emberfs_types::{
-    Change, Cookie, Edit, Entry, Epoch, Inode, InodeId, Kind, Name, Position, Record, SessionId,
-    StoreEvent, StoreJob, Timestamp, VolumeId,
+    Change, Cookie, Edit, Entry, Epoch, Index, Inode, InodeId, Kind, Name, Position, Record,
+    SessionId, StoreEvent, StoreJob, Timestamp, VolumeId,
 };
 use hdrhistogram::Histogram;
 use rand::rngs::SmallRng;
@@ -48,6 +48,9 @@ struct Args {
     /// Instead, pass this many names through one directory, listing it as they go.
     #[arg(long)]
     churn: Option<u64>,
+    /// Keep no change log, to see what it costs.
+    #[arg(long)]
+    no_change_log: bool,
 }
 
 fn main() {
@@ -102,6 +105,7 @@ struct Node {
     durable: usize,
     checkpoints: VecDeque<usize>,
     undigested: usize,
+    keeps_change_log: bool,
 }
 
 impl Node {
@@ -111,7 +115,17 @@ impl Node {
             Service::start(dir, Config::default(), move || this.unpark()).unwrap();
         let (ends, checkpoints) = Default::default();
         let [submitted, requested, durable, undigested] = [0; 4];
-        Self { service, reader, ends, submitted, requested, durable, checkpoints, undigested }
+        Self {
+            service,
+            reader,
+            ends,
+            submitted,
+            requested,
+            durable,
+            checkpoints,
+            undigested,
+            keeps_change_log: true,
+        }
     }
 
     fn digest(&mut self, volume: usize, edits: impl Iterator<Item = Edit>) {
@@ -122,7 +136,12 @@ impl Node {
             self.submitted += body.len();
             Record { position: *end, body }
         });
-        self.service.submit(StoreJob::Digest(VolumeId(volume as u32), records.collect()));
+        let (volume, records) = (VolumeId(volume as u32), records.collect());
+        self.service.submit(if self.keeps_change_log {
+            StoreJob::DigestAhead(volume, records, Index(u64::MAX))
+        } else {
+            StoreJob::Digest(volume, records)
+        });
         self.undigested += 1;
         if self.submitted - self.requested >= journal / 4 {
             self.checkpoint();
@@ -154,6 +173,7 @@ impl Node {
 /// Appends to files at random, and returns their sizes.
 fn fill(dir: &Path, args: &Args) -> (Node, Vec<u64>) {
     let (mut node, mut rng) = (Node::start(dir), SmallRng::seed_from_u64(1));
+    node.keeps_change_log = !args.no_change_log;
     let mut noise = vec![0; 1 << 20];
     rng.fill_bytes(&mut noise);
     let (noise, mut sizes) = (Bytes::from(noise), vec![0; args.files]);

@@ -19,10 +19,12 @@ pub struct Config {
     pub cache_bytes: usize,
     /// The size of the journal. Room is kept on the disk for twice what it may hold.
     pub log_bytes: usize,
-    /// How fast the scrub reads. Zero turns it off.
+    /// How fast the scrub reads, unless the store is too large for that rate. Zero turns it off.
     pub scrub_bytes_per_second: u64,
     /// How long the scrub rests before each pass.
     pub scrub_rest: Duration,
+    /// How often the scrub saves its position.
+    pub scrub_save_interval: Duration,
 }
 
 impl Default for Config {
@@ -32,6 +34,7 @@ impl Default for Config {
             log_bytes: 256 << 20,
             scrub_bytes_per_second: 2 * MIB,
             scrub_rest: Duration::from_secs(10),
+            scrub_save_interval: Duration::from_mins(1),
         }
     }
 }
@@ -56,6 +59,8 @@ pub struct Sizes {
     pub ample: u64,
     /// The most that may have been flushed and not yet compacted.
     pub backlog: u64,
+    /// The room for the change logs of all copies, while no other copy is behind.
+    pub change_logs: u64,
 }
 
 impl Sizes {
@@ -78,6 +83,7 @@ impl Sizes {
             low,
             ample: low + slack / 4,
             backlog: disk / 12,
+            change_logs: disk / 128,
         }
     }
 }

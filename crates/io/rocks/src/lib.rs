@@ -12,6 +12,7 @@
 //! crate that uses RocksDB. An engine thread makes only non-blocking reads through a [`Reader`],
 //! and submits other work to a [`Service`], so it never waits for the disk.
 
+mod background_scrub;
 mod cleaner;
 mod config;
 mod disk;

@@ -1,18 +1,18 @@
-//! Background maintenance: reclaiming space, and scrubbing for damage.
+//! Reclaims space in the background.
 //!
 //! A segment whose contents have all been removed is simply deleted. Other segments are first
 //! emptied by the [cleaner](crate::cleaner).
 
 use std::time::{Duration, Instant};
 
-use emberfs_store::{Fault, Medium, Step, Sweep};
+use emberfs_store::{Fault, Medium, Step};
 use emberfs_types::StoreEvent;
 use rocksdb::properties;
 
 use crate::cleaner::{Cleaner, TIGHT_GARBAGE_SHARE};
+use crate::lock;
 use crate::segments::Usage;
 use crate::service::Shared;
-use crate::{Config, lock, verify};
 
 pub const TICK: Duration = Duration::from_millis(250);
 
@@ -79,32 +79,6 @@ fn count_reclaimable(shared: &Shared) {
     let mut space_monitor = lock(&shared.space_monitor);
     let reclaimable = garbage + retired * space_monitor.sizes.segment;
     space_monitor.set_reclaimable(reclaimable);
-}
-
-/// Reads everything over and over, slowly, until the service stops.
-pub fn scrub(shared: &Shared, config: &Config) {
-    let rate = config.scrub_bytes_per_second as f64;
-    let (mut sweep, mut pause) = (Sweep::default(), config.scrub_rest);
-    while rate > 0.0 && shared.sleep(pause) {
-        let step = sweep.scrub(&shared.disk.uncached_snapshot(), STEP);
-        lock(&shared.counters).scrubbed_bytes += step.bytes as u64;
-        report(shared, &step);
-        pause = Duration::from_secs_f64(step.bytes as f64 / rate);
-        if step.ended {
-            pause += config.scrub_rest;
-            let mut keys = Vec::new()..vec![u8::MAX];
-            while !keys.is_empty() {
-                match verify::step(shared.disk.index_path(), &mut keys) {
-                    Ok(bytes) if shared.sleep(Duration::from_secs_f64(bytes as f64 / rate)) => {}
-                    Ok(_) => return,
-                    Err(damage) => {
-                        shared.report(StoreEvent::Damaged(damage));
-                        break;
-                    }
-                }
-            }
-        }
-    }
 }
 
 /// Reports the damage that a step found, and says whether there was none.

@@ -151,13 +151,14 @@ fn read_one(shared: &Shared, order: ScrubRequest, snapshot: &Snapshot, cancelled
     };
     let repair = |block| shared.report(StoreEvent::Damaged(Damage::Block(order.volume, block)));
     let mut take = || {
-        let mut keys = emberfs_store::keys_of(order.volume);
-        while !keys.is_empty() {
-            // In strides, so that progress is still reported at a low rate.
-            let (bytes, stride) =
-                (verify::step(shared.disk.index_path(), &mut keys)?, STRIDE as usize);
-            if !(0..bytes).step_by(stride).all(|at| go_on(stride.min(bytes - at))) {
-                return Ok(None);
+        for mut keys in emberfs_store::keys_of(order.volume) {
+            while !keys.is_empty() {
+                // In strides, so that progress is still reported at a low rate.
+                let (bytes, stride) =
+                    (verify::step(shared.disk.index_path(), &mut keys)?, STRIDE as usize);
+                if !(0..bytes).step_by(stride).all(|at| go_on(stride.min(bytes - at))) {
+                    return Ok(None);
+                }
             }
         }
         Scrub::take(snapshot, order.volume, &mut go_on, repair)

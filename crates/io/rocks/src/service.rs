@@ -31,7 +31,8 @@ use crate::scrubs::{self, PendingScrubs, ScrubRequest, ScrubResult};
 use crate::space::SpaceMonitor;
 use crate::workers::DigestJob;
 use crate::{
-    Config, Disk, OpenError, Reader, Space, lock, maintenance, rebuild, spare_manifest, workers,
+    Config, Disk, OpenError, Reader, Space, background_scrub, lock, maintenance, rebuild,
+    spare_manifest, workers,
 };
 
 /// How many reads the disk may be given at once.
@@ -130,7 +131,7 @@ impl Service {
             let disk = Disk::open(dir, INDEX, &config, sizes)?;
             Ok::<_, OpenError>((Writer::open(disk.clone())?, disk))
         };
-        let (writer, disk) = match (!rebuild::is_rebuild_requested(dir)).then(open) {
+        let (mut writer, disk) = match (!rebuild::is_rebuild_requested(dir)).then(open) {
             None | Some(Err(OpenError::Damaged(_))) => {
                 // The index is copied, and the disk may be full.
                 space_monitor.release_all();
@@ -139,6 +140,7 @@ impl Service {
             }
             Some(opened) => opened?,
         };
+        writer.set_change_log_bytes(sizes.change_logs);
         disk.tidy()?;
         disk.refresh_spares();
         let (reader, stored) = (writer.reader(), writer.stored());
@@ -196,7 +198,7 @@ impl Service {
             workers::warm(it, &reader, &warms);
         })?;
         self.spawn("maintenance", 10, maintenance::clean)?;
-        self.spawn("scrub", 10, move |it| maintenance::scrub(it, &config))
+        self.spawn("scrub", 10, move |it| background_scrub::run(it, &config))
     }
 
     fn spawn(

@@ -8,9 +8,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use emberfs_store::{Exports, Fault, INLINE_MAX, Medium, read_patch};
-use emberfs_types::{
-    Damage, ExportId, Fetch, Index, Record, StoreEvent, StoreJob, VolumeId, Wanted,
-};
+use emberfs_types::{Damage, ExportId, Fetch, Record, StoreEvent, StoreJob, VolumeId, Wanted};
 
 use crate::disk::Snapshot;
 use crate::scrubs::PendingScrubs;
@@ -48,8 +46,8 @@ pub fn digest(
 ) {
     let run = |job, scrub: &mut PendingScrubs| -> Result<(), Stopped> {
         let behind = match job {
-            StoreJob::DigestAhead(.., behind) => behind,
-            _ => Index(u64::MAX),
+            StoreJob::DigestAhead(.., behind) => Some(behind),
+            _ => None,
         };
         match job {
             StoreJob::Digest(volume, records) | StoreJob::DigestAhead(volume, records, _) => {

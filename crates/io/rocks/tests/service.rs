@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread;
+use std::time::Duration;
 
 use emberfs_rocks::{Config, ScrubRequest, ScrubResult, Service, request_rebuild, set_aside};
 use emberfs_types::{
@@ -83,12 +84,37 @@ fn a_scrub_does_not_part_an_earlier_epochs_records_from_those_that_commit_them()
 }
 
 #[test]
+fn the_scrub_reaches_the_last_file_although_the_node_restarts_more_often_than_a_pass_takes() {
+    let (dir, (history, _)) = (tempfile::tempdir().unwrap(), mailboxes(64, MIB / 8));
+    let mut store = Store::start(dir.path());
+    store.digest(&history);
+    store.checkpoint();
+    drop(store);
+    let segment = files(dir.path(), "segments", "").pop().unwrap();
+    flip(&segment, fs::metadata(&segment).unwrap().len() - 1);
+    let config = Config {
+        log_bytes: 4 * MIB,
+        scrub_bytes_per_second: 4 << 20,
+        scrub_rest: Duration::ZERO,
+        scrub_save_interval: Duration::ZERO,
+        ..Config::default()
+    };
+    let finds_damage = |_| {
+        let store = Store::with_config(dir.path(), config.clone()).unwrap();
+        eventually(|| store.service.counters().scrubbed_bytes >= MIB as u64);
+        store.service.counters().damage_found > 0
+    };
+    assert!((0..20).any(finds_damage));
+}
+
+#[test]
 fn random_histories_survive_restarts_and_imports() {
-    for seed in 0..4 {
+    for seed in 0..8 {
         let (dir, other) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
         let (rng, mut history) = (&mut SmallRng::seed_from_u64(seed), History::default());
         let (mut store, mut behind) = (Store::start(dir.path()), Store::start(other.path()));
         for _ in 0..5 {
+            store.keeps_change_log = seed >= 4;
             history.grow(rng, 100);
             store.digest(&history);
             store.checkpoint();
@@ -98,7 +124,8 @@ fn random_histories_survive_restarts_and_imports() {
             store.check(&history);
 
             let since = Index(behind.submitted as u64);
-            behind.import_from(&mut store, Wanted { since, ..Wanted::default() });
+            behind
+                .import_from(&mut store, Wanted { since, takes_names: true, ..Wanted::default() });
             let imported = behind.submitted;
             drop((store, behind));
             (store, behind) = (Store::start(dir.path()), Store::start(other.path()));

@@ -4,7 +4,8 @@
 //! never meet a cliff. A replica that commits can do without is waited for only while it is seen
 //! to be working on a sound disk, and never to the point of stopping anyone: one that has frozen stops counting
 //! within [`PROGRESS_WINDOW`]. If most of a volume's disks are slow, all of those are waited for,
-//! because a replica's full journal would stop the volumes that its own node leads.
+//! because a replica's full journal would stop the volumes that its own node leads. A replica that is
+//! catching up is waited for only if its [rounds](crate::resync::rounds) do not shrink.
 
 use std::time::Duration;
 
@@ -85,13 +86,16 @@ impl VolumeCopy {
             .map(|peer| (peer.node, self.pressure_from(cx, peer)))
             .min_by(|a, b| a.1.total_cmp(&b.1));
         let spare = keeping_up()
-            .filter(|peer| cx.now - peer.progressed < PROGRESS_WINDOW && peer.is_in_sync(cx))
+            .filter(|peer| cx.now - peer.progressed < PROGRESS_WINDOW && peer.is_well(cx))
             .map(|peer| (peer.node, self.pressure_from(cx, peer).min(SPARE_MAX)));
         let slow = leading.slow_majority(cx).filter(|&(_, fill)| fill > FILL_EASY);
         let slow = slow.map(|(node, fill)| {
             (node, SLOW_MIN + (SLOW_MAX - SLOW_MIN) * ramp(fill, FILL_EASY, FILL_STOP))
         });
-        let all = spare.chain(needed).chain(slow);
+        let outrun = (leading.pacing_peers())
+            .filter(|peer| peer.rounds.needs_help(cx.now) && peer.is_well(cx))
+            .map(|peer| (peer.node, SPARE_MAX));
+        let all = spare.chain(needed).chain(slow).chain(outrun);
         all.fold(own, |worst, it| if it.1 > worst.1 { it } else { worst })
     }
 

@@ -17,6 +17,7 @@ use crate::commit::backpressure::FILL_EASY;
 use crate::context::Cx;
 use crate::log::Log;
 use crate::message::{Ack, Append, Condition, MembershipUpdate, Mismatch, Topic};
+use crate::resync::rounds::Rounds;
 
 /// The flow control window: the most bytes sent beyond what the replica has flushed, plus at most
 /// one message.
@@ -88,6 +89,7 @@ pub(crate) struct Peer {
     /// When the first message since the replica's last reply was sent.
     unanswered: Option<Instant>,
     pub is_degraded: bool,
+    pub rounds: Rounds,
     /// Whether the replica must answer once more, even if nothing has changed.
     owes_reply: bool,
     probe_at: Instant,
@@ -116,6 +118,7 @@ impl Peer {
             progressed: Instant(0),
             unanswered: None,
             is_degraded: true,
+            rounds: Rounds::default(),
             owes_reply: false,
             probe_at: now,
             probe_wait: PROBE_MIN,
@@ -157,9 +160,14 @@ impl Peer {
         self.unanswered.is_none_or(|since| now - since < UNANSWERED_MAX)
     }
 
-    /// Whether it answers, keeps up, and has a sound disk.
+    /// Whether it could take over at once: it is well, it keeps up, and its copy can be read.
     pub fn is_in_sync(&self, cx: &Cx<'_>) -> bool {
-        !self.is_degraded && cx.is_live(self.node) && !cx.health_of(self.node).is_sick()
+        !self.is_degraded && self.condition != Some(Condition::Incomplete) && self.is_well(cx)
+    }
+
+    /// Whether its node answers, and has a sound disk.
+    pub fn is_well(&self, cx: &Cx<'_>) -> bool {
+        cx.is_live(self.node) && !cx.health_of(self.node).is_sick()
     }
 
     /// The age of the oldest record that the replica has not flushed.
@@ -270,6 +278,9 @@ impl Peer {
             lag > LAG_MAX
         };
         self.is_degraded = is_behind || self.flushed < log.base().index || !self.is_trusted;
+        if !self.is_degraded && self.condition != Some(Condition::Incomplete) {
+            self.rounds = Rounds::default();
+        }
     }
 
     fn send(&mut self, cx: &mut Cx<'_>, stream: &Stream<'_>, records: SmallVec<[Record; 1]>) {

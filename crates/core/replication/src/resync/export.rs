@@ -7,11 +7,12 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use emberfs_types::{Chunk, ExportId, Index, Instant, NodeId, ShardId, StoreJob};
+use emberfs_types::{Chunk, ExportId, Index, Instant, NodeId, ShardId, StoreJob, Version, Wanted};
 
 use crate::context::Cx;
 use crate::copy::{Role, VolumeCopy};
 use crate::message::{Fetch, SnapshotChunk, Topic, TransferId};
+use crate::resync::rounds::Rounds;
 
 pub(crate) const CHUNKS_IN_FLIGHT: u32 = 4;
 
@@ -60,6 +61,12 @@ fn release_snapshot(cx: &mut Cx<'_>, id: ExportId) {
     }
 }
 
+/// The rounds of `importer`, if this copy is its primary.
+fn rounds_of(role: &mut Role, importer: NodeId) -> Option<&mut Rounds> {
+    let Role::Leading(leading) = role else { return None };
+    leading.peer_mut(importer).map(|peer| &mut peer.rounds)
+}
+
 impl VolumeCopy {
     pub fn handle_fetch(&mut self, cx: &mut Cx<'_>, from: NodeId, fetch: &Fetch) {
         let transfer = fetch.transfer;
@@ -86,6 +93,9 @@ impl VolumeCopy {
                 export.expires = cx.now + IMPORTER_TIMEOUT;
                 while export.applied < fetch.applied && export.chunks.pop_front().is_some() {
                     export.applied += 1;
+                    if let Some(rounds) = rounds_of(&mut self.role, from) {
+                        rounds.handle_progress(cx.now);
+                    }
                 }
                 let resends = fetch.again && cx.now >= export.resend_at;
                 for part in export.chunks.iter().filter(|it| resends && it.number >= fetch.received)
@@ -113,7 +123,12 @@ impl VolumeCopy {
         self.exports.forget(cx, importer);
         let id = ExportId::new(ShardId::of(self.volume), cx.serial());
         cx.exports.insert(id, self.volume);
-        cx.store(StoreJob::BeginExport(id, self.volume, fetch.wanted));
+        let wanted = Wanted { takes_names: cx.version >= Version::V3, ..fetch.wanted };
+        cx.store(StoreJob::BeginExport(id, self.volume, wanted));
+        if let Some(rounds) = rounds_of(&mut self.role, importer) {
+            let snapshot = self.area.offered;
+            rounds.handle_export(wanted.since, snapshot, self.log.total(snapshot));
+        }
         let export = Export {
             id,
             transfer: fetch.transfer,

@@ -3,3 +3,4 @@
 pub(crate) mod export;
 pub(crate) mod import;
 pub(crate) mod recovery;
+pub(crate) mod rounds;

@@ -19,13 +19,16 @@ pub const VOLUME: VolumeId = VolumeId(7);
 /// What a read leaves in a hole. No write contains it.
 const HOLE: u8 = 0;
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct History {
     pub records: Vec<Record>,
     inodes: BTreeMap<InodeId, Inode>,
     names: BTreeMap<(InodeId, Name), Entry>,
     metadata: BTreeMap<MetaKey, Bytes>,
     made: u64,
+    removed_files: Vec<InodeId>,
+    /// How many losses have been accepted. Each begins an epoch.
+    losses: u64,
 }
 
 impl History {
@@ -75,7 +78,24 @@ impl History {
 
     pub fn create(&mut self, kind: Kind) -> InodeId {
         self.made += 1;
-        let (id, time) = (InodeId(self.made), Timestamp { seconds: 1_800_000_000, nanos: 1 << 29 });
+        self.create_as(InodeId(self.made), kind)
+    }
+
+    /// Makes a removed file again, as happens to the inode of a file's extended attributes.
+    pub fn revive_a_file(&mut self, rng: &mut SmallRng) {
+        if let Some(id) = self.removed_files.pop() {
+            self.create_as(id, Kind::File);
+            self.write(id, rng.random_range(0..1000), 10);
+        }
+    }
+
+    /// Gives up the records that `kept` lacks, and goes on in a new epoch.
+    pub fn accept_loss(&mut self, kept: &Self) {
+        *self = Self { losses: self.losses + 1, ..kept.clone() };
+    }
+
+    fn create_as(&mut self, id: InodeId, kind: Kind) -> InodeId {
+        let time = Timestamp { seconds: 1_800_000_000, nanos: 1 << 29 };
         let inode =
             Inode { uid: 1000, gid: 1000, writer: SessionId(1), ..Inode::empty(kind, 0o600, time) };
         self.inodes.insert(id, inode);
@@ -121,7 +141,8 @@ impl History {
         for (dir, name) in names {
             self.unlink(dir, name);
         }
-        let size = self.inodes.remove(&inode).unwrap().size;
+        let Inode { size, kind, .. } = self.inodes.remove(&inode).unwrap();
+        self.removed_files.extend((kind == Kind::File).then_some(inode));
         self.push([Change::RemoveInode { inode, size }], Bytes::new());
     }
 
@@ -149,7 +170,7 @@ impl History {
     }
 
     fn push(&mut self, changes: impl IntoIterator<Item = Change>, data: Bytes) {
-        let position = Position { epoch: Epoch(1), index: self.end().next() };
+        let position = Position { epoch: Epoch(1 + self.losses), index: self.end().next() };
         let body = Edit { changes: changes.into_iter().collect(), data }.encode();
         self.records.push(Record { position, body });
     }

@@ -15,7 +15,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use emberfs_rocks::{Config, OpenError, Reader, Service};
-use emberfs_types::{Block, ExportId, StoreEvent, StoreJob, StoredCopy, VolumeId, Wanted};
+use emberfs_types::{Block, ExportId, Index, StoreEvent, StoreJob, StoredCopy, VolumeId, Wanted};
 use support::{History, VOLUME};
 
 pub const MIB: usize = 1 << 20;
@@ -31,6 +31,7 @@ pub struct Store {
     pub submitted: usize,
     /// The events that were not waited for.
     pub others: Vec<StoreEvent>,
+    pub keeps_change_log: bool,
 }
 
 impl Store {
@@ -48,16 +49,25 @@ impl Store {
             log_bytes: 4 * MIB,
             scrub_bytes_per_second: 50 << 20,
             scrub_rest: Duration::from_millis(100),
+            ..Config::default()
         };
+        Self::with_config(dir, config)
+    }
+
+    pub fn with_config(dir: &Path, config: Config) -> Result<Self, OpenError> {
         let (reader, service, stored) = Service::start(&dir.join("shared"), config, || {})?;
         let submitted = stored.get(&VOLUME).map_or(0, |copy| copy.digested.index.0 as usize);
-        Ok(Self { service, reader, stored, submitted, others: Vec::new() })
+        Ok(Self { service, reader, stored, submitted, others: Vec::new(), keeps_change_log: false })
     }
 
     /// Submits the records that are new.
     pub fn submit(&mut self, history: &History) {
         for records in history.records[self.submitted..].chunks(16) {
-            self.service.submit(StoreJob::Digest(VOLUME, records.to_vec()));
+            self.service.submit(if self.keeps_change_log {
+                StoreJob::DigestAhead(VOLUME, records.to_vec(), Index(u64::MAX))
+            } else {
+                StoreJob::Digest(VOLUME, records.to_vec())
+            });
         }
         self.submitted = history.records.len();
     }

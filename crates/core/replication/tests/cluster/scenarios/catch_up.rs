@@ -44,6 +44,52 @@ fn a_short_absence_is_made_up_from_the_log_and_a_long_one_from_a_snapshot() {
     }
 }
 
+fn is_in_sync(world: &World, node: NodeId) -> bool {
+    status(world, A).replicas.iter().any(|replica| replica.node == node && replica.is_in_sync())
+}
+
+#[test]
+fn a_replica_is_not_in_sync_until_its_import_is_in_place() {
+    let mut world = catching_up(false);
+    world.run_until(ms(10_000), |world| is_in_sync(world, C)).unwrap();
+    assert!(!status(&world, C).incomplete);
+}
+
+/// A cluster in which `C` has just returned, and imports records a little slower than they are written.
+fn outrun() -> World {
+    let mut world = catching_up(false);
+    world.write_interval = Some(ms(1));
+    world
+}
+
+#[test]
+fn catching_up_ends_under_load() {
+    let mut world = outrun();
+    assert!(longest_stall(&mut world, ms(10_000)) < ms(100));
+    world.run_until(ms(30_000), |world| is_in_sync(world, C)).expect("the rounds end");
+    assert!(!status(&world, C).incomplete);
+    world.write_interval = Some(ms(5));
+    world.run(ms(1000));
+    assert!(is_in_sync(&world, C) && status(&world, A).pressure == 0.0);
+    expect_identical_copies(&mut world);
+}
+
+#[test]
+fn writers_are_not_slowed_for_a_replica_that_is_gaining_on_them() {
+    let mut world = catching_up(false);
+    assert_eq!(world.run_until(ms(10_000), |world| status(world, A).pressure > 0.7), None);
+    assert!(is_in_sync(&world, C));
+}
+
+#[test]
+fn writers_are_not_slowed_for_long_for_an_import_that_hangs() {
+    let mut world = outrun();
+    world.run_until(ms(30_000), |world| status(world, A).pressure > 0.7).unwrap();
+    world.node(A).disk.store.are_exports_hung = true;
+    world.run_until(ms(11_000), |world| status(world, A).pressure == 0.0).unwrap();
+    assert_eq!(world.run_until(ms(40_000), |world| status(world, A).pressure > 0.7), None);
+}
+
 #[test]
 fn history_is_kept_only_for_a_copy_that_needs_it_and_within_its_bound() {
     let mut world = running();

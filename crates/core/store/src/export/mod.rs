@@ -1,8 +1,11 @@
 //! The sending end of a snapshot transfer. It needs to know only the index that the other copy has
 //! reached (R14).
 //!
-//! An export walks the inodes in order, and then the metadata entries. Each chunk is bounded both
-//! in bytes and in rows examined. Between chunks, only the snapshot and a cursor are kept.
+//! An export visits inodes in order, and then the metadata entries. It visits only the [`logged`] inodes
+//! if it can, and otherwise walks them all. Each chunk is bounded both in bytes and in rows examined.
+//! Between chunks, only the snapshot, a cursor and a window of changed keys are kept.
+
+mod logged;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -13,6 +16,7 @@ use emberfs_types::{
     VolumeId, Wanted,
 };
 
+use crate::changed::Found;
 use crate::changes::{self, Writes};
 use crate::chunk::{Body, Item, Page, Progress, Run, Unread};
 use crate::extent::Extent;
@@ -26,6 +30,9 @@ const CHUNK_BUDGET: usize = 1 << 20;
 const GENTLE_BUDGET: usize = 32 << 10;
 const ROW_COST: usize = 32;
 
+/// How many changed keys the exports share between their windows. Each takes about 200 bytes.
+const WINDOW_KEYS: usize = 1 << 19;
+
 /// The most ranges in [`Body::older`].
 const OLDER_MAX: usize = 4096;
 
@@ -36,11 +43,13 @@ const END: InodeId = InodeId(u64::MAX);
 pub struct Exports<S> {
     open: BTreeMap<ExportId, Export<S>>,
     budget: usize,
+    window_keys: usize,
+    logged: u64,
 }
 
 impl<S: View> Default for Exports<S> {
     fn default() -> Self {
-        Self { open: BTreeMap::new(), budget: CHUNK_BUDGET }
+        Self { open: BTreeMap::new(), budget: CHUNK_BUDGET, window_keys: WINDOW_KEYS, logged: 0 }
     }
 }
 
@@ -51,6 +60,16 @@ impl<S: View> Exports<S> {
         self.budget = bytes.max(1);
     }
 
+    /// Sets how many changed keys are kept in memory, so that tests can fill several windows.
+    pub fn set_window_keys(&mut self, keys: usize) {
+        self.window_keys = keys;
+    }
+
+    /// How many exports have been finished from the change log, without a walk.
+    pub fn logged(&self) -> u64 {
+        self.logged
+    }
+
     /// Starts an export. Any error is reported by [`Self::next`].
     pub fn begin(&mut self, id: ExportId, snapshot: S, volume: VolumeId, wanted: Wanted) {
         let export = Export {
@@ -59,8 +78,10 @@ impl<S: View> Exports<S> {
             budget: if wanted.is_gentle { self.budget.min(GENTLE_BUDGET) } else { self.budget },
             since: wanted.since,
             removals_only: wanted.removals_only,
+            takes_names: wanted.takes_names,
             resume: wanted.resume.filter(|_| !wanted.removals_only),
             place: Cursor::default(),
+            found: None,
             previous: None,
             lost: None,
             writes: None,
@@ -71,7 +92,13 @@ impl<S: View> Exports<S> {
     /// Produces an export's next chunk. The export fails if the copy is unreadable. Other damage is
     /// marked in the chunk, and also reported as an event.
     pub fn next(&mut self, id: ExportId) -> Vec<StoreEvent> {
-        let next = |export: &mut Export<S>| export.next(Budget(export.budget));
+        let window_keys = self.window_keys / self.open.len().max(1);
+        let next = |export: &mut Export<S>| {
+            let chunk = export.next(Budget(export.budget), window_keys)?;
+            let is_last = chunk.as_ref().is_some_and(|chunk| chunk.last);
+            self.logged += u64::from(is_last && matches!(export.found, Some(Found::Window(_))));
+            Ok(chunk)
+        };
         let chunk = self.open.get_mut(&id).map_or(Ok(None), next);
         if !matches!(chunk, Ok(Some(Chunk { last: false, .. }))) {
             self.end(id);
@@ -98,10 +125,13 @@ struct Export<S> {
     budget: usize,
     since: Index,
     removals_only: bool,
+    takes_names: bool,
     /// As in [`Wanted`]. It only spares rows and bytes. Whether the importer may keep what is damaged
     /// here is still judged by `since`, which errs on the safe side.
     resume: Option<ResumePoint>,
     place: Cursor,
+    /// How far the search for what has changed has come, from the first chunk on.
+    found: Option<Found>,
     /// The checksum of the last chunk.
     previous: Option<u32>,
     /// What the change log says, once it has been needed.
@@ -133,7 +163,7 @@ impl Budget {
 }
 
 impl<S: View> Export<S> {
-    fn next(&mut self, mut budget: Budget) -> Result<Option<Chunk>, Damage> {
+    fn next(&mut self, mut budget: Budget, window_keys: usize) -> Result<Option<Chunk>, Damage> {
         let CopyRow { stored: copy, lost, epoch_ends } =
             CopyRow::read(&self.snapshot, self.volume)?;
         if !copy.is_readable() {
@@ -151,7 +181,9 @@ impl<S: View> Export<S> {
         }
 
         let mut place = std::mem::take(&mut self.place);
-        let items = self.inodes(&mut place, &mut budget)?;
+        let found = self.found.take().unwrap_or_else(|| self.search(copy.digested.index, &lost));
+        let (items, found) = self.items(found, &mut place, &mut budget, window_keys)?;
+        self.found = Some(found);
         let mut metadata = None;
         if place.inode == END && !self.removals_only {
             let keys = key::meta_range(self.volume, place.meta);
@@ -227,7 +259,7 @@ impl<S: View> Export<S> {
                 Item::File { id, .. } => {
                     among.extend(lost.within(&keys(Table::Extents, &(*id..id.next()))));
                 }
-                Item::Directory { id, .. } => {
+                Item::Directory { id, .. } | Item::Names { id, .. } => {
                     among.extend(lost.within(&keys(Table::Entries, &(*id..id.next()))));
                 }
                 // Without an inode's row, none of its contents are sent. Any change to them would
@@ -257,7 +289,7 @@ impl<S: View> Export<S> {
         Ok(unread)
     }
 
-    fn inodes(&self, place: &mut Cursor, budget: &mut Budget) -> Result<Vec<Item<Run>>, Damage> {
+    fn walk(&self, place: &mut Cursor, budget: &mut Budget) -> Result<Vec<Item<Run>>, Damage> {
         let keys = key::inode(self.volume, place.inode)..key::inode(self.volume, END);
         let mut rows = self.snapshot.scan(key::borrow(&keys));
         let mut items = Vec::new();
