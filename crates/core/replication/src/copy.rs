@@ -4,8 +4,6 @@
 //! Message handlers only update state. [`VolumeCopy::advance`] then takes every step that has
 //! become possible. A batch of inputs therefore costs one message to each peer, and no part of the
 //! protocol needs to know which other parts its progress unblocks.
-//!
-//! Invariant (R12): `epoch` never decreases, and the copy never keeps a role from an earlier epoch.
 
 use std::time::Duration;
 
@@ -16,13 +14,11 @@ use emberfs_types::{
 };
 
 use crate::commit::primary::Leading;
-use crate::commit::replica::Following;
 use crate::context::Cx;
 use crate::digest::Area;
 use crate::election::heartbeat::Promise;
 use crate::election::pre_vote::Takeover;
 use crate::election::vote::Ballot;
-use crate::election::vote::Candidacy;
 use crate::log::Log;
 use crate::map::MapView;
 use crate::membership::decommission::Erasure;
@@ -31,20 +27,13 @@ use crate::message::{Condition, RecoveryState, Topic};
 use crate::repair::Repairs;
 use crate::resync::export::Exports;
 use crate::resync::import::Imports;
+use crate::term::{CommitIndex, Role, Term};
 use crate::transitions::Logged;
 use crate::{Notice, Output};
 
 /// How often a write to a full journal is retried. Any volume may free space, and so may the
 /// journal itself.
 const JOURNAL_RETRY: Duration = Duration::from_millis(2);
-
-pub(crate) enum Role {
-    /// No primary is known in the latest epoch.
-    Waiting,
-    Following(Following),
-    Candidate(Candidacy),
-    Leading(Leading),
-}
 
 #[expect(clippy::struct_excessive_bools, reason = "they vary independently")]
 pub(crate) struct VolumeCopy {
@@ -56,11 +45,9 @@ pub(crate) struct VolumeCopy {
     /// This copy has the mark of a fork, and since the node started it has heard from a primary or has
     /// found that it is no member.
     pub is_forked: bool,
-    /// The greatest epoch known to have been claimed.
-    pub epoch: Epoch,
+    pub term: Term,
     /// The latest primary known to have won, and its epoch.
     pub last_primary: Option<(Epoch, NodeId)>,
-    pub role: Role,
     pub recovery: RecoveryState,
     /// The volume was made while this daemon ran, and the copy has been a member ever since. It has
     /// then lost nothing, even if it has never heard from a primary. Cleared once it has caught up.
@@ -70,7 +57,7 @@ pub(crate) struct VolumeCopy {
     pub map: MapView,
     pub promise: Promise,
     pub log: Log,
-    pub committed: Index,
+    pub committed: CommitIndex,
     /// Every copy has flushed this far.
     pub everywhere: Index,
     pub area: Area,
@@ -112,9 +99,8 @@ impl VolumeCopy {
             integrity,
             has_lost_store: stored.digested.index < integrity.checkpoint,
             is_forked: false,
-            epoch,
+            term: Term::new(epoch),
             last_primary: None,
-            role: Role::Waiting,
             recovery: if is_planted(Bug::EmptyDiskVotes) {
                 RecoveryState::CaughtUp
             } else {
@@ -125,7 +111,7 @@ impl VolumeCopy {
             map: MapView::new(placement, now),
             promise: Promise::new(epoch, started + LEASE_TERM),
             log,
-            committed: stored.digested.index,
+            committed: CommitIndex::new(stored.digested.index),
             everywhere: Index(0),
             area: Area::new(stored),
             takeover: Takeover::default(),
@@ -149,7 +135,7 @@ impl VolumeCopy {
     }
 
     pub fn committed_position(&self) -> Position {
-        self.log.position_at(self.committed).expect("the base is committed")
+        self.log.position_at(self.committed.get()).expect("the base is committed")
     }
 
     pub fn is_member(&self, cx: &Cx<'_>) -> bool {
@@ -158,12 +144,12 @@ impl VolumeCopy {
 
     /// Whether this node is neither a member nor in the process of joining.
     pub fn has_left(&self, cx: &Cx<'_>) -> bool {
-        matches!(self.role, Role::Waiting) && !self.is_member(cx)
+        matches!(self.term.role(), Role::Waiting) && !self.is_member(cx)
     }
 
     /// Whether this copy needs heartbeats between this node and `node`.
     pub fn is_concerned_with(&self, cx: &Cx<'_>, node: NodeId) -> bool {
-        match &self.role {
+        match self.term.role() {
             Role::Leading(leading) => leading.peer(node).is_some(),
             Role::Following(following) if following.primary == node => true,
             _ if self.has_left(cx) => self.is_asking(node),
@@ -183,7 +169,7 @@ impl VolumeCopy {
 
     /// The primary's state, once it has been promoted.
     pub fn serving(&self) -> Option<&Leading> {
-        match &self.role {
+        match self.term.role() {
             Role::Leading(leading) if leading.is_serving => Some(leading),
             _ => None,
         }
@@ -209,7 +195,7 @@ impl VolumeCopy {
         if self.write(cx).is_err() {
             deadline = deadline.min(cx.now + JOURNAL_RETRY);
         }
-        match self.role {
+        match self.term.role() {
             Role::Leading(_) => deadline = deadline.min(self.lead(cx)),
             Role::Following(_) => self.acknowledge(cx),
             Role::Waiting | Role::Candidate(_) => {}
@@ -228,10 +214,10 @@ impl VolumeCopy {
 
     /// Writes pending entries to the journal, as far as this copy's share of the space allows.
     pub fn write(&mut self, cx: &mut Cx<'_>) -> Result<(), JournalFull> {
-        let is_following = matches!(self.role, Role::Following(_));
+        let is_following = matches!(self.term.role(), Role::Following(_));
         // During a takeover the copy may use all the space that is left.
-        let is_served = is_following && self.committed_position().epoch == self.epoch;
-        self.log.write(cx, is_served.then_some(self.committed))
+        let is_served = is_following && self.committed_position().epoch == self.term.epoch();
+        self.log.write(cx, is_served.then_some(self.committed.get()))
     }
 
     pub fn handle_topic(&mut self, cx: &mut Cx<'_>, from: NodeId, topic: Topic) {
@@ -294,10 +280,10 @@ impl VolumeCopy {
     /// `node` has restarted. The acknowledgements and votes of its previous incarnation no longer
     /// count (R1).
     pub fn handle_restart(&mut self, cx: &mut Cx<'_>, node: NodeId) {
-        match &mut self.role {
-            Role::Leading(leading) => leading.forget(cx, node, self.log.last().index),
-            Role::Candidate(candidacy) => candidacy.forget(node),
-            Role::Waiting | Role::Following(_) => {}
+        if let Some(leading) = self.term.leading_mut() {
+            leading.forget(cx, node, self.log.last().index);
+        } else if let Some(candidacy) = self.term.candidacy_mut() {
+            candidacy.forget(node);
         }
         self.takeover.forget(node);
         self.imports.forget(cx.now, node);
@@ -306,9 +292,9 @@ impl VolumeCopy {
 
     /// Notes that some node has claimed `epoch`. If the epoch is new, the copy steps down.
     pub fn learn_epoch(&mut self, cx: &mut Cx<'_>, epoch: Epoch) {
-        if epoch > self.epoch {
+        if epoch > self.term.epoch() {
             self.step_down(cx);
-            self.epoch = epoch;
+            self.term.enter(epoch);
         }
     }
 
@@ -320,15 +306,15 @@ impl VolumeCopy {
 
     /// Gives up the copy's role in its current epoch.
     pub fn step_down(&mut self, cx: &mut Cx<'_>) {
-        if let Role::Leading(leading) = &self.role {
+        if let Role::Leading(leading) = self.term.role() {
             // File leases depend on the volume lease, so the former primary must wait for that
             // lease to expire, just as a replica waits for its promise (R8).
-            self.promise = Promise::new(self.epoch, leading.lease(cx.now));
+            self.promise = Promise::new(self.term.epoch(), leading.lease(cx.now));
             if leading.is_serving {
                 cx.notify(Notice::Deposed { volume: self.volume, planned: false });
             }
         }
-        self.role = Role::Waiting;
+        self.term.resign();
         self.takeover.back_off(cx.now);
     }
 }

@@ -80,7 +80,7 @@ impl VolumeCopy {
         }
         let after = self.area.offered;
         let limit = self.repairs.digest_limit(after);
-        let through = limit.map_or(self.committed, |limit| limit.min(self.committed));
+        let through = limit.map_or(self.committed.get(), |limit| limit.min(self.committed.get()));
         let enough = DIGEST_WEIGHT.min(cx.config.log_bytes as u64 / 16).max(1);
         let weight = self.log.weight(after, through);
         self.area.offered =
@@ -129,7 +129,7 @@ impl VolumeCopy {
 
     /// Drops digested records up to `through` from memory, up to a total weight of `limit`.
     pub fn forget_history(&mut self, cx: &mut Cx<'_>, through: Index, limit: u64) {
-        let done = self.area.digested.min(self.log.written()).min(self.committed);
+        let done = self.area.digested.min(self.log.written()).min(self.committed.get());
         self.log.forget(through.min(done), limit);
         let history = self.log.weight(Index(0), done);
         cx.history = cx.history - self.area.history + history;

@@ -13,8 +13,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::commit::ship::BATCH;
 use crate::context::Cx;
-use crate::copy::{Role, VolumeCopy};
+use crate::copy::VolumeCopy;
 use crate::message::{Condition, RecoveryState, Topic, VoterState};
+use crate::term::Role;
 
 /// Too many copies have lost data for recovery to know that it has every confirmed write.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -141,7 +142,7 @@ impl VolumeCopy {
     /// being any that a primary once had (R13).
     pub fn handle_lost_records(&mut self, cx: &Cx<'_>, after: Position, records: Vec<Record>) {
         let is_idle =
-            matches!(self.role, Role::Waiting) && self.recovery == RecoveryState::Recovering;
+            matches!(self.term.role(), Role::Waiting) && self.recovery == RecoveryState::Recovering;
         if !is_idle || after != self.log.last() {
             return;
         }

@@ -47,6 +47,7 @@ mod repair;
 mod replicator;
 mod resync;
 mod status;
+mod term;
 mod totals;
 mod transitions;
 

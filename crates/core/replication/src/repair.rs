@@ -271,7 +271,8 @@ impl VolumeCopy {
         };
         // The journal must not fill with the records that the pause keeps from being digested.
         let is_in_the_way = cx.journal.fill() >= FILL_EASY
-            && self.log.weight(self.area.offered, self.committed) > cx.config.log_bytes as u64 / 4;
+            && self.log.weight(self.area.offered, self.committed.get())
+                > cx.config.log_bytes as u64 / 4;
         let offered = self.log.position_at(self.area.offered);
         if let Some(patch) = attempt.patch.take_if(|it| can_repair && Some(it.snapshot) == offered)
         {

@@ -6,7 +6,8 @@
 use emberfs_types::{Epoch, MembershipVersion, NodeId};
 use tracing::info;
 
-use crate::copy::{Role, VolumeCopy};
+use crate::copy::VolumeCopy;
+use crate::term::Role;
 
 /// What was last logged of a copy.
 #[derive(Default)]
@@ -29,8 +30,8 @@ enum Phase {
 
 impl VolumeCopy {
     pub fn log_transitions(&mut self) {
-        let (volume, epoch) = (self.volume.0, self.epoch);
-        let phase = match self.role {
+        let (volume, epoch) = (self.volume.0, self.term.epoch());
+        let phase = match self.term.role() {
             Role::Leading(_) => Phase::Primary,
             Role::Candidate(_) => Phase::Candidate,
             _ if self.takeover.is_in_pre_vote() => Phase::PreVote,

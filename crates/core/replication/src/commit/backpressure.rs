@@ -66,7 +66,7 @@ impl VolumeCopy {
     pub fn has_reserve(&self, cx: &Cx<'_>, len: usize) -> bool {
         let Some(leading) = self.serving().filter(|it| !it.is_draining()) else { return false };
         let weight_after = |index| self.log.weight(index, self.log.last().index);
-        weight_after(self.committed) <= cx.config.log_bytes as u64 / UNCOMMITTED_SHARE
+        weight_after(self.committed.get()) <= cx.config.log_bytes as u64 / UNCOMMITTED_SHARE
             && (self.fits_journal(cx, len)
                 || (leading.should_leave_sick_disk(cx)
                     && weight_after(self.log.written()) <= UNWRITTEN_MAX))

@@ -21,50 +21,51 @@
 use emberfs_types::Index;
 
 use crate::context::Cx;
-use crate::copy::{Role, VolumeCopy};
+use crate::copy::VolumeCopy;
+use crate::term::Role;
 
 impl VolumeCopy {
     /// Treats the records that are durable in the shared area as flushed and committed.
     pub fn credit_checkpoint(&mut self, cx: &mut Cx<'_>) {
         // A checkpoint may be reported before the snapshot that it covers.
         let durable = self.area.durable.min(self.area.digested);
-        self.committed = self.committed.max(durable);
+        self.committed.advance(durable, &self.log);
         self.note_checkpoint(cx, durable);
         self.log.release(cx, durable);
     }
 
     /// The log can never be truncated below this index.
     pub fn irrevocable(&self) -> Index {
-        self.committed.max(self.area.offered)
+        self.committed.get().max(self.area.offered)
     }
 
     /// Whether the shared area has records that only its next checkpoint will commit.
     pub fn is_ahead_of_commit(&self) -> bool {
-        self.area.offered > self.committed
+        self.area.offered > self.committed.get()
     }
 
     /// During an election, drops the uncommitted records that do not fit in the journal. It also
     /// drops the fragments of an unfinished write, even committed ones, because they cannot be
     /// digested and would keep the no-op record out of the journal.
     pub fn drop_unwritten(&mut self, cx: &mut Cx<'_>) {
-        if matches!(self.role, Role::Waiting | Role::Candidate(_)) && self.write(cx).is_err() {
+        if matches!(self.term.role(), Role::Waiting | Role::Candidate(_)) && self.write(cx).is_err()
+        {
             let kept = self.log.written().max(self.log.boundary_at_or_before(self.irrevocable()));
-            self.log.truncate(kept);
-            self.committed = self.committed.min(kept);
+            self.committed.truncate(kept, &mut self.log);
         }
     }
 
     /// How far beyond the commit index this copy may digest, if its journal is full.
     pub fn bypass(&self) -> Option<Index> {
-        let Role::Following(following) = &self.role else { return None };
-        let needless = self.log.written().max(self.committed);
+        let Role::Following(following) = self.term.role() else { return None };
+        let needless = self.log.written().max(self.committed.get());
         let through =
             self.log.boundary_at_or_before(Some(following.decisive()).filter(|&it| it > needless)?);
         let is_possible = through > needless
             && !self.is_ahead_of_commit()
             && self.log.is_seal_flushed()
             && self.log.is_metadata_flushed()
-            && self.log.position_at(through).is_some_and(|end| end.epoch == self.epoch);
+            && self.log.position_at(through).is_some_and(|end| end.epoch == self.term.epoch());
         is_possible.then_some(through)
     }
 }

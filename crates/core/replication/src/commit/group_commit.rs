@@ -13,7 +13,8 @@ use bytes::Bytes;
 use emberfs_types::{Index, Instant, Position, Record};
 
 use crate::context::Cx;
-use crate::copy::{Role, VolumeCopy};
+use crate::copy::VolumeCopy;
+use crate::term::Role;
 
 /// Long enough for the calls that lead up to an fsync, even through the mount, and within the limit
 /// of R2.
@@ -35,7 +36,7 @@ pub(crate) struct GroupCommit {
 impl VolumeCopy {
     /// Gives a record the next position. The record is deferred if that is allowed, and it is small.
     pub fn append(&mut self, cx: &mut Cx<'_>, body: Bytes, may_defer: bool) -> Position {
-        let Role::Leading(leading) = &mut self.role else { panic!("only a primary appends") };
+        let Some(leading) = self.term.leading_mut() else { panic!("only a primary appends") };
         let GroupCommit { bodies, until } = &mut leading.group_commit;
         if bodies.is_empty() {
             *until = cx.now + GROUP_COMMIT_DELAY;
@@ -46,13 +47,13 @@ impl VolumeCopy {
         if !is_deferred {
             self.end_group_commit(cx);
         }
-        Position { epoch: self.epoch, index }
+        Position { epoch: self.term.epoch(), index }
     }
 
     /// Moves the deferred records into the log if they are due, or if a handover needs every
     /// record. Returns when they will be due.
     pub fn advance_group_commit(&mut self, cx: &mut Cx<'_>) -> Instant {
-        let Role::Leading(leading) = &self.role else { return Instant::NEVER };
+        let Role::Leading(leading) = self.term.role() else { return Instant::NEVER };
         let GroupCommit { bodies, until } = &leading.group_commit;
         if !bodies.is_empty() {
             if cx.now < *until && leading.handover.is_none() {
@@ -64,9 +65,10 @@ impl VolumeCopy {
     }
 
     pub fn end_group_commit(&mut self, cx: &mut Cx<'_>) {
-        let Role::Leading(leading) = &mut self.role else { return };
+        let epoch = self.term.epoch();
+        let Some(leading) = self.term.leading_mut() else { return };
         for body in leading.group_commit.bodies.drain(..) {
-            let position = Position { epoch: self.epoch, index: self.log.last().index.next() };
+            let position = Position { epoch, index: self.log.last().index.next() };
             self.log.push(Record { position, body }, cx.now);
         }
         // If the journal is full after all, the records wait in memory and the turn tries again.

@@ -12,12 +12,13 @@ use emberfs_types::{
 
 use crate::commit::backpressure::FILL_EASY;
 use crate::context::Cx;
-use crate::copy::{Role, VolumeCopy};
+use crate::copy::VolumeCopy;
 use crate::message::{Ack, Append, Condition, Fill, Mismatch, RecoveryState, Topic};
+use crate::term::Role;
 
 pub(crate) struct Following {
     pub primary: NodeId,
-    epoch: Epoch,
+    pub epoch: Epoch,
     /// The echo on which the promise was last renewed.
     pub echo: Option<Instant>,
     /// This log is known to match the primary's up to this index.
@@ -60,17 +61,17 @@ impl VolumeCopy {
     /// Follows `primary`, which has sent a message as the primary of `epoch`. Returns false if that
     /// epoch is stale.
     pub fn recognize(&mut self, cx: &mut Cx<'_>, primary: NodeId, epoch: Epoch) -> bool {
-        if matches!(&self.role, Role::Following(following) if following.epoch == epoch) {
+        if matches!(self.term.role(), Role::Following(following) if following.epoch == epoch) {
             return true;
         }
-        if epoch < self.epoch && !is_planted(Bug::SkipEpochCheck) {
-            cx.send(primary, self.volume, Topic::StaleEpoch(self.epoch));
+        if epoch < self.term.epoch() && !is_planted(Bug::SkipEpochCheck) {
+            cx.send(primary, self.volume, Topic::StaleEpoch(self.term.epoch()));
             return false;
         }
         self.learn_epoch(cx, epoch);
         if self.takeover.is_released(epoch)
             || self.members.current().is_removed()
-            || matches!(self.role, Role::Leading(_))
+            || matches!(self.term.role(), Role::Leading(_))
         {
             return false;
         }
@@ -82,11 +83,11 @@ impl VolumeCopy {
         // heartbeat yet.
         cx.links.entry(primary).or_default().is_urgent = true;
         self.end_election(cx.now);
-        self.role = Role::Following(Following {
+        self.term.become_replica(Following {
             primary,
             epoch,
             echo: None,
-            matched: self.committed,
+            matched: self.committed.get(),
             decisive: Index(0),
             committed_elsewhere: Index(0),
             goal: None,
@@ -116,7 +117,7 @@ impl VolumeCopy {
             return self.step_down(cx);
         }
         let irrevocable = self.irrevocable();
-        let Role::Following(following) = &mut self.role else { return };
+        let Some(following) = self.term.following_mut() else { return };
         if let Some(update) = &append.update {
             following.has_membership = true;
             following.goal = following.goal.or(update.is_admitted.then_some(append.end));
@@ -126,7 +127,7 @@ impl VolumeCopy {
 
         // Every primary has all committed records, so those match even if they are no longer in
         // memory.
-        if previous.index > self.committed && !self.log.holds(previous) {
+        if previous.index > self.committed.get() && !self.log.holds(previous) {
             if append.is_oldest && is_planted(Bug::KeepCacheOnRejoin) {
                 self.skip_to(cx, previous);
             } else if append.is_oldest {
@@ -145,37 +146,37 @@ impl VolumeCopy {
                 break;
             }
             if record.position.index > irrevocable && !self.log.holds(record.position) {
-                self.log.truncate(matched);
+                self.committed.truncate(matched, &mut self.log);
                 self.log.push(record, cx.now);
                 is_news = true;
             }
             matched = matched.next();
         }
-        following.matched = following.matched.max(matched).max(self.committed);
+        following.matched = following.matched.max(matched).max(self.committed.get());
         following.round = following.round.max(Some(round));
         following.decisive = following.decisive.max(append.decisive);
         if !is_news {
             // No flush will follow to trigger an acknowledgement, so send one now.
             following.reported = None;
         }
-        self.committed = self.committed.max(append.committed.min(following.matched));
+        self.committed.advance(append.committed.min(following.matched), &self.log);
         self.everywhere = append.everywhere;
     }
 
     /// [`Bug::KeepCacheOnRejoin`]: carries on as if the missed records had changed nothing.
     fn skip_to(&mut self, cx: &mut Cx<'_>, position: Position) {
-        self.log.truncate(self.committed);
-        for index in self.committed.0 + 1..=position.index.0 {
+        self.committed.truncate(self.committed.get(), &mut self.log);
+        for index in self.committed.get().0 + 1..=position.index.0 {
             let position = Position { index: Index(index), ..position };
             self.log.push(Record { position, body: Edit::default().encode() }, cx.now);
         }
-        self.committed = position.index;
+        self.committed.advance(position.index, &self.log);
     }
 
     /// Tells the primary how far this copy has flushed, if that has changed.
     pub fn acknowledge(&mut self, cx: &mut Cx<'_>) {
         let condition = self.condition();
-        let Role::Following(following) = &mut self.role else { return };
+        let Some(following) = self.term.following_mut() else { return };
         let Some(round) = following.round else { return };
         // Records on top of an incomplete copy could not restore the volume, so they must not count
         // toward a commit (R1). And a copy that cannot digest yet must leave the journal's space to
@@ -190,7 +191,7 @@ impl VolumeCopy {
             // The flush of this mark prompts the next acknowledgement. A full journal is retried.
             let _ = self.write(cx);
         }
-        let Role::Following(following) = &mut self.role else { return };
+        let Some(following) = self.term.following_mut() else { return };
         let is_recorded = following.has_membership && self.log.is_metadata_flushed();
         let membership_version = is_recorded.then_some(self.members.current().version);
         if following.reported == Some((flushed, condition, membership_version)) {
@@ -205,7 +206,7 @@ impl VolumeCopy {
             round,
             flushed,
             held: following.matched,
-            committed: self.committed,
+            committed: self.committed.get(),
             membership_version,
             trusted: self.recovery == RecoveryState::CaughtUp,
             condition,

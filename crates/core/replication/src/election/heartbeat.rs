@@ -15,7 +15,7 @@ use emberfs_types::{Epoch, Incarnation, Instant, LEASE_TERM, NodeId};
 
 use crate::commit::primary::Leading;
 use crate::context::Cx;
-use crate::copy::{Role, VolumeCopy};
+use crate::copy::VolumeCopy;
 use crate::message::Health;
 
 pub(crate) const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
@@ -108,7 +108,7 @@ impl VolumeCopy {
         if !self.map.has_read() || self.has_diverged() || !self.recognize(cx, primary, epoch) {
             return false;
         }
-        let Role::Following(following) = &mut self.role else { return false };
+        let Some(following) = self.term.following_mut() else { return false };
         // A primary that cannot receive repeats its last echo. It can commit nothing, so its lease
         // must be allowed to expire.
         if echo <= following.echo || echo.is_none_or(|echo| cx.now - echo > ECHO_AGE_MAX) {
@@ -124,8 +124,8 @@ impl VolumeCopy {
 
     /// `replica` has promised in answer to the heartbeat sent at `asked`.
     pub fn handle_promise(&mut self, replica: NodeId, epoch: Epoch, asked: Instant) {
-        if epoch == self.epoch
-            && let Role::Leading(leading) = &mut self.role
+        if epoch == self.term.epoch()
+            && let Some(leading) = self.term.leading_mut()
             && let Some(peer) = leading.peer_mut(replica)
         {
             peer.handle_promise(asked);

@@ -12,7 +12,7 @@ use emberfs_types::{NodeId, SpaceLevel};
 use crate::commit::primary::Leading;
 use crate::commit::ship::Peer;
 use crate::context::Cx;
-use crate::copy::{Role, VolumeCopy};
+use crate::copy::VolumeCopy;
 use crate::election::handover::is_fit;
 use crate::membership::replace::Replacement;
 use crate::message::Condition;
@@ -53,7 +53,7 @@ impl Leading {
 impl VolumeCopy {
     /// Begins to consult a former member, if that may help and nothing else is under way.
     pub fn consult(&mut self, cx: &mut Cx<'_>, node: NodeId) {
-        let Role::Leading(leading) = &mut self.role else { return };
+        let Some(leading) = self.term.leading_mut() else { return };
         if self.repairs.unrepairable().is_none()
             || leading.busy_with().is_some()
             || leading.consulted.get(&node).is_some_and(|&at| cx.now - at < CONSULT_EVERY)

@@ -132,8 +132,8 @@ impl VolumeCopy {
             leading.succession.whole_epoch == Some(it.epoch)
                 && excludes(&self.members.lineage.0, it) == Some(false)
         });
-        let is_beyond =
-            (epoch < self.epoch && index >= leading.no_op) || self.committed < request.holds;
+        let is_beyond = (epoch < self.term.epoch() && index >= leading.no_op)
+            || self.committed.get() < request.holds;
         let may_lack = (is_beyond && !has_every_commit) || self.is_abandoned(request.committed);
         // A copy that has been away since before an accepted loss may have lost writes in its journal,
         // unless it says that its log ends within the one that was kept.
@@ -177,13 +177,13 @@ impl VolumeCopy {
     }
 
     fn begin_erasing(&mut self, cx: &mut Cx<'_>, holds: Index) -> Erasure {
-        self.log.clear();
+        self.committed.erase(&mut self.log);
         self.log.drop_detached();
         self.set_integrity(Integrity::default());
         self.set_forked(false);
         self.forget_history(cx, Index(0), 0);
         self.area = Area::new(StoredCopy { incomplete: Some(holds), ..StoredCopy::default() });
-        (self.committed, self.everywhere) = (Index(0), Index(0));
+        self.everywhere = Index(0);
         (self.recovery, self.imports) = (RecoveryState::Recovering, Imports::default());
         self.repairs = Repairs::default();
         cx.store(StoreJob::Erase(self.volume, holds, InodeId(0)));

@@ -57,8 +57,8 @@ impl VolumeCopy {
         // An incarnation is random, and wins an epoch at most once.
         let id = cx.config.incarnation.0 as u32;
         let follows = self.log.last().epoch;
-        self.members.lineage.0.retain(|it| it.epoch < self.epoch);
-        self.members.lineage.adopt(&[EpochId { epoch: self.epoch, follows, id }]);
+        self.members.lineage.0.retain(|it| it.epoch < self.term.epoch());
+        self.members.lineage.adopt(&[EpochId { epoch: self.term.epoch(), follows, id }]);
     }
 
     /// The latest epoch of this log that has certainly committed a record, if its id is known. A primary
@@ -66,7 +66,7 @@ impl VolumeCopy {
     pub fn established_epoch(&self) -> Option<EpochId> {
         let epoch_at = |index: u64| self.log.position_at(Index(index)).map(|it| it.epoch);
         let mut index = self.log.last().index.0;
-        while index > self.committed.0 && epoch_at(index) != epoch_at(index - 1) {
+        while index > self.committed.get().0 && epoch_at(index) != epoch_at(index - 1) {
             index -= 1;
         }
         let epoch: Epoch = epoch_at(index)?;

@@ -10,9 +10,10 @@ use std::time::Duration;
 use emberfs_types::{Chunk, ExportId, Index, Instant, NodeId, ShardId, StoreJob, Version, Wanted};
 
 use crate::context::Cx;
-use crate::copy::{Role, VolumeCopy};
+use crate::copy::VolumeCopy;
 use crate::message::{Fetch, SnapshotChunk, Topic, TransferId};
 use crate::resync::rounds::Rounds;
+use crate::term::{Role, Term};
 
 pub(crate) const CHUNKS_IN_FLIGHT: u32 = 4;
 
@@ -62,9 +63,8 @@ fn release_snapshot(cx: &mut Cx<'_>, id: ExportId) {
 }
 
 /// The rounds of `importer`, if this copy is its primary.
-fn rounds_of(role: &mut Role, importer: NodeId) -> Option<&mut Rounds> {
-    let Role::Leading(leading) = role else { return None };
-    leading.peer_mut(importer).map(|peer| &mut peer.rounds)
+fn rounds_of(term: &mut Term, importer: NodeId) -> Option<&mut Rounds> {
+    term.leading_mut()?.peer_mut(importer).map(|peer| &mut peer.rounds)
 }
 
 impl VolumeCopy {
@@ -76,14 +76,15 @@ impl VolumeCopy {
         self.learn_epoch(cx, fetch.epoch);
         // What the importer has staged was committed too, but an accepted loss may have given it up.
         let staged = fetch.wanted.resume.unwrap_or_default().newest;
-        if matches!(&self.role, Role::Leading(leading) if !leading.is_serving) {
+        if matches!(self.term.role(), Role::Leading(leading) if !leading.is_serving) {
             let proved = if self.log.holds(staged) { staged.index } else { Index(0) };
-            self.committed =
-                self.committed.max(self.log.boundary_at_or_after(fetch.at_least)).max(proved);
+            self.committed
+                .advance(self.log.boundary_at_or_after(fetch.at_least).max(proved), &self.log);
         }
         // A snapshot that is older than the staged part would make the importer start afresh.
-        let wanted =
-            fetch.at_least.max(self.log.boundary_at_or_before(staged.index.min(self.committed)));
+        let wanted = fetch
+            .at_least
+            .max(self.log.boundary_at_or_before(staged.index.min(self.committed.get())));
         let is_source = self.area.is_readable() && !self.is_ahead_of_commit();
         match self.exports.running.get_mut(&from) {
             Some(export) if export.transfer > transfer => {}
@@ -93,7 +94,7 @@ impl VolumeCopy {
                 export.expires = cx.now + IMPORTER_TIMEOUT;
                 while export.applied < fetch.applied && export.chunks.pop_front().is_some() {
                     export.applied += 1;
-                    if let Some(rounds) = rounds_of(&mut self.role, from) {
+                    if let Some(rounds) = rounds_of(&mut self.term, from) {
                         rounds.handle_progress(cx.now);
                     }
                 }
@@ -107,7 +108,7 @@ impl VolumeCopy {
                     cx.send(from, self.volume, Topic::SnapshotChunk(part.clone()));
                 }
             }
-            _ if fetch.export.is_some() || !is_source || self.committed < fetch.at_least => {
+            _ if fetch.export.is_some() || !is_source || self.committed.get() < fetch.at_least => {
                 cx.send(from, self.volume, Topic::NoExport(transfer));
             }
             // It soon will have been digested, and the importer will ask again.
@@ -125,7 +126,7 @@ impl VolumeCopy {
         cx.exports.insert(id, self.volume);
         let wanted = Wanted { takes_names: cx.version >= Version::V3, ..fetch.wanted };
         cx.store(StoreJob::BeginExport(id, self.volume, wanted));
-        if let Some(rounds) = rounds_of(&mut self.role, importer) {
+        if let Some(rounds) = rounds_of(&mut self.term, importer) {
             let snapshot = self.area.offered;
             rounds.handle_export(wanted.since, snapshot, self.log.total(snapshot));
         }
@@ -157,7 +158,7 @@ impl VolumeCopy {
         }
         self.exports.bytes += chunk.body.len() as u64;
         let number = export.applied + export.chunks.len() as u32;
-        let part = SnapshotChunk { transfer, export: id, epoch: self.epoch, number, chunk };
+        let part = SnapshotChunk { transfer, export: id, epoch: self.term.epoch(), number, chunk };
         cx.send(importer, self.volume, Topic::SnapshotChunk(part.clone()));
         export.chunks.push_back(part);
     }

@@ -21,7 +21,7 @@ use emberfs_types::{CaughtUp, Instant, NodeId};
 
 use crate::commit::primary::Leading;
 use crate::context::Cx;
-use crate::copy::{Role, VolumeCopy};
+use crate::copy::VolumeCopy;
 use crate::message::RecoveryState;
 
 /// Restoring the map makes it unavailable for longer than this.
@@ -92,7 +92,7 @@ impl VolumeCopy {
     pub fn note_caught_up(&mut self, cx: &mut Cx<'_>) {
         let durable = self.area.durable.min(self.area.digested);
         let counts = self.recovery == RecoveryState::CaughtUp;
-        let caught_up = counts.then_some(CaughtUp { epoch: self.epoch, durable });
+        let caught_up = counts.then_some(CaughtUp { epoch: self.term.epoch(), durable });
         if std::mem::replace(&mut self.noted, caught_up) != caught_up {
             cx.journal.note_caught_up(self.volume, caught_up);
         }
@@ -100,7 +100,7 @@ impl VolumeCopy {
 
     /// Admits every restarted replica for which that is now safe. Returns when to call it again.
     pub fn admit_restarted_replicas(&mut self, cx: &mut Cx<'_>) -> Instant {
-        let Role::Leading(leading) = &mut self.role else { return Instant::NEVER };
+        let Some(leading) = self.term.leading_mut() else { return Instant::NEVER };
         let due = leading.leadership.heard + MAP_INTERVAL;
         if cx.now < due && !leading.has_unadmitted_replicas() {
             return due;
