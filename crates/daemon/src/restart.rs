@@ -11,11 +11,11 @@ use std::time::Duration;
 use std::{fs, thread};
 
 use emberfs_admin::Config;
-use emberfs_engine::{KeptSession, LATE};
+use emberfs_engine::KeptSession;
 use emberfs_fuse::{DeviceError, Outage};
 use emberfs_host::Processes;
 use emberfs_shm::now;
-use emberfs_types::{CALL_DEADLINE, Instant, LEASE_TERM, ShardId, WAIT_MAX};
+use emberfs_types::{CALL_DEADLINE, Instant, LATE, LEASE_TERM, ShardId, WAIT_MAX};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use tracing::{Span, warn};
 

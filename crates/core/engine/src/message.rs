@@ -75,6 +75,7 @@ pub(crate) type Attempt = (Incarnation, u64);
 
 /// From a route to a primary.
 #[derive(Clone, Debug, Serialize, Deserialize)]
+#[expect(clippy::large_enum_variant, reason = "a box would cost each call an allocation")]
 pub(crate) enum Request {
     /// Opens a session. A node has one session at a time. An existing one ends early only if the
     /// node names it in `replaces`, so that a late duplicate of this message cannot end a live
@@ -193,6 +194,9 @@ pub(crate) enum InSession {
     },
     /// Asks for the revocation of a note's tag. Since version 3.
     Withdraw(Position),
+    /// This change has timed out, and is to be answered without being executed. A write comes without
+    /// its data. Since version 3.
+    Cancel(CallRequest),
 }
 
 /// When the locks that a guarded call relies on could pass on.

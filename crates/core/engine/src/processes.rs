@@ -19,6 +19,7 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
     /// The same, for a call that has to do with what the kernel remembers.
     pub fn handle_call_with_role(&mut self, id: CallId, call: Call, role: PageCacheRole) {
         self.shared.counters.calls += 1;
+        self.shared.stalls.note_arrival(id, &call, role, self.shared.now);
         self.route_call(id, call, role);
     }
 
@@ -28,6 +29,7 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
         }
         let volume = call.file.volume;
         if ShardId::of(volume) != self.shared.config.shard {
+            self.shared.stalls.note_forwarding(&call, role);
             return self.shared.outputs.push_back(Output::Forward(id, call.into(), role));
         }
         let route = self.routes.entry(volume).or_insert_with(|| {

@@ -26,9 +26,9 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
                 ?late,
                 "the daemon was not running; the library gives EIO after 5 s of that"
             );
-            self.routes.values_mut().for_each(|route| route.handle_pause(now));
+            self.routes.values_mut().for_each(|route| route.handle_pause(late, now));
             self.primaries.values_mut().for_each(|primary| primary.handle_pause(now));
-            self.shared.stalls.clear();
+            self.shared.stalls.handle_pause(late, now);
             self.shared.wake = now;
         }
         self.shared.now = now;

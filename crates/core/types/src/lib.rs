@@ -19,6 +19,7 @@ mod quota;
 mod record;
 mod storage;
 mod time;
+mod timing;
 mod version;
 mod xattrs;
 
@@ -35,5 +36,6 @@ pub use quota::{Quota, Usage, VolumeSpace};
 pub use record::*;
 pub use storage::*;
 pub use time::*;
+pub use timing::*;
 pub use version::{Undecodable, Version};
 pub use xattrs::*;

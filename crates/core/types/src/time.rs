@@ -44,18 +44,6 @@ pub struct Timestamp {
     pub nanos: u32,
 }
 
-/// How long a lease promise binds the node that gave it. All nodes must agree on it, so it changes
-/// only with the version of the wire protocol.
-pub const LEASE_TERM: Duration = Duration::from_secs(3);
-
-/// How long a call waits for an unreachable node: a lease term, plus time for a takeover. The rest
-/// of the promised five seconds is left for the kernel's queues, where the call may have waited
-/// before it arrived.
-pub const CALL_DEADLINE: Duration = LEASE_TERM.saturating_add(Duration::from_millis(800));
-
-/// How long a system call waits in all, if it meets one fault after another.
-pub const WAIT_MAX: Duration = Duration::from_millis(4600);
-
 /// What the holder of a lease may count on when the grantor's clock measures `span`: clocks are
 /// assumed to run within 1% of each other.
 pub fn less_drift(span: Duration) -> Duration {

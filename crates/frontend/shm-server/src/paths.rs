@@ -64,6 +64,7 @@ impl Server {
         let (first, second) = (place(start, first)?, place(to, second)?);
         let handle = if opens { handles.allocate() } else { Handle::default() };
         let dentries = std::mem::take(&mut channel.dentries).renewed(&credentials.caller, tree);
+        credentials.caller.task = emberfs_types::Task::Walk(self.now.0 as u32);
         Ok(Job::new(credentials, dentries, self.directories.clone(), move |walker| async move {
             walker.run(call, first, second, handle).await
         }))

@@ -6,12 +6,9 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use emberfs_types::{Index, Instant, NodeId};
+use emberfs_types::{Index, Instant, NodeId, TIMING};
 
 use crate::message::Response;
-
-/// Commits that have not advanced for this long are stuck, and not merely slow.
-const STUCK: Duration = Duration::from_millis(2500);
 
 /// Commits count as slow once one has taken this long, and for [`SLOW_HOLD`] afterwards.
 const SLOW: Duration = Duration::from_millis(200);
@@ -107,6 +104,10 @@ impl Commits {
     /// For how long nothing could be committed. Replicas whose disks hang still renew the lease.
     pub fn stuck_for(&self, now: Instant) -> Duration {
         let waited = now - self.awaited_since;
-        if self.committed < self.last && waited > STUCK { waited } else { Duration::ZERO }
+        if self.committed < self.last && waited > TIMING.stuck_after() {
+            waited
+        } else {
+            Duration::ZERO
+        }
     }
 }

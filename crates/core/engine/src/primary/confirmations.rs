@@ -9,9 +9,8 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use emberfs_replication::Ticket;
-use emberfs_types::{EioCause, Instant, Journal, LEASE_TERM, NodeId, SharedArea};
+use emberfs_types::{EioCause, Instant, Journal, LEASE_TERM, NodeId, SharedArea, TIMING};
 
-use super::parked::PARKED_MAX;
 use super::{Env, Job, Primary};
 use crate::message::Response;
 
@@ -28,6 +27,11 @@ pub(super) struct Unconfirmed {
 }
 
 impl Unconfirmed {
+    pub fn remove(&mut self, is_it: impl Fn(&Job) -> bool) -> bool {
+        let at = self.jobs.iter().position(|(_, job)| is_it(job));
+        at.and_then(|at| self.jobs.remove(at)).is_some()
+    }
+
     /// Whether this primary has been keeping back its replies to renewals.
     pub fn is_overdue(&self, now: Instant) -> bool {
         self.renewals.front().is_some_and(|&(_, since, ..)| now - since >= OVERDUE)
@@ -90,7 +94,7 @@ impl Primary {
         let now = env.shared.now;
         while self.unconfirmed.renewals.pop_front_if(|it| now - it.1 >= LEASE_TERM).is_some() {}
         while let Some((_, job)) =
-            self.unconfirmed.jobs.pop_front_if(|(_, job)| now - job.arrived >= PARKED_MAX)
+            self.unconfirmed.jobs.pop_front_if(|(_, job)| now - job.arrived >= TIMING.parked_max())
         {
             let may_fail = self.may_fail(&job);
             let Some(session) = self.session_mut(job.node, job.session) else { continue };
@@ -101,7 +105,7 @@ impl Primary {
             }
         }
         if let Some((_, job)) = self.unconfirmed.jobs.front() {
-            env.shared.wake_at(job.arrived + PARKED_MAX);
+            env.shared.wake_at(job.arrived + TIMING.parked_max());
         }
     }
 }

@@ -22,7 +22,7 @@ use crate::Shared;
 const SHARE: usize = 5;
 
 /// A write that has waited this long goes with the next commit. On slow disks, the last write of a
-/// long queue would otherwise miss its deadline, which costs its node the session.
+/// long queue would otherwise miss its deadline.
 const HOLD_MAX: Duration = Duration::from_millis(500);
 
 /// How long a file counts as contended, or other mail as active, after the last write that showed
@@ -40,6 +40,11 @@ pub(super) struct HotFiles {
 }
 
 impl HotFiles {
+    pub fn remove(&mut self, inode: InodeId, is_it: impl Fn(&Job) -> bool) -> bool {
+        let Some((_, queue)) = self.queues.get_mut(&inode) else { return false };
+        queue.iter().position(is_it).and_then(|at| queue.remove(at)).is_some()
+    }
+
     /// Counts a write against its file's share, and says whether that is used up.
     fn count(&mut self, job: &Job) -> bool {
         let (last, count) = self.writers.entry(job.request.inode).or_default();

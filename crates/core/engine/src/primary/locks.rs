@@ -19,11 +19,10 @@ use emberfs_lease::{GrantReason, Holder, LockTable};
 use emberfs_types::planted::{Bug, is_planted};
 use emberfs_types::{
     Change, Edit, EioCause, Errno, Index, Inode, InodeId, Instant, Journal, Kind, Lock, LockMode,
-    NodeId, Op, Reply, SessionId, SharedArea, Undecodable,
+    NodeId, Op, Reply, SessionId, SharedArea, TIMING, Undecodable,
 };
 
 use super::execute::{Outcome, Urgency};
-use super::parked::PARKED_MAX;
 use super::{Env, Job, Primary, Session};
 use crate::Shared;
 use crate::message::{BEHIND_WAITER, CallRequest, Grant, Probe, RequestId, Response, ToSession};
@@ -266,7 +265,7 @@ impl Primary {
                 return false;
             };
             let owners = || self.locks.table.blocking_owners(inode, job.session, lock);
-            env.shared.now - job.arrived >= PARKED_MAX
+            env.shared.now - job.arrived >= TIMING.parked_max()
                 && owners().iter().any(|it| ended.contains(&it.0))
         };
         let stuck = self.locks.waits.iter().filter(|(_, wait)| is_stuck(&wait.job));

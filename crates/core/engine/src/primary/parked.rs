@@ -4,14 +4,10 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use emberfs_types::{CALL_DEADLINE, EioCause, Instant, Journal, NodeId, SessionId, SharedArea};
+use emberfs_types::{EioCause, Instant, Journal, NodeId, SessionId, SharedArea, TIMING};
 
 use super::{Env, Job, Primary};
 use crate::message::{Dedup, Opening, RequestId};
-
-/// A parked call fails this long after it arrived. That is late enough for an unreachable holder's
-/// leases to have expired, and early enough for the route to learn that nothing was changed.
-pub(super) const PARKED_MAX: Duration = CALL_DEADLINE.saturating_sub(Duration::from_millis(150));
 
 /// How often a read that has met a damaged block is tried, if no repair ends meanwhile. Each try
 /// loads all its data, so trying at every tick would take the processor that the repair needs.
@@ -50,6 +46,10 @@ impl Parked {
     /// Notes that the journal has just taken a record.
     pub const fn note_space(&mut self) {
         self.full_since = None;
+    }
+
+    pub fn remove(&mut self, is_it: impl Fn(&Job) -> bool) -> bool {
+        self.jobs.extract_if(.., |job| is_it(job)).next().is_some()
     }
 
     pub fn end_session(&mut self, session: SessionId) {
@@ -117,8 +117,8 @@ impl Primary {
             };
             let full_since = self.parked.full_since.filter(|_| job.request.op.mutates());
             let since = full_since.map_or(job.arrived, |since| since.min(job.arrived));
-            let is_late =
-                env.shared.now - since >= PARKED_MAX || self.has_waited_too_long(&job, env);
+            let is_late = env.shared.now - since >= TIMING.parked_max()
+                || self.has_waited_too_long(&job, env);
             if is_late && self.may_fail(&job) {
                 self.fail(&job, EioCause::Blocked, env);
             } else {

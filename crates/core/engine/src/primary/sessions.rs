@@ -11,8 +11,8 @@ use std::time::Duration;
 
 use emberfs_types::planted::{Bug, is_planted};
 use emberfs_types::{
-    Answer, Change, Edit, Epoch, Index, InodeId, Instant, Journal, LEASE_TERM, MetaKey, NodeId, Op,
-    Reply, SessionId, SharedArea, Undecodable, Version, read_meta,
+    Answer, Change, Edit, Epoch, Index, InodeId, Instant, Journal, LATE, LEASE_TERM, MetaKey,
+    NodeId, Op, Reply, SessionId, SharedArea, Undecodable, Version, read_meta,
 };
 
 use super::replay::Owed;
@@ -23,7 +23,6 @@ use crate::message::{
     Response, SLOTS, ToSession,
 };
 use crate::open_files::KnownOpen;
-use crate::stalls::LATE;
 use crate::tags::Reliance;
 
 /// This extra slot of the reply cache holds the session's count of leased writes.
@@ -158,7 +157,7 @@ impl Session {
     }
 
     /// The answer to a call that has been executed before.
-    fn earlier_answer(&self, request: &CallRequest) -> Option<Answer> {
+    pub fn earlier_answer(&self, request: &CallRequest) -> Option<Answer> {
         match request.dedup {
             Dedup::Idempotent => None,
             Dedup::Slot(slot) => {
@@ -286,6 +285,7 @@ impl Primary {
             }
             InSession::WantTag { volume, asked } => self.give_tag((node, id), volume, asked, env),
             InSession::Withdraw(tag) => self.withdraw_note((node, id), tag, env.shared),
+            InSession::Cancel(request) => self.cancel(job(request), env),
             InSession::Probes(wait, probes) => self.pass_probes((node, wait), &probes, env.shared),
             InSession::LossNoted(inode, holder) => self.handle_loss_noted(node, inode, holder),
             InSession::Warned(losses) => self.handle_warned(node, &losses, env),
@@ -361,7 +361,7 @@ impl Primary {
         }
     }
 
-    fn accept<J: Journal, S: SharedArea>(&mut self, job: Job, env: &mut Env<'_, J, S>) {
+    pub(super) fn accept<J: Journal, S: SharedArea>(&mut self, job: Job, env: &mut Env<'_, J, S>) {
         let session = self.sessions.get_mut(&job.node).expect("the caller found the session");
         let request_id = job.request.request_id;
         if session.in_progress.contains(&request_id) {

@@ -1,11 +1,11 @@
 //! Whether a volume's primary is reachable, as the replies to a route's renewals show.
 //!
 //! Two things follow from that. File leases are valid only until the time that the last reply allows
-//! (R10). And a call's deadline counts from when the primary stopped answering (R11).
+//! (R10). And all calls fail once the primary has been silent for as long as one may wait (R11).
 
 use std::time::Duration;
 
-use emberfs_types::{CALL_DEADLINE, Instant, LEASE_TERM, less_drift};
+use emberfs_types::{CALL_DEADLINE, Instant, LEASE_TERM, TIMING, less_drift};
 
 use super::session::{RENEW, RENEW_BUSY};
 
@@ -17,18 +17,14 @@ pub(super) struct Liveness {
     valid_until: Instant,
     /// When the latest renewal that has been answered was sent.
     heard: Instant,
-    /// When the last renewal was sent, and since when the primary has answered none. A call's
-    /// deadline counts from the start of the silence, since one system call may be several calls
-    /// (R11).
+    /// When the last renewal was sent, and since when the primary has answered none.
     asked: Instant,
     silent_since: Option<Instant>,
     silence_ended: Instant,
     /// When the latest renewal was sent whose reply had a whole term.
     leased: Instant,
-    /// Set while the primary stays silent after a call has timed out. Calls that may have queued
-    /// behind that one then fail without waiting, so that their waits do not add up (R11). Other calls
-    /// do so from this time on, which is later if a stall had shortened that call's deadline.
-    unreachable: Option<Instant>,
+    /// Set while the primary stays silent after a call has timed out.
+    is_unreachable: bool,
 }
 
 impl Liveness {
@@ -40,7 +36,7 @@ impl Liveness {
             silent_since: None,
             silence_ended: now,
             leased: Instant::default(),
-            unreachable: None,
+            is_unreachable: false,
         }
     }
 
@@ -53,16 +49,21 @@ impl Liveness {
     }
 
     pub const fn is_unreachable(&self) -> bool {
-        self.unreachable.is_some()
+        self.is_unreachable
     }
 
-    /// Whether a call that arrives now must fail without waiting.
-    pub fn refuses(&self, may_have_queued: bool, now: Instant) -> bool {
-        self.unreachable.is_some_and(|from| may_have_queued || now >= from)
+    /// Whether a call that arrives now must fail without waiting. A primary that can commit nothing may
+    /// still answer a call that is no change.
+    pub fn refuses(&self, is_change: bool, now: Instant) -> bool {
+        now >= self.cutoff() && (is_change || now >= self.valid_until)
     }
 
     pub fn is_silent(&self, now: Instant) -> bool {
         self.silent_since.is_some_and(|since| now - since > RENEW)
+    }
+
+    pub fn expects_takeover(&self, now: Instant) -> bool {
+        self.is_silent(now) && self.silent_since.is_some_and(|it| now - it < TIMING.takeover_max())
     }
 
     /// Whether the primary has been silent at any time since a call `arrived`.
@@ -70,9 +71,9 @@ impl Liveness {
         arrived < self.silence_ended || self.is_silent(now)
     }
 
-    /// The deadline of a call that arrives now.
-    pub fn deadline(&self, now: Instant) -> Instant {
-        self.silent_since.unwrap_or(now).min(now) + CALL_DEADLINE
+    /// When every call times out, if the primary stays silent.
+    pub fn cutoff(&self) -> Instant {
+        self.silent_since.map_or(Instant::NEVER, |since| since + CALL_DEADLINE)
     }
 
     pub fn renewal_sent(&mut self, now: Instant) {
@@ -84,28 +85,20 @@ impl Liveness {
     pub fn renewed(&mut self, sent: Instant, term: Duration, stuck: Duration, now: Instant) {
         self.valid_until = self.valid_until.max(sent + less_drift(term));
         self.heard = self.heard.max(sent);
-        self.unreachable.take_if(|_| now < self.valid_until);
+        self.is_unreachable &= now >= self.valid_until;
         self.note_reply(sent, term, stuck);
     }
 
     /// The primary is alive, but has not committed the session yet.
     pub fn opening(&mut self, sent: Instant, term: Duration, stuck: Duration, now: Instant) {
-        self.unreachable.take_if(|_| now < sent + less_drift(term));
+        self.is_unreachable &= now >= sent + less_drift(term);
         self.note_reply(sent, term, stuck);
     }
 
-    /// A call has been answered. That shows only that the primary was alive when the call was `sent`.
-    pub fn call_answered(&mut self, sent: Instant) {
-        self.silent_since = self.silent_since.map(|since| since.min(sent));
-    }
-
-    /// A call has timed out, `early` if a stall had shortened its deadline. Returns true if that
-    /// makes the primary newly unreachable.
-    pub fn call_timed_out(&mut self, early: bool, now: Instant) -> bool {
+    /// A call has timed out. Returns true if that makes the primary newly unreachable.
+    pub fn call_timed_out(&mut self, now: Instant) -> bool {
         let is_down = now >= self.valid_until || self.is_silent(now);
-        let from = if early { self.deadline(now) } else { now };
-        let from = self.unreachable.map_or(from, |earlier| earlier.min(from));
-        is_down && self.unreachable.replace(from).is_none()
+        is_down && !std::mem::replace(&mut self.is_unreachable, true)
     }
 
     pub fn expire_leases(&mut self) {
@@ -113,7 +106,7 @@ impl Liveness {
     }
 
     pub fn reset(&mut self) {
-        (self.unreachable, self.silent_since) = (None, None);
+        (self.is_unreachable, self.silent_since) = (false, None);
     }
 
     /// Notes the primary's reply to a renewal, with `term` left of its own lease. A primary that
@@ -146,5 +139,5 @@ fn a_paused_primarys_late_reply_does_not_count_its_pause_twice() {
     liveness.renewed(at(10_000), LEASE_TERM, Duration::ZERO, at(10_001));
     liveness.renewal_sent(at(10_250));
     liveness.renewed(at(10_250), Duration::from_millis(930), Duration::ZERO, at(12_070));
-    assert!(liveness.deadline(at(12_200)) >= at(9_800) + CALL_DEADLINE);
+    assert!(liveness.cutoff() >= at(9_800) + CALL_DEADLINE);
 }

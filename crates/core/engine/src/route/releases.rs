@@ -14,8 +14,8 @@
 use std::time::Duration;
 
 use emberfs_types::{
-    Arrival, CALL_DEADLINE, Call, Errno, Instant, LEASE_TERM, Lock, LockMode, LockOwner, Op,
-    PageCacheRole, ProcessId, RecoveryTable, Reply,
+    Arrival, CALL_DEADLINE, Call, Errno, Instant, Lock, LockMode, LockOwner, Op, PageCacheRole,
+    ProcessId, RecoveryTable, Reply, TIMING,
 };
 use rustc_hash::FxHashSet;
 
@@ -28,12 +28,8 @@ use crate::pending_changes::{ChangeNumber, PendingChange};
 use crate::{Config, Drain, Output, Shared};
 
 /// How long a caller waits for a release that is held. It is then answered, and the route goes on
-/// alone. A timeout would not do, because that ends the session, and so passes the lock on.
+/// alone.
 const HELD_WAIT_MAX: Duration = Duration::from_secs(1);
-
-/// A session has expired this long after its route has stopped using it. One term is for a renewal
-/// that was still on its way.
-const SESSION_EXPIRY: Duration = LEASE_TERM.saturating_mul(2);
 
 /// Why a call must stay in the queue.
 #[derive(Clone, Copy, Debug)]
@@ -203,7 +199,7 @@ impl Route {
     /// was sent has ended here, but the primary may not know that yet.
     pub(super) fn keep_in_doubt(&mut self, pending: &mut Pending, shared: &mut Shared) {
         if let Some(number) = pending.number.take_if(|_| self.session.id().is_none()) {
-            self.in_doubt.push_back((number, shared.now + SESSION_EXPIRY));
+            self.in_doubt.push_back((number, shared.now + TIMING.session_expiry()));
             // The error may well make the process exit.
             shared.find_ancestors(pending.call.caller.process);
         }

@@ -9,6 +9,7 @@ use emberfs_types::{
 
 use super::barriers::{is_unlock, lock_barrier};
 use super::calls::disowning;
+use super::deadlines::Timeout;
 use super::{Pending, Race, Route, Sent};
 use crate::Shared;
 use crate::counts::count_down;
@@ -54,7 +55,6 @@ impl Route {
             return self.confirm_leased(request_id, writers, shared);
         };
         sent.pending.was_lost = repeated;
-        self.liveness.call_answered(sent.at);
         if answer == Err(REVOKED) {
             return self.handle_revoked(sent, writers, shared);
         }
@@ -143,7 +143,7 @@ impl Route {
                 Op::Create(Create { name, .. }) | Op::Link { name, .. },
                 &Ok(Reply::Found(file, _)),
             ) => {
-                if sent.pending.has_exited() {
+                if sent.pending.has_exited() || sent.pending.timeout == Timeout::Reported {
                     undo = Some(disowning(call.caller.process, file));
                 } else if let Some(slot) = sent.lock.take() {
                     writers.made_lock_file(slot, call, name, file);
@@ -165,7 +165,9 @@ impl Route {
             _ => {}
         }
         let mut pending = self.retire(sent, writers);
-        if let Some(id) = pending.id.take_if(|_| !pause.is_zero() && raced_grant.is_none()) {
+        let is_paced =
+            !pause.is_zero() && raced_grant.is_none() && pending.timeout == Timeout::NotYet;
+        if let Some(id) = pending.id.take_if(|_| is_paced) {
             // Other calls may be queued behind this one in the kernel, and their waits add up (R11).
             let is_alone = pending.role == PageCacheRole::Bypassed;
             let pause = if is_alone { pause } else { pause.min(PAUSE_MAX) };
@@ -221,6 +223,7 @@ impl Route {
         self.finish(pending, Err(errno), writers, shared);
     }
 
+    #[expect(clippy::needless_pass_by_value, reason = "a call ends only once")]
     pub(super) fn finish<L: RecoveryTable>(
         &mut self,
         pending: Pending,
@@ -228,13 +231,26 @@ impl Route {
         writers: &mut Writers<L>,
         shared: &mut Shared,
     ) {
-        self.note_wait(&pending, answer == Err(Errno::EIO), shared);
-        let Pending { id, call, role, number, .. } = pending;
-        number.inspect(|&number| shared.pending_changes.end(number));
-        self.barriers.lower(&call);
+        let call = &pending.call;
+        pending.number.inspect(|&number| shared.pending_changes.end(number));
+        self.barriers.lower(call);
         if let Arrival::Logged(_) = call.arrival {
             count_down(&mut shared.logged, &call.file);
         }
+        if pending.timeout != Timeout::Reported {
+            self.answer_caller(&pending, answer, writers, shared);
+        }
+    }
+
+    pub(super) fn answer_caller<L: RecoveryTable>(
+        &mut self,
+        pending: &Pending,
+        answer: Answer,
+        writers: &mut Writers<L>,
+        shared: &mut Shared,
+    ) {
+        self.note_wait(pending, answer == Err(Errno::EIO), shared);
+        let Pending { id, ref call, role, .. } = *pending;
         match (&call.op, call.handle, &answer) {
             (Op::Create(_), Some(handle), &Ok(Reply::Found(file, _))) => {
                 writers.opened_by(id, call.caller.process, handle, file);
@@ -244,7 +260,7 @@ impl Route {
             }
             (Op::Open { .. }, Some(handle), Err(_)) => writers.closed(handle),
             (_, _, Err(_)) if matches!(call.arrival, Arrival::Logged(_)) => {
-                writers.lose(Unconfirmed::of(&call));
+                writers.lose(Unconfirmed::of(call));
                 shared.note_fences(1);
             }
             _ => {}
@@ -255,14 +271,21 @@ impl Route {
     }
 
     pub(super) fn note_wait(&self, pending: &Pending, has_failed: bool, shared: &mut Shared) {
-        if let Pending { id: Some(_), ref call, role, arrived, deadline, behind, .. } = *pending {
-            let met_silence =
-                pending.was_lost || self.liveness.was_silent_since(arrived, shared.now);
+        if let Pending { id: Some(id), ref call, role, arrived, deadline, behind, .. } = *pending {
+            let met_silence = self.liveness.was_silent_since(arrived, shared.now);
             // The inspection may have ended since, but it has taken most of the call's time.
             let was_uninspected =
                 pending.uninspected_at.is_some_and(|at| at - arrived >= shared.now - at);
-            let wait = Wait { arrived, deadline, behind, met_silence, has_failed, was_uninspected };
-            shared.stalls.note_answer(call, role, wait, shared.now);
+            let wait = Wait {
+                arrived,
+                deadline,
+                behind,
+                met_silence,
+                was_lost: pending.was_lost,
+                has_failed,
+                was_uninspected,
+            };
+            shared.stalls.note_answer(id, call, role, wait, shared.now);
         }
     }
 

@@ -242,7 +242,7 @@ fn a_read_that_cannot_have_queued_waits_out_a_second_fault_although_a_lookup_fai
         rig.lose(|from, to, _| from == D || to == D);
         let read = || Op::Read { offset: 0, len: 1 };
         let early = rig.begin_as(role, early, read());
-        let dir = Open { file: FileId::ROOT, ..writer };
+        let dir = Open { pid: 1000, file: FileId::ROOT, ..writer };
         assert_eq!(rig.call_as(PageCacheRole::Uncached, dir, lookup("absent")), Err(Errno::EIO));
         let late = rig.begin_as(role, late, read());
         rig.run(Duration::from_millis(800));
@@ -255,8 +255,7 @@ fn a_read_that_cannot_have_queued_waits_out_a_second_fault_although_a_lookup_fai
 
 /// The library upgrades a descriptor when its daemon has died, and leaves the call to the kernel.
 #[test]
-#[should_panic(expected = "it took")]
-fn known_bug_an_upgrade_and_the_call_that_needed_it_have_five_seconds_together() {
+fn an_upgrade_and_the_call_that_needed_it_have_five_seconds_together() {
     let read = || Op::Read { offset: 0, len: 1 };
     for (lookup_waits, upgrade_waits, reply_held, op) in [
         (3000, 0, 0, read()),
@@ -314,15 +313,15 @@ fn a_change_after_one_takeover_and_a_fork_has_time_for_a_slow_flush() {
 
 /// The mount can hold a reply for a second, while it refreshes a size, and the engine does not hear of that.
 #[test]
-#[should_panic(expected = "it took")]
-fn known_bug_a_call_whose_step_the_mount_holds_back_has_five_seconds_for_two_outages() {
+fn a_call_whose_step_the_mount_holds_back_has_five_seconds_for_two_outages() {
     let mut rig = Rig::new();
     let open = rig.create(D);
     rig.call(open, durable()).unwrap();
     let (began, dir) = (rig.now(), Open { file: FileId::ROOT, ..open });
     assert_eq!(delayed(&mut rig, dir, lookup("absent"), 3000), Err(Errno::ENOENT));
     rig.run(Duration::from_secs(1));
-    _ = delayed(&mut rig, open, durable(), 2000);
+    rig.lose(|_, _, message| message.contains("CallRequest"));
+    assert_eq!(rig.call_as(PageCacheRole::Uncached, open, durable()), Err(Errno::EIO));
     assert_in_time(&rig, began);
 }
 
@@ -454,7 +453,6 @@ fn a_lock_that_does_not_wait_has_five_seconds_for_a_reload_and_an_outage() {
 
 /// The next daemon cannot tell this request from one that has long been waiting for a lock's holder.
 #[test]
-#[should_panic(expected = "it took")]
-fn known_bug_a_blocking_lock_of_a_free_file_has_five_seconds_for_a_reload_and_an_outage() {
+fn a_blocking_lock_of_a_free_file_has_five_seconds_for_a_reload_and_an_outage() {
     call_across_a_reload(|open| flock(open, true));
 }

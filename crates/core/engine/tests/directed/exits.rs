@@ -234,6 +234,8 @@ fn a_lock_outlasts_a_change_that_has_timed_out_until_its_session_is_gone() {
     for is_healed in [false, true] {
         let mut locks = Rig::new();
         let mut data = locks.second_shard();
+        locks.end_sessions_at_timeouts();
+        data.end_sessions_at_timeouts();
         let (holder, next) = holder_and_next(&mut locks);
         data.get_tag(&mut locks, holder);
         let (_, write) = begin_delayed_append(&mut data, holder);
@@ -477,6 +479,7 @@ fn a_session_that_is_given_up_keeps_its_locks_while_a_change_under_them_can_be_m
         data.set_version(version);
         let (holder, next) = holder_and_next(&mut locks);
         // Another process's change will time out, which ends the session.
+        locks.end_sessions_at_timeouts();
         let (_, other) = begin_delayed_append(&mut locks, process(D, 1000));
         run_both(&mut locks, &mut data, 3 * SECOND);
         let (writer, change) = begin_delayed_append(&mut data, holder);
@@ -497,6 +500,8 @@ fn a_session_that_is_given_up_keeps_its_locks_while_a_change_under_them_can_be_m
 fn two_sessions_that_are_given_up_do_not_wait_for_each_others_changes() {
     let mut locks = Rig::new();
     let mut data = locks.second_shard();
+    locks.end_sessions_at_timeouts();
+    data.end_sessions_at_timeouts();
     let [(first, first_next), (second, second_next)] = [&mut locks, &mut data].map(holder_and_next);
     run_both(&mut locks, &mut data, MOMENT);
     begin_delayed_append(&mut data, first);
@@ -524,6 +529,7 @@ fn a_lock_file_that_was_held_for_long_keeps_its_session_while_its_release_is_hel
 fn a_process_whose_unlock_has_returned_is_not_fenced_although_the_release_was_held() {
     for keeps_a_range in [false, true] {
         let mut rig = Rig::new();
+        rig.end_sessions_at_timeouts();
         let holder = rig.create(D);
         rig.call(holder, lock(1, false)).unwrap();
         let (stranger, _) = begin_delayed_append(&mut rig, process(D, 1000));

@@ -296,6 +296,7 @@ fn an_fsync_on_another_node_fails_if_the_holder_of_a_leased_write_reboots_at_onc
 #[test]
 fn an_fsync_on_another_node_fails_if_the_holder_gives_up_its_session_and_a_leased_write() {
     let mut rig = Rig::new();
+    rig.end_sessions_at_timeouts();
     let (writer, syncer) = lease_holder(&mut rig);
     let other = Open { file: FileId::ROOT, ..rig.open(D, writer.file) };
     rig.lose(|from, _, message| from == D && message.contains("Call("));
@@ -907,6 +908,8 @@ fn no_write_is_logged_while_a_lock_that_could_be_inherited_has_lapsed_or_is_lost
 fn a_permit_to_log_does_not_outlast_a_lock_whose_session_is_given_up() {
     let mut locks = Rig::new();
     let mut data = locks.second_shard();
+    locks.end_sessions_at_timeouts();
+    data.end_sessions_at_timeouts();
     data.create(A);
     locks.hand_over(A, B);
     let flock = |open: Open| lock(LockOwner::Flock(open.handle), LockMode::Exclusive);

@@ -146,8 +146,7 @@ fn a_logged_write_that_has_been_given_up_does_not_turn_up_when_there_is_room() {
 
 /// In both cases the room comes well within the five seconds that a call may take.
 #[test]
-#[should_panic(expected = "a small write has failed after 3900 ms")]
-fn known_bug_a_small_write_outlasts_a_journal_that_is_full_for_nearly_four_seconds() {
+fn a_small_write_outlasts_a_journal_that_is_full_for_nearly_four_seconds() {
     for millis in [3000, 3900] {
         let mut rig = Rig::new();
         let inbox = rig.create(A);

@@ -1,0 +1,284 @@
+//! The one deadline of each call, and what happens when it passes (R11).
+//!
+//! A call times out [`CALL_DEADLINE`] after its system call [began](crate::stalls), or after its primary
+//! fell silent if that was earlier. Takeovers and resends do not move that time. Only a call that waits
+//! for a live holder of a lock is given more.
+//!
+//! A timeout fails that call alone, and leaves the session as it is:
+//!
+//! - A call that has not been sent, or changes nothing, simply fails.
+//! - A change is *cancelled*. Its primary then says whether it was made, and never makes it afterwards.
+//!   Without a prompt reply the caller gets `EIO` and is fenced, and the route goes on asking. Until it
+//!   knows, that process and that file get no other call, and no lock that the change relied on passes on.
+//! - A request for a lock becomes one last attempt, and a grant that comes too late is undone.
+//! - An unlock succeeds, and the route goes on with it alone.
+
+use emberfs_types::{
+    Arrival, CALL_DEADLINE, Call, EioCause, Errno, Instant, LATE, Op, RecoveryTable, Reply, TIMING,
+    Version,
+};
+use std::time::Duration;
+
+use super::barriers::{is_change, is_unlock, lock_barrier};
+use super::{Pending, Race, Route, Sent};
+use crate::Shared;
+use crate::fencing::Writers;
+use crate::message::{CallRequest, Dedup, InSession, RequestId};
+use crate::stalls::Stall;
+
+/// How far a call's timeout has got.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Timeout {
+    NotYet,
+    /// The call is not to be made any more, and its caller waits to hear whether it has been.
+    Cancelled,
+    /// The caller has had `EIO`.
+    Reported,
+}
+
+impl Pending {
+    /// The earliest time at which the call's system call may have begun.
+    pub(super) fn began(&self) -> Instant {
+        self.behind.map_or(self.arrived, Stall::began)
+    }
+
+    /// Whether it is a change that must not be sent again.
+    pub(super) fn is_cancelled_change(&self) -> bool {
+        self.timeout != Timeout::NotYet && is_change(&self.call.op)
+    }
+
+    /// When it next needs attention, if the route gives up on its silent primary at `cutoff`.
+    fn due(&self, cutoff: Instant) -> Instant {
+        let is_awaited = self.id.is_some() && self.timeout == Timeout::NotYet;
+        if is_awaited { self.deadline.min(cutoff) } else { self.deadline }
+    }
+}
+
+impl Route {
+    /// Whether a call that has just arrived has no time left to wait.
+    pub(super) fn is_out_of_time(&self, pending: &Pending, shared: &Shared) -> bool {
+        let (Pending { id, call, role, behind, .. }, now) = (pending, shared.now);
+        let has_waited_in_vain = |stall: Stall| {
+            (self.liveness.is_silent(now) && now >= stall.began() + CALL_DEADLINE)
+                || shared.stalls.would_time_out(call, *role, now)
+        };
+        id.is_some()
+            && (self.liveness.refuses(call.op.mutates(), now)
+                || behind.is_some_and(has_waited_in_vain))
+    }
+
+    /// Whether a call must wait, because a change that has failed could still be made after it.
+    pub(super) fn follows_cancelled_change(&self, call: &Call) -> bool {
+        let mut changes = self.cancelled.iter().filter_map(|it| self.sent.get(it));
+        changes.any(|Sent { pending: it, .. }| {
+            it.timeout == Timeout::Reported
+                && (it.call.caller.process == call.caller.process || it.call.file == call.file)
+        })
+    }
+
+    /// Leaves a `gap` in which this node was not running out of every call's wait.
+    pub fn handle_pause(&mut self, gap: Duration, now: Instant) {
+        self.liveness.reset();
+        for pending in self.pending_mut() {
+            pending.arrived = now.min(pending.arrived + gap);
+            pending.behind = pending.behind.map(|stall| stall.later_by(gap));
+            pending.deadline = (pending.deadline + gap).max(now + LATE);
+        }
+    }
+
+    pub(super) fn expire_calls<L: RecoveryTable>(
+        &mut self,
+        writers: &mut Writers<L>,
+        shared: &mut Shared,
+    ) {
+        let (now, cutoff) = (shared.now, self.liveness.cutoff());
+        self.cancelled.retain(|it| self.sent.contains_key(it));
+        let waiting = self.queued.iter().chain(self.sent.values().map(|sent| &sent.pending));
+        let Some(first) = waiting.clone().map(|it| it.due(cutoff)).min() else { return };
+        // A call that is not late itself must not keep on record the stall that it came after.
+        let late = waiting.filter(|it| {
+            it.id.is_some()
+                && it.timeout != Timeout::Reported
+                && !it.waits_for_lock()
+                && now - it.arrived >= LATE
+        });
+        shared.stalls.note_unanswered(late.map(Pending::began).min().unwrap_or(now), now);
+        if now < first {
+            return shared.wake_at(first);
+        }
+
+        let due = self.sent.iter().filter(|(_, sent)| sent.pending.due(cutoff) <= now);
+        for request_id in due.map(|(&request_id, _)| request_id).collect::<Vec<_>>() {
+            self.expire_sent(request_id, writers, shared);
+        }
+        for pending in std::mem::take(&mut self.queued) {
+            if pending.due(cutoff) <= now {
+                self.time_out(pending, writers, shared);
+            } else {
+                self.queued.push_back(pending);
+            }
+        }
+        self.send_queued(writers, shared);
+        shared.wake_soon();
+    }
+
+    fn expire_sent<L: RecoveryTable>(
+        &mut self,
+        request_id: RequestId,
+        writers: &mut Writers<L>,
+        shared: &mut Shared,
+    ) {
+        let (now, is_silent) = (shared.now, self.liveness.is_silent(shared.now));
+        let Some(mut sent) = self.sent.remove(&request_id) else { return };
+        let pending = &mut sent.pending;
+        match pending.timeout {
+            Timeout::NotYet if sent.dedup == Dedup::Idempotent => {
+                let pending = self.retire(sent, writers);
+                return self.time_out(pending, writers, shared);
+            }
+            Timeout::NotYet if pending.id.is_none() || is_unlock(&pending.call) => {
+                go_on_alone(pending, shared);
+            }
+            Timeout::NotYet => {
+                let may_reply = !is_silent && shared.version >= Version::V3;
+                pending.deadline = if may_reply { now + TIMING.cancel_wait() } else { now };
+                self.cancel(request_id, &mut sent, shared);
+            }
+            // A primary of version 2 drops a change only with its session.
+            Timeout::Cancelled if shared.version < Version::V3 && is_change(&pending.call.op) => {
+                self.sent.insert(request_id, sent);
+                return self.end_session(writers, shared);
+            }
+            Timeout::Cancelled => {
+                self.report_unknown_outcome(pending, writers, shared);
+                self.doubt_guard(&mut sent, shared);
+            }
+            Timeout::Reported if is_silent && self.has_doubted_tags(shared) => {
+                pending.deadline = now + LATE;
+            }
+            // No primary can still be holding the request. If the change was made, others wait for its commit.
+            Timeout::Reported if is_silent => {
+                pending.number.take().inspect(|&number| shared.pending_changes.end(number));
+                pending.deadline = Instant::NEVER;
+            }
+            Timeout::Reported if self.liveness.was_silent_since(pending.arrived, now) => {
+                (pending.arrived, pending.deadline) = (now, now + TIMING.session_expiry());
+            }
+            // A working primary has ignored the request for two terms, so the session is of no use.
+            Timeout::Reported => {
+                self.sent.insert(request_id, sent);
+                return self.end_session(writers, shared);
+            }
+        }
+        self.sent.insert(request_id, sent);
+    }
+
+    fn cancel(&mut self, request_id: RequestId, sent: &mut Sent, shared: &mut Shared) {
+        sent.pending.timeout = Timeout::Cancelled;
+        self.note_timeout(shared);
+        if is_change(&sent.pending.call.op) {
+            self.cancelled.push(request_id);
+            self.send_cancellation(request_id, sent, shared);
+        } else {
+            sent.pending.lock_wait.interrupt(Errno::EIO);
+            if self.is_ready() {
+                self.tell(InSession::Call(sent.request(request_id)), shared);
+            }
+        }
+    }
+
+    /// Comes before each renewal, so that a primary which keeps the session has dropped these changes.
+    pub(super) fn repeat_cancellations(&self, shared: &mut Shared) {
+        for &request_id in &self.cancelled {
+            if let Some(sent) = self.sent.get(&request_id) {
+                self.send_cancellation(request_id, sent, shared);
+            }
+        }
+    }
+
+    fn send_cancellation(&self, request_id: RequestId, sent: &Sent, shared: &mut Shared) {
+        if self.is_ready() && shared.version >= Version::V3 {
+            let mut request = CallRequest { repeated: true, ..sent.request(request_id) };
+            if let Op::Write(write) = &mut request.op {
+                write.data.clear();
+            }
+            self.tell(InSession::Cancel(request), shared);
+        }
+    }
+
+    /// Gives `EIO` to the caller of a request that stays with the route.
+    fn report_unknown_outcome<L: RecoveryTable>(
+        &mut self,
+        pending: &mut Pending,
+        writers: &mut Writers<L>,
+        shared: &mut Shared,
+    ) {
+        let call = &pending.call;
+        let is_in_doubt = match call.op {
+            // An undo would also end what the owner held before.
+            Op::Lock { lock, .. } => self.holdings.ranges(call.file.inode, lock.owner).is_some(),
+            _ => true,
+        };
+        if !is_in_doubt {
+            pending.race = Some(Race::GrantMustBeUndone);
+        } else if !matches!(call.arrival, Arrival::Logged(_)) {
+            writers.fence_in_doubt(call.caller.process, self.volume);
+            shared.note_fences(1);
+            // The error may well make the process exit.
+            shared.find_ancestors(call.caller.process);
+        }
+        let errno = match pending.lock_wait.interruption() {
+            _ if is_in_doubt => EioCause::UnknownOutcome.report(call.file, call.caller.process.pid),
+            Some(errno) if errno != Errno::EIO => errno,
+            _ => self.timeout_cause().report(call.file, call.caller.process.pid),
+        };
+        self.answer_caller(pending, Err(errno), writers, shared);
+        (pending.timeout, pending.deadline) =
+            (Timeout::Reported, shared.now + TIMING.session_expiry());
+    }
+
+    fn note_timeout(&mut self, shared: &mut Shared) {
+        shared.counters.timeouts += 1;
+        if self.liveness.call_timed_out(shared.now) {
+            tracing::warn!(volume = %self.volume, "no primary answers: calls fail until one does");
+        }
+    }
+
+    const fn timeout_cause(&self) -> EioCause {
+        if self.liveness.is_unreachable() { EioCause::NoPrimary } else { EioCause::Timeout }
+    }
+
+    /// Ends the wait for a call that has changed nothing. All earlier calls must be in the queue.
+    pub(super) fn time_out<L: RecoveryTable>(
+        &mut self,
+        mut pending: Pending,
+        writers: &mut Writers<L>,
+        shared: &mut Shared,
+    ) {
+        if pending.awaits_room.is_some() {
+            return self.finish(pending, Err(Errno::ENOSPC), writers, shared);
+        } else if pending.id.is_some() && !is_unlock(&pending.call) {
+            self.note_timeout(shared);
+            return self.fail(pending, self.timeout_cause(), writers, shared);
+        }
+        let owner = lock_barrier(&pending.call);
+        let earlier =
+            self.queued.iter().rfind(|it| owner.is_some() && lock_barrier(&it.call) == owner);
+        // Locks and lock files end with their session, and each close repeats the last one's unlock.
+        if earlier.map_or(self.session.id().is_none(), |it| it.call.op == pending.call.op) {
+            return self.finish(pending, Ok(Reply::Done), writers, shared);
+        }
+        go_on_alone(&mut pending, shared);
+        self.queued.push_back(pending);
+        self.awaits_other_session = true;
+        shared.wake_soon();
+    }
+}
+
+/// Answers the caller of a release, if it has one. Nothing else would end the lock while the session lasts.
+fn go_on_alone(release: &mut Pending, shared: &mut Shared) {
+    release.deadline = shared.now + CALL_DEADLINE;
+    if let Some(id) = release.id.take() {
+        shared.answer(id, Ok(Reply::Done));
+    }
+}

@@ -1,0 +1,234 @@
+//! A call that times out fails alone, and no call is charged for an unrelated one's wait (R11).
+
+use std::time::Duration;
+
+use emberfs_types::{
+    Errno, FileId, Lock, LockMode, LockOwner, Name, NodeId, Op, PageCacheRole, Reply, Task,
+};
+
+use crate::rig::{A, B, C, D, Open, Rig, create, write};
+
+const SECOND: Duration = Duration::from_secs(1);
+const READ: Op = Op::Read { offset: 0, len: 100 };
+
+fn flock(open: Open, mode: LockMode) -> Op {
+    let lock =
+        Lock { owner: LockOwner::Flock(open.handle), mode, start: 0, end: Lock::END, pid: 0 };
+    Op::Lock { lock, wait: false }
+}
+
+fn lookup(name: &str) -> Op {
+    Op::Lookup(Name::new(name.as_bytes()).unwrap())
+}
+
+fn lose(rig: &mut Rig, kind: &'static str) {
+    rig.lose(move |_, _, message| message.contains(kind));
+}
+
+fn isolate(rig: &mut Rig, nodes: &'static [NodeId]) {
+    rig.lose(move |from, to, _| nodes.contains(&from) || nodes.contains(&to));
+}
+
+fn is_locked(rig: &mut Rig, file: FileId) -> bool {
+    let rival = rig.open(B, file);
+    rig.call(rival, flock(rival, LockMode::Exclusive)) == Err(Errno::EAGAIN)
+}
+
+/// Runs `fault` with a file on `D`, where another process must keep its lock meanwhile.
+fn beside_a_bystander(mut rig: Rig, fault: impl FnOnce(&mut Rig, Open)) -> (Rig, Open) {
+    let (bystander, open) = (rig.create(D), rig.create(D));
+    rig.call(bystander, flock(bystander, LockMode::Exclusive)).unwrap();
+    fault(&mut rig, open);
+    rig.heal();
+    rig.run(4 * SECOND);
+    rig.call(bystander, write("x")).expect("the bystander has been fenced");
+    assert!(is_locked(&mut rig, bystander.file));
+    (rig, open)
+}
+
+#[track_caller]
+fn assert_contents(rig: &mut Rig, file: FileId, expected: &'static str) {
+    let reader = rig.open(B, file);
+    assert_eq!(rig.call(reader, READ), Ok(Reply::Data(expected.into())));
+}
+
+#[test]
+fn a_change_that_its_primary_has_dropped_fails_without_any_fence() {
+    for rig in [Rig::new(), Rig::of_guests()] {
+        let (mut rig, open) = beside_a_bystander(rig, |rig, open| {
+            lose(rig, "Call(");
+            assert_eq!(rig.call(open, write("late")), Err(Errno::EIO));
+        });
+        rig.call(open, write("next")).unwrap();
+        assert_contents(&mut rig, open.file, "next");
+    }
+}
+
+#[test]
+fn a_parked_change_that_is_cancelled_is_not_made_when_its_wait_ends() {
+    let (mut rig, open) = beside_a_bystander(Rig::new(), |rig, open| {
+        rig.lose(|from, _, message| from == D && message.contains("Call("));
+        let change = rig.begin(open, write("late"));
+        rig.run(2 * SECOND);
+        let holder = rig.open(C, open.file);
+        rig.call(holder, READ).unwrap();
+        lose(rig, "Recall");
+        assert_eq!(rig.finish(change), Err(Errno::EIO));
+    });
+    rig.call(open, write("next")).unwrap();
+    assert_contents(&mut rig, open.file, "next");
+}
+
+#[test]
+fn a_change_with_an_unknown_outcome_fences_only_its_process_however_long_the_volume_is_down() {
+    for outage in [0, 20] {
+        let (mut rig, open) = beside_a_bystander(Rig::new(), |rig, open| {
+            isolate(rig, &[A, B]);
+            assert_eq!(rig.call(open, write("late")), Err(Errno::EIO));
+            rig.run(outage * SECOND);
+            isolate(rig, &[A]);
+            rig.run(2 * SECOND);
+        });
+        assert_eq!(rig.call(open, write("next")), Err(Errno::EIO));
+        assert_contents(&mut rig, open.file, "");
+    }
+}
+
+#[test]
+fn a_kernel_that_was_given_an_error_for_a_write_hears_that_it_was_made() {
+    let (mut rig, open) = beside_a_bystander(Rig::new(), |rig, open| {
+        rig.call_as(PageCacheRole::Cached, open, READ).unwrap();
+        lose(rig, "CallReply");
+        assert_eq!(rig.call_as(PageCacheRole::Uncached, open, write("made")), Err(Errno::EIO));
+    });
+    assert_eq!(rig.refresh(D), Some(4));
+    assert_eq!(rig.call(open, write("next")), Err(Errno::EIO));
+}
+
+#[test]
+fn a_call_on_the_same_file_waits_until_a_failed_change_is_settled() {
+    beside_a_bystander(Rig::new(), |rig, open| {
+        let other = rig.open(D, open.file);
+        lose(rig, "CallRequest");
+        assert_eq!(rig.call(open, write("late")), Err(Errno::EIO));
+        lose(rig, "Cancel");
+        let next = rig.begin(other, write("next"));
+        rig.create(D);
+        rig.run(SECOND);
+        assert_eq!(rig.answer(next), None);
+        rig.heal();
+        rig.finish(next).unwrap();
+        assert_contents(rig, open.file, "next");
+    });
+}
+
+#[test]
+fn a_lock_or_a_lock_file_that_is_granted_after_its_timeout_is_given_up() {
+    let lock_file = || create("dovecot-uidlist.lock");
+    let (mut rig, open) = beside_a_bystander(Rig::new(), |rig, open| {
+        let dir = Open { file: FileId::ROOT, handle: emberfs_types::Handle(999), pid: 999, ..open };
+        lose(rig, "CallReply");
+        let making = rig.begin(dir, lock_file());
+        assert_eq!(rig.call(open, flock(open, LockMode::Exclusive)), Err(Errno::EIO));
+        assert_eq!(rig.finish(making), Err(Errno::EIO));
+    });
+    assert!(!is_locked(&mut rig, open.file));
+    let dir = Open { file: FileId::ROOT, ..rig.create(B) };
+    assert_eq!(rig.call(dir, lookup("dovecot-uidlist.lock")), Err(Errno::ENOENT));
+}
+
+#[test]
+fn an_unlock_that_times_out_succeeds_and_is_made_later() {
+    let (mut rig, open) = beside_a_bystander(Rig::new(), |rig, open| {
+        rig.call(open, flock(open, LockMode::Exclusive)).unwrap();
+        isolate(rig, &[A, B]);
+        for _ in 0..10 {
+            rig.call(open, flock(open, LockMode::Unlocked)).unwrap();
+        }
+        assert!(rig.status(D).routes[0].waiting <= 2);
+        isolate(rig, &[A]);
+        rig.run(2 * SECOND);
+    });
+    assert!(!is_locked(&mut rig, open.file));
+}
+
+#[test]
+fn a_lock_in_another_volume_outlasts_a_failed_change_until_that_is_settled_or_cannot_be_made() {
+    for is_healed in [true, false] {
+        let mut locks = Rig::new();
+        let mut data = locks.second_shard();
+        let holder = locks.create(D);
+        let writer = Open { pid: holder.pid, ..data.create(D) };
+        locks.call(holder, flock(holder, LockMode::Exclusive)).unwrap();
+        data.get_tag(&mut locks, holder);
+        data.lose(|from, _, message| from == D && !message.contains("Renew"));
+        assert_eq!(data.call(writer, write("late")), Err(Errno::EIO));
+        locks.call(holder, flock(holder, LockMode::Unlocked)).unwrap();
+        data.run(2 * SECOND);
+        locks.run(SECOND);
+        assert!(is_locked(&mut locks, holder.file));
+        if is_healed {
+            data.heal();
+        }
+        data.run(if is_healed { SECOND } else { 11 * SECOND });
+        locks.run(SECOND);
+        assert!(!is_locked(&mut locks, holder.file));
+        data.heal();
+        assert_contents(&mut data, writer.file, "");
+    }
+}
+
+#[test]
+fn a_stall_of_the_callers_daemon_counts_only_its_gap() {
+    for gap in [1150, 10_000].map(Duration::from_millis) {
+        let mut rig = Rig::new();
+        let open = rig.create(D);
+        isolate(&mut rig, &[A, B]);
+        let (began, call) = (rig.now(), rig.begin_mounted(open, write("x")));
+        rig.run(Duration::from_millis(3400));
+        rig.stall_daemons(gap);
+        assert_eq!(rig.finish(call), Err(Errno::EIO));
+        let waited = (rig.now() - began).saturating_sub(gap);
+        assert!((4 * SECOND..5 * SECOND).contains(&waited), "it waited for {waited:?}");
+    }
+}
+
+#[test]
+fn two_lease_holders_that_fail_in_turn_fail_no_call() {
+    for (role, is_same_thread) in [PageCacheRole::Uncached, PageCacheRole::Bypassed]
+        .map(|it| [(it, true), (it, false)])
+        .concat()
+    {
+        let mut rig = Rig::new();
+        let [first, second] = [C, D].map(|node| {
+            let open = rig.create(A);
+            rig.call(open, Op::Sync).unwrap();
+            let holder = rig.open(node, open.file);
+            (0..3).for_each(|_| _ = rig.call(holder, write("x")).unwrap());
+            open
+        });
+        let second = if is_same_thread { Open { pid: first.pid, ..second } } else { second };
+        for (open, holder) in [(first, &[C]), (second, &[D])] {
+            isolate(&mut rig, holder);
+            let began = rig.now();
+            let open = Open { handle: emberfs_types::Handle(open.handle.0 + 1000), ..open };
+            rig.call_as(role, open, Op::Open { access: 6 }).unwrap();
+            assert!(rig.now() - began > 2 * SECOND, "it did not wait for the holder");
+        }
+    }
+}
+
+#[test]
+fn a_walk_of_the_library_is_charged_for_its_own_steps_and_for_no_other() {
+    let mut rig = Rig::new();
+    let dir = Open { file: FileId::ROOT, ..rig.create(D) };
+    for (walk, errno) in [(1, Errno::ENOENT), (2, Errno::ENOENT), (2, Errno::EIO)] {
+        rig.task = Task::Walk(walk);
+        rig.create(A);
+        lose(&mut rig, "CallRequest");
+        let step = rig.begin(dir, lookup("absent"));
+        rig.run(3 * SECOND);
+        rig.heal();
+        assert_eq!(rig.finish(step), Err(errno));
+    }
+}
