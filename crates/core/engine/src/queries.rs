@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use emberfs_replication as replication;
 use emberfs_types::{
-    Epoch, FileId, Instant, Journal, Junction, LEASE_TERM, Name, NodeId, Placement, ProcessId,
-    RecoveryTable, SharedArea, VolumeId, VolumeSpace,
+    Epoch, FileId, Instant, Journal, Junction, LEASE_TERM, LockOwner, Name, NodeId, Placement,
+    ProcessId, RecoveryTable, SharedArea, VolumeId, VolumeSpace,
 };
 
 use crate::primary::Primary;
@@ -132,6 +132,11 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
     /// Whether a process holds a lock or a lock file.
     pub fn is_lock_holder(&self, process: ProcessId) -> bool {
         self.writers.lockers().any(|locker| locker == Some(process))
+    }
+
+    /// Whether an owner on this node may hold a lock on a file.
+    pub fn may_hold_lock(&self, file: FileId, owner: LockOwner) -> bool {
+        self.writers.may_hold_lock(file, owner)
     }
 
     /// The processes that are remembered, and whose exits must be reported.

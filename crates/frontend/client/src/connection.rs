@@ -62,7 +62,7 @@ static SERIAL: AtomicU32 = AtomicU32::new(1);
 static BUSY_POLL_USED: AtomicU64 = AtomicU64::new(0);
 
 /// Says which of a process's channels serves a file.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ChannelKey {
     pub mount: MountId,
     pub shard: ShardId,
@@ -82,7 +82,7 @@ impl ChannelKey {
         &SOCKETS[self.index()]
     }
 
-    fn lock_owner(self) -> &'static Hidden {
+    pub fn lock_owner(self) -> &'static Hidden {
         &LOCK_OWNERS[self.index()]
     }
 }

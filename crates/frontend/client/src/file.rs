@@ -24,7 +24,17 @@ fn at(path: &Path) -> Option<At<'_>> {
 
 /// An open file. Its descriptor is lazy until [`AsFd`] or a `fork` needs a real one.
 #[derive(Debug)]
-pub struct File(fs::File);
+pub struct File(fs::File, AfterClose);
+
+/// Is dropped after the descriptor.
+#[derive(Debug, Default)]
+struct AfterClose(calls::Closing);
+
+impl Drop for AfterClose {
+    fn drop(&mut self) {
+        self.0.finish();
+    }
+}
 
 impl File {
     /// Opens a file for reading.
@@ -51,7 +61,7 @@ impl File {
             calls::forget(fd.as_raw_fd());
             Ok(fd)
         })?;
-        Ok(Self(fd.into()))
+        Ok(Self(fd.into(), AfterClose::default()))
     }
 
     /// The file, for a call that the kernel is to make.
@@ -103,13 +113,13 @@ impl File {
 impl From<fs::File> for File {
     fn from(file: fs::File) -> Self {
         calls::forget(file.as_raw_fd());
-        Self(file)
+        Self(file, AfterClose::default())
     }
 }
 
 impl Drop for File {
     fn drop(&mut self) {
-        calls::closing(self.0.as_raw_fd());
+        self.1.0 = calls::closing(self.0.as_raw_fd());
     }
 }
 

@@ -4,7 +4,7 @@ use std::io::{IoSlice, IoSliceMut};
 use std::os::fd::{AsRawFd, BorrowedFd};
 use std::sync::MutexGuard;
 
-use emberfs_shm::{FileCall, Outcome, READ_MAX, Request, WRITE_MAX, now};
+use emberfs_shm::{FileCall, Outcome, READ_MAX, Request, WRITE_MAX};
 use emberfs_types::{Errno, IO_MAX, Lock};
 use rustix::fs::{OFlags, SeekFrom};
 use rustix::io::ReadWriteFlags;
@@ -128,19 +128,7 @@ impl OpenFile<'_> {
     }
 
     fn write_at(&self, data: &[IoSlice], len: usize, offset: u64, sync: bool) -> Served<usize> {
-        let (file, connection) = (self.file, self.connection);
-        if !sync
-            && len <= WRITE_MAX
-            && let Some(open) = self.id()
-            && let Some((generation, token)) = self.grant().get((connection.serial, file, open))
-            && let Some(epoch) = connection.control.permit(file.volume, now())
-            && connection.log(
-                &Request::Logged { file, open, offset, epoch, token },
-                data,
-                generation,
-            )
-        {
-            connection.cache.own_writes.note(file);
+        if !sync && len <= WRITE_MAX && self.log_write(data, offset).is_some() {
             return Some(Ok(len));
         }
         Some(self.write_and_wait(data, len, Some(offset), sync)?.map(|_| len))

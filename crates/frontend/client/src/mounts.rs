@@ -55,7 +55,7 @@ impl<const N: usize> ShortPath<N> {
 }
 
 /// Which mount: its place in the table, and the `st_dev` of its files.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct MountId {
     pub index: usize,
     pub device: u64,

@@ -19,9 +19,10 @@ use rustix::fs::{AtFlags, OFlags, SeekFrom, Statx, StatxFlags};
 use rustix::fs::{fcntl_getfl, makedev, seek, statx};
 
 use crate::connection::{ChannelKey, Connection, Reply, Retry};
+use crate::logging::Grant;
 use crate::mounts::{MountId, Unsure};
 use crate::process::Process;
-use crate::table::{Entry, Grant, Lazy};
+use crate::table::{Entry, Lazy};
 use crate::{Served, descriptors, settings, sys, upgrade};
 
 /// A descriptor on a mount.
@@ -76,7 +77,7 @@ pub fn kernel_stat_unless_foreign(fd: BorrowedFd) -> Option<(&'static Process, M
 }
 
 /// The mount of a real descriptor, if it is on one. `retry` applies if the table of mounts is in use.
-fn locate(
+pub fn locate(
     process: &Process,
     fd: BorrowedFd,
     retry: Retry,

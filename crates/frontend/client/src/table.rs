@@ -11,11 +11,12 @@ use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicI32, AtomicU8, AtomicU32, AtomicU64, AtomicUsize};
 use std::time::Duration;
 
-use emberfs_shm::{Generation, OpenId, WriteToken, now};
+use emberfs_shm::{OpenId, now};
 use emberfs_types::FileId;
 use rustix::thread::nanosleep;
 
 use crate::connection::ChannelKey;
+use crate::logging::Grant;
 use crate::mounts::MountId;
 use crate::mutex::Mutex;
 use crate::process::Process;
@@ -64,19 +65,6 @@ pub struct Entry {
     pub grant: Grant,
 }
 
-/// The node's permission to log writes without waiting. It holds only for the id under which it was
-/// given, since the node revokes it only when that id is closed.
-pub struct Grant {
-    /// Odd while the other fields are being changed. They must never be mixed from two grants.
-    sequence: AtomicU32,
-    /// Zero, or the serial number of the connection that it holds for.
-    connection: AtomicU32,
-    file: AtomicU64,
-    open: AtomicU64,
-    generation: AtomicU64,
-    token: AtomicU64,
-}
-
 /// An open file that the kernel knows nothing of.
 pub struct LazyFile {
     is_taken: AtomicBool,
@@ -112,38 +100,6 @@ pub struct Lazy {
 
 fn pause() {
     let _ = nanosleep(&Duration::from_micros(20).try_into().expect("it is a valid time"));
-}
-
-impl Grant {
-    /// Does nothing if another call is setting the grant too.
-    pub fn set(
-        &self,
-        (connection, file, open): (u32, FileId, OpenId),
-        generation: Generation,
-        token: WriteToken,
-    ) {
-        if self.sequence.fetch_or(1, SeqCst) & 1 == 0 {
-            self.connection.store(connection, SeqCst);
-            self.file.store(file.number(), SeqCst);
-            self.open.store(open.0, SeqCst);
-            self.generation.store(generation.0, SeqCst);
-            self.token.store(token.0, SeqCst);
-            self.sequence.fetch_add(1, SeqCst);
-        }
-    }
-
-    /// The grant, if it was given for this connection, file and id.
-    pub fn get(
-        &self,
-        (connection, file, open): (u32, FileId, OpenId),
-    ) -> Option<(Generation, WriteToken)> {
-        let before = self.sequence.load(SeqCst);
-        let fits = self.connection.load(SeqCst) == connection
-            && self.file.load(SeqCst) == file.number()
-            && self.open.load(SeqCst) == open.0;
-        let grant = (Generation(self.generation.load(SeqCst)), WriteToken(self.token.load(SeqCst)));
-        (fits && before & 1 == 0 && self.sequence.load(SeqCst) == before).then_some(grant)
-    }
 }
 
 impl Entry {
@@ -270,8 +226,12 @@ impl Table {
 
     /// The descriptors that may be placeholders.
     pub fn candidates(&self) -> std::ops::Range<RawFd> {
-        let end = if self.has_lazy_files() { self.end.load(SeqCst) } else { 0 };
-        0..RawFd::try_from(end).expect("the table is small")
+        if self.has_lazy_files() { self.used() } else { 0..0 }
+    }
+
+    /// The descriptors that may ever have been placeholders.
+    pub fn used(&self) -> std::ops::Range<RawFd> {
+        0..RawFd::try_from(self.end.load(SeqCst)).expect("the table is small")
     }
 }
 

@@ -88,13 +88,10 @@ hook!(fdopen(fd: c_int, mode: *const c_char) -> *mut FILE, needs [fd], |next| ne
 hook!(tmpfile | tmpfile64() -> *mut FILE, |next| new_stream(next()));
 hook!(fclose(stream: *mut FILE) -> c_int, |next| {
     calls::stream_closing(number_of(stream));
-    next()
+    calls::Closing::of_real(number_of(stream)).by(next)
 });
 
-hook!(close | __close(fd: c_int) -> c_int, |next| unless_hidden(fd, || {
-    calls::closing(fd);
-    next()
-}));
+hook!(close | __close(fd: c_int) -> c_int, |next| unless_hidden(fd, || calls::closing(fd).by(next)));
 hook!(closefrom(first: c_int) -> c_int, |next| match close_range(first.max(0).cast_unsigned(), c_uint::MAX, 0) {
     0 => 0,
     // The C library has another way, for a sandbox that refuses the system call.

@@ -37,8 +37,7 @@ fn system_call(arguments: &Arguments) -> Result<(), Errno> {
         {
             before_copy(fd, arguments[3])?;
         }
-        libc::SYS_close if calls::is_hidden(fd) => return Err(Errno::EBADF),
-        libc::SYS_close => calls::closing(fd),
+
         libc::SYS_fcntl
         | libc::SYS_fstat
         | libc::SYS_getdents64
@@ -119,6 +118,15 @@ pub unsafe fn unhooked(number: usize, arguments: Arguments) -> isize {
     }
 }
 
+extern "C" fn close_by_number(number: usize, fd: usize) -> isize {
+    if calls::is_hidden(integer(fd)) {
+        return Failure::with(libc::EBADF);
+    }
+    calls::in_call(|| {
+        calls::closing(integer(fd)).by(|| unsafe { unhooked(number, [fd, 0, 0, 0, 0, 0]) })
+    })
+}
+
 extern "C" fn close_range_by_number(_: usize, first: u32, last: u32, flags: u32) -> libc::c_long {
     crate::descriptors::close_range(first, last, flags).into()
 }
@@ -129,6 +137,7 @@ fn system_call_or_transfer(arguments: &Arguments) -> Result<Option<*const c_void
         libc::SYS_sendfile | libc::SYS_splice | libc::SYS_copy_file_range => {
             Ok(Some(crate::transfer::by_number as *const c_void))
         }
+        libc::SYS_close => Ok(Some(close_by_number as *const c_void)),
         libc::SYS_close_range => Ok(Some(close_range_by_number as *const c_void)),
         // These do not come back to the frame that made them.
         libc::SYS_clone | libc::SYS_clone3 | libc::SYS_rt_sigreturn => {

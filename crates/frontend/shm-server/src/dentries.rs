@@ -5,7 +5,7 @@
 //! credentials, and this node leads the volume at the path's end (R10). Any earlier volume on the
 //! path is crossed through fixed directories, which come from the map.
 
-use emberfs_types::{Caller, FileId, Name, VolumeId};
+use emberfs_types::{Caller, FileId, LockOwner, Name, VolumeId};
 
 /// Beyond this depth, names are looked up every time.
 const STEPS_MAX: usize = 16;
@@ -19,6 +19,8 @@ pub struct Tree<'a> {
     pub leads: &'a dyn Fn(VolumeId) -> bool,
     /// The path of a volume's top directory, below the mount.
     pub path_of: &'a dyn Fn(VolumeId) -> Option<String>,
+    /// Whether an owner on this node may hold a lock on a file.
+    pub may_hold_lock: &'a dyn Fn(FileId, LockOwner) -> bool,
 }
 
 #[derive(Default)]

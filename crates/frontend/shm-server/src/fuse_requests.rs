@@ -7,18 +7,17 @@
 //! the name in a pseudo directory, for which the kernel checks nothing. This is only the fallback,
 //! because the kernel accepts the size in a reply to a create even if it knows a newer one.
 
-use emberfs_host::{Origin, ProcStatus};
+use emberfs_host::Origin;
 use emberfs_shm::{LockProbe, OpenId, Probe};
 use emberfs_types::{
-    Answer, Arrival, Call, CallId, Caller, Errno, FileId, Handle, Inode, InodeId, Kind, Lock,
-    LockMode, LockOwner, Op, ProcessId, R_OK, Recipient, Reply, ShardId, Timestamp, VolumeId, W_OK,
+    Answer, Call, CallId, Caller, Errno, FileId, Handle, Inode, InodeId, Kind, Lock, LockMode,
+    LockOwner, Op, ProcessId, R_OK, Recipient, Reply, ShardId, Timestamp, VolumeId, W_OK,
 };
 use rustc_hash::FxHashMap;
 
+use crate::Server;
 use crate::channel::{Channel, ChannelId};
-use crate::files::checked;
 use crate::open_files::{OpenFile, State};
-use crate::{Awaited, Server};
 
 /// Set in the inode of a lock owner probe, whose other bits are its channel. Without it the inode is
 /// a pseudo directory: one for each pid, since the kernel locks a directory while it creates a file.
@@ -33,7 +32,7 @@ pub enum Intercepted {
     Answered(Answer),
     /// It goes on to the engine, changed. The descriptor that it opens is to have this handle.
     Upgrade(Handle),
-    /// It waits for calls that the server has made, and then comes from [`Server::next_closed`].
+    /// It waits for calls that the server has made, and then comes as [`crate::Output::Closed`].
     Held,
 }
 
@@ -100,7 +99,13 @@ impl Server {
 
     /// Inspects a call from the mount. Every such call must pass through here, after the earlier
     /// records of the process logs have been given to the engine.
-    pub fn intercept(&mut self, id: CallId, call: &mut Call, origin: Origin) -> Intercepted {
+    pub fn intercept(
+        &mut self,
+        id: CallId,
+        call: &mut Call,
+        origin: Origin,
+        may_hold_lock: impl Fn(FileId, LockOwner) -> bool,
+    ) -> Intercepted {
         let process = call.caller.process;
         // The kernel sends a release in the background, some time after the close that is counted.
         if let Some(channel) = self.newest_channel(process).filter(|_| call.op != Op::Release) {
@@ -152,6 +157,10 @@ impl Server {
             ) => {
                 if is_close(lock) {
                     self.handle_close(id, call, handle, origin.thread)
+                } else if (lock.start, lock.end) == LockProbe::BEFORE_CLOSE.range() {
+                    let is_noted = may_hold_lock(call.file, LockOwner::Flock(handle))
+                        && self.closes.note(process, origin.thread, call.file, handle);
+                    Some(is_noted.then_some(Reply::Done).ok_or(Errno::ENOLCK))
                 } else {
                     let probe = LockProbe::from_range(lock.start, lock.end);
                     probe.map(|probe| self.register(probe, call, handle, lock))
@@ -159,6 +168,7 @@ impl Server {
             }
             (Op::Release, Some(handle)) => {
                 self.open_files.handle_release(handle);
+                self.closes.handle_release(handle);
                 None
             }
             _ => None,
@@ -288,45 +298,13 @@ impl Server {
                     // A later close may be by a thread that has a table of descriptors to itself.
                     channel.lock_owner.get_or_insert(lock.owner);
                 }
-                if self.unlock_at_exit(id, call.caller.process, origin.thread, *lock) {
+                if self.hold_close(id, call.caller.process, origin.thread, *lock) {
                     return Intercepted::Held;
                 }
                 Ok(Reply::Done)
             }
             _ => Err(Errno::EPERM),
         })
-    }
-
-    /// If a process is ending, does for its lazy files what the kernel does for real ones: `unlock`
-    /// goes to each, before anybody can reap the process. Returns whether there were any.
-    fn unlock_at_exit(
-        &mut self,
-        id: CallId,
-        process: ProcessId,
-        thread: u32,
-        unlock: Lock,
-    ) -> bool {
-        let locked = self.open_files.lazy_and_locked(process);
-        if locked.is_empty() || !ProcStatus::has_left_its_descriptors(thread) {
-            return false;
-        }
-        self.exits.insert(id, locked.len());
-        for OpenFile { file, handle, .. } in locked {
-            let (op, arrival) = (Op::Lock { lock: unlock, wait: false }, Arrival::Waiting);
-            let call = Call { caller: checked(process), file, handle: Some(handle), op, arrival };
-            self.submit(Awaited::Exit(id), call);
-        }
-        true
-    }
-
-    /// Whether a call stands for the close of a lazy file by a process that is ending.
-    pub fn is_unlock_at_exit(&self, id: CallId) -> bool {
-        !self.exits.is_empty() && matches!(self.awaited.get(&id), Some(Awaited::Exit(_)))
-    }
-
-    /// The next close that was [held](Intercepted::Held), and is now to succeed.
-    pub fn next_closed(&mut self) -> Option<CallId> {
-        self.closed.pop()
     }
 
     /// Registers a real descriptor for the access that the kind of the lock proves.
@@ -371,27 +349,21 @@ impl Server {
         let (process, file) = (call.caller.process, call.file);
         for open in self.open_files.sharing(handle, process) {
             let entry = self.open_files.get(process, open).expect("it was just listed");
-            match entry.state {
-                State::Upgraded(slot) => {
-                    entry.state = State::Real;
-                    if let Some((records, slot)) = self.open_files.upgrades.as_mut().zip(slot) {
-                        records.end(slot, process, file, id);
-                    }
+            let ends = match entry.state {
+                State::Upgraded => {
+                    self.open_files.end_upgrade(open, id);
                     return Some(Ok(Reply::Done));
                 }
-                State::Real if entry.may_log => {
-                    let logs = self.by_process.get(&process).into_iter().flatten().map(|&id| {
-                        let receiver = &self.channels[&id].log.receiver;
-                        receiver.revoke();
-                        (id, receiver.end())
-                    });
-                    entry.state = State::Closed(logs.collect());
-                }
-                State::Real => entry.state = State::Closed(Vec::new()),
-                State::Lazy(_) | State::Closed(_) => {}
-            }
+                State::Real if entry.may_log => self.stop_logging_by(process),
+                State::Real => Vec::new(),
+                State::Lazy | State::Closed(_) => continue,
+            };
+            self.open_files.get(process, open).expect("it was just listed").state =
+                State::Closed(ends);
         }
-        let records = self.open_files.upgrades.as_mut()?;
-        records.ends_inherited(process, thread, file, id).then_some(Ok(Reply::Done))
+        self.open_files
+            .upgrades
+            .ends_inherited(process, thread, file, id)
+            .then_some(Ok(Reply::Done))
     }
 }

@@ -44,7 +44,7 @@ impl Server {
         let opens = matches!(call, PathCall::Open { .. });
         if first.len().max(second.len()) >= libc::PATH_MAX as usize
             || second.contains(&0)
-            || (opens && !self.open_files.has_room(channel.process))
+            || (opens && !self.open_files.has_room(channel.process, self.awaited.len()))
         {
             return Err(Outcome::Declined);
         }
@@ -105,11 +105,7 @@ impl Server {
         };
         let opened = job.opened();
         self.channel(id).dentries = job.take_dentries();
-        let is_created = matches!(conclusion, Conclusion::Opened { created: true, .. });
-        let may_log = is_created
-            && (source.as_mut().zip(opened))
-                .is_some_and(|(source, (file, _))| source.allow_logging(file));
-        let attach = |server: &mut Self| {
+        let attach = |server: &mut Self, source: Option<&mut dyn Source>| {
             if let Some(source) = source {
                 server.attach_for_path((id, slot), job.credentials(), &job.steps, source);
             }
@@ -120,7 +116,7 @@ impl Server {
                     self.release(process, file, handle);
                 }
                 if outcome != Outcome::Declined {
-                    attach(self);
+                    attach(self, source);
                 }
                 self.reply(id, slot, &outcome, &[]);
             }
@@ -132,13 +128,9 @@ impl Server {
                 let open = self.open_files.add_lazy(open);
                 // The channel that opened the file knows its id from the start.
                 self.open_file(id, (file, open), 0);
-                // The successful create shows that the process has no pending fence, so it may log
-                // writes (R6).
-                let token = (created && access & W_OK != 0).then(|| {
-                    self.permits.want(file.volume, self.now);
-                    self.allow_logging(id, (file, open), may_log)
-                });
-                attach(self);
+                let token = (source.as_deref_mut().filter(|_| created && access & W_OK != 0))
+                    .map(|source| self.token_after_create(id, (file, open), source));
+                attach(self, source);
                 self.reply(id, slot, &Outcome::Opened { file, inode, open, created, token }, &[]);
             }
         }

@@ -1,22 +1,21 @@
-//! The latest upgrades, recorded for the next daemon.
+//! The upgrades of lazy files, recorded for the next daemon.
 //!
 //! An upgrade ends with the close of a temporary descriptor, which must not drop the process's `fcntl`
-//! locks. That close can reach the next daemon, or be sent again to it after a crash.
+//! locks. That close can reach the next daemon, or be sent again to it after a crash. A record has the
+//! slot that its file had while it was lazy, until that file is closed. So none displaces another.
 
 use std::path::{Path, PathBuf};
 
 use emberfs_journal::{MappedRecoveryTable, OpenError};
 use emberfs_types::{CallId, FileId, ProcessId, RECOVERY_ENTRY_MAX, RecoveryTable, ShardId};
 
-/// The slots are used in turn, except that one whose close is still due is passed over.
-const SLOTS: u32 = 1024;
+use crate::open_files::{OpenFile, RECOVERY_TABLE_SLOTS};
 
-/// A process, the thread that upgrades, its file, and the id of the close if that has come.
-type Record = (ProcessId, u32, FileId, Option<u64>);
+/// A file, the thread that upgrades it, and the id of the close if that has come.
+type Record = (OpenFile, u32, Option<u64>);
 
 pub struct UpgradeRecords {
     table: MappedRecoveryTable,
-    next: u32,
     /// What earlier daemons have left, by slot.
     inherited: Vec<(u32, Record)>,
 }
@@ -27,35 +26,37 @@ pub fn directory(runtime_dir: &Path, shard: ShardId) -> PathBuf {
 
 impl UpgradeRecords {
     pub fn recover(runtime_dir: &Path, shard: ShardId) -> Result<Self, OpenError> {
-        let table = MappedRecoveryTable::with_slots(&directory(runtime_dir, shard), SLOTS)?;
-        let read = |slot| Some((slot, postcard::from_bytes(&table.get(slot)?).ok()?));
-        let inherited: Vec<(u32, Record)> = (0..SLOTS).filter_map(read).collect();
-        let last_due = inherited.iter().rfind(|(_, (.., close))| close.is_none());
-        Ok(Self { next: last_due.map_or(0, |(slot, _)| slot + 1), table, inherited })
+        let table =
+            MappedRecoveryTable::with_slots(&directory(runtime_dir, shard), RECOVERY_TABLE_SLOTS)?;
+        let mut this = Self { table, inherited: Vec::new() };
+        this.inherited =
+            (0..RECOVERY_TABLE_SLOTS).filter_map(|it| Some((it, this.get(it)?))).collect();
+        Ok(this)
     }
 
-    /// Records an upgrade, and gives its slot. If every slot's close is due, the next in turn is lost.
-    pub fn begin(&mut self, process: ProcessId, thread: u32, file: FileId) -> u32 {
-        let mut slots = (self.next..self.next + SLOTS).map(|slot| slot % SLOTS);
-        let slot = slots.find(|&slot| !self.is_due(slot)).unwrap_or(self.next % SLOTS);
-        self.next = slot + 1;
-        self.put(slot, (process, thread, file, None));
-        slot
+    /// The slot and the file of each record that an earlier daemon has left.
+    pub fn inherited(&self) -> impl Iterator<Item = (u32, OpenFile)> {
+        self.inherited.iter().map(|&(slot, (open, ..))| (slot, open))
     }
 
-    /// Whether the close of the upgrade in a slot may still come. A process can die without it.
-    fn is_due(&self, slot: u32) -> bool {
-        let exists = |process: ProcessId| Path::new(&format!("/proc/{}", process.pid)).exists();
-        self.get(slot).is_some_and(|(process, .., close)| close.is_none() && exists(process))
+    /// Clears some of those records, and gives their slots.
+    pub fn clear_inherited(&mut self, is_over: impl Fn(u32, &OpenFile) -> bool) -> Vec<u32> {
+        let over = self.inherited.extract_if(.., |(slot, (open, ..))| is_over(*slot, open));
+        over.map(|(slot, _)| slot).inspect(|&slot| self.table.clear(slot)).collect()
     }
 
-    /// Records which close has ended the upgrade in a slot, unless that has been used again.
-    pub fn end(&mut self, slot: u32, process: ProcessId, file: FileId, close: CallId) {
-        if let Some(found @ (_, thread, ..)) = self.get(slot)
-            && found == (process, thread, file, None)
-        {
-            self.put(slot, (process, thread, file, Some(close.0)));
-        }
+    pub fn begin(&mut self, slot: u32, open: OpenFile, thread: u32) {
+        self.put(slot, (open, thread, None));
+    }
+
+    /// Records which close has ended the upgrade in a slot.
+    pub fn end(&mut self, slot: u32, close: CallId) {
+        let (open, thread, _) = self.get(slot).expect("a record outlasts its upgrade");
+        self.put(slot, (open, thread, Some(close.0)));
+    }
+
+    pub fn clear(&mut self, slot: u32) {
+        self.table.clear(slot);
     }
 
     /// Whether a close ends an upgrade that an earlier daemon made. The handle would not tell, since an
@@ -68,11 +69,14 @@ impl UpgradeRecords {
         file: FileId,
         close: CallId,
     ) -> bool {
-        let find =
-            |close| self.inherited.iter().position(|it| it.1 == (process, thread, file, close));
+        let find = |close| {
+            self.inherited.iter().position(|&(_, (open, by, ended))| {
+                (open.process, open.file, by, ended) == (process, file, thread, close)
+            })
+        };
         let Some(index) = find(Some(close.0)).or_else(|| find(None)) else { return false };
-        let (slot, _) = self.inherited.swap_remove(index);
-        self.end(slot, process, file, close);
+        self.inherited[index].1.2 = Some(close.0);
+        self.end(self.inherited[index].0, close);
         true
     }
 
@@ -82,53 +86,66 @@ impl UpgradeRecords {
 
     fn put(&mut self, slot: u32, record: Record) {
         let mut entry = [0; RECOVERY_ENTRY_MAX];
+        let entry = postcard::to_slice(&record, &mut entry).expect("a record fits");
         self.table.clear(slot);
-        self.table.put(slot, postcard::to_slice(&record, &mut entry).expect("a record fits"));
+        self.table.put(slot, entry);
     }
 }
 
-#[test]
-fn the_next_daemon_knows_the_close_that_ends_an_upgrade_and_no_other() {
-    let (dir, process, file) = (tempfile::tempdir().unwrap(), ProcessId::default(), FileId::ROOT);
-    let start = || UpgradeRecords::recover(dir.path(), ShardId::FIRST).unwrap();
-    start().begin(process, 7, file);
-    assert!(!start().ends_inherited(process, 8, file, CallId(1)), "that is another thread");
-    assert!(start().ends_inherited(process, 7, file, CallId(2)));
-    let mut third = start();
-    assert!(!third.ends_inherited(process, 7, file, CallId(4)));
-    assert!(third.ends_inherited(process, 7, file, CallId(2)), "the reply may have been lost");
-}
+#[cfg(test)]
+mod tests {
+    use emberfs_types::Handle;
 
-#[test]
-fn a_record_is_kept_until_its_close_unless_its_process_has_gone() {
-    let (dir, gone, file) = (tempfile::tempdir().unwrap(), ProcessId::default(), FileId::ROOT);
-    let live = ProcessId { pid: std::process::id(), ..gone };
-    let start = || UpgradeRecords::recover(dir.path(), ShardId::FIRST).unwrap();
-    start().begin(live, 1, file);
-    let mut second = start();
-    second.begin(live, 2, file);
-    second.begin(gone, 3, file);
-    for close in 0..2 * SLOTS {
-        let slot = second.begin(live, 4, file);
-        second.end(slot, live, file, CallId(close.into()));
-    }
-    drop(second);
-    let (mut third, close) = (start(), CallId(u64::MAX));
-    assert!(third.ends_inherited(live, 1, file, close));
-    assert!(third.ends_inherited(live, 2, file, close));
-    assert!(!third.ends_inherited(gone, 3, file, close));
-}
+    use super::*;
+    use crate::open_files::OpenFiles;
 
-#[test]
-#[should_panic(expected = "the record was lost")]
-fn known_bug_too_many_unfinished_upgrades_lose_a_record() {
-    let (dir, file) = (tempfile::tempdir().unwrap(), FileId::ROOT);
-    let process = ProcessId { pid: std::process::id(), started: 0 };
-    let start = || UpgradeRecords::recover(dir.path(), ShardId::FIRST).unwrap();
-    let mut first = start();
-    for thread in 0..=SLOTS {
-        first.begin(process, thread, file);
+    const PROCESS: ProcessId = ProcessId { pid: 1, started: 0 };
+
+    /// Upgrades a file whose handle is the thread's number.
+    fn upgrade(files: &mut OpenFiles, thread: u32) {
+        let (file, handle) = (FileId::ROOT, Handle(thread.into()));
+        let id = files.add_lazy(OpenFile {
+            process: PROCESS,
+            file,
+            handle,
+            access: 0,
+            is_directory: false,
+        });
+        files.upgrade(id, thread);
     }
-    drop(first);
-    assert!(start().ends_inherited(process, 0, file, CallId(1)), "the record was lost");
+
+    fn ends(files: &mut OpenFiles, thread: u32, close: u64) -> bool {
+        files.upgrades.ends_inherited(PROCESS, thread, FileId::ROOT, CallId(close))
+    }
+
+    #[test]
+    fn the_next_daemon_knows_the_close_that_ends_an_upgrade_and_no_other() {
+        let dir = tempfile::tempdir().unwrap();
+        let start = || OpenFiles::recover(dir.path(), ShardId::FIRST).unwrap();
+        upgrade(&mut start(), 7);
+        assert!(!ends(&mut start(), 8, 1), "that is another thread");
+        assert!(ends(&mut start(), 7, 2));
+        let mut third = start();
+        assert!(!ends(&mut third, 7, 4));
+        assert!(ends(&mut third, 7, 2), "the reply may have been lost");
+    }
+
+    #[test]
+    fn too_many_unfinished_upgrades_lose_no_record_and_their_slots_come_back() {
+        let dir = tempfile::tempdir().unwrap();
+        let start = || OpenFiles::recover(dir.path(), ShardId::FIRST).unwrap();
+        let (mut first, mut threads) = (start(), 0);
+        while first.has_room(PROCESS, 0) {
+            upgrade(&mut first, threads);
+            threads += 1;
+        }
+        drop(first);
+        let mut second = start();
+        assert!(threads > 1024 && (0..threads).all(|it| ends(&mut second, it, it.into())));
+        let has_room_for_all =
+            |it: &OpenFiles| it.has_room(PROCESS, RECOVERY_TABLE_SLOTS as usize - 1);
+        assert!(!has_room_for_all(&second));
+        (0..threads).for_each(|it| second.handle_release(Handle(it.into())));
+        assert!(has_room_for_all(&second) && !ends(&mut second, 0, 0));
+    }
 }

@@ -2,18 +2,19 @@
 
 use std::fs::{self, File};
 use std::io::Write;
-use std::os::fd::AsRawFd;
+use std::os::fd::{AsRawFd, IntoRawFd};
+use std::path::Path;
 use std::sync::mpsc;
 use std::thread;
 
 use emberfs_harness::{Signal, wait_for};
-use rustix::fs::{FlockOperation, OFlags, fcntl_lock};
+use rustix::fs::{FlockOperation, OFlags, fcntl_lock, flock};
 
 use crate::faults::signal;
 use crate::{LAZY, builder, check_alone_with, check_with, create, raw_open, wait_until_served};
 
 /// The library upgrades every descriptor before a system call that it does not know.
-pub fn upgrade_all() {
+fn upgrade_all() {
     unsafe { libc::syscall(libc::SYS_getppid) };
 }
 
@@ -70,5 +71,64 @@ fn a_scan_of_the_descriptors_drops_no_lock_of_another_thread() {
                 upgrade_all();
             }
         });
+    });
+}
+
+/// Opens and locks a file on a replica's node, and has `close` close it. The primary's node must then
+/// get the lock at once.
+fn check_flock_ends(dir: &Path, other: &Path, close: impl Fn(File)) {
+    let rival = raw_open(&dir.join("file"), OFlags::RDWR | OFlags::CREATE);
+    for _ in 0..100 {
+        let file = File::open(other.join("file")).unwrap();
+        file.try_lock().unwrap();
+        close(file);
+        assert_eq!(flock(&rival, FlockOperation::NonBlockingLockExclusive), Ok(()));
+        flock(&rival, FlockOperation::Unlock).unwrap();
+    }
+}
+
+#[test]
+fn a_flock_has_ended_on_every_node_when_its_last_close_returns() {
+    let ways: [fn(i32) -> i32; 5] = [
+        |fd| unsafe { libc::close(fd) },
+        |fd| unsafe { libc::syscall(libc::SYS_close, fd) as i32 },
+        |fd| unsafe { libc::fclose(libc::fdopen(fd, c"r".as_ptr())) },
+        |fd| unsafe { libc::close_range(fd.cast_unsigned(), fd.cast_unsigned(), 0) },
+        |fd| unsafe { libc::close(libc::dup2(2, fd)) },
+    ];
+    check_with(LAZY, |dir, other| {
+        check_flock_ends(dir, other, drop);
+        for close in ways {
+            check_flock_ends(dir, other, |file| {
+                upgrade_all();
+                assert_eq!(close(file.into_raw_fd()), 0);
+            });
+        }
+    });
+}
+
+#[test]
+fn a_flock_ends_with_its_close_beside_a_scan_of_the_descriptors() {
+    check_with(LAZY, |dir, other| {
+        thread::scope(|scope| {
+            let locker = scope.spawn(|| check_flock_ends(dir, other, drop));
+            while !locker.is_finished() {
+                upgrade_all();
+                thread::sleep(std::time::Duration::from_micros(200));
+            }
+        });
+    });
+}
+
+#[test]
+fn a_flock_outlasts_a_close_that_is_not_its_last() {
+    check_with(LAZY, |dir, other| {
+        let file = create(&other.join("file"));
+        file.try_lock().unwrap();
+        upgrade_all();
+        let _unseen = rustix::io::dup(&file).unwrap();
+        drop(file);
+        let rival = raw_open(&dir.join("file"), OFlags::RDWR);
+        assert!(flock(&rival, FlockOperation::NonBlockingLockExclusive).is_err());
     });
 }

@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use emberfs_engine::{Admitted, Drain};
 use emberfs_fuse::{CallbackView, StallView};
 use emberfs_shm::now;
-use emberfs_shm_server::{Intercepted, Loss, Server};
+use emberfs_shm_server::{Intercepted, Loss, Output, Server};
 use emberfs_types::{
     Answer, Call, CallId, EioCause, Errno, FileId, Instant, Invalidation, LockMode, Op,
     PageCacheRole, ProcessId, ShardId, VolumeId,
@@ -38,7 +38,8 @@ impl Shard {
         if let Some(owner) = origin.lock_owner {
             self.engine.note_lock_owner(call.caller.process, owner);
         }
-        match self.library.intercept(id, &mut call, origin) {
+        let may_hold_lock = |file, owner| self.engine.may_hold_lock(file, owner);
+        match self.library.intercept(id, &mut call, origin, may_hold_lock) {
             Intercepted::Answered(answer) => _ = self.answer_mount(id, answer),
             Intercepted::Held => _ = self.admit_library_calls(),
             Intercepted::Upgrade(handle) => {
@@ -100,22 +101,29 @@ impl Shard {
         self.engine.handle_call_with_role(id, call, role);
     }
 
-    /// Returns whether the library had any calls.
+    /// Carries out the library's outputs. Returns whether it had any calls.
     pub(super) fn admit_library_calls(&mut self) -> bool {
-        fence_losses(&mut self.library, &mut self.engine);
         let mut had_any = false;
-        while let Some((id, call)) = self.library.next_call() {
-            if self.must_postpone(&call) {
+        while let Some(output) = self.library.poll() {
+            had_any |= matches!(output, Output::Call(..) | Output::Interrupt(_));
+            match output {
+                Output::Loss(loss) => fence(loss, &mut self.engine),
+                Output::NewProcess(process) => self.engine.handle_process_log(process),
                 // The library then makes the call through the mount.
-                self.library.handle_answer(id, Err(Errno::EINTR), &mut self.engine);
-            } else {
-                self.admit(id, call);
+                Output::Call(id, call) if self.must_postpone(&call) => {
+                    self.library.handle_answer(id, Err(Errno::EINTR), &mut self.engine);
+                }
+                Output::Call(id, call) => self.admit(id, call),
+                Output::Interrupt(id) => self.engine.handle_interrupt(id),
+                Output::Closed(id) => _ = self.answer_mount(id, Ok(emberfs_types::Reply::Done)),
+                Output::RaiseSize(id, file, size) => {
+                    self.tend_at = self.now;
+                    let mut session = self.common.mount.session();
+                    session.page_cache().raise_size(id, file, size, self.is_polling);
+                    mount::report_invalidations(&mut session, &self.common.mailboxes);
+                }
+                Output::Wake(wakeup) => self.replies.extend([Reply::Library(wakeup)].into_iter()),
             }
-            had_any = true;
-        }
-        while let Some(id) = self.library.next_interrupt() {
-            self.engine.handle_interrupt(id);
-            had_any = true;
         }
         had_any
     }
@@ -156,7 +164,7 @@ impl Shard {
 
     fn role(&self, id: CallId, call: &Call) -> PageCacheRole {
         // The engine must take this for the kernel's close, and so first wait for the process's calls.
-        if self.library.is_unlock_at_exit(id) {
+        if self.library.is_unlock_at_close(id) {
             return PageCacheRole::Uncached;
         } else if Server::owns(id) {
             return PageCacheRole::Bypassed;
@@ -170,9 +178,6 @@ impl Shard {
         self.activity.end(id, answer.is_err(), now);
         if Server::owns(id) {
             self.library.handle_answer(id, answer, &mut self.engine);
-            while let Some(close) = self.library.next_closed() {
-                self.answer_mount(close, Ok(emberfs_types::Reply::Done));
-            }
             false
         } else if VolumeAdmin::owns(id) {
             self.engine.handle_exit(self.volume_admin.finish(id, answer));
@@ -209,18 +214,6 @@ impl Shard {
         }
         session.page_cache().invalidate(invalidation, poller.is_polling());
         mount::report_invalidations(&mut session, &self.common.mailboxes);
-    }
-
-    /// Wakes the callers that have been answered.
-    pub(super) fn deliver_replies(&mut self, poller: &Poller) {
-        while let Some((id, inode, size)) = self.library.next_raise() {
-            self.tend_at = self.now;
-            let mut session = self.common.mount.session();
-            session.page_cache().raise_size(id, inode, size, poller.is_polling());
-            mount::report_invalidations(&mut session, &self.common.mailboxes);
-        }
-        self.replies.extend(self.library.wakeups().map(Reply::Library));
-        self.replies.deliver(&self.common.completions, self.now);
     }
 
     /// Extends the page cache's deadlines, if that is due or this turn has used the mount.
@@ -270,18 +263,16 @@ impl StallView for EngineStalls<'_> {
     }
 }
 
-/// Fences the processes for which the library's server has found a loss (R6).
-pub(super) fn fence_losses(library: &mut Server, engine: &mut Engine) {
-    while let Some(loss) = library.next_loss() {
-        match loss {
-            Loss::Write(process, file) => {
-                EioCause::LostWrite.report(file, process.pid);
-                engine.handle_lost_write(process, file);
-            }
-            Loss::Doubt(process, volume) => {
-                tracing::warn!(pid = process.pid, %volume, "fencing a process whose change got no answer");
-                engine.handle_doubt(process, volume);
-            }
+/// Fences a process for which the library's server has found a loss (R6).
+pub(super) fn fence(loss: Loss, engine: &mut Engine) {
+    match loss {
+        Loss::Write(process, file) => {
+            EioCause::LostWrite.report(file, process.pid);
+            engine.handle_lost_write(process, file);
+        }
+        Loss::Doubt(process, volume) => {
+            tracing::warn!(pid = process.pid, %volume, "fencing a process whose change got no answer");
+            engine.handle_doubt(process, volume);
         }
     }
 }

@@ -116,6 +116,8 @@ pub struct Shard {
     deadline: Instant,
     /// When the mount next needs attention. All shards share its lock, so it is not taken in every turn.
     tend_at: Instant,
+    /// Whether the thread was polling when this turn began.
+    is_polling: bool,
     is_asleep: bool,
     is_stopping: bool,
     /// The waits for locks that have been interrupted only because the daemon is stopping.
@@ -166,7 +168,9 @@ impl Shard {
         net.await_revocations();
 
         engine.set_version(common.version.get());
-        calls::fence_losses(&mut library, &mut engine);
+        while let Some(emberfs_shm_server::Output::Loss(loss)) = library.poll() {
+            calls::fence(loss, &mut engine);
+        }
         let remembered = engine.processes().into_iter().chain(library.processes());
         let exited = remembered.filter(|&process| !common.mount.processes().watch(process));
         let inputs = exited.map(Input::Exit).collect();
@@ -192,6 +196,7 @@ impl Shard {
             now: Instant::default(),
             deadline: Instant::default(),
             tend_at: Instant::default(),
+            is_polling: false,
             is_asleep: false,
             is_stopping: false,
             withdrawn: std::collections::BTreeSet::new(),
@@ -237,6 +242,7 @@ impl Shard {
             self.engine.set_time(self.now, wall_clock());
             self.engine.set_version(self.common.version.get());
             self.activity.set_time(self.now);
+            self.is_polling = poller.is_polling();
             self.hand_in(poller)?;
             self.carry_out(poller)?;
         }
@@ -263,11 +269,9 @@ impl Shard {
             dentry_generation: self.engine.dentry_generation(),
             leads: &|volume| self.engine.leads(volume),
             path_of: &|volume| Some(self.engine.placement(volume)?.path),
+            may_hold_lock: &|file, owner| self.engine.may_hold_lock(file, owner),
         };
         let mut has_traffic = self.library.gather(self.now, &mut self.handles, tree);
-        while let Some(process) = self.library.next_new_process() {
-            self.engine.handle_process_log(process);
-        }
         self.report_flush()?;
         self.admit_library_calls();
 
@@ -350,7 +354,7 @@ impl Shard {
             // On tmpfs the flush completes at once, so a replica acknowledges in this same turn.
             self.engine.journal_mut().start_flush();
             again |= self.report_flush()?;
-            self.deliver_replies(poller);
+            self.replies.deliver(&self.common.completions, self.now);
         }
         self.admission.look_ahead(|| self.engine.uncommitted());
         self.finish_syncs();

@@ -26,7 +26,7 @@ pub struct Permits {
 
 impl Permits {
     /// Notes a write that had to wait, so that the next may not have to.
-    pub fn want(&mut self, volume: VolumeId, now: Instant) {
+    pub(super) fn want(&mut self, volume: VolumeId, now: Instant) {
         let shown = self.shown.entry(ControlPage::place(volume)).or_insert(Shown {
             volume,
             permit: None,
@@ -38,14 +38,14 @@ impl Permits {
     }
 
     /// Whether a volume's permit is on the control page.
-    pub fn is_shown(&self, volume: VolumeId) -> bool {
+    pub(super) fn is_shown(&self, volume: VolumeId) -> bool {
         let shown = self.shown.get(&ControlPage::place(volume));
         shown.is_some_and(|shown| shown.volume == volume && shown.permit.is_some())
     }
 
     /// Publishes the current permits, and returns the volumes whose permits have been revoked. A process
     /// may have read one just before, so every log's generation must then be advanced (R9).
-    pub fn refresh(
+    pub(super) fn refresh(
         &mut self,
         control: &ControlPage,
         now: Instant,

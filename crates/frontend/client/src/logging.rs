@@ -1,0 +1,69 @@
+//! Decides whether a write may be logged, and so return without waiting for the node (R9, R10).
+//!
+//! That takes a [`Grant`] for the descriptor, a permit for the volume on the control page, and a log that
+//! is still in the grant's generation. The server's module of the same name gives out all three.
+
+use std::io::IoSlice;
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicU32, AtomicU64};
+
+use emberfs_shm::{Generation, OpenId, Request, WriteToken, now};
+use emberfs_types::FileId;
+
+use crate::open_file::OpenFile;
+
+/// The node's permission to log writes without waiting. It holds only for the id under which it was
+/// given, since the node revokes it only when that id is closed.
+pub struct Grant {
+    /// Odd while the other fields are being changed. They must never be mixed from two grants.
+    sequence: AtomicU32,
+    /// Zero, or the serial number of the connection that it holds for.
+    connection: AtomicU32,
+    file: AtomicU64,
+    open: AtomicU64,
+    generation: AtomicU64,
+    token: AtomicU64,
+}
+
+impl Grant {
+    /// Does nothing if another call is setting the grant too.
+    pub fn set(
+        &self,
+        (connection, file, open): (u32, FileId, OpenId),
+        generation: Generation,
+        token: WriteToken,
+    ) {
+        if self.sequence.fetch_or(1, SeqCst) & 1 == 0 {
+            self.connection.store(connection, SeqCst);
+            self.file.store(file.number(), SeqCst);
+            self.open.store(open.0, SeqCst);
+            self.generation.store(generation.0, SeqCst);
+            self.token.store(token.0, SeqCst);
+            self.sequence.fetch_add(1, SeqCst);
+        }
+    }
+
+    /// The grant, if it was given for this connection, file and id.
+    pub fn get(
+        &self,
+        (connection, file, open): (u32, FileId, OpenId),
+    ) -> Option<(Generation, WriteToken)> {
+        let before = self.sequence.load(SeqCst);
+        let fits = self.connection.load(SeqCst) == connection
+            && self.file.load(SeqCst) == file.number()
+            && self.open.load(SeqCst) == open.0;
+        let grant = (Generation(self.generation.load(SeqCst)), WriteToken(self.token.load(SeqCst)));
+        (fits && before & 1 == 0 && self.sequence.load(SeqCst) == before).then_some(grant)
+    }
+}
+
+impl OpenFile<'_> {
+    /// Logs a write that fits one record. `None` if it must wait for the node instead.
+    pub fn log_write(&self, data: &[IoSlice], offset: u64) -> Option<()> {
+        let (file, open, connection) = (self.file, self.id()?, self.connection);
+        let (generation, token) = self.grant().get((connection.serial, file, open))?;
+        let epoch = connection.control.permit(file.volume, now())?;
+        let request = Request::Logged { file, open, offset, epoch, token };
+        connection.log(&request, data, generation).then(|| connection.cache.own_writes.note(file))
+    }
+}

@@ -1,0 +1,216 @@
+//! Decides whether a process may log a write, which then returns before the node has seen it (R9, R10).
+//!
+//! A process needs all three of these. Only this module gives them out and takes them back.
+//!
+//! | what | covers | given | taken back |
+//! | --- | --- | --- | --- |
+//! | a [permit](permits) | one volume and epoch, for all processes | while the engine has one, and somebody writes | by clearing it on the control page |
+//! | a [`WriteToken`] | one process and file | with the reply to a write, a create or an `fsync`, once the engine [agrees](Source::allow_logging) and the intent file names the file | never: it only proves a right to write |
+//! | the log's generation | all tokens of one log | with each token | by advancing it |
+//!
+//! Publishing a record fails atomically if the generation has advanced. So a revocation divides the log
+//! into writes that must be honoured, and none after them. The process's side of the rule is the
+//! client's module of the same name.
+
+mod permits;
+
+use bytes::Bytes;
+use emberfs_cache::{Loggers, Source};
+use emberfs_shm::{FileCall, OpenId, WriteToken};
+use emberfs_types::{
+    Answer, Arrival, Call, Epoch, Errno, FileId, Instant, ProcessId, Reply, VolumeId, W_OK,
+};
+use tracing::warn;
+
+use crate::channel::{Channel, ChannelId};
+use crate::files::{FileRequest, checked, write};
+use crate::logs::Log;
+use crate::open_files::{Entry, State};
+use crate::{Awaited, Server};
+pub use permits::Permits;
+
+/// Where a log ended when each of these volumes lost its permit, if records are left before that.
+#[derive(Default)]
+pub struct Revocations(Vec<(VolumeId, u64)>);
+
+impl Server {
+    /// Publishes the engine's permits.
+    pub(crate) fn refresh_permits(
+        &mut self,
+        permit: impl Fn(VolumeId) -> Option<(Epoch, Instant)>,
+    ) {
+        let revoked = self.permits.refresh(&self.control, self.now, permit);
+        if !revoked.is_empty() {
+            self.channels.values_mut().for_each(|channel| channel.revoke_permits(&revoked));
+        }
+    }
+
+    /// Asks for a permit if a call that is beginning could have been logged.
+    pub(crate) fn want_permit_for(&mut self, request: FileRequest) {
+        if let FileCall::Write { offset: Some(_), sync: false } = request.call {
+            self.permits.want(request.file.volume, self.now);
+        }
+    }
+
+    /// The token for a new file. The create has shown that the process has no pending fence (R6).
+    pub(crate) fn token_after_create(
+        &mut self,
+        id: ChannelId,
+        (file, open): (FileId, OpenId),
+        source: &mut dyn Source,
+    ) -> WriteToken {
+        self.permits.want(file.volume, self.now);
+        self.allow_logging(id, (file, open), source.allow_logging(file))
+    }
+
+    /// The token that comes with the answer to a call on an open file, if any. An error may stand for
+    /// a fence, so it revokes the tokens that the process has.
+    pub(crate) fn token_after(
+        &mut self,
+        request: FileRequest,
+        answer: &Answer,
+        source: &mut dyn Source,
+    ) -> Option<WriteToken> {
+        let FileRequest { channel: id, file, open, call, .. } = request;
+        let is_allowed = match answer {
+            Ok(Reply::Written { .. }) => source.allow_logging(file),
+            Ok(_)
+                if call == FileCall::SyncAndRenew
+                    && self.open_file(id, (file, open), W_OK).is_some_and(|it| it.may_log)
+                    && source.allow_logging(file) =>
+            {
+                true
+            }
+            Ok(_) | Err(Errno::EFBIG | Errno::EINTR | Errno::EAGAIN) => return None,
+            Err(_) => {
+                self.channel(id).log.receiver.revoke();
+                return None;
+            }
+        };
+        Some(self.allow_logging(id, (file, open), is_allowed))
+    }
+
+    /// Revokes the tokens of a process that has closed a descriptor. Gives the end of each of its logs.
+    pub(crate) fn stop_logging_by(&self, process: ProcessId) -> Vec<(ChannelId, u64)> {
+        let revoke = |&id| {
+            let receiver = &self.channels[&id].log.receiver;
+            receiver.revoke();
+            (id, receiver.end())
+        };
+        self.by_process.get(&process).into_iter().flatten().map(revoke).collect()
+    }
+
+    /// Makes every process wait for its next write to each file.
+    pub fn stop_logging(&self) {
+        self.channels.values().for_each(|channel| channel.log.receiver.revoke());
+    }
+
+    /// Lets a process log writes to an open file. Unless the engine has allowed that, the token is
+    /// revoked before the process has it.
+    fn allow_logging(
+        &mut self,
+        id: ChannelId,
+        (file, open): (FileId, OpenId),
+        is_allowed: bool,
+    ) -> WriteToken {
+        let process = self.channels[&id].process;
+        if !is_allowed {
+            self.channel(id).log.receiver.revoke();
+        }
+        match self.open_file(id, (file, open), 0) {
+            // A copy of the descriptor was closed while the write was under way. A write that was
+            // logged under this id would be lost, so the token is revoked before the process has it.
+            None | Some(Entry { state: State::Closed(_), .. }) => {
+                self.channel(id).log.receiver.revoke();
+            }
+            Some(entry) => {
+                if !std::mem::replace(&mut entry.may_log, true) {
+                    self.open_files.loggers.add(file, process, &self.generations);
+                }
+            }
+        }
+        let token = self.logs.write_token(process, file);
+        let channel = self.channels.get_mut(&id).expect("a channel outlives its calls");
+        channel.intend_writes(file, token, &self.open_files.loggers);
+        token
+    }
+
+    /// Submits a logged write, which has already returned in the process. If the file is no longer
+    /// open, or the write had no permit, it is lost. It is then submitted under an epoch that never had
+    /// a primary, so that the engine refuses it and fences the process and the file (R6).
+    pub(crate) fn begin_logged_write(
+        &mut self,
+        (id, place): (ChannelId, u64),
+        (file, open, token): (FileId, OpenId, WriteToken),
+        (offset, epoch): (u64, Epoch),
+        data: Bytes,
+    ) {
+        let process = self.channel(id).process;
+        if token != self.logs.write_token(process, file) {
+            warn!(pid = process.pid, "a process logged a write that it may not make");
+            self.channel(id).log.receiver.settle(place);
+            return self.close(id);
+        }
+        // The engine never refuses a write that has returned for a quota or for lack of space. It only
+        // takes the permit away, and so that must bind a process that ignores the control page too.
+        let is_permitted = self.permits.is_shown(file.volume)
+            || self.channel(id).precedes_revocation(file.volume, place);
+        let entry = self.open_file(id, (file, open), W_OK).filter(|_| is_permitted);
+        let is_in_time = |entry: &&mut Entry| match &entry.state {
+            State::Closed(ends) => ends.iter().any(|&(log, end)| log == id && place < end),
+            _ => true,
+        };
+        let handle = entry.filter(is_in_time).map(|entry| entry.open.handle);
+        let arrival = Arrival::Logged(if handle.is_some() { epoch } else { Epoch(0) });
+        let op = self.keep_set_id_for_root(id, write(Some(offset), data, false));
+        let call = Call { caller: checked(process), file, handle, op, arrival };
+        self.submit(Awaited::Logged(id, place), call);
+    }
+
+    /// Frees the space of a logged write. If it has failed, the engine has fenced the process, whose
+    /// next write must get the error.
+    pub(crate) fn end_logged_write(&mut self, id: ChannelId, place: u64, answer: &Answer) {
+        let receiver = &mut self.channel(id).log.receiver;
+        receiver.settle(place);
+        if answer.is_err() {
+            receiver.revoke();
+        }
+    }
+}
+
+impl Channel {
+    /// Stops the process from logging under permits that have just been taken off the control page.
+    fn revoke_permits(&mut self, volumes: &[VolumeId]) {
+        let receiver = &self.log.receiver;
+        receiver.revoke();
+        self.revocations.0.retain(|(volume, _)| !volumes.contains(volume));
+        let end = receiver.plausible_end();
+        self.revocations.0.extend(volumes.iter().map(|&volume| (volume, end)));
+        self.revocations.0.retain(|&(_, end)| !receiver.has_taken(end));
+    }
+
+    /// Whether the record at `place` was in the log when a volume's permit was last revoked.
+    fn precedes_revocation(&self, volume: VolumeId, place: u64) -> bool {
+        self.revocations.0.iter().any(|&(revoked, end)| revoked == volume && place < end)
+    }
+
+    /// Names a file in the log's intent file, since the process is about to get a token for it. If
+    /// there is no room for that, the token is revoked.
+    fn intend_writes(&mut self, file: FileId, token: WriteToken, loggers: &Loggers) {
+        if self.log.intents.add(file, token).is_err() {
+            self.trim_intents(loggers);
+            if self.log.intents.add(file, token).is_err() {
+                self.log.receiver.revoke();
+            }
+        }
+    }
+
+    /// Takes the files that the process has closed out of the intent file, if no write is unanswered.
+    pub fn trim_intents(&mut self, loggers: &Loggers) {
+        let Log { receiver, intents, .. } = &mut self.log;
+        let is_open = |file| !receiver.is_closing() && loggers.includes(file, self.process);
+        if receiver.has_settled_writes() && intents.retain(is_open).is_err() {
+            receiver.close();
+        }
+    }
+}
