@@ -1,6 +1,6 @@
 # V21, V22. A restart in the middle of an upgrade dropped a later `fcntl` lock
 
-Found by a tester who wrote none of the code.
+Found by a tester who wrote none of the code. What remained was later fixed with [one lock for each lazy file](../lazy-file-locks.md).
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # V27. The library forgot a descriptor that another thread had just made again with `dup`
 
-Found by a tester who wrote none of the code.
+Found by a tester who wrote none of the code. What remained was later fixed with [one lock for each lazy file](../lazy-file-locks.md).
 
 ## How it showed
 

@@ -1,7 +1,7 @@
 #!/usr/bin/python3 -B
 """library-differs-from-the-mount.py BINARIES NEW_SCRATCH_DIRECTORY CASE...
 
-No fault. Calls through libc must do under the library what they do on the mount. The cases are link, socket, stack, stopped, below-link, o-path, empty-path and not-a-socket."""
+No fault. Calls through libc must do under the library what they do on the mount. The cases are link, socket, stack, stopped, stopped-holder, below-link, o-path, empty-path and not-a-socket."""
 import sys
 
 from small_cluster import *
@@ -39,6 +39,15 @@ if not (waiter := os.fork()):
     os.write(tell, b"x"), fcntl.lockf(own, fcntl.LOCK_EX), os._exit(0)
 os.read(ready, 1), time.sleep(2), os.kill(waiter, signal.SIGSTOP), os.waitpid(waiter, os.WUNTRACED), os.close(fd), time.sleep(1)
 try: fcntl.lockf(os.open(there + "/file", os.O_RDWR), fcntl.LOCK_EX | fcntl.LOCK_NB)
+finally: os.kill(waiter, signal.SIGKILL)""",
+    "stopped-holder": """
+fcntl.lockf(fd, fcntl.LOCK_EX, 1)
+ready, tell = os.pipe()
+if not (waiter := os.fork()):
+    own = os.open(here + "/file", os.O_RDWR)
+    fcntl.lockf(own, fcntl.LOCK_EX, 1, 1), os.write(tell, b"x"), fcntl.lockf(own, fcntl.LOCK_EX, 1), os._exit(0)
+os.read(ready, 1), time.sleep(2), os.kill(waiter, signal.SIGSTOP), os.waitpid(waiter, os.WUNTRACED), os.close(fd), time.sleep(1)
+try: fcntl.lockf(os.open(there + "/file", os.O_RDWR), fcntl.LOCK_EX | fcntl.LOCK_NB, 1)
 finally: os.kill(waiter, signal.SIGKILL)""",
     "below-link": """
 os.symlink(f"/dev/fd/{os.open(here, os.O_DIRECTORY)}", here + "/link")

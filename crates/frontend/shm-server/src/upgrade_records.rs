@@ -92,6 +92,11 @@ impl UpgradeRecords {
     }
 }
 
+#[test]
+fn golden() {
+    emberfs_golden::Golden::new("upgrade-records").postcard::<Record>("record").check();
+}
+
 #[cfg(test)]
 mod tests {
     use emberfs_types::Handle;
