@@ -226,6 +226,11 @@ impl<W: Clone + Eq> LockTable<W> {
         self.held(inode).iter().any(is_its)
     }
 
+    /// Whether a process holds any lock.
+    pub fn holds_any(&self, holder: Holder) -> bool {
+        self.counts.contains_key(&holder)
+    }
+
     /// Every lock that is held.
     pub fn locks(&self) -> impl Iterator<Item = (InodeId, Holder, Lock)> {
         self.held
@@ -369,7 +374,7 @@ impl<W: Clone + Eq> LockTable<W> {
     ) -> bool {
         let may_overtake = || {
             claim.holds_another
-                || self.counts.contains_key(&claim.holder)
+                || self.holds_any(claim.holder)
                 || held.iter().any(|held| held.owner() == claim.owner())
         };
         // Not even a restored next holder stands in the way of a downgrade.

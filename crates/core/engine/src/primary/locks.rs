@@ -80,6 +80,11 @@ impl Locks {
         self.inherited.contains(&(inode, session))
     }
 
+    /// Whether the process that makes a call holds any lock in the volume.
+    pub fn holds_any(&self, job: &Job) -> bool {
+        self.table.holds_any(Holder { session: job.session, process: job.request.caller.process })
+    }
+
     /// A lock that conflicts with `lock`, if there is one.
     pub fn test(&self, inode: InodeId, session: SessionId, lock: &Lock) -> Option<Lock> {
         self.table.test(inode, session, lock)

@@ -5,13 +5,16 @@
 //! further ones by the same process, until that process shows that it does sync directories. Dovecot's
 //! rename thus takes over the commit that its fsync of the directory would have waited for.
 //!
-//! The stream is ordered, so that commit also covers the directories above the name. Only calls from the
+//! There is one exception. A process that holds a lock, and renames a file that is still open within its
+//! directory, is in the middle of a transaction that a later fsync ends. That is Dovecot's mdbox format.
+//!
+//! The stream is ordered, so the commit of a name also covers the directories above it. Only calls from the
 //! primary's own node matter here, since no other node's change of names is ever unstable.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use emberfs_types::{Change, Edit, InodeId, Kind, Op, ProcessId, SharedArea, Write};
+use emberfs_types::{Change, Edit, FileId, InodeId, Kind, Op, ProcessId, SharedArea, Write};
 
 use super::{Env, Job, Primary};
 
@@ -75,11 +78,15 @@ impl Primary {
             return false;
         }
         let mut publishes = self.history.len() > 1 && env.shared.now < self.promoted + UNCERTAIN;
+        let is_locked_step = matches!(job.request.op, Op::Rename { to_dir, .. } if to_dir == job.request.inode)
+            && self.locks.holds_any(job);
         for change in &edit.changes {
             let Change::PutEntry { entry, .. } = change else { continue };
             let SyncedFiles { unpublished, published } = &mut self.synced;
             let key = (job.request.caller.process, entry.inode);
-            if unpublished.remove(&entry.inode) | published.remove(&key) {
+            let is_under_way = is_locked_step
+                && env.handles.is_open(FileId { volume: self.volume, inode: entry.inode });
+            if !is_under_way && (unpublished.remove(&entry.inode) | published.remove(&key)) {
                 published.insert(key);
                 publishes = true;
             }

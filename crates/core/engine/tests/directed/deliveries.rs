@@ -1,6 +1,9 @@
 //! A message that is synced and then linked or renamed is safe without a sync of its directory.
 
-use emberfs_types::{Create, FileId, Handle, Kind, Name, NodeId, Op, RenameMode, Reply, Write};
+use emberfs_types::{
+    Create, FileId, Handle, Kind, Lock, LockMode, LockOwner, Name, NodeId, Op, RenameMode, Reply,
+    Write,
+};
 
 use crate::rig::{A, B, Open, Rig, create, write};
 
@@ -105,4 +108,26 @@ fn the_rename_of_a_directory_waits_for_its_commit() {
     let top = process(A, 1000);
     make(&mut rig, top, "incoming", Kind::Directory);
     assert!(waits_for_commit(&mut rig, top, rename("incoming", top.file, "queued")));
+}
+
+#[test]
+fn a_delivery_to_an_mdbox_waits_for_no_rename() {
+    for case in ["mdbox", "unlocked", "closed", "to another directory"] {
+        let mut rig = Rig::new();
+        let (top, message) = message(&mut rig);
+        let new = make(&mut rig, Open { handle: Handle(2000), ..top }, "new", Kind::Directory);
+        let map = make(&mut rig, Open { handle: Handle(2001), ..top }, "map", Kind::File);
+        rig.call(message, Op::Sync).unwrap();
+        if case != "unlocked" {
+            let (owner, mode) = (LockOwner::Range(1), LockMode::Exclusive);
+            let lock = Lock { owner, mode, start: 0, end: Lock::END, pid: 0 };
+            rig.call(map, Op::Lock { lock, wait: true }).unwrap();
+        }
+        if case == "closed" {
+            rig.call(message, Op::Release).unwrap();
+        }
+        let to = if case == "to another directory" { new } else { top };
+        let waits = waits_for_commit(&mut rig, top, rename("tmp", to.file, "m.1"));
+        assert_eq!(waits, case != "mdbox", "{case}");
+    }
 }
