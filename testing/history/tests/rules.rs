@@ -97,6 +97,31 @@ fn an_fsync_elsewhere_covers_the_writes_that_survive() {
 }
 
 #[test]
+fn an_fsync_elsewhere_through_an_older_descriptor_covers_a_write_until_its_process_is_told() {
+    let (append, empty) = ((10, LOG, Append(A), Done), (30, LOG, READ, found(&[])));
+    let (open, synced) = ((20, LOG, Open, Done), (20, LOG, Sync, Done));
+    let after = |told| {
+        [open.clone(), append.clone(), (told, LOG, Sync, EIO), synced.clone(), empty.clone()]
+    };
+    breaks(&[Durable, Fresh, Told], &after(21));
+    allowed(&after(20));
+    allowed(&[append, open, synced, empty]);
+}
+
+#[test]
+fn another_nodes_outage_fails_one_fsync_of_each_process_and_only_through_an_older_descriptor() {
+    let outage = [Outage { node: Some(1), start: 0, end: 380 }];
+    let (open, failed) = (|by| (by, LOG, Open, Done), |by| (by, LOG, Sync, EIO));
+    let needless = |later: &[Call]| {
+        let earlier = [open(20), open(21), (10, LOG, LOCK, Done)];
+        needless_errors(&history(&[&earlier, later].concat()), &outage).len()
+    };
+    assert_eq!(needless(&[failed(20), failed(21)]), 0);
+    assert_eq!(needless(&[failed(20), failed(20)]), 1);
+    assert_eq!(needless(&[open(22), failed(22)]), 1);
+}
+
+#[test]
 fn a_later_write_needs_the_earlier_ones_unless_the_writer_was_told() {
     let (first, second) = ((10, LOG, Append(A), Done), (10, OTHER_LOG, Append(B), Done));
     let (seen, empty) = ((20, OTHER_LOG, READ, found(&[B])), (20, LOG, READ, found(&[])));

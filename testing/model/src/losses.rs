@@ -4,6 +4,9 @@
 //! node logs one write. The *observer* is a third node, which opens the file and calls fsync. Either
 //! node's session can expire, the observer can return, and the primary can fail. [`crate::leases`]
 //! checks the messages that move a lease, so here a lease moves in one step.
+//!
+//! The stream can name a shared file for the holder by an exclusive lock, or in the session's list. Both
+//! are added and removed under the same conditions, so the lock stands for either.
 
 use stateright::{Model, Property};
 

@@ -21,7 +21,7 @@ const fn exposure(bug: Bug) -> (&'static [Trouble], Option<Rule>) {
             (&[Trouble::Crash(Disk::Empty), Trouble::Pause], Some(Rule::Durable))
         }
         Bug::ShowUncommitted => (&[Trouble::Cut(Cut::All)], Some(Rule::Fresh)),
-        Bug::SkipFence => (&[Trouble::Cut(Cut::All)], Some(Rule::Told)),
+        Bug::SkipFence | Bug::HideLostLease => (&[Trouble::Cut(Cut::All)], Some(Rule::Told)),
         Bug::MoveLeaseEarly => (&[Trouble::Noise], Some(Rule::Fresh)),
         Bug::SkipRecall | Bug::SkipRevocation | Bug::SkipRevocationOnReturn => {
             (&[Trouble::Exit], Some(Rule::Fresh))
@@ -47,6 +47,7 @@ fn every_planted_bug_is_caught() {
             scenario.setup.plan.volumes = 1;
             match bug {
                 Bug::SkipEpochCheck => scenario.with_unwitting_primary(),
+                Bug::HideLostLease => scenario.losing_a_holder(),
                 Bug::KeepRefusedNextHolder => scenario.contended(),
                 Bug::SkipCacheDeadline | Bug::SkipRevocation | Bug::SkipRevocationOnReturn => {
                     scenario.caching()

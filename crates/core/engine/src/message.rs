@@ -12,6 +12,7 @@ use emberfs_types::{
 };
 use serde::{Deserialize, Serialize};
 
+use crate::losses::{LossNews, LossNumber};
 use crate::open_files::OpenFiles;
 use crate::tags::{Reliance, Revocation, Tag};
 
@@ -197,6 +198,13 @@ pub(crate) enum InSession {
     /// This change has timed out, and is to be answered without being executed. A write comes without
     /// its data. Since version 3.
     Cancel(CallRequest),
+    /// The last loss for which the node has marked its descriptors, and whether it had any when it got this
+    /// session. Acknowledges [`ToSession::Losses`], and comes before each renewal until this primary has first
+    /// answered. Since version 3.
+    KnowsLosses {
+        upto: LossNumber,
+        has_older_files: bool,
+    },
 }
 
 /// When the locks that a guarded call relies on could pass on.
@@ -342,12 +350,12 @@ pub(crate) enum ToSession {
         owner: emberfs_types::LockOwner,
         probes: Vec<Probe>,
     },
-    /// Fails an fsync, because this session was lost with the file's write lease. Since version 2.
+    /// Fails an fsync, because this session was lost with the file's write lease. Only release 0.3 sends it.
     LostLease(CallReply, SessionId),
     /// The disks have room again, for the changes that were refused with a [pause](CallReply::pause). Since
     /// version 2.
     HasRoom,
-    /// These files have just lost their write leases with these sessions. Since version 2.
+    /// These files have just lost their write leases with these sessions. Version 3 has [`Self::Losses`].
     Warning(Vec<(InodeId, SessionId)>),
     /// Answers [`InSession::WantTag`]. The note, and every lock that was granted before the request, is
     /// committed. Since version 3.
@@ -358,6 +366,8 @@ pub(crate) enum ToSession {
     },
     /// Answers [`InSession::Withdraw`]: the tag has been revoked. Since version 3.
     Withdrawn(Position),
+    /// The losses that the node has not acknowledged. Since version 3.
+    Losses(LossNews),
 }
 
 /// Names a wait for a lock among all nodes and volumes.

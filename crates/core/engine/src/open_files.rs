@@ -1,7 +1,7 @@
 //! Which files other nodes may have open, so that no change to them returns before its commit (R2).
 //!
-//! An fsync covers every completed change to its file. If a change could return on the primary's node
-//! and then be lost with that node, nobody would be left to fail an fsync on another. So each route
+//! An fsync covers every completed change to its file. If a change could return on one node
+//! and then be lost with the primary, nobody would be left to fail an fsync on another. So each route
 //! sends a Bloom filter of its open files with every renewal. The filter includes the leased files,
 //! which can be opened without a word to the primary. The primary adds what it has opened or leased for
 //! the node since. Every error is towards waiting for a commit, and a lost report needs no resend.
@@ -19,9 +19,6 @@ const BYTES_MAX: usize = 4096;
 
 /// Beyond this many files between two reports, a node is taken to have every file open.
 const RECENT_MAX: usize = 1 << 16;
-
-/// The same, once its session has ended and this goes into a record.
-const RECORDED_MAX: usize = 256;
 
 /// The files that a route had open or leased at one moment.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -56,7 +53,7 @@ impl OpenFiles {
         Self { complete_before, number, filter: filter.into() }
     }
 
-    fn may_have(&self, inode: InodeId) -> bool {
+    pub fn may_have(&self, inode: InodeId) -> bool {
         let filter = &self.filter;
         !filter.is_empty()
             && bits(inode, filter.len()).iter().all(|&(byte, bit)| filter[byte] & bit != 0)
@@ -91,17 +88,12 @@ impl KnownOpen {
         }
     }
 
-    /// Whether the node may have any file open or leased, or `None` if it has not reported.
-    pub fn names_any(&self) -> Option<bool> {
-        self.report.as_ref().map(|it| !it.filter.is_empty() || !self.recent.is_empty())
+    pub const fn is_reported(&self) -> bool {
+        self.report.is_some()
     }
 
-    /// The same files or more, in a few kilobytes.
-    pub fn bounded(&self) -> Self {
-        if self.recent.len() > RECORDED_MAX {
-            return Self::default();
-        }
-        Self { report: self.report.clone(), recent: self.recent.clone(), overflow: self.overflow }
+    pub fn may_have_any(&self) -> bool {
+        self.report.as_ref().is_none_or(|it| !it.filter.is_empty() || !self.recent.is_empty())
     }
 
     pub fn may_have(&self, inode: InodeId) -> bool {

@@ -49,6 +49,8 @@ pub enum GrantReason {
 struct Lease {
     number: GrantNumber,
     write: bool,
+    /// When it was last granted or written under.
+    used: Instant,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -86,6 +88,19 @@ impl LeaseTable {
         self.written.contains(&inode)
     }
 
+    /// The session that holds the file's write lease.
+    pub fn writer(&self, inode: InodeId) -> Option<SessionId> {
+        self.written.get(&inode).and_then(|inode| self.leases[inode].keys().next().copied())
+    }
+
+    /// Recalls a lease that a session holds. The file does not become hot.
+    pub fn recall(&mut self, inode: InodeId, holder: SessionId) {
+        assert!(self.leases[&inode].contains_key(&holder), "only a held lease is recalled");
+        if self.recalled.insert((holder, inode)) {
+            self.unsent.push((holder, inode));
+        }
+    }
+
     /// Whether any write lease is out.
     pub fn has_writers(&self) -> bool {
         !self.written.is_empty()
@@ -100,6 +115,11 @@ impl LeaseTable {
     /// The files whose write lease a session holds.
     pub fn written_by(&self, session: SessionId) -> impl Iterator<Item = InodeId> {
         self.written.iter().copied().filter(move |inode| self.leases[inode].contains_key(&session))
+    }
+
+    /// The same files, each with when the lease was last granted or written under.
+    pub fn last_writes_of(&self, session: SessionId) -> Vec<(InodeId, Instant)> {
+        self.written_by(session).map(|it| (it, self.leases[&it][&session].used)).collect()
     }
 
     /// Whether a recall is waiting for its holder.
@@ -122,7 +142,10 @@ impl LeaseTable {
                 && last != by
                 && (access, last_access) != (Access::Read, Access::Read)
         });
-        for (&holder, lease) in self.leases.get(&inode).into_iter().flatten() {
+        for (&holder, lease) in self.leases.get_mut(&inode).into_iter().flatten() {
+            if holder == by && access == Access::LeasedWrite {
+                lease.used = now;
+            }
             let conflicts = match access {
                 Access::Read => lease.write && holder != by,
                 Access::LeasedWrite => holder != by,
@@ -168,9 +191,12 @@ impl LeaseTable {
         }
         self.granted.0 += 1;
         let number = self.granted;
-        let lease =
-            self.leases.entry(inode).or_default().entry(to).or_insert(Lease { number, write });
-        *lease = Lease { number, write: lease.write || write };
+        let lease = self.leases.entry(inode).or_default().entry(to).or_insert(Lease {
+            number,
+            write,
+            used: now,
+        });
+        *lease = Lease { number, write: lease.write || write, used: now };
         self.written.extend(write.then_some(inode));
         Some((number, lease.write))
     }

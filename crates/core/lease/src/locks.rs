@@ -231,6 +231,16 @@ impl<W: Clone + Eq> LockTable<W> {
         self.counts.contains_key(&holder)
     }
 
+    /// The owners of a session's exclusive locks on the file. A restored next holder is among them.
+    pub fn exclusive_owners(
+        &self,
+        inode: InodeId,
+        session: SessionId,
+    ) -> impl Iterator<Item = LockOwner> {
+        let own = self.held(inode).iter().filter(move |held| held.holder.session == session);
+        own.filter(|held| held.lock.mode == LockMode::Exclusive).map(|held| held.lock.owner)
+    }
+
     /// Every lock that is held.
     pub fn locks(&self) -> impl Iterator<Item = (InodeId, Holder, Lock)> {
         self.held

@@ -44,11 +44,13 @@ pub enum Bug {
     ForgetLostRows,
     /// A call is executed although its lock in another volume has passed on (R6).
     OutlastLock,
+    /// A session that ends with leased writes leaves no loss, so other nodes' fsyncs succeed (R2).
+    HideLostLease,
 }
 
 impl Bug {
     /// Every bug.
-    pub const ALL: [Self; 19] = [
+    pub const ALL: [Self; 20] = [
         Self::ConfirmBeforeReplicating,
         Self::SkipFlush,
         Self::SkipEpochCheck,
@@ -68,6 +70,7 @@ impl Bug {
         Self::RecoverFromLostCopies,
         Self::ForgetLostRows,
         Self::OutlastLock,
+        Self::HideLostLease,
     ];
 }
 

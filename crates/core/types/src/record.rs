@@ -231,6 +231,9 @@ pub enum MetaKey {
     Note(Position),
     /// The latest of that other volume's notes under which this node's calls are refused. Since version 3.
     Revoked(NodeId, VolumeId),
+    /// The latest events in which changes that had returned may have been lost. Since version 3, which has
+    /// none of [`Self::LostLeases`], [`Self::ReportedLeases`] and [`Self::OpenFiles`].
+    Losses,
     /// Stands in for what the next release will add, in the build that `make next` makes.
     #[cfg(feature = "next-version")]
     NextVersion,

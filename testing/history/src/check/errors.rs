@@ -1,7 +1,8 @@
 //! Finds the calls that failed although `docs/semantics.md` allows them no error.
 //!
 //! A call may fail during an outage of its node. Afterwards it may fail only to report a loss in that
-//! outage (R6). Each such report is owed once, except on the descriptors that were open at the time.
+//! outage (R6). Each such report is owed once, except on the descriptors that were open at the time. On
+//! other nodes only an fsync may fail, once for each process that had open a file which that node may have leased.
 
 use rustc_hash::FxHashMap;
 
@@ -37,6 +38,8 @@ enum Debt {
     Write(u32, File),
     /// To the next fsync of a file on a node.
     Sync(u32, File),
+    /// To a writer's next fsync of a file that another node had locked.
+    Lease(u32, File),
 }
 
 impl Debt {
@@ -65,16 +68,18 @@ impl Checker<'_> {
 
     pub(super) fn needless_errors(&self, outages: &[Outage]) -> Vec<Op> {
         // When each writer first had something to lose in a volume, or with a lock in all of them,
-        // and when each node first wrote each file.
-        let (mut exposed, mut written) = (FxHashMap::default(), FxHashMap::default());
+        // and when each node first locked or changed each file.
+        let (mut exposed, mut leased) = (FxHashMap::default(), FxHashMap::default());
         for Operation { by, start, step, .. } in self.ops {
             if matches!(step.action, Action::Lock { .. }) {
                 exposed.entry((by.writer, None)).or_insert(*start);
             } else if step.action.is_change() {
                 exposed.entry((by.writer, Some(step.file.volume))).or_insert(*start);
-                let first = written.entry((by.node, step.file.delivered())).or_insert(*start);
-                *first = (*first).min(*start);
+            } else {
+                continue;
             }
+            let first = leased.entry((by.node, step.file.delivered())).or_insert(*start);
+            *first = (*first).min(*start);
         }
         // For each debt, the end of the outage that it is from, and how many errors are left.
         let mut owed = FxHashMap::<Debt, (Nanos, u32)>::default();
@@ -85,14 +90,14 @@ impl Checker<'_> {
             let (file, is_sync) = (step.file.delivered(), step.action == Action::Sync);
             let begun = || outages.iter().filter(|it| it.start <= self.end(op));
             let is_here = |it: &&Outage| it.node.is_none_or(|node| node == by.node);
-            let is_of_writer = |it: &&Outage| {
-                let first = it.node.and_then(|node| written.get(&(node, file)));
+            let is_of_holder = |it: &&Outage| {
+                let first = it.node.and_then(|node| leased.get(&(node, file)));
                 first.is_some_and(|&first| first <= it.end)
             };
             let here = begun().filter(is_here).map(|it| it.end).max();
-            let of_file = begun().filter(is_of_writer).map(|it| it.end).max().max(here);
-            let of_file = of_file.filter(|_| is_sync);
-            if of_file.max(here).is_some_and(|end| *start <= end) {
+            let of_holder = begun().filter(is_of_holder).map(|it| it.end).max();
+            let of_holder = of_holder.filter(|&end| is_sync && self.start(self.opened[op]) <= end);
+            if of_holder.max(here).is_some_and(|end| *start <= end) {
                 return false;
             }
             let fenced = here.filter(|&end| {
@@ -104,7 +109,8 @@ impl Checker<'_> {
                 (Debt::Call(by.writer, file.volume), fenced),
                 (Debt::Change(by.writer, file.volume), fenced.filter(|_| changes)),
                 (Debt::Write(by.writer, file), fenced.filter(|_| changes)),
-                (Debt::Sync(by.node, file), of_file),
+                (Debt::Lease(by.writer, file), of_holder),
+                (Debt::Sync(by.node, file), here.filter(|_| is_sync)),
             ];
             let debts = debts.into_iter().filter_map(|(debt, since)| Some((debt, since?)));
             let was_open = here.is_some_and(|end| self.start(self.opened[op]) <= end);

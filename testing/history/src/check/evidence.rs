@@ -4,10 +4,10 @@
 //! - The change was **seen**. No read returns what could still be lost, except that a process may
 //!   see its own names and sizes (R5).
 //! - The change was **synced**. An fsync covers every change to its file that had returned (R2),
-//!   and fails if one of those is lost (R6). Only the writer's machine can know of a loss, so an
-//!   fsync on another machine is evidence only for the changes that turn out to have survived. As
-//!   on Linux, a loss is reported once: descriptors opened later are exempt if any call on the file
-//!   has failed.
+//!   and fails if one of those is lost (R6). As on Linux, a loss is reported once: on the writer's
+//!   machine, descriptors opened later are exempt if any call on the file has failed. Elsewhere a
+//!   descriptor is exempt if it was opened after the change began, or its process has had an fsync
+//!   of the file fail since.
 //! - The change was **followed** by a settled change of the same writer to the same volume. The
 //!   only exemption is a writer that got an error in between, and did not continue with a
 //!   descriptor that it already had (R6).
@@ -45,6 +45,7 @@ impl Checker<'_> {
         self.settle_names_found();
         for (&file, ops) in &by_file {
             self.settle_synced_nearby(file, ops);
+            self.settle_synced_anywhere(file, ops);
         }
         self.settle_followed();
         self.settle_names_gone();
@@ -128,6 +129,33 @@ impl Checker<'_> {
                 if let Some(proof) = covering.earliest(all[change].start) {
                     self.prove(change, proof);
                 }
+            }
+        }
+    }
+
+    /// Settles changes by the fsyncs through older descriptors, on any machine.
+    fn settle_synced_anywhere(&mut self, file: File, ops: &[Op]) {
+        let (mut told, mut syncs) = (BTreeMap::new(), Vec::new());
+        for &op in ops.iter().filter(|&&op| self.ops[op].step.action == Action::Sync) {
+            let told = told.entry(self.ops[op].by.writer).or_insert(0);
+            if self.is_synced(op) {
+                syncs.push((op, self.end(self.opened[op]).max(*told)));
+            } else {
+                *told = self.end(op);
+            }
+        }
+        let mut changes: Vec<_> =
+            ops.iter().copied().filter(|&op| self.is_change_to(file, op)).collect();
+        syncs.sort_by_key(|&(op, _)| self.start(op));
+        changes.sort_by_key(|&op| Reverse(self.end(op)));
+        let mut covering = Reaching::default();
+        for change in changes {
+            while let Some((by, back_to)) = syncs.pop_if(|it| self.start(it.0) >= self.end(change))
+            {
+                covering.add(Proof { at: self.end(by), reason: Reason::Synced, by }, back_to);
+            }
+            if let Some(proof) = covering.earliest(self.start(change)) {
+                self.prove(change, proof);
             }
         }
     }

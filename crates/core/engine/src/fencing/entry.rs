@@ -6,6 +6,7 @@ use emberfs_types::{CallId, Epoch, FileId, Handle, Position, ProcessId, Recovery
 use serde::{Deserialize, Serialize};
 
 use super::{Fence, Locker, Scope, Unconfirmed, evicted, owed_errors};
+use crate::losses::LossNumber;
 
 /// An entry of the recovery table.
 #[derive(Debug, Serialize, Deserialize)]
@@ -42,10 +43,12 @@ pub(super) enum RecoveryEntry {
     Owed(FileId, owed_errors::Cause, Handle),
     /// This process has had that error.
     Told(FileId, ProcessId),
-    /// The last epoch in which the node had a session.
+    /// Descriptors have been marked for the losses up to the start of this epoch.
     Present(VolumeId, Epoch),
     /// As [`Self::Open`], with the call that opened it. If that is repeated, its caller never got this handle.
     OpenedIn(Handle, FileId, CallId),
+    /// The last loss for which descriptors have been marked, unless [`Self::Present`] says it. Since version 3.
+    KnowsLosses(VolumeId, LossNumber),
 }
 
 impl RecoveryEntry {
@@ -65,6 +68,7 @@ impl RecoveryEntry {
             | Self::Left(volume, _)
             | Self::Guarded(volume)
             | Self::Present(volume, _)
+            | Self::KnowsLosses(volume, _)
             | Self::LostLeased(volume)
             | Self::RangeLock(volume, ..)
             | Self::LostRangeLock(volume, ..)
@@ -119,6 +123,7 @@ pub fn end_mount(
                 | RecoveryEntry::Owed(..)
                 | RecoveryEntry::Told(..)
                 | RecoveryEntry::Present(..)
+                | RecoveryEntry::KnowsLosses(..)
                 | RecoveryEntry::Fence(_, Fence { is_reported: true, .. }),
             ) => {
                 recovery_table.clear(slot);

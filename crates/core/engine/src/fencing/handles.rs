@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use emberfs_types::{Call, CallId, FileId, Handle, InodeId, ProcessId, RecoveryTable, VolumeId};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::{RecoveryEntry, Scope, Slot, Writers};
 
@@ -14,6 +14,8 @@ pub(crate) struct Handles {
     files: BTreeMap<Handle, (FileId, Option<Slot>)>,
     /// Who opened each of those, unless that was under an earlier daemon.
     openers: FxHashMap<Handle, ProcessId>,
+    /// Those whose `open` has yet to return.
+    opening: FxHashSet<Handle>,
     /// The handles that earlier daemons opened, by the call that did so.
     earlier_opens: BTreeMap<CallId, Handle>,
     /// How many handles each file has.
@@ -36,6 +38,12 @@ impl Handles {
         self.counts.contains_key(&file)
     }
 
+    /// The handles in a volume whose `open` has returned, oldest first.
+    pub fn returned_in(&self, volume: VolumeId) -> impl Iterator<Item = (InodeId, Handle)> {
+        let own = self.files.iter().filter(move |(_, (file, _))| file.volume == volume);
+        own.filter(|it| !self.opening.contains(it.0)).map(|(&it, (file, _))| (file.inode, it))
+    }
+
     pub fn volumes(&self) -> impl Iterator<Item = VolumeId> {
         self.counts.keys().map(|file| file.volume)
     }
@@ -47,6 +55,17 @@ impl Handles {
 }
 
 impl<L: RecoveryTable> Writers<L> {
+    /// Counts a file as open while the call that opens it is under way.
+    pub fn begin_open(&mut self, id: CallId, call: &Call, handle: Handle) {
+        let is_new = self.handles.file(handle).is_none();
+        self.opened_by(Some(id), call.caller.process, handle, call.file);
+        self.handles.opening.extend(is_new.then_some(handle));
+    }
+
+    pub fn finish_open(&mut self, handle: Handle) {
+        self.handles.opening.remove(&handle);
+    }
+
     pub fn opened_by(
         &mut self,
         id: Option<CallId>,
@@ -104,13 +123,14 @@ impl<L: RecoveryTable> Writers<L> {
         let Some((file, slot)) = self.handles.files.remove(&handle) else { return };
         self.free(slot);
         self.handles.openers.remove(&handle);
+        self.handles.opening.remove(&handle);
         self.remove_fence(Scope::Handle(handle, file.volume));
         self.close_lost_lock(file.volume, handle);
         let count = self.handles.counts.get_mut(&file).expect("every handle is counted");
         *count -= 1;
         if *count == 0 {
             self.handles.counts.remove(&file);
-            self.forget_loss(file);
+            self.forget_debt(file);
             self.retire_fence(Scope::File(file));
         }
     }

@@ -105,7 +105,10 @@ impl<L: RecoveryTable> Writers<L> {
                     lost_locks.push((Locker { owner: Some(owner), ..locker }, slot));
                 }
                 RecoveryEntry::Fence(scope, fence) => fences.push((scope, fence, slot)),
-                RecoveryEntry::Owed(..) | RecoveryEntry::Told(..) | RecoveryEntry::Present(..) => {
+                RecoveryEntry::Owed(..)
+                | RecoveryEntry::Told(..)
+                | RecoveryEntry::Present(..)
+                | RecoveryEntry::KnowsLosses(..) => {
                     owed.push((recovery_entry, slot));
                 }
             }

@@ -23,6 +23,8 @@ pub(super) struct Commits {
     /// The last record whose call has returned to its caller. Later records belong to calls that
     /// have not returned, which no fsync has to cover.
     returned: Index,
+    /// The last of those that is not a record of locks.
+    returned_change: Index,
     /// The latest record that ends a session, or that removes a lock's next holder. Every reply
     /// depends on it. If it were lost, that session's leased writes could land after other nodes
     /// had been told that they do not exist, or a process could be left holding a lock that it was
@@ -41,6 +43,7 @@ impl Commits {
             awaited_since: now,
             slow_until: now,
             returned: committed,
+            returned_change: committed,
             min_dependency: Index(0),
             held: BTreeMap::new(),
             held_count: 0,
@@ -59,6 +62,10 @@ impl Commits {
         self.returned
     }
 
+    pub const fn returned_change(&self) -> Index {
+        self.returned_change
+    }
+
     pub const fn min_dependency(&self) -> Index {
         self.min_dependency
     }
@@ -71,8 +78,11 @@ impl Commits {
     }
 
     /// Notes that the call which made this record has returned to its caller.
-    pub const fn note_returned(&mut self, index: Index) {
+    pub const fn note_returned(&mut self, index: Index, is_of_locks: bool) {
         self.returned = index;
+        if !is_of_locks {
+            self.returned_change = index;
+        }
     }
 
     /// Makes every later reply depend on this record.

@@ -7,7 +7,8 @@
 //! Granting a lock to another node would therefore cost a commit, in addition to the commit for
 //! each holder's fsync. To save it, the entry also names the first waiter as the *next holder*, and
 //! is committed together with the current holder's writes. The next holder then gets the lock the
-//! moment that it is free. A new primary assumes that a recorded next holder has the lock, until
+//! moment that it is free, and all changes that have returned are committed.
+//! A new primary assumes that a recorded next holder has the lock, until
 //! that node's route reports that it is still waiting. So a next holder may be refused only after
 //! an entry without it has been committed.
 
@@ -19,7 +20,7 @@ use emberfs_lease::{GrantReason, Holder, LockTable};
 use emberfs_types::planted::{Bug, is_planted};
 use emberfs_types::{
     Change, Edit, EioCause, Errno, Index, Inode, InodeId, Instant, Journal, Kind, Lock, LockMode,
-    NodeId, Op, Reply, SessionId, SharedArea, TIMING, Undecodable,
+    LockOwner, NodeId, Op, Reply, SessionId, SharedArea, TIMING, Undecodable,
 };
 
 use super::execute::{Outcome, Urgency};
@@ -83,6 +84,22 @@ impl Locks {
     /// Whether the process that makes a call holds any lock in the volume.
     pub fn holds_any(&self, job: &Job) -> bool {
         self.table.holds_any(Holder { session: job.session, process: job.request.caller.process })
+    }
+
+    /// Whether a session, or one `owner` in it, may hold an exclusive lock on any of the file.
+    pub fn is_exclusive(
+        &self,
+        inode: InodeId,
+        session: SessionId,
+        owner: Option<LockOwner>,
+    ) -> bool {
+        self.table.exclusive_owners(inode, session).any(|it| owner.is_none_or(|owner| it == owner))
+    }
+
+    /// The files for which that is so.
+    pub fn exclusive_files(&self, session: SessionId) -> impl Iterator<Item = InodeId> {
+        let own = self.table.locks().filter(move |(_, holder, _)| holder.session == session);
+        own.filter(|(.., lock)| lock.mode == LockMode::Exclusive).map(|(inode, ..)| inode)
     }
 
     /// A lock that conflicts with `lock`, if there is one.
@@ -383,7 +400,9 @@ impl Primary {
                 if let Some(grant) = &mut grant {
                     grant.contents = self.recent_writes(inode, grant.attributes.size);
                 }
-                (named.max(self.fs.last_change(inode)), Urgency::AlreadyRecorded)
+                // The last holder may have changed any file under the lock.
+                let written = self.fs.last_change(inode).max(self.commits.returned_change());
+                (named.max(written), Urgency::AlreadyRecorded)
             }
             // The next holder's fsync would have to wait for a flush that began now.
             None if is_unlock && self.locks.table.has_waiters(inode) => {
@@ -425,9 +444,6 @@ impl Primary {
             return None;
         }
         let file = self.fs.inode(env.area, job.request.inode).ok()??;
-        if file.kind == Kind::File {
-            self.name_suspect(job.request.inode, file.writer);
-        }
         let file = (file.kind == Kind::File).then_some(Inode { writer: job.session, ..file })?;
         self.reaper.spare(job.request.inode);
         self.grant(job, job.request.inode, file, GrantReason::Lock, env)

@@ -11,18 +11,20 @@ use std::time::Duration;
 
 use emberfs_types::planted::{Bug, is_planted};
 use emberfs_types::{
-    Answer, Change, Edit, Epoch, Index, InodeId, Instant, Journal, LATE, LEASE_TERM, MetaKey,
-    NodeId, Op, Reply, SessionId, SharedArea, Undecodable, Version, read_meta,
+    Answer, Change, Edit, Epoch, Index, Instant, Journal, LATE, LEASE_TERM, MetaKey, NodeId, Op,
+    Reply, SessionId, SharedArea, Undecodable, Version, read_meta,
 };
 
+use super::losses::Exposure;
 use super::replay::Owed;
 use super::{Env, HandoverState, Job, Primary};
 use crate::Shared;
+use crate::losses::LossNumber;
 use crate::message::{
     Attempt, CallReply, CallRequest, Dedup, Grant, InSession, Opening, Past, Request, RequestId,
     Response, SLOTS, ToSession,
 };
-use crate::open_files::KnownOpen;
+use crate::open_files::{KnownOpen, OpenFiles};
 use crate::tags::Reliance;
 
 /// This extra slot of the reply cache holds the session's count of leased writes.
@@ -31,12 +33,16 @@ const LEASED_SLOT: u16 = SLOTS;
 /// its callbacks.
 const CALLBACK_HOLDER_SLOT: u16 = SLOTS + 1;
 /// This extra slot says that the session owes no leased write, and gets no write lease. Its node has closed
-/// it, or is stopping. Since version 2.
+/// it, is stopping or is the primary, or the cluster is at version 2. Since version 2.
 const CLOSED_SLOT: u16 = SLOTS + 2;
 /// This extra slot holds [`Session::table_id`] and [`Session::missed_takeover`]. Since version 2.
 const TABLE_SLOT: u16 = SLOTS + 3;
 /// This extra slot holds [`Session::recorded_term`]. Since version 2.
 const TERM_SLOT: u16 = SLOTS + 4;
+/// This extra slot holds [`Exposure::missed`]. Since version 3.
+pub(super) const MISSED_SLOT: u16 = SLOTS + 5;
+/// This extra slot lists the shared files on which the session may have a write lease. Since version 3.
+pub(super) const LISTED_SLOT: u16 = SLOTS + 6;
 
 /// A call can wait for a whole new term after waiting this long, and still meet its deadline.
 const SILENCE_MAX: Duration = Duration::from_millis(400);
@@ -82,6 +88,7 @@ pub(super) struct Session {
     /// The calls that have been accepted and not yet answered.
     pub in_progress: BTreeSet<RequestId>,
     pub open_files: KnownOpen,
+    pub exposure: Exposure,
 }
 
 /// The last call made through a slot.
@@ -113,6 +120,7 @@ impl Session {
             is_recorded_closed: false,
             in_progress,
             open_files: KnownOpen::default(),
+            exposure: Exposure::having_missed(Some(LossNumber::default())),
         }
     }
 
@@ -124,6 +132,11 @@ impl Session {
         } else if slot == TABLE_SLOT {
             let (table_id, missed_takeover) = read_meta(meta)?;
             (self.table_id, self.missed_takeover) = (Some(table_id), missed_takeover);
+            self.exposure = Exposure::having_missed(Some(LossNumber::first_of(missed_takeover)));
+        } else if slot == MISSED_SLOT {
+            self.exposure.restore_missed(meta)?;
+        } else if slot == LISTED_SLOT {
+            self.exposure.restore_listed(meta)?;
         } else if slot == TERM_SLOT {
             self.recorded_term = Some(read_meta(meta)?);
         } else if slot == CLOSED_SLOT {
@@ -133,13 +146,6 @@ impl Session {
             self.reply_cache.insert(slot, CachedReply { request_id, answer });
         }
         Ok(())
-    }
-
-    /// What its node may have open once it has ended. One that has not reported could have any file open if
-    /// it began under an earlier primary. Otherwise the session before it still tells, and this is `None`.
-    fn files_left_open(&self) -> Option<KnownOpen> {
-        (self.open_files.names_any().is_some() || (self.attempt.is_none() && self.keeps_orphans))
-            .then(|| self.open_files.bounded())
     }
 
     /// Remembers that a call has been executed.
@@ -182,6 +188,11 @@ pub(super) fn cached_reply(job: &Job, answer: &Answer) -> Option<Change> {
     }
 }
 
+/// The primary's own node needs none, and version 2 could not report its loss.
+pub(super) fn gets_no_write_lease(node: NodeId, shared: &Shared) -> bool {
+    node == shared.config.node || shared.version < Version::V3
+}
+
 impl Primary {
     pub(super) fn session_mut(&mut self, node: NodeId, id: SessionId) -> Option<&mut Session> {
         self.sessions.get_mut(&node).filter(|session| session.id == id && !session.refused)
@@ -201,7 +212,7 @@ impl Primary {
                 return self.report_opening(node, sent, false, env);
             }
             Request::OpenAfter { attempt, replaces, sent, past } => {
-                let replaces = replaces.filter(|&old| self.settle_past(node, old, past, env));
+                let replaces = replaces.filter(|&old| self.settle_past(node, old, past));
                 self.open(node, (attempt, replaces, Some(past.table_id)), env);
                 let is_occupied = replaces.is_none()
                     && self.sessions.get(&node).is_some_and(|it| it.attempt != Some(attempt));
@@ -239,7 +250,7 @@ impl Primary {
                 if !self.accept_replay(node, replay) {
                     return self.respond(node, Response::In(id, ToSession::Ended), env.shared);
                 }
-                self.warn(node, env.shared);
+                self.repeat_news(node, env);
                 self.resolve_next_holders(id, &waiting, env);
                 if let Some(callbacks) = callbacks {
                     if !callbacks.1.is_empty() && !self.may_add_callback(node, env) {
@@ -287,11 +298,17 @@ impl Primary {
             InSession::Withdraw(tag) => self.withdraw_note((node, id), tag, env.shared),
             InSession::Cancel(request) => self.cancel(job(request), env),
             InSession::Probes(wait, probes) => self.pass_probes((node, wait), &probes, env.shared),
-            InSession::LossNoted(inode, holder) => self.handle_loss_noted(node, inode, holder),
-            InSession::Warned(losses) => self.handle_warned(node, &losses, env),
+            InSession::KnowsLosses { upto, has_older_files } => {
+                self.note_known_losses(node, upto, has_older_files);
+                self.retry_parked(env);
+            }
+            InSession::LossNoted(inode, holder) => {
+                self.handle_warned(node, &[(inode, holder)], env);
+            }
+            InSession::Warned(warnings) => self.handle_warned(node, &warnings, env),
             InSession::Waited(ages) => self.locks.note_earlier_waits(id, &ages, now),
             InSession::Stopping => self.record_closed(node, env),
-            InSession::OpenFiles(report) => session.open_files.take_report(report),
+            InSession::OpenFiles(report) => self.take_open_files(node, report, env.shared),
             InSession::Close => self.close(node, env),
             InSession::Unused => {
                 session.keeps_orphans = false;
@@ -345,10 +362,12 @@ impl Primary {
         }
     }
 
-    /// Whether an fsync on another node could have to cover a change to the file that is made now.
-    pub fn may_be_open_elsewhere(&self, inode: InodeId, shared: &Shared) -> bool {
-        let mut others = self.sessions.iter().filter(|&(&node, _)| node != shared.config.node);
-        others.any(|(_, it)| it.open_files.may_have(inode))
+    fn take_open_files(&mut self, node: NodeId, report: OpenFiles, shared: &Shared) {
+        if shared.version < Version::V3 {
+            self.unfinalized.note_report(node, &report);
+        }
+        let session = self.sessions.get_mut(&node).expect("the caller found the session");
+        session.open_files.take_report(report);
     }
 
     fn abandon<J: Journal, S>(&mut self, node: NodeId, id: SessionId, env: &mut Env<'_, J, S>) {
@@ -398,20 +417,16 @@ impl Primary {
     /// Notes what may have been lost with a session that its node wants to replace. Returns whether it
     /// may be replaced now. One that the node has forgotten is treated as if it had expired. At version 2
     /// that takes until the deadlines of any changes that rely on its locks have passed.
-    fn settle_past<J: Journal, S>(
-        &mut self,
-        node: NodeId,
-        old: SessionId,
-        past: Past,
-        env: &mut Env<'_, J, S>,
-    ) -> bool {
-        let Some(session) = self.sessions.get(&node).filter(|it| it.id == old) else { return true };
+    fn settle_past(&mut self, node: NodeId, old: SessionId, past: Past) -> bool {
+        let Some(session) = self.sessions.get_mut(&node).filter(|it| it.id == old) else {
+            return true;
+        };
         let is_forgotten = session.table_id.is_some_and(|it| it != past.table_id);
         if is_forgotten && past.is_recent {
             return false;
         }
         if is_forgotten || past.has_lost_writes {
-            self.lose_write_leases(node, env);
+            session.exposure.lose_writes();
         }
         true
     }
@@ -430,10 +445,11 @@ impl Primary {
             }
             earlier => {
                 let keeps_orphans = earlier.is_some_and(|session| session.keeps_orphans);
-                let missed_takeover = earlier.map_or_else(
-                    || self.lost_leases.last_takeover_for(node),
-                    |it| it.missed_takeover,
-                );
+                let (missed_takeover, missed) = match earlier {
+                    Some(earlier) => (earlier.missed_takeover, earlier.exposure.missed()),
+                    None if env.shared.version >= Version::V3 => (Epoch::default(), None),
+                    None => (self.losses.last_for(node).epoch, Some(self.losses.last_for(node))),
+                };
                 if let Some(earlier) = earlier.filter(|_| self.holds_callbacks(node)) {
                     self.callbacks.begin_grace_period(node, earlier.expires);
                 }
@@ -445,10 +461,29 @@ impl Primary {
                 let key = MetaKey::CachedReply(node, TABLE_SLOT);
                 edit.changes
                     .extend(table_id.map(|it| Change::put_meta(key, &(it, missed_takeover))));
+                if env.shared.version >= Version::V3 {
+                    edit.changes
+                        .push(Change::put_meta(MetaKey::CachedReply(node, MISSED_SLOT), &missed));
+                }
+                let is_recorded_closed = gets_no_write_lease(node, env.shared);
+                if is_recorded_closed {
+                    edit.changes
+                        .push(Change::put_meta(MetaKey::CachedReply(node, CLOSED_SLOT), &true));
+                }
+                let exposure = Exposure::having_missed(missed);
                 self.append(edit, None, env);
                 let session = Session::new(id, Some(attempt), env.shared.now + LEASE_TERM);
-                self.sessions
-                    .insert(node, Session { table_id, missed_takeover, keeps_orphans, ..session });
+                self.sessions.insert(
+                    node,
+                    Session {
+                        table_id,
+                        missed_takeover,
+                        keeps_orphans,
+                        is_recorded_closed,
+                        exposure,
+                        ..session
+                    },
+                );
                 self.reaper.start_over();
                 env.shared.stop_logging_in(self.volume);
                 id
@@ -555,8 +590,7 @@ impl Primary {
 
     fn record_closed<J: Journal, S>(&mut self, node: NodeId, env: &mut Env<'_, J, S>) {
         let session = &self.sessions[&node];
-        let records = node != env.shared.config.node
-            && !session.is_recorded_closed
+        let records = !session.is_recorded_closed
             && !self.may_have_leased_writes(session)
             && self.has_reserve(0, env);
         if records {
@@ -567,10 +601,24 @@ impl Primary {
         }
     }
 
-    /// Lets a session have write leases again, because the next daemon has gone on with it. No lease
+    /// Keeps the next loss from concerning more sessions and files than it must.
+    pub(super) fn tend_sessions<J: Journal, S>(&mut self, env: &mut Env<'_, J, S>) {
+        for node in self.sessions.keys().copied().collect::<Vec<_>>() {
+            self.recall_idle_leases(node, env);
+            self.end_absence(node, env);
+            if gets_no_write_lease(node, env.shared) {
+                self.record_closed(node, env);
+            }
+        }
+    }
+
+    /// Lets a session have write leases again, once the reason for [`CLOSED_SLOT`] has passed. No lease
     /// leaves before that is committed.
     fn reopen<J: Journal, S>(&mut self, node: NodeId, env: &mut Env<'_, J, S>) {
-        if self.sessions[&node].is_recorded_closed && self.has_reserve(0, env) {
+        if self.sessions[&node].is_recorded_closed
+            && !gets_no_write_lease(node, env.shared)
+            && self.has_reserve(0, env)
+        {
             let change = Change::RemoveMeta(MetaKey::CachedReply(node, CLOSED_SLOT));
             let index = self.append(Edit::of([change]), None, env);
             self.commits.set_min_dependency(index);
@@ -586,7 +634,7 @@ impl Primary {
         node: NodeId,
         env: &mut Env<'_, J, S>,
     ) -> bool {
-        if !self.record_lost_leases(env) {
+        if !self.record_losses(env) {
             return false;
         }
         let Some(session) = self.sessions.get(&node) else { return true };
@@ -594,19 +642,17 @@ impl Primary {
         let slots = slots.chain(session.is_recorded_closed.then_some(CLOSED_SLOT));
         let slots = slots.chain(session.table_id.map(|_| TABLE_SLOT));
         let slots = slots.chain(session.recorded_term.map(|_| TERM_SLOT));
+        let slots = slots.chain(
+            [MISSED_SLOT, LISTED_SLOT].into_iter().filter(|_| env.shared.version >= Version::V3),
+        );
         let metadata =
             slots.map(|slot| MetaKey::CachedReply(node, slot)).chain([MetaKey::Session(node)]);
         let mut edit = Edit::of(metadata.map(Change::RemoveMeta));
-        let absence = session.files_left_open();
-        let key = MetaKey::OpenFiles(node);
-        match &absence {
-            Some(files) if files.names_any() != Some(false) => {
-                edit.changes.push(Change::put_meta(key, files));
-            }
-            Some(_) if self.lost_leases.absent.contains_key(&node) => {
-                edit.changes.push(Change::RemoveMeta(key));
-            }
-            _ => {}
+        let (losses, is_unfinalized) =
+            (self.plan_loss(node, &mut edit, env), env.shared.version < Version::V3);
+        if is_unfinalized && session.keeps_orphans && session.open_files.may_have_any() {
+            // A successor of release 0.3 tells an absent node of lost leases only on the files in this entry.
+            edit.changes.push(Change::put_meta(MetaKey::OpenFiles(node), &KnownOpen::default()));
         }
         if !self.has_reserve(edit.encode().len(), env) {
             return false;
@@ -615,11 +661,12 @@ impl Primary {
         let ending = self.append(edit, None, env);
         self.commits.set_min_dependency(ending);
         self.sessions.remove(&node);
-        match absence {
-            Some(files) if files.names_any() == Some(false) => {
-                _ = self.lost_leases.absent.remove(&node);
+        match losses {
+            Some(_) if is_unfinalized => {
+                self.unfinalized.note_lost(node, id);
+                self.losses.note_unrecorded();
             }
-            Some(files) => _ = self.lost_leases.absent.insert(node, files),
+            Some(losses) => self.announce_loss(losses, env),
             None => {}
         }
         self.leases.end_session(id);
@@ -638,8 +685,9 @@ impl Primary {
 
     pub(super) fn expire_sessions<J: Journal, S: SharedArea>(&mut self, env: &mut Env<'_, J, S>) {
         let mut expired = Vec::new();
-        for (&node, session) in &self.sessions {
+        for (&node, session) in &mut self.sessions {
             if session.expires <= env.shared.now {
+                session.exposure.lose_writes();
                 expired.push(node);
             } else {
                 env.shared.wake_at(session.expires);
@@ -649,7 +697,6 @@ impl Primary {
             if self.holds_callbacks(node) || self.leases.is_recalling() {
                 self.outage_until = env.shared.now + LATE;
             }
-            self.lose_write_leases(node, env);
             if !self.end_session(node, env) {
                 env.shared.wake_soon();
             }
@@ -659,8 +706,7 @@ impl Primary {
     /// When the last of the sessions expires that hold up a handover, unless they are renewed.
     pub fn recall_expires(&self) -> Option<Instant> {
         let HandoverState::Recalling(_) = self.handover else { return None };
-        let is_awaited =
-            |it: &&Session| self.leases.is_recalling_from(it.id) || self.lost_leases.may_owe(it);
+        let is_awaited = |it: &&Session| self.leases.is_recalling_from(it.id) || it.may_owe();
         self.sessions.values().filter(is_awaited).map(|it| it.expires).max()
     }
 

@@ -4,7 +4,6 @@ use std::time::Duration;
 
 use emberfs_types::{
     Answer, Arrival, Create, EioCause, Errno, FileId, Op, PageCacheRole, RecoveryTable, Reply,
-    SessionId,
 };
 
 use super::barriers::{is_unlock, lock_barrier};
@@ -24,23 +23,6 @@ use crate::tags::REVOKED;
 const PACED_MAX: Duration = Duration::from_secs(3);
 
 impl Route {
-    /// Takes the failure of an fsync whose file has lost its write lease with `holder`. If no process is
-    /// there to see the error, the loss is not acknowledged, and so the primary reports it again.
-    pub(super) fn handle_lost_lease<L: RecoveryTable>(
-        &mut self,
-        reply: CallReply,
-        holder: SessionId,
-        writers: &mut Writers<L>,
-        shared: &mut Shared,
-    ) {
-        let pending = self.sent.get(&reply.request_id).map(|sent| &sent.pending);
-        if let Some(Pending { call, race: None, .. }) = pending {
-            writers.note_lost_lease(call, holder);
-            self.tell(InSession::LossNoted(call.file.inode, holder), shared);
-        }
-        self.handle_reply(reply, writers, shared);
-    }
-
     #[expect(clippy::too_many_lines, reason = "it has an arm for each kind of reply")]
     pub(super) fn handle_reply<L: RecoveryTable>(
         &mut self,
@@ -72,7 +54,7 @@ impl Route {
         if answer == Err(Errno::EIO) && self.primary != Some(shared.config.node) {
             EioCause::Remote.report(call.file, call.caller.process.pid);
         }
-        if answer.is_ok() && writers.fails_success(call) {
+        if answer.is_ok() && writers.pay_owed_error(call) {
             answer = Err(EioCause::Fenced.report(call.file, call.caller.process.pid));
         }
         if sent.pending.may_have_read_without_lock(writers, shared.now) {
@@ -258,6 +240,7 @@ impl Route {
                     self.callbacks.insert(file.inode);
                 }
             }
+            (Op::Open { .. }, Some(handle), Ok(_)) => writers.finish_open(handle),
             (Op::Open { .. }, Some(handle), Err(_)) => writers.closed(handle),
             (_, _, Err(_)) if matches!(call.arrival, Arrival::Logged(_)) => {
                 writers.lose(Unconfirmed::of(call));

@@ -242,7 +242,7 @@ fn an_inspection_that_ends_just_before_its_deadline_fails_no_call_of_another_use
     }
 }
 
-/// A writer on `D` that has earned the write lease, and another process with its file open on `B`.
+/// A writer on `D` that has a lock and the write lease, and another process with its file open on `B`.
 fn lease_holder(rig: &mut Rig) -> (Open, Open) {
     let writer = rig.create(D);
     let syncer = rig.open(B, writer.file);
@@ -268,7 +268,7 @@ fn an_fsync_on_another_node_fails_if_a_leased_write_is_lost_with_its_holder() {
         // The first reply is lost, too.
         let is_first = std::cell::Cell::new(true);
         rig.lose(move |from, to, message| {
-            from == D || to == D || (message.contains("answer: Err") && is_first.take())
+            from == D || to == D || (message.contains("CallReply") && is_first.take())
         });
         assert_eq!(rig.call(syncer, Op::Sync), Err(Errno::EIO));
         assert_eq!(rig.call(syncer, READ), Ok(Reply::Data("old".into())));
@@ -343,6 +343,7 @@ fn an_fsync_on_another_node_misses_no_write_that_is_lost_with_the_primary() {
     }
 }
 
+/// This is a limit. The survivors get the same messages whether or not the write was made.
 #[test]
 #[should_panic(expected = "the fsync has succeeded over a lost write")]
 fn known_bug_an_fsync_through_a_later_descriptor_misses_a_write_that_was_lost_with_the_primary() {
@@ -466,15 +467,14 @@ fn each_process_that_had_the_file_open_is_told_once_of_a_write_that_was_lost_wit
 
 /// The simulator's seed 3100003679 shows this with `--spaced`.
 #[test]
-#[should_panic(expected = "the descriptor is later than the loss")]
-fn known_bug_a_descriptor_that_is_opened_between_a_loss_and_its_report_is_not_told() {
+fn a_descriptor_that_is_opened_between_a_loss_and_its_report_is_not_told() {
     let mut rig = Rig::new();
     let file = rig.create(A).file;
     lose_leased_write(&mut rig, file);
     rig.run(LONG);
-    let [first, second] = [B; 2].map(|node| rig.open(node, file));
-    assert_eq!(rig.call(first, Op::Sync), Err(Errno::EIO));
-    rig.call(second, Op::Sync).expect("the descriptor is later than the loss");
+    for later in [B; 2].map(|node| rig.open(node, file)) {
+        rig.call(later, Op::Sync).expect("the descriptor is later than the loss");
+    }
 }
 
 /// Has `D` get the write lease on a file, and be lost with a write that has returned under it.
@@ -523,7 +523,7 @@ fn each_process_is_told_once_of_a_lost_leased_write_although_its_daemon_crashes(
         lose_leased_write_of(&mut rig, C, file);
         rig.run(LONG);
         if is_report_lost {
-            rig.lose(|from, to, it| from == C || to == C || it.contains("answer: Err"));
+            rig.lose(|from, to, it| from == C || to == C || it.contains("CallReply"));
             rig.begin(first, Op::Sync);
             rig.run(SHORT);
             rig.crash(D);
@@ -1165,7 +1165,7 @@ fn a_killed_fsync_at_another_machines_primary_does_not_use_up_the_error() {
         assert_eq!(sync.and_then(|id| rig.answer(id)), None, "it waits for the lease");
         rig.exit(killed);
         rig.run(LONG);
-        let later = rig.open(B, writer.file);
+        let later = Open { pid: 1000, ..killed };
         assert_eq!(rig.call(later, READ), Ok(Reply::Data("old".into())));
         let is_told = rig.call(later, Op::Sync).is_err();
         assert!(is_told || is_syncing, "the loss is missed even without the killed fsync");
@@ -1182,7 +1182,7 @@ fn a_report_that_is_lost_on_its_way_lets_no_other_fsync_miss_a_lost_write() {
     rig.run(LONG);
     let is_first = std::cell::Cell::new(true);
     rig.lose(move |from, to, message| {
-        from == D || to == D || (message.contains("answer: Err") && is_first.take())
+        from == D || to == D || (message.contains("CallReply") && is_first.take())
     });
     let resent = rig.begin(first, Op::Sync);
     rig.run(SHORT / 10);
@@ -1193,7 +1193,6 @@ fn a_report_that_is_lost_on_its_way_lets_no_other_fsync_miss_a_lost_write() {
     assert!(answer.is_err(), "the fsync has succeeded over a lost write");
 }
 
-/// The metadata entry names at most 2,048 files, so the last is in one of its pages.
 #[test]
 fn a_lost_holder_of_thousands_of_files_fails_no_fsync_after_a_later_handover() {
     let mut rig = Rig::large();
@@ -1215,13 +1214,11 @@ fn a_lost_holder_of_thousands_of_files_fails_no_fsync_after_a_later_handover() {
         answer
     };
     for &file in &files {
-        assert_eq!(sync(&mut rig, file), Err(Errno::EIO));
+        sync(&mut rig, file).expect("the file has lost nothing");
     }
-    sync(&mut rig, files[2048]).expect("the loss has been reported");
     rig.begin_handing_on();
     rig.run(LONG);
-    sync(&mut rig, files[0]).expect("the entry names this file");
-    sync(&mut rig, files[2048]).expect("the loss is reported again");
+    sync(&mut rig, files[2048]).expect("the file has lost nothing");
 }
 
 /// A takeover keeps the old session alive for longer than the node remembers that it has lost its table.
@@ -1288,13 +1285,13 @@ fn a_lost_leased_write_is_reported_after_another_node_has_changed_its_file() {
 #[test]
 fn a_lost_leased_write_is_reported_to_a_node_that_has_changed_its_file_since() {
     for node in [A, B] {
-        for case in ["plain", "reported first", "handover", "warnings lost"] {
+        for case in ["plain", "reported first", "handover", "news lost"] {
             let mut rig = Rig::new();
             let file = rig.create(A).file;
             let [first, writer, syncer] = [node; 3].map(|node| rig.open(node, file));
             lose_leased_write(&mut rig, file);
-            if case == "warnings lost" {
-                rig.lose(|from, to, it| from == D || to == D || it.contains("Warning"));
+            if case == "news lost" {
+                rig.lose(|from, to, it| from == D || to == D || it.contains("Losses("));
             }
             rig.run(LONG);
             match case {
@@ -1306,7 +1303,7 @@ fn a_lost_leased_write_is_reported_to_a_node_that_has_changed_its_file_since() {
             rig.run(SHORT);
             isolate(&mut rig, D);
             rig.finish(change).unwrap();
-            rig.call(writer, Op::Sync).expect("its own write is later than the loss");
+            assert_eq!(rig.call(writer, Op::Sync), Err(Errno::EIO), "{case}");
             let answer = rig.call(syncer, Op::Sync);
             assert!(answer.is_err(), "{case}: the fsync has succeeded over a lost write");
             rig.call(syncer, Op::Sync).expect("it has been told");
@@ -1315,7 +1312,7 @@ fn a_lost_leased_write_is_reported_to_a_node_that_has_changed_its_file_since() {
 }
 
 #[test]
-fn a_warning_of_a_lost_leased_write_outlasts_the_daemon_and_spares_later_descriptors() {
+fn the_news_of_a_lost_leased_write_outlasts_the_daemon_and_spares_later_descriptors() {
     let mut rig = Rig::new();
     let file = rig.create(A).file;
     let syncer = rig.open(D, file);
@@ -1342,10 +1339,8 @@ fn a_leased_write_that_is_lost_with_the_primary_too_is_reported_after_its_file_h
         if locks {
             rig.call(writer, lock(LockOwner::Flock(writer.handle), LockMode::Exclusive)).unwrap();
         }
-        for op in [write("new"), Op::Sync] {
-            rig.call(writer, op).expect("its own write is later than the loss");
-        }
-        for syncer in [near, far] {
+        rig.call(writer, write("new")).unwrap();
+        for syncer in [writer, near, far] {
             assert!(
                 rig.call(syncer, Op::Sync).is_err(),
                 "the fsync has succeeded over a lost write"
@@ -1360,31 +1355,34 @@ fn a_leased_write_that_is_lost_with_the_primary_too_is_reported_after_its_file_h
 
 /// Each has opened the mailbox before the loss.
 #[test]
-fn deliveries_that_waited_for_the_lock_of_a_lost_lease_holder_get_no_error() {
-    for lost in [&[D][..], &[A, D]] {
+fn deliveries_that_waited_for_the_lock_of_a_lost_node_get_an_error_only_if_it_was_writing() {
+    for was_writing in [false, true] {
         let mut rig = Rig::new();
         let file = rig.create(A).file;
         let flock = |by: Open, mode| lock(LockOwner::Flock(by.handle), mode);
-        let holder = rig.open(D, file);
+        let (holder, waiters) = (rig.open(D, file), [B, A, B, C].map(|it| rig.open(it, file)));
+        rig.run(LONG);
         rig.call(holder, flock(holder, LockMode::Exclusive)).unwrap();
-        let nodes = [B, A, B, C].into_iter().filter(|it| !lost.contains(it));
-        let waiters: Vec<_> = nodes.map(|node| rig.open(node, file)).collect();
-        lose_leased_write(&mut rig, file);
-        rig.lose(move |from, to, _| lost.contains(&from) || lost.contains(&to));
+        while rig.status(D).counters.leased_writes == 0 {
+            rig.call(holder, write("old")).unwrap();
+        }
+        rig.run(if was_writing { SHORT } else { SHORT * 4 });
+        isolate(&mut rig, D);
         for waiter in waiters {
             while rig.call(waiter, flock(waiter, LockMode::Exclusive)).is_err() {
                 rig.run(SHORT);
             }
-            for op in [write("mail"), Op::Sync, flock(waiter, LockMode::Unlocked)] {
-                rig.call(waiter, op).expect("the delivery has lost nothing");
+            rig.call(waiter, write("mail")).unwrap();
+            assert_eq!(rig.call(waiter, Op::Sync).is_err(), was_writing);
+            for op in [Op::Sync, flock(waiter, LockMode::Unlocked)] {
+                rig.call(waiter, op).expect("it has been told");
             }
         }
     }
 }
 
 #[test]
-#[should_panic(expected = "the fsync has succeeded over a lost write")]
-fn known_bug_a_lost_leased_write_is_reported_to_a_process_that_has_changed_its_file_since() {
+fn a_lost_leased_write_is_reported_to_a_process_that_has_changed_its_file_since() {
     let mut rig = Rig::new();
     let file = rig.create(A).file;
     let writer = rig.open(B, file);

@@ -203,6 +203,7 @@ fn two_lease_holders_that_fail_in_turn_fail_no_call() {
         let [first, second] = [C, D].map(|node| {
             let open = rig.create(A);
             rig.call(open, Op::Sync).unwrap();
+            rig.call(open, Op::Release).unwrap();
             let holder = rig.open(node, open.file);
             (0..3).for_each(|_| _ = rig.call(holder, write("x")).unwrap());
             open
