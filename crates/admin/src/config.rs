@@ -102,6 +102,13 @@ pub struct Config {
     /// pause allows stale reads. Turn it on only if the hypervisor is known to keep that clock
     /// running through every pause and migration (`journal/bugs/c5-paused-clock.md`).
     pub clock_runs_through_pauses: Option<bool>,
+    /// Whether files can be mapped privately, and programs run from the mount. A change takes a restart.
+    ///
+    /// git needs it, and mail software does not. It gains no speed. It is off because a mapping can show
+    /// old bytes while its whole node is paused, or after it was killed. Turn it on for such programs
+    /// if their mapped files never change (`journal/refusing-mappings.md`).
+    #[serde(default)]
+    pub mappings: bool,
     /// A setting of 0.2, which is refused unless it is false.
     ///
     /// It allowed shared mappings, which Cyrus needs, and no gain in speed was measured. It can
@@ -290,6 +297,7 @@ impl Config {
             cache_mb: default_cache_mb(),
             repair_after_s: default_repair_after_s(),
             dirsync: false,
+            mappings: false,
             clock_runs_through_pauses: None,
             shared_mappings: false,
             fail_stop: Vec::new(),

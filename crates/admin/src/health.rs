@@ -183,7 +183,7 @@ impl Status {
             (
                 self.is_unmounted,
                 Health::Unavailable,
-                "This node's mount has been unmounted, so no path leads to it. Restart the node.",
+                "This node's mount has been unmounted, moved or covered. Undo that, or restart the node.",
             ),
             (
                 self.map_down && !self.placements.is_empty(),

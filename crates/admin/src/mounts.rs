@@ -8,14 +8,14 @@
 //! this process's own user count.
 
 use std::ffi::OsString;
-use std::fs::File;
-use std::ops::ControlFlow;
-use std::os::fd::AsFd;
 use std::os::unix::ffi::OsStringExt;
 use std::path::{Component, Path, PathBuf};
 use std::{fs, io, path};
 
 use emberfs_shm::mount_table::{self, Escaped};
+use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
+
+const TABLE: &str = "/proc/self/mountinfo";
 
 /// A mount of emberfs.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -35,19 +35,27 @@ pub fn is_trusted(user: u32) -> bool {
 
 /// Every mount of emberfs that this process can see and trusts, oldest first.
 pub fn all() -> io::Result<Vec<Mount>> {
-    read(&File::open("/proc/self/mountinfo")?)
+    Ok(parse(&fs::read(TABLE)?).map(|(_, mount)| mount).collect())
 }
 
-fn read(table: &File) -> io::Result<Vec<Mount>> {
+/// Whether `point` leads to the top of a node's mount, which has been neither detached, moved nor covered.
+pub fn leads_to(point: &Path, runtime_dir: &Path) -> io::Result<bool> {
+    // With this flag the kernel makes no request.
+    let Ok(found) = statx(CWD, point, AtFlags::STATX_DONT_SYNC, StatxFlags::MNT_ID) else {
+        return Ok(false);
+    };
+    Ok(parse(&fs::read(TABLE)?).any(|(id, mount)| {
+        id == found.stx_mnt_id && mount.runtime_dir == runtime_dir && mount.root == Path::new("/")
+    }))
+}
+
+/// The trusted mounts of emberfs in a table, each with its id.
+fn parse(table: &[u8]) -> impl Iterator<Item = (u64, Mount)> {
     let path = |field: Escaped| PathBuf::from(OsString::from_vec(field.bytes().collect()));
-    let mut mounts = Vec::new();
-    mount_table::read(table.as_fd(), |line| {
-        let (point, root) = (path(line.point), path(line.root));
-        let node = line.node.filter(|_| line.owner.is_some_and(is_trusted));
-        mounts.extend(node.map(|node| Mount { point, root, runtime_dir: path(node) }));
-        ControlFlow::Continue(())
-    })?;
-    Ok(mounts)
+    table.split(|&byte| byte == b'\n').filter_map(mount_table::parse).filter_map(move |line| {
+        let runtime_dir = path(line.node.filter(|_| line.owner.is_some_and(is_trusted))?);
+        Some((line.id, Mount { point: path(line.point), root: path(line.root), runtime_dir }))
+    })
 }
 
 /// The mount that holds `path`, and the same path within the cluster's namespace. Symbolic links
@@ -82,20 +90,20 @@ mod tests {
         let ours = br"9 1 0:5 /a /my\040mail rw shared:7 - fuse.emberfs /dev/shm/e rw,user_id=0,group_id=0";
         let expected =
             Mount { point: "/my mail".into(), root: "/a".into(), runtime_dir: "/dev/shm/e".into() };
-        let table = tempfile::NamedTempFile::new().unwrap();
-        fs::write(&table, [&ours[..], b"\n9 1 8:1 / / rw - ext4 /dev/sda1 rw\n"].concat()).unwrap();
-        assert_eq!(read(table.as_file()).unwrap(), [expected]);
+        let table = [&ours[..], b"\n9 1 8:1 / / rw - ext4 /dev/sda1 rw\n"].concat();
+        assert_eq!(parse(&table).collect::<Vec<_>>(), [(9, expected)]);
     }
 
     #[test]
-    fn another_users_mount_is_ignored_wherever_its_line_is_cut() {
-        let mut table = tempfile::NamedTempFile::new().unwrap();
-        let user = format!("{}7", rustix::process::geteuid().as_raw());
-        for length in [1].into_iter().chain(1950..2050) {
-            let (point, options) = ("x".repeat(length), format!("rw,user_id={user},group_id=0"));
-            let line = format!("9 1 0:5 / /{point} rw - fuse.emberfs /dev/shm/e {options}\n");
-            io::Write::write_all(&mut table, line.as_bytes()).unwrap();
+    fn only_a_trusted_users_mount_is_found_however_long_its_line() {
+        let other = format!("{}7", rustix::process::geteuid().as_raw());
+        for length in (1950..2050).chain([1, 4000]) {
+            for (user, count) in [("0", 1), (&*other, 0)] {
+                let (point, options) =
+                    ("x".repeat(length), format!("rw,user_id={user},group_id=0"));
+                let line = format!("9 1 0:5 / /{point} rw - fuse.emberfs /dev/shm/e {options}\n");
+                assert_eq!(parse(line.as_bytes()).count(), count);
+            }
         }
-        assert_eq!(read(&table.reopen().unwrap()).unwrap(), []);
     }
 }

@@ -11,7 +11,7 @@ use std::{env, fs, io, panic};
 use emberfs_admin::certificate::load_tls;
 use emberfs_admin::{Config, ConfigError, Polling};
 use emberfs_engine::{Engine, NodeState, Recovered};
-use emberfs_fuse::{DeviceError, InvalidatorLink, Session};
+use emberfs_fuse::{DeviceError, Features, InvalidatorLink, Session};
 use emberfs_journal::{FileJournal, MappedRecoveryTable};
 use emberfs_shm::now;
 use emberfs_types::planted::{self, Bug};
@@ -63,11 +63,6 @@ pub enum Exit {
 /// The supervisor, if this process is its daemon.
 pub fn supervisor() -> Option<Pid> {
     Pid::from_raw(env::var(SUPERVISOR_VARIABLE).ok()?.parse().ok()?)
-}
-
-/// Whether the supervisor has made the mount with a gate.
-pub fn has_gate() -> bool {
-    env::var_os(GATE_VARIABLE).is_some_and(|it| it == "1")
 }
 
 /// The socket to the supervisor's keeper of process logs, which is the standard output.
@@ -125,7 +120,7 @@ fn live(config: Result<Config, ConfigError>, path: &Path) -> Result<(), (Exit, E
 }
 
 fn start(config: &Config, path: &Path, since: Instant) -> Result<Core, Error> {
-    if !has_gate() {
+    if env::var_os(GATE_VARIABLE).is_none_or(|it| it != "1") {
         return Err(Error::MountLacksGate);
     }
     // The next daemon assumes that this one is gone once it gets the lock, so only our exit may
@@ -138,7 +133,8 @@ fn start(config: &Config, path: &Path, since: Instant) -> Result<Core, Error> {
     if now() >= kept_until {
         parts.engines.iter_mut().for_each(Engine::end_kept_sessions);
     }
-    let mut session = Session::resume(device)?.with_fail_stop(config.fail_stop());
+    let mut session =
+        Session::resume(device, Features::inherited())?.with_fail_stop(config.fail_stop());
     // Nothing may be served without it (R10). The supervisor stops the node once it has died.
     session.page_cache().attach(link.map_err(Error::Invalidator)?);
     let started = parts.started;
@@ -199,6 +195,7 @@ fn open(config: &Config, kept: Vec<emberfs_engine::KeptSession>) -> Result<Parts
         incarnation: Incarnation(RandomState::new().hash_one(started)),
         shard: ShardId::FIRST,
         dirsync: config.dirsync,
+        kernel_passes_sync: Features::inherited().passes_sync,
         trusts_clock: config.trusts_clock(),
         lock_files: Vec::leak(
             config.protections().lock_files.into_iter().map(|it| &*it.leak()).collect(),

@@ -12,7 +12,7 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
 use emberfs_admin::{Config, mounts};
-use emberfs_fuse::Options;
+use emberfs_fuse::{Features, Options};
 use rustix::fs::{CWD, IFlags, ioctl_getflags, ioctl_setflags};
 use rustix::io::Errno;
 use rustix::mount::{OpenTreeFlags, open_tree};
@@ -54,7 +54,10 @@ impl Covered {
 }
 
 /// Mounts the node's file system, in place of any dead mount.
-pub(crate) fn mount(config: &Config, options: &Options) -> Result<(OwnedFd, Covered), Error> {
+pub(crate) fn mount(
+    config: &Config,
+    options: &Options,
+) -> Result<((OwnedFd, Features), Covered), Error> {
     let (point, mounts) = (&*config.mount, mounts::all()?);
     let is_dead = || rustix::fs::statfs(point).is_err_and(|error| error == Errno::NOTCONN);
     // A mount that an earlier supervisor has left must not be touched. If its invalidator was killed
@@ -68,8 +71,8 @@ pub(crate) fn mount(config: &Config, options: &Options) -> Result<(OwnedFd, Cove
     {
         let below = Path::new("/proc/self/fd").join(parent.as_raw_fd().to_string()).join(name);
         refuse_to_hide(config, &below)?;
-        if let Ok(device) = emberfs_fuse::replace_mount(point, options) {
-            return Ok((device, Covered::seal(config, &below)));
+        if let Ok(mounted) = emberfs_fuse::replace_mount(point, options) {
+            return Ok((mounted, Covered::seal(config, &below)));
         }
     }
     if let Some(own) = own {

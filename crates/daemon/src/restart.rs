@@ -12,7 +12,7 @@ use std::{fs, thread};
 
 use emberfs_admin::Config;
 use emberfs_engine::KeptSession;
-use emberfs_fuse::{DeviceError, Outage};
+use emberfs_fuse::{DeviceError, Features, Outage};
 use emberfs_host::Processes;
 use emberfs_shm::now;
 use emberfs_types::{CALL_DEADLINE, Instant, LATE, LEASE_TERM, ShardId, WAIT_MAX};
@@ -82,7 +82,7 @@ pub fn refusing_late_calls<T>(
         let lasts = |wait| started.recv_timeout(wait) == Err(RecvTimeoutError::Timeout);
         if lasts(time_left(now() - since).min(CALL_DEADLINE)) {
             warn!("the daemon is still starting, so calls on the mount now fail with EIO");
-            let mut outage = Outage::begin(device, config.fail_stop())?;
+            let mut outage = Outage::begin(device, Features::inherited(), config.fail_stop())?;
             refuse(&mut outage, config)?;
             while lasts(REFUSE_EVERY) {
                 refuse(&mut outage, config)?;

@@ -194,7 +194,9 @@ impl Cluster {
     /// The `emberfs` command, ready for its arguments. Unlike the other methods, starting it waits
     /// while this process has a file open on a paused node.
     pub fn command(&self) -> Command {
-        Command::new(&self.plan.binary)
+        let mut command = Command::new(&self.plan.binary);
+        command.env_remove("LD_PRELOAD");
+        command
     }
 
     /// Runs the `emberfs` command, and returns what it printed if it succeeds.
@@ -365,6 +367,15 @@ impl Cluster {
     /// How many calls the client library has served on a node, since its daemon started.
     pub fn served_by_library(&self, node: u32) -> Result<u64> {
         self.status(node)?["library"]["total"]["served"].as_u64().context("the status has no count")
+    }
+
+    /// Waits until the library, under which this process runs, has found a node's mount.
+    pub fn wait_for_library(&self, node: u32) -> Result<()> {
+        let before = self.served_by_library(node)?;
+        wait_for("the library to serve a call", || {
+            _ = fs::remove_file(self.mount(node).join("no such file"));
+            (self.served_by_library(node).ok()? > before).then_some(())
+        })
     }
 
     /// What `emberfs locate` says of a path in one of the mounts.

@@ -89,6 +89,25 @@ pub fn tool(name: &str) -> Result<PathBuf> {
 /// Reads with the system call `sendfile`.
 pub fn sendfile(file: &File, offset: u64, len: usize) -> io::Result<String> {
     let (reader, writer) = io::pipe()?;
-    rustix::fs::sendfile(writer, file, Some(&mut { offset }), len)?;
+    transfer(file, || rustix::fs::sendfile(&writer, file, Some(&mut { offset }), len))?;
+    drop(writer);
     io::read_to_string(reader)
+}
+
+/// Makes a `sendfile` or its like from `source`. The gate does not set `O_DIRECT` for a process with
+/// threads if the descriptor can write, so after that refusal this sets the flag and tries again.
+pub fn transfer(
+    source: &File,
+    mut call: impl FnMut() -> rustix::io::Result<usize>,
+) -> io::Result<usize> {
+    use rustix::fs::{OFlags, fcntl_getfl, fcntl_setfl};
+    use rustix::io::Errno;
+    let flags = fcntl_getfl(source)?;
+    let may_be_refused = flags.contains(OFlags::RDWR) && !flags.contains(OFlags::DIRECT);
+    Ok(match call() {
+        Err(Errno::INVAL | Errno::PERM) if may_be_refused => {
+            fcntl_setfl(source, flags | OFlags::DIRECT).and_then(|()| call())
+        }
+        outcome => outcome,
+    }?)
 }

@@ -28,7 +28,7 @@ server.bind(path()), client.sendto(b"x", path()), client.sendmsg([b"x"], [], 0, 
     "stack": """
 threading.stack_size(32768)
 copy = os.memfd_create("copy")
-thread = threading.Thread(target=os.sendfile, args=(copy, fd, 0, 5))
+thread = threading.Thread(target=os.sendfile, args=(copy, os.open(here + "/file", os.O_RDONLY), 0, 5))
 thread.start(), thread.join()
 assert os.pread(copy, 9, 0) == b"hello" """,
     "stopped": """

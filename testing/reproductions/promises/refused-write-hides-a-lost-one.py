@@ -24,6 +24,7 @@ def case():
     box = os.open(volume(1) + "/box", os.O_RDWR)
 
     def lose_a_write():
+        connect_library(cluster.mount(4))
         file = os.open(volume(4) + "/box", os.O_WRONLY | os.O_APPEND)
         for _ in range(60):
             time.sleep(0.04), os.write(file, b"x")

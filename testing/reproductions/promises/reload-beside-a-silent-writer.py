@@ -8,6 +8,7 @@ from small_cluster import *
 
 
 def keep_writing(path, until, is_synced):
+    is_synced or connect_library(os.path.dirname(path))
     file, longest = os.open(path, os.O_WRONLY | os.O_CREAT), 0
     while (began := time.monotonic()) < until:
         os.pwrite(file, b"mail", 0), is_synced and os.fsync(file)

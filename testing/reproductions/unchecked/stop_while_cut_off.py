@@ -59,6 +59,7 @@ def case():
         second = open("m1/w/data", "rb").read()
         print(f"the lock passed after {got:.1f} s; its new holder read {first}, and later {second}")
         return ["the old holder's write landed under the next holder's lock"] * (first != second)
+    connect_library("m4")
     other, writer = os.open("m2/w/data", os.O_RDWR), os.open("m4/w/data", os.O_WRONLY | os.O_APPEND)
     time.sleep(1.5)
     for _ in range(6): time.sleep(0.4), os.write(writer, b"a"), os.fsync(writer)

@@ -1,8 +1,9 @@
 //! Finds the programs for the tests in `tests/`, which run them on real clusters.
 
-use std::env;
 use std::path::PathBuf;
+use std::process::Command;
 use std::sync::LazyLock;
+use std::{env, thread};
 
 /// The path of the `emberfs` command under test. It is in the directory that `EMBERFS_BUILD` names,
 /// or else in that of the test's own profile.
@@ -12,3 +13,19 @@ pub static EMBERFS: LazyLock<&str> = LazyLock::new(|| {
     assert!(command.exists(), "{} is missing: `scripts/quick` builds it", command.display());
     command.into_os_string().into_string().unwrap().leak()
 });
+
+/// Runs the calling test again under the library, and returns whether this is that run. Only there can a
+/// change return before it is committed.
+pub fn is_under_library() -> bool {
+    const VARIABLE: &str = "EMBERFS_TEST_UNDER_LIBRARY";
+    if env::var_os(VARIABLE).is_some() {
+        return true;
+    }
+    let mut again = Command::new(*EMBERFS);
+    again.args(["exec", "--real-descriptors"]).arg(env::current_exe().unwrap()).env(VARIABLE, "");
+    again.args(["--exact", thread::current().name().unwrap(), "--nocapture"]);
+    let output = again.output().unwrap();
+    let printed = String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).into_owned();
+    assert!(printed.contains("test result: ok. 1 passed"), "{printed}");
+    false
+}

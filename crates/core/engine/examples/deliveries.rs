@@ -37,6 +37,7 @@ impl Node {
             incarnation,
             shard: ShardId::FIRST,
             dirsync: false,
+            kernel_passes_sync: true,
             trusts_clock: true,
             lock_files: &[],
             cache_bytes,

@@ -26,6 +26,8 @@ pub struct Config {
     pub shard: ShardId,
     /// Whether a change of names is committed before it returns.
     pub dirsync: bool,
+    /// Whether the kernel passes `sync` and `syncfs` on to the node.
+    pub kernel_passes_sync: bool,
     /// Whether the clock is known to run while the machine is paused. If not, the node answers
     /// nothing on the strength of a lease alone (R10).
     pub trusts_clock: bool,

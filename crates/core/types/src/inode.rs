@@ -204,11 +204,13 @@ impl Cookie {
     const EXCESS_MAX: usize = 64;
 
     /// Whether a page of `limit` names takes one more, which has the cookie that `next` gives. A full page
-    /// takes those that share its last cookie, since the next page begins after that cookie.
+    /// takes those at or just after its last cookie, since [offsets](with_dots) depend on them.
     pub fn fits(page: &[(Name, Entry)], limit: usize, next: impl FnOnce() -> Self) -> bool {
         page.len() < limit
             || (page.len() - limit < Self::EXCESS_MAX
-                && page.last().is_some_and(|(last, _)| last.cookie() == next()))
+                && page.last().is_some_and(|(last, _)| {
+                    next().0.abs_diff(last.cookie().0) <= Self::EXCESS_MAX as u64
+                }))
     }
 }
 
@@ -223,8 +225,9 @@ pub struct Entry {
 
 /// A page of a directory as `readdir` shows it: `.` and `..` if they follow `after`, and then `entries`.
 ///
-/// It ends before names that share a cookie, unless it begins with them. A reader may take only part of a
-/// page and go on after the last cookie that it took, so such names must come first, where they fit together.
+/// Each name has an *offset* of its own, after which a reader can go on. That is its cookie, unless it
+/// shares that with a later name: then it is *displaced* to just before that name's offset. The page ends
+/// before displaced names unless it begins with them, so that most readers take them together.
 pub fn with_dots(
     dir: InodeId,
     parent: InodeId,
@@ -237,12 +240,16 @@ pub fn with_dots(
         (&b".."[..], Cookie::DOT_DOT, directory(parent)),
     ];
     let dots = dots.into_iter().filter(move |&(_, cookie, _)| cookie > after);
-    let names = entries.iter().map(|(name, entry)| (name.as_bytes(), name.cookie(), *entry));
-    let (mut all, mut first) = (dots.chain(names).peekable(), None);
-    let page = std::iter::from_fn(move || {
-        let item @ (_, cookie, _) = all.next()?;
-        let is_shared = all.peek().is_some_and(|next| next.1 == cookie);
-        (*first.get_or_insert(cookie) == cookie || !is_shared).then_some(item)
-    });
-    page.fuse()
+    let (mut names, mut next) = (Vec::with_capacity(entries.len()), u64::MAX);
+    for (name, entry) in entries.iter().rev() {
+        let cookie = name.cookie();
+        next = cookie.0.min(next.saturating_sub(1));
+        names.push(((name.as_bytes(), Cookie(next), *entry), next < cookie.0));
+    }
+    let names = names.into_iter().rev().filter(move |&((_, offset, _), _)| offset > after);
+    let mut has_others = false;
+    dots.map(|dot| (dot, false)).chain(names).map_while(move |(item, is_displaced)| {
+        has_others |= !is_displaced;
+        (!is_displaced || !has_others).then_some(item)
+    })
 }

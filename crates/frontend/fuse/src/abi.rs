@@ -70,6 +70,7 @@ pub mod feature {
     pub const MAX_PAGES: u64 = 1 << 22;
     pub const HANDLE_KILLPRIV_V2: u64 = 1 << 28;
     pub const INIT_EXT: u64 = 1 << 30;
+    pub const PASSTHROUGH: u64 = 1 << 37;
     /// Offered to root's mounts, since protocol 7.47.
     pub const HAS_SYNCFS: u64 = 1 << 44;
 }
@@ -90,9 +91,9 @@ pub mod set {
 
 pub const FOPEN_DIRECT_IO: u32 = 1 << 0;
 pub const FOPEN_KEEP_CACHE: u32 = 1 << 1;
-pub const FOPEN_NONSEEKABLE: u32 = 1 << 2;
 pub const FOPEN_NOFLUSH: u32 = 1 << 5;
 pub const FOPEN_PARALLEL_DIRECT_WRITES: u32 = 1 << 6;
+pub const FOPEN_PASSTHROUGH: u32 = 1 << 7;
 pub const GETATTR_FH: u32 = 1 << 0;
 pub const LK_FLOCK: u32 = 1 << 0;
 pub const OPEN_KILL_SUIDGID: u32 = 1 << 0;
@@ -120,7 +121,7 @@ layouts! {
     InitOut {
         major: u32, minor: u32, max_readahead: u32, flags: u32,
         max_background: u16, congestion_threshold: u16, max_write: u32, time_gran: u32,
-        max_pages: u16, map_alignment: u16, flags2: u32, unused: [u32; 7],
+        max_pages: u16, map_alignment: u16, flags2: u32, max_stack_depth: u32, unused: [u32; 6],
     }
 
     Attr {
@@ -147,7 +148,7 @@ layouts! {
     Dirent { ino: u64, offset: u64, name_len: u32, kind: u32 }
 
     OpenIn { flags: i32, open_flags: u32 }
-    OpenOut { fh: u64, open_flags: u32, padding: u32 }
+    OpenOut { fh: u64, open_flags: u32, backing: u32 }
     FlushIn { fh: u64, unused: u64, lock_owner: u64 }
     // Of a read, a listing and a write alike.
     IoIn {
@@ -170,5 +171,14 @@ layouts! {
     StatFsOut {
         blocks: u64, blocks_free: u64, blocks_available: u64, files: u64, files_free: u64,
         block_size: u32, name_max: u32, fragment_size: u32, unused: [u32; 7],
+    }
+}
+
+impl OpenOut {
+    /// A file that is open for direct I/O, with further `flags` and perhaps a [backing file](crate::backing).
+    pub fn direct(fh: u64, flags: u32, backing: Option<u32>) -> Self {
+        // The kernel refuses these two together, and a file with a backing file has no pages to keep.
+        let flags = backing.map_or(flags, |_| flags & !FOPEN_KEEP_CACHE | FOPEN_PASSTHROUGH);
+        Self { fh, open_flags: flags | FOPEN_DIRECT_IO, backing: backing.unwrap_or(0) }
     }
 }

@@ -15,8 +15,9 @@ pub enum ReplyKind {
     /// An entry with this node id.
     Directory(u64),
     Attributes,
-    OpenFile(Handle),
-    EntryAndOpenFile(Handle),
+    /// Each of these two has the id of any [backing file](crate::backing).
+    OpenFile(Handle, Option<u32>),
+    EntryAndOpenFile(Handle, Option<u32>),
     OpenDirectory(Handle),
     Data,
     Written(u32),
@@ -62,10 +63,10 @@ pub fn encode<'a>(reply_kind: ReplyKind, reply: &'a Reply, out: &'a mut Vec<u8>)
         (ReplyKind::Attributes, Reply::Found(file, inode)) => {
             put(out, &abi::AttrOut { attr: attributes(*file, inode), ..Default::default() });
         }
-        (ReplyKind::OpenFile(handle), _) => put(out, &open_file(handle)),
-        (ReplyKind::EntryAndOpenFile(handle), Reply::Found(file, inode)) => {
+        (ReplyKind::OpenFile(handle, backing), _) => put(out, &open_file(handle, backing)),
+        (ReplyKind::EntryAndOpenFile(handle, backing), Reply::Found(file, inode)) => {
             put(out, &entry(*file, inode));
-            put(out, &open_file(handle));
+            put(out, &open_file(handle, backing));
         }
         (ReplyKind::OpenDirectory(handle), _) => {
             put(out, &abi::OpenOut { fh: handle.0, ..Default::default() });
@@ -117,9 +118,8 @@ fn entry(file: FileId, inode: &Inode) -> abi::EntryOut {
     }
 }
 
-const fn open_file(handle: Handle) -> abi::OpenOut {
-    let open_flags = abi::FOPEN_DIRECT_IO | abi::FOPEN_PARALLEL_DIRECT_WRITES;
-    abi::OpenOut { fh: handle.0, open_flags, padding: 0 }
+fn open_file(handle: Handle, backing: Option<u32>) -> abi::OpenOut {
+    abi::OpenOut::direct(handle.0, abi::FOPEN_PARALLEL_DIRECT_WRITES, backing)
 }
 
 /// Lays out as many names as fit. Each carries its cookie, which is where the kernel will ask to

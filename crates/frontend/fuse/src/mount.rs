@@ -15,9 +15,9 @@ use rustix::mount::{
 use rustix::process::getegid;
 use zerocopy::IntoBytes;
 
-use crate::Gate;
 use crate::abi::{self, feature, opcode};
 use crate::device::Device;
+use crate::{Features, Gate, backing, setup};
 
 const FEATURES: u64 = feature::POSIX_LOCKS
     | feature::FLOCK_LOCKS
@@ -37,6 +37,8 @@ pub struct Options {
     pub source: String,
     /// The gate that is to watch the mount.
     pub gate: Gate,
+    /// Whether files can be mapped privately, and run.
+    pub mappings: bool,
 }
 
 /// Why there is no mount.
@@ -59,14 +61,14 @@ pub enum MountError {
 ///
 /// The mount lives while any copy of the descriptor is open. Its callers wait while no
 /// [`crate::Session`] is reading, so the holder itself must not touch `path` meanwhile.
-pub fn mount(path: &Path, options: &Options) -> Result<OwnedFd, MountError> {
+pub fn mount(path: &Path, options: &Options) -> Result<(OwnedFd, Features), MountError> {
     on_free_point(path, || attach(path, options, MoveMountFlags::empty()))
 }
 
 /// Leaves a disconnected mount at `path`, on which every call gives `ENOTCONN`.
 pub fn mount_dead(path: &Path, source: &str) -> Result<(), MountError> {
     on_free_point(path, || {
-        let (_, detached) = create(source)?;
+        let (_, detached) = create(source, false)?;
         move_to(path, &detached, MoveMountFlags::empty())
     })
 }
@@ -85,21 +87,35 @@ fn on_free_point<T>(path: &Path, mount: impl FnOnce() -> io::Result<T>) -> Resul
 
 /// As [`mount()`], for a path on which a mount of ours has died. The new mount goes beneath that
 /// before it is removed, so no call finds the bare directory.
-pub fn replace_mount(path: &Path, options: &Options) -> io::Result<OwnedFd> {
+pub fn replace_mount(path: &Path, options: &Options) -> io::Result<(OwnedFd, Features)> {
     let device = attach(path, options, MoveMountFlags::MOVE_MOUNT_BENEATH)?;
     unmount(path).map(|()| device)
 }
 
 /// Makes a mount that nobody can reach, readies it, and only then attaches it at `path`.
-fn attach(path: &Path, options: &Options, flags: MoveMountFlags) -> io::Result<OwnedFd> {
-    let (device, detached) = create(&options.source)?;
-    handshake(&device)?;
-    options.gate.watch(detached.as_fd(), &Device::new(device.try_clone()?)?)?;
-    move_to(path, &detached, flags).map(|()| device)
+fn attach(
+    path: &Path,
+    options: &Options,
+    flags: MoveMountFlags,
+) -> io::Result<(OwnedFd, Features)> {
+    let (fd, detached) = create(&options.source, options.mappings)?;
+    let (device, refuses_mappings) = (Device::new(fd.try_clone()?)?, !options.mappings);
+    let passthrough = if refuses_mappings { feature::PASSTHROUGH } else { 0 };
+    let passes_sync = handshake(&device, FEATURES | passthrough)? & feature::HAS_SYNCFS != 0;
+    let warn = |error: &_| {
+        tracing::warn!("without FUSE passthrough, a refused mapping gives SIGBUS: {error}");
+    };
+    let backing =
+        refuses_mappings.then(|| backing::register(&device).inspect_err(warn).ok()).flatten();
+    // Nobody keeps the gate yet, so this must come first.
+    let splices_directly = setup::splices_directly(detached.as_fd(), &device)?;
+    setup::serve(&device, || options.gate.watch(detached.as_fd()), drop)?;
+    move_to(path, &detached, flags)?;
+    Ok((fd, Features { passes_sync, splices_directly, refuses_mappings, backing }))
 }
 
 /// Gives the device of a new file system, and its mount, which is not attached anywhere.
-fn create(source: &str) -> io::Result<(OwnedFd, OwnedFd)> {
+fn create(source: &str, runs_programs: bool) -> io::Result<(OwnedFd, OwnedFd)> {
     let device = Device::open()?;
     let context = fsopen("fuse", FsOpenFlags::FSOPEN_CLOEXEC)?;
     for (key, value) in [
@@ -115,9 +131,10 @@ fn create(source: &str) -> io::Result<(OwnedFd, OwnedFd)> {
     fsconfig_set_flag(&context, "default_permissions")?;
     fsconfig_set_flag(&context, "allow_other")?;
     fsconfig_create(&context)?;
-    let attributes = MountAttrFlags::MOUNT_ATTR_NOSUID
+    let mut attributes = MountAttrFlags::MOUNT_ATTR_NOSUID
         | MountAttrFlags::MOUNT_ATTR_NODEV
         | MountAttrFlags::MOUNT_ATTR_NOATIME;
+    attributes.set(MountAttrFlags::MOUNT_ATTR_NOEXEC, !runs_programs);
     Ok((device, fsmount(&context, FsMountFlags::FSMOUNT_CLOEXEC, attributes)?))
 }
 
@@ -138,10 +155,10 @@ fn is_fuse_root(path: &Path) -> io::Result<bool> {
         && path.metadata()?.dev() != path.join("..").metadata()?.dev())
 }
 
-/// Answers `FUSE_INIT`.
-fn handshake(device: &OwnedFd) -> io::Result<()> {
-    let (device, mut buffer) = (Device::new(device.try_clone()?)?, Device::buffer());
-    rustix::io::retry_on_intr(|| poll(&mut [PollFd::new(&device, PollFlags::IN)], None))?;
+/// Answers `FUSE_INIT`. Returns those of the `wanted` features that the kernel has.
+fn handshake(device: &Device, wanted: u64) -> io::Result<u64> {
+    let mut buffer = Device::buffer();
+    rustix::io::retry_on_intr(|| poll(&mut [PollFd::new(device, PollFlags::IN)], None))?;
     let request = device.read(&mut buffer).map_err(io::Error::other)?;
     let (header, mut args) = request.ok_or(io::ErrorKind::UnexpectedEof)?;
     let offer: abi::InitIn = args.take()?;
@@ -150,7 +167,7 @@ fn handshake(device: &OwnedFd) -> io::Result<()> {
     }
     let offered = u64::from(offer.flags) | u64::from(args.take::<u32>()?) << 32;
 
-    let features = (FEATURES | feature::INIT_EXT) & offered;
+    let features = (wanted | feature::INIT_EXT) & offered;
     let choice = abi::InitOut {
         major: abi::MAJOR,
         minor: abi::MINOR,
@@ -164,8 +181,10 @@ fn handshake(device: &OwnedFd) -> io::Result<()> {
         max_write: IO_MAX as u32,
         max_pages: (IO_MAX / rustix::param::page_size()) as u16,
         time_gran: 1,
+        // This leaves one level for an overlay on top.
+        max_stack_depth: (features & feature::PASSTHROUGH != 0).into(),
         ..Default::default()
     };
     device.reply(header.unique, Ok(choice.as_bytes()));
-    Ok(())
+    Ok(features)
 }

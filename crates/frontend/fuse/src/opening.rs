@@ -131,12 +131,21 @@ impl Opening {
     }
 
     /// The form of a successful answer.
-    pub fn reply_kind(&self) -> ReplyKind {
+    pub fn reply_kind(&self, backing: Option<u32>) -> ReplyKind {
         if self.new.is_some() {
-            ReplyKind::EntryAndOpenFile(self.handle)
+            ReplyKind::EntryAndOpenFile(self.handle, backing)
         } else {
-            ReplyKind::OpenFile(self.handle)
+            ReplyKind::OpenFile(self.handle, backing)
         }
+    }
+
+    /// Whether the kernel has looked the file up already.
+    pub const fn is_of_found_file(&self) -> bool {
+        self.new.is_none()
+    }
+
+    pub const fn has_o_direct(&self) -> bool {
+        self.flags & libc::O_DIRECT != 0
     }
 
     /// Whether the descriptor will be one that can be read.

@@ -28,7 +28,7 @@ use emberfs_types::{Caller, FileId, Instant, ProcessId};
 use rustc_hash::FxHashMap;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::fs::{AtFlags, CWD, Mode, OFlags, StatxFlags, fstat, makedev, open, openat, statx};
-use rustix::process::{Pid, PidfdFlags, pidfd_open};
+use rustix::process::{PidfdFlags, pidfd_open};
 use rustix::thread::CapabilitySet;
 
 use crate::channel::ChannelId;
@@ -193,7 +193,7 @@ pub struct Authenticator {
 
 impl Authenticator {
     fn new(process: ProcessId, tenant: Tenant) -> Option<Self> {
-        let pid = Pid::from_raw(process.pid.cast_signed())?;
+        let pid = emberfs_host::pid(process.pid)?;
         let dir =
             open(format!("/proc/{pid}"), OFlags::PATH | OFlags::CLOEXEC, Mode::empty()).ok()?;
         let open = |name| openat(&dir, name, OFlags::CLOEXEC, Mode::empty()).ok();

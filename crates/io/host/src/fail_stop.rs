@@ -7,7 +7,7 @@
 use std::sync::Arc;
 
 use emberfs_types::Errno;
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::process::{Signal, kill_process};
 use tracing::warn;
 
 /// Which programs, by how their paths begin.
@@ -33,7 +33,7 @@ impl FailStop {
     pub fn before_error(&self, tid: u32, errno: Errno) {
         if errno == Errno::EIO
             && self.covers(tid)
-            && let Some(pid) = Pid::from_raw(tid.cast_signed())
+            && let Some(pid) = crate::pid(tid)
         {
             let killed = kill_process(pid, Signal::KILL).is_ok();
             warn!(

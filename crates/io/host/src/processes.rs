@@ -116,7 +116,7 @@ impl Processes {
             Some(_) => self.forget(pid),
             None => {}
         }
-        let Some(raw) = Pid::from_raw(pid.cast_signed()) else { return Ok(None) };
+        let Some(raw) = crate::pid(pid) else { return Ok(None) };
         let pidfd = match pidfd_open(raw, PidfdFlags::empty()) {
             Ok(pidfd) if is_alive(&pidfd) => pidfd,
             Err(error) if is_shortage(error.raw_os_error()) => return Err(Errno::ENFILE),
@@ -146,6 +146,11 @@ impl AsFd for Processes {
     fn as_fd(&self) -> BorrowedFd<'_> {
         self.exits.as_fd()
     }
+}
+
+/// A process or thread id in the form that system calls take, if it can be one.
+pub fn pid(id: u32) -> Option<Pid> {
+    Pid::from_raw(id.try_into().ok()?)
 }
 
 fn is_alive(pidfd: &OwnedFd) -> bool {

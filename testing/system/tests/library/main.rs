@@ -50,8 +50,16 @@ use nix::unistd::{ForkResult, Pid, fork};
 const MOUNTS: &str = "EMBERFS_TEST_MOUNTS";
 const NOBODY: u32 = 65534;
 
+/// A test that has one of these in its name maps a file of the mount, or runs one.
+const MAPPING: [&str; 5] =
+    ["mappings", "page_cache", "git_commits", "sh_redirects", "raw_reads_of_an_upgraded"];
+
 fn builder() -> Builder {
-    Cluster::builder(*EMBERFS).options(["--journal-mb=32", "--cache-mb=32"])
+    let maps =
+        thread::current().name().is_some_and(|name| MAPPING.iter().any(|it| name.contains(it)));
+    Cluster::builder(*EMBERFS)
+        .options(["--journal-mb=32", "--cache-mb=32"])
+        .options(maps.then_some("--mappings"))
 }
 
 /// The values of `EMBERFS_DESCRIPTORS` that a test runs under.

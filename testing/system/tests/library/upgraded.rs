@@ -11,7 +11,7 @@ use std::thread;
 
 use emberfs_system::EMBERFS;
 use rustix::fs::{Advice, FlockOperation, Mode, OFlags};
-use rustix::fs::{fadvise, fchmod, fcntl_getfl, fcntl_lock, flock, fstat, sendfile, tell};
+use rustix::fs::{fadvise, fchmod, fcntl_getfl, fcntl_lock, flock, fstat, tell};
 use rustix::io::Errno;
 use rustix::mm::{MapFlags, ProtFlags, mmap};
 use rustix::mount::UnmountFlags;
@@ -95,9 +95,7 @@ fn raw_reads_of_an_upgraded_descriptor_give_what_another_machine_has_written() {
         let writer = File::from(raw_open(&other.join("file"), OFlags::WRONLY));
         for text in ["new", "newer"] {
             writer.write_all_at(text.as_bytes(), 0).and_then(|()| writer.sync_all()).unwrap();
-            let (mut from, to) = std::io::pipe().unwrap();
-            sendfile(to, &file, Some(&mut 0), 100).unwrap();
-            assert_eq!(std::io::read_to_string(&mut from).unwrap(), text);
+            assert_eq!(emberfs_harness::sendfile(&file, 0, 100).unwrap(), text);
         }
         let mut buffer = [0; 8];
         assert_eq!(rustix::io::read(&file, &mut buffer), Ok(5));

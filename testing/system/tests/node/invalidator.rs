@@ -40,7 +40,7 @@ fn read_mapped(byte: &memmap2::Mmap) -> io::Result<String> {
 
 /// A cluster, and a file of which node 2 has the first page.
 fn paged() -> (Cluster, File) {
-    let cluster = small_cluster().start().unwrap();
+    let cluster = small_cluster().options(["--mappings"]).start().unwrap();
     let file = File::create(cluster.mount(1).join("inbox")).unwrap();
     file.write_all_at(b"a", 0).and_then(|()| file.write_all_at(b"z", FAR)).unwrap();
     let file = File::open(cluster.mount(2).join("inbox")).unwrap();
@@ -165,7 +165,7 @@ fn a_caller_who_holds_the_top_directorys_lock_does_not_block_the_invalidator() {
     fs::rename(&own, cluster.mount(2).join("other")).unwrap_err();
     // A link of a locked file holds the directory's lock. Here a write to the file holds its lock,
     // because the write's buffer is a page that is never read.
-    let silent = small_cluster().start().unwrap();
+    let silent = small_cluster().options(["--mappings"]).start().unwrap();
     fs::write(silent.mount(1).join("page"), "x").unwrap();
     let page = File::open(silent.mount(1).join("page")).unwrap();
     // SAFETY: only the kernel reads the mapping.

@@ -264,12 +264,16 @@ fn a_call_that_was_late_before_the_daemon_ended_leaves_the_next_call_its_own_tim
 
 #[test]
 fn a_daemon_that_is_told_to_stop_first_commits_what_was_not_fsynced() {
+    if !emberfs_system::is_under_library() {
+        return;
+    }
     let cluster = small_cluster().start().unwrap();
     cluster.wait_until_healthy().unwrap();
     let path = cluster.mount(1).join("draft");
     deliver(&path, b"saved").unwrap();
+    cluster.wait_for_library(1).unwrap();
     cluster.cut(1, None, Direction::Out).unwrap();
-    File::options().append(true).open(path).unwrap().write_all(b" and not").unwrap();
+    rustix::io::write(File::options().append(true).open(path).unwrap(), b" and not").unwrap();
     signal(&cluster, 1, Signal::TERM);
     wait_for_log(&cluster, 1, "stopping");
     // Long enough for a daemon that did not wait to be gone.

@@ -85,7 +85,9 @@ pub fn run(way: Way, scenario: fn(&Mounts)) {
 fn run_this_test_again(way: Way) {
     static DIRS: AtomicU32 = AtomicU32::new(0);
     let test = thread::current().name().unwrap().to_owned();
-    let own = needs_own_cluster(&test).then(|| cluster().start().unwrap());
+    let mappings = test.contains("program").then_some("--mappings");
+    let own = (needs_own_cluster(&test) || mappings.is_some())
+        .then(|| cluster().options(mappings).start().unwrap());
     let cluster = own.as_ref().unwrap_or_else(|| &SHARED);
     let name = DIRS.fetch_add(1, Ordering::Relaxed).to_string();
     let mounts = [1, 2, 3].map(|node| cluster.mount(node).join(&name));

@@ -17,7 +17,7 @@ use rustix::io::{ReadWriteFlags, pwritev2};
 use rustix::thread::gettid;
 
 use crate::kernel::{WRITE, open, submit};
-use crate::{cluster, in_time, inbox, read, save};
+use crate::{cluster, cluster_with_mappings, in_time, inbox, read, save};
 
 /// Operations of `io_uring`.
 const URING_READ: u8 = 22;
@@ -161,7 +161,7 @@ fn rwf_noappend_writes_at_its_offset() {
 /// The node used to read the control blocks, with one of the invalidator's 256 threads for each caller.
 #[test]
 fn callers_whose_memory_cannot_be_read_delay_no_other_machine() {
-    let (cluster, silent) = (cluster(3), cluster(3));
+    let (cluster, silent) = (cluster_with_mappings(3), cluster_with_mappings(3));
     let silent_file = open(&silent, 1);
     // SAFETY: only the kernel reads the mapping.
     let mapping = unsafe { MmapOptions::new().map_copy_read_only(&silent_file) }.unwrap();

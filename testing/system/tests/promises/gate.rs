@@ -14,7 +14,7 @@ use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::{Duration, Instant};
 use std::{env, ptr, thread};
 
-use emberfs_harness::{Cluster, Direction, Signal, send_signal, wait_for};
+use emberfs_harness::{Cluster, Direction, Signal, send_signal, transfer, wait_for};
 use emberfs_system::EMBERFS;
 use emberfs_types::LEASE_TERM;
 use memmap2::{Mmap, MmapOptions};
@@ -26,7 +26,9 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use rustix::thread::{CpuSet, sched_getcpu, sched_setaffinity};
 
 use crate::kernel::{open, overwrite, sendfile, submit_read};
-use crate::{across_resume, assert_eio, cluster, in_time, inbox, read, save};
+use crate::{
+    across_resume, assert_eio, cluster, cluster_with_mappings, in_time, inbox, read, save,
+};
 
 /// Brings the first page of a file into the kernel's cache.
 fn map(file: &File) -> Mmap {
@@ -44,8 +46,13 @@ fn first_byte(mapping: &Mmap) -> io::Result<String> {
 
 /// Copies with one `copy_file_range`, to a file of the same mount.
 fn copy(file: &File, mut offset: u64, to: &File) -> io::Result<String> {
-    let len = copy_file_range(file, Some(&mut offset), to, Some(&mut 0), 100)?;
+    let len = transfer(file, || copy_file_range(file, Some(&mut offset), to, Some(&mut 0), 100))?;
     Ok(read(to)?[..len].to_owned())
+}
+
+/// `inbox`, through a descriptor on which the gate may set `O_DIRECT`.
+fn open_to_read(cluster: &Cluster, node: u32) -> File {
+    File::open(cluster.mount(node).join("inbox")).unwrap()
 }
 
 fn create(cluster: &Cluster, node: u32, name: &str) -> File {
@@ -56,7 +63,7 @@ type Call<'a> = (&'a str, Box<dyn Fn() -> io::Result<String> + Send + Sync + 'a>
 
 /// The calls that the kernel could answer alone, each with its right answer once `inbox` holds `SAVED more`.
 fn calls_on_node_2(cluster: &Cluster) -> (Vec<Call<'static>>, Mmap) {
-    let [mapped, at_end, submitted, copied] = [(); 4].map(|()| open(cluster, 2));
+    let [mapped, at_end, submitted, copied] = [(); 4].map(|()| open_to_read(cluster, 2));
     let (mapping, appender, to) =
         (map(&mapped), inbox(cluster, 2).unwrap(), create(cluster, 2, "to"));
     let calls: Vec<Call> = vec![
@@ -86,7 +93,7 @@ fn assert_right_or_refused(calls: &[Call], meanwhile: impl FnOnce()) {
 
 #[test]
 fn no_old_page_or_end_outlasts_a_pause_of_the_whole_node() {
-    let cluster = cluster(3);
+    let cluster = cluster_with_mappings(3);
     let ((calls, _mapping), other) = (calls_on_node_2(&cluster), open(&cluster, 1));
     cluster.pause_whole(2).unwrap();
     overwrite(&other, 0, "SAVED more");
@@ -98,7 +105,7 @@ fn no_old_page_or_end_outlasts_a_pause_of_the_whole_node() {
 
 #[test]
 fn no_old_page_or_end_outlasts_a_node_that_has_stopped() {
-    let cluster = cluster(3);
+    let cluster = cluster_with_mappings(3);
     let ((calls, _mapping), other) = (calls_on_node_2(&cluster), open(&cluster, 1));
     stop(&cluster);
     overwrite(&other, 0, "SAVED more");
@@ -117,7 +124,7 @@ fn kill_whole(cluster: &Cluster) {
 
 #[test]
 fn no_old_page_or_end_outlasts_a_node_that_is_killed_whole() {
-    let cluster = cluster(3);
+    let cluster = cluster_with_mappings(3);
     let ((calls, _mapping), other) = (calls_on_node_2(&cluster), open(&cluster, 1));
     kill_whole(&cluster);
     overwrite(&other, 0, "SAVED more");
@@ -223,9 +230,8 @@ fn stop(cluster: &Cluster) {
 }
 
 #[test]
-#[should_panic(expected = "a wrong answer")]
-fn known_bug_a_node_that_no_service_manager_runs_keeps_old_ends_once_it_is_killed_whole() {
-    let cluster = cluster(3);
+fn no_old_page_or_end_outlasts_a_node_that_is_killed_whole_without_a_service_manager() {
+    let cluster = cluster_with_mappings(3);
     stop(&cluster);
     let _service = Service::start(&cluster, Path::new("/nowhere"), None);
     let ((calls, _mapping), other) = (calls_on_node_2(&cluster), open(&cluster, 1));
@@ -236,7 +242,7 @@ fn known_bug_a_node_that_no_service_manager_runs_keeps_old_ends_once_it_is_kille
 
 #[test]
 fn the_next_supervisor_fails_the_calls_that_wait_in_the_service_managers_store() {
-    let (cluster, dir) = (cluster(3), tempfile::tempdir().unwrap());
+    let (cluster, dir) = (cluster_with_mappings(3), tempfile::tempdir().unwrap());
     let address = dir.path().join("notify");
     let manager = UnixDatagram::bind(&address).unwrap();
     stop(&cluster);
@@ -256,7 +262,7 @@ fn the_next_supervisor_fails_the_calls_that_wait_in_the_service_managers_store()
 
 #[test]
 fn a_call_that_is_held_in_an_outage_gets_eio_in_time() {
-    let cluster = cluster(4);
+    let cluster = cluster_with_mappings(4);
     let files = [2, 4].map(|node| open(&cluster, node));
     let mappings = files.each_ref().map(map);
     cluster.kill(2).unwrap();
@@ -275,7 +281,7 @@ fn a_call_that_is_held_in_an_outage_gets_eio_in_time() {
 
 #[test]
 fn sendfile_from_a_mapped_file_gives_no_zeros_and_no_part_of_a_write() {
-    let cluster = cluster(3);
+    let cluster = cluster_with_mappings(3);
     let (file, writer) = (open(&cluster, 2), open(&cluster, 2));
     overwrite(&writer, 0, "aaaaa");
     let _mapping = map(&file);
@@ -298,7 +304,7 @@ fn sendfile_from_a_mapped_file_gives_no_zeros_and_no_part_of_a_write() {
 fn one_sendfile_of_a_large_file_gives_one_version_of_it() {
     let cluster = cluster(3);
     let (file, writer, mut sink) =
-        (open(&cluster, 2), open(&cluster, 1), tempfile::tempfile().unwrap());
+        (open_to_read(&cluster, 2), open(&cluster, 1), tempfile::tempfile().unwrap());
     let version = |letter: u8| vec![letter; 200_000 + 100 * usize::from(letter)];
     writer.write_all_at(&version(0), 0).unwrap();
     thread::scope(|scope| {
@@ -318,7 +324,7 @@ fn one_sendfile_of_a_large_file_gives_one_version_of_it() {
 #[test]
 fn what_was_read_ahead_for_one_sendfile_serves_no_later_call() {
     let cluster = cluster(3);
-    let (file, other) = (open(&cluster, 2), open(&cluster, 1));
+    let (file, other) = (open_to_read(&cluster, 2), open(&cluster, 1));
     other.set_len(1 << 19).unwrap();
     for text in ["one", "two"] {
         // The pipe takes only the first part.
@@ -335,6 +341,19 @@ fn what_was_read_ahead_for_one_sendfile_serves_no_later_call() {
     }
 }
 
+#[test]
+fn the_gate_leaves_alone_the_flags_of_a_writable_descriptor_that_threads_share() {
+    let cluster = cluster(3);
+    let (file, (reader, writer)) = (open(&cluster, 2), io::pipe().unwrap());
+    let sent = rustix::fs::sendfile(writer, &file, Some(&mut 0), 100);
+    assert!(!rustix::fs::fcntl_getfl(&file).unwrap().contains(rustix::fs::OFlags::DIRECT));
+    if fs::read_to_string(cluster.node_dir(2).join("log")).unwrap().contains("direct-splice") {
+        assert_eq!(io::read_to_string(reader).unwrap(), "saved");
+    } else {
+        assert_eq!(sent, Err(Errno::INVAL));
+    }
+}
+
 /// Pauses node 2's daemon, and returns once its lease has run out.
 fn let_lease_run_out(cluster: &Cluster) {
     cluster.pause(2).unwrap();
@@ -343,7 +362,7 @@ fn let_lease_run_out(cluster: &Cluster) {
 
 #[test]
 fn appends_of_any_kind_and_fionread_are_right_late_in_a_takeover() {
-    let cluster = cluster(4);
+    let cluster = cluster_with_mappings(4);
     save(&create(&cluster, 1, "other"), "other").unwrap();
     let path = cluster.mount(4).join("other");
     let mut mapped = File::options().read(true).append(true).open(path).unwrap();
@@ -426,7 +445,7 @@ fn a_copy_of_a_file_that_does_not_change_goes_on_through_a_takeover_and_a_reload
 
 #[test]
 fn running_and_writing_a_program_exclude_each_other_across_restarts() {
-    let cluster = cluster(3);
+    let cluster = cluster_with_mappings(3);
     let path = cluster.mount(2).join("sleep");
     // A copy by this process could leak its descriptor to another test's child.
     assert!(Command::new("cp").arg("/bin/sleep").arg(&path).status().unwrap().success());
@@ -484,8 +503,8 @@ fn readers_of_a_fifo_whose_lock_is_held_do_not_block_the_gate() {
 #[test]
 fn a_caller_who_swaps_its_descriptor_for_one_that_cannot_be_closed_does_not_block_the_gate() {
     let (cluster, silent) = (cluster(3), cluster(3));
-    let (file, trap) = (open(&cluster, 2), open(&silent, 2));
-    let swapped: Vec<_> = (0..20).map(|_| OwnedFd::from(open(&cluster, 2))).collect();
+    let (file, trap) = (open(&cluster, 2), open_to_read(&silent, 2));
+    let swapped: Vec<_> = (0..20).map(|_| OwnedFd::from(open_to_read(&cluster, 2))).collect();
     let (_reader, writer) = io::pipe().unwrap();
     let [_, invalidator, _] = cluster.processes(2).unwrap();
     let is_over = AtomicBool::new(false);

@@ -13,13 +13,13 @@ use std::sync::mpsc;
 use std::time::Duration;
 use std::{ptr, thread};
 
-use emberfs_harness::{Cluster, Direction, wait_for};
+use emberfs_harness::{Cluster, Direction, transfer, wait_for};
 use emberfs_types::LEASE_TERM;
 use memmap2::MmapOptions;
 use rustix::io::{ReadWriteFlags, pwritev2};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
-use crate::{assert_eio, cluster, in_time, inbox, read, save, send};
+use crate::{assert_eio, cluster, cluster_with_mappings, in_time, inbox, read, save, send};
 
 /// Commands of `io_submit`.
 const READ: u64 = 0;
@@ -41,7 +41,8 @@ pub fn sendfile(file: &File, offset: u64) -> io::Result<String> {
 
 fn copy_file_range(file: &File, mut offset: u64, to: &Path) -> String {
     let copy = File::create(to).unwrap();
-    while rustix::fs::copy_file_range(file, Some(&mut offset), &copy, None, 1 << 14).unwrap() > 0 {}
+    let mut step = || rustix::fs::copy_file_range(file, Some(&mut offset), &copy, None, 1 << 14);
+    while transfer(file, &mut step).unwrap() > 0 {}
     fs::read_to_string(to).unwrap()
 }
 
@@ -83,17 +84,16 @@ pub fn submit_read(file: &File, offset: u64) -> io::Result<String> {
 
 /// Runs `check` with the file open on the primary and changed elsewhere, the other way round, and
 /// with neither on the primary.
-fn between_any_two(check: impl Fn(&Cluster, u32, u32)) {
-    let cluster = cluster(3);
+fn between_any_two(cluster: &Cluster, check: impl Fn(&Cluster, u32, u32)) {
     for (here, there) in [(1, 2), (2, 1), (2, 3)] {
         fs::write(cluster.mount(here).join("inbox"), "saved").unwrap();
-        check(&cluster, here, there);
+        check(cluster, here, there);
     }
 }
 
 #[test]
 fn calls_that_read_through_the_kernels_memory_see_another_machines_change() {
-    between_any_two(|cluster, here, there| {
+    between_any_two(&cluster_with_mappings(3), |cluster, here, there| {
         let (file, other) = (open(cluster, here), open(cluster, there));
         overwrite(&other, 5, " one");
         assert_eq!(submit_read(&file, 5).unwrap(), " one");
@@ -117,7 +117,7 @@ fn calls_that_read_through_the_kernels_memory_see_another_machines_change() {
 
 #[test]
 fn the_offset_after_an_append_is_the_end_of_the_file() {
-    between_any_two(|cluster, here, there| {
+    between_any_two(&cluster(3), |cluster, here, there| {
         let [mut file, other] = [here, there].map(|node| inbox(cluster, node).unwrap());
         save(&other, " one").unwrap();
         file.write_all(b" two").unwrap();
@@ -250,7 +250,7 @@ fn racing_appends_by_io_submit_overwrite_nothing() {
 
 #[test]
 fn an_append_by_io_submit_follows_another_machines() {
-    between_any_two(|cluster, here, there| {
+    between_any_two(&cluster(3), |cluster, here, there| {
         let (file, other) = (open(cluster, here), inbox(cluster, there).unwrap());
         save(&other, " one").unwrap();
         assert_eq!(submit(&file, WRITE, libc::RWF_APPEND, b" two".as_ptr(), 4, 0).unwrap(), 4);

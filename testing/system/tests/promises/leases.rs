@@ -5,6 +5,7 @@ use std::io::{BufRead, BufReader, Write};
 use std::process::{Command, Stdio};
 
 use emberfs_harness::{Direction, wait_for};
+use emberfs_system::is_under_library;
 use nix::fcntl::{FcntlArg, fcntl};
 
 use crate::{
@@ -34,7 +35,11 @@ fn a_reader_with_a_lease_asks_the_primary_nothing_until_the_file_changes() {
 
 #[test]
 fn an_unreachable_lease_holder_delays_others_five_seconds_and_its_late_write_never_appears() {
+    if !is_under_library() {
+        return;
+    }
     let cluster = cluster(3);
+    cluster.wait_for_library(2).unwrap();
     let [mut holder, other] = [2, 3].map(|node| inbox(&cluster, node).unwrap());
     let mut saved = String::from("saved");
     until_leased(&cluster, 2, "leased_writes", || {
@@ -67,8 +72,12 @@ fn an_unreachable_lock_holder_delays_others_five_seconds_and_cannot_write_once_i
 
 #[test]
 fn a_leased_write_that_others_have_missed_does_not_appear_after_a_takeover() {
+    if !is_under_library() {
+        return;
+    }
     // Node 4 has no copy, so nodes 2 and 3 can take over without it.
     let cluster = cluster(4);
+    cluster.wait_for_library(4).unwrap();
     let [mut holder, other] = [4, 3].map(|node| inbox(&cluster, node).unwrap());
     until_leased(&cluster, 4, "leased_writes", || save(&holder, ".").unwrap());
     cluster.cut(4, None, Direction::Both).unwrap();

@@ -6,6 +6,7 @@ mod callers;
 mod gate;
 mod kernel;
 mod leases;
+mod mappings;
 mod sqlite;
 mod takeover;
 
@@ -32,6 +33,10 @@ fn every_promise_holds_through_every_kind_of_fault() {
 
 fn cluster(nodes: u32) -> Cluster {
     start(Cluster::builder(*EMBERFS).nodes(nodes))
+}
+
+fn cluster_with_mappings(nodes: u32) -> Cluster {
+    start(Cluster::builder(*EMBERFS).nodes(nodes).options(["--mappings"]))
 }
 
 /// A healthy cluster with a file `inbox` that holds `saved`.

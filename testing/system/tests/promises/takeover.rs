@@ -8,6 +8,7 @@ use std::thread::{self, ScopedJoinHandle};
 use std::time::Duration;
 
 use emberfs_harness::{Cluster, Direction, Signal, send_signal, wait_for};
+use emberfs_system::is_under_library;
 use emberfs_types::LEASE_TERM;
 use nix::fcntl::{FcntlArg, fcntl};
 
@@ -19,11 +20,13 @@ const QUEUEING: Duration = Duration::from_millis(200);
 /// The primary takes a write that no replica hears of, and is frozen until it has been replaced.
 /// Gives another file that the writer has open.
 fn lose_a_write(cluster: &Cluster) -> File {
+    cluster.wait_for_library(1).unwrap();
     let kept = File::create(cluster.mount(1).join("other")).unwrap();
     kept.sync_all().unwrap();
-    let mut closed = inbox(cluster, 1).unwrap();
+    let closed = inbox(cluster, 1).unwrap();
     cluster.cut(1, None, Direction::Out).unwrap();
-    closed.write_all(b" lost").unwrap();
+    // This goes through the kernel, and so needs no permit to log it.
+    assert_eq!(rustix::io::write(&closed, b" lost"), Ok(5));
     drop(closed);
     cluster.pause(1).unwrap();
     cluster.heal(1).unwrap();
@@ -32,7 +35,34 @@ fn lose_a_write(cluster: &Cluster) -> File {
     kept
 }
 
+/// The node would not hear of a `sync` that followed.
+#[test]
+fn no_change_through_the_bare_mount_returns_before_it_is_committed() {
+    let cluster = cluster(3);
+    let path = |name: &str| cluster.mount(1).join(name);
+    for dir in ["a", "b", "c", "d"] {
+        fs::create_dir(path(dir)).and_then(|()| fs::write(path(dir).join("file"), "x")).unwrap();
+    }
+    let file = inbox(&cluster, 1).unwrap();
+    let changes: [&(dyn Fn() -> std::io::Result<()> + Sync); 5] = [
+        &|| (&file).write_all(b" lost"),
+        &|| fs::create_dir(path("a/new")),
+        &|| fs::rename(path("b/file"), path("b/renamed")),
+        &|| fs::remove_file(path("c/file")),
+        &|| File::options().write(true).open(path("d/file"))?.set_len(0),
+    ];
+    cluster.cut(1, None, Direction::Both).unwrap();
+    thread::scope(|scope| {
+        for change in changes {
+            scope.spawn(|| assert_eio(change().and_then(|()| Ok(rustix::fs::syncfs(&file)?))));
+        }
+    });
+}
+
 fn check_fence(come_back: impl Fn(&Cluster)) {
+    if !is_under_library() {
+        return;
+    }
     let cluster = cluster(3);
     let kept = lose_a_write(&cluster);
     come_back(&cluster);
@@ -58,6 +88,9 @@ fn a_writer_is_told_of_its_lost_write_even_by_a_restarted_daemon() {
 
 #[test]
 fn a_writer_is_told_of_its_lost_write_even_through_a_new_mount() {
+    if !is_under_library() {
+        return;
+    }
     let cluster = cluster(3);
     // Closing it would wait for the frozen daemon.
     let _kept = lose_a_write(&cluster);

@@ -168,9 +168,9 @@ impl Coordinator {
             pid: std::process::id(),
             uptime: now() - self.about.started,
             map_down: self.map.is_down() || self.map.refuses_writes(),
-            lacks_gate: !crate::daemon::has_gate(),
-            is_unmounted: emberfs_admin::mounts::all()
-                .is_ok_and(|all| all.iter().all(|it| it.runtime_dir != runtime_dir)),
+            lacks_gate: false,
+            is_unmounted: emberfs_admin::mounts::leads_to(&self.about.config.mount, &runtime_dir)
+                .is_ok_and(|it| !it),
             http_error: self.about.http.error(),
             shared_racks: self.members.shared_racks(self.about.config.node, &placements),
             protections: Some(self.about.config.protections()),

@@ -8,7 +8,7 @@ use std::sync::{Arc, Mutex};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
-use emberfs_fuse::{Gate, MountError, Options, Request, Session, Space, StallView};
+use emberfs_fuse::{Features, Gate, MountError, Options, Request, Session, Space, StallView};
 use emberfs_host::{Handles, Processes};
 use emberfs_types::{Answer, Call, Errno, ProcessId, ShardId, VolumeId};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
@@ -42,7 +42,7 @@ impl StallView for &Shared {
 
 /// Nobody keeps this gate, which lets every call pass once it has been dropped.
 pub fn options() -> Options {
-    Options { source: "test".into(), gate: Gate::new().unwrap() }
+    Options { source: "test".into(), gate: Gate::new().unwrap(), mappings: true }
 }
 
 pub struct Machine {
@@ -67,7 +67,7 @@ impl Machine {
 
     fn serving(files: Arc<Mutex<Files>>, options: &Options) -> Result<Self, MountError> {
         let dir = TempDir::new().unwrap();
-        let device = emberfs_fuse::mount(dir.path(), options)?;
+        let (device, _) = emberfs_fuse::mount(dir.path(), options)?;
         let answerer: Mutex<Answerer> =
             Mutex::new(Box::new(|files, call| Some(files.execute(call))));
         let shared = Shared {
@@ -120,7 +120,7 @@ impl Machine {
     }
 
     pub fn start(&mut self) {
-        self.serve(Session::resume(self.device.try_clone().unwrap()).unwrap());
+        self.serve(Session::resume(self.device.try_clone().unwrap(), Features::default()).unwrap());
     }
 
     fn serve(&mut self, mut session: Session) {

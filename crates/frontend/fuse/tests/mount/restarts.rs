@@ -6,7 +6,7 @@ use std::os::fd::AsFd;
 use std::os::unix::fs::FileExt;
 use std::thread::{self, JoinHandle};
 
-use emberfs_fuse::{MountError, Outage, mount, unmount};
+use emberfs_fuse::{Features, MountError, Outage, mount, unmount};
 use emberfs_host::FailStop;
 use emberfs_types::{Arrival, Call, Op};
 
@@ -51,7 +51,8 @@ fn an_outage_fails_calls_and_keeps_releases_for_the_next_daemon() {
     let file = kept_open(&machine);
     let writer = kill_during_a_write(&mut machine, file);
 
-    let mut outage = Outage::begin(machine.device.as_fd(), FailStop::default()).unwrap();
+    let mut outage =
+        Outage::begin(machine.device.as_fd(), Features::default(), FailStop::default()).unwrap();
     let path = machine.path("file");
     let caller = thread::spawn(move || {
         drop(closed);
@@ -118,7 +119,8 @@ fn known_bug_an_open_that_fails_after_its_daemon_has_made_it_is_undone() {
     let opening = thread::spawn(|| File::options().write(true).open(path));
     let handle = machine.await_call(is_open).handle;
     machine.kill();
-    let mut outage = Outage::begin(machine.device.as_fd(), FailStop::default()).unwrap();
+    let mut outage =
+        Outage::begin(machine.device.as_fd(), Features::default(), FailStop::default()).unwrap();
     eventually(|| outage.refuse().ok().filter(|()| opening.is_finished()));
     assert_eq!(errno(opening.join().unwrap()), libc::EIO);
 

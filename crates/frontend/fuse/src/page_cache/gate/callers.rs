@@ -13,10 +13,10 @@ use std::sync::{Mutex, mpsc};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
-use emberfs_host::now;
+use emberfs_host::{ancestors, now};
 use emberfs_types::Errno;
 use rustix::fs::{AtFlags, OFlags, Statx, StatxFlags, fcntl_getfl, fcntl_setfl, statx};
-use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, pidfd_getfd, pidfd_open};
+use rustix::process::{PidfdFlags, PidfdGetfdFlags, pidfd_getfd, pidfd_open};
 
 use super::rounds::Rounds;
 use crate::page_cache::inspection;
@@ -138,16 +138,28 @@ fn apart(work: impl FnOnce() + Send + 'static) -> Option<JoinHandle<()>> {
     thread::Builder::new().name("gate".into()).spawn(run).ok()
 }
 
+/// What has become of a descriptor's `O_DIRECT`.
+pub enum Direct {
+    Set,
+    /// The flag was left alone, because to set it could undo somebody's change of `O_APPEND`.
+    Shared,
+}
+
 /// Sets `O_DIRECT` on a thread's descriptor of `file`. The kernel then splices from it by way of `read`.
 /// On this mount the flag changes nothing else.
-pub fn make_direct(tid: u32, source: RawFd, file: &Statx) -> Result<(), Errno> {
+///
+/// `F_SETFL` replaces all the flags, and so undoes any change since we read them. Only `O_APPEND` has an
+/// effect here, and only on a descriptor that can write.
+pub fn make_direct(tid: u32, source: RawFd, file: &Statx) -> Result<Direct, Errno> {
     let identity = |it: &Statx| (it.stx_dev_major, it.stx_dev_minor, it.stx_ino);
     let (looking, wanted) = (Looking::await_share(tid).ok_or(Errno::EPERM)?, identity(file));
     let (sender, outcome) = mpsc::channel();
     let borrower = apart(move || {
-        if is_direct(tid, source) {
-            _ = sender.send(true);
-            return;
+        let Some(flags) = flags_of(tid, source) else { return };
+        if flags & libc::O_DIRECT != 0 {
+            return drop(sender.send(Direct::Set));
+        } else if flags & libc::O_ACCMODE != libc::O_RDONLY && is_shared(tid, source) {
+            return drop(sender.send(Direct::Shared));
         }
         let Some(theirs) = borrow(tid, source) else { return };
         let how = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;
@@ -155,25 +167,38 @@ pub fn make_direct(tid: u32, source: RawFd, file: &Statx) -> Result<(), Errno> {
             let set = fcntl_getfl(&theirs).and_then(|it| fcntl_setfl(&theirs, it | OFlags::DIRECT));
             // Our copy must not outlive the caller's, or it would keep the file's locks.
             drop(theirs);
-            _ = sender.send(set.is_ok());
+            _ = set.map(|()| sender.send(Direct::Set));
         } else {
             drop(sender);
             drop(theirs);
         }
         drop(looking);
     });
-    (borrower.is_some() && outcome.recv() == Ok(true)).then_some(()).ok_or(Errno::EPERM)
+    borrower.and_then(|_| outcome.recv().ok()).ok_or(Errno::EPERM)
 }
 
-fn is_direct(tid: u32, source: RawFd) -> bool {
-    let info = fs::read_to_string(format!("/proc/{tid}/fdinfo/{source}")).unwrap_or_default();
-    let flags = info.lines().find_map(|line| line.strip_prefix("flags:"));
-    flags.and_then(|it| i32::from_str_radix(it.trim(), 8).ok()).unwrap_or(0) & libc::O_DIRECT != 0
+fn flags_of(tid: u32, source: RawFd) -> Option<i32> {
+    let info = fs::read_to_string(format!("/proc/{tid}/fdinfo/{source}")).ok()?;
+    i32::from_str_radix(info.lines().find_map(|line| line.strip_prefix("flags:"))?.trim(), 8).ok()
+}
+
+/// Whether a waiting thread's descriptor can be used by another thread, or under the same number by its
+/// parent or a child. Nothing but a search of every process would show other copies.
+fn is_shared(tid: u32, source: RawFd) -> bool {
+    if fs::read_dir(format!("/proc/{tid}/task")).map_or(true, |mut it| it.nth(1).is_some()) {
+        return true;
+    }
+    let children =
+        fs::read_to_string(format!("/proc/{tid}/task/{tid}/children")).unwrap_or_default();
+    let parent = ancestors(tid).and_then(|all| all.first().copied());
+    let fd = source.cast_unsigned();
+    (children.split(' ').flat_map(str::parse).chain(parent))
+        .any(|relative| sys::is_same_open_file((tid, fd), (relative, fd)).unwrap_or(false))
 }
 
 fn borrow(tid: u32, source: RawFd) -> Option<OwnedFd> {
     const PIDFD_THREAD: PidfdFlags = PidfdFlags::from_bits_retain(libc::O_EXCL.cast_unsigned());
-    let owner = pidfd_open(Pid::from_raw(tid.cast_signed())?, PIDFD_THREAD).ok()?;
+    let owner = pidfd_open(emberfs_host::pid(tid)?, PIDFD_THREAD).ok()?;
     pidfd_getfd(owner, source, PidfdGetfdFlags::empty()).ok()
 }
 

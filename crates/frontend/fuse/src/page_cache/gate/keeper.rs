@@ -3,7 +3,7 @@
 //! | call | what the kernel would use | what we do first |
 //! | --- | --- | --- |
 //! | `read` and its like | nothing | nothing |
-//! | `sendfile`, `splice` | its size and pages | Set `O_DIRECT`, so that it asks the daemon. |
+//! | `sendfile`, `splice` | its size and pages | Set `O_DIRECT`, if this kernel needs that to ask the daemon. |
 //! | `copy_file_range` | the same, and it has read the size already | The same, and refuse if that size may be old. |
 //! | `io_submit`, and any other | its size | `fstat` the file, which waits until the size is right. |
 //!
@@ -11,7 +11,7 @@
 //! waits holds up no other.
 
 use std::io;
-use std::os::fd::{AsFd, OwnedFd};
+use std::os::fd::{AsFd, OwnedFd, RawFd};
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, Condvar, Mutex, MutexGuard};
@@ -21,13 +21,13 @@ use std::time::Duration;
 use emberfs_host::{FailStop, now};
 use emberfs_types::{Errno, Instant};
 use rustc_hash::FxHashMap;
-use rustix::fs::{AtFlags, Statx, StatxFlags, statx, tell};
+use rustix::fs::{AtFlags, Statx, StatxFlags, statx};
 
 use super::Gate;
-use super::callers::{self, Looking, Reading};
+use super::callers::{self, Direct, Looking, Reading};
 use super::rounds::Rounds;
 use crate::page_cache::transfers::ANNOUNCING;
-use crate::sys;
+use crate::{Features, sys};
 
 /// How many threads wait for events. The kernel wakes them all for each.
 const READERS_MAX: usize = 4;
@@ -38,6 +38,7 @@ const COPIED_MAX: usize = 1 << 12;
 
 pub struct Keeper {
     gate: Gate,
+    features: Features,
     fail_stop: FailStop,
     threads: Mutex<Threads>,
     needs_reader: Condvar,
@@ -58,10 +59,11 @@ struct Threads {
 
 impl Keeper {
     /// Serves the gate until this process ends.
-    pub fn start(gate: Gate, fail_stop: FailStop) -> io::Result<Arc<Self>> {
+    pub fn start(gate: Gate, features: Features, fail_stop: FailStop) -> io::Result<Arc<Self>> {
         let (threads, needs_reader, rounds, asking, transferring, copied) = Default::default();
         let this = Arc::new(Self {
             gate,
+            features,
             fail_stop,
             threads,
             needs_reader,
@@ -131,22 +133,32 @@ impl Keeper {
     fn decide(&self, file: &OwnedFd, tid: u32) -> Result<(), Errno> {
         let reading = callers::reading(tid, &self.rounds).ok_or(Errno::EPERM)?;
         self.announce(file, tid, reading);
-        if reading == Reading::Plain {
-            return Ok(());
-        }
-        let cached = attributes(file, AtFlags::STATX_DONT_SYNC)?;
-        let may_have_been_stale = || tell(file).is_err() || super::is_in_doubt(file);
         match reading {
+            Reading::Plain => Ok(()),
             Reading::Splice(source) | Reading::Send(source, _) => {
-                callers::make_direct(tid, source, &cached)
+                self.bypass_pages(file, tid, source)
             }
             Reading::Copy(source, _) => {
+                // If the clock has stopped in a pause, the daemon learns that only from the primary.
+                let was_in_doubt = super::is_in_doubt(file);
                 let fresh = self.refresh(file, tid)?;
-                self.check_copy(&fresh, may_have_been_stale())?;
-                callers::make_direct(tid, source, &cached)
+                self.check_copy(&fresh, was_in_doubt || super::is_in_doubt(file))?;
+                self.bypass_pages(file, tid, source)
             }
             Reading::Other => self.refresh(file, tid).map(drop),
-            Reading::Plain => Ok(()),
+        }
+    }
+
+    /// Keeps a transfer from using the kernel's pages.
+    fn bypass_pages(&self, file: &OwnedFd, tid: u32, source: RawFd) -> Result<(), Errno> {
+        if self.features.splices_directly {
+            return Ok(());
+        }
+        match callers::make_direct(tid, source, &attributes(file, AtFlags::STATX_DONT_SYNC)?)? {
+            Direct::Set => Ok(()),
+            // The daemon refuses the page with `EINVAL`, on which more programs fall back than on `EPERM`.
+            Direct::Shared if self.features.refuses_mappings => self.refresh(file, tid).map(drop),
+            Direct::Shared => Err(Errno::EPERM),
         }
     }
 

@@ -18,12 +18,12 @@ pub mod keeper;
 mod rounds;
 mod store;
 
+pub use store::{HOLDER_VARIABLE, run_holder};
+
 use std::io;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd, RawFd};
 use std::path::Path;
 use std::sync::Arc;
-use std::thread;
-use std::time::Duration;
 
 use emberfs_types::Errno;
 use rustix::fs::CWD;
@@ -60,27 +60,8 @@ impl Gate {
 
     /// Watches a file system that is not attached anywhere yet, and so has no other callers. The mark also
     /// covers its bind mounts, and its copies in other mount namespaces.
-    pub(crate) fn watch(&self, detached: BorrowedFd, device: &Device) -> io::Result<()> {
-        let how = libc::FAN_MARK_ADD | libc::FAN_MARK_FILESYSTEM;
-        thread::scope(|scope| {
-            let mark = || self.mark(how, detached, Path::new("."));
-            let marking = thread::Builder::new().spawn_scoped(scope, mark)?;
-            let mut buffer = Device::buffer();
-            // The kernel checks our right to read the top directory. It keeps these attributes for no time.
-            while !marking.is_finished() {
-                match device.read(&mut buffer) {
-                    Ok(Some((header, _))) if header.opcode == opcode::GETATTR => {
-                        let (ino, mode) = (header.node, libc::S_IFDIR | 0o755);
-                        let attr = abi::Attr { ino, mode, links: 1, ..Default::default() };
-                        let top = abi::AttrOut { attr, ..Default::default() };
-                        device.reply(header.unique, Ok(top.as_bytes()));
-                    }
-                    Ok(Some((header, _))) => device.reply(header.unique, Err(Errno::ENODATA)),
-                    Ok(None) | Err(_) => thread::sleep(Duration::from_micros(100)),
-                }
-            }
-            marking.join().expect("marking does not panic")
-        })
+    pub(crate) fn watch(&self, detached: BorrowedFd) -> io::Result<()> {
+        self.mark(libc::FAN_MARK_ADD | libc::FAN_MARK_FILESYSTEM, detached, Path::new("."))
     }
 
     /// Stops watching.
@@ -129,16 +110,15 @@ pub fn answer(
     device: &Device,
     header: &abi::InHeader,
     mut args: Arguments,
+    backing: Option<u32>,
     may_have_been_stale: impl FnOnce() -> bool,
 ) -> bool {
     let is_gates = |flags: i32| flags & (FLAGS | libc::O_DSYNC) == FLAGS;
     let asks_for_doubt = |it: abi::LockIn| it.fh == HANDLE && it.lock.start == DOUBT_OFFSET;
     match header.opcode {
         opcode::OPEN if args.take().is_ok_and(is_gates) => {
-            // The gate can read this flag from its descriptor, by trying to seek.
-            let doubt = if may_have_been_stale() { abi::FOPEN_NONSEEKABLE } else { 0 };
-            let quiet = abi::FOPEN_DIRECT_IO | abi::FOPEN_KEEP_CACHE | abi::FOPEN_NOFLUSH;
-            let opened = abi::OpenOut { fh: HANDLE, open_flags: quiet | doubt, padding: 0 };
+            let opened =
+                abi::OpenOut::direct(HANDLE, abi::FOPEN_KEEP_CACHE | abi::FOPEN_NOFLUSH, backing);
             device.reply(header.unique, Ok(opened.as_bytes()));
         }
         opcode::RELEASE | opcode::FLUSH if args.take() == Ok(HANDLE) => {
@@ -154,8 +134,7 @@ pub fn answer(
     true
 }
 
-/// Asks the daemon again whether the caller may have found an old size. If the clock has stopped in a
-/// pause, the daemon learns that only from the primary, and so after the file was opened for the gate.
+/// Asks the daemon whether the caller may have found an old size.
 fn is_in_doubt(file: &OwnedFd) -> bool {
     let conflict = sys::conflict_at(file.as_fd(), DOUBT_OFFSET);
     !conflict.is_err_and(|error| error.kind() == io::ErrorKind::NotFound)

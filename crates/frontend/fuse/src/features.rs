@@ -1,0 +1,64 @@
+//! What is settled when a mount is made, and holds until it ends.
+//!
+//! The supervisor tells each process that serves the mount, in a variable of its environment. That is a
+//! list of words. A mount of release 0.3 has none of them, and unknown ones are ignored.
+
+use std::{env, fmt};
+
+/// What one mount and its kernel can do.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Features {
+    /// The kernel passes `sync` and `syncfs` on to the daemon.
+    pub passes_sync: bool,
+    /// `sendfile` and `splice` bypass the page cache, as `read` does.
+    pub splices_directly: bool,
+    /// No file can be mapped or run.
+    pub refuses_mappings: bool,
+    /// The id of the backing file by which the kernel itself refuses `mmap`.
+    pub backing: Option<u32>,
+}
+
+impl Features {
+    /// The name of the variable.
+    pub const VARIABLE: &str = "EMBERFS_MOUNT_FEATURES";
+
+    /// The features that this process's supervisor has passed on.
+    pub fn inherited() -> Self {
+        Self::parse(&env::var(Self::VARIABLE).unwrap_or_default())
+    }
+
+    fn parse(text: &str) -> Self {
+        let has = |word| text.split(' ').any(|it| it == word);
+        Self {
+            passes_sync: has("sync"),
+            splices_directly: has("direct-splice"),
+            refuses_mappings: has("no-mappings"),
+            backing: text.split(' ').find_map(|it| it.strip_prefix("backing=")?.parse().ok()),
+        }
+    }
+}
+
+impl fmt::Display for Features {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let words = [
+            self.passes_sync.then(|| "sync".into()),
+            self.splices_directly.then(|| "direct-splice".into()),
+            self.refuses_mappings.then(|| "no-mappings".into()),
+            self.backing.map(|id| format!("backing={id}")),
+        ];
+        f.write_str(&words.into_iter().flatten().collect::<Vec<_>>().join(" "))
+    }
+}
+
+#[test]
+fn every_set_of_features_is_read_back_even_beside_a_later_releases_word() {
+    for bits in 0..16 {
+        let [passes_sync, splices_directly, refuses_mappings, has_backing] =
+            [1, 2, 4, 8].map(|bit| bits & bit != 0);
+        let backing = has_backing.then_some(bits);
+        let features = Features { passes_sync, splices_directly, refuses_mappings, backing };
+        assert_eq!(Features::parse(&format!("{features} later=1")), features);
+    }
+    let all = "sync direct-splice no-mappings backing=1";
+    assert_eq!(Features::parse(all).to_string(), all);
+}
