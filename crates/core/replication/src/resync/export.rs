@@ -12,6 +12,7 @@ use emberfs_types::{Chunk, ExportId, Index, Instant, NodeId, ShardId, StoreJob, 
 use crate::context::Cx;
 use crate::copy::VolumeCopy;
 use crate::message::{Fetch, SnapshotChunk, Topic, TransferId};
+use crate::resync::pacer::{self, Direction};
 use crate::resync::rounds::Rounds;
 use crate::term::{Role, Term};
 
@@ -39,6 +40,8 @@ struct Export {
     /// Whether the shared area is making a part, and whether it has made the last.
     is_reading: bool,
     is_whole: bool,
+    /// When the next chunk may be read, if the export is paced.
+    read_at: Option<Instant>,
     resend_at: Instant,
     expires: Instant,
 }
@@ -137,6 +140,7 @@ impl VolumeCopy {
             chunks: VecDeque::new(),
             is_reading: false,
             is_whole: false,
+            read_at: pacer::is_paced(wanted).then_some(cx.now),
             resend_at: cx.now,
             expires: cx.now + IMPORTER_TIMEOUT,
         };
@@ -156,6 +160,9 @@ impl VolumeCopy {
         if chunk.last {
             release_snapshot(cx, id);
         }
+        if let Some(read_at) = &mut export.read_at {
+            *read_at = cx.totals.pacer().book(cx.now, Direction::Sent, chunk.body.len());
+        }
         self.exports.bytes += chunk.body.len() as u64;
         let number = export.applied + export.chunks.len() as u32;
         let part = SnapshotChunk { transfer, export: id, epoch: self.term.epoch(), number, chunk };
@@ -174,8 +181,12 @@ impl VolumeCopy {
             }
             let has_room = export.chunks.len() < CHUNKS_IN_FLIGHT as usize;
             if has_room && !export.is_reading && !export.is_whole {
-                export.is_reading = true;
-                cx.store(StoreJob::Export(export.id));
+                if let Some(read_at) = export.read_at.filter(|&at| at > cx.now) {
+                    deadline = deadline.min(read_at);
+                } else {
+                    export.is_reading = true;
+                    cx.store(StoreJob::Export(export.id));
+                }
             }
             deadline = deadline.min(export.expires);
             true

@@ -2,5 +2,6 @@
 
 pub(crate) mod export;
 pub(crate) mod import;
+pub(crate) mod pacer;
 pub(crate) mod recovery;
 pub(crate) mod rounds;

@@ -148,6 +148,8 @@ pub struct Contents {
     suspects: BTreeSet<InodeId>,
     staged_batches: VecDeque<StagedRows>,
     is_refusing: bool,
+    /// The latest import brought the changes after this record.
+    pub imported_since: Index,
 }
 
 /// The prints that follow so many.
@@ -357,7 +359,11 @@ impl FakeStore {
         if header.resumed.is_some() {
             assert_eq!(copy.stored.resume, header.resumed, "resuming what is not staged");
         } else {
-            let is_first = staged_rows.0 as u64 == copy.stored.digested.index.0;
+            if header.is_first {
+                copy.imported_since = Index(staged_rows.0 as u64);
+                assert!([Index(0), copy.stored.digested.index].contains(&copy.imported_since));
+            }
+            let is_first = staged_rows.0 as u64 == copy.imported_since.0;
             assert_eq!(copy.stored.staged, part.filter(|_| !is_first), "two imports are mixed");
         }
         copy.stored.resume = header.is_resumable.then(|| ResumePoint {

@@ -1,7 +1,7 @@
 //! Catching up, and repairing damage.
 
 use emberfs_types::{
-    Epoch, Event, InodeId, LEASE_TERM, NodeId, SpaceLevel, StoreEvent, StoreJob, StoredCopy,
+    Epoch, Event, Index, InodeId, LEASE_TERM, NodeId, SpaceLevel, StoreEvent, StoreJob, StoredCopy,
 };
 
 use super::{
@@ -88,6 +88,49 @@ fn writers_are_not_slowed_for_long_for_an_import_that_hangs() {
     world.node(A).disk.store.are_exports_hung = true;
     world.run_until(ms(11_000), |world| status(world, A).pressure == 0.0).unwrap();
     assert_eq!(world.run_until(ms(40_000), |world| status(world, A).pressure > 0.7), None);
+}
+
+/// A file that only the lost records changed is in no export of what has changed since.
+#[test]
+fn a_copy_that_forfeited_its_state_for_records_that_were_then_lost_imports_everything() {
+    let mut world = running();
+    world.isolate(C);
+    world.run(ms(200));
+    let old = world.image(A);
+    world.run(ms(5000));
+    world.set_space_low(C, true);
+    world.node(C).job_time = ms(20);
+    world.cuts.clear();
+    let has_forfeited =
+        |world: &mut World| world.node(C).disk.store.durable[&V].stored.incomplete.is_some();
+    world.run_until(ms(5000), has_forfeited).unwrap();
+    world.each(World::crash);
+
+    world.replace_disk(A, old);
+    world.replace_disk(B, world.empty_disk());
+    world.start(A);
+    world.start(B);
+    world.run(ms(5000));
+    for node in [A, B] {
+        world.act(node, |core, now| core.give_up_on(now, C));
+    }
+    let kept = status(&world, A).last.index.0 as usize;
+    world.oracles.get_mut(&V).unwrap().stream.truncate(kept);
+    world
+        .run_until(ms(5000), |world| world.primary(V).is_some() || world.accept_loss(A, V))
+        .unwrap();
+    world.run(ms(10_000));
+
+    // It meets a source before it meets the primary, which alone tells it of the loss.
+    let primary = world.primary(V).unwrap();
+    world.cuts.extend([(primary, C), (C, primary)]);
+    world.node(C).job_time = ms(2);
+    world.start(C);
+    world.run(ms(3000));
+    world.cuts.clear();
+    world.run(ms(5000));
+    assert_eq!(world.node(C).disk.store.now[&V].imported_since, Index(0));
+    expect_identical_copies(&mut world);
 }
 
 #[test]

@@ -236,3 +236,16 @@ fn a_new_copy_catches_up_with_writers_that_are_faster_than_its_first_import() {
     world.act(A, |core, now| core.replace_copy(now, V, C, D)).unwrap().unwrap();
     world.run_until(ms(30_000), |world| world.map[&V].copies == [A, B, D]).expect("a new copy");
 }
+
+#[test]
+fn a_new_copy_is_made_at_full_speed_while_there_is_no_mail() {
+    let mut world = running();
+    world.node(A).disk.store.padding = 4 << 20;
+    world.run(ms(3000));
+    world.write_interval = None;
+    world.crash(C);
+    world.run(ms(3000));
+    world.act(A, |core, now| core.replace_copy(now, V, C, D)).unwrap().unwrap();
+    world.run_until(ms(1500), |world| world.map[&V].copies == [A, B, D]).expect("a new copy");
+    assert!(status(&world, D).bytes_imported > 150 << 20);
+}

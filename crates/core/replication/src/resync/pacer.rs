@@ -1,0 +1,168 @@
+//! Sets the rate at which a node sends and receives the first imports of new copies.
+//!
+//! A rebuild shares threads, disks and links with mail. So each node measures how long its commits and
+//! flushes take, with and without a transfer. Once a second it halves the rate if their p99 has risen
+//! too far, and otherwise raises it. A node without mail sets no limit that matters.
+
+use std::time::Duration;
+
+use emberfs_types::{Index, Instant, Wanted};
+
+/// The range of the rate, in bytes a second. Even a busy node must finish its rebuilds.
+const RATE_MIN: f64 = 32e6;
+const RATE_MAX: f64 = 4e9;
+
+/// How far the p99 may exceed its value without a transfer.
+const SLOWDOWN_MAX: f64 = 1.2;
+
+/// The factor by which the rate grows in each interval.
+const GROWTH: f64 = 1.25;
+
+const INTERVAL: Duration = Duration::from_secs(1);
+
+/// A node with fewer commits and flushes in an interval has no mail. A new copy causes a few by itself.
+const SAMPLES_MIN: usize = 8;
+
+/// The most latencies that are kept of one interval.
+pub(crate) const SAMPLES_MAX: usize = 1 << 14;
+
+/// Mail changes during a rebuild of hours. So after this many intervals with both, transfers rest for one.
+const INTERVALS_BETWEEN_RESTS: u32 = 30;
+
+/// A transfer that was late may make up for this much time.
+const BURST: Duration = Duration::from_millis(4);
+
+/// Only a new copy's first round is paced. Later rounds chase the writers, and would never end if they
+/// were slower than those.
+pub(crate) fn is_paced(wanted: Wanted) -> bool {
+    wanted.is_gentle && wanted.since == Index(0)
+}
+
+/// Each direction has the whole rate.
+#[derive(Clone, Copy)]
+pub(crate) enum Direction {
+    Sent,
+    Received,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct RebuildPacer {
+    rate: f64,
+    /// For each direction, when the bytes so far will have been paid for, and how many of them belong to
+    /// this interval.
+    paid_at: [Instant; 2],
+    bytes: [usize; 2],
+    interval_began: Instant,
+    latencies: Vec<Duration>,
+    /// The p99 without a transfer.
+    usual: Option<Duration>,
+    intervals_since_rest: u32,
+}
+
+impl RebuildPacer {
+    /// Takes in the latencies that a shard has measured, and sets the rate if an interval has ended.
+    pub fn observe(&mut self, now: Instant, latencies: &[Duration]) {
+        self.latencies.extend(latencies.iter().take(SAMPLES_MAX - self.latencies.len()));
+        let span = now - self.interval_began;
+        if span >= INTERVAL {
+            let [sent, received] = std::mem::take(&mut self.bytes);
+            self.rate = self.next_rate(now, sent.max(received) as f64 / span.as_secs_f64());
+            self.latencies.clear();
+            self.interval_began = now;
+        }
+    }
+
+    /// Books the transfer of so many bytes, and returns when the next may follow.
+    pub fn book(&mut self, now: Instant, direction: Direction, bytes: usize) -> Instant {
+        let cost = Duration::from_secs_f64(bytes as f64 / self.rate.clamp(RATE_MIN, RATE_MAX));
+        let earliest = Instant(now.0.saturating_sub(BURST.as_nanos() as u64));
+        self.bytes[direction as usize] += bytes;
+        let paid_at = &mut self.paid_at[direction as usize];
+        *paid_at = earliest.max(*paid_at) + cost;
+        *paid_at
+    }
+
+    /// The rate after an interval in which transfers have `reached` that many bytes a second.
+    fn next_rate(&mut self, now: Instant, reached: f64) -> f64 {
+        let count = self.latencies.len();
+        if count < SAMPLES_MIN {
+            return RATE_MAX;
+        }
+        let p99 = *self.latencies.select_nth_unstable(count * 99 / 100).1;
+        if reached < RATE_MIN / 4.0 {
+            self.usual = Some(self.usual.map_or(p99, |usual| (usual + p99) / 2));
+            let has_rested = std::mem::take(&mut self.intervals_since_rest) > 0;
+            return if has_rested { self.rate } else { RATE_MIN };
+        }
+        self.intervals_since_rest += 1;
+        if self.intervals_since_rest.is_multiple_of(INTERVALS_BETWEEN_RESTS) {
+            self.paid_at = self.paid_at.map(|at| at.max(now + INTERVAL));
+        }
+        match self.usual {
+            Some(usual) if p99 <= usual.mul_f64(SLOWDOWN_MAX) => reached * GROWTH,
+            _ => reached / 2.0,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A node whose mail has a latency that depends on the rate of the transfer.
+    #[derive(Default)]
+    struct Node {
+        pacer: RebuildPacer,
+        now: Instant,
+        next_chunk: Instant,
+    }
+
+    impl Node {
+        /// Transfers at up to `limit` MB/s for so many seconds, and returns the mean rate in MB/s.
+        /// `latency` gives the microseconds that a commit takes at a rate, if there is mail.
+        fn run(&mut self, seconds: u64, limit: u64, latency: fn(u64) -> Option<u64>) -> u64 {
+            let mut total = 0;
+            for _ in 0..seconds * 1000 {
+                let mut chunks = 0;
+                while chunks < limit / 10 && self.next_chunk <= self.now {
+                    self.next_chunk = self.pacer.book(self.now, Direction::Sent, 10_000);
+                    chunks += 1;
+                }
+                let latency = latency(chunks * 10).map(Duration::from_micros);
+                self.pacer.observe(self.now, latency.as_slice());
+                (self.now, total) = (self.now + Duration::from_millis(1), total + chunks);
+            }
+            total / 100 / seconds
+        }
+    }
+
+    fn rate_beside(latency: fn(u64) -> Option<u64>) -> u64 {
+        let mut node = Node::default();
+        node.run(5, 0, latency);
+        node.run(100, 1000, latency)
+    }
+
+    #[test]
+    fn the_rate_follows_what_a_transfer_does_to_mail() {
+        assert_eq!(rate_beside(|_| None), 1000);
+        assert!(rate_beside(|_| Some(500)) > 800);
+        assert!((200..400).contains(&rate_beside(|rate| Some(500 + rate / 4))));
+        assert!((30..34).contains(&rate_beside(|rate| Some(500 + rate * 10))));
+    }
+
+    #[test]
+    fn mail_that_begins_during_a_rebuild_soon_slows_it() {
+        let (mut node, sensitive) = (Node::default(), |rate| Some(500 + rate * 10));
+        node.run(5, 1000, |_| None);
+        node.run(7, 1000, sensitive);
+        assert!(node.run(5, 1000, sensitive) < 34);
+    }
+
+    #[test]
+    fn mail_that_gets_slower_for_other_reasons_does_not_hold_a_rebuild_back_for_good() {
+        let mut node = Node::default();
+        node.run(5, 0, |_| Some(500));
+        node.run(150, 1000, |_| Some(1000));
+        assert!(node.run(30, 1000, |_| Some(1000)) > 800);
+    }
+}
