@@ -251,7 +251,7 @@ impl Node {
                 self.exports.insert(id, self.digested[&volume]);
                 return None;
             }
-            StoreJob::Export(id) => {
+            StoreJob::Export(id, _) => {
                 let snapshot = self.exports.remove(&id)?;
                 StoreEvent::Exported(
                     id,

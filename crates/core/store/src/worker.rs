@@ -95,7 +95,7 @@ impl<M: Medium> Worker<M> {
                 self.exports.begin(id, self.medium.snapshot(), volume, wanted);
                 Vec::new()
             }
-            StoreJob::Export(id) => self.exports.next(id),
+            StoreJob::Export(id, bytes) => self.exports.next(id, bytes),
             StoreJob::EndExport(id) => {
                 self.exports.end(id);
                 Vec::new()

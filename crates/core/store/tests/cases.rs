@@ -816,7 +816,10 @@ fn an_incomplete_copy_is_no_source_even_after_a_crash() {
     let mut worker = Worker::open(disk).unwrap();
     assert_eq!(worker.stored()[&VOLUME].incomplete, Some(history.end()));
     worker.run(StoreJob::BeginExport(ExportId(1), VOLUME, since(Index(0))));
-    assert_eq!(worker.run(StoreJob::Export(ExportId(1))), [StoreEvent::ExportFailed(ExportId(1))]);
+    assert_eq!(
+        worker.run(StoreJob::Export(ExportId(1), usize::MAX)),
+        [StoreEvent::ExportFailed(ExportId(1))]
+    );
 }
 
 #[test]

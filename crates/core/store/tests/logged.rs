@@ -249,7 +249,9 @@ fn an_export_costs_what_changed_whatever_the_volume_holds() {
     }
     let (rows, mut exports) = (&Cell::new(0), Exports::default());
     exports.begin(ExportId(1), Counting(source.disk.snapshot(), rows), VOLUME, behind.wanted());
-    let Some(StoreEvent::Exported(_, chunk)) = exports.next(ExportId(1)).pop() else { panic!() };
+    let Some(StoreEvent::Exported(_, chunk)) = exports.next(ExportId(1), usize::MAX).pop() else {
+        panic!()
+    };
     assert!(chunk.last && chunk.body.len() < 500, "{} bytes were sent", chunk.body.len());
     assert!(rows.get() < 20, "{} rows were read", rows.get());
     assert!(behind.stage(chunk));

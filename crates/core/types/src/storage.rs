@@ -354,8 +354,8 @@ pub enum StoreJob {
     Checkpoint,
     /// Takes a snapshot to export from.
     BeginExport(ExportId, VolumeId, Wanted),
-    /// Produces an export's next chunk.
-    Export(ExportId),
+    /// Produces an export's next chunk, of about so many bytes, or a megabyte if that is less.
+    Export(ExportId, usize),
     /// Lets go of an export's snapshot, finished or not.
     EndExport(ExportId),
     /// Stages a chunk. The first needs a copy that has staged exactly what it resumes from, and a

@@ -28,7 +28,7 @@ pub enum DigestJob {
 
 pub enum ExportJob {
     Begin(ExportId, Snapshot, VolumeId, Wanted),
-    Next(ExportId),
+    Next(ExportId, usize),
     End(ExportId),
     Patch(Snapshot, VolumeId, ExportId, Bytes),
 }
@@ -117,7 +117,7 @@ pub fn digest(
             StoreJob::BeginExport(id, volume, wanted) => {
                 forward(exports, ExportJob::Begin(id, shared.disk.snapshot(), volume, wanted))?;
             }
-            StoreJob::Export(id) => forward(exports, ExportJob::Next(id))?,
+            StoreJob::Export(id, bytes) => forward(exports, ExportJob::Next(id, bytes))?,
             StoreJob::EndExport(id) => forward(exports, ExportJob::End(id))?,
             StoreJob::Fetch(_) | StoreJob::Warm(..) => unreachable!("reads have their own queues"),
         }
@@ -173,8 +173,8 @@ pub fn export(shared: &Shared, jobs: &Receiver<ExportJob>) {
                 pins.insert(id, Arc::downgrade(&snapshot.pin));
                 exports.begin(id, snapshot, volume, wanted);
             }
-            ExportJob::Next(id) => {
-                for event in exports.next(id) {
+            ExportJob::Next(id, bytes) => {
+                for event in exports.next(id, bytes) {
                     if let StoreEvent::Exported(_, chunk) = &event {
                         lock(&shared.counters).exported_bytes += chunk.body.len() as u64;
                     }

@@ -314,7 +314,7 @@ fn an_export_keeps_the_segments_that_its_snapshot_needs() {
 
     let mut last = false;
     while !last {
-        store.service.submit(StoreJob::Export(id));
+        store.service.submit(StoreJob::Export(id, usize::MAX));
         match store.wait(|event| !matches!(event, StoreEvent::Digested(..))) {
             StoreEvent::Exported(_, chunk) => last = chunk.last,
             other => panic!("{other:?}"),

@@ -12,7 +12,7 @@ use emberfs_types::{Chunk, ExportId, Index, Instant, NodeId, ShardId, StoreJob, 
 use crate::context::Cx;
 use crate::copy::VolumeCopy;
 use crate::message::{Fetch, SnapshotChunk, Topic, TransferId};
-use crate::resync::pacer::{self, Direction};
+use crate::resync::pacer::{self, ChunkSize, Direction};
 use crate::resync::rounds::Rounds;
 use crate::term::{Role, Term};
 
@@ -42,6 +42,8 @@ struct Export {
     is_whole: bool,
     /// When the next chunk may be read, if the export is paced.
     read_at: Option<Instant>,
+    /// Set if the importer has asked for small chunks.
+    size: Option<ChunkSize>,
     resend_at: Instant,
     expires: Instant,
 }
@@ -141,6 +143,7 @@ impl VolumeCopy {
             is_reading: false,
             is_whole: false,
             read_at: pacer::is_paced(wanted).then_some(cx.now),
+            size: wanted.is_gentle.then(|| ChunkSize::new(cx.now)),
             resend_at: cx.now,
             expires: cx.now + IMPORTER_TIMEOUT,
         };
@@ -159,6 +162,9 @@ impl VolumeCopy {
         (export.is_reading, export.is_whole) = (false, chunk.last);
         if chunk.last {
             release_snapshot(cx, id);
+        }
+        if let Some(size) = &mut export.size {
+            size.note_chunk(cx.now, chunk.body.len());
         }
         if let Some(read_at) = &mut export.read_at {
             *read_at = cx.totals.pacer().book(cx.now, Direction::Sent, chunk.body.len());
@@ -185,7 +191,10 @@ impl VolumeCopy {
                     deadline = deadline.min(read_at);
                 } else {
                     export.is_reading = true;
-                    cx.store(StoreJob::Export(export.id));
+                    cx.store(StoreJob::Export(
+                        export.id,
+                        export.size.as_ref().map_or(usize::MAX, ChunkSize::bytes),
+                    ));
                 }
             }
             deadline = deadline.min(export.expires);

@@ -100,7 +100,39 @@ impl RebuildPacer {
         }
         match self.usual {
             Some(usual) if p99 <= usual.mul_f64(SLOWDOWN_MAX) => reached * GROWTH,
+            // Mail has just begun.
+            _ if self.rate >= RATE_MAX => RATE_MIN,
             _ => reached / 2.0,
+        }
+    }
+}
+
+/// Sizes the chunks for a new copy. Mail can wait behind a chunk, so each carries only a millisecond's worth
+/// at the rate that the transfer reaches. That rate reflects the pacers of both nodes.
+pub(crate) struct ChunkSize {
+    bytes: usize,
+    since: Instant,
+    sent: usize,
+}
+
+impl ChunkSize {
+    const MIN: usize = 32 << 10;
+    const INTERVAL: Duration = Duration::from_millis(100);
+
+    pub const fn new(now: Instant) -> Self {
+        Self { bytes: Self::MIN, since: now, sent: 0 }
+    }
+
+    pub const fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    pub fn note_chunk(&mut self, now: Instant, bytes: usize) {
+        self.sent += bytes;
+        let span = now - self.since;
+        if span >= Self::INTERVAL {
+            let bytes = (self.sent / span.as_millis() as usize).max(Self::MIN);
+            *self = Self { bytes, ..Self::new(now) };
         }
     }
 }
@@ -151,10 +183,24 @@ mod tests {
     }
 
     #[test]
+    fn chunks_are_large_only_while_the_transfer_is_fast() {
+        let (mut size, mut now) = (ChunkSize::new(Instant(0)), Instant(0));
+        let mut settle_at = |rate: f64| {
+            for _ in 0..5000 {
+                now = now + Duration::from_secs_f64(size.bytes() as f64 / rate);
+                size.note_chunk(now, size.bytes());
+            }
+            size.bytes()
+        };
+        assert!((490_000..510_000).contains(&settle_at(500e6)));
+        assert_eq!(settle_at(RATE_MIN), ChunkSize::MIN);
+    }
+
+    #[test]
     fn mail_that_begins_during_a_rebuild_soon_slows_it() {
         let (mut node, sensitive) = (Node::default(), |rate| Some(500 + rate * 10));
         node.run(5, 1000, |_| None);
-        node.run(7, 1000, sensitive);
+        node.run(2, 1000, sensitive);
         assert!(node.run(5, 1000, sensitive) < 34);
     }
 

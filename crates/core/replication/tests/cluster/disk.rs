@@ -278,7 +278,7 @@ impl FakeStore {
                 self.exports.insert(id, (volume, snapshot, wanted, true));
                 Vec::new()
             }
-            StoreJob::Export(_) | StoreJob::ReadPatch(..) if self.are_exports_hung => Vec::new(),
+            StoreJob::Export(..) | StoreJob::ReadPatch(..) if self.are_exports_hung => Vec::new(),
             StoreJob::ReadPatch(volume, id, request) => {
                 let patch = self.now.entry(volume).or_default().read_patch(&request);
                 vec![StoreEvent::PatchRead(volume, id, Some(patch))]
@@ -292,7 +292,7 @@ impl FakeStore {
                 self.durable = self.now.clone();
                 vec![StoreEvent::PatchesFlushed(volume)]
             }
-            StoreJob::Export(id) => self.export(id),
+            StoreJob::Export(id, _) => self.export(id),
             StoreJob::EndExport(id) => {
                 self.exports.remove(&id);
                 Vec::new()

@@ -27,7 +27,6 @@ use crate::{Rows, View};
 
 /// The size limit of a chunk. Each byte counts as one, and each row as [`ROW_COST`].
 const CHUNK_BUDGET: usize = 1 << 20;
-const GENTLE_BUDGET: usize = 32 << 10;
 const ROW_COST: usize = 32;
 
 /// How many changed keys the exports share between their windows. Each takes about 200 bytes.
@@ -75,7 +74,6 @@ impl<S: View> Exports<S> {
         let export = Export {
             snapshot,
             volume,
-            budget: if wanted.is_gentle { self.budget.min(GENTLE_BUDGET) } else { self.budget },
             since: wanted.since,
             removals_only: wanted.removals_only,
             takes_names: wanted.takes_names,
@@ -89,12 +87,12 @@ impl<S: View> Exports<S> {
         self.open.insert(id, export);
     }
 
-    /// Produces an export's next chunk. The export fails if the copy is unreadable. Other damage is
-    /// marked in the chunk, and also reported as an event.
-    pub fn next(&mut self, id: ExportId) -> Vec<StoreEvent> {
+    /// Produces an export's next chunk, of at most about `bytes`. The export fails if the copy is
+    /// unreadable. Other damage is marked in the chunk, and also reported as an event.
+    pub fn next(&mut self, id: ExportId, bytes: usize) -> Vec<StoreEvent> {
         let window_keys = self.window_keys / self.open.len().max(1);
         let next = |export: &mut Export<S>| {
-            let chunk = export.next(Budget(export.budget), window_keys)?;
+            let chunk = export.next(Budget(bytes.clamp(1, self.budget)), window_keys)?;
             let is_last = chunk.as_ref().is_some_and(|chunk| chunk.last);
             self.logged += u64::from(is_last && matches!(export.found, Some(Found::Window(_))));
             Ok(chunk)
@@ -122,7 +120,6 @@ impl<S: View> Exports<S> {
 struct Export<S> {
     snapshot: S,
     volume: VolumeId,
-    budget: usize,
     since: Index,
     removals_only: bool,
     takes_names: bool,

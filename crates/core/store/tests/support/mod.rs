@@ -282,7 +282,7 @@ pub fn export<M: Medium>(source: &mut Worker<M>, wanted: Wanted) -> Vec<Chunk> {
     source.run(StoreJob::BeginExport(id, VOLUME, wanted));
     let mut chunks: Vec<Chunk> = Vec::new();
     while !chunks.last().is_some_and(|chunk| chunk.last) {
-        match source.run(StoreJob::Export(id)).pop() {
+        match source.run(StoreJob::Export(id, usize::MAX)).pop() {
             Some(StoreEvent::Exported(_, chunk)) => chunks.push(chunk),
             other => panic!("the export failed: {other:?}"),
         }

@@ -86,7 +86,7 @@ impl Store {
         let id = ExportId(1);
         source.service.submit(StoreJob::BeginExport(id, VOLUME, wanted));
         loop {
-            source.service.submit(StoreJob::Export(id));
+            source.service.submit(StoreJob::Export(id, usize::MAX));
             let event = source.wait(|event| matches!(event, StoreEvent::Exported(..)));
             let StoreEvent::Exported(_, chunk) = event else { unreachable!() };
             if self.service.space().low {
