@@ -364,7 +364,11 @@ impl Config {
     /// The text of a file that [`Self::load`] would turn into this. It leaves out the settings that
     /// are at their defaults, so that a later release's defaults reach the node.
     pub fn to_toml(&self) -> String {
-        let table = |it| toml::Table::try_from(it).expect("a configuration has UTF-8 paths");
+        let table = |it| -> toml::Table {
+            // `Table::try_from` would refuse the numbers that are the keys of `peers`.
+            let text = toml::to_string(it).expect("a configuration has UTF-8 paths");
+            text.parse().expect("it was written as TOML")
+        };
         let Self { cluster, node, listen, mount, data_dir, map, .. } = self.clone();
         let defaults = Self::new(cluster, node, listen, mount, data_dir, map);
         let (mut settings, defaults) = (table(self), table(&defaults));

@@ -5,15 +5,15 @@ use super::*;
 /// The types that can be decoded, but need no samples.
 const EXEMPT: &[&str] = &[
     // Settings, which the tests of the guides and of the packaged configuration read.
+    "admin::Config",
+    "admin::DovecotSettings",
+    "admin::Line",
+    "admin::LogFormat",
+    "admin::Polling",
+    "admin::Settings",
+    "admin::TlsFiles",
     "backup::Retention",
     "cli::ClusterSpec",
-    "cli::DovecotSettings",
-    "daemon::Config",
-    "daemon::Line",
-    "daemon::LogFormat",
-    "daemon::Polling",
-    "daemon::Settings",
-    "daemon::TlsFiles",
     "journal::FlushMethod",
     "map::EtcdSettings",
     "map::Location",
