@@ -24,7 +24,7 @@ On a node that was cut off, the close of a locked file waited for 3.2 s, and tha
 
 ## What remains
 
-The kernel's own closes, at `exit` and `exec`, do not wait. Nor does a lock of an open file description, `freopen`, or a `close_range` of a number above all that the library has opened.
+The kernel's own closes, at `exit` and `exec`, do not wait. Nor does a lock of an open file description, or a `close_range` of a number above all that the library has opened.
 
 ## Tests
 

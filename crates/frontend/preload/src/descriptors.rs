@@ -85,6 +85,10 @@ unsafe fn opened_stream(stream: *mut FILE) -> *mut FILE {
 hook!(fopen | fopen64(path: *const c_char, mode: *const c_char) -> *mut FILE, needs [(AT_FDCWD, path)],
     |next| opened_stream(past_placeholders(next, |stream| stream.is_null() && is_loop())));
 hook!(fdopen(fd: c_int, mode: *const c_char) -> *mut FILE, needs [fd], |next| new_stream(next()));
+hook!(freopen | freopen64(path: *const c_char, mode: *const c_char, stream: *mut FILE) -> *mut FILE, |next| {
+    calls::upgrade_all();
+    calls::Closing::of_real(number_of(stream)).by(next)
+});
 hook!(tmpfile | tmpfile64() -> *mut FILE, |next| new_stream(next()));
 hook!(fclose(stream: *mut FILE) -> c_int, |next| {
     calls::stream_closing(number_of(stream));

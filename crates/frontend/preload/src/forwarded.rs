@@ -91,7 +91,7 @@ forward!(before_chdir; chdir);
 pass_on!(|arguments| descriptor::<0>(arguments).map(|()| calls::before_chdir()); fchdir);
 
 forward!(everything;
-    posix_spawn_file_actions_init freopen freopen64 sendmmsg fanotify_mark open_by_handle_at
+    posix_spawn_file_actions_init sendmmsg fanotify_mark open_by_handle_at
     fsconfig pidfd_getfd fts_open fts64_open);
 forward!(@ Prepare::Fallible(|_| calls::before_exec());
     execve execv execvp execvpe execl execlp execle fexecve execveat);

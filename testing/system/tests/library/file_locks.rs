@@ -89,7 +89,11 @@ fn check_flock_ends(dir: &Path, other: &Path, close: impl Fn(File)) {
 
 #[test]
 fn a_flock_has_ended_on_every_node_when_its_last_close_returns() {
-    let ways: [fn(i32) -> i32; 5] = [
+    let ways: [fn(i32) -> i32; 6] = [
+        |fd| unsafe {
+            let mode = c"r".as_ptr();
+            libc::fclose(libc::freopen(c"/dev/null".as_ptr(), mode, libc::fdopen(fd, mode)))
+        },
         |fd| unsafe { libc::close(fd) },
         |fd| unsafe { libc::syscall(libc::SYS_close, fd) as i32 },
         |fd| unsafe { libc::fclose(libc::fdopen(fd, c"r".as_ptr())) },
