@@ -7,6 +7,7 @@
 //! PREFIX/news/all   the latest change to the nodes or to the paths of volumes
 //! PREFIX/era        when etcd was last restored
 //! PREFIX/heard/N    the era in which node N last checked in
+//! PREFIX/mark/N     empty, and written whenever node N raises its watermark
 //! PREFIX/revoked    the list of revoked certificates
 //! ```
 //!
@@ -34,8 +35,8 @@ use std::time::Duration;
 
 use emberfs_types::{ClusterId, NodeId, Placement, VolumeId};
 use etcd_client::{
-    Certificate, Client, Compare, CompareOp, ConnectOptions, GetOptions, GetResponse, Identity,
-    KeyValue, TlsOptions, Txn, TxnOp,
+    AlarmAction, AlarmType, Certificate, Client, Compare, CompareOp, ConnectOptions, GetOptions,
+    GetResponse, Identity, KeyValue, StatusResponse, TlsOptions, Txn, TxnOp,
 };
 use tokio::runtime::{self, Runtime};
 use tokio::task::JoinSet;
@@ -43,7 +44,7 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 use tracing::warn;
 
 use crate::format::Era;
-use crate::{Entry, Error, EtcdSettings, Map, SealKey, Swap, Watch, format};
+use crate::{Entry, Error, EtcdSettings, Map, SealKey, Swap, Watch, Watermark, format};
 
 /// How long a member may take over a read before the next one is asked too.
 const HEDGE_READ: Duration = Duration::from_millis(50);
@@ -59,11 +60,15 @@ const KEEP_ALIVE: (Duration, Duration) = (Duration::from_secs(6), Duration::from
 /// Entries in one reply, which must stay below gRPC's four megabytes.
 const PAGE: u32 = 250;
 
+/// What etcd says to a user who lacks a right.
+const DENIED: &str = "permission denied";
+
 const NODES: &str = "node";
 const VOLUMES: &str = "volume";
 const HEARD: &str = "heard";
 /// Holds the last era in which volume numbers were skipped.
 const SKIPPED: &str = "skipped";
+const WATERMARKS: &str = "mark";
 const NEWS: &str = "news";
 const EVERYONE: &str = "all";
 
@@ -76,8 +81,7 @@ pub struct Etcd {
     prefix: String,
     cluster: Option<ClusterId>,
     seal_key: Option<SealKey>,
-    /// What the last look for a restore found, and when that began.
-    era: Arc<Mutex<Option<(Era, std::time::Instant)>>>,
+    past: Arc<Mutex<era::Past>>,
 }
 
 struct Member {
@@ -157,7 +161,7 @@ impl Etcd {
             prefix: settings.prefix.trim_end_matches('/').into(),
             cluster: None,
             seal_key: None,
-            era: Arc::default(),
+            past: Arc::default(),
         })
     }
 
@@ -217,6 +221,11 @@ impl Etcd {
         format!("{}/era", self.prefix)
     }
 
+    /// A key that is never stored, so deleting it is a write that changes nothing.
+    fn unused_key(&self) -> String {
+        format!("{}/probe", self.prefix)
+    }
+
     fn revoked_key(&self) -> String {
         format!("{}/revoked", self.prefix)
     }
@@ -231,6 +240,11 @@ impl Etcd {
         call: impl AsyncFnOnce(Client) -> Result<T, etcd_client::Error>,
     ) -> Result<T, Error> {
         self.runtime.block_on(self.last_to_answer().call(call))
+    }
+
+    /// The status of the member that answered last. Many releases of etcd give it only to root.
+    fn status(&self) -> Result<Option<StatusResponse>, Error> {
+        self.call(async |mut client| unless_refused(DENIED, client.status().await))
     }
 
     /// A linearizable read. It goes to the member that answered last, and to one more after each
@@ -422,8 +436,16 @@ impl Map for Etcd {
     fn alarm(&self) -> Result<Option<String>, Error> {
         // A read finds a member that is up. Alarms are replicated, so any member knows of them.
         self.get(self.era_key().as_bytes(), &GetOptions::new())?;
-        let status = self.call(async |mut client| client.status().await)?;
-        Ok(status.errors().iter().find(|error| error.contains("alarm")).cloned())
+        if let Some(status) = self.status()? {
+            return Ok(status.errors().iter().find(|error| error.contains("alarm")).cloned());
+        }
+        // This takes an entry of etcd's log, which would hide a fall in the surplus where that is known.
+        let list = async |mut client: Client| {
+            unless_refused(DENIED, client.alarm(AlarmAction::Get, AlarmType::None, None).await)
+        };
+        let describe =
+            |it: &etcd_client::AlarmMember| format!("alarm:{}", it.alarm().as_str_name());
+        Ok(self.call(list)?.and_then(|listed| listed.alarms().first().map(describe)))
     }
 
     fn revocations(&self) -> Result<Vec<u8>, Error> {
@@ -443,6 +465,14 @@ impl Map for Etcd {
         let unchanged = old.map(|_| Compare::mod_revision(key.clone(), CompareOp::Equal, since));
         let txn = Txn::new().when(Vec::from_iter(unchanged)).and_then(puts([key], new));
         self.call(async |mut client| client.txn(txn).await).map(drop)
+    }
+
+    fn expect_watermark(&self, watermark: Watermark) {
+        self.set_watermark(watermark);
+    }
+
+    fn raise_watermark(&self, node: NodeId) -> Result<Option<Watermark>, Error> {
+        self.write_watermark(node).map(Some)
     }
 
     /// The first era is no exception: etcd may have been started empty, and filled by the nodes.
@@ -478,6 +508,17 @@ impl Map for Etcd {
 
     fn watch(&self, node: Option<NodeId>) -> Result<Box<dyn Watch>, Error> {
         Ok(Box::new(watch::Watcher::start(self, node)?))
+    }
+}
+
+/// Turns one expected refusal into `None`.
+fn unless_refused<T>(
+    refusal: &str,
+    reply: Result<T, etcd_client::Error>,
+) -> Result<Option<T>, etcd_client::Error> {
+    match reply {
+        Err(etcd_client::Error::GRpcStatus(it)) if it.message().contains(refusal) => Ok(None),
+        reply => reply.map(Some),
     }
 }
 
@@ -527,5 +568,8 @@ fn connect_options(settings: &EtcdSettings) -> Result<ConnectOptions, Error> {
 #[test]
 fn golden() {
     let tables = [NODES, VOLUMES, HEARD, NEWS, EVERYONE].join(" ");
-    emberfs_golden::Golden::new("etcd").text("tables", &tables).check();
+    emberfs_golden::Golden::new("etcd")
+        .text("tables", &tables)
+        .text("watermarks", WATERMARKS)
+        .check();
 }

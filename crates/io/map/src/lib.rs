@@ -15,6 +15,7 @@ mod removals;
 mod restore;
 mod seal;
 mod service;
+mod watermark;
 
 use std::io;
 use std::path::PathBuf;
@@ -30,6 +31,7 @@ pub use migration::{MigrationProgress, Nonces};
 pub use restore::KnownEntries;
 pub use seal::SealKey;
 pub use service::{REQUEST_TIMEOUT, Service, WatchScope};
+pub use watermark::Watermark;
 
 /// Why the map gave no answer. A swap or a creation that fails may still have happened.
 #[derive(Debug, thiserror::Error)]
@@ -135,6 +137,14 @@ pub trait Map: Send + Sync {
 
     /// Why the map refuses writes although it answers reads, if it does.
     fn alarm(&self) -> Result<Option<String>, Error> {
+        Ok(None)
+    }
+
+    /// From now on, takes the map for restored if it lacks the write that this watermark records.
+    fn expect_watermark(&self, _: Watermark) {}
+
+    /// Makes such a write, and expects it from now on. `None` if the map is never restored by itself.
+    fn raise_watermark(&self, _: NodeId) -> Result<Option<Watermark>, Error> {
         Ok(None)
     }
 

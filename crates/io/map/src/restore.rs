@@ -12,6 +12,8 @@ use std::path::{Path, PathBuf};
 use std::sync::{Mutex, MutexGuard};
 
 use emberfs_types::{Member, NodeId, Placement, VolumeId};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
 use tracing::warn;
 
 use crate::removals::{Removal, Removals};
@@ -36,9 +38,9 @@ pub(crate) struct Gaps {
 
 impl KnownEntries {
     /// Starts from the entries in the node's journal, and from the members that `file` holds. The
-    /// removals are kept beside that file.
+    /// removals and the watermark are kept beside that file.
     pub fn open(held: impl IntoIterator<Item = Placement>, file: PathBuf) -> Self {
-        let members = read(&file).unwrap_or_else(|error| {
+        let members: Vec<Member> = read(&file).unwrap_or_else(|error| {
             warn!(file = %file.display(), "the other nodes are known only from the map: {error}");
             Vec::new()
         });
@@ -48,6 +50,10 @@ impl KnownEntries {
             removals: Removals::open(file.with_file_name("removed.jsonl")),
             file: Some(file),
         }
+    }
+
+    pub(crate) fn watermark_file(&self) -> Option<PathBuf> {
+        Some(self.file.as_ref()?.with_file_name("map-watermark.json"))
     }
 
     pub(crate) fn keep_placement(&self, entry: Placement) {
@@ -160,17 +166,19 @@ fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().expect("nothing panics while it holds the memory")
 }
 
-fn read(file: &Path) -> io::Result<Vec<Member>> {
+/// Reads a file of JSON, or gives the default if there is none.
+pub(crate) fn read<T: Default + DeserializeOwned>(file: &Path) -> io::Result<T> {
     match fs::read(file) {
-        Err(error) if error.kind() == ErrorKind::NotFound => Ok(Vec::new()),
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(T::default()),
         bytes => Ok(serde_json::from_slice(&bytes?)?),
     }
 }
 
-fn write(file: &Path, members: &[&Member]) -> io::Result<()> {
+/// Replaces a file of JSON.
+pub(crate) fn write(file: &Path, contents: &impl Serialize) -> io::Result<()> {
     let draft = file.with_added_extension("new");
     let mut written = File::create(&draft)?;
-    written.write_all(&serde_json::to_vec(members)?)?;
+    written.write_all(&serde_json::to_vec(contents)?)?;
     written.sync_all()?;
     fs::rename(draft, file)
 }

@@ -24,6 +24,7 @@ use std::{io, thread};
 use emberfs_types::{MapEvent, MapRequest, Member, NodeId, Placement, VolumeId};
 use tracing::{info, warn};
 
+use crate::watermark::WatermarkWriter;
 use crate::{Entry, Error, KnownEntries, Map, Swap, Watch};
 
 /// How long a request may take before it is answered with [`MapEvent::Failed`].
@@ -37,6 +38,8 @@ const MAX_PENDING: usize = 1 << 16;
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
 /// How soon the watcher notices that the service was dropped, or has become curious.
 const WATCH_SLICE: Duration = Duration::from_millis(250);
+/// How long after the beginning of a stop the node may still wait for its last watermark.
+const STOP_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// Threads that serve one node's requests and follow the map for it. They end after it is dropped.
 pub struct Service {
@@ -44,6 +47,8 @@ pub struct Service {
     events: mpsc::Receiver<MapEvent>,
     members: mpsc::Receiver<Vec<Member>>,
     revocations: mpsc::Receiver<Vec<u8>>,
+    /// The last raising of the watermark, and until when to wait for it.
+    stopping: Option<(mpsc::Receiver<()>, Instant)>,
 }
 
 /// A switch that has a service report every claim, even of volumes that are not its node's.
@@ -66,6 +71,7 @@ struct Shared {
     map: Arc<dyn Map>,
     node: NodeId,
     known: KnownEntries,
+    watermark: Option<WatermarkWriter>,
     scope: WatchScope,
     is_down: AtomicBool,
     refuses_writes: AtomicBool,
@@ -118,10 +124,13 @@ impl Service {
         let (sender, events) = mpsc::channel();
         let (member_sender, members) = mpsc::channel();
         let (revocation_sender, revocations) = mpsc::channel();
+        let start_writer = |file| WatermarkWriter::start(Arc::clone(&map), node, file);
+        let watermark = known.watermark_file().map(start_writer).transpose()?;
         let shared = Arc::new(Shared {
             map,
             node,
             known,
+            watermark,
             scope: WatchScope::default(),
             is_down: AtomicBool::new(false),
             refuses_writes: AtomicBool::new(false),
@@ -133,7 +142,7 @@ impl Service {
             revocations: revocation_sender,
             wake: Box::new(wake),
         });
-        let service = Self { shared, events, members, revocations };
+        let service = Self { shared, events, members, revocations, stopping: None };
         service.spawn("map-watch", Shared::follow)?;
         service.spawn("map-alarm", Shared::watch_alarms)?;
         service.spawn("map-timer", Shared::expire)?;
@@ -167,6 +176,19 @@ impl Service {
     /// Whether the map had raised an alarm at the last look, as etcd does when it is full.
     pub fn refuses_writes(&self) -> bool {
         self.shared.refuses_writes.load(Relaxed)
+    }
+
+    /// Raises the node's watermark, so that the restore of any snapshot from before now will be noticed.
+    pub fn begin_stopping(&mut self) {
+        let writer = self.shared.watermark.as_ref().filter(|_| self.has_listed());
+        self.stopping = writer.map(|it| (it.raise(), Instant::now() + STOP_TIMEOUT));
+    }
+
+    /// Waits briefly for what [`Self::begin_stopping`] has begun.
+    pub fn finish_stopping(&mut self) {
+        if let Some((done, until)) = self.stopping.take() {
+            _ = done.recv_timeout(until.saturating_duration_since(Instant::now()));
+        }
     }
 
     /// Hands in a request, without waiting.
@@ -409,7 +431,9 @@ impl Shared {
             self.relay(page);
             if !watch.is_listing() {
                 gaps.fill(&*self.map)?;
-                return self.map.check_in(self.node).map(|()| watch);
+                self.map.check_in(self.node)?;
+                self.watermark.as_ref().map(WatermarkWriter::raise);
+                return Ok(watch);
             }
         }
     }

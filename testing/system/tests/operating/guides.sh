@@ -77,7 +77,7 @@ daemon-reload) ;;
     etcd --data-dir ../map --listen-client-urls https://10.0.0.100:2379 \
         --advertise-client-urls https://etcd1:2379 --cert-file member.pem --key-file member.key \
         --client-cert-auth --trusted-ca-file /etc/etcd/trusted.pem \
-        $([ ! -e /etc/etcd/revoked.pem ] || echo --client-crl-file /etc/etcd/revoked.pem) </dev/null >>../etcd.out 2>&1 &
+        $([ ! -e /etc/etcd/revoked.der ] || echo --client-crl-file /etc/etcd/revoked.der) </dev/null >>../etcd.out 2>&1 &
     echo $! >etcd.pid
     until grep -q 'serving client' ../etcd.out; do kill -0 $!; sleep 0.1; done ;;
 'restart dovecot')

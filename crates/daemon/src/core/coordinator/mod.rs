@@ -165,10 +165,12 @@ impl Coordinator {
                 self.stop_order.get_or_insert_with(StopOrder::new);
             }
             if self.stop_order.take_if(|order| order.is_due(&self.common)).is_some() {
+                self.map.begin_stopping();
                 self.stopping = Some(Stopping::begin(&self.common));
             }
             if let Some(stopping) = &mut self.stopping {
                 if stopping.has_finished(self.about.config.node, &self.common) {
+                    self.map.finish_stopping();
                     return mailboxes.stop_workers();
                 }
             } else if now >= tick_at {

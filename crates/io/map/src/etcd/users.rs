@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 
 use etcd_client::{Permission, Txn, TxnOp, UserAddOptions};
 
-use super::Etcd;
+use super::{DENIED, Etcd, unless_refused};
 use crate::{Error, Map};
 
 impl Etcd {
@@ -15,7 +15,7 @@ impl Etcd {
     pub fn may_read(&self) -> Result<bool, Error> {
         let ask = |member: &std::sync::Arc<super::Member>| {
             self.runtime.block_on(member.call(async |mut client| {
-                succeeds_unless("permission denied", client.get(self.revoked_key(), None).await)
+                succeeds_unless(DENIED, client.get(self.revoked_key(), None).await)
             }))
         };
         self.members[1..]
@@ -26,11 +26,12 @@ impl Etcd {
     /// Whether the first member lets this client write inside a nested transaction, where etcd 3.4
     /// checks no permissions. The write deletes a key that does not exist, so it changes nothing.
     pub fn may_write_nested(&self) -> Result<bool, Error> {
-        let write = Txn::new().and_then([TxnOp::delete(format!("{}/probe", self.prefix), None)]);
+        let write = Txn::new().and_then([TxnOp::delete(self.unused_key(), None)]);
         let nested = Txn::new().and_then([TxnOp::txn(write)]);
-        self.runtime.block_on(self.members[0].call(async |mut client| {
-            succeeds_unless("permission denied", client.txn(nested).await)
-        }))
+        self.runtime.block_on(
+            self.members[0]
+                .call(async |mut client| succeeds_unless(DENIED, client.txn(nested).await)),
+        )
     }
 
     /// The client URLs of the members of etcd that none of the configured URLs has led to.
@@ -100,8 +101,5 @@ fn succeeds_unless<T>(
     refusal: &str,
     reply: Result<T, etcd_client::Error>,
 ) -> Result<bool, etcd_client::Error> {
-    match reply {
-        Err(etcd_client::Error::GRpcStatus(it)) if it.message().contains(refusal) => Ok(false),
-        reply => reply.map(|_| true),
-    }
+    Ok(unless_refused(refusal, reply)?.is_some())
 }

@@ -14,7 +14,7 @@ use emberfs_types::{NodeId, VolumeId};
 use etcd_client::{Client, EventType, GetOptions, KeyValue, WatchOptions, WatchStream};
 use tokio::time::timeout;
 
-use super::{Etcd, NEWS, NODES, PAGE, VOLUMES, revision_of};
+use super::{Etcd, NEWS, NODES, PAGE, VOLUMES, era, revision_of};
 use crate::format::Era;
 use crate::{Entry, Error, Watch};
 
@@ -31,8 +31,8 @@ pub(super) struct Watcher {
     revocations: Vec<Vec<u8>>,
     /// The revision last reported of each volume. News on one key can overtake that on the other.
     latest: BTreeMap<VolumeId, i64>,
-    /// Forged news may come with a forged entry, which only a new listing puts right.
-    has_met_forgery: bool,
+    /// Whether a new era has begun, or forged news has come, which may come with a forged entry.
+    must_list_again: bool,
 }
 
 /// What the listing has yet to report: the members, and the volumes from the greatest number down.
@@ -96,7 +96,7 @@ impl Watcher {
             unlisted: Some(Unlisted { members, from, below: None }),
             bookmarks,
             latest: BTreeMap::new(),
-            has_met_forgery: false,
+            must_list_again: false,
         })
     }
 
@@ -110,8 +110,12 @@ impl Watcher {
     }
 
     fn unless_overtaken(&mut self, news: &KeyValue) -> Result<Option<Entry>, Error> {
+        if era::is_announcement(news) {
+            self.must_list_again = true;
+            return Err(Error::NoHistory);
+        }
         let Some(entry) = self.map.decode(news, self.era)? else {
-            self.has_met_forgery = true;
+            self.must_list_again = true;
             return Err(Error::Damaged("it is forged".into()));
         };
         let revision = news.mod_revision();
@@ -164,7 +168,7 @@ impl Watch for Watcher {
 
     fn resume(&mut self) -> Result<bool, Error> {
         if self.is_listing()
-            || self.has_met_forgery
+            || self.must_list_again
             || is_for_no_node(&self.bookmarks)
             || self.map.look_for_restore()? != self.era
         {

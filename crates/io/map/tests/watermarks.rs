@@ -1,0 +1,115 @@
+//! What a node's watermark shows of a real etcd.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use emberfs_harness::{EtcdCluster, wait_for};
+use emberfs_map::{Error, EtcdSettings, Location, Map, Watermark};
+use emberfs_types::{ClusterId, Member, MemberState, NodeId, Placement, VolumeId};
+
+const NODE: NodeId = NodeId(1);
+
+fn with_retries<T>(mut call: impl FnMut() -> Result<T, Error>) -> T {
+    wait_for("the map", || call().ok()).unwrap()
+}
+
+fn location(etcd: &EtcdCluster, prefix: &str) -> Location {
+    let (endpoints, prefix) = (etcd.endpoints(), prefix.into());
+    Location::Etcd(EtcdSettings { endpoints, prefix, ..EtcdSettings::default() })
+}
+
+/// The client of a node that starts with this on its disk.
+fn start(etcd: &EtcdCluster, watermark: Option<Watermark>) -> Arc<dyn Map> {
+    let map = location(etcd, "/test").open().unwrap();
+    if let Some(watermark) = watermark {
+        map.expect_watermark(watermark);
+    }
+    map
+}
+
+fn read(map: &dyn Map) -> Placement {
+    with_retries(|| map.read(VolumeId::ROOT)).unwrap()
+}
+
+fn raise(map: &dyn Map) -> Option<Watermark> {
+    with_retries(|| map.raise_watermark(NODE))
+}
+
+fn confirm(map: &dyn Map) {
+    let found = read(map);
+    with_retries(|| map.swap(&found, &Placement { is_restored: false, ..found.clone() }));
+}
+
+fn found() -> EtcdCluster {
+    let etcd = EtcdCluster::start(&[]).unwrap();
+    let root = Placement { copies: [1, 2, 3].map(NodeId).into(), ..Placement::default() };
+    with_retries(|| start(&etcd, None).create(&root));
+    etcd
+}
+
+/// Such a copy has no other sign of a restore.
+#[test]
+fn a_copy_of_etcds_disks_is_noticed_once_whatever_has_been_written_since() {
+    let mut etcd = found();
+    raise(&*start(&etcd, None));
+    let copy = etcd.back_up().unwrap();
+    let mut watermark = raise(&*start(&etcd, None));
+    // The second time, etcd goes back to an era that is over.
+    for _ in 0..2 {
+        etcd.restore(&copy).unwrap();
+        let unaware = start(&etcd, None);
+        (0..20).for_each(|_| _ = with_retries(|| unaware.raise_watermark(NodeId(2))));
+        let mut watch = with_retries(|| unaware.watch(Some(NodeId(2))));
+        with_retries(|| watch.next(Duration::ZERO));
+        assert!(!read(&*unaware).is_restored);
+
+        let aware = start(&etcd, watermark);
+        assert!(read(&*aware).is_restored);
+        wait_for("the other node's watch to end", || watch.next(Duration::ZERO).err()).unwrap();
+        assert!(!with_retries(|| watch.resume()));
+        confirm(&*aware);
+        assert!(!read(&*start(&etcd, watermark)).is_restored, "a late node begins another era");
+        watermark = raise(&*aware);
+    }
+}
+
+#[test]
+fn probes_and_a_restart_do_not_hide_the_restore_of_a_snapshot() {
+    let mut etcd = found();
+    let snapshot = etcd.save_snapshot().unwrap();
+    let watermark = raise(&*start(&etcd, None));
+    etcd.restore_snapshot(&snapshot).unwrap();
+    etcd.probe(30).unwrap();
+    (0..EtcdCluster::MEMBERS).for_each(|member| etcd.kill(member).unwrap());
+    (0..EtcdCluster::MEMBERS).for_each(|member| etcd.restart(member).unwrap());
+    let map = start(&etcd, watermark);
+    raise(&*map);
+    assert!(read(&*map).is_restored);
+}
+
+#[test]
+fn restarts_and_elections_are_not_taken_for_a_restore() {
+    let mut etcd = found();
+    let mut watermark = raise(&*start(&etcd, None));
+    for members in [0..1, 1..2, 2..3, 0..3] {
+        members.clone().for_each(|member| etcd.kill(member).unwrap());
+        members.for_each(|member| etcd.restart(member).unwrap());
+        let map = start(&etcd, watermark);
+        assert!(!read(&*map).is_restored);
+        watermark = raise(&*map);
+    }
+}
+
+#[test]
+fn a_watermark_begins_no_era_in_the_map_of_another_cluster() {
+    let etcd = found();
+    let theirs = || location(&etcd, "/other").open_for(Some(ClusterId(7))).unwrap();
+    let (address, state) = (String::new(), MemberState::Active);
+    let member = Member { node: NODE, address, rack: None, state, version: 0 };
+    with_retries(|| theirs().set_member(&member));
+    let misdirected = location(&etcd, "/other").open().unwrap();
+    misdirected.expect_watermark(raise(&*start(&etcd, None)).unwrap());
+    let is_refused = || matches!(misdirected.members(), Err(Error::Foreign)).then_some(());
+    wait_for("a refusal", is_refused).unwrap();
+    assert!(!with_retries(|| theirs().may_lack_numbers()));
+}
