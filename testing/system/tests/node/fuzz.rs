@@ -6,9 +6,9 @@
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
-use std::os::fd::{AsFd, OwnedFd};
+use std::os::fd::{AsFd, AsRawFd, OwnedFd};
 use std::os::unix::net::UnixStream;
-use std::process::{Child, Stdio};
+use std::process::Child;
 use std::time::{Duration, Instant};
 
 use emberfs_harness::{Cluster, deliver, wait_for};
@@ -220,6 +220,7 @@ fn packet(opcode: u32, unique: u64, inode: u64, caller: [u32; 3], arguments: &[u
 /// A daemon whose kernel is this test.
 struct Daemon {
     child: Child,
+    _keeper: emberfs_shm_server::LogKeeper,
     device: OwnedFd,
     /// The opcode and inode of each request that has no reply yet.
     waiting: BTreeMap<u64, (u32, u64)>,
@@ -240,9 +241,15 @@ impl Daemon {
         let mut command = cluster.command();
         command.args(["node", "--config"]).arg(cluster.node_dir(node).join("config.toml"));
         command.env("EMBERFS_SUPERVISOR", std::process::id().to_string());
-        let child = command.stdin(theirs).stdout(Stdio::null()).stderr(log).spawn().unwrap();
+        let proof = emberfs_journal::FileJournal::new_proof().unwrap();
+        let map_cache = rustix::fs::memfd_create("map", rustix::fs::MemfdFlags::empty()).unwrap();
+        command.env("EMBERFS_RESTART_PROOF", proof.as_raw_fd().to_string());
+        command.env("EMBERFS_MAP_CACHE", map_cache.as_raw_fd().to_string());
+        let keeper = emberfs_shm_server::LogKeeper::new().unwrap();
+        command.stdin(theirs).stdout(keeper.socket_for_daemon().unwrap()).stderr(log);
+        let child = command.spawn().unwrap();
         let (waiting, successes) = Default::default();
-        Self { child, device, waiting, successes, buffer: vec![0; 2 << 20] }
+        Self { child, _keeper: keeper, device, waiting, successes, buffer: vec![0; 2 << 20] }
     }
 
     fn send(&self, packet: &[u8]) {
