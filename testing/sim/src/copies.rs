@@ -7,7 +7,8 @@ use bytes::Bytes;
 use emberfs_store::Worker;
 use emberfs_store::{MemoryMedium, Reader};
 use emberfs_types::{
-    Cookie, Damage, Entry, Inode, InodeId, MetaKey, Name, NodeId, Usage, VolumeId, read_meta,
+    Cookie, Damage, Entry, Inode, InodeId, MetaKey, Name, NodeId, Removal, Trash, Usage, VolumeId,
+    read_meta,
 };
 
 use crate::Failure;
@@ -27,7 +28,8 @@ enum Item {
 
 impl World {
     /// Call only once each copy has digested the same records.
-    pub fn compare_copies(&self) -> Result<(), Failure> {
+    pub fn compare_copies(&mut self) -> Result<(), Failure> {
+        let mut purged = 0;
         for placement in &self.map.placements {
             let volume = placement.volume;
             let mut first: Option<(NodeId, BTreeMap<Key, Item>)> = None;
@@ -38,6 +40,9 @@ impl World {
                 let copy = read(&store.reader(), volume).map_err(|it| differs(it.to_string()))?;
                 check_usage(&copy).map_err(differs)?;
                 let Some((other, expected)) = &first else {
+                    if let Some(Item::Meta(trash)) = copy.get(&Key::Meta(MetaKey::Trash)) {
+                        purged += u64::from(read_meta::<Trash>(trash).unwrap().head > 0);
+                    }
                     first = Some((node, copy));
                     continue;
                 };
@@ -50,6 +55,7 @@ impl World {
                 }
             }
         }
+        self.coverage.purged_trashes = purged;
         Ok(())
     }
 }
@@ -57,14 +63,23 @@ impl World {
 /// Checks that the recorded usage, which quotas are enforced on, is the sum over the copy's files.
 fn check_usage(copy: &BTreeMap<Key, Item>) -> Result<(), String> {
     let (mut recorded, mut counted) = (Usage::default(), Usage::default());
+    let (mut trash, mut hidden) = (Trash::default(), Usage::default());
     for (key, item) in copy {
         match (key, item) {
             (Key::Meta(MetaKey::Usage), Item::Meta(value)) => recorded = read_meta(value).unwrap(),
+            (Key::Meta(MetaKey::Trash), Item::Meta(value)) => trash = read_meta(value).unwrap(),
+            (&Key::File(id), _) if id == trash.log => {}
+            (_, Item::File(Some(inode), ..)) if inode.is_hidden() => {
+                hidden = hidden.plus(Usage { bytes: inode.stored, files: 1 });
+            }
             (&Key::File(id), Item::File(Some(inode), ..)) if id != InodeId::ROOT => {
                 counted = Usage { bytes: counted.bytes + inode.stored, files: counted.files + 1 };
             }
             _ => {}
         }
+    }
+    if trash.held != hidden {
+        return Err(format!("{trash:?} should hold {hidden:?}"));
     }
     if recorded == counted { Ok(()) } else { Err(format!("{recorded:?} should be {counted:?}")) }
 }
@@ -74,6 +89,14 @@ fn read(area: &Reader<MemoryMedium>, volume: VolumeId) -> Result<BTreeMap<Key, I
     let mut items = BTreeMap::new();
     let mut unread = vec![InodeId::ROOT];
     for (key, value) in area.metadata(volume)? {
+        if key == MetaKey::Trash {
+            let Trash { log, head, tail, .. } = read_meta(&value).unwrap();
+            let mut bytes = vec![0; (tail - head) as usize];
+            area.read(volume, log, head, &mut bytes)?;
+            let removals = Removal::decode_all(head, &bytes);
+            assert_eq!(removals.last().map_or(head, |it| it.span.end), tail, "the log is torn");
+            unread.extend(removals.iter().map(|it| it.inode).chain([log]));
+        }
         items.insert(Key::Meta(key), Item::Meta(value));
         if let MetaKey::Orphan(inode) = key {
             unread.push(inode);

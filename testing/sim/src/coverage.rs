@@ -74,6 +74,8 @@ pub struct Coverage {
     pub cache_hits: u64,
     /// Processes that were killed in the middle of a call, in the scenarios that do that.
     pub killings: u64,
+    /// Volumes that purged their trash, in the scenarios that have one.
+    pub purged_trashes: u64,
     /// Daemons that stopped gracefully, in the scenarios that do that.
     pub reloads: u64,
     /// Nodes that were destroyed, and that the operator was allowed to give up.
@@ -82,7 +84,14 @@ pub struct Coverage {
 
 impl Default for Coverage {
     fn default() -> Self {
-        Self { paths: [0; Path::ALL.len()], cache_hits: 0, killings: 0, reloads: 0, give_ups: 0 }
+        Self {
+            paths: [0; Path::ALL.len()],
+            cache_hits: 0,
+            killings: 0,
+            purged_trashes: 0,
+            reloads: 0,
+            give_ups: 0,
+        }
     }
 }
 
@@ -107,6 +116,7 @@ impl AddAssign for Coverage {
         }
         self.cache_hits += other.cache_hits;
         self.killings += other.killings;
+        self.purged_trashes += other.purged_trashes;
         self.reloads += other.reloads;
         self.give_ups += other.give_ups;
     }

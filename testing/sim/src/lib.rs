@@ -44,6 +44,7 @@ mod scenario;
 mod sick_disks;
 mod stopping;
 mod sweep;
+mod trash;
 mod world;
 
 pub use coverage::{Coverage, Path};

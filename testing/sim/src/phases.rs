@@ -96,6 +96,7 @@ impl World {
 
     fn suffer(&mut self, scenario: &Scenario) {
         self.is_hiring = true;
+        self.tend_trash();
         (0..self.setup.plan.seats).for_each(|seat| self.hire(seat));
         for &fault in &scenario.faults {
             self.calm_at = self.calm_at.max(self.now() + fault.at);

@@ -33,6 +33,7 @@ mod names;
 mod seek;
 mod tail;
 mod transaction;
+mod trash;
 mod volume;
 mod volume_admin;
 mod xattrs;

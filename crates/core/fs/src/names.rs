@@ -112,7 +112,8 @@ impl<A: SharedArea> Transaction<'_, A> {
         self.require_expected(Some(&victim))?;
         self.detach(dir, &victim);
         self.push(Change::RemoveEntry { dir: dir.id, name: name.clone() });
-        self.unlink(&victim)?;
+        let kept_at = self.log_removal(dir, name, &victim);
+        self.unlink(&victim, kept_at)?;
         Ok(Reply::Done)
     }
 
@@ -152,7 +153,10 @@ impl<A: SharedArea> Transaction<'_, A> {
             _ => self.push(Change::RemoveEntry { dir: from.id, name: name.clone() }),
         }
         if let Some(replaced) = target.filter(|_| !exchange) {
-            self.unlink(&replaced)?;
+            // Programs rewrite their indexes this way. The trash takes only what a removal may refer to.
+            let is_needed = replaced.is_directory() || replaced.inode.has_name_in_trash();
+            let kept_at = is_needed.then(|| self.log_removal(to, to_name, &replaced)).flatten();
+            self.unlink(&replaced, kept_at)?;
         }
         Ok(Reply::Done)
     }
@@ -263,8 +267,8 @@ impl<A: SharedArea> Transaction<'_, A> {
         parent.size -= 1;
     }
 
-    /// Accounts for a name that `file` has lost for good.
-    fn unlink(&mut self, file: &File) -> Result<(), Errno> {
+    /// Accounts for a name that `file` has lost for good. `kept_at` is the removal's offset in the trash.
+    fn unlink(&mut self, file: &File, kept_at: Option<u64>) -> Result<(), Errno> {
         let links = if file.is_directory() {
             self.depend_on_all_of(file);
             require(file.inode.size == 0, Errno::ENOTEMPTY)?;
@@ -274,7 +278,10 @@ impl<A: SharedArea> Transaction<'_, A> {
         };
         self.change(file).links = links;
         if links == 0 {
-            self.push(Change::PutMeta(MetaKey::Orphan(file.id), Bytes::new()));
+            let key = MetaKey::Orphan(file.id);
+            self.push(
+                kept_at.map_or(Change::PutMeta(key, Bytes::new()), |it| Change::put_meta(key, &it)),
+            );
         }
         Ok(())
     }

@@ -121,7 +121,7 @@ impl<'a, A: SharedArea> Transaction<'a, A> {
         } else {
             self.volume.stored_inode(self.area, id)?
         };
-        Ok(inode.ok_or(Errno::ESTALE)?)
+        Ok(inode.filter(|inode| !inode.is_hidden()).ok_or(Errno::ESTALE)?)
     }
 
     /// Reads what a name leads to. The answer now depends on both.
@@ -198,14 +198,19 @@ impl<'a, A: SharedArea> Transaction<'a, A> {
 
     /// Counts a file that the call creates. [`Self::change`] then treats it like an existing one.
     pub fn count_new_file(&mut self) {
-        self.unchanged.files = self.unchanged.files.wrapping_add(1);
+        self.count(Usage { bytes: 0, files: 1 });
+    }
+
+    /// As [`Self::count_new_file`], for a file that has contents.
+    pub const fn count(&mut self, usage: Usage) {
+        self.unchanged = self.unchanged.plus(usage);
     }
 
     /// The volume's usage after the call. The arithmetic wraps, because the top directory is taken
     /// out and put back like any other inode, although it is not counted.
     fn usage(&self) -> Usage {
         self.edit.changes.iter().fold(self.unchanged, |usage, change| match change {
-            Change::PutInode(_, inode) => Usage {
+            Change::PutInode(_, inode) if !inode.is_hidden() => Usage {
                 bytes: usage.bytes.wrapping_add(inode.stored),
                 files: usage.files.wrapping_add(1),
             },
@@ -226,7 +231,7 @@ impl<'a, A: SharedArea> Transaction<'a, A> {
         let exceeds_quota = answer.is_ok() && !self.volume.space.allows(usage);
         let edit = (answer.is_ok() && !self.edit.changes.is_empty()).then_some(self.edit);
         let changed = |change: &Change| match change {
-            Change::PutInode(id, _) => Some(*id),
+            Change::PutInode(id, inode) if !inode.is_hidden() => Some(*id),
             _ => None,
         };
         let touches = match &edit {

@@ -4,14 +4,14 @@
 //! a record that has not been applied. So an item that is not in the tail has the same value in
 //! every state that the shared area can be in, which makes it safe to cache.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use bytes::Bytes;
 use emberfs_types::{
     Change, Damage, Edit, Errno, FileId, Fragments, Index, Inode, InodeId, Junction, Kind, MetaKey,
-    Name, Op, Query, Reading, Record, Reply, SharedArea, Timestamp, Undecodable, VolumeId,
-    VolumeSpace, read_meta,
+    Name, Op, Query, Reading, Record, Reply, SharedArea, Timestamp, Trash, Undecodable, Usage,
+    VolumeId, VolumeSpace, read_meta,
 };
 
 use crate::cache::{Cache, Section};
@@ -49,7 +49,9 @@ pub struct Volume {
     /// The latest state of the inodes that must be known without a read.
     pinned: BTreeMap<InodeId, Inode>,
     fetches: Fetches,
-    orphans: BTreeSet<InodeId>,
+    /// Each with the offset of the removal for which the trash is to keep it.
+    pub(crate) orphans: BTreeMap<InodeId, Option<u64>>,
+    pub(crate) trash: Option<Trash>,
     /// As in [`MetaKey::Mended`].
     mended: Option<emberfs_types::Epoch>,
 }
@@ -81,7 +83,8 @@ impl Volume {
             digested: Index(0),
             pinned: BTreeMap::new(),
             fetches: Fetches::default(),
-            orphans: BTreeSet::new(),
+            orphans: BTreeMap::new(),
+            trash: None,
             mended: None,
         };
         let mut metadata: BTreeMap<_, _> = metadata.into_iter().collect();
@@ -220,7 +223,11 @@ impl Volume {
             MetaKey::Mended => self.mended = Some(read_meta(value)?),
             MetaKey::Quota => self.space.quota = read_meta(value)?,
             MetaKey::NextVolume => self.next_number = read_meta(value)?,
-            MetaKey::Orphan(inode) => _ = self.orphans.insert(inode),
+            MetaKey::Orphan(inode) => {
+                let kept_at = (!value.is_empty()).then(|| read_meta(value)).transpose()?;
+                self.orphans.insert(inode, kept_at);
+            }
+            MetaKey::Trash => self.trash = Some(read_meta(value)?),
             MetaKey::Junction(volume) => {
                 if !self.junctions().contains_key(&volume) {
                     self.last_junction = self.applied;
@@ -326,6 +333,15 @@ impl Volume {
 
     /// An inode as it is now, committed or not.
     pub fn inode(&self, area: &impl SharedArea, id: InodeId) -> Result<Option<Inode>, Miss> {
+        Ok(self.even_hidden(area, id)?.filter(|inode| !inode.is_hidden()))
+    }
+
+    /// As [`Self::inode`], for the trash.
+    pub(crate) fn even_hidden(
+        &self,
+        area: &impl SharedArea,
+        id: InodeId,
+    ) -> Result<Option<Inode>, Miss> {
         self.tail.file(id).map_or_else(|| self.stored_inode(area, id), |file| Ok(file.inode))
     }
 
@@ -366,24 +382,32 @@ impl Volume {
 
     /// The files from `first` on that have lost their last name and have not been reclaimed, in order.
     pub fn orphans_from(&self, first: InodeId) -> impl Iterator<Item = InodeId> {
-        self.orphans.range(first..).copied()
+        self.orphans.range(first..).map(|(&inode, _)| inode)
     }
 
-    /// An edit that removes those of `inodes` that are orphans. Nobody may have them open.
+    /// An edit that removes those of `inodes` that are orphans, or hides them in the trash. Nobody may
+    /// have them open.
     pub fn plan_reclaim(&self, area: &impl SharedArea, inodes: &[InodeId]) -> Result<Edit, Miss> {
         let (mut edit, mut used) = (Edit::default(), self.space.used);
-        for &inode in inodes.iter().filter(|inode| self.orphans.contains(inode)) {
+        let mut trash = self.trash;
+        for (&inode, &kept_at) in inodes.iter().filter_map(|it| self.orphans.get_key_value(it)) {
             let orphan = self.inode(area, inode)?;
-            let (size, stored) = orphan.map_or((0, 0), |orphan| (orphan.size, orphan.stored));
-            used.bytes = used.bytes.saturating_sub(stored);
-            used.files = used.files.saturating_sub(1);
-            edit.changes.push(Change::RemoveInode { inode, size });
-            if orphan.is_some_and(|orphan| orphan.has_xattrs) {
-                let stored = self.inode(area, inode.xattrs())?.map_or(0, |xattrs| xattrs.stored);
-                used.bytes = used.bytes.saturating_sub(stored);
-                edit.changes.push(xattrs::removal(inode));
+            let usage = orphan.map(|it| self.usage_of(area, inode, &it)).transpose()?;
+            let usage = usage.unwrap_or(Usage { bytes: 0, files: 1 });
+            used = used.minus(usage);
+            if let (Some(orphan), Some(offset), Some(trash)) = (orphan, kept_at, &mut trash) {
+                trash.held = trash.held.plus(usage);
+                edit.changes.push(Change::PutInode(inode, orphan.hidden(offset)));
+            } else {
+                let size = orphan.map_or(0, |orphan| orphan.size);
+                edit.changes.push(Change::RemoveInode { inode, size });
+                edit.changes
+                    .extend(orphan.filter(|it| it.has_xattrs).map(|_| xattrs::removal(inode)));
             }
             edit.changes.push(Change::RemoveMeta(MetaKey::Orphan(inode)));
+        }
+        if let Some(trash) = trash.filter(|_| trash != self.trash) {
+            edit.changes.push(Change::put_meta(MetaKey::Trash, &trash));
         }
         if used != self.space.used {
             edit.changes.push(Change::put_meta(MetaKey::Usage, &used));
@@ -393,9 +417,12 @@ impl Volume {
 }
 
 fn execute(txn: &mut Transaction<'_, impl SharedArea>, inode: InodeId, op: &Op) -> Outcome<Reply> {
-    // A backup asks this, and must get its answer even if the top directory is damaged.
+    // A backup asks these, and must get its answers even if the top directory is damaged.
     if let Op::Admin(emberfs_types::AdminOp::CheckJunctions(since)) = *op {
         return txn.check_junctions(since);
+    }
+    if let Op::Admin(emberfs_types::AdminOp::Trash(op)) = *op {
+        return txn.administer_trash(inode, op);
     }
     let file = &txn.file(inode)?;
     match op {

@@ -99,6 +99,7 @@ impl<A: SharedArea> Transaction<'_, A> {
             // The primary has done the waiting.
             AdminOp::Settle => return Ok(Reply::Done),
             AdminOp::CheckJunctions(since) => return self.check_junctions(since),
+            AdminOp::Trash(op) => return self.administer_trash(dir.id, op),
             AdminOp::Inherit { uid, gid, mode } => self.inherit(dir, Ownership { uid, gid, mode }),
             AdminOp::Start(ownership) if is_untouched_top(dir) => self.inherit(dir, ownership),
             AdminOp::SetQuota { bytes, files } => {

@@ -3,7 +3,9 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use emberfs_types::{Block, Damage, Entry, Index, Inode, InodeId, Kind, Name, Position, VolumeId};
+use emberfs_types::{
+    Block, Damage, Entry, Index, Inode, InodeId, Kind, MetaKey, Name, Position, Trash, VolumeId,
+};
 
 use crate::changed::{self, Changed};
 use crate::extent::Extent;
@@ -95,6 +97,11 @@ impl<V: View> VolumeSnapshot<V> {
     /// The last record that the snapshot includes.
     pub fn position(&self) -> Position {
         self.position
+    }
+
+    /// The state of the volume's trash, if it has one.
+    pub fn trash(&self) -> Result<Option<Trash>, Damage> {
+        self.view.get(&key::meta(self.volume, MetaKey::Trash), |it| key::decode(it))?.transpose()
     }
 
     /// The next inodes from `first` on, each with the index of the last record that changed it or

@@ -61,7 +61,7 @@ pub struct Inode {
     pub mtime: Timestamp,
     /// When anything last changed.
     pub ctime: Timestamp,
-    /// A directory's `..`. For a regular file, see [`Self::lock_mark`].
+    /// A directory's `..`. For other files, see [`Self::lock_mark`] and [`Self::has_name_in_trash`].
     pub parent: InodeId,
     /// The session that last changed the file. A write made under a lease is good only while this
     /// still names the holder, which is how it can be replayed safely after a takeover.
@@ -76,6 +76,10 @@ impl Inode {
     pub const BLOCK_SIZE: u32 = 64 << 10;
     /// The most names that a file can have. A directory can have any number of subdirectories.
     pub const LINK_MAX: u32 = 65_000;
+    /// A bit of `mode` that no call can set.
+    const HIDDEN: u16 = 1 << 15;
+    /// A value of `parent` that is no [`LockMark`].
+    const NAME_IN_TRASH: InodeId = InodeId(2);
 
     /// Root's, with one name in the top directory, and untouched since `time`.
     pub const fn empty(kind: Kind, mode: u16, time: Timestamp) -> Self {
@@ -104,7 +108,37 @@ impl Inode {
 
     /// Which of a regular file's names is a lock, and whose, if the file has been a lock since version 2.
     pub fn lock_mark(&self) -> Option<LockMark> {
-        (self.kind == Kind::File && self.parent.0 != 0).then_some(LockMark(self.parent.0))
+        let has_mark = self.parent.0 != 0 && !self.has_name_in_trash() && !self.is_hidden();
+        (self.kind == Kind::File && has_mark).then_some(LockMark(self.parent.0))
+    }
+
+    /// Whether only the [`Trash`](crate::Trash) knows of the file. To a call it does not exist.
+    pub const fn is_hidden(&self) -> bool {
+        self.mode & Self::HIDDEN != 0
+    }
+
+    /// The file as the trash keeps it for the removal at this offset.
+    #[must_use]
+    pub const fn hidden(self, offset: u64) -> Self {
+        Self { mode: self.mode | Self::HIDDEN, links: 0, parent: InodeId(offset), ..self }
+    }
+
+    /// The file as it leaves the trash, still without a name.
+    #[must_use]
+    pub const fn unhidden(self) -> Self {
+        Self { mode: self.mode & !Self::HIDDEN, parent: Self::NAME_IN_TRASH, ..self }
+    }
+
+    /// Whether a removal in the trash may refer to this file, which is not a directory.
+    pub fn has_name_in_trash(&self) -> bool {
+        self.kind != Kind::Directory && self.parent == Self::NAME_IN_TRASH
+    }
+
+    /// Sets [`Self::has_name_in_trash`].
+    pub fn note_name_in_trash(&mut self) {
+        if self.kind != Kind::Directory {
+            self.parent = Self::NAME_IN_TRASH;
+        }
     }
 
     /// Sets a regular file's [`Self::lock_mark`].

@@ -20,6 +20,7 @@ mod record;
 mod storage;
 mod time;
 mod timing;
+mod trash;
 mod version;
 mod xattrs;
 
@@ -37,5 +38,6 @@ pub use record::*;
 pub use storage::*;
 pub use time::*;
 pub use timing::*;
+pub use trash::{Removal, Trash, TrashMark, TrashOp};
 pub use version::{Undecodable, Version};
 pub use xattrs::*;

@@ -202,7 +202,8 @@ pub enum MetaKey {
     EpochStart(Epoch),
     /// The next inode number to give out.
     NextInode,
-    /// A file without names, kept until nobody has it open.
+    /// A file without names, kept until nobody has it open. If the trash is to keep it after that, the
+    /// value is the offset of its [`Removal`](crate::Removal), and otherwise empty.
     Orphan(InodeId),
     /// A node's session.
     Session(NodeId),
@@ -234,6 +235,8 @@ pub enum MetaKey {
     /// The latest events in which changes that had returned may have been lost. Since version 3, which has
     /// none of [`Self::LostLeases`], [`Self::ReportedLeases`] and [`Self::OpenFiles`].
     Losses,
+    /// The volume's [`Trash`](crate::Trash), since version 3.
+    Trash,
     /// Stands in for what the next release will add, in the build that `make next` makes.
     #[cfg(feature = "next-version")]
     NextVersion,

@@ -16,10 +16,10 @@ use crate::Shared;
 use crate::message::{Response, ToSession};
 
 /// Few enough that reclaiming them does not hold up an fsync.
-const BATCH: usize = 64;
+pub(super) const BATCH: usize = 64;
 
 /// The gap between rounds while there are more orphans to ask about, and otherwise.
-const BUSY: Duration = Duration::from_millis(1);
+pub(super) const BUSY: Duration = Duration::from_millis(1);
 const IDLE: Duration = Duration::from_millis(200);
 
 /// How long an unclaimed orphan is kept, for a caller that looked up its name just before it went.
@@ -27,7 +27,7 @@ const GRACE: Duration = Duration::from_millis(200);
 
 /// For this long after a disk has run short of room, a change that needs room waits instead of
 /// failing. Reclaiming can pause for as long, and the change must still commit before its deadline.
-const ROOM_WAIT: Duration = Duration::from_secs(3);
+pub(super) const ROOM_WAIT: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
 pub(super) struct Reaper {
@@ -91,7 +91,7 @@ impl Primary {
             planned.map_err(|miss| self.handle_miss(miss, env)).is_ok()
         });
         match self.fs.plan_reclaim(env.area, &due) {
-            Ok(_) if due.is_empty() => {}
+            Ok(edit) if edit.changes.is_empty() => {}
             Ok(edit) => drop(self.append(edit, None, env)),
             Err(miss) => self.handle_miss(miss, env),
         }

@@ -11,7 +11,8 @@ use bytes::Bytes;
 use emberfs_fs::permits;
 use emberfs_lease::GrantNumber;
 use emberfs_types::{
-    Answer, Call, Cookie, Errno, FileId, Inode, InodeId, Instant, LockMode, Name, Op, Reply, X_OK,
+    AdminOp, Answer, Call, Cookie, Errno, FileId, Inode, InodeId, Instant, LockMode, Name, Op,
+    Reply, TrashOp, X_OK,
 };
 
 use crate::message::{Grant, RequestId};
@@ -150,7 +151,10 @@ impl Cache {
                 let is_done = lock.mode == LockMode::Unlocked && self.writable_size(file).is_some();
                 return is_done.then_some(file).into_iter().collect();
             }
-            Op::Link { target, .. } => [Some(*target), None, None],
+            Op::Link { target, .. }
+            | Op::Admin(AdminOp::Trash(TrashOp::Undelete { inode: target, .. })) => {
+                [Some(*target), None, None]
+            }
             Op::Remove { name, .. } => [child(file, name), None, None],
             Op::Rename { name, to_dir, to_name, .. } => {
                 [child(file, name), Some(*to_dir), child(*to_dir, to_name)]

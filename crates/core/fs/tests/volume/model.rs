@@ -36,7 +36,11 @@ pub fn seen(answer: Answer) -> Result<Seen, Errno> {
         Reply::Written { end } => Seen::Written(end),
         Reply::Offset(offset) => Seen::Offset(offset),
         Reply::Listing { entries, .. } => Seen::Names(entries),
-        Reply::Conflict(_) | Reply::Numbered(_) | Reply::Space(_) | Reply::Junction(_) => {
+        Reply::Conflict(_)
+        | Reply::Numbered(_)
+        | Reply::Space(_)
+        | Reply::Junction(_)
+        | Reply::Trash(_) => {
             unreachable!("no such call is made")
         }
     })

@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 
 use emberfs_fs::Miss;
 use emberfs_types::{
-    Change, Cookie, Index, InodeId, Kind, MetaKey, Op, RenameMode, Reply, SetXattr, Usage,
-    XattrCondition,
+    AdminOp, Change, Cookie, Index, InodeId, Kind, MetaKey, Op, RenameMode, Reply, SetXattr,
+    TrashOp, Usage, XattrCondition,
 };
 use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, IteratorRandom};
@@ -153,6 +153,7 @@ impl Run {
                 | Change::Write { inode: id, .. }
                 | Change::Punch { inode: id, .. }
                 | Change::PutInode(id, _) = change
+                    && self.primary.volume.trash().is_none_or(|trash| trash.log != *id)
                 {
                     assert!(plan.touches.contains(id), "seed {seed}: {change:?} goes unannounced");
                     assert_eq!(self.primary.volume.last_change(*id), self.primary.last());
@@ -173,6 +174,26 @@ impl Run {
         self.primary.append(&process(0), &edit);
         model.nodes.retain(|id, _| !(asked.contains(id) && orphans.contains(id)));
         self.history.push(model);
+    }
+
+    fn turn_trash_on(&mut self) {
+        self.primary.run(ROOT, &Op::Admin(AdminOp::Trash(TrashOp::Retain(1)))).unwrap();
+        self.history.push(self.model().clone());
+        self.committed = self.primary.stream.len();
+    }
+
+    /// Purges up to so many removals from the trash, and returns whether it had any.
+    fn purge(&mut self, count: usize) -> bool {
+        self.primary.area.is_cold = false;
+        self.primary.end_fetches();
+        let Primary { volume, area, .. } = &self.primary;
+        let mut due = volume.oldest_removals(area).unwrap();
+        due.truncate(count);
+        let Some(last) = due.last() else { return false };
+        let edit = volume.plan_purge(area, &due, (last.span.end, last.time)).unwrap();
+        self.primary.append(&process(0), &edit);
+        self.history.push(self.model().clone());
+        true
     }
 
     /// Takes fetches a step further, so that each is overtaken by calls and by digestion.
@@ -244,6 +265,7 @@ impl Run {
             17 | 18 => self.reclaim(),
             19 => self.compare_everything(),
             20..60 => self.fetch(),
+            60 if primary.volume.trash().is_some() => _ = self.purge(3),
             _ => self.call(),
         }
     }
@@ -251,20 +273,33 @@ impl Run {
 
 #[test]
 fn random_calls_agree_with_the_model_whatever_is_digested_or_lost() {
-    compare_with_the_model(false);
+    compare_with_the_model(false, false);
 }
 
 #[test]
 fn extended_attributes_and_holes_agree_with_the_model_too() {
-    compare_with_the_model(true);
+    compare_with_the_model(true, false);
 }
 
-fn compare_with_the_model(has_xattrs: bool) {
+#[test]
+fn a_trash_changes_no_answer_and_leaks_no_file() {
+    compare_with_the_model(true, true);
+}
+
+fn compare_with_the_model(has_xattrs: bool, has_trash: bool) {
     for seed in 0..400 {
         let mut run = Run::new(seed, has_xattrs);
+        if has_trash {
+            run.turn_trash_on();
+        }
         for _ in 0..840 {
             run.step();
         }
+        while has_trash && run.purge(64) {}
+        assert!(
+            run.primary.volume.trash().is_none_or(|it| it.held == Usage::default()),
+            "seed {seed}"
+        );
         run.primary.digest_all();
         run.compare_everything();
         for &id in &run.numbers {
