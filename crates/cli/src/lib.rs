@@ -32,6 +32,7 @@ mod show;
 mod status;
 mod survey;
 mod top;
+mod undelete;
 mod volume;
 
 use std::path::PathBuf;
@@ -85,6 +86,11 @@ enum Command {
     Volume(volume::Command),
     /// Back up volumes to S3 or a directory, and restore a mailbox or a whole cluster
     Backup(backup::Arguments),
+    /// Bring removed files back from their volume's trash
+    ///
+    /// The volume must keep them: see `emberfs volume set --keep-deleted`. No file is overwritten, and
+    /// a file that still has another name below PATH is left as it is.
+    Undelete(undelete::Arguments),
     /// Run a program with the client library, which makes its file system calls much faster
     Exec(exec::Arguments),
     /// Measure the speed of any file system, or the cost of faults in emberfs
@@ -193,6 +199,7 @@ fn run(command: Command) -> Result<ExitCode> {
         Command::Doctor(arguments) => return Ok(doctor::run(arguments)),
         Command::Fsck(arguments) => return Ok(fsck::run(&arguments)),
         Command::Backup(arguments) => backup::run(arguments)?,
+        Command::Undelete(arguments) => undelete::run(&arguments)?,
         Command::Top(arguments) => top::run(&arguments)?,
         Command::Completions { shell } => manual::print_completions(shell),
         Command::Manual { dir } => manual::write_pages(Arguments::command(), &dir)?,

@@ -64,6 +64,9 @@ pub enum Stage {
     TryAgain(String),
     /// It has failed.
     Failed(String),
+    /// The backup exists, but lacks some of the files that were removed since the last one. Only a volume
+    /// that has a trash can say so, and so none does before version 3.
+    DoneWithoutRemoved(Summary),
 }
 
 /// When the volumes that a node holds were last backed up.

@@ -6,7 +6,7 @@ use std::fmt::Write;
 
 use anyhow::{Result, ensure};
 use clap::Args;
-use emberfs_backup::{BackupId, Pruned, Repository, Retention, Verified};
+use emberfs_backup::{BackupId, Member, Pruned, Repository, Retention, Summary, Verified};
 use serde_json::{Value, json};
 
 use super::{Location, summary_json, time, with_progress};
@@ -44,7 +44,7 @@ pub fn list(repository: &Repository, selection: &Selection, json: bool) -> Resul
     let listed = repository.list(selection.path.as_encoded_bytes())?;
     let backups = listed.iter().flatten();
     if json {
-        print(&backups.map(summary_json).collect::<Value>().to_string());
+        print(&backups.map(listed_json).collect::<Value>().to_string());
     } else {
         let mut text = String::from(
             "time                      files      size        uploaded    cluster       volume\n",
@@ -64,6 +64,15 @@ pub fn list(repository: &Repository, selection: &Selection, json: bool) -> Resul
     let unreadable = errors.inspect(|error| eprintln!("emberfs: {error}")).count();
     ensure!(unreadable == 0, "{unreadable} of the backups cannot be read");
     Ok(())
+}
+
+fn listed_json(backup: &Summary) -> Value {
+    let member = |it: &Member| json!({ "path": it.path, "id": it.backup.map(|id| id.to_string()) });
+    let mut json = summary_json(backup);
+    if let Some(set) = backup.addenda.set.as_ref().filter(|set| !set.is_empty()) {
+        json["set"] = set.iter().map(member).collect();
+    }
+    json
 }
 
 pub fn verify(repository: &Repository, selection: &Selection, json: bool) -> Result<()> {

@@ -20,6 +20,7 @@ use serde_json::{Value, json};
 
 use crate::{packaged_config, print, show, status};
 pub use inherit::inherit_settings;
+pub use restore::parse_time;
 
 const REDRAW: Duration = Duration::from_millis(250);
 
@@ -155,6 +156,7 @@ fn summary_json(backup: &Summary) -> Value {
         "bytes": backup.bytes,
         "uploaded_bytes": backup.uploaded_bytes,
         "unreadable_bytes": backup.unreadable_bytes,
+        "lacks_removed_files": backup.addenda.lacks_removed_files,
     })
 }
 

@@ -149,12 +149,11 @@ impl Restore {
             }
         }
         if let Some(since) = restored.moves_may_be_missing_since {
-            let made = (since > DateTime::UNIX_EPOCH)
-                .then(|| format!("made after {} and then ", since.format("%FT%TZ")));
             eprintln!(
-                "Note: the volumes' backups are of different moments. A file that was {}moved to \
-                 another volume may be in none of them.",
-                made.unwrap_or_default()
+                "Warning: the volumes' backups are of different moments, and lack some of the files that \
+                 were removed between those. A file that was moved to another volume after {} may be \
+                 missing. Look for it in an earlier backup, with --at.",
+                since.format("%FT%TZ")
             );
         }
         if !rustix::process::geteuid().is_root() {
@@ -167,7 +166,7 @@ impl Restore {
     fn record_arrival(&self, plan: &RestorePlan<'_>) {
         let cluster = || {
             let config = status::config_file(&self.into).and_then(|file| Ok(Config::load(&file)?));
-            config.map(|it| it.qualified_name()).map_err(|it| Error::Refused(format!("{it:#}")))
+            config.map(|it| it.name_in_backups()).map_err(|it| Error::Refused(format!("{it:#}")))
         };
         if let Err(error) = plan.record_arrival(cluster) {
             eprintln!(
@@ -188,7 +187,7 @@ fn names(path: &Path) -> impl Iterator<Item = Component<'_>> {
     path.components().filter(|name| matches!(name, Component::Normal(_)))
 }
 
-fn parse_time(text: &str) -> Result<DateTime<Utc>, &'static str> {
+pub fn parse_time(text: &str) -> Result<DateTime<Utc>, &'static str> {
     let absolute = || text.parse::<DateTime<Utc>>().ok();
     let id = || text.parse().ok().map(BackupId::time);
     let local = || {
@@ -203,12 +202,8 @@ fn parse_time(text: &str) -> Result<DateTime<Utc>, &'static str> {
         NaiveDateTime::parse_from_str(seconds, format).ok().map(|time| time.and_utc())
     };
     let ago = || {
-        let span = text.strip_suffix(" ago")?;
-        let units = [('s', 1), ('m', 60), ('h', 3600), ('d', 86_400)];
-        let (count, unit) =
-            units.iter().find_map(|&(name, unit)| Some((span.strip_suffix(name)?, unit)))?;
-        Utc::now()
-            .checked_sub_signed(TimeDelta::seconds(i64::from(count.parse::<u32>().ok()?) * unit))
+        let span = humantime::parse_duration(text.strip_suffix(" ago")?).ok()?;
+        Utc::now().checked_sub_signed(TimeDelta::from_std(span).ok()?)
     };
     let time = absolute().or_else(id).or_else(local).or_else(since_1970).or_else(ago);
     time.ok_or("write a time such as 2027-01-31T14:00:00Z, \"2027-01-31 14:00\" or \"2h ago\"")
@@ -238,7 +233,9 @@ mod tests {
             assert_eq!(parse_time(text), Ok(expected), "{text}");
         }
         let before = Utc::now();
-        assert_eq!((parse_time("2h ago").unwrap() - before + TimeDelta::hours(2)).num_minutes(), 0);
+        for text in ["2h ago", "2 hours ago", "1 hour 60 min ago"] {
+            assert_eq!((parse_time(text).unwrap() - before + TimeDelta::hours(2)).num_minutes(), 0);
+        }
         assert!(parse_time("yesterday").is_err() && parse_time("2027-13-01").is_err());
     }
 }

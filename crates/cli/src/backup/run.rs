@@ -10,7 +10,7 @@ use clap::Args;
 use emberfs_admin::backup::{Message, Order, Report, Stage};
 use emberfs_admin::{self as admin, Request, Response};
 use emberfs_backup::{Access, Repository, Summary, in_run};
-use emberfs_types::{AdminOp, Errno, FileId};
+use emberfs_types::{AdminOp, Errno, FileId, TrashOp};
 use serde_json::{Value, json};
 
 use super::{Location, summary_json, time};
@@ -42,7 +42,6 @@ pub struct Options {
 }
 
 /// The backup of one volume.
-#[derive(Clone)]
 struct Task {
     /// The volume's top directory in the cluster, and a path that leads into it on this machine.
     volume: String,
@@ -87,13 +86,20 @@ impl Options {
             return Ok(());
         }
         let (total, mut done, mut failed) = (waiting.len(), BTreeMap::new(), BTreeSet::new());
-        let mut again: VecDeque<_> = waiting.iter().map(Task::again).collect();
-        follow(waiting, json, &mut done, &mut failed);
-        // A file that was moved during that round may have left its source before the source's
-        // snapshot, and reached its destination after the destination's. A second round finds it
-        // there. If it moves during the second round, the first has it, and a restore looks in both.
-        again.retain(|task| total > 1 && done.contains_key(&task.volume));
-        follow(again, json, &mut done, &mut failed);
+        // Every volume must keep its removed files before any is backed up, or a file could move from
+        // one that does not to one whose snapshot has been taken.
+        for tasks in waiting.make_contiguous().chunks(ORDERS_MAX) {
+            thread::scope(|scope| tasks.iter().for_each(|it| drop(scope.spawn(|| it.announce()))));
+        }
+        // A volume's manifest names the backups of the volumes below it, so those come first.
+        while !waiting.is_empty() {
+            let above = waiting.iter().flat_map(|it| Path::new(&it.volume).ancestors().skip(1));
+            let above: BTreeSet<_> = above.map(Path::to_owned).collect();
+            let (outer, inner) =
+                waiting.into_iter().partition(|it| above.contains(Path::new(&it.volume)));
+            follow(inner, json, &mut done, &mut failed);
+            waiting = outer;
+        }
         conclude(&done, failed.len(), total, json)
     }
 
@@ -162,6 +168,14 @@ fn conclude(
     if json {
         print(&done.values().map(summary_json).collect::<Value>().to_string());
     }
+    for backup in done.values().filter(|backup| backup.addenda.lacks_removed_files) {
+        eprintln!(
+            "Warning: the backup of {} lacks some files that were removed since its last one, because \
+             space was short or that backup was too long ago. If one was moved to another volume, back \
+             that volume up too.",
+            backup.origin.path
+        );
+    }
     ensure!(failures == 0, "{failures} of {total} volumes were not backed up");
     let partial = done.values().filter(|backup| backup.unreadable_bytes > 0);
     let partial: Vec<_> = partial.map(|backup| backup.origin.path.as_str()).collect();
@@ -187,9 +201,11 @@ fn describe(backup: &Summary) -> String {
 }
 
 impl Task {
-    /// The same task for the second round, which uploads only what has changed since the first.
-    fn again(&self) -> Self {
-        Self { order: Order { full: false, ..self.order.clone() }, ..self.clone() }
+    /// Marks the run's beginning in the volume's trash. If that fails, as it does before version 3, the
+    /// backup is good all the same, and a restore says which moved files it may lack.
+    fn announce(&self) {
+        let op = AdminOp::Trash(TrashOp::AwaitBackup(self.order.id));
+        _ = admin::ask(&self.path, &Request::VolumeAdmin(FileId::root_of(self.order.volume), op));
     }
 
     /// Gives the order, or looks how it is getting on. Returns the backup once it exists.
@@ -221,6 +237,10 @@ impl Task {
                     return Ok(None);
                 }
                 Stage::Done(backup) => return Ok(Some(backup)),
+                Stage::DoneWithoutRemoved(mut backup) => {
+                    backup.addenda.lacks_removed_files = true;
+                    return Ok(Some(backup));
+                }
                 Stage::Failed(error) => bail!("node {node}: {error}"),
                 Stage::TryAgain(error) => format!("node {node}: {error}"),
                 Stage::NotDue => bail!("node {node} treated the order as a scheduled backup"),

@@ -1,14 +1,15 @@
 //! `emberfs volume set`.
 
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use emberfs_admin as admin;
-use emberfs_types::{AdminOp, FileId, Reply, VolumeSpace};
+use emberfs_types::{AdminOp, FileId, Reply, TrashOp, VolumeSpace};
 
 use crate::cluster::Cluster;
-use crate::{links, print, show};
+use crate::{links, print, show, undelete};
 
 #[derive(Args)]
 pub struct Set {
@@ -20,6 +21,11 @@ pub struct Set {
     /// The quota on files, directories and symbolic links. 0 removes the quota
     #[arg(long, value_name = "N")]
     quota_files: Option<u64>,
+    // This is off by default, because it keeps deleted mail readable and takes disk space for as long.
+    // Turn it on wherever users may remove mail by mistake (`journal/trash.md`).
+    /// For how long `emberfs undelete` can bring a removed file back, such as "1 day". 0 turns that off
+    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
+    keep_deleted: Option<Duration>,
     /// Print JSON
     #[arg(long)]
     json: bool,
@@ -35,30 +41,42 @@ fn parse_size(text: &str) -> Result<u64> {
 
 impl Set {
     pub fn run(self) -> Result<()> {
-        let Self { path, quota_bytes: bytes, quota_files: files, json } = self;
+        let Self { path, quota_bytes: bytes, quota_files: files, keep_deleted, json } = self;
         let path = links::follow_existing(&path)?;
         let placement = admin::locate(&path)?;
         let inside = admin::mounts::containing(&path)?.map(|(_, inside)| inside);
         ensure!(
-            bytes.or(files).is_none() || inside.as_deref() == Some(Path::new(&placement.path)),
-            "{} is only a part of the volume {}, and a quota limits a whole volume. Name the \
+            (bytes.or(files).is_none() && keep_deleted.is_none())
+                || inside.as_deref() == Some(Path::new(&placement.path)),
+            "{} is only a part of the volume {}, and a setting is for a whole volume. Name the \
              volume's top directory. To limit one user, use the mail software's own quota",
             path.display(),
             placement.path
         );
         let root = FileId::root_of(placement.volume);
-        let space =
-            match Cluster::behind(&path)?.administer(root, AdminOp::SetQuota { bytes, files })? {
-                Ok(Reply::Space(space)) => space,
-                other => bail!(
-                    "the primary of {} answered {other:?}. See `emberfs status`, and try again",
-                    placement.path
-                ),
-            };
+        let cluster = Cluster::behind(&path)?;
+        let trash = match keep_deleted {
+            Some(span) => undelete::ask(&cluster, root.volume, TrashOp::Retain(span.as_secs()))?,
+            // This fails before version 3.
+            None => undelete::ask(&cluster, root.volume, TrashOp::Report).unwrap_or_default(),
+        };
+        let space = match cluster.administer(root, AdminOp::SetQuota { bytes, files })? {
+            Ok(Reply::Space(space)) => space,
+            other => bail!(
+                "the primary of {} answered {other:?}. See `emberfs status`, and try again",
+                placement.path
+            ),
+        };
         print(&if json {
-            serde_json::to_string(&space)?
+            let mut report = serde_json::to_value(space)?;
+            if let Some(trash) = trash {
+                report["trash"] = serde_json::to_value(trash.held)?;
+                report["trash"]["keep_deleted_seconds"] = trash.retention_s.into();
+            }
+            report.to_string()
         } else {
-            describe(&placement.path, space)
+            let trash = trash.map(|trash| format!("\n{}", undelete::describe(&trash)));
+            describe(&placement.path, space) + &trash.unwrap_or_default()
         });
         Ok(())
     }

@@ -16,6 +16,7 @@
 mod dispatcher;
 mod job;
 mod scheduler;
+mod shedding;
 mod state;
 
 use std::sync::Arc;
@@ -25,7 +26,7 @@ use std::{io, thread};
 use emberfs_admin::backup::{Message, Order, Report, Settings, Stage, Status};
 use emberfs_admin::{self as admin, Config, Request, Response};
 use emberfs_rocks::Snapshots;
-use emberfs_types::{NodeId, VolumeId};
+use emberfs_types::{AdminOp, FileId, NodeId, TrashOp, VolumeId};
 
 use state::State;
 
@@ -47,6 +48,13 @@ impl Context {
     fn report(&self, order: &Order, stage: Stage) {
         let report = Report { node: self.config.node, stage };
         self.send(order.report_to, Message::Report(order.id, report));
+    }
+
+    /// Makes a call about a volume's trash. If it fails, as it does before version 3, the trash keeps its
+    /// files for longer, or a backup finds that some are missing.
+    fn tell_trash(&self, volume: VolumeId, op: TrashOp) {
+        let request = Request::VolumeAdmin(FileId::root_of(volume), AdminOp::Trash(op));
+        _ = admin::ask_at(&self.config.runtime_dir(), &request);
     }
 
     fn node_status(&self) -> Option<Box<admin::Status>> {
@@ -71,6 +79,8 @@ impl Backups {
         let shared = Arc::clone(&context);
         let dispatch = move || dispatcher::run(&shared, &messages);
         thread::Builder::new().name("backup".into()).spawn(dispatch)?;
+        let shared = Arc::clone(&context);
+        thread::Builder::new().name("trash".into()).spawn(move || shedding::run(&shared))?;
         if let Some(settings) = config.backup.clone() {
             let shared = Arc::clone(&context);
             let schedule = move || scheduler::run(&shared, &settings);

@@ -74,7 +74,7 @@ impl Scheduler<'_> {
 
     fn list(&mut self, status: &admin::Status) {
         let now = Instant::now();
-        let (mut repository, cluster) = (None, self.context.config.qualified_name());
+        let (mut repository, cluster) = (None, self.context.config.name_in_backups());
         for placement in &status.placements {
             let volume = placement.volume;
             let Some(schedule) = self.volumes.get_mut(&volume).filter(|it| it.list_at <= now)
@@ -140,7 +140,7 @@ impl Schedule {
             Some((_, Stage::Running(_))) => return,
             None if given.elapsed() < ORDER_TIMEOUT => return,
             None => Some("the node that was taking it does not answer".into()),
-            Some((_, Stage::Done(_))) => None,
+            Some((_, Stage::Done(_) | Stage::DoneWithoutRemoved(_))) => None,
             Some((_, Stage::NotDue)) => {
                 self.not_before = Instant::now() + retry_after;
                 None

@@ -13,6 +13,9 @@
 //! catalogs/volumes             names the volumes, likewise
 //! ```
 //!
+//! The manifest of a volume that has others below it is also the manifest of their *set*: it names each of
+//! them, with its backup. A backup also holds the files that its volume has lost since the last one.
+//!
 //! The index is a log-structured merge tree of attributes, directory entries and extents. A backup
 //! compares the volume with the index of the previous backup, its *parent*, and uploads only the
 //! rows and the bytes that differ. Nothing is remembered outside the repository, so any node can
@@ -39,7 +42,7 @@ mod verify;
 pub use backup::{BackupOptions, Progress};
 pub use crypto::Secret;
 pub use error::{Error, Result};
-pub use manifest::{BackupId, Origin, Summary, in_run};
+pub use manifest::{Addenda, BackupId, Member, Origin, Summary, date, in_run};
 pub use prune::{Pruned, Retention};
 pub use repository::{Access, Repository};
 pub use restore::{MaybeMoved, RestoreOptions, RestorePlan, Restored};

@@ -2,10 +2,11 @@
 
 use std::collections::BTreeMap;
 use std::fmt;
+use std::ops::Range;
 use std::str::FromStr;
 
 use chrono::{DateTime, NaiveDateTime, Utc};
-use emberfs_types::{Ancestor, NodeId, Position, VolumeId};
+use emberfs_types::{Ancestor, InodeId, NodeId, Position, Timestamp, TrashMark, TrashOp, VolumeId};
 use serde::{Deserialize, Serialize};
 
 use crate::crypto::Hash;
@@ -16,8 +17,8 @@ const TIME_FORMAT: &str = "%Y%m%dT%H%M%S%.3fZ";
 /// How many of the low bits of an id's random number are a backup's own. The others name its run.
 const OWN_BITS: u32 = 40;
 
-/// The number `own`, made to belong to the same run as `run`. The backups that one command makes of
-/// a volume are a *run*, which `prune` keeps and counts as one.
+/// The number `own`, made to belong to the same run as `run`. The backups that one command makes
+/// are a *run*. Release 0.3 made two of each volume, which `prune` keeps and counts as one.
 pub const fn in_run(run: u64, own: u64) -> u64 {
     (run >> OWN_BITS << OWN_BITS) | (own % (1 << OWN_BITS))
 }
@@ -128,6 +129,70 @@ pub struct Summary {
     /// How much data it lacks, because that was damaged on every copy. The files that held the
     /// data cannot be restored from it.
     pub unreadable_bytes: u64,
+    /// It is stored after the manifest, where release 0.3 does not look, and is not sent between nodes.
+    #[serde(skip)]
+    pub addenda: Box<Addenda>,
+}
+
+impl Summary {
+    /// The call that tells the volume's trash what this backup holds of it.
+    pub fn trash_receipt(&self) -> Option<TrashOp> {
+        self.addenda.trash.as_ref().map(|it| TrashOp::Saved { tail: it.span.end, gaps: it.gaps })
+    }
+
+    /// A time up to which the backup has every change. A snapshot may be somewhat older than its backup.
+    pub(crate) fn as_of(&self) -> DateTime<Utc> {
+        self.addenda.as_of.map_or(self.id.time(), |time| date(time).min(self.id.time()))
+    }
+}
+
+/// What a manifest has had since release 0.4. An earlier one has the default.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Addenda {
+    /// Whether the trash had let go of files that were removed since the last backup.
+    pub lacks_removed_files: bool,
+    /// The volumes that the cluster had below this one, unless its map did not answer.
+    pub set: Option<Vec<Member>>,
+    /// The latest time that the primary had put in the snapshot, if the volume has a trash.
+    pub(crate) as_of: Option<Timestamp>,
+    pub(crate) trash: Option<SavedTrash>,
+    /// The last of the older objects that was read in its turn.
+    pub(crate) scrubbed: Option<ObjectId>,
+}
+
+/// A volume in a set of backups.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Member {
+    /// Its top directory.
+    pub path: String,
+    /// Its newest backup when the set was complete, if it had one.
+    pub backup: Option<BackupId>,
+}
+
+/// The part of a volume's [trash](emberfs_types::Trash) that a backup holds, with the files that it names.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SavedTrash {
+    pub log: InodeId,
+    pub span: Range<u64>,
+    pub gaps: u64,
+    pub mark: Option<TrashMark>,
+    /// It has every removal after this time.
+    pub since: Timestamp,
+    /// No removal in it or before it is later.
+    pub latest: Timestamp,
+}
+
+impl SavedTrash {
+    /// Whether `earlier` begins no later than this, and no removal fell between the two.
+    pub fn continues(&self, earlier: &Self) -> bool {
+        (self.log, self.gaps) == (earlier.log, earlier.gaps)
+            && (earlier.span.start..=earlier.span.end).contains(&self.span.start)
+    }
+}
+
+/// A time of the file system, as a date.
+pub fn date(time: Timestamp) -> DateTime<Utc> {
+    DateTime::from_timestamp(time.seconds, time.nanos).unwrap_or_default()
 }
 
 #[derive(Serialize, Deserialize)]
@@ -137,4 +202,18 @@ pub struct Manifest {
     pub runs: Vec<Run>,
     /// Every pack and table that the backup needs, whichever backup wrote it.
     pub objects: BTreeMap<ObjectId, Object>,
+}
+
+impl Manifest {
+    pub fn encode(&self) -> Vec<u8> {
+        postcard::to_stdvec(&(self, &self.summary.addenda)).expect("a vector grows")
+    }
+
+    pub fn decode(bytes: &[u8]) -> postcard::Result<Self> {
+        let (mut manifest, addenda) = postcard::take_from_bytes::<Self>(bytes)?;
+        if !addenda.is_empty() {
+            manifest.summary.addenda = postcard::from_bytes(addenda)?;
+        }
+        Ok(manifest)
+    }
 }

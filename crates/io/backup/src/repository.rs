@@ -286,13 +286,15 @@ impl VolumeStore<'_> {
 
     pub fn manifest(&self, id: BackupId) -> Result<Manifest> {
         let cipher = self.repository.key.cipher(self.manifest_name(id));
-        cipher.open_value(0, &self.storage().get(&cipher.object)?)
+        let bytes = cipher.open(0, &self.storage().get(&cipher.object)?)?;
+        // It is authentic, so this is not damage, which `prune` would be free to delete.
+        Manifest::decode(&bytes).map_err(|_| Error::Undecodable(cipher.object))
     }
 
     pub fn put_manifest(&self, manifest: &Manifest) -> Result<()> {
         let cipher = self.repository.key.cipher(self.manifest_name(manifest.summary.id));
         let mut object = Vec::new();
-        cipher.append_value(&mut object, manifest);
+        cipher.append(&mut object, &manifest.encode());
         self.storage().put(&cipher.object, object)
     }
 
@@ -366,5 +368,6 @@ fn golden() {
     emberfs_golden::Golden::new("backup-repository")
         .json::<Config>("config")
         .postcard::<Manifest>("manifest")
+        .postcard::<crate::Addenda>("addenda")
         .check();
 }

@@ -67,6 +67,7 @@ fn a_lost_row_costs_a_backup_only_its_neighbours_and_no_restore_hides_the_loss()
                 run: 0,
                 has_every_mount_point: &|_| true,
                 bytes_per_second: u64::MAX,
+                volumes_below: &|| None,
                 skips_damage: &|_| true,
             };
             let snapshot = VolumeSnapshot::open(disk.snapshot(), VOLUME).unwrap().unwrap();
@@ -124,6 +125,7 @@ fn prune_keeps_the_last_backup_of_a_file_although_a_later_one_lacks_no_more_byte
             run: 0,
             has_every_mount_point: &|_| true,
             bytes_per_second: u64::MAX,
+            volumes_below: &|| None,
             skips_damage: &|_| true,
         };
         for at in pair {

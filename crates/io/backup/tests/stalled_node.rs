@@ -43,6 +43,7 @@ fn a_stalled_backup_does_not_make_a_new_volume_look_removed() {
             // This stands for the primary. The test of a node that is cut off has a real one.
             has_every_mount_point: &|_| is_current,
             bytes_per_second: u64::MAX,
+            volumes_below: &|| None,
             skips_damage: &|_| false,
         };
         repository.back_up(&origin, snapshot, options, &Progress::default())
@@ -84,6 +85,7 @@ fn a_snapshot_may_lack_a_new_volume_only_within_the_margin() {
             run: 0,
             has_every_mount_point: &|_| true,
             bytes_per_second: u64::MAX,
+            volumes_below: &|| None,
             skips_damage: &|_| false,
         };
         let overtaken_snapshot = || {

@@ -9,6 +9,7 @@ mod s3;
 mod schedule;
 mod selection;
 mod target;
+mod trash;
 mod tree;
 
 use std::ffi::{CStr, OsStr};

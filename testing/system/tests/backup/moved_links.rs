@@ -39,7 +39,6 @@ fn a_moved_link_is_restored_although_a_later_backup_has_the_file_under_its_other
 }
 
 #[test]
-#[should_panic(expected = "the moved name is not restored")]
-fn known_bug_a_files_only_name_is_restored_if_it_moved_after_the_file_got_another() {
+fn a_files_only_name_is_restored_if_it_moved_after_the_file_got_another() {
     expect_bobs_message("mv ada bob", &["ln bob eve; mv bob ../to"]);
 }

@@ -169,7 +169,7 @@ fn a_mailbox_that_was_moved_out_of_a_volume_before_its_removal_is_restored() {
     let (from, to) = (mount.join("from"), mount.join("to"));
     cluster.emberfs(&[&"volume", &"create", &from, &to]).unwrap();
     fs::write(from.join("ada"), "ada").unwrap();
-    repo.ok(&[&"run", &"--recursive", &mount]);
+    let first = repo.ok(&[&"run", &"--recursive", &mount]);
     assert!(Command::new("mv").arg(from.join("ada")).arg(&to).status().unwrap().success());
     repo.run(&from);
     cluster.emberfs(&[&"volume", &"remove", &from]).unwrap();
@@ -182,7 +182,7 @@ fn a_mailbox_that_was_moved_out_of_a_volume_before_its_removal_is_restored() {
     assert_eq!(fs::read(&found[0]).unwrap(), b"ada");
 
     // The restore says that it could not search a backup whose manifest is gone.
-    let id = found[0].parent().unwrap().file_name().unwrap();
+    let id = text(&first[1]["id"]);
     let manifest = repo.objects("manifests").into_iter().find(|path| path.ends_with(id)).unwrap();
     fs::rename(&manifest, repo.path("manifest")).unwrap();
     let report = repo.ok(&[&"restore", &"/", &"--into", &repo.path("again")]);
@@ -195,7 +195,9 @@ fn a_mailbox_that_was_moved_out_of_a_volume_before_its_removal_is_restored() {
 
 /// Delivers a message after its volume's backup, and moves it to a volume that has been backed up
 /// since. Returns the report of a restore, and whether that has the message.
-fn restore_after_a_delivery_and_a_move() -> (serde_json::Value, bool) {
+fn restore_after_a_delivery_and_a_move(
+    then: fn(&Repo, &std::path::Path),
+) -> (serde_json::Value, bool) {
     let (cluster, repo) = (healthy(builder()), Repo::in_directory());
     let (from, to) = (cluster.mount(1).join("from"), cluster.mount(1).join("to"));
     cluster.emberfs(&[&"volume", &"create", &from, &to]).unwrap();
@@ -204,20 +206,25 @@ fn restore_after_a_delivery_and_a_move() -> (serde_json::Value, bool) {
     repo.run(&to);
     assert!(Command::new("mv").arg(from.join("message")).arg(&to).status().unwrap().success());
     repo.run(&from);
+    then(&repo, &from);
     let report = repo.ok(&[&"restore", &"/", &"--into", &repo.path("into")]);
     (report, paths(&repo.path("into")).iter().any(|path| path.ends_with("message")))
 }
 
 #[test]
 fn a_restore_says_since_when_a_moved_file_may_be_in_no_backup() {
-    let (report, _) = restore_after_a_delivery_and_a_move();
+    let (report, _) = restore_after_a_delivery_and_a_move(|repo, from| {
+        repo.run(from);
+        repo.ok(&[&"prune", &"--keep-last=1"]);
+    });
     assert!(!text(&report["moves_may_be_missing_since"]).starts_with("1970"), "{report}");
 }
 
 #[test]
-#[should_panic(expected = "the message is in no backup")]
-fn known_bug_a_file_that_was_made_and_moved_between_two_backups_is_restored() {
-    assert!(restore_after_a_delivery_and_a_move().1, "the message is in no backup");
+fn a_file_that_was_made_and_moved_between_two_backups_is_restored() {
+    let (report, has_message) = restore_after_a_delivery_and_a_move(|_, _| {});
+    assert!(has_message, "the message is in no backup");
+    assert!(report["moves_may_be_missing_since"].is_null(), "{report}");
 }
 
 #[test]

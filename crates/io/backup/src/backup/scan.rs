@@ -10,6 +10,7 @@ use std::ops::Range;
 use emberfs_store::{DataRange, View, VolumeSnapshot};
 use emberfs_types::{Index, Inode, InodeId, Kind, Timestamp};
 
+use super::trash::Removed;
 use super::upload::Uploader;
 use crate::index::{Attributes, Cursor, Extent, Key, Part, Value};
 use crate::manifest::{Object, ObjectId};
@@ -33,13 +34,21 @@ pub struct Scan<'a, 'u, 'scope, V> {
     pub shared_up_to: Option<Index>,
     /// False if the parent may lack inodes all the same, because their rows were lost.
     pub is_parent_whole: bool,
+    pub removed: Option<&'a Removed>,
     pub uploader: &'u mut Uploader<'scope, 'a, V>,
 }
 
+/// What a scan has learnt of the volume.
+#[derive(Default)]
+pub struct Seen {
+    /// The time of the last change to any inode.
+    pub last_change: Timestamp,
+    pub has_mount_points: bool,
+}
+
 impl<V: View + Sync> Scan<'_, '_, '_, V> {
-    /// Returns the time of the last change to any inode.
-    pub fn run(mut self) -> Result<Timestamp> {
-        let (mut first, mut last_change) = (InodeId(0), Timestamp::default());
+    pub fn run(mut self) -> Result<Seen> {
+        let (mut first, mut seen) = (InodeId(0), Seen::default());
         if self.snapshot.may_lack_inodes() {
             self.uploader.count_unreadable(LOST_ROWS_BYTES);
         }
@@ -52,12 +61,24 @@ impl<V: View + Sync> Scan<'_, '_, '_, V> {
         }
         loop {
             let inodes = self.snapshot.inodes(first)?;
-            let Some((last, ..)) = inodes.last() else { return Ok(last_change) };
+            let Some((last, ..)) = inodes.last() else { return Ok(seen) };
             first = last.next();
-            // An inode without links is only waiting to be closed.
-            for (id, version, inode) in inodes.iter().filter(|(.., inode)| inode.links > 0) {
-                self.inode(*id, &Attributes::new(inode, *version))?;
-                last_change = last_change.max(inode.ctime);
+            for &(id, version, inode) in &inodes {
+                let attributes = Attributes::new(&inode.unhidden(), version);
+                match self.removed {
+                    _ if inode.links > 0 => {
+                        self.inode(id, &attributes)?;
+                        seen.last_change = seen.last_change.max(inode.ctime);
+                        seen.has_mount_points |= attributes.is_mount_point();
+                    }
+                    Some(Removed { saved, .. }) if id == saved.log && !saved.span.is_empty() => {
+                        self.uploader.put(Key::attributes(id), Value::Attributes(attributes))?;
+                        self.upload(id, saved.span.clone())?;
+                    }
+                    Some(removed) if removed.inodes.contains(&id) => self.inode(id, &attributes)?,
+                    // It is only waiting to be closed or purged.
+                    _ => {}
+                }
             }
             self.uploader.throttle(0)?;
         }
@@ -72,6 +93,7 @@ impl<V: View + Sync> Scan<'_, '_, '_, V> {
             old.ctime == attributes.ctime || (id == InodeId::ROOT && old.version == INCOMPLETE)
         };
         if Some(attributes.version) <= self.shared_up_to
+            && attributes.links > 0
             && !matches!(old, Some(Value::Attributes(old)) if is_alike(old))
             && (old.is_some() || self.is_parent_whole)
         {
@@ -174,7 +196,7 @@ impl<V: View + Sync> Scan<'_, '_, '_, V> {
     }
 }
 
-fn for_each_range<V: View>(
+pub fn for_each_range<V: View>(
     snapshot: &VolumeSnapshot<V>,
     inode: InodeId,
     mut span: Range<u64>,

@@ -87,7 +87,9 @@ impl<'scope, 'a, V: View + Sync> Uploader<'scope, 'a, V> {
     /// Adds the next row, whose data is in the repository already if it has any.
     pub fn put(&mut self, key: Key, value: Value) -> Result<()> {
         match value {
-            Value::Attributes(_) => _ = self.job.progress.files.fetch_add(1, Relaxed),
+            Value::Attributes(it) => {
+                _ = self.job.progress.files.fetch_add((it.links > 0).into(), Relaxed);
+            }
             Value::Extent(extent) => {
                 *self.reused.entry(extent.pack).or_default() += u64::from(extent.block.len);
                 self.job.progress.bytes.fetch_add(extent.len.into(), Relaxed);

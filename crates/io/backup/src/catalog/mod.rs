@@ -66,6 +66,20 @@ impl Repository {
     }
 }
 
+impl Storage {
+    /// The names of the objects of a kind that is never deleted.
+    pub fn permanent(&self, kind: &str) -> Result<BTreeSet<String>> {
+        let listed = self.list(kind)?.into_iter().map(|it| it.name);
+        Ok(listed.chain(read(self, &format!("catalogs/{kind}"))?).collect())
+    }
+
+    /// Stores an empty object of such a kind.
+    pub fn put_permanent(&self, kind: &str, name: &str) -> Result<()> {
+        self.put(name, Vec::new())?;
+        update(self, &format!("catalogs/{kind}"), |stored| Ok(stored | &[name.into()].into()))
+    }
+}
+
 impl VolumeStore<'_> {
     /// The volume's backups, oldest first.
     pub fn backups(&self) -> Result<Vec<BackupId>> {

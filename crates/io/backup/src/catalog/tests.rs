@@ -64,6 +64,7 @@ fn back_up(
         same_history_only: true,
         run: 0,
         bytes_per_second: u64::MAX,
+        volumes_below: &|| None,
         has_every_mount_point,
         skips_damage: &|_| false,
     };

@@ -43,8 +43,8 @@ impl Arrival {
 impl Repository {
     pub(super) fn arrivals(&self) -> Result<Vec<Arrival>> {
         let mut arrivals = Vec::new();
-        arrivals.extend(self.storage.list(KIND)?.iter().filter_map(|listed| {
-            let (prefix, name) = listed.name[KIND.len()..].rsplit_once('/')?;
+        arrivals.extend(self.storage.permanent(KIND)?.iter().filter_map(|name| {
+            let (prefix, name) = name.strip_prefix(KIND)?.rsplit_once('/')?;
             let (id, cluster) = name.split_once('_')?;
             Some(Arrival { prefix: prefix.into(), cluster: cluster.into(), id: id.parse().ok()? })
         }));
@@ -71,6 +71,6 @@ impl RestorePlan<'_> {
         let id = BackupId::new(Utc::now(), locks.chain(ended).max());
         let cluster = repository.key.pseudonym(qualified_name()?.as_bytes());
         let prefix = repository.volume(path).prefix;
-        repository.storage.put(&format!("{KIND}{prefix}/{id}_{cluster}"), Vec::new())
+        repository.storage.put_permanent(KIND, &format!("{KIND}{prefix}/{id}_{cluster}"))
     }
 }

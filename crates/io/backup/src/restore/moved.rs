@@ -1,31 +1,28 @@
 //! Keeps a restore of several volumes from losing a file that was moved between them.
 //!
 //! A move between volumes is a copy and a removal. If the source was backed up after it, and the
-//! destination before it, neither backup has the file. Nothing tells such a removal from any other.
-//! So each file that a volume may have lost after another volume's backup is taken from the volume's
-//! earlier backups, and put in a directory of its own. A volume that has been removed has lost them all.
-//! A file with several links may keep one and lose another, so each of its names counts by itself.
-//!
-//! A file that was both made and moved between two backups of its source is in none of them. The
-//! restore can only say since when such files may be missing.
+//! destination before it, neither tree has the file. But each backup holds its volume's removals since
+//! the last. Nothing tells a move from any other removal, so all those that came after another volume's
+//! snapshot are restored, in a directory of their own. A volume that has been removed has lost every file.
 
-use std::collections::BTreeSet;
-use std::ffi::OsStr;
+use std::collections::BTreeMap;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 
-use chrono::{DateTime, Utc};
-use emberfs_types::{InodeId, Kind, Name};
+use chrono::{DateTime, TimeDelta, Utc};
+use emberfs_types::{InodeId, Removal, Timestamp, TrashMark};
 
-use super::RestorePlan;
-use super::plan::{resolve, top};
+use super::plan::top;
 use super::target::Target;
-use super::tree::{self, DEPTH_MAX, Listing, Tree};
-use crate::index::{Index, Key, Part, Value};
-use crate::manifest::{BackupId, Manifest, Summary};
-use crate::{Progress, Result, parallel};
+use super::tree::{self, Tree};
+use super::{RestorePlan, removals};
+use crate::manifest::{Manifest, SavedTrash, Summary, date, in_run};
+use crate::{Progress, Result};
 
 pub(super) const PREFIX: &str = "EMBERFS-MAYBE-MOVED-";
+
+/// How far two primaries' clocks may differ, plus how long a write may stay on its node under a lease.
+const MARGIN: TimeDelta = TimeDelta::minutes(1);
 
 /// What a restore has done about the files that one volume lost after another volume's backup.
 #[derive(Debug)]
@@ -39,45 +36,55 @@ pub struct MaybeMoved {
 }
 
 impl RestorePlan<'_> {
-    /// Also returns the time before which every file that was moved is in one of the backups, unless
-    /// no file can have been moved.
+    /// Also returns the time after which a file that was moved may be missing, if there is one.
     pub(super) fn restore_maybe_moved(
         &self,
         target: &Target,
         progress: &Progress,
     ) -> Result<(Vec<MaybeMoved>, Option<DateTime<Utc>>)> {
-        let Some(oldest) = self.backups.iter().map(|backup| backup.id.time()).min() else {
-            return Ok((Vec::new(), None));
-        };
+        let (mut by_age, mut runs) = (Vec::from_iter(&self.backups), BTreeMap::<_, Vec<_>>::new());
+        by_age.sort_by_key(|backup| backup.as_of());
+        for &backup in &by_age {
+            runs.entry(backup.id.run()).or_default().push(backup);
+        }
         let (mut all, mut gaps) = (Vec::new(), Vec::new());
-        let newer = self.backups.iter().filter(|backup| backup.id.time() > oldest);
-        let removed = self.removed_since(oldest).into_iter().map(|backup| (backup, true));
-        for (backup, is_removed) in newer.map(|backup| (backup, false)).chain(removed) {
+        let removed = self.lately_removed().into_iter().map(|backup| (backup, true));
+        for (backup, is_removed) in self.backups.iter().map(|it| (it, false)).chain(removed) {
+            let others = Others { own: backup, by_age: &by_age, runs: &runs };
+            let Some(oldest) = others.oldest(&[]) else { continue };
             // The backups that were asked for are whole without these files.
             let target = &target.skipping_quietly()?;
             // No user could know the id in time to put a directory of that name in the backup.
             let place = if is_removed { PathBuf::new() } else { self.relative(&top(backup)) };
             let directory = place.join(format!("{PREFIX}{}", backup.id));
-            let (seen, gap) = (Lost::default(), None);
-            let mut search = Search { plan: self, backup, target, progress, directory, seen, gap };
-            let mut has_found = false;
-            target.or_skip(Path::new(""), search.run(oldest, is_removed, &mut has_found))?;
-            gaps.extend(search.gap);
+            let mut search =
+                Search { plan: self, backup, target, progress, directory, has_found: false };
+            let is_complete = target.or_skip(Path::new(""), search.trash(&others, oldest))?;
+            if is_removed {
+                target.or_skip(Path::new(""), search.last_tree())?;
+            }
+            if is_removed || (is_complete != Some(true) && backup.id.time() > oldest) {
+                gaps.push(oldest);
+            }
             let is_whole = target.skipped() == 0;
-            if has_found || !is_whole {
-                let directory = has_found.then_some(search.directory);
+            if search.has_found || !is_whole {
+                let directory = search.has_found.then_some(search.directory);
                 all.push(MaybeMoved { volume: backup.origin.path.clone(), directory, is_whole });
             }
         }
         Ok((all, gaps.into_iter().min()))
     }
 
-    /// The last backups of the removed volumes that may still have existed at that time.
-    fn removed_since(&self, time: DateTime<Utc>) -> Vec<&Summary> {
-        let mut removed = Vec::from_iter(self.removed());
-        let path = self.whole_path();
+    /// The last backups of the removed volumes that may still have existed at the oldest snapshot.
+    fn lately_removed(&self) -> Vec<&Summary> {
+        let has_peers = |it: &&Summary| {
+            top(it).starts_with(&self.path)
+                && self.backups.iter().any(|other| other.origin.cluster == it.origin.cluster)
+        };
+        let mut removed: Vec<_> = self.removed().iter().filter(has_peers).collect();
+        let (path, oldest) = (self.whole_path(), self.backups.iter().map(|it| it.id.time()).min());
         if !removed.is_empty()
-            && let Ok(then) = self.repository.plan_restore(path.as_os_str().as_bytes(), Some(time))
+            && let Ok(then) = self.repository.plan_restore(path.as_os_str().as_bytes(), oldest)
         {
             removed.retain(|backup| then.removed().iter().all(|it| it.id != backup.id));
         }
@@ -85,163 +92,123 @@ impl RestorePlan<'_> {
     }
 }
 
-/// What an earlier backup has, and the restored one lacks.
-#[derive(Default)]
-struct Lost {
-    inodes: BTreeSet<InodeId>,
-    /// The names of files with several links, each as its entry's key and its file.
-    links: BTreeSet<(Key, InodeId)>,
+/// The backups of the volumes to which one volume's files may have moved.
+struct Others<'a> {
+    own: &'a Summary,
+    by_age: &'a [&'a Summary],
+    runs: &'a BTreeMap<u64, Vec<&'a Summary>>,
 }
 
-impl Lost {
-    fn has_file(&self, dir: InodeId, (inode, path): &(InodeId, PathBuf)) -> bool {
-        let name = path.file_name().map(OsStr::as_bytes).and_then(|it| Name::new(it).ok());
-        self.inodes.contains(inode)
-            || name.is_some_and(|name| self.links.contains(&(Key::entry(dir, name), *inode)))
+impl Others<'_> {
+    /// The time of the oldest snapshot that is of none of these marks' runs.
+    fn oldest(&self, marks: &[TrashMark]) -> Option<DateTime<Utc>> {
+        let is_marked = |it: &Summary| marks.iter().any(|mark| in_run(mark.run, 0) == it.id.run());
+        self.by_age.iter().find(|it| it.id != self.own.id && !is_marked(it)).map(|it| it.as_of())
+    }
+
+    fn cutoff(&self, marks: impl Iterator<Item = TrashMark>) -> Cutoff {
+        let has_other = |run: &Vec<&Summary>| run.iter().any(|it| it.id != self.own.id);
+        let marks = marks.filter(|mark| self.runs.get(&in_run(mark.run, 0)).is_some_and(has_other));
+        let marks: Vec<_> = marks.collect();
+        let mark = marks.iter().copied().min_by_key(|mark| (mark.offset, mark.time));
+        Cutoff { mark, time: self.oldest(&marks) }
     }
 }
 
-/// Looks through one volume's earlier backups.
+/// A point in a volume's trash that precedes the snapshots of all the other volumes.
+struct Cutoff {
+    /// For the snapshots of runs that included this volume, so that no two clocks are compared.
+    mark: Option<TrashMark>,
+    /// For all the others, by their own clocks.
+    time: Option<DateTime<Utc>>,
+}
+
+impl Cutoff {
+    fn precedes(&self, removal: &Removal) -> bool {
+        self.mark.is_some_and(|mark| mark.offset <= removal.span.start)
+            || self.time.is_some_and(|time| time - MARGIN <= date(removal.time))
+    }
+
+    fn follows(&self, since: Timestamp) -> bool {
+        self.mark.is_none_or(|mark| since <= mark.time)
+            && self.time.is_none_or(|it| date(since) <= it)
+    }
+}
+
+/// Restores what one volume has lost.
 struct Search<'a> {
     plan: &'a RestorePlan<'a>,
     backup: &'a Summary,
     target: &'a Target,
     progress: &'a Progress,
     directory: PathBuf,
-    /// What has been taken from a later backup.
-    seen: Lost,
-    /// A file that was made after this time, and then moved, may be in no backup.
-    gap: Option<DateTime<Utc>>,
+    has_found: bool,
 }
 
 impl Search<'_> {
-    fn run(&mut self, since: DateTime<Utc>, is_removed: bool, has_found: &mut bool) -> Result<()> {
+    /// Restores the removals that may have followed another snapshot. Returns whether the backups had them all.
+    fn trash(&mut self, others: &Others<'_>, oldest: DateTime<Utc>) -> Result<bool> {
+        let backups = self.backups_since(oldest - MARGIN)?;
+        let saved = || backups.iter().filter_map(|it| Some((it, it.addenda.trash.as_ref()?)));
+        let cutoff = others.cutoff(saved().filter_map(|(_, trash)| trash.mark));
+        let inside = super::join(
+            Path::new(""),
+            self.plan.path.get(top(self.backup).len()..).unwrap_or_default(),
+        );
+        for (backup, trash) in saved().filter(|(_, trash)| !trash.span.is_empty()) {
+            let (target, progress) = (self.target, self.progress);
+            let into = &self.directory.join(backup.id.to_string());
+            let restored = self.plan.repository.index(backup).and_then(|index| {
+                let found = removals::find(&index, trash, &inside, |it| cutoff.precedes(it))?;
+                if found.is_empty() {
+                    return Ok(());
+                }
+                self.has_found = true;
+                target.make_directory(&self.directory)?;
+                removals::restore(&index, &found, into, target, progress)
+            });
+            target.or_skip(into, restored)?;
+        }
+
+        // Each backup has the removals since its parent, which may have been pruned.
+        let mut unbroken: Option<&SavedTrash> = self.backup.addenda.trash.as_ref();
+        for (_, earlier) in saved() {
+            if unbroken.is_some_and(|later| later.continues(earlier)) {
+                unbroken = Some(earlier);
+            }
+        }
+        Ok(unbroken.is_some_and(|trash| cutoff.follows(trash.since)))
+    }
+
+    /// The volume's backups from a time up to the restored one, newest first.
+    fn backups_since(&self, time: DateTime<Utc>) -> Result<Vec<Summary>> {
         let volume = self.plan.repository.volume(self.backup.origin.path.as_bytes());
         // A backup that has lost its manifest counts as damaged.
-        let known: BTreeSet<_> = volume.receipts()?.into_iter().chain(volume.backups()?).collect();
-        let mut earlier: Vec<_> = known.range(..self.backup.id).copied().collect();
-        earlier.extend(is_removed.then_some(self.backup.id));
-        earlier.drain(..earlier.iter().rposition(|id| id.time() <= since).unwrap_or(0));
-        let runs = if is_removed { Vec::new() } else { volume.manifest(self.backup.id)?.runs };
-        let restored = Index::for_scans(volume.clone(), runs);
-        if !is_removed && !has_changed_a_directory(&restored, since)? {
+        let mut ids = [volume.receipts()?, volume.backups()?].concat();
+        ids.retain(|id| *id < self.backup.id && id.time() >= time);
+        ids.sort_unstable();
+        ids.dedup();
+        let mut backups = vec![self.backup.clone()];
+        for id in ids.into_iter().rev() {
+            let manifest = self.target.or_skip(&self.directory, volume.manifest(id))?;
+            backups.extend(manifest.map(|Manifest { summary, .. }| summary));
+        }
+        backups.retain(|it| it.origin.is_like(&self.backup.origin));
+        Ok(backups)
+    }
+
+    /// Restores all that the last backup of a removed volume holds.
+    fn last_tree(&mut self) -> Result<()> {
+        let (index, into) = (
+            self.plan.repository.index(self.backup)?,
+            self.directory.join(self.backup.id.to_string()),
+        );
+        let listing = tree::list(&index, &(InodeId::ROOT, into.clone()))?;
+        if listing.files.is_empty() && listing.directories.is_empty() {
             return Ok(());
         }
-        let last_before = earlier.first().map(|id| id.time()).filter(|&time| time <= since);
-        self.gap = Some(last_before.unwrap_or(DateTime::UNIX_EPOCH));
-        for id in earlier.into_iter().rev() {
-            let outcome = volume.manifest(id).and_then(|Manifest { summary, runs, .. }| {
-                if !summary.origin.is_like(&self.backup.origin) {
-                    return Ok(true);
-                }
-                let index = Index::for_scans(volume.clone(), runs.clone());
-                let Lost { inodes, links } = lost(&index, &restored)?;
-                let removed =
-                    Lost { inodes: &inodes - &self.seen.inodes, links: &links - &self.seen.links };
-                self.restore(id, &Index::for_lookups(volume.clone(), runs), &removed, has_found)?;
-                self.seen.inodes.extend(removed.inodes);
-                self.seen.links.extend(removed.links);
-                Ok(id.time() > since && has_changed_a_directory(&index, since)?)
-            });
-            // What this backup lacks had been removed by that time, or was made later.
-            if self.target.or_skip(&self.directory, outcome)? == Some(false) {
-                break;
-            }
-        }
-        Ok(())
+        self.has_found = true;
+        [&self.directory, &into].into_iter().try_for_each(|it| self.target.make_directory(it))?;
+        Tree::new(&index, self.target, self.progress, &|_| Ok(())).restore(listing)
     }
-
-    /// Restores whatever of `removed` was below the path, with all that it held.
-    fn restore(
-        &self,
-        id: BackupId,
-        index: &Index<'_>,
-        removed: &Lost,
-        has_found: &mut bool,
-    ) -> Result<()> {
-        let inside = self.plan.path.get(top(self.backup).len()..).unwrap_or_default();
-        let has_any = !(removed.inodes.is_empty() && removed.links.is_empty());
-        let Some((start, _)) = resolve(index, inside)?.filter(|_| has_any) else {
-            return Ok(());
-        };
-        let (target, base) = (self.target, self.directory.join(id.to_string()));
-        let (mut level, mut found) = (vec![(start, base)], Listing::default());
-        for _ in 0..DEPTH_MAX {
-            let list = |it: &_| target.or_skip(&self.directory, tree::list(index, it));
-            let listings = parallel::map(&level, list)?;
-            for ((dir, _), listing) in std::mem::take(&mut level).into_iter().zip(listings) {
-                let Some(listing) = listing else { continue };
-                found
-                    .files
-                    .extend(listing.files.into_iter().filter(|it| removed.has_file(dir, it)));
-                for link in listing.directories {
-                    let is_removed = removed.inodes.contains(&link.0);
-                    if is_removed { &mut found.directories } else { &mut level }.push(link);
-                }
-            }
-            if level.is_empty() {
-                break;
-            }
-        }
-
-        let paths = found.files.iter().chain(&found.directories);
-        let above = paths.flat_map(|(_, path)| path.ancestors().skip(1));
-        let above: BTreeSet<_> = above.filter(|it| it.starts_with(&self.directory)).collect();
-        for directory in above {
-            target.make_directory(directory)?;
-            *has_found = true;
-        }
-        Tree::new(index, target, self.progress, &|_| Ok(())).restore(found)
-    }
-}
-
-/// Whether a name may have been removed after that time.
-fn has_changed_a_directory(index: &Index<'_>, since: DateTime<Utc>) -> Result<bool> {
-    let mut rows = index.scan(index.runs().len());
-    while let Some((_, value)) = rows.next()? {
-        if let Value::Attributes(it) = value
-            && it.is(Kind::Directory)
-            && DateTime::from_timestamp(it.ctime.seconds, it.ctime.nanos) > Some(since)
-        {
-            return Ok(true);
-        }
-    }
-    Ok(false)
-}
-
-fn lost(earlier: &Index<'_>, later: &Index<'_>) -> Result<Lost> {
-    let (mut lost, mut linked) = (Lost::default(), BTreeSet::new());
-    compare(earlier, later, |key, value, later| {
-        if let Value::Attributes(it) = value {
-            lost.inodes.extend(later.is_none().then_some(key.inode));
-            linked.extend((it.links > 1 && !it.is(Kind::Directory)).then_some(key.inode));
-        }
-    })?;
-    if !linked.is_empty() {
-        compare(earlier, later, |key, value, later| {
-            if let (Part::Entry(_), Value::Entry { inode, .. }) = (&key.part, value)
-                && linked.contains(&inode)
-                && later != Some(value)
-            {
-                lost.links.insert((key, inode));
-            }
-        })?;
-    }
-    Ok(lost)
-}
-
-/// Passes on each row of the earlier backup, with what the later one has under its key.
-fn compare(
-    earlier: &Index<'_>,
-    later: &Index<'_>,
-    mut each: impl FnMut(Key, Value, Option<Value>),
-) -> Result<()> {
-    let (mut earlier, mut later) =
-        (earlier.scan(earlier.runs().len()), later.scan(later.runs().len()));
-    while let Some((key, value)) = earlier.next()? {
-        while later.next_if(|other| *other < key)?.is_some() {}
-        let other = later.next_if(|other| *other == key)?.map(|(_, other)| other);
-        each(key, value, other);
-    }
-    Ok(())
 }

@@ -1,0 +1,281 @@
+//! `emberfs undelete`: puts removed files back from their volume's trash.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ffi::OsStr;
+use std::fs;
+use std::io::ErrorKind;
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::{DirEntryExt, MetadataExt};
+use std::path::{self, Path, PathBuf};
+
+use anyhow::{Context, Result, bail, ensure};
+use chrono::{DateTime, Utc};
+use clap::Args;
+use emberfs_types::{
+    AdminOp, Errno, FileId, InodeId, Kind, Removal, Reply, Trash, TrashOp, VolumeId,
+};
+use serde_json::json;
+
+use crate::backup::parse_time;
+use crate::cluster::Cluster;
+use crate::{print, show};
+
+#[derive(Args)]
+pub struct Arguments {
+    /// A file or directory in a mount, which may itself have been removed
+    path: PathBuf,
+    /// Bring back what was removed at or after this time, such as "1 hour ago" or "2027-01-31 14:00"
+    #[arg(long, value_name = "TIME", value_parser = parse_time)]
+    since: DateTime<Utc>,
+    /// Show what would be brought back, and change nothing
+    #[arg(long)]
+    dry_run: bool,
+    /// Print JSON
+    #[arg(long)]
+    json: bool,
+}
+
+pub fn run(arguments: &Arguments) -> Result<()> {
+    let path = path::absolute(&arguments.path)?;
+    let start = path.ancestors().find(|it| it.is_dir()).context("no directory leads there")?;
+    let (start, missing) = (start.canonicalize()?, path.strip_prefix(start)?);
+    let path: PathBuf = start.join(missing).components().collect();
+    let (cluster, top) = (Cluster::behind(&start)?, id_of(&start)?);
+    let volume = cluster.placement(top.volume)?.path;
+    let advice =
+        format!("See `emberfs volume set {} --keep-deleted`", cluster.path(&volume).display());
+    let trash = ask(&cluster, top.volume, TrashOp::Report)?;
+    let trash =
+        trash.with_context(|| format!("the volume {volume} keeps no removed files. {advice}"))?;
+
+    let mut removals = BTreeMap::<_, Vec<_>>::new();
+    for removal in read_log(&cluster, top.volume, &trash)?.into_iter().rev() {
+        if emberfs_backup::date(removal.time) >= arguments.since {
+            removals.entry(removal.dir).or_default().push(removal);
+        }
+    }
+    let present = files_below(&path, top.volume)?;
+    let (restored, skipped) = Default::default();
+    let mut work = Undelete {
+        cluster,
+        path,
+        dry_run: arguments.dry_run,
+        removals,
+        present,
+        restored,
+        skipped,
+    };
+    let mut waiting = vec![Directory { path: start, id: Some(top), former: Vec::new() }];
+    let mut outcome = Ok(());
+    while let Some(directory) = waiting.pop().filter(|_| outcome.is_ok()) {
+        outcome = work.fill(&directory).map(|below| waiting.extend(below));
+    }
+    work.report(arguments.json);
+    outcome?;
+    let complete_since = emberfs_backup::date(trash.complete_since);
+    if complete_since > arguments.since {
+        let time = complete_since.format("%FT%TZ");
+        eprintln!(
+            "Warning: the trash of {volume} lacks files that were removed before {time}. {advice}."
+        );
+    }
+    let is_idle = work.restored.is_empty() && work.skipped.is_empty();
+    ensure!(
+        !is_idle,
+        "the trash has nothing to bring back at {} from that time",
+        work.path.display()
+    );
+    Ok(())
+}
+
+/// Has a volume's primary carry out an operation that gives the state of its trash.
+pub fn ask(cluster: &Cluster, volume: VolumeId, op: TrashOp) -> Result<Option<Trash>> {
+    match cluster.administer(FileId::root_of(volume), AdminOp::Trash(op))? {
+        Ok(Reply::Trash(trash)) => Ok(trash.map(|trash| *trash)),
+        other => {
+            bail!("the volume's primary answered {other:?}. See `emberfs status`, and try again")
+        }
+    }
+}
+
+/// The line by which `volume set` describes a trash.
+pub fn describe(Trash { held, retention_s, .. }: &Trash) -> String {
+    let retention = humantime::format_duration(std::time::Duration::from_secs(*retention_s));
+    let rule = if *retention_s == 0 {
+        "only for the next backup".into()
+    } else {
+        format!("for {retention}")
+    };
+    format!(
+        "Its trash holds {} in {} files, and keeps removed files {rule}",
+        show::size(held.bytes),
+        held.files
+    )
+}
+
+/// The removals up to the end of `trash`, oldest first.
+fn read_log(cluster: &Cluster, volume: VolumeId, trash: &Trash) -> Result<Vec<Removal>> {
+    let (mut all, mut offset) = (Vec::new(), trash.head);
+    while offset < trash.tail {
+        let read = AdminOp::Trash(TrashOp::Read(offset));
+        let next = match cluster.administer(FileId::root_of(volume), read)? {
+            Ok(Reply::Data(page)) => {
+                all.extend(Removal::decode_all(offset, &page));
+                all.last().map(|last| last.span.end)
+            }
+            // The page has been purged meanwhile.
+            Err(Errno::ESTALE) => ask(cluster, volume, TrashOp::Report)?.map(|it| it.head),
+            _ => None,
+        };
+        offset = next
+            .filter(|&next| next > offset)
+            .context("the trash cannot be read. See `emberfs status`")?;
+    }
+    Ok(all)
+}
+
+fn id_of(path: &Path) -> Result<FileId> {
+    let found = fs::symlink_metadata(path).with_context(|| path.display().to_string())?;
+    Ok(FileId::from_number(found.ino()))
+}
+
+/// The names in a directory, each with its file and whether that is a directory.
+fn list(dir: &Path) -> Result<Vec<(PathBuf, FileId, bool)>> {
+    let entries = match fs::read_dir(dir) {
+        Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory) => {
+            return Ok(Vec::new());
+        }
+        entries => entries.with_context(|| dir.display().to_string())?,
+    };
+    let describe = |entry: fs::DirEntry| {
+        let is_directory = entry.file_type()?.is_dir();
+        // A listing gives the directory that a volume covers, and not the volume's own.
+        let id =
+            if is_directory { id_of(&entry.path())? } else { FileId::from_number(entry.ino()) };
+        Ok((entry.path(), id, is_directory))
+    };
+    entries.map(|entry| describe(entry?)).collect()
+}
+
+/// The files of a volume that have a name below `path`.
+fn files_below(path: &Path, volume: VolumeId) -> Result<BTreeSet<InodeId>> {
+    let (mut files, mut waiting) = (BTreeSet::new(), vec![path.to_owned()]);
+    while let Some(dir) = waiting.pop() {
+        for (path, id, is_directory) in list(&dir)? {
+            if id.volume == volume {
+                files.insert(id.inode);
+                waiting.extend(is_directory.then_some(path));
+            } else {
+                eprintln!(
+                    "Note: {} is another volume, and needs a command of its own.",
+                    path.display()
+                );
+            }
+        }
+    }
+    Ok(files)
+}
+
+/// A directory to put names back into.
+struct Directory {
+    path: PathBuf,
+    /// In a dry run, a directory that would be brought back has none.
+    id: Option<FileId>,
+    /// The removed directories that have had its path.
+    former: Vec<InodeId>,
+}
+
+struct Undelete {
+    cluster: Cluster,
+    path: PathBuf,
+    dry_run: bool,
+    /// By directory.
+    removals: BTreeMap<InodeId, Vec<Removal>>,
+    /// A program may rename by a link and a removal. So a file that still has a name below the path is not missed.
+    present: BTreeSet<InodeId>,
+    restored: BTreeSet<PathBuf>,
+    /// The paths that another file has.
+    skipped: BTreeSet<PathBuf>,
+}
+
+impl Undelete {
+    /// Puts back a directory's names, the last removed first, and returns the directories in it.
+    fn fill(&mut self, dir: &Directory) -> Result<Vec<Directory>> {
+        let wanted = self.path.clone();
+        let concerns = |path: &Path| path.starts_with(&wanted) || wanted.starts_with(path);
+        let mut below = BTreeMap::new();
+        for (path, id, is_directory) in list(&dir.path)? {
+            if is_directory && concerns(&path) && dir.id.is_some_and(|it| it.volume == id.volume) {
+                below.insert(path.clone(), Directory { path, id: Some(id), former: Vec::new() });
+            }
+        }
+        let numbers = dir.former.iter().copied().chain(dir.id.map(|id| id.inode));
+        let mut removals: Vec<_> =
+            numbers.filter_map(|it| self.removals.remove(&it)).flatten().collect();
+        removals.sort_by_key(|removal| std::cmp::Reverse(removal.span.start));
+        for removal in removals.iter().filter(|it| !self.present.contains(&it.inode)) {
+            let path = dir.path.join(OsStr::from_bytes(removal.name.as_bytes()));
+            let is_directory = removal.kind == Kind::Directory;
+            if !(path.starts_with(&wanted) || (is_directory && concerns(&path))) {
+                continue;
+            }
+            if let Some(same) = below.get_mut(&path).filter(|_| is_directory) {
+                same.former.push(removal.inode);
+                continue;
+            }
+            match self.put_back(dir, removal, &path)? {
+                Ok(id) => {
+                    let former = vec![removal.inode];
+                    below.extend(
+                        is_directory
+                            .then(|| (path.clone(), Directory { path: path.clone(), id, former })),
+                    );
+                    self.restored.insert(path);
+                }
+                Err(Errno::EEXIST) if self.restored.contains(&path) => {}
+                Err(Errno::EEXIST) => _ = self.skipped.insert(path),
+                Err(Errno::ESTALE) => {
+                    eprintln!("Warning: {} is no longer in the trash.", path.display());
+                }
+                Err(errno) => bail!("{}: {errno}. Give the command again to go on", path.display()),
+            }
+        }
+        Ok(below.into_values().collect())
+    }
+
+    fn put_back(
+        &self,
+        dir: &Directory,
+        removal: &Removal,
+        path: &Path,
+    ) -> Result<Result<Option<FileId>, Errno>> {
+        let Some(dir) = dir.id.filter(|_| !self.dry_run) else {
+            let is_taken = self.restored.contains(path) || fs::symlink_metadata(path).is_ok();
+            return Ok(if is_taken { Err(Errno::EEXIST) } else { Ok(None) });
+        };
+        let op = TrashOp::Undelete { offset: removal.span.start, inode: removal.inode };
+        let answer = self.cluster.administer(dir, AdminOp::Trash(op))?;
+        Ok(answer.map(|reply| if let Reply::Found(id, _) = reply { Some(id) } else { None }))
+    }
+
+    fn report(&self, json: bool) {
+        let [restored, skipped] = [&self.restored, &self.skipped]
+            .map(|paths| paths.iter().map(|it| it.display().to_string()).collect::<Vec<_>>());
+        if json {
+            return print(
+                &json!({ "restored": restored, "skipped": skipped, "dry_run": self.dry_run })
+                    .to_string(),
+            );
+        }
+        for path in &skipped {
+            eprintln!("Note: {path} exists, so the removed file of that name stays in the trash.");
+        }
+        if self.dry_run {
+            for path in &restored {
+                print(&format!("Would bring back {path}."));
+            }
+        } else {
+            print(&format!("Brought back {} files and directories.", restored.len()));
+        }
+    }
+}
