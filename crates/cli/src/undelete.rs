@@ -219,10 +219,6 @@ impl Undelete {
             if !(path.starts_with(&wanted) || (is_directory && concerns(&path))) {
                 continue;
             }
-            if let Some(same) = below.get_mut(&path).filter(|_| is_directory) {
-                same.former.push(removal.inode);
-                continue;
-            }
             match self.put_back(dir, removal, &path)? {
                 Ok(id) => {
                     let former = vec![removal.inode];
@@ -232,8 +228,11 @@ impl Undelete {
                     );
                     self.restored.insert(path);
                 }
+                Err(Errno::EEXIST) if is_directory && let Some(same) = below.get_mut(&path) => {
+                    same.former.push(removal.inode);
+                }
                 Err(Errno::EEXIST) if self.restored.contains(&path) => {}
-                Err(Errno::EEXIST) => _ = self.skipped.insert(path),
+                Err(Errno::EEXIST | Errno::EPERM) => _ = self.skipped.insert(path),
                 Err(Errno::ESTALE) => {
                     eprintln!("Warning: {} is no longer in the trash.", path.display());
                 }

@@ -132,6 +132,7 @@ pub enum TrashOp {
     /// Gives up the older half of the log.
     Shed,
     /// Puts the name of the removal at `offset`, which must be of `inode`, into the call's directory, and
-    /// gives [`Reply::Found`](crate::Reply::Found). A directory comes back empty, with a new number.
+    /// gives [`Reply::Found`](crate::Reply::Found). A directory comes back empty, with a new number. If
+    /// another user has taken its name, the call fails with `EPERM`, and not with `EEXIST`.
     Undelete { offset: u64, inode: InodeId },
 }

@@ -5,6 +5,7 @@ use std::path::Path;
 use std::process::Command;
 
 use emberfs_harness::{Cluster, deliver, wait_for};
+use emberfs_mail::{Format, Imap, Message, Site, Way};
 use emberfs_system::EMBERFS;
 use serde_json::Value;
 
@@ -68,6 +69,11 @@ fn undelete_brings_back_a_removed_home_on_every_node_and_overwrites_nothing() {
     assert_eq!(shell(&home, "ls cur; cat cur/2; ls"), "1:2,S\n2\nnewer\ncur\nnew\ntmp\n");
     json_of(&mut undelete(&mount.join("bob")));
     assert_eq!(shell(&mount, "cat bob"), "other\n");
+
+    // A directory that has been made again gets the old one's files only if it has the same owner.
+    shell(&mount, "mkdir x y; touch x/secret y/mail; rm -r x y; mkdir x y; chown 9 x");
+    json_of(&mut undelete(&mount));
+    assert_eq!(shell(&mount, "find x y -type f"), "y/mail\n");
     expect_failure(&mut undelete(&mount.join("eve")), "nothing to bring back");
     cluster.emberfs(&[&"fsck", &mount]).unwrap();
 }
@@ -135,4 +141,22 @@ fn new_mail_gets_the_space_of_the_trash_and_the_next_backup_says_so() {
     }
     assert_eq!(repo.run(&mount)["lacks_removed_files"], true);
     assert_eq!(repo.ok(&[&"list"])[1]["lacks_removed_files"], true);
+}
+
+#[test]
+fn dovecot_shows_expunged_mail_again_after_an_undelete() {
+    let mut site = Site::on(healthy(builder())).unwrap();
+    site.start_dovecots(Format::Maildir, [Way::Library, Way::Mount, Way::Library], false).unwrap();
+    let (homes, mail) = (site.homes(2), [0, 1, 2].map(Message));
+    site.cluster.emberfs(&[&"volume", &"set", &homes, &"--keep-deleted=1d"]).unwrap();
+    let mut imap = Imap::open(site.dovecot(1).imap, "ada").unwrap();
+    imap.append(mail).unwrap();
+    for command in ["NOOP", r"STORE 1:2 +FLAGS (\Deleted)", "EXPUNGE"] {
+        imap.command(command).unwrap();
+    }
+    assert_eq!(imap.messages().unwrap(), mail[2..]);
+    json_of(&mut undelete(&homes));
+    let mut found = Imap::open(site.dovecot(3).imap, "ada").unwrap().messages().unwrap();
+    found.sort();
+    assert_eq!(found, mail);
 }

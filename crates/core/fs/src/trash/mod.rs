@@ -106,11 +106,14 @@ impl<A: SharedArea> Transaction<'_, A> {
         let removal = Removal::decode_all(offset, &self.log_page(offset)?).into_iter().next();
         let name = &removal.filter(|removal| removal.inode == id).ok_or(Errno::ESTALE)?.name;
         let dir = &self.file(dir)?;
-        require(self.search(dir, name)?.is_none(), Errno::EEXIST)?;
-        access::permit_adding(self.caller(), &dir.inode)?;
-        self.require_space()?;
         let old = self.volume.even_hidden(self.area, id)?.ok_or(Errno::ESTALE)?;
         let old = File { id, inode: old };
+        if let Some(occupant) = self.search(dir, name)? {
+            let is_foreign = old.is_directory() && occupant.inode.uid != old.inode.uid;
+            return Err(if is_foreign { Errno::EPERM } else { Errno::EEXIST }.into());
+        }
+        access::permit_adding(self.caller(), &dir.inode)?;
+        self.require_space()?;
         let file = if old.is_directory() { self.remake(&old)? } else { self.relink(old)? };
         self.attach(dir, name, &file)?;
         Ok(self.found(&file))
