@@ -1,0 +1,68 @@
+# The trash, and sets of backups
+
+## The problem
+
+A move between volumes is a copy and a removal. A file that was made after one backup of its source, and moved before the next, was in no backup until its destination's next
+([O13d](bugs/o13d-moved-mail-is-in-no-backup.md)). A restore guessed at moves by comparing indexes, and could not tell a moved link from a rename ([W5](bugs/w5-moved-hard-link-is-dropped.md)).
+It also guessed which volumes a rebuilt cluster had ([W1](bugs/w1-rebuilt-cluster-revives-volumes.md)). And undoing an `rm` took a restore, which lacked up to an hour of mail.
+
+## Options
+
+| option | outcome |
+| --- | --- |
+| Hold all removals while the snapshots are taken. | Built earlier. It failed with 40 volumes of 3 MiB, and one frozen node stalled every `unlink` for 2 s. |
+| A causal cut through all volumes. | Not built. Every volume must keep a snapshot until its turn, and a move that one machine copies and another removes still escapes. |
+| Snapshots by shadow inodes. | Not built. It changes digests, exports, repairs and full disks together. |
+| Rename a last link into a hidden directory for each hour. | Not built. It misses the removal of one of several links, which is W5. The old name and parent need an attribute, and so a second inode. Names come in hash order, so the oldest cannot be found. |
+| Append each removal to a hidden log. | Chosen. |
+
+The log is a file, so the store, exports and the format of a backup's index are unchanged. Its end is in a metadata entry, so an `unlink` reads nothing more.
+
+A removed file first becomes an ordinary orphan, and is hidden only where it would have been reclaimed. Releasing its quota in the `unlink` itself would have let a process write without limit to a file that it had removed.
+So the quota is released exactly as it is without a trash, and the model test gives the same answers with one.
+
+The log never changes. A hidden file records the offset of the removal that keeps it, so a file that is brought back and removed again is not purged with its first removal.
+
+A file that `rename` replaces is not kept, since Dovecot rewrites its indexes that way. The exception is a file that has already lost a name, to which the log refers.
+
+## Which removals a restore takes
+
+It must take each removal that followed another volume's snapshot. A backup's date is later than its snapshot, so the manifest now also has the latest time that the primary had put in the snapshot.
+For scheduled backups the restore goes back a minute further, for clocks and for leased writes. That margin would have brought back mail that was removed just before a `backup run`.
+So that command marks every volume's log before it gives the first order, and a restore of one run's backups compares no clocks.
+
+## Sets
+
+The manifest of a volume with others below it lists those volumes, from the map, each with its newest backup. A separate object for each set would have needed its own catalog and its own retention,
+and a leader for the schedule. This way the schedule and the command share the code. Volumes that are backed up without any volume above them form no set.
+
+A restore fails if the newest set names a backup that has gone without a trace. It leaves out another cluster's volume that the set lacks (case W1f).
+Taken strictly, that would drop every volume when a new, empty cluster is backed up before its restore, and would fail case W1g. So an empty directory on the way counts as waiting for the volume.
+`volume remove` also leaves an empty directory, which is why the records in `restores/` stay.
+
+## Reading old objects in turn
+
+Each backup used to download all of its parent. It now reads the share that is due in a lap of 14 days, at least 16 MiB, and whatever has been reported. Damage can thus spoil up to 14 days of backups of one file before it is replaced.
+Only `verify` finds it sooner. A backup still scans the volume's whole index.
+
+## Cost
+
+A process on the primary removed 10,000 files of 2,000 bytes through the library, alternately in a volume without a trash and in one that kept files for a second. Three nodes ran on tmpfs, in the development build.
+The machine was very busy, with a load of about 100, so compare the rows and do not trust the values. Processor time is for all three nodes, and includes reclaiming and purging.
+
+| µs for each file, four runs | without | with |
+| --- | --- | --- |
+| `unlink`, median | 14.5, 15.5, 19.3, 21.2 | 22.3, 18.4, 24.4, 24.2 |
+| `unlink`, p99 | 143, 247, 194, 585 | 793, 284, 430, 521 |
+| threads named `engine` | 32, 32, 35, 45 | 47, 39, 50, 60 |
+| threads named `emberfs` | 59, 63, 57, 57 | 94, 68, 82, 60 |
+| digest threads | 50, 44, 54, 51 | 63, 63, 64, 72 |
+
+So an `unlink` takes 3 to 8 µs longer, and the whole removal about a third more processor time. A write and an fsync do nothing more.
+The disks hold an interval's removed files. Mail that arrives and is removed between two backups is now uploaded, and stays in the repository for as long as that backup does.
+
+## What remains
+
+- A volume's trash goes with the volume. A file that was made after its last backup, and moved out before its removal, is in no backup until its destination's next. The restore warns of that.
+- If a page of the log is damaged on all three copies, the primary drops the log, and the space of its files is lost.
+- A removed file that is damaged on every copy fails one more backup, and `fsck` until it is purged.
