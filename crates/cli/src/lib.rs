@@ -89,7 +89,8 @@ enum Command {
     /// Bring removed files back from their volume's trash
     ///
     /// The volume must keep them: see `emberfs volume set --keep-deleted`. No file is overwritten, and
-    /// a file that still has another name below PATH is left as it is.
+    /// a file that still has another name below PATH is left as it is. An empty file may have been a
+    /// lock, so it comes back only with its directory, or if PATH names it.
     Undelete(undelete::Arguments),
     /// Run a program with the client library, which makes its file system calls much faster
     Exec(exec::Arguments),

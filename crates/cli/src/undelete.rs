@@ -216,7 +216,11 @@ impl Undelete {
         for removal in removals.iter().filter(|it| !self.present.contains(&it.inode)) {
             let path = dir.path.join(OsStr::from_bytes(removal.name.as_bytes()));
             let is_directory = removal.kind == Kind::Directory;
-            if !(path.starts_with(&wanted) || (is_directory && concerns(&path))) {
+            // An empty file that was removed without its directory has most likely been a lock.
+            let is_lock = removal.is_empty && !is_directory && !dir.former.contains(&removal.dir);
+            if (is_lock && path != wanted)
+                || !(path.starts_with(&wanted) || (is_directory && concerns(&path)))
+            {
                 continue;
             }
             match self.put_back(dir, removal, &path)? {

@@ -91,6 +91,8 @@ pub struct Removal {
     pub inode: InodeId,
     /// That file's type.
     pub kind: Kind,
+    /// Whether its size was 0.
+    pub is_empty: bool,
     /// The name.
     pub name: Name,
 }

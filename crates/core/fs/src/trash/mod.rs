@@ -43,7 +43,8 @@ impl<A: SharedArea> Transaction<'_, A> {
         }
         self.change(file).note_name_in_trash();
         let (dir, inode, kind, offset) = (dir.id, file.id, file.inode.kind, trash.tail);
-        let removal = Removal { span: 0..0, time, dir, inode, kind, name: name.clone() };
+        let is_empty = file.inode.size == 0;
+        let removal = Removal { span: 0..0, time, dir, inode, kind, is_empty, name: name.clone() };
         self.edit.data = removal.encode().into();
         trash.tail += self.edit.data.len() as u64;
         self.edit.changes.extend(record(&trash));
