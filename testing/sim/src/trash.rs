@@ -15,13 +15,13 @@ const EVERY: Duration = Duration::from_millis(150);
 /// The bit that marks the ids of these calls.
 const OURS: u64 = 1 << 62;
 
-/// The process that has made a call, if that is one of these.
-pub fn caller_of(id: CallId) -> Option<ProcessId> {
-    (id.0 & OURS != 0).then_some(ProcessId { pid: u32::MAX, started: id.0 })
+pub const fn owns(id: CallId) -> bool {
+    id.0 & OURS != 0
 }
 
 pub fn call(engine: &mut Engine, id: CallId, volume: VolumeId, op: TrashOp) {
-    let caller = Caller { process: caller_of(id).expect("it is ours"), ..Caller::default() };
+    let caller =
+        Caller { process: ProcessId { pid: u32::MAX, started: id.0 }, ..Caller::default() };
     let (file, op) = (FileId::root_of(volume), Op::Admin(AdminOp::Trash(op)));
     engine.handle_call(id, Call { caller, file, handle: None, op, arrival: Arrival::Waiting });
 }

@@ -155,7 +155,9 @@ fn dovecot_shows_expunged_mail_again_after_an_undelete() {
         imap.command(command).unwrap();
     }
     assert_eq!(imap.messages().unwrap(), mail[2..]);
-    json_of(&mut undelete(&homes));
+    assert_eq!(json_of(&mut undelete(&homes))["restored"].as_array().unwrap().len(), 2);
+    // By itself, Dovecot takes back only one expunged message each time that it looks.
+    shell(&site.dovecot_dir(3), "doveadm -c $PWD/dovecot.conf force-resync -u ada '*'");
     let mut found = Imap::open(site.dovecot(3).imap, "ada").unwrap().messages().unwrap();
     found.sort();
     assert_eq!(found, mail);
