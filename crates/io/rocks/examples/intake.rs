@@ -80,7 +80,7 @@ fn main() {
     println!(
         "intake {:.0} MB/s a node, {:.2} bytes written a byte, {:.2} CPU seconds a GB, peak {} MB",
         args.megabytes as f64 / took,
-        (after.written - before.written - busy.len() * 4096) as f64 / mail,
+        (after.written - before.written).saturating_sub(busy.len() * 4096) as f64 / mail,
         (after.cpu_ticks - before.cpu_ticks) as f64 / 100.0 / (mail / 1e9),
         after.peak_kilobytes / 1024,
     );
