@@ -50,7 +50,11 @@ fn is_in_sync(world: &World, node: NodeId) -> bool {
 
 #[test]
 fn a_replica_is_not_in_sync_until_its_import_is_in_place() {
-    let mut world = catching_up(false);
+    // The journal is large enough for the replica to keep up with the stream while it unpacks.
+    let mut world = running_with(Setup { log_bytes: 1 << 20, ..Setup::default() });
+    world.isolate(C);
+    world.run(ms(60_000));
+    world.cuts.clear();
     world.run_until(ms(10_000), |world| is_in_sync(world, C)).unwrap();
     assert!(!status(&world, C).incomplete);
 }
