@@ -250,6 +250,12 @@ impl World {
     fn first_call(&mut self, writer: u32, Step { file, action }: Step) -> Call {
         let (handle, plan) = (self.new_handle(), self.setup.plan);
         let process = &self.processes[&writer];
+        if let Some(far) = self.far_lock(file)
+            && action == Action::Open
+            && !process.far_locks.contains_key(&file)
+        {
+            return Call { handle: Some(handle), ..process.on(far, Op::Open { access: 6 }) };
+        }
         let in_parent = |op| process.on(self.directory(file.parent()), op);
         // A write under a lease returns at once, which leaves no time for its lock or its writer to end.
         let waits =
@@ -318,7 +324,7 @@ impl World {
         let (handle, plan) = (Some(self.new_handle()), self.setup.plan);
         let step @ Step { file, action } =
             self.processes[&writer].step.expect("a step is under way");
-        let far_lock = self.far_lock(file);
+        let (far_lock, now) = (self.far_lock(file), self.now());
         let process = self.process_mut(writer);
         let outcome = match (action, &call.op, answer) {
             (Action::Close, _, answer) => {
@@ -344,13 +350,11 @@ impl World {
             (Action::Stat, Op::Lookup(_), Ok(Reply::Found(found, _))) => {
                 return Next::Call(process.on(found, Op::GetAttr));
             }
+            // That was a system call of its own, which the history does not show.
             (Action::Open, Op::Open { .. }, Ok(_)) if far_lock == Some(call.file) => {
                 process.far_locks.extend(call.handle.map(|it| (file, (call.file, it))));
-                Outcome::Done
-            }
-            (Action::Open, Op::Open { .. }, Err(errno)) if far_lock == Some(call.file) => {
-                self.release(writer, file);
-                Outcome::from_errno(errno.0)
+                process.began = Some(now);
+                return Next::Call(self.first_call(writer, step));
             }
             (Action::Open | Action::Stat, _, Err(Errno::ESTALE)) if !process.has_retried => {
                 process.has_retried = true;
@@ -361,10 +365,7 @@ impl World {
                     Some(handle) => drop(process.descriptors.insert(file, (found, handle))),
                     None => drop(self.folders.insert(file, found)),
                 }
-                if let Some(far) = far_lock.filter(|_| action == Action::Open) {
-                    let open = self.processes[&writer].on(far, Op::Open { access: 6 });
-                    return Next::Call(Call { handle, ..open });
-                } else if let Place::Counter(_) = file.place {
+                if let Place::Counter(_) = file.place {
                     self.counters.insert(file, found);
                 }
                 Outcome::Done
@@ -393,6 +394,9 @@ impl World {
         let (step, began) = process.step.zip(process.began).expect("a step is under way");
         process.client.observe(step, &outcome);
         let (who, duty) = (process.who, process.duty);
+        if step.action == Action::Open && outcome != Outcome::Done {
+            self.release(writer, step.file);
+        }
         self.record(who, began, step, outcome);
         let operation = &self.history.operations.last().expect("it was just recorded").clone();
         self.check_against_sick_disks(operation);

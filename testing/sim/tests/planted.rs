@@ -30,6 +30,7 @@ const fn exposure(bug: Bug) -> (&'static [Trouble], Option<Rule>) {
         Bug::RecoverFromLostCopies => (&[Trouble::MissingDisks], Some(Rule::Durable)),
         Bug::ForgetLostRows => (&[Trouble::DamagedIndexes], Some(Rule::Durable)),
         Bug::KeepRefusedNextHolder => (&[Trouble::Cut(Cut::All), Trouble::Handover], None),
+        Bug::IgnoreOldLease => (&[Trouble::Exit], Some(Rule::Fresh)),
         Bug::SkipCacheDeadline => (&[Trouble::Pause], Some(Rule::Fresh)),
         Bug::OutlastLock => (&[Trouble::Pause, Trouble::Kill(Disk::Same)], Some(Rule::Exclusion)),
         Bug::CacheDespiteLoggers => (&[Trouble::Pause], None),
@@ -54,6 +55,7 @@ fn every_planted_bug_is_caught() {
                 }
                 Bug::CacheDespiteLoggers => scenario.caching().logging(),
                 Bug::OutlastLock => scenario.straddling().virtualized(),
+                Bug::IgnoreOldLease => scenario.flickering(),
                 _ => scenario,
             }
         };

@@ -5,8 +5,8 @@
 //! have been read. Until then this node has no primary for it, and routes keep retrying.
 
 use emberfs_types::{
-    Damage, Epoch, Fetch, Journal, NodeId, Query, Reading, Record, RecoveryTable, SharedArea,
-    VolumeId,
+    Damage, Epoch, Fetch, Instant, Journal, NodeId, Query, Reading, Record, RecoveryTable,
+    SharedArea, VolumeId,
 };
 
 use crate::Engine;
@@ -22,6 +22,8 @@ pub(crate) struct Promotion {
     pub failed_primary: Option<NodeId>,
     /// It was handed over.
     pub planned: bool,
+    /// Until when nodes may rely on an earlier primary's lease, which was released early.
+    pub old_lease: Instant,
 }
 
 impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {

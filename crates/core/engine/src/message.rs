@@ -99,6 +99,10 @@ pub(crate) enum Request {
     },
     /// As [`InSession::Close`], and is answered with [`Response::Abandoned`]. Only release 0.3 sends it.
     Abandon(SessionId),
+    /// Answers [`Response::Follow`]. Since version 3.
+    Following {
+        has_callbacks: bool,
+    },
 }
 
 /// What a node that opens a session knows of its last one.
@@ -316,6 +320,9 @@ pub(crate) enum Response {
         session: SessionId,
         takeover: Epoch,
     },
+    /// Asks a node to follow this primary, which waits for that because its predecessor's lease was released
+    /// early. Since version 3.
+    Follow,
 }
 
 /// A response within a session.

@@ -188,7 +188,12 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
     /// A report for the operator.
     pub fn status(&self) -> Status {
         let unfinished = |it: &Primary| it.unfinished(&self.namespace, &self.area, &self.shared);
-        let replication = self.replicator.status(self.shared.now);
+        let mut replication = self.replicator.status(self.shared.now);
+        for copy in &mut replication.volumes {
+            if self.primaries.get(&copy.volume).is_some_and(Primary::awaits_followers) {
+                copy.lease_left = Duration::ZERO;
+            }
+        }
         let won = replication.volumes.iter().filter(|it| it.role == replication::RoleName::Primary);
         let has_failed = |volume: &VolumeId| {
             !self.primaries.contains_key(volume) && !self.promotions.contains_key(volume)

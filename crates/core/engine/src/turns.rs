@@ -5,7 +5,8 @@ use std::time::Duration;
 use emberfs_replication as replication;
 use emberfs_replication::Notice;
 use emberfs_types::{
-    Instant, Journal, NodeId, ProcessId, RecoveryTable, ShardId, SharedArea, Timestamp, VolumeId,
+    Epoch, Instant, Journal, NodeId, ProcessId, RecoveryTable, ShardId, SharedArea, Timestamp,
+    VolumeId,
 };
 
 use crate::fetching::Promotion;
@@ -151,10 +152,10 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
     fn handle_notice(&mut self, notice: Notice) {
         let node = self.shared.config.node;
         match notice {
-            Notice::Promoted { volume, epoch, tail, previous, planned } => {
+            Notice::Promoted { volume, epoch, tail, previous, planned, old_lease } => {
                 tracing::info!(%volume, %epoch, previous = previous.map(|it| it.0), planned, "now the primary");
                 let failed_primary = previous.filter(|&previous| !planned && previous != node);
-                self.promote(volume, Promotion { epoch, tail, failed_primary, planned });
+                self.promote(volume, Promotion { epoch, tail, failed_primary, planned, old_lease });
             }
             Notice::Deposed { volume, planned } => {
                 tracing::info!(%volume, planned, "no longer the primary");
@@ -197,8 +198,23 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
         }
     }
 
+    /// Stops relying on the primaries before `epoch`, and says so.
+    fn follow(&mut self, primary: NodeId, volume: VolumeId, epoch: Epoch) {
+        // This node's own primary may yet make an unstable change, whose reply its route must take.
+        if self.primaries.get(&volume).is_some_and(|it| it.epoch() != epoch) {
+            return;
+        }
+        let has_callbacks = self.routes.get_mut(&volume).is_some_and(|route| {
+            route.follow_winner(primary, epoch, &mut self.shared);
+            route.has_callbacks()
+        });
+        let following = Body::Request(Request::Following { has_callbacks });
+        self.shared.send(primary, volume, epoch, following);
+    }
+
     fn deliver(&mut self, from: NodeId, SessionMessage { volume, epoch, body }: SessionMessage) {
         match body {
+            Body::Response(Response::Follow) => self.follow(from, volume, epoch),
             Body::Response(response) => {
                 if let Some(route) = self.routes.get_mut(&volume) {
                     route.handle_response(

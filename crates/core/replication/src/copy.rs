@@ -16,6 +16,7 @@ use emberfs_types::{
 use crate::commit::primary::Leading;
 use crate::context::Cx;
 use crate::digest::Area;
+use crate::election::early_release::EarlyRelease;
 use crate::election::heartbeat::Promise;
 use crate::election::pre_vote::Takeover;
 use crate::election::vote::Ballot;
@@ -56,6 +57,7 @@ pub(crate) struct VolumeCopy {
     pub noted: Option<CaughtUp>,
     pub map: MapView,
     pub promise: Promise,
+    pub early_release: EarlyRelease,
     pub log: Log,
     pub committed: CommitIndex,
     /// Every copy has flushed this far.
@@ -110,6 +112,7 @@ impl VolumeCopy {
             noted,
             map: MapView::new(placement, now),
             promise: Promise::new(epoch, started + LEASE_TERM),
+            early_release: EarlyRelease::new(noted.is_some(), log.sealed(), started),
             log,
             committed: CommitIndex::new(stored.digested.index),
             everywhere: Index(0),
@@ -190,6 +193,7 @@ impl VolumeCopy {
         let mut deadline = self.advance_group_commit(cx);
         if self.map.has_read() && !self.has_diverged() {
             deadline = deadline.min(self.vote(cx)).min(self.take_over(cx)).min(self.campaign(cx));
+            deadline = deadline.min(self.release_early(cx));
         }
         deadline = deadline.min(self.erase(cx));
         if self.write(cx).is_err() {
@@ -246,6 +250,7 @@ impl VolumeCopy {
             Topic::PreVote(state, echo) => self.handle_pre_vote(cx, from, *state, echo),
             Topic::RequestVote(state) => self.handle_vote_request(cx, from, &state),
             Topic::Vote(state) => self.handle_vote(cx, from, *state),
+            Topic::Restarted(epoch) => self.handle_restarted(cx, from, epoch),
             Topic::Claimed(epoch) => self.handle_claimed(cx, epoch),
             Topic::LostRecords(after, records) => self.handle_lost_records(cx, after, records),
             Topic::Membership(membership) => self.learn_membership(cx, &membership),
@@ -301,6 +306,7 @@ impl VolumeCopy {
     /// Resets the state of the election, because some node has won it.
     pub fn end_election(&mut self, now: Instant) {
         self.takeover.settle(now);
+        self.resume_promise(now);
         self.ballot = Ballot::default();
     }
 
@@ -309,7 +315,10 @@ impl VolumeCopy {
         if let Role::Leading(leading) = self.term.role() {
             // File leases depend on the volume lease, so the former primary must wait for that
             // lease to expire, just as a replica waits for its promise (R8).
-            self.promise = Promise::new(self.term.epoch(), leading.lease(cx.now));
+            self.promise = Promise::new(
+                self.term.epoch(),
+                leading.lease(cx.now).max(self.early_release.old_lease()),
+            );
             if leading.is_serving {
                 cx.notify(Notice::Deposed { volume: self.volume, planned: false });
             }

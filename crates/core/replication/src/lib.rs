@@ -52,7 +52,7 @@ mod totals;
 mod transitions;
 
 use emberfs_types::{
-    Epoch, Incarnation, Index, MapRequest, NodeId, Placement, Record, StoreJob, VolumeId,
+    Epoch, Incarnation, Index, Instant, MapRequest, NodeId, Placement, Record, StoreJob, VolumeId,
 };
 
 pub use commit::ship::WINDOW;
@@ -98,13 +98,15 @@ pub enum Notice {
     /// This node now serves the volume, whenever it also holds the lease. `tail` has every record
     /// after the last reported digest. They are all committed, and the last is the new epoch's
     /// no-op record. `previous` is the former primary. If the change was `planned`, that node
-    /// released its lease with everything committed.
+    /// released its lease with everything committed. If its daemon restarted and released the lease early,
+    /// other nodes may still rely on that `old_lease` until the time given.
     Promoted {
         volume: VolumeId,
         epoch: Epoch,
         tail: Vec<Record>,
         previous: Option<NodeId>,
         planned: bool,
+        old_lease: Instant,
     },
     /// This node no longer serves the volume. Unless the change was `planned`, records that have
     /// not been reported as committed may or may not survive.

@@ -77,6 +77,8 @@ pub(crate) enum Topic {
     AppendWithLineage(Box<Append>, Vec<EpochId>),
     /// A decommission request that says more about the sender's log. It came with version 2.
     DecommissionRequestWithLog(DecommissionRequest, FormerLog),
+    /// The daemon that the sender had in this epoch has ended. It came with version 3.
+    Restarted(Epoch),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -249,7 +251,7 @@ impl VoterState {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct Release {
     pub epoch: Epoch,
-    /// The node that should lead next.
+    /// The node that should lead next, unless the release [is early](Self::is_early).
     pub successor: NodeId,
     /// False if that primary never served, and only replicated the records left by an unplanned
     /// takeover.

@@ -46,11 +46,13 @@ pub enum Bug {
     OutlastLock,
     /// A session that ends with leased writes leaves no loss, so other nodes' fsyncs succeed (R2).
     HideLostLease,
+    /// A primary serves while other nodes still rely on a lease that was released early (R8).
+    IgnoreOldLease,
 }
 
 impl Bug {
     /// Every bug.
-    pub const ALL: [Self; 20] = [
+    pub const ALL: [Self; 21] = [
         Self::ConfirmBeforeReplicating,
         Self::SkipFlush,
         Self::SkipEpochCheck,
@@ -71,6 +73,7 @@ impl Bug {
         Self::ForgetLostRows,
         Self::OutlastLock,
         Self::HideLostLease,
+        Self::IgnoreOldLease,
     ];
 }
 

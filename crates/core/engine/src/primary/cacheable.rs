@@ -59,7 +59,7 @@ impl Primary {
     ) -> Option<(Context<'a>, Instant)> {
         let session = self.sessions.get(&env.shared.config.node)?.id;
         let context = Context { caller, session, now: env.shared.wall, space_low: false };
-        let until = env.replicator.lease(self.volume);
+        let until = self.lease(env);
         (env.shared.now < until && self.commits.min_dependency() <= self.commits.committed())
             .then_some((context, until))
     }

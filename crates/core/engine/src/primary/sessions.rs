@@ -205,7 +205,8 @@ impl Primary {
         request: Request,
         env: &mut Env<'_, J, S>,
     ) {
-        let (now, volume) = (env.shared.now, self.volume);
+        let now = env.shared.now;
+        self.note_follower(node, env.shared);
         let (id, request) = match request {
             Request::Open { attempt, replaces, sent } => {
                 self.open(node, (attempt, replaces, None), env);
@@ -220,9 +221,12 @@ impl Primary {
             }
             Request::Abandon(id) => return self.abandon(node, id, env),
             Request::In(id, request) => (id, request),
-            Request::Search => return,
+            Request::Following { has_callbacks: false } => {
+                return self.stop_awaiting(node, env.shared);
+            }
+            Request::Search | Request::Following { .. } => return,
         };
-        let is_unconfirmed = self.unconfirmed.is_overdue(now);
+        let (lease, is_unconfirmed) = (self.lease(env), self.unconfirmed.is_overdue(now));
         let is_leaving = self.handover == HandoverState::Leaving;
         let Some(session) = self.session_mut(node, id) else {
             if matches!(request, InSession::Renew { .. }) {
@@ -233,7 +237,6 @@ impl Primary {
         let job = |request| Job { node, session: id, request, arrived: now };
         match request {
             InSession::Renew { sent, heard, history, replay, waiting, callbacks } => {
-                let lease = env.replicator.lease(volume);
                 // A node that cannot receive cannot return leases, so its session expires like that
                 // of an unreachable node. But while this primary has no lease, or cannot confirm it,
                 // it sends no replies, so their absence proves nothing.

@@ -58,6 +58,10 @@ impl Route {
         self.callbacks.files.contains(&inode)
     }
 
+    pub fn has_callbacks(&self) -> bool {
+        !self.callbacks.is_empty()
+    }
+
     pub fn callbacks_until(&self) -> Instant {
         self.callbacks.until
     }

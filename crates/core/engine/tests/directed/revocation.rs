@@ -194,6 +194,19 @@ fn a_change_on_its_way_ends_with_its_lock_when_its_node_is_back_at_once() {
 }
 
 #[test]
+fn an_early_release_passes_no_lock_under_a_guarded_call() {
+    let mut pair = Pair::on(A, Rig::new());
+    pair.data.hand_over(A, B);
+    pair.data.delay(|from, _, message| from == A && message.contains("Call"));
+    pair.data.begin(pair.writer, write("late"));
+    pair.run(MOMENT);
+    let began = pair.locks.now();
+    pair.locks.restart_with_proof(A);
+    pair.assert_late_call_is_refused(A);
+    assert!(pair.locks.now() - began < SECOND, "the lease was not released");
+}
+
+#[test]
 fn a_parked_call_does_not_outlast_the_revocation() {
     let mut pair = Pair::on(D, Rig::new());
     pair.call(pair.writer, write("old")).unwrap();

@@ -7,6 +7,7 @@
 //! shows that claim.
 
 pub(crate) mod confirmation;
+pub(crate) mod early_release;
 pub(crate) mod handover;
 pub(crate) mod heartbeat;
 pub(crate) mod pre_vote;

@@ -38,8 +38,9 @@ impl Oracle {
         self.lease = (epoch, until.max(held_until));
     }
 
+    /// A primary hands over only once no node relies on its lease, or on one that was released early.
     pub fn give_up_lease(&mut self, epoch: Epoch) {
-        if self.lease.0 == epoch {
+        if self.lease.0 <= epoch {
             self.lease.1 = Duration::ZERO;
         }
     }
