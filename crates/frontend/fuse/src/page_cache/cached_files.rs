@@ -1,5 +1,4 @@
-//! The files that the kernel could read from its cache. The daemon and the invalidator each keep
-//! this list.
+//! The files that the kernel could read from its cache. This is the invalidator's list.
 //!
 //! Each volume has a deadline, shortly before the primary may stop telling this node of changes.
 //! The daemon keeps extending it. If it passes, the invalidator drops the pages of the volume's
