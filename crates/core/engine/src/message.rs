@@ -209,6 +209,8 @@ pub(crate) enum InSession {
         upto: LossNumber,
         has_older_files: bool,
     },
+    /// Answers [`ToSession::CheckClosed`]. Since version 3.
+    StillOpen(CloseCheck),
 }
 
 /// When the locks that a guarded call relies on could pass on.
@@ -375,6 +377,16 @@ pub(crate) enum ToSession {
     Withdrawn(Position),
     /// The losses that the node has not acknowledged. Since version 3.
     Losses(LossNews),
+    /// Asks whether the file of a `flock` is still open. Since version 3.
+    CheckClosed(CloseCheck),
+}
+
+/// A `flock`, and the call that it keeps out.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct CloseCheck {
+    pub inode: InodeId,
+    pub owner: emberfs_types::LockOwner,
+    pub call: (SessionId, RequestId),
 }
 
 /// Names a wait for a lock among all nodes and volumes.

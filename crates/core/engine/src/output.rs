@@ -5,7 +5,7 @@ use emberfs_types::{
     ShardId, StoreJob, VolumeId,
 };
 
-use crate::message::RequestId;
+use crate::message::{CloseCheck, RequestId};
 use crate::{Inspection, Message, RefusedRead};
 
 /// Something for the daemon to do. Outputs are to be taken in the order given.
@@ -59,4 +59,12 @@ pub struct Drain {
     pub process: ProcessId,
     pub(crate) volume: VolumeId,
     pub(crate) id: RequestId,
+    pub(crate) close_check: Option<CloseCheck>,
+}
+
+impl Drain {
+    /// Whether the daemon is to hand in the requests that the kernel has queued, and no process is concerned.
+    pub const fn is_of_mount(&self) -> bool {
+        self.close_check.is_some()
+    }
 }

@@ -23,6 +23,8 @@ use crate::Error;
 
 const STORE_EVENTS: u64 = token::OTHER;
 const REQUESTS_PER_TURN: usize = 16;
+/// Callers could otherwise keep a drain going for ever.
+const REQUESTS_PER_DRAIN: usize = 4096;
 
 /// As a descriptor, it is readable while [`Dispatcher::dispatch`] has something to do.
 pub struct Dispatcher {
@@ -44,7 +46,8 @@ impl Dispatcher {
         let (ready, _) = epoll::wait(&self.common.mount, &mut ready, Some(&Timespec::default()))?;
         for event in ready {
             match event.data.u64() {
-                token::REQUESTS => self.read_requests()?,
+                token::REQUESTS => self.read_requests(REQUESTS_PER_TURN)?,
+                token::DRAINS => self.drain()?,
                 token::INVALIDATOR => self.hear_invalidator(),
                 token::EXITS => self.post_exits(),
                 _ => self.take_store_events(),
@@ -53,9 +56,20 @@ impl Dispatcher {
         Ok(())
     }
 
-    fn read_requests(&mut self) -> Result<(), Error> {
+    fn drain(&mut self) -> Result<(), Error> {
+        let drains = self.common.mount.take_drains();
+        self.read_requests(REQUESTS_PER_DRAIN)?;
+        for (shard, drain) in drains {
+            self.common
+                .mailboxes
+                .tell(shard, move |it: &mut Shard| it.engine().handle_drained(drain));
+        }
+        Ok(())
+    }
+
+    fn read_requests(&mut self, limit: usize) -> Result<(), Error> {
         let Common { mount, mailboxes, store, .. } = &*self.common;
-        for _ in 0..REQUESTS_PER_TURN {
+        for _ in 0..limit {
             let Some(raw) = self.reader.read()? else { break };
             let request = mount.session().receive(raw, &mut mount.processes(), &mut self.handles);
             match request {

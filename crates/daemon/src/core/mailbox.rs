@@ -23,7 +23,7 @@ use super::worker::Order;
 pub struct Waker(Arc<OwnedFd>);
 
 impl Waker {
-    fn new() -> io::Result<Self> {
+    pub fn new() -> io::Result<Self> {
         Ok(Self(eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?.into()))
     }
 

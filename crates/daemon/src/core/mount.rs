@@ -9,6 +9,7 @@ use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::path::{Path, PathBuf};
 use std::sync::{Mutex, MutexGuard};
 
+use emberfs_engine::Drain;
 use emberfs_fuse::Session;
 use emberfs_host::{Handles, Processes};
 use emberfs_types::{CallId, ShardId};
@@ -16,6 +17,7 @@ use rustix::event::epoll::{self, EventData, EventFlags};
 use tracing::warn;
 
 use super::Mailboxes;
+use super::mailbox::Waker;
 use super::shard::Input;
 use crate::Error;
 
@@ -28,8 +30,9 @@ pub mod token {
     pub const REQUESTS: u64 = 0;
     pub const EXITS: u64 = 1;
     pub const INVALIDATOR: u64 = 2;
+    pub const DRAINS: u64 = 3;
     /// The first token that other modules may use.
-    pub const OTHER: u64 = 3;
+    pub const OTHER: u64 = 4;
 }
 
 /// As a descriptor, it is an epoll set with the [`token`]s above.
@@ -40,6 +43,9 @@ pub struct Mount {
     processes: Mutex<Processes>,
     handles: Handles,
     postponed: PathBuf,
+    /// The shards that wait for the dispatcher to empty the kernel's queue.
+    drains: Mutex<Vec<(ShardId, Drain)>>,
+    has_drains: Waker,
 }
 
 impl Mount {
@@ -61,7 +67,17 @@ impl Mount {
             session.inherit(ids.as_chunks().0.iter().map(|&id| CallId(u64::from_le_bytes(id))));
         }
         let (session, processes) = (Mutex::new(session), Mutex::new(processes));
-        Ok(Self { epoll, session, processes, handles: Handles::default(), postponed })
+        let (drains, has_drains) = (Mutex::default(), Waker::new()?);
+        watch(&epoll, has_drains.as_fd(), token::DRAINS)?;
+        Ok(Self {
+            epoll,
+            session,
+            processes,
+            handles: Handles::default(),
+            postponed,
+            drains,
+            has_drains,
+        })
     }
 
     pub fn session(&self) -> MutexGuard<'_, Session> {
@@ -74,6 +90,17 @@ impl Mount {
 
     pub fn handles(&self) -> Handles {
         self.handles.clone()
+    }
+
+    /// Has the dispatcher post the requests that the kernel has queued, and then give `drain` back to `shard`.
+    pub fn drain(&self, shard: ShardId, drain: Drain) {
+        emberfs_spin::lock(&self.drains).push((shard, drain));
+        self.has_drains.wake();
+    }
+
+    pub fn take_drains(&self) -> Vec<(ShardId, Drain)> {
+        self.has_drains.reset();
+        std::mem::take(&mut emberfs_spin::lock(&self.drains))
     }
 
     /// Leaves further requests for the next daemon, or for the unmount.

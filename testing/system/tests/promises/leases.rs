@@ -182,3 +182,16 @@ fn a_lost_lock_of_an_idle_holder_fences_its_children_only_if_it_is_the_open_file
     };
     assert_eq!([own, shared].map(is_fenced), [false, true]);
 }
+
+#[test]
+fn no_node_finds_a_flock_held_once_its_last_close_has_returned() {
+    let cluster = cluster(3);
+    for (holder, other) in [(1, 2), (2, 1), (2, 3)] {
+        let rival = inbox(&cluster, other).unwrap();
+        for _ in 0..200 {
+            inbox(&cluster, holder).unwrap().lock().unwrap();
+            rival.try_lock().unwrap();
+            rival.unlock().unwrap();
+        }
+    }
+}

@@ -63,6 +63,7 @@ pub(super) struct Locks {
     earlier_waits: BTreeMap<SessionId, BTreeMap<RequestId, i128>>,
     /// See [`REGROUPING`].
     regroups_until: Instant,
+    pub close_checks: super::close_checks::CloseChecks,
 }
 
 impl Locks {
@@ -105,6 +106,16 @@ impl Locks {
     /// A lock that conflicts with `lock`, if there is one.
     pub fn test(&self, inode: InodeId, session: SessionId, lock: &Lock) -> Option<Lock> {
         self.table.test(inode, session, lock)
+    }
+
+    /// The owner of a lock that conflicts with `lock`.
+    pub fn first_blocker(
+        &self,
+        inode: InodeId,
+        session: SessionId,
+        lock: Lock,
+    ) -> Option<(SessionId, emberfs_types::LockOwner)> {
+        self.table.blocking_owners(inode, session, lock).first().copied()
     }
 
     /// Takes a session's report of how long the waits that it is about to resend have lasted.

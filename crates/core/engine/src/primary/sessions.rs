@@ -300,6 +300,10 @@ impl Primary {
             InSession::WantTag { volume, asked } => self.give_tag((node, id), volume, asked, env),
             InSession::Withdraw(tag) => self.withdraw_note((node, id), tag, env.shared),
             InSession::Cancel(request) => self.cancel(job(request), env),
+            InSession::StillOpen(check) => {
+                self.locks.close_checks.confirm(id, check);
+                self.retry_parked(env);
+            }
             InSession::Probes(wait, probes) => self.pass_probes((node, wait), &probes, env.shared),
             InSession::KnowsLosses { upto, has_older_files } => {
                 self.note_known_losses(node, upto, has_older_files);

@@ -22,6 +22,8 @@ pub(super) enum Wait {
     Replay,
     /// The removal of an abandoned lock file.
     LockFile,
+    /// The holder of a `flock`, to say that it has not closed the file.
+    CloseCheck,
     /// The space of removed files, which the quota still counts.
     Reclamation,
     /// Room on the disks.

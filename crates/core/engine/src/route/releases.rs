@@ -75,7 +75,12 @@ impl Route {
         let may_be_dying =
             shares_lock || (tenure.is_some() && (id.is_none() || is_close(call, role)));
         if may_be_dying && changes.has_log(process) {
-            let drain = Drain { process, volume: self.volume, id: self.take_request_id() };
+            let drain = Drain {
+                process,
+                volume: self.volume,
+                id: self.take_request_id(),
+                close_check: None,
+            };
             shared.outputs.push_back(Output::Drain(drain));
             self.drains += 1;
             pending.hold = Some(Hold::Draining(drain.id, tenure));
@@ -98,6 +103,9 @@ impl Route {
         writers: &mut Writers<L>,
         shared: &mut Shared,
     ) {
+        if let Some(check) = drain.close_check {
+            return self.end_close_check(check, shared);
+        }
         self.drains = self.drains.saturating_sub(1);
         let is_it = |it: &Pending| matches!(it.hold, Some(Hold::Draining(id, _)) if id == drain.id);
         let Some(at) = self.queued.iter().position(is_it) else { return };

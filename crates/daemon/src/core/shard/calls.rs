@@ -151,6 +151,9 @@ impl Shard {
     /// Carries out [`Output::Drain`](emberfs_engine::Output::Drain). A shard runs a task only after it
     /// has handed in the records that were published before the task was posted.
     pub(super) fn drain(&self, drain: Drain) {
+        if drain.is_of_mount() {
+            return self.common.mount.drain(self.id, drain);
+        }
         let (asker, left) = (self.id, Arc::new(AtomicUsize::new(ShardId::COUNT)));
         self.common.mailboxes.tell_all(move |shard| {
             shard.library.decline_begun_changes(drain.process);

@@ -1,0 +1,71 @@
+//! Refuses a `flock` only once the holder's node has said that the lock's file is still open.
+//!
+//! The kernel sends the same request for a file's last `close` as for any other. It then queues the
+//! release that ends the `flock`, and lets `close` return without waiting. So a caller on another node can
+//! know of the close before the primary does. The release is queued by then, so the primary asks the
+//! holder's node, which first reads all that its kernel has queued. The node answers only if the lock stays.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use emberfs_types::{Instant, LockOwner, Op, PageCacheRole, SessionId, Version};
+
+use super::{Job, Primary};
+use crate::Shared;
+use crate::message::{CloseCheck, RequestId, Response, ToSession};
+
+/// How long a call waits for the holder's node, which may be unreachable. It is then refused.
+const CHECK_MAX: Duration = Duration::from_millis(250);
+
+/// By the session and the id of the call that waits.
+#[derive(Default)]
+pub(super) struct CloseChecks(BTreeMap<(SessionId, RequestId), Check>);
+
+struct Check {
+    holder: (SessionId, LockOwner),
+    is_confirmed: bool,
+    until: Instant,
+}
+
+impl CloseChecks {
+    /// Takes a session's word that it still has the lock.
+    pub fn confirm(&mut self, session: SessionId, CloseCheck { owner, call, .. }: CloseCheck) {
+        self.0.entry(call).and_modify(|it| it.is_confirmed |= it.holder == (session, owner));
+    }
+}
+
+impl Primary {
+    /// Whether a call would be refused for a `flock` whose file may have been closed.
+    pub(super) fn awaits_close_check(&mut self, job: &Job, shared: &mut Shared) -> bool {
+        let Op::Lock { lock, wait: false } = job.request.op else { return false };
+        if !matches!(lock.owner, LockOwner::Flock(_)) || shared.version < Version::V3 {
+            return false;
+        }
+        let (inode, call) = (job.request.inode, (job.session, job.request.request_id));
+        let (earlier, until) = (self.locks.close_checks.0.remove(&call), job.arrived + CHECK_MAX);
+        // One kernel's requests arrive in order.
+        let is_ordered =
+            |session| session == job.session && job.request.role != PageCacheRole::Bypassed;
+        let Some(holder @ (session, owner)) = self.locks.first_blocker(inode, job.session, lock)
+        else {
+            return false;
+        };
+        let Some((&node, _)) = self.sessions.iter().find(|(_, it)| it.id == session) else {
+            return false;
+        };
+        let earlier = earlier.filter(|it| it.holder == holder);
+        if is_ordered(session)
+            || shared.now >= until
+            || earlier.as_ref().is_some_and(|it| it.is_confirmed)
+        {
+            return false;
+        }
+        if earlier.is_none() {
+            self.locks.close_checks.0.retain(|_, it| shared.now < it.until);
+            let check = ToSession::CheckClosed(CloseCheck { inode, owner, call });
+            self.respond(node, Response::In(session, check), shared);
+        }
+        self.locks.close_checks.0.insert(call, Check { holder, is_confirmed: false, until });
+        true
+    }
+}
