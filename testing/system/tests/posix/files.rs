@@ -12,6 +12,8 @@ use std::process::Command;
 use memmap2::MmapOptions;
 use nix::fcntl::AtFlags;
 use nix::unistd::linkat;
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
 
 use crate::errno;
 use crate::runner::{Mounts, paths};
@@ -154,6 +156,28 @@ pub fn fallocate_clears_set_id_bits_unless_the_caller_may_keep_them(mounts: &Mou
             );
             let found = fs::metadata(mounts[1].join("file")).unwrap().permissions().mode();
             assert_eq!(found & 0o7777, mode, "{script}");
+        }
+    }
+}
+
+pub fn sendfile_follows_random_writes_and_truncations(mounts: &Mounts) {
+    let mut rng = SmallRng::seed_from_u64(1);
+    for path in &paths(mounts, "file")[..2] {
+        let (writer, mut expected) = (File::create(path).unwrap(), Vec::new());
+        let reader = File::open(path).unwrap();
+        for letter in (b'a'..=b'z').cycle().take(1000) {
+            let (start, len) = (rng.random_range(0..200_000), rng.random_range(1..60_000));
+            if rng.random_ratio(1, 4) {
+                writer.set_len(start as u64).unwrap();
+                expected.resize(start, 0);
+            } else {
+                writer.write_all_at(&vec![letter; len], start as u64).unwrap();
+                expected.resize(expected.len().max(start + len), 0);
+                expected[start..start + len].fill(letter);
+            }
+            let start = rng.random_range(0..=expected.len());
+            let sent = emberfs_harness::sendfile(&reader, start as u64, len).unwrap();
+            assert!(sent.as_bytes() == &expected[start..expected.len().min(start + len)]);
         }
     }
 }

@@ -85,7 +85,9 @@ pub fn run(way: Way, scenario: fn(&Mounts)) {
 fn run_this_test_again(way: Way) {
     static DIRS: AtomicU32 = AtomicU32::new(0);
     let test = thread::current().name().unwrap().to_owned();
-    let mappings = test.contains("program").then_some("--mappings");
+    // These run programs from the mount.
+    let mappings =
+        ["program", "pjdfstest"].iter().any(|it| test.contains(it)).then_some("--mappings");
     let own = (needs_own_cluster(&test) || mappings.is_some())
         .then(|| cluster().options(mappings).start().unwrap());
     let cluster = own.as_ref().unwrap_or_else(|| &SHARED);

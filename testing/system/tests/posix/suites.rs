@@ -46,7 +46,14 @@ pub fn pjdfstest_passes_on_another_node(mounts: &Mounts) {
 fn fsx(dir: &Path, seed: &str, operations: &str) {
     let artifacts = tempfile::tempdir().unwrap();
     let mut command = Command::new(tool("fsx").unwrap());
-    command.args(["-f", &configuration("fsx.toml"), "-S", seed, "-N", operations, "-P"]);
+    // fsx sends from a writable descriptor while it has a second thread, which the bare mount may refuse.
+    let mut settings = std::fs::read_to_string(configuration("fsx.toml")).unwrap();
+    if !crate::runner::is_preloaded() {
+        settings = settings.replace("sendfile = 1", "sendfile = 0");
+    }
+    let path = artifacts.path().join("fsx.toml");
+    std::fs::write(&path, settings).unwrap();
+    command.arg("-f").arg(path).args(["-S", seed, "-N", operations, "-P"]);
     let printed = check(command.arg(artifacts.path()).arg(dir.join("file")));
     assert!(printed.contains("A-OK"), "{printed}");
 }
