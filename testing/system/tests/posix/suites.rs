@@ -48,8 +48,8 @@ fn fsx(dir: &Path, seed: &str, operations: &str) {
     let mut command = Command::new(tool("fsx").unwrap());
     // fsx sends from a writable descriptor while it has a second thread, which the bare mount may refuse.
     let mut settings = std::fs::read_to_string(configuration("fsx.toml")).unwrap();
-    if !crate::runner::is_preloaded() {
-        settings = settings.replace("sendfile = 1", "sendfile = 0");
+    if !is_preloaded() {
+        settings = settings.replace("sendfile = 2", "sendfile = 0");
     }
     let path = artifacts.path().join("fsx.toml");
     std::fs::write(&path, settings).unwrap();
