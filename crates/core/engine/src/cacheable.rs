@@ -113,7 +113,7 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Source for Engine<J, S, L> {
         let is_allowed =
             primary.as_ref().is_none_or(|it| !it.may_be_open_elsewhere(file.inode, &self.shared));
         if is_allowed && self.writers.is_open(file) {
-            self.shared.loggable.insert(file, None);
+            self.shared.logging.allow(file);
             if let Some(primary) = primary {
                 primary.expect_logged_writes(file.inode, &self.area);
             }

@@ -5,11 +5,11 @@ use std::time::Duration;
 
 use emberfs_cache::{Generations, Topic};
 use emberfs_types::{
-    Answer, CallId, Epoch, FileId, Instant, NodeId, ProcessId, Timestamp, Version, VolumeId,
+    Answer, CallId, Epoch, Instant, NodeId, ProcessId, Timestamp, Version, VolumeId,
 };
-use rustc_hash::FxHashMap;
 
 use crate::fencing::LockHolders;
+use crate::logging::Logging;
 use crate::message::{Body, SessionMessage};
 use crate::pending_changes::PendingChanges;
 use crate::primary::journal_space::Shortage;
@@ -29,11 +29,7 @@ pub(crate) struct Shared {
     pub batch: u64,
     /// See [`Engine::dentry_generation`](crate::Engine::dentry_generation).
     pub dentry_generation: u64,
-    /// How many logged writes to each file have returned to their processes, and not been made yet.
-    pub logged: FxHashMap<FileId, u32>,
-    /// The open files to which processes have been allowed to log writes, and the batch in which that
-    /// was [stopped](Output::StopLogging), if it was.
-    pub loggable: FxHashMap<FileId, Option<u64>>,
+    pub logging: Logging,
     /// Through these the caches of local processes are revoked. Without them nothing is cached.
     pub generations: Option<Generations>,
     pub stalls: Stalls,
@@ -85,28 +81,6 @@ impl Shared {
     pub fn note_fences(&mut self, count: u64) {
         self.counters.fences += count;
         self.revoke_all();
-    }
-
-    /// Stops processes from logging writes to a file. Returns whether they have stopped, and all that
-    /// they logged has reached the engine.
-    pub fn stop_logging(&mut self, file: FileId) -> bool {
-        let Some(stopped) = self.loggable.get_mut(&file) else { return true };
-        if stopped.is_none() {
-            self.outputs.push_back(Output::StopLogging);
-        }
-        if *stopped.get_or_insert(self.batch) < self.batch {
-            self.loggable.remove(&file);
-            return true;
-        }
-        self.wake_at(self.now);
-        false
-    }
-
-    /// Stops processes from logging writes to a volume, until it is known what other nodes have open.
-    pub fn stop_logging_in(&mut self, volume: VolumeId) {
-        if self.loggable.keys().any(|file| file.volume == volume) {
-            self.outputs.push_back(Output::StopLogging);
-        }
     }
 
     pub fn find_ancestors(&mut self, process: ProcessId) {

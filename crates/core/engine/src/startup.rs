@@ -8,9 +8,9 @@ use emberfs_types::{
     Edit, Incarnation, Instant, Journal, JournalCopy, NodeId, RecoveryTable, ShardId, SharedArea,
     StoredCopy, Timestamp, Undecodable, Version, VolumeId,
 };
-use rustc_hash::FxHashMap;
 
 use crate::fencing::Writers;
+use crate::logging::Logging;
 use crate::namespace::Namespace;
 use crate::route::Route;
 use crate::{Counters, Engine, KeptSession, NodeState, Shared};
@@ -118,8 +118,7 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
                 version: Version::OLDEST_RUNNABLE,
                 batch: 0,
                 dentry_generation: 0,
-                logged: FxHashMap::default(),
-                loggable: FxHashMap::default(),
+                logging: Logging::default(),
                 generations: None,
                 stalls: node_state.stalls.clone(),
                 pacer: node_state.pacer.clone(),

@@ -41,7 +41,7 @@ impl Primary {
         // Writes that have returned may not have reached this primary, or every kernel, yet.
         if self.leases.has_writer(file.inode)
             || self.sessions.values().any(Session::may_have_replay)
-            || env.shared.logged.contains_key(&file)
+            || env.shared.logging.has_writes(file)
             || self.is_refreshing(file.inode)
         {
             return None;

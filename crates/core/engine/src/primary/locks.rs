@@ -450,7 +450,7 @@ impl Primary {
         // yet.
         let has_replay = self.sessions.values().any(Session::may_have_replay);
         // A lock does not wait for a logged write, but what is written under it must (R2).
-        let is_behind = env.shared.logged.contains_key(&self.file(job.request.inode));
+        let is_behind = env.shared.logging.has_writes(self.file(job.request.inode));
         if !exclusive || has_replay || is_behind || !self.may_lease_writes(job, env) {
             return None;
         }

@@ -381,7 +381,7 @@ impl Primary {
         // The first report also shows that the node's opening has stopped processes from logging.
         let mut is_clear =
             node == env.shared.config.node || self.sessions[&node].open_files.is_reported();
-        let mut logged = env.shared.logged.keys().filter(|file| file.volume == self.volume);
+        let mut logged = env.shared.logging.files_with_writes(self.volume);
         is_clear &= !logged.any(|file| self.may_be_open_on(node, file.inode, env));
         if !is_clear {
             return false;

@@ -11,7 +11,6 @@ use super::calls::disowning;
 use super::deadlines::Timeout;
 use super::{Pending, Race, Route, Sent};
 use crate::Shared;
-use crate::counts::count_down;
 use crate::fencing::{Unconfirmed, Writers};
 use crate::message::{BEHIND_WAITER, CallReply, Dedup, InSession, RequestId};
 use crate::primary::pacing::PAUSE_MAX;
@@ -217,7 +216,7 @@ impl Route {
         pending.number.inspect(|&number| shared.pending_changes.end(number));
         self.barriers.lower(call);
         if let Arrival::Logged(_) = call.arrival {
-            count_down(&mut shared.logged, &call.file);
+            shared.logging.end_write(call.file);
         }
         if pending.timeout != Timeout::Reported {
             self.answer_caller(&pending, answer, writers, shared);
