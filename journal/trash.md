@@ -25,6 +25,9 @@ The log never changes. A hidden file records the offset of the removal that keep
 
 A file that `rename` replaces is not kept, since Dovecot rewrites its indexes that way. The exception is a file that has already lost a name, to which the log refers.
 
+A trial with Dovecot changed `undelete`. It had also brought back `mailboxes.lock` and that lock's temporary name, so an empty file now returns only with its directory.
+And Dovecot showed only one of two returned messages. While `dovecot-uidlist` still has their old numbers, it renumbers one each time that it looks, so the manual asks for `doveadm force-resync`.
+
 ## Which removals a restore takes
 
 It must take each removal that followed another volume's snapshot. A backup's date is later than its snapshot, so the manifest now also has the latest time that the primary had put in the snapshot.

@@ -29,3 +29,22 @@ pub fn inherit_settings(cluster_dir: &Path, out: &Path) -> Result<Option<Setting
     }
     Ok(Some(settings))
 }
+
+#[test]
+fn a_new_node_gets_the_section_and_the_key_of_another() {
+    let dir = tempfile::tempdir().unwrap();
+    let [old, new] = ["node/1", "node/4"].map(|name| dir.path().join(name));
+    [&old, &new].into_iter().try_for_each(fs::create_dir_all).unwrap();
+    assert_eq!(inherit_settings(dir.path(), &new).unwrap(), None);
+
+    let (node, listen) = (emberfs_types::NodeId(1), "127.0.0.1:7400".parse().unwrap());
+    let map = emberfs_map::Location::Embedded("map".into());
+    let config = Config {
+        backup: Some(toml::from_str("repo = '/r'\nkey_file = '/etc/emberfs/backup.key'").unwrap()),
+        ..Config::new("mail".into(), node, listen, "/mnt".into(), "/data".into(), map)
+    };
+    fs::write(old.join("config.toml"), toml::to_string(&config).unwrap()).unwrap();
+    fs::write(old.join("backup.key"), "key").unwrap();
+    assert_eq!(inherit_settings(dir.path(), &new).unwrap(), config.backup);
+    assert_eq!(fs::read(new.join("backup.key")).unwrap(), b"key");
+}

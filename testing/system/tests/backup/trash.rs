@@ -147,18 +147,35 @@ fn new_mail_gets_the_space_of_the_trash_and_the_next_backup_says_so() {
 fn dovecot_shows_expunged_mail_again_after_an_undelete() {
     let mut site = Site::on(healthy(builder())).unwrap();
     site.start_dovecots(Format::Maildir, [Way::Library, Way::Mount, Way::Library], false).unwrap();
-    let (homes, mail) = (site.homes(2), [0, 1, 2].map(Message));
+    let (homes, mail) = (site.homes(2), std::array::from_fn::<_, 21, _>(|it| Message(it as u64)));
     site.cluster.emberfs(&[&"volume", &"set", &homes, &"--keep-deleted=1d"]).unwrap();
     let mut imap = Imap::open(site.dovecot(1).imap, "ada").unwrap();
     imap.append(mail).unwrap();
-    for command in ["NOOP", r"STORE 1:2 +FLAGS (\Deleted)", "EXPUNGE"] {
+    for command in ["NOOP", r"STORE 1:20 +FLAGS (\Deleted)", "EXPUNGE"] {
         imap.command(command).unwrap();
     }
-    assert_eq!(imap.messages().unwrap(), mail[2..]);
-    assert_eq!(json_of(&mut undelete(&homes))["restored"].as_array().unwrap().len(), 2);
+    assert_eq!(imap.messages().unwrap(), mail[20..]);
+    assert_eq!(json_of(&mut undelete(&homes))["restored"].as_array().unwrap().len(), 20);
     // By itself, Dovecot takes back only one expunged message each time that it looks.
     shell(&site.dovecot_dir(3), "doveadm -c $PWD/dovecot.conf force-resync -u ada '*'");
     let mut found = Imap::open(site.dovecot(3).imap, "ada").unwrap().messages().unwrap();
     found.sort();
     assert_eq!(found, mail);
+}
+
+#[test]
+#[should_panic(expected = "the trash has gone with its volume")]
+fn known_bug_a_file_that_left_a_volume_between_its_last_backup_and_its_removal_is_restored() {
+    let (cluster, repo) = (healthy(builder()), Repo::in_directory());
+    let ([from, to], into) = (two_volumes(&cluster), repo.path("into"));
+    repo.run(&from);
+    shell(&from, "echo mail > message");
+    repo.run(&to);
+    shell(&from, "mv message ../to");
+    cluster.emberfs(&[&"volume", &"remove", &from]).unwrap();
+    repo.run(&cluster.mount(1));
+    let report = repo.ok(&[&"restore", &"/", &"--into", &into]);
+    assert!(report["moves_may_be_missing_since"].is_string(), "{report}");
+    let has_message = paths(&into).iter().any(|path| path.ends_with("message"));
+    assert!(has_message, "the trash has gone with its volume");
 }

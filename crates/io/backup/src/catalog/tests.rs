@@ -130,3 +130,18 @@ fn prune_spares_an_unlisted_backup_that_is_in_no_catalog() {
     spoilt.prune_volume("/1", KEEP).unwrap();
     assert_eq!(good_backups(&sound), made);
 }
+
+#[test]
+#[should_panic(expected = "an older backup is used")]
+fn known_bug_an_unlisted_backup_is_found_although_a_stalled_node_has_undone_its_entry() {
+    let dir = tempfile::tempdir().unwrap();
+    let [sound, mut spoilt] = open_twice(dir.path());
+    back_up(&sound, 1, 1, || ());
+    let name = sound.volume(b"/1").catalog_name();
+    let outdated = sound.storage.get(&name).unwrap();
+    let newest = back_up(&sound, 1, 2, || ());
+    sound.storage.put(&name, outdated.into()).unwrap();
+    spoil_listings(&mut spoilt, 0);
+    let plan = spoilt.plan_restore(b"/1", None).unwrap();
+    assert!(plan.backups()[0].id == newest, "an older backup is used");
+}
