@@ -369,5 +369,6 @@ fn golden() {
         .json::<Config>("config")
         .postcard::<Manifest>("manifest")
         .postcard::<crate::Addenda>("addenda")
+        .postcard::<emberfs_types::Removal>("removal")
         .check();
 }
