@@ -53,12 +53,9 @@ impl Cleaner {
         self.copied.retain(|&id, _| segments.exists(id));
         let copied: u64 = self.copied.values().sum();
         let space = shared.space();
-        // A backup gives up once half of the available space has gone, so leave that to the writers.
-        let (available, copied_max) = if is_tight {
-            (0.0, room / 2)
-        } else {
-            (space.available as f64 / space.total.max(1) as f64, space.available / 32)
-        };
+        let available = if is_tight { 0.0 } else { space.available as f64 / space.total as f64 };
+        // A backup gives up before the available space runs out, so leave that space to the writers.
+        let copied_max = if space.available > 0 { space.available.div_ceil(32) } else { room / 2 };
         let is_possible = |(id, usage): &(u64, Usage)| {
             usage.used <= room
                 && !self.postponed.contains_key(id)
