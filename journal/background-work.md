@@ -18,7 +18,11 @@ that is available. These figures are from the model in `cleaner.rs`. It replaces
 | 85% | 10% | 8.4 |
 
 So a full disk pays for its room with writes. Cleaning under a snapshot takes room until the snapshot ends, so it may now use only
-1/32 of what is available, unless space is tight.
+1/32 of what is available.
+
+That alone did not save the backup. We replaced 7 GiB in 16 s, and 10 s later the cleaner had only brought the disk from 91% to
+89%. The backup then gave up with about 2 GiB still available, because that was half of what it began with. It now also waits
+until under 1% of the disk, or 512 MiB, is available.
 
 ## The scrub
 
