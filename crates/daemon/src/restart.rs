@@ -1,8 +1,8 @@
 //! Keeps calls within their deadline while one daemon gives way to the next (R11).
 //!
 //! The kernel and the library give a dead daemon's calls to its successor, without saying how long
-//! they have waited. So while any call is late, a file in the runtime directory says since when. The
-//! supervisor writes it before it starts a daemon, which then keeps it current.
+//! they have waited. So a file in the runtime directory says since when. The supervisor writes it before
+//! it starts a daemon, which then keeps it current. If that daemon hangs, the file says when it last ran.
 
 use std::os::fd::BorrowedFd;
 use std::path::Path;
@@ -26,16 +26,13 @@ const RECORD: &str = "waiting-since";
 
 const REFUSE_EVERY: Duration = Duration::from_millis(1);
 
-/// Records since when calls may have been waiting, or that none is late.
+/// Records since when calls may have been waiting. If none is late, that is now.
 pub fn record_wait(runtime_dir: &Path, since: Option<Instant>) {
     let path = runtime_dir.join(RECORD);
-    match since {
-        None => _ = fs::remove_file(path),
-        Some(since) => {
-            if let Err(error) = fs::write(&path, since.0.to_string()) {
-                warn!("calls may wait too long: cannot write {}: {error}", path.display());
-            }
-        }
+    if let Err(error) = fs::write(&path, since.unwrap_or_else(now).0.to_string())
+        && since.is_some()
+    {
+        warn!("calls may wait too long: cannot write {}: {error}", path.display());
     }
 }
 

@@ -3,7 +3,9 @@
 
 use std::time::Duration;
 
-use emberfs_types::{Arrival, CALL_DEADLINE, Call, LEASE_TERM, LockMode, NodeId, Op, VolumeId};
+use emberfs_types::{
+    Arrival, CALL_DEADLINE, Call, LEASE_TERM, LockMode, NodeId, Op, TIMING, VolumeId, WAIT_MAX,
+};
 use rand::Rng;
 
 use crate::daemon::{Engine, Input, Life};
@@ -12,13 +14,12 @@ use crate::outages::Reach;
 use crate::world::{Event, World};
 
 const CHECK_EVERY: Duration = Duration::from_millis(5);
-const TAKEOVER_TIMEOUT: Duration = Duration::from_secs(4);
 const QUEUE_PERIOD: Duration = Duration::from_millis(500);
 const LOCK_TIMEOUT: Duration = Duration::from_secs(1);
 const HANDOVER_RETRY: Duration = Duration::from_millis(200);
 const GRACE_PERIOD: Duration = Duration::from_millis(100);
 const TIMEOUT: Duration = Duration::from_secs(2);
-const STOP_MAX: Duration = Duration::from_millis(4200);
+const STOP_MAX: Duration = TIMING.stop_max();
 
 /// How far a daemon has got with stopping.
 pub struct Stop {
@@ -88,7 +89,9 @@ impl World {
                 if Engine::stays_for_takeover(is_any) {
                     *not_before = now + QUEUE_PERIOD;
                 }
-                if now >= (stop.began + TAKEOVER_TIMEOUT).min(*not_before) {
+                let age = now.saturating_sub(stop.began);
+                let has_earlier_call = daemon.engines().any(|it| it.has_call_as_old_as(age));
+                if age >= WAIT_MAX || (now >= *not_before && !has_earlier_call) {
                     (stop.phase, stop.began) = (Phase::AwaitingLocks, now);
                     stop.postponing_since = now;
                 }

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use emberfs_replication as replication;
 use emberfs_types::{
-    Epoch, FileId, Instant, Journal, Junction, LEASE_TERM, LockOwner, Name, NodeId, Placement,
-    ProcessId, RecoveryTable, SharedArea, VolumeId, VolumeSpace,
+    Epoch, FileId, Instant, Journal, Junction, LATE, LEASE_TERM, LockOwner, Name, NodeId,
+    Placement, ProcessId, RecoveryTable, SharedArea, VolumeId, VolumeSpace,
 };
 
 use crate::primary::Primary;
@@ -88,10 +88,10 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
         self.writers.is_settled()
     }
 
-    /// The sessions that hold locks, for the next daemon, or `None` if any call is under way. They may
-    /// be handed on only if no shard's engine gives `None`, and none runs again.
+    /// The sessions that hold locks, for the next daemon, or `None` if a change may rely on a lock.
+    /// They may be handed on only if no shard's engine gives `None`, and none runs again.
     pub fn kept_sessions(&self) -> Option<Vec<crate::KeptSession>> {
-        (self.is_settled() && self.routes.values().all(Route::is_at_rest))
+        (!self.routes.values().any(|it| it.has_change_under_lock(&self.writers, &self.shared)))
             .then(|| self.routes.values().filter_map(|it| it.kept_session(&self.writers)).collect())
     }
 
@@ -124,9 +124,19 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
     /// Whether a stopping node that can stay for `time_left` should do so, because a handover waits only
     /// for silent holders of file leases, whose sessions expire by then. If it left, the replicas would
     /// wait out its own lease next. A holder that still renews its session is never waited for.
+    /// The node also stays for a call of its own that a live primary has kept for about as long.
     pub fn stays_for_recall(&self, time_left: Duration) -> bool {
         let limit = self.shared.now + time_left.min(LEASE_TERM / 2);
+        let awaits_holder = |it: &Route| {
+            it.has_call_as_old_as(LEASE_TERM / 2, self.shared.now) && !it.is_silent(self.shared.now)
+        };
         self.primaries.values().filter_map(Primary::recall_expires).any(|expires| expires <= limit)
+            || (time_left > 2 * LATE && self.routes.values().any(awaits_holder))
+    }
+
+    /// Whether a caller has waited for at least this long, and not for the holder of a lock.
+    pub fn has_call_as_old_as(&self, age: Duration) -> bool {
+        self.routes.values().any(|route| route.has_call_as_old_as(age, self.shared.now))
     }
 
     /// Whether a process holds a lock or a lock file.

@@ -1,14 +1,16 @@
 //! The time limits behind the leases and promise 5, all derived from the lease term.
 //!
-//! This is the life of a call that arrives just as its primary dies, with the default term:
+//! With the default term, they come in this order:
 //!
-//! ```text
-//! 0 s       2 s        3 s                  4.25 s   4.4 s      4.6 s      5 s
-//! ├─────────┼──────────┼────────────────────┼────────┼──────────┼──────────┤
-//! silence   pre-vote   the lease expires,   parked   the call   the last   the promise
-//! begins               and a replica wins   calls    times out  answer is
-//!                                           fail                given
-//! ```
+//! | after | what happens |
+//! | --- | --- |
+//! | 2 s | The replicas of a silent primary begin their pre-vote. |
+//! | 3 s | Its lease expires, and a replica takes over. |
+//! | 4 s | If none has, all calls on the volume fail. |
+//! | 4.25 s | A primary fails a call that it has parked. |
+//! | 4.4 s | A system call times out, and a change is cancelled. |
+//! | 4.6 s | A change whose outcome is still unknown fails, and its process is fenced. |
+//! | 5 s | The calls that were queued behind it in the kernel have failed too. |
 //!
 //! The margins above the term are for round trips, flushes and the kernel's queues, which a shorter
 //! term does not make quicker. Intervals at which something is merely repeated stay with their code.
@@ -73,6 +75,7 @@ impl Timing {
             it.stuck_after(),
             term,
             it.takeover_max(),
+            it.silence_max(),
             it.parked_max(),
         ];
         // Whoever is nearer to a call knows more of its outcome, and so gives up first.
@@ -124,6 +127,12 @@ impl Timing {
     /// A takeover that has not ended this long after the primary fell silent has met a second fault.
     pub const fn takeover_max(self) -> Duration {
         self.term.saturating_add(millis(800))
+    }
+
+    /// All calls on a volume fail once its primary has been silent for this long. That leaves a second for
+    /// what they may have waited before, unseen, in the kernel of a busy machine.
+    pub const fn silence_max(self) -> Duration {
+        self.promised_wait().saturating_sub(millis(1000))
     }
 
     /// A session has expired this long after its node has stopped renewing it. One term is for a

@@ -325,8 +325,7 @@ fn stopping_and_starting_every_node_in_turn_hands_over_and_fails_no_call() {
 /// A killed daemon cannot exit while one of its threads waits for a disk. Until then it answers nothing and
 /// its supervisor notices nothing, so a frozen daemon stands in for it here.
 #[test]
-#[should_panic(expected = "the call took")]
-fn known_bug_a_daemon_that_is_slow_to_die_keeps_no_call_for_over_five_seconds() {
+fn a_daemon_that_is_slow_to_die_keeps_no_call_for_over_five_seconds() {
     let cluster = small_cluster().start().unwrap();
     let absent = cluster.mount(1).join("absent");
     cluster.pause(1).unwrap();

@@ -1,8 +1,8 @@
 //! The one deadline of each call, and what happens when it passes (R11).
 //!
-//! A call times out [`CALL_DEADLINE`] after its system call [began](crate::stalls), or after its primary
-//! fell silent if that was earlier. Takeovers and resends do not move that time. Only a call that waits
-//! for a live holder of a lock is given more.
+//! A call times out [`CALL_DEADLINE`] after its system call [began](crate::stalls), or earlier if its
+//! primary has been silent for too long. Takeovers and resends do not move that time. Only a call that
+//! waits for a live holder of a lock is given more.
 //!
 //! A timeout fails that call alone, and leaves the session as it is:
 //!
@@ -47,6 +47,11 @@ impl Pending {
         self.timeout != Timeout::NotYet && is_change(&self.call.op)
     }
 
+    /// Whether somebody waits for it, and only for a limited time.
+    fn is_timed(&self) -> bool {
+        self.id.is_some() && self.timeout != Timeout::Reported && !self.waits_for_lock()
+    }
+
     /// When it next needs attention, if the route gives up on its silent primary at `cutoff`.
     fn due(&self, cutoff: Instant) -> Instant {
         let is_awaited = self.id.is_some() && self.timeout == Timeout::NotYet;
@@ -76,6 +81,11 @@ impl Route {
         })
     }
 
+    /// Whether a caller has waited for at least this long, and not for the holder of a lock.
+    pub fn has_call_as_old_as(&self, age: Duration, now: Instant) -> bool {
+        self.pending().any(|it| it.is_timed() && now - it.arrived >= age)
+    }
+
     /// Leaves a `gap` in which this node was not running out of every call's wait.
     pub fn handle_pause(&mut self, gap: Duration, now: Instant) {
         self.liveness.reset();
@@ -93,15 +103,10 @@ impl Route {
     ) {
         let (now, cutoff) = (shared.now, self.liveness.cutoff());
         self.cancelled.retain(|it| self.sent.contains_key(it));
-        let waiting = self.queued.iter().chain(self.sent.values().map(|sent| &sent.pending));
-        let Some(first) = waiting.clone().map(|it| it.due(cutoff)).min() else { return };
+
+        let Some(first) = self.pending().map(|it| it.due(cutoff)).min() else { return };
         // A call that is not late itself must not keep on record the stall that it came after.
-        let late = waiting.filter(|it| {
-            it.id.is_some()
-                && it.timeout != Timeout::Reported
-                && !it.waits_for_lock()
-                && now - it.arrived >= LATE
-        });
+        let late = self.pending().filter(|it| it.is_timed() && now - it.arrived >= LATE);
         shared.stalls.note_unanswered(late.map(Pending::began).min().unwrap_or(now), now);
         if now < first {
             return shared.wake_at(first);

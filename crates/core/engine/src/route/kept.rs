@@ -1,13 +1,14 @@
 //! Hands a session that holds locks from a daemon that stops in good order to the next one.
 //!
 //! The primary sees only a pause in the renewals. If the session has expired meanwhile, the next daemon
-//! is told so, and fences the holders as any daemon would. A session is handed on only if the whole
-//! node has no change under way, and has returned its file leases, so the next daemon need not know of
-//! anything but the locks.
+//! is told so, and fences the holders as any daemon would. A session is handed on only if it has no
+//! call under way and has returned its file leases, and if no change in another volume may rely on a lock.
+//! So the next daemon need not know of anything but the locks.
 
 use emberfs_types::{Arrival, Call, Caller, FileId, Lock, LockMode, Op, RecoveryTable};
 
 use super::Route;
+use super::barriers::is_change;
 use super::leased_writes::LeasedWrites;
 use super::session::Session;
 use crate::Shared;
@@ -15,16 +16,29 @@ use crate::fencing::{KeptLock, KeptLockFile, KeptSession, Slot, Writers};
 use crate::pending_changes::ChangeNumber;
 
 impl Route {
-    /// Whether no call is under way or in doubt.
-    pub fn is_at_rest(&self) -> bool {
-        !self.has_calls() && self.in_doubt.is_empty() && self.leased.is_empty()
+    /// Whether a change whose outcome is open may rely on a lock in another volume. The next daemon would not
+    /// know to hold that lock's release back.
+    pub fn has_change_under_lock<L: RecoveryTable>(
+        &self,
+        writers: &Writers<L>,
+        shared: &Shared,
+    ) -> bool {
+        let may_have_lock =
+            |process| shared.lock_holders.guard(process, self.volume, true, &mut None).is_some();
+        let mut changes = self.pending().filter(|it| is_change(&it.call.op));
+        !self.in_doubt.is_empty()
+            || writers.oldest_appended(self.volume).is_some()
+            || self.doubted_tags.iter().any(|&tag| shared.lock_holders.is_doubted(tag))
+            || self.sent.values().any(|it| it.guard.is_some() && it.pending.call.op.mutates())
+            || self.leased.iter().any(|it| may_have_lock(it.caller.process))
+            || changes.any(|it| it.is_abandoned(shared) || may_have_lock(it.call.caller.process))
     }
 
     /// The session, if it holds locks and can be handed on. The route must not be used afterwards.
     pub fn kept_session<L: RecoveryTable>(&self, writers: &Writers<L>) -> Option<KeptSession> {
         // A new primary need not have confirmed it yet, since the next daemon begins by asking for that.
         let id = self.session.id()?;
-        (self.cache.len() == 0).then_some(())?;
+        (!self.has_calls() && self.leased.is_empty() && self.cache.len() == 0).then_some(())?;
         let mut locks = writers.locks_to_keep(self.volume)?;
         let lock_files = writers.lock_files_to_keep(self.volume)?;
         // One that another local process has overridden is not its holder's any more.

@@ -1,11 +1,11 @@
 //! Whether a volume's primary is reachable, as the replies to a route's renewals show.
 //!
 //! Two things follow from that. File leases are valid only until the time that the last reply allows
-//! (R10). And all calls fail once the primary has been silent for as long as one may wait (R11).
+//! (R10). And all calls fail once the primary has been silent for too long (R11).
 
 use std::time::Duration;
 
-use emberfs_types::{CALL_DEADLINE, Instant, LEASE_TERM, TIMING, less_drift};
+use emberfs_types::{Instant, LEASE_TERM, TIMING, less_drift};
 
 use super::session::{RENEW, RENEW_BUSY};
 
@@ -73,7 +73,7 @@ impl Liveness {
 
     /// When every call times out, if the primary stays silent.
     pub fn cutoff(&self) -> Instant {
-        self.silent_since.map_or(Instant::NEVER, |since| since + CALL_DEADLINE)
+        self.silent_since.map_or(Instant::NEVER, |since| since + TIMING.silence_max())
     }
 
     pub fn renewal_sent(&mut self, now: Instant) {
@@ -139,5 +139,5 @@ fn a_paused_primarys_late_reply_does_not_count_its_pause_twice() {
     liveness.renewed(at(10_000), LEASE_TERM, Duration::ZERO, at(10_001));
     liveness.renewal_sent(at(10_250));
     liveness.renewed(at(10_250), Duration::from_millis(930), Duration::ZERO, at(12_070));
-    assert!(liveness.cutoff() >= at(9_800) + CALL_DEADLINE);
+    assert!(liveness.cutoff() >= at(9_800) + TIMING.silence_max());
 }

@@ -1599,8 +1599,7 @@ fn a_stopping_primary_keeps_its_locks_if_flushes_take_a_tenth_of_a_second() {
 }
 
 #[test]
-#[should_panic(expected = "it leaves without a handover")]
-fn known_bug_a_stopping_primary_whose_replicas_are_all_slow_keeps_its_locks() {
+fn a_stopping_primary_whose_replicas_are_all_slow_keeps_its_locks() {
     stop_primary_beside_lock_holder(Duration::from_millis(260));
 }
 

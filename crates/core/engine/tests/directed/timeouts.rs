@@ -233,3 +233,58 @@ fn a_walk_of_the_library_is_charged_for_its_own_steps_and_for_no_other() {
         assert_eq!(rig.finish(step), Err(errno));
     }
 }
+
+#[test]
+fn a_reload_keeps_the_locks_in_a_sound_volume_unless_an_open_change_relies_on_one() {
+    for is_holders in [false, true] {
+        let mut data = Rig::new();
+        let mut locks = data.second_shard();
+        let (holder, other) = (locks.create(D), data.create(D));
+        locks.call(holder, crate::locks::lock(1)).unwrap();
+        let writer = if is_holders { Open { pid: holder.pid, ..other } } else { other };
+        data.get_tag(&mut locks, holder);
+        isolate(&mut data, &[D]);
+        assert_eq!(data.call(writer, write("late")), Err(Errno::EIO));
+        assert_eq!(data.kept_sessions(D), (!is_holders).then_some(0));
+        assert_eq!(locks.kept_sessions(D), Some(1));
+    }
+}
+
+#[test]
+fn a_stopping_node_stays_for_its_call_that_waits_for_a_silent_holder() {
+    let mut rig = Rig::new();
+    let (holder, writer) = (rig.create(D), rig.create(D));
+    rig.call(holder, flock(holder, LockMode::Exclusive)).unwrap();
+    let reader = rig.open(C, writer.file);
+    rig.call(reader, READ).unwrap();
+    isolate(&mut rig, &[C]);
+    let change = rig.begin(writer, write("mail"));
+    rig.begin_stopping(D);
+    rig.run(2 * SECOND);
+    while rig.stays_for_recall(D, SECOND) {
+        rig.run(SECOND / 100);
+    }
+    assert!(matches!(rig.answer(change), Some(Ok(_))), "the node left its call unanswered");
+    rig.reload(D);
+    rig.call(holder, READ).expect("the reload fenced the holder");
+}
+
+/// The audit's plan 915124.
+#[test]
+fn a_rename_has_five_seconds_for_a_late_step_the_queue_of_renames_and_a_second_outage() {
+    let mut rig = Rig::new();
+    let dir = Open { file: FileId::ROOT, ..rig.create(D) };
+    let began = rig.now();
+    for (pid, millis) in [(dir.pid, 2500), (1000, 1400)] {
+        rig.create(A);
+        rig.call_as(PageCacheRole::Uncached, Open { pid, ..dir }, Op::Sync).unwrap();
+        lose(&mut rig, "CallRequest");
+        let step = rig.begin_mounted(Open { pid, ..dir }, lookup("absent"));
+        rig.run(Duration::from_millis(millis));
+        rig.heal();
+        assert_eq!(rig.finish(step), Err(Errno::ENOENT));
+    }
+    lose(&mut rig, "CallRequest");
+    assert_eq!(rig.call_as(PageCacheRole::Uncached, dir, lookup("other")), Err(Errno::EIO));
+    assert!(rig.now() - began < 5 * SECOND);
+}

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use emberfs_types::{
     Epoch, EpochId, Index, Instant, LEASE_TERM, Membership, MembershipVersion, NodeId, Position,
-    Record, VolumeId, less_drift,
+    Record, TIMING, VolumeId, less_drift,
 };
 use smallvec::SmallVec;
 
@@ -36,7 +36,7 @@ pub(crate) const LAG_MAX: Duration = Duration::from_millis(500);
 
 /// A replica answers probes even if its disk hangs. After this long without an answer, the probes
 /// are not reaching it.
-const UNANSWERED_MAX: Duration = Duration::from_secs(1);
+const UNANSWERED_MAX: Duration = TIMING.peer_timeout();
 
 /// The primary's state that shipping reads.
 pub(crate) struct Stream<'a> {

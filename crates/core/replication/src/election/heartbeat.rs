@@ -11,17 +11,16 @@
 
 use std::time::Duration;
 
-use emberfs_types::{Epoch, Incarnation, Instant, LEASE_TERM, NodeId};
+pub(crate) use emberfs_types::HEARTBEAT_INTERVAL;
+use emberfs_types::{Epoch, Incarnation, Instant, LEASE_TERM, NodeId, TIMING, VolumeId};
 
 use crate::commit::primary::Leading;
 use crate::context::Cx;
 use crate::copy::VolumeCopy;
 use crate::message::Health;
 
-pub(crate) const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
-
-/// A node that has answered no heartbeat for this long counts as down.
-const PEER_TIMEOUT: Duration = Duration::from_millis(600);
+/// A peer that has acknowledged nothing for this long is sent a probe.
+const IDLE_MAX: Duration = Duration::from_millis(150);
 
 /// A heartbeat whose echo is older than this renews nothing. It may have waited in a socket while
 /// this node was paused, and its sender may have died since.
@@ -47,16 +46,18 @@ pub(crate) struct Link {
     pub is_urgent: bool,
     /// Whether the peer has answered a heartbeat since it was last sent one for a confirmation.
     pub may_confirm: bool,
+    /// Whether the peer leaves a probe unanswered, and acknowledges nothing in any other volume.
+    pub drops_records: bool,
 }
 
 impl Link {
     /// Whether the peer's heartbeats arrive here, even if ours do not arrive there.
     pub fn is_heard(&self, now: Instant) -> bool {
-        self.heard.max(self.answered).is_some_and(|heard| now - heard < PEER_TIMEOUT)
+        self.heard.max(self.answered).is_some_and(|heard| now - heard < TIMING.peer_timeout())
     }
 
     pub fn is_live(&self, now: Instant) -> bool {
-        self.answered.is_some_and(|answered| now - answered < PEER_TIMEOUT)
+        self.answered.is_some_and(|answered| now - answered < TIMING.peer_timeout())
     }
 }
 
@@ -90,8 +91,30 @@ impl Leading {
     /// lease expire and is replaced (R7). A learner is exempt, because it answers nothing before its
     /// first heartbeat.
     pub fn renews_with(&self, cx: &Cx<'_>, node: NodeId) -> bool {
-        (self.is_learner(node) || self.peer(node).is_some_and(|peer| peer.is_reached(cx.now)))
-            && !self.should_abandon_lease(cx)
+        let is_reached = self.peer(node).is_some_and(|peer| peer.is_reached(cx.now))
+            && cx.links.get(&node).is_none_or(|link| !link.drops_records);
+        (self.is_learner(node) || is_reached) && !self.should_abandon_lease(cx)
+    }
+}
+
+impl Link {
+    /// Chooses a volume in which to probe `node`, if that replica has been idle in all of them. The primary
+    /// would otherwise not notice that only its heartbeats get through. One volume stands for all, so idle
+    /// traffic does not grow with their number. Others are tried if a live replica ignores that one.
+    pub fn volume_to_probe<'a>(
+        &mut self,
+        copies: impl Iterator<Item = &'a VolumeCopy> + Clone,
+        node: NodeId,
+        now: Instant,
+    ) -> Option<VolumeId> {
+        let peers = copies.filter_map(|copy| Some((copy.volume, copy.serving()?.peer(node)?)));
+        let peers = peers.filter(|(_, it)| it.is_trusted);
+        let is_idle = peers.clone().all(|(_, it)| now - it.answered >= IDLE_MAX);
+        self.drops_records = is_idle && peers.clone().any(|(_, it)| !it.is_reached(now));
+        is_idle.then_some(())?;
+        peers
+            .max_by_key(|(_, it)| (it.is_reached(now) == self.is_live(now), it.answered))
+            .map(|(volume, _)| volume)
     }
 }
 

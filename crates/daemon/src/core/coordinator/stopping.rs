@@ -1,7 +1,8 @@
 //! Graceful shutdown, in which no call fails and no node waits for a lease to expire.
 //!
 //! A takeover needs this node's vote, and its calls have no time to spare for a restart, so the node
-//! serves on until that has ended. It also stays for one that it notices while it is stopping, and for
+//! serves on until that has ended, and until every call that began before the order has its answer.
+//! It also stays for a takeover that it notices while it is stopping, and for
 //! a handover that must wait for the file leases of a silent node to expire.
 //!
 //! Not every lock can be handed on to the next daemon, so the node first lets its processes release theirs. Then it
@@ -12,7 +13,7 @@
 use std::time::Duration;
 
 use emberfs_shm::now;
-use emberfs_types::{Instant, NodeId, ShardId, VolumeId};
+use emberfs_types::{Instant, NodeId, ShardId, TIMING, VolumeId, WAIT_MAX};
 
 use crate::core::Common;
 use crate::core::shard::Shard;
@@ -32,7 +33,7 @@ const QUEUE_PERIOD: Duration = Duration::from_millis(500);
 
 /// A stop that stays for a takeover or a recall ends this long after it first left a call for the next daemon.
 /// That daemon must start within `WAIT_MAX` of then, to answer those calls in time and to keep the node's locks.
-const STOP_MAX: Duration = Duration::from_millis(4200);
+const STOP_MAX: Duration = TIMING.stop_max();
 
 /// An order to stop, which has not been acted on.
 pub struct StopOrder {
@@ -49,7 +50,11 @@ impl StopOrder {
         if is_amid_takeover(common) {
             self.not_before = now() + QUEUE_PERIOD;
         }
-        now() >= self.not_before.min(self.given + TAKEOVER_TIMEOUT)
+        let age = now() - self.given;
+        let has_earlier_call = || {
+            common.mailboxes.ask_all(move |it| it.engine().has_call_as_old_as(age)).contains(&true)
+        };
+        age >= WAIT_MAX || (now() >= self.not_before && !has_earlier_call())
     }
 }
 

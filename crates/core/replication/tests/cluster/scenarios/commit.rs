@@ -20,11 +20,21 @@ fn a_commit_costs_one_message_each_way_for_each_replica() {
         world.run(ms(4));
     }
     assert_eq!(world.messages, 400);
+}
 
-    world.run(ms(500));
-    world.messages = 0;
-    world.run(ms(5000));
-    assert_eq!(world.messages, 0, "an idle volume is silent");
+#[test]
+fn an_idle_replica_is_probed_five_times_a_second_however_many_volumes_it_holds() {
+    for volumes in [1, 30] {
+        let setup = crate::world::Setup { volumes, log_bytes: 1 << 20, ..Default::default() };
+        let mut world = super::running_with(setup);
+        world.write_interval = None;
+        world.run(ms(500));
+        world.messages = 0;
+        world.run(ms(5000));
+        let primaries: std::collections::BTreeSet<_> =
+            world.map.values().map(|it| it.primary).collect();
+        assert_eq!(world.messages, 100 * primaries.len());
+    }
 }
 
 #[test]
