@@ -50,3 +50,18 @@ The holder's node was also reloaded as the primary beside two full disks. Each w
 
 The holder kept its lock in all 18 trials, and the rival never got it. Before the fix, 3 of 9 trials fenced the holder. A holder that was cut off during its reload was fenced, as it must be.
 The volume that was led from a full disk served a read and a removal, and took new data within 0.3 s of a second disk having room. Nothing was found.
+
+## Later repairs
+
+Three more cases needed only one fault beside the reload.
+
+| case | repair | test |
+| --- | --- | --- |
+| A call waited 3 s for a silent lease holder, and the daemon left after 2 s. | The daemon serves on until every call from before the order is answered. It also stays for a later call that a live primary keeps. | `a_stopping_node_stays_for_its_call…` |
+| One volume was cut off, and so no session of any volume was handed on. | Each session is judged alone, unless an open change may rely on a lock in another volume. | `a_reload_keeps_the_locks_in_a_sound_volume…` |
+| Every replica was slow. | A stopping primary accepts a slow successor, and stops writers for up to 1 s instead of 70 ms. | `a_stopping_primary_whose_replicas_are_all_slow…` |
+
+The first repair also covers [a reload just after a cut](reload-beside-a-silent-holder.md#attack), if a call is waiting at the time of the order. The node then waits while it still serves its other volumes.
+It can make a stop begin up to 4.6 s late.
+
+A session that itself has a call unanswered at the end is still not handed on. The next daemon would have to cancel requests that it does not know, and learn which leases and locks their lost replies had granted.

@@ -1,6 +1,6 @@
 # Three waits of 7 to 8 s
 
-Testers found each of these. **They are open, and no fix has been tried.** Each has an expected failure, and none loses data.
+Testers found each of these. None loses data. The first two have [since been fixed](#later-repairs).
 
 ## A daemon that is slow to die
 
@@ -22,3 +22,14 @@ With 400 ms of delay each way, [a takeover took 7.9 s](held-pre-votes-depose-suc
 If the claim is late, the candidate therefore gives up before the votes arrive, and claims another epoch. A longer limit would delay every takeover whose first candidate is stuck.
 
 The test is `known_bug_a_takeover_on_a_slow_network_needs_only_one_claim`, in replication's `scenarios/takeover.rs`.
+
+## Later repairs
+
+The first two are fixed, and their tests are ordinary ones.
+
+A daemon now records the time every 200 ms, even if no call is late, so its supervisor counts from its last sign of life. The supervisor also fails calls once a killed daemon has been silent for 4.4 s,
+without waiting for its exit. That is safe because such a daemon never runs again.
+
+We did not do the same beside a daemon that is only frozen. The supervisor can reach the requests that the daemon has read only by having the kernel resend them, and the daemon would still carry them out when it woke.
+
+A blocking request for a lock is now charged for a restart like any other. Any reply from the primary gives it its time again, so a proper wait ends only if the primary is silent too.

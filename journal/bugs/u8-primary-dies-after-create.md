@@ -30,3 +30,10 @@ one whose watch skipped the first entry. A fix for that was built and taken out 
 ## Attack
 
 A second engineer read the change, and forged an entry in epoch 0, which founded nothing.
+
+## Why the rest is a limit
+
+We looked at it again, and built nothing. The surviving replica sees the same disks and messages in two histories. In one, the third copy was down all along. In the other, it committed writes with the primary
+while the survivor was cut off, and then lost its disk. Serving would lose those writes.
+
+The primary could tell the survivor before it first counts the third copy. But the volume would then stop whenever that replica dies before the third is back, which it survives today. That only moves the outage.

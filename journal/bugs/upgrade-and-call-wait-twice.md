@@ -2,7 +2,7 @@
 
 Found by the tester who made [the third check of the promises](../checks/promise-check-3.md), as its finding 5.
 
-**Open.** The fix below was partial and brought a worse bug, so it was [undone](#why-it-was-undone).
+The first fix was partial and brought a worse bug, so it was [undone](#why-it-was-undone). There is [a second](#the-second-fix).
 
 ## How it showed
 
@@ -56,3 +56,7 @@ A tester had a process wait out a single takeover, fork, and stay idle for 1.5 s
 An error after one fault is worse than a call that succeeds after 6 s and two faults. A narrower fix would charge only the upgrades that follow a daemon's death, and has not been tried.
 
 `a_change_after_one_takeover_and_a_fork_has_time_for_a_slow_flush`, in the same file of tests, guards against that error. It gets `EIO` if the undone fix is applied again.
+
+## The second fix
+
+A thread now [carries its own wait](../one-deadline.md) from step to step, for up to 1.1 s. An upgrade is charged only if its own thread has waited, so the test of the `fork` passes beside both former expected failures.

@@ -1,0 +1,67 @@
+# One deadline for a system call, and a timeout that fails only that call
+
+> - **Problem.** Promise 5 held for single faults. When faults overlapped, calls took up to 8.35 s, and
+>   calls on sound volumes failed in six of eight random runs of the audit.
+> - **Options.** Carry a start time in each request, or work it out for each thread. End the session at a
+>   timeout, give the primary the time that is left, or cancel the one change.
+> - **Decision.** A request is charged only for its own thread's waits and for the kernel's locks that it
+>   needs. A change that times out is cancelled, and its session goes on.
+
+This replaces the scopes and the three extensions of [the first design](deadlines.md). All timings on real
+nodes are from a busy machine, with a load average of 70 to 100.
+
+## What was wrong
+
+1. **A timeout ended the session.** That was the only way to keep a late change from landing, and it fenced
+   every lock holder of the node. To make it rare, a deadline of 3.8 s was extended in three cases.
+2. **Every call by path was charged for every stall on the node**, and every call through the mount for every
+   stall in its volume. So after a takeover elsewhere, a call that had to wait for a dead lease holder
+   got as little as 250 ms, timed out, and caused the first problem.
+3. **A stall of the daemon restarted every wait.** A stall of 1.15 s made a call take 8.35 s.
+
+## Failing one call
+
+| option | verdict |
+| --- | --- |
+| End the session. | It fences bystanders. It remains at version 2, whose primaries know nothing better. |
+| Send the time that is left with each request. | Not built. It adds bytes to every call and does not bound a request's time on the way, so a change that was never answered would still be in doubt for good. |
+| Answer `EIO`, and go on resending. | Not built. The change could land minutes later, after a takeover. |
+| Cancel the change. | Chosen. It costs nothing until a call times out. |
+
+At 4.4 s the route sends `Cancel`, and never the change again. The primary fails the change unless it has
+executed it, and its reply cache then stops any late copy. If the reply comes within 200 ms, the caller learns the
+true outcome and nobody is fenced. Otherwise only the caller is. The route repeats the message before each renewal,
+and holds back that process's calls, that file's calls and the release of any lock that the change relied on.
+It gives up the session only if a working primary ignores the message for two lease terms.
+
+The end of the session had done three other jobs, which we found by reading. It undid a lock or a lock file that
+was granted too late, it completed an unlock, and it made the kernel forget a file that a failed write had changed after all.
+Each now has its own rule and its own test, in the engine's `directed/timeouts.rs`.
+
+## Whose wait it was
+
+We first meant to put a start time in each request. The kernel gives none, so that helps only the library, and there it would
+fail a long path on slow disks, which nothing promises. A request now names its *task* instead: a thread of the mount, or one walk of the library.
+The ring did not change. A thread's next request continues its system call unless the last one must have ended it, as an open, an fsync
+or a short write does. And a thread cannot have queued in the kernel for longer than since it was last seen.
+
+What is left of the guess:
+
+- A `stat` ends with the same request that begins most other calls. So a thread's call within 1.1 s of its own late `stat` shares that one's deadline.
+- For 250 ms after a late change, every change of the same inode through the mount shares its deadline. A running thread can take the kernel's lock ahead of the queue, whose five seconds must hold.
+- For 750 ms, a thread that has not been seen is taken to have queued for a lock that it needs.
+- A walk that the library leaves to the kernel after a stall starts afresh there.
+
+Each of the first three causes an error only if the call meets a second fault.
+
+## Wrong guesses
+
+- **We let calls wait 4.4 s for a silent primary**, so that there would be one number. The audit then showed a rename of 5.02 s, which had begun 0.5 s before the
+  cut. The limit for a silent primary is now 4 s, where it was 3.8.
+- **We forgot a thread's stall 1.1 s after it had ended**, although the thread had been queueing since. A rename took 5.77 s: a takeover, the mount's lock for renames, and a second takeover.
+  We inferred that from the logs' times, and a directed test has the same steps. The two waits are now joined.
+
+## Cost
+
+A call on a volume that stays down fails after 4 s instead of 3.8, and one that its primary has parked after 4.25 s instead of 3.65. That also lets a write outlast a journal that is full for 4 s.
+A caller has 8 more bytes in memory. While any call on the node is late, each request takes one shared lock and one entry in a table. Otherwise it reads one flag more.
