@@ -649,9 +649,7 @@ impl Primary {
         let slots = slots.chain(session.is_recorded_closed.then_some(CLOSED_SLOT));
         let slots = slots.chain(session.table_id.map(|_| TABLE_SLOT));
         let slots = slots.chain(session.recorded_term.map(|_| TERM_SLOT));
-        let slots = slots.chain(
-            [MISSED_SLOT, LISTED_SLOT].into_iter().filter(|_| env.shared.version >= Version::V3),
-        );
+        let slots = slots.chain([MISSED_SLOT, LISTED_SLOT]);
         let metadata =
             slots.map(|slot| MetaKey::CachedReply(node, slot)).chain([MetaKey::Session(node)]);
         let mut edit = Edit::of(metadata.map(Change::RemoveMeta));

@@ -412,3 +412,57 @@ fn a_node_that_missed_a_takeover_at_version_2_is_told_before_or_after_the_finali
         }
     }
 }
+
+/// Lowering the version stands in for a predecessor of release 0.3, which grants write leases at version 2.
+#[test]
+fn a_lease_that_is_lost_with_a_primary_at_version_2_is_reported() {
+    for wait in [SHORT * 35, LONG] {
+        let mut rig = Rig::new();
+        let file = rig.create(A).file;
+        let syncers = [B, B, C].map(|node| rig.open(node, file));
+        let holder = rig.open(D, file);
+        rig.run(LONG);
+        assert!(gets_lease(&mut rig, holder));
+        rig.set_version(Version::V2);
+        isolate(&mut rig, &[A, D]);
+        assert!(write_returns(&mut rig, holder));
+        rig.run(wait);
+        rig.call(syncers[0], write("mid")).unwrap();
+        let later = rig.create(B);
+        for syncer in syncers {
+            assert_told_once(&mut rig, syncer);
+        }
+        rig.call(later, Op::Sync).expect("its file was not open at the takeover");
+    }
+}
+
+#[test]
+#[should_panic(expected = "the fsync has missed a lost write")]
+fn known_bug_at_version_2_a_lease_that_was_lost_with_a_primary_is_reported_after_a_handover() {
+    let mut rig = Rig::new();
+    let syncer = rig.create(B);
+    let holder = lock_holder(&mut rig, D, syncer.file);
+    rig.set_version(Version::V2);
+    isolate(&mut rig, &[A, D]);
+    assert!(write_returns(&mut rig, holder));
+    rig.run(LONG);
+    rig.begin_handing_on();
+    rig.run(LONG);
+    assert_told_once(&mut rig, syncer);
+}
+
+#[test]
+fn no_write_is_logged_until_the_end_of_an_openers_session_is_committed() {
+    let mut rig = Rig::new();
+    let writer = rig.create(A);
+    rig.open(D, writer.file);
+    isolate(&mut rig, &[D]);
+    rig.run(SHORT * 25);
+    rig.hung = vec![B, C];
+    rig.run(SHORT * 8);
+    assert_eq!(rig.status(A).counters.sessions_ended, 1);
+    assert!(!rig.allow_logging(writer));
+    rig.hung.clear();
+    rig.run(SHORT);
+    assert!(rig.allow_logging(writer));
+}
