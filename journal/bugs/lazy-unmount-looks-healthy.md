@@ -34,3 +34,8 @@ Two small faults remain:
 - Nothing is reported after `mount --move`, or if another file system is mounted on top, since the mount is still in the table.
 
 Both are open, with the expected failures W9b and W9c. The fix stays, since a lazy unmount is far likelier than so long a path.
+
+## A moved or covered mount
+
+The node now asks `statx` for the id of the mount at its mount point, with `AT_STATX_DONT_SYNC`, which makes no request. That id must be the top of its own mount
+in the table, which the daemon and the commands now read without a limit on a line's length. Cases W9b, W9c and W9d pass.

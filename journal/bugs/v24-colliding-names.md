@@ -39,3 +39,9 @@ A position has no bit to spare, so the cure would be to refuse the second name. 
 
 A tester who did not write the fix made and removed random names of up to about 250 bytes, and the two that collide, until the directory had about 2,500. Each of 4,278 listings was exact,
 on two nodes, with and without the library, and `rm -r` then removed the directory. Three or more names with one cookie were not tried.
+
+## An offset for each name
+
+A keyed hash would mend only new volumes. Instead, the mount and the library now give the earlier of two colliding names the offset just below
+their cookie (`with_dots`). A listing that goes on from there asks for greater cookies, gets both names, and drops the one that it has passed.
+Nothing stored or sent changes, and case V24b passes. If the later name is removed while a reader stands between the two, the earlier is listed twice.

@@ -1,0 +1,26 @@
+# A flock outlasted its close
+
+## The problem
+
+A process closed its only descriptor of a locked file, and a `flock` on another node was then refused.
+
+## What the kernel allows
+
+With a small FUSE server on Linux 7.3, the last `close` and an earlier one sent the same `FLUSH`, and `close` returned although `RELEASE` was never
+answered. So the node can neither end the lock at the flush nor make `close` wait. But the release is in the kernel's queue when `close` returns.
+
+## The options
+
+| option | verdict |
+| --- | --- |
+| Try a refused lock again after a millisecond. | It slows every refusal, and fails on a busy machine. |
+| Tell the primary of each flush of a locked file. | Every such close pays a round trip, and the primary must still ask later. |
+| Before a refusal, ask the holder's node, which first empties its kernel's queue. | Chosen. Only a refusal pays. |
+
+The holder's node answers only if no unlock is under way. Otherwise the unlock itself lets the parked call succeed. Afterwards 0 of 3,000 closes left the lock held, on a busy machine.
+
+## What it costs, and what remains
+
+A refused `flock` takes one more round trip, or 250 ms if the holder's node does not answer. A node that takes longer than that to read its queue
+still causes the needless refusal. The messages are new in version 3. A lock of an open file description still ends just after its close: the primary
+cannot tell it from a process's `fcntl` lock, whose refusals mail software depends on being quick.
