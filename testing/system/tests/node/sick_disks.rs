@@ -226,9 +226,13 @@ fn overwriting_a_file_as_fast_as_possible_never_runs_out_of_space() {
 
 #[test]
 fn a_write_lease_from_before_the_disks_filled_is_recalled() {
+    if !emberfs_system::is_under_library() {
+        return;
+    }
     let cluster = small_cluster().start().unwrap();
     cluster.wait_until_healthy().unwrap();
     cluster.move_volume(&cluster.mount(1), 1).unwrap();
+    cluster.wait_for_library(3).unwrap();
     let write = || deliver(&cluster.mount(3).join("inbox"), b"mail");
     (0..3).for_each(|_| write().unwrap());
     cluster.fill_disk(2).unwrap();

@@ -286,11 +286,15 @@ fn a_process_keeps_its_lock_through_a_reload() {
 /// The next daemon would never return those leases, and their loss would count as a loss of writes.
 #[test]
 fn a_session_that_is_kept_through_a_reload_keeps_no_write_lease() {
+    if !emberfs_system::is_under_library() {
+        return;
+    }
     let cluster = Cluster::builder(*EMBERFS).options(SIZES).start().unwrap();
     cluster.move_volume(&cluster.mount(1), 1).unwrap();
     let locked = fs::File::create(cluster.mount(2).join("locked")).unwrap();
     locked.lock().unwrap();
     let file = fs::File::create(cluster.mount(2).join("file")).unwrap();
+    cluster.wait_for_library(2).unwrap();
     (0..4).for_each(|at| file.write_all_at(b"x", at).unwrap());
     file.sync_all().unwrap();
     drop(file);
