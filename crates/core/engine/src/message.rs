@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::losses::{LossNews, LossNumber};
 use crate::open_files::OpenFiles;
-use crate::tags::{Reliance, Revocation, Tag};
+use crate::tags::{LockedFiles, Reliance, Revocation, Tag};
 
 /// A message between two nodes.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -195,6 +195,7 @@ pub(crate) enum InSession {
     /// Asks for a tag for the calls to `volume` that rely on this session's locks. Since version 3.
     WantTag {
         volume: VolumeId,
+        files: LockedFiles,
         asked: Attempt,
     },
     /// Asks for the revocation of a note's tag. Since version 3.
@@ -371,6 +372,7 @@ pub(crate) enum ToSession {
     Tag {
         volume: VolumeId,
         note: Position,
+        files: LockedFiles,
         asked: Attempt,
     },
     /// Answers [`InSession::Withdraw`]: the tag has been revoked. Since version 3.

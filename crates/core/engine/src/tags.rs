@@ -3,18 +3,20 @@
 //! Volumes share no order, and any clock may stop. So the lock's volume asks the call's volume before it
 //! takes a lock away:
 //!
-//! 1. The lock's volume commits a *note* that the node's session relies on its locks in the other volume.
+//! 1. The lock's volume commits a *note* that the node's session relies on some files' locks in the other volume.
 //!    The note's position is the *tag* that such calls carry (`primary/notes.rs`).
 //! 2. A note ends only once the other volume has committed that it refuses the tag
 //!    (`primary/revocations.rs`).
-//! 3. The locks and lock files of a session that has ended stay held while it has a note.
+//! 3. The locks and lock files of a session that has ended stay held while a note of it names their file.
 //!
 //! The other volume's stream orders a late call against the revocation. Either the call comes first, and so
 //! before the next grant, or it is refused. A refusal changes nothing, and the route may try again with a new
 //! tag (`route/guarded.rs`). So revoking is always safe. It waits for no lock, so it cannot deadlock.
 //! `testing/model` checks these rules.
 
-use emberfs_types::{Errno, Instant, NodeId, Position, VolumeId};
+use std::collections::BTreeSet;
+
+use emberfs_types::{Errno, InodeId, Instant, NodeId, Position, VolumeId};
 use serde::{Deserialize, Serialize};
 
 use crate::fencing::Guard;
@@ -35,6 +37,47 @@ impl Tag {
     /// A tag that every volume refuses.
     pub fn void() -> Self {
         Self { volume: VolumeId::ROOT, note: Position::default() }
+    }
+}
+
+/// The files whose locks are relied on. A lock file counts as a lock on its directory.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum LockedFiles {
+    Only(BTreeSet<InodeId>),
+    All,
+}
+
+impl Default for LockedFiles {
+    fn default() -> Self {
+        Self::Only(BTreeSet::new())
+    }
+}
+
+impl LockedFiles {
+    /// More files than this count as all, which keeps a note under a kilobyte.
+    const MAX: usize = 64;
+
+    pub fn of(files: impl IntoIterator<Item = InodeId>) -> Self {
+        let files: BTreeSet<_> = files.into_iter().collect();
+        if files.len() > Self::MAX { Self::All } else { Self::Only(files) }
+    }
+
+    pub fn union(&self, other: &Self) -> Self {
+        match (self, other) {
+            (Self::Only(ours), Self::Only(theirs)) => Self::of(ours | theirs),
+            _ => Self::All,
+        }
+    }
+
+    pub fn contains(&self, file: InodeId) -> bool {
+        !matches!(self, Self::Only(files) if !files.contains(&file))
+    }
+
+    pub fn covers(&self, other: &Self) -> bool {
+        match other {
+            Self::Only(files) => files.iter().all(|&file| self.contains(file)),
+            Self::All => *self == Self::All,
+        }
     }
 }
 

@@ -347,22 +347,26 @@ impl<W: Clone + Eq> LockTable<W> {
         Some((token, claim.holder, claim.lock))
     }
 
-    /// Drops the locks of every session that `may_hold` does not accept, and likewise the waiters. Gives the
+    /// Drops the locks that `may_hold` does not accept, and likewise the waiters. Gives the
     /// files that had any, in order.
     pub fn retain_sessions(
         &mut self,
-        may_hold: impl Fn(SessionId) -> bool,
+        may_hold: impl Fn(SessionId, InodeId) -> bool,
         may_wait: impl Fn(SessionId) -> bool,
     ) -> Vec<InodeId> {
-        let ends = |claim: &OwnedLock| !may_hold(claim.holder.session);
-        let locked = self.held.iter().filter(|(_, held)| held.iter().any(ends));
+        let ends = |inode, claim: &OwnedLock| !may_hold(claim.holder.session, inode);
+        let locked =
+            self.held.iter().filter(|&(&inode, held)| held.iter().any(|it| ends(inode, it)));
         let awaited = self.waits.extract_if(.., |_, (_, claim)| !may_wait(claim.holder.session));
         let mut inodes: Vec<_> =
             locked.map(|(&inode, _)| inode).chain(awaited.map(|(_, (inode, _))| inode)).collect();
         inodes.sort_unstable();
         inodes.dedup();
         for &inode in &inodes {
-            self.replace(inode, self.held(inode).iter().copied().filter(|c| !ends(c)).collect());
+            self.replace(
+                inode,
+                self.held(inode).iter().copied().filter(|c| !ends(inode, c)).collect(),
+            );
         }
         self.queues.retain(|_, queue| {
             queue.retain(|waiter| may_wait(waiter.claim.holder.session));

@@ -240,7 +240,7 @@ fn an_ended_session_leaves_no_lock_and_no_waiter() {
     block(&mut table, OTHER_FILE, whole(2, Exclusive)).unwrap();
 
     let lives = |it| it != holder(0).session;
-    assert_eq!(table.retain_sessions(lives, lives), [FILE, OTHER_FILE]);
+    assert_eq!(table.retain_sessions(|it, _| lives(it), lives), [FILE, OTHER_FILE]);
     assert_eq!(table.meta_change(FILE), Change::RemoveMeta(MetaKey::Locks(FILE)));
     assert_eq!(grants(&mut table, FILE), [1]);
     assert_eq!(set(&mut table, OTHER_FILE, whole(3, Unlocked)), Ok(true));

@@ -16,7 +16,10 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
-use emberfs_types::{Handle, Instant, LockOwner, NodeId, ProcessId, ShardId, VolumeId};
+use emberfs_types::{
+    FileId, Handle, InodeId, Instant, LockOwner, NodeId, ProcessId, ShardId, VolumeId,
+};
+use smallvec::SmallVec;
 
 use super::{Inspection, LostLock};
 use crate::message::{Probe, WaitId};
@@ -39,8 +42,8 @@ pub(crate) struct LockHolders {
 struct Table {
     /// The last number that was given to a session, a shareable lock or a loss.
     serial: u64,
-    /// How many locks and lock files each process has in each volume.
-    held: BTreeMap<(ProcessId, VolumeId), u32>,
+    /// The file of each lock that each process has in each volume, and the directory of each lock file.
+    held: BTreeMap<(ProcessId, VolumeId), SmallVec<[InodeId; 4]>>,
     /// The number of each volume's session, and until when it is sure to last.
     sessions: BTreeMap<VolumeId, (u64, Instant)>,
     tags: BTreeMap<VolumeId, Tags>,
@@ -169,16 +172,18 @@ impl LockHolders {
         Handle(self.newest.load(SeqCst))
     }
 
-    pub fn add(&self, holder: (ProcessId, VolumeId)) {
-        *self.lock().held.entry(holder).or_default() += 1;
+    pub fn add(&self, (process, file): (ProcessId, FileId)) {
+        self.lock().held.entry((process, file.volume)).or_default().push(file.inode);
     }
 
-    pub fn remove(&self, holder: (ProcessId, VolumeId)) {
+    pub fn remove(&self, (process, file): (ProcessId, FileId)) {
         let held = &mut self.lock().held;
-        let count = held.get_mut(&holder).expect("every lock is counted");
-        *count -= 1;
-        if *count == 0 {
-            held.remove(&holder);
+        let files = held.get_mut(&(process, file.volume)).expect("every lock is listed");
+        files.swap_remove(
+            files.iter().rposition(|&it| it == file.inode).expect("every lock is listed"),
+        );
+        if files.is_empty() {
+            held.remove(&(process, file.volume));
         }
     }
 

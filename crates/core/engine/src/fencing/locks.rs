@@ -38,7 +38,7 @@ pub(super) struct Locks {
     files: BTreeMap<(FileId, Name, ProcessId), HeldLockFile>,
     /// What this shard has added to the node's [holders](super::LockHolders), by the slot of each lock,
     /// and the lock's number if it is shareable.
-    holders: BTreeMap<u32, ((ProcessId, VolumeId), Option<u64>)>,
+    holders: BTreeMap<u32, ((ProcessId, FileId), Option<u64>)>,
 }
 
 impl Locks {
@@ -97,7 +97,7 @@ impl<L: RecoveryTable> Writers<L> {
     }
 
     fn add_holder(&mut self, slot: &Slot, call: &Call, shareable: Option<LostLock>) {
-        let holder = (call.caller.process, call.file.volume);
+        let holder = (call.caller.process, call.file);
         let number = shareable.map(|lock| self.add_shareable(lock, false));
         self.locks.holders.insert(slot.0, (holder, number));
         self.lock_holders.add(holder);
@@ -229,7 +229,7 @@ impl<L: RecoveryTable> Writers<L> {
     pub(super) fn remove_holder(&mut self, slot: u32) {
         if let Some((holder, number)) = self.locks.holders.remove(&slot) {
             self.lock_holders.remove(holder);
-            number.inspect(|&number| self.lock_holders.remove_shareable(holder.1, number));
+            number.inspect(|&number| self.lock_holders.remove_shareable(holder.1.volume, number));
         }
     }
 

@@ -281,11 +281,6 @@ impl Primary {
         self.settle_locks(env);
     }
 
-    /// The live sessions, and those that have ended and whose [tags](crate::tags) are not all revoked yet.
-    pub(super) fn sessions_with_locks(&self) -> impl Iterator<Item = SessionId> {
-        self.sessions.values().map(|it| it.id).chain(self.notes.sessions())
-    }
-
     /// Fails the calls that have waited long for the locks of these ended sessions. Those stay held until
     /// another volume answers, and no call may wait for an unreachable volume without limit (R11).
     pub(super) fn fail_waits_behind<J: Journal, S: SharedArea>(
@@ -318,11 +313,11 @@ impl Primary {
         self.settle_locks(env);
     }
 
-    /// Drops the waits of the sessions that have ended, and their locks unless they [keep them](Self::sessions_with_locks).
+    /// Drops the waits of the sessions that have ended, and their locks unless a [note](crate::tags) keeps them.
     pub(super) fn drop_ended_locks(&mut self) {
-        let holders: BTreeSet<_> = self.sessions_with_locks().collect();
         let is_live = |id| self.sessions.values().any(|it| it.id == id);
-        let inodes = self.locks.table.retain_sessions(|id| holders.contains(&id), is_live);
+        let may_hold = |id, inode| is_live(id) || self.notes.keepers(inode).any(|it| it == id);
+        let inodes = self.locks.table.retain_sessions(may_hold, is_live);
         self.locks.unrecorded.extend(&inodes);
         self.locks.unsettled.extend(inodes);
     }

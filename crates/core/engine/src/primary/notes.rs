@@ -8,15 +8,15 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use emberfs_types::{
-    Change, Edit, Epoch, Instant, Journal, MapRequest, MetaKey, NodeId, Position, SessionId,
-    SharedArea, Undecodable, VolumeId, read_meta,
+    Change, Edit, Epoch, InodeId, Instant, Journal, MapRequest, MetaKey, NodeId, Position,
+    SessionId, SharedArea, Undecodable, VolumeId, read_meta,
 };
 use serde::{Deserialize, Serialize};
 
 use super::{Env, Primary};
 use crate::message::{Attempt, Body, Response, ToSession};
 use crate::namespace::{Namespace, Row};
-use crate::tags::{Revocation, Tag};
+use crate::tags::{LockedFiles, Revocation, Tag};
 use crate::{Output, Shared};
 
 /// When a note is retired, so that a session's locks do not depend on a volume that it used long ago.
@@ -32,12 +32,13 @@ const OVERDUE: Duration = Duration::from_secs(1);
 /// How often the map is then read. It tells only a volume's holders where that has gone.
 const MAP_INTERVAL: Duration = Duration::from_secs(10);
 
-#[derive(Clone, Copy, PartialEq, Eq, Debug, Serialize, Deserialize)]
+#[derive(Debug, Serialize, Deserialize)]
 struct Note {
     node: NodeId,
     session: SessionId,
     /// The volume to which the tagged calls go.
     volume: VolumeId,
+    files: LockedFiles,
 }
 
 struct Entry {
@@ -55,14 +56,14 @@ impl Entry {
 
     fn retire(&mut self, shared: &mut Shared) {
         if shared.now < self.retires {
-            *self = Self::new(self.note, shared.now);
+            (self.retires, self.ask_at) = (shared.now, shared.now);
             shared.wake_at(shared.now);
         }
     }
 
     /// Asks every copy of the other volume, since only they know which of them leads.
     fn ask_for_revocation(&mut self, tag: Tag, row: Option<&Row>, shared: &mut Shared) {
-        let (Note { node, volume, .. }, now) = (self.note, shared.now);
+        let (&Note { node, volume, .. }, now) = (&self.note, shared.now);
         let (copies, waited) = (row.map_or(&[][..], |row| &row.copies), now - self.retires);
         for &copy in copies {
             let revoke = Body::Revocation(Revocation::Revoke { node, tag });
@@ -95,9 +96,9 @@ impl Notes {
             .for_each(|it| it.retire(shared));
     }
 
-    /// The sessions that keep their locks even if they have ended.
-    pub fn sessions(&self) -> impl Iterator<Item = SessionId> {
-        self.0.values().map(|it| it.note.session)
+    /// The sessions that keep their locks on a file even if they have ended.
+    pub fn keepers(&self, file: InodeId) -> impl Iterator<Item = SessionId> {
+        self.0.values().filter(move |it| it.note.files.contains(file)).map(|it| it.note.session)
     }
 }
 
@@ -107,22 +108,29 @@ impl Primary {
     pub(super) fn give_tag<J: Journal, S>(
         &mut self,
         (node, session): (NodeId, SessionId),
-        volume: VolumeId,
+        (volume, files): (VolumeId, LockedFiles),
         asked: Attempt,
         env: &mut Env<'_, J, S>,
     ) {
-        let (wanted, now) = (Note { node, session, volume }, env.shared.now);
-        let tag = match self.notes.0.iter().find(|(_, it)| it.note == wanted && now < it.retires) {
-            Some((&tag, _)) => tag,
-            None if self.has_reserve(0, env) => {
-                let tag = self.position(self.commits.last().next());
-                self.append(Edit::of([Change::put_meta(MetaKey::Note(tag), &wanted)]), None, env);
-                self.notes.0.insert(tag, Entry::new(wanted, now + NOTE_LIFE));
-                tag
-            }
-            None => return,
+        let now = env.shared.now;
+        let is_current =
+            |it: &Entry| (it.note.session, it.note.volume) == (session, volume) && now < it.retires;
+        let current = self.notes.0.iter().find(|(_, it)| is_current(it));
+        let is_recorded = current.is_some_and(|(_, it)| it.note.files.covers(&files));
+        let (tag, files, retires) = match current {
+            Some((&tag, it)) => (tag, it.note.files.union(&files), it.retires),
+            None => (self.position(self.commits.last().next()), files, now + NOTE_LIFE),
         };
-        let response = Response::In(session, ToSession::Tag { volume, note: tag, asked });
+        if !is_recorded {
+            let entry = Entry::new(Note { node, session, volume, files: files.clone() }, retires);
+            let edit = Edit::of([Change::put_meta(MetaKey::Note(tag), &entry.note)]);
+            if !self.has_reserve(edit.encode().len(), env) {
+                return;
+            }
+            self.append(edit, None, env);
+            self.notes.0.insert(tag, entry);
+        }
+        let response = Response::In(session, ToSession::Tag { volume, note: tag, files, asked });
         self.respond_after(self.commits.last(), node, response, env);
     }
 

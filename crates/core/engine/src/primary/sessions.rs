@@ -297,7 +297,9 @@ impl Primary {
                 (call.is_by_holder, call.caller.premise) = (is_by_holder, premise);
                 self.accept(job(CallRequest { reliance: Reliance::Tags(tags), ..*call }), env);
             }
-            InSession::WantTag { volume, asked } => self.give_tag((node, id), volume, asked, env),
+            InSession::WantTag { volume, files, asked } => {
+                self.give_tag((node, id), (volume, files), asked, env);
+            }
             InSession::Withdraw(tag) => self.withdraw_note((node, id), tag, env.shared),
             InSession::Cancel(request) => self.cancel(job(request), env),
             InSession::StillOpen(check) => {

@@ -7,15 +7,15 @@
 use std::time::Duration;
 
 use emberfs_types::{
-    Arrival, EioCause, Epoch, Instant, RecoveryTable, Version, VolumeId, less_drift,
+    Arrival, EioCause, Epoch, Instant, Position, RecoveryTable, Version, VolumeId, less_drift,
 };
 
 use super::barriers::is_change;
 use super::calls::is_read;
 use super::{Pending, Route, Sent};
 use crate::fencing::{Guard, TagRequests, Writers};
-use crate::message::{CallRequest, Deadline, InSession};
-use crate::tags::{Reliance, Tag};
+use crate::message::{Attempt, CallRequest, Deadline, InSession};
+use crate::tags::{LockedFiles, Reliance, Tag};
 use crate::{Output, Shared};
 
 /// How long a call waits for an inspection that may show that its process has inherited no lock. It is then
@@ -241,9 +241,9 @@ impl Route {
         for note in doubted {
             self.tell(InSession::Withdraw(note), shared);
         }
-        for volume in wanted {
+        for (volume, files) in wanted {
             let asked = (shared.config.incarnation, asked);
-            self.tell(InSession::WantTag { volume, asked }, shared);
+            self.tell(InSession::WantTag { volume, files, asked }, shared);
         }
     }
 
@@ -251,12 +251,12 @@ impl Route {
     pub(super) fn handle_tag(
         &self,
         volume: VolumeId,
-        note: emberfs_types::Position,
-        (incarnation, asked): crate::message::Attempt,
+        (note, files): (Position, LockedFiles),
+        (incarnation, asked): Attempt,
         shared: &mut Shared,
     ) {
         if incarnation == shared.config.incarnation {
-            shared.lock_holders.add_tag(Tag { volume: self.volume, note }, volume, asked);
+            shared.lock_holders.add_tag(Tag { volume: self.volume, note }, volume, files, asked);
             shared.outputs.push_back(Output::Wake(volume));
         }
     }

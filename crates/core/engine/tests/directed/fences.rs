@@ -819,6 +819,7 @@ fn lock_holders_on_the_mount_wait_only_once_for_a_volume_that_stays_unreachable(
         Open { pid: holder.pid, ..data.create(D) }
     });
     data.get_tag(&mut locks, first);
+    data.get_tag(&mut locks, second);
     data.run(Duration::from_secs(3));
     assert_eq!(data.call_as(PageCacheRole::Uncached, first, write("new")), Err(Errno::EIO));
     let change = data.begin_mounted(second, write("new"));

@@ -321,25 +321,26 @@ fn the_next_holders_kernel_knows_of_a_change_that_beat_the_revocation() {
     assert!(pair.rival_gets_lock());
 }
 
-/// Only the locks of a dead session that relied on the dead volume stay held.
+/// Of a dead session's locks, only those that were relied on in the dead volume stay held.
 #[test]
 fn a_dead_volume_holds_no_other_volumes_locks() {
-    let (mut pair, _) = Pair::with_late_write(Rig::new());
+    let mut pair = Pair::on(D, Rig::new());
     let (top, name) = (FileId::root_of(VolumeId::ROOT), "dovecot-uidlist.lock");
     let in_top = |open| Open { file: top, handle: emberfs_types::Handle(999), ..open };
     let look_up = || Op::Lookup(Name::new(name.as_bytes()).unwrap());
     pair.call(in_top(pair.holder), create(name)).unwrap();
-    let bystander = pair.locks.create(B);
+    pair.call(pair.writer, write("mail")).unwrap();
+    pair.data.paused = vec![A, B, C];
+    let bystander = pair.locks.create(D);
     pair.call(bystander, flock(bystander, false)).unwrap();
     pair.locks.reboot(D);
-    isolate(&mut pair.locks, B);
 
     let newcomer = pair.locks.create(D);
     pair.call(newcomer, flock(newcomer, false)).expect("the node's next session does not wait");
     assert_eq!(pair.call(pair.rival, flock(pair.rival, true)), Err(Errno::EIO));
     pair.call(in_top(pair.rival), look_up()).expect("the lock file is still held");
     let next = pair.locks.open(C, bystander.file);
-    pair.call(next, flock(next, false)).expect("a session without a note loses its locks");
+    pair.call(next, flock(next, false)).expect("the dead session's other locks pass on");
 
     for node in [A, C] {
         pair.locks.tell(node, Placement { copies: Vec::new(), ..pair.data.entry() });
@@ -347,6 +348,27 @@ fn a_dead_volume_holds_no_other_volumes_locks() {
     pair.run(SECOND);
     assert!(pair.rival_gets_lock(), "the removal of the volume ends the wait");
     assert_eq!(pair.call(in_top(pair.rival), look_up()), Err(Errno::ENOENT));
+}
+
+#[test]
+fn a_note_comes_to_cover_the_locks_that_are_taken_after_it() {
+    for count in [1, 100] {
+        let mut pair = Pair::on(D, Rig::large());
+        pair.call(pair.writer, write("old")).unwrap();
+        for _ in 0..count {
+            pair.holder = Open { pid: pair.holder.pid, ..pair.locks.create(D) };
+            pair.call(pair.holder, flock(pair.holder, false)).unwrap();
+        }
+        pair.rival = pair.locks.open(C, pair.holder.file);
+        pair.writer = Open { pid: pair.holder.pid, ..pair.data.create(D) };
+        pair.data.paused = vec![A, B, C];
+        pair.data.begin(pair.writer, write("late"));
+        pair.run(MOMENT);
+        isolate(&mut pair.locks, D);
+        pair.run(EXPIRY);
+        assert!(!pair.rival_gets_lock(), "the lock has passed on under a change");
+        pair.assert_late_call_is_refused(D);
+    }
 }
 
 #[test]

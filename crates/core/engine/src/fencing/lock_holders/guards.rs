@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use emberfs_types::{Instant, Position, ProcessId, VolumeId};
 
 use super::{LockHolders, Table, all_of};
-use crate::tags::Tag;
+use crate::tags::{LockedFiles, Tag};
 
 /// The sessions whose locks a call to another volume may rely on.
 #[derive(Clone, Debug)]
@@ -23,10 +23,10 @@ pub(crate) struct Guard {
 /// What is known of the notes of one session.
 #[derive(Default)]
 pub(super) struct Tags {
-    /// For each other volume: the note, and the table's serial number when that was asked for.
-    known: BTreeMap<VolumeId, (Position, u64)>,
+    /// For each other volume: the note, its files, and the table's serial number when it was asked for.
+    known: BTreeMap<VolumeId, (Position, LockedFiles, u64)>,
     /// The volumes for which a call waits for a tag.
-    wanted: BTreeSet<VolumeId>,
+    wanted: BTreeMap<VolumeId, LockedFiles>,
     /// The notes whose tags are on changes in doubt, until they have been revoked.
     doubted: BTreeSet<Position>,
     /// The number of the last lock that was granted ahead of its commit.
@@ -36,7 +36,7 @@ pub(super) struct Tags {
 /// What a route must ask of its primary on behalf of other routes.
 #[derive(Default)]
 pub(crate) struct TagRequests {
-    pub wanted: BTreeSet<VolumeId>,
+    pub wanted: BTreeMap<VolumeId, LockedFiles>,
     pub doubted: BTreeSet<Position>,
     /// The number to give to [`LockHolders::add_tag`] with each answer.
     pub asked: u64,
@@ -45,6 +45,20 @@ pub(crate) struct TagRequests {
 impl Table {
     fn has_lost(&self, guard: &Guard) -> bool {
         self.losers.get(&guard.process).is_some_and(|it| it.number > guard.since)
+    }
+
+    /// The files of a volume on which a process has a lock, or may have inherited one up to the number `last_lock`.
+    fn locked_files(&self, process: ProcessId, volume: VolumeId, last_lock: u64) -> LockedFiles {
+        let found = self.inspected.get(&(process, volume));
+        let may_share = |number: u64| {
+            found.is_some_and(|it| it.shares.contains(&number))
+                || (number <= last_lock && found.is_none_or(|it| it.upto < number))
+        };
+        let shareable = self.shareable.get(&volume).into_iter().flat_map(|it| &it.by_number);
+        let shared = shareable.filter(|it| may_share(*it.0)).map(|it| it.1.lock.file.inode);
+        LockedFiles::of(
+            self.held.get(&(process, volume)).into_iter().flatten().copied().chain(shared),
+        )
     }
 
     fn held_until(&self, guard: &Guard) -> Instant {
@@ -127,12 +141,16 @@ impl LockHolders {
             return Err(missing);
         }
         for &(other, _) in &guard.sessions {
+            let files = table.locked_files(guard.process, other, last_lock);
             let tags = table.tags.entry(other).or_default();
-            let covers_grants = |it: &&(_, u64)| it.1 >= tags.last_unstable.min(last_lock);
-            if let Some(&(note, _)) = tags.known.get(&volume).filter(covers_grants) {
+            if let Some(&(note, ref noted, asked)) = tags.known.get(&volume)
+                && noted.covers(&files)
+                && asked >= tags.last_unstable.min(last_lock)
+            {
                 found.push(Tag { volume: other, note });
             } else {
-                tags.wanted.insert(volume);
+                let wanted = tags.wanted.entry(volume).or_default();
+                *wanted = wanted.union(&files);
                 missing.push(other);
             }
         }
@@ -149,10 +167,13 @@ impl LockHolders {
     }
 
     /// Takes a tag for the calls to `volume`.
-    pub fn add_tag(&self, tag: Tag, volume: VolumeId, asked: u64) {
+    pub fn add_tag(&self, tag: Tag, volume: VolumeId, files: LockedFiles, asked: u64) {
         let mut table = self.lock();
         let known = table.tags.entry(tag.volume).or_default().known.entry(volume).or_default();
-        *known = (tag.note.max(known.0), asked.max(known.1));
+        // Answers can be reordered, and a note only ever gains files.
+        if tag.note > known.0 || (tag.note == known.0 && files.covers(&known.1)) {
+            *known = (tag.note, files, asked.max(known.2));
+        }
     }
 
     /// Forgets tags of which `volume` has refused at least one.
