@@ -32,8 +32,6 @@ pub const KEEPER_VARIABLE: &str = "EMBERFS_LOG_KEEPER";
 /// Is 1 in the environment of a daemon whose mount has a gate.
 pub const GATE_VARIABLE: &str = "EMBERFS_GATE";
 
-/// The supervisor sets this to 1 if sessions may still exist that the recovery table knows nothing of.
-pub const LOST_TABLE_VARIABLE: &str = "EMBERFS_LOST_TABLE";
 /// Holds the number of an inherited descriptor: the supervisor's memory for the
 /// [`RestartProof`](emberfs_journal::RestartProof).
 pub const PROOF_VARIABLE: &str = "EMBERFS_RESTART_PROOF";

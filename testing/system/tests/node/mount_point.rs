@@ -157,7 +157,7 @@ fn no_file_is_missing_while_a_new_supervisor_replaces_a_dead_mount() {
     assert_eq!(options(), before);
 }
 
-/// Only then must a daemon wait for its old sessions to expire. The engine's tests show that it does.
+/// A new id tells the primaries that the node has forgotten its old sessions.
 #[test]
 fn a_daemon_is_told_if_its_node_has_crashed_and_lost_the_recovery_table() {
     let cluster = small_cluster().start().unwrap();
@@ -179,25 +179,21 @@ fn a_daemon_is_told_if_its_node_has_crashed_and_lost_the_recovery_table() {
             _ = fs::remove_file(runtime_dir.join("ledger"));
         }
         wait_for("the node to start", || cluster.start(2).ok()).unwrap();
-        assert_eq!(is_told_of_lost_table(&cluster), has_crashed && is_table_lost);
         assert_eq!(table_id() != earlier_id, has_crashed && is_table_lost);
     }
-}
-
-fn is_told_of_lost_table(cluster: &Cluster) -> bool {
-    let environment = fs::read(format!("/proc/{}/environ", cluster.pid(2).unwrap())).unwrap();
-    environment.split(|&it| it == 0).any(|it| it == b"EMBERFS_LOST_TABLE=1")
 }
 
 #[test]
 fn a_daemon_is_told_if_its_node_has_lost_both_the_recovery_table_and_its_disk() {
     let cluster = small_cluster().start().unwrap();
     let config = config(&cluster, 2);
+    let table_id = || fs::read(config.data_dir.join("table-id")).unwrap();
+    let earlier_id = table_id();
     stop_node(&cluster, 2);
     _ = fs::remove_file(config.runtime_dir().join("ledger"));
     fs::remove_dir_all(&config.data_dir).and_then(|()| fs::create_dir(&config.data_dir)).unwrap();
     wait_for("the node to start", || cluster.start(2).ok()).unwrap();
-    assert!(is_told_of_lost_table(&cluster));
+    assert_ne!(table_id(), earlier_id);
 }
 
 #[test]

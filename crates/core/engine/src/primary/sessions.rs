@@ -430,7 +430,7 @@ impl Primary {
         let Some(session) = self.sessions.get_mut(&node).filter(|it| it.id == old) else {
             return true;
         };
-        let is_forgotten = session.table_id.is_some_and(|it| it != past.table_id);
+        let is_forgotten = session.table_id != Some(past.table_id);
         if is_forgotten && past.is_recent {
             return false;
         }
