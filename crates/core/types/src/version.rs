@@ -20,7 +20,6 @@ impl Version {
     pub const OLDEST_READABLE: Self = Self(1);
     /// The oldest cluster version at which this build can run.
     pub const OLDEST_RUNNABLE: Self = Self::V2;
-    pub(crate) const OLDEST: Self = Self::OLDEST_READABLE;
     /// The version of release 0.3.
     pub const V2: Self = Self(2);
     /// The version of release 0.4. What it adds may be sent or stored only once the cluster is at it.

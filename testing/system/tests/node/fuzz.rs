@@ -241,6 +241,7 @@ impl Daemon {
         let mut command = cluster.command();
         command.args(["node", "--config"]).arg(cluster.node_dir(node).join("config.toml"));
         command.env("EMBERFS_SUPERVISOR", std::process::id().to_string());
+        command.env("EMBERFS_GATE", "1");
         let proof = emberfs_journal::FileJournal::new_proof().unwrap();
         let map_cache = rustix::fs::memfd_create("map", rustix::fs::MemfdFlags::empty()).unwrap();
         command.env("EMBERFS_RESTART_PROOF", proof.as_raw_fd().to_string());

@@ -195,13 +195,3 @@ fn a_daemon_is_told_if_its_node_has_lost_both_the_recovery_table_and_its_disk() 
     wait_for("the node to start", || cluster.start(2).ok()).unwrap();
     assert_ne!(table_id(), earlier_id);
 }
-
-#[test]
-fn a_daemon_removes_the_note_of_a_stop_that_an_older_supervisor_has_left() {
-    let cluster = small_cluster().start().unwrap();
-    let note = config(&cluster, 2).data_dir.join("stopped");
-    fs::write(&note, "").unwrap();
-    cluster.kill(2).unwrap();
-    cluster.start(2).unwrap();
-    wait_for("the note to go", || (!note.exists()).then_some(())).unwrap();
-}

@@ -226,8 +226,7 @@ impl Site {
             // The nodes share one machine, and a node that serves no HTTP is not healthy.
             let file = self.path(format!("admin/node/{node}/config.toml"));
             let mut config: toml::Table = fs::read_to_string(&file).unwrap().parse().unwrap();
-            let port = self.ports[node as usize - 1].address().port();
-            config.insert("http".into(), format!("127.0.0.2:{port}").into());
+            config.insert("http".into(), "127.0.0.1:0".into());
             fs::write(file, config.to_string()).unwrap();
             self.copy(&format!("node/{node}/*"), node);
             let mut command = Command::new("setpriv");
