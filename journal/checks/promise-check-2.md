@@ -1,6 +1,6 @@
 # The second check of the promises after the review
 
-**The last commit that was checked is be07e0c6, and it did not pass.** Of the 82 promises in [the list](../../docs/promise-list.md), 46 held, 24 were broken and 12 were not checked.
+**The last commit that was checked is be07e0c6, and it did not pass.** Of the 82 promises in [the list](../../testing/audit/promises.md), 46 held, 24 were broken and 12 were not checked.
 A tester who wrote none of the code ran [the audit](../../testing/audit/README.md) on it, with nothing in `IGNORE`. In 12 runs, clients made 7,078,450 calls and 774,217 fsyncs across 192 faults.
 
 - **No fsynced write was lost in those runs,** no read was stale, and every volume healed.
@@ -347,7 +347,7 @@ The README's other known issues were not run.
 ## The runs during the first fixes
 
 An engineer who wrote none of the fixes ran [the audit](../../testing/audit/README.md) while the first of them landed, and held its record against
-[the list of promises](../../docs/promise-list.md). **The check did not pass.** In 27 runs, clients made 19,053,936 calls and 2,004,189 fsyncs across 487 faults.
+[the list of promises](../../testing/audit/promises.md). **The check did not pass.** In 27 runs, clients made 19,053,936 calls and 2,004,189 fsyncs across 487 faults.
 No scan lacked an fsynced write, and every volume healed. The breaches that stood then were needless errors and long waits.
 
 Nothing was in `IGNORE` for any verdict. Each commit below got only some of the plans.

@@ -1,6 +1,6 @@
 # The third check of the promises after the review
 
-**The commit that was checked is 1e4479b7, and it did not pass.** Of the 82 promises in [the list](../../docs/promise-list.md), 49 held, 32 were broken and 1 was not checked.
+**The commit that was checked is 1e4479b7, and it did not pass.** Of the 82 promises in [the list](../../testing/audit/promises.md), 49 held, 32 were broken and 1 was not checked.
 A tester who wrote none of the code ran [the audit](../../testing/audit/README.md) on it, with nothing in `IGNORE`. In 17 runs, clients made 13,081,894 calls and 1,206,589 fsyncs across 337 faults.
 
 - **No fsynced write was lost in those runs,** no read was stale, and every volume healed.

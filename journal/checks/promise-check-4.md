@@ -1,6 +1,6 @@
 # The fourth check of the promises after the review
 
-**The commit that was checked is 1174fa56, and it did not pass.** Of the 82 promises in [the list](../../docs/promise-list.md), 36 held, 43 were broken and 3 were not checked.
+**The commit that was checked is 1174fa56, and it did not pass.** Of the 82 promises in [the list](../../testing/audit/promises.md), 36 held, 43 were broken and 3 were not checked.
 A tester who wrote none of the code ran [the audit](../../testing/audit/README.md) on it, with nothing in `IGNORE`. In 19 runs, clients made 9,678,567 calls and 920,774 fsyncs across 398 faults.
 
 - **No fsynced write was lost in those runs,** no read was stale, no lock had two holders, and every volume healed. Dovecot's clients compared 29,270 UIDs, and none was wrong.
