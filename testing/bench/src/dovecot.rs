@@ -24,6 +24,10 @@ pub struct Options {
     /// The client library, for Dovecot to preload
     #[arg(long, value_name = "PATH")]
     preload: Option<PathBuf>,
+    /// Look up each user with route.lua, at this URL for DIR, such as
+    /// `http://127.0.0.1:7480/locate/mail/`. Every user is then served here
+    #[arg(long, value_name = "URL")]
+    locate: Option<String>,
     #[command(flatten)]
     load: mailboxes::Options,
 }
@@ -48,8 +52,18 @@ impl Options {
             tempfile::Builder::new().permissions(Permissions::from_mode(0o755)).tempdir()?;
         // Dovecot replaces `%2u` with the first two characters of the user's name.
         let homes = dir.canonicalize()?.join("%2u");
-        let dovecot =
-            Dovecot::standalone(state.path(), &homes, self.format, self.preload.as_deref())?;
+        let routing = self.locate.as_ref().map(|url| {
+            format!(
+                "EMBERFS_LOCATE={url} EMBERFS_HOME=%2u/%u EMBERFS_NODE=1 EMBERFS_HOSTS=1=127.0.0.1"
+            )
+        });
+        let dovecot = Dovecot::standalone(
+            state.path(),
+            &homes,
+            self.format,
+            self.preload.as_deref(),
+            routing,
+        )?;
         let report =
             self.load.measure(load, Some(Server { lmtp: dovecot.lmtp, imap: dovecot.imap }));
         let mut warnings = dovecot.warnings();
@@ -103,7 +117,7 @@ pub fn compare(options: &Comparison) -> Result<()> {
                 let parent = way.map_or_else(|| site.cluster.dir().into(), |_| site.homes(1));
                 let preload = (way == Some(Way::Library)).then(|| site.cluster.preload());
                 let load = options.load(parent.join(format!("{format}-{name}-{round}")));
-                let run = Options { format, preload: preload.transpose()?, load };
+                let run = Options { format, preload: preload.transpose()?, locate: None, load };
                 let report = run.measure(Load::Lmtp)?;
                 report.verdict()?;
                 if way == Some(Way::Library) {

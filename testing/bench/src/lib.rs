@@ -13,6 +13,7 @@ mod load;
 mod mail;
 mod mailboxes;
 mod message;
+mod server;
 mod summary;
 mod sys;
 mod tree;
@@ -25,6 +26,8 @@ use mailboxes::Load;
 pub enum Command {
     /// Deliver mail from many processes, time each fsync, and check every byte
     Mail(mail::Options),
+    /// Offer one mail server's whole load, time its small fsynced writes, and check every answer
+    Server(server::Options),
     /// Deliver, list, read, flag and expunge mail in Maildirs, and check every answer
     Maildir(mailboxes::Options),
     /// Deliver to a store that has been aged, while mail is expunged as fast as it arrives
@@ -62,6 +65,7 @@ pub enum Command {
 pub fn run(command: Command) -> anyhow::Result<()> {
     match command {
         Command::Mail(options) => mail::run(&options),
+        Command::Server(options) => server::run(&options),
         Command::Floor(options) => floor::run(&options),
         Command::Hot(options) => hot::run(&options),
         Command::Dovecot(options) => dovecot::compare(&options),

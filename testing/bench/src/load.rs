@@ -87,6 +87,11 @@ impl Pace {
 
 /// What a worker does over and over.
 pub trait Operation {
+    /// In a mixed load, chooses the kind of operation for an arrival, or passes it over.
+    fn choose_kind(&mut self, _arrival: Duration) -> Option<usize> {
+        Some(0)
+    }
+
     /// The part that is not timed. Returns how many bytes the operation will write.
     fn prepare(&mut self, sequence: u64) -> io::Result<usize>;
 
@@ -132,6 +137,7 @@ pub fn drive(mut operation: impl Operation, pace: Pace, common: Common) -> Resul
             outcome.missed = if closed_loop { 0 } else { 1 + arrivals.count() as u64 };
             break;
         }
+        let Some(kind) = operation.choose_kind(arrival) else { continue };
         outcome.attempted += 1;
         let timed = operation.prepare(sequence).and_then(|bytes| {
             let began = wait_until(due, pace.spin);
@@ -140,7 +146,8 @@ pub fn drive(mut operation: impl Operation, pace: Pace, common: Common) -> Resul
             Ok((Sample::new(due.saturating_sub(start), due, began, now(), bytes), began))
         });
         match timed {
-            Ok((sample, began)) => {
+            Ok((mut sample, began)) => {
+                sample.kind = kind;
                 samples.push(sample);
                 if began >= reported + REPORT_EVERY {
                     worker::send(&Report::Samples(std::mem::take(&mut samples)))?;
@@ -175,7 +182,9 @@ fn wait_until(due: Duration, spin: Duration) -> Duration {
 
 /// What a group of like workers did.
 pub struct Measured {
+    /// Of the first kind of operation, and of the others in order.
     pub summary: Summary,
+    pub other_kinds: Vec<Summary>,
     pub outcomes: Vec<Outcome>,
     /// How many operations each completed, not counting the warm-up.
     pub counts: Vec<u64>,
@@ -193,16 +202,16 @@ pub fn measure<const N: usize>(groups: &[Vec<Job>; N], common: Common) -> Result
     let start = now() + START_DELAY;
     workers.iter_mut().try_for_each(|(_, worker)| worker.send(&start))?;
 
-    let tallies = [(); N].map(|()| Mutex::new(Tally::new(common)));
+    let tallies = [(); N].map(|()| Mutex::new(vec![Tally::new(common)]));
     let ends = thread::scope(|scope| {
         let listeners = workers.iter_mut().map(|(group, worker)| {
             let tally = &tallies[*group];
-            scope.spawn(move || listen(worker, tally))
+            scope.spawn(move || listen(worker, tally, common))
         });
         let listeners: Vec<_> = listeners.collect();
         while !listeners.iter().all(thread::ScopedJoinHandle::is_finished) {
             let (at, of) = (now().saturating_sub(start).as_secs(), common.length().as_secs());
-            let done = tallies[0].lock().expect("no panic").count();
+            let done = tallies[0].lock().expect("no panic")[0].count();
             progress(&format!("{at} of {of} s, {done} operations"));
             thread::sleep(Duration::from_millis(200));
         }
@@ -212,16 +221,29 @@ pub fn measure<const N: usize>(groups: &[Vec<Job>; N], common: Common) -> Result
     let mut ends = ends?.into_iter();
     Ok(std::array::from_fn(|group| {
         let (outcomes, counts): (Vec<_>, _) = ends.by_ref().take(groups[group].len()).unzip();
-        let summary = tallies[group].lock().expect("no panic").summarize(start, &outcomes);
-        Measured { summary, outcomes, counts }
+        let kinds = tallies[group].lock().expect("no panic");
+        let mut other_kinds: Vec<_> =
+            kinds.iter().map(|it| it.summarize(start, &outcomes)).collect();
+        Measured { summary: other_kinds.remove(0), other_kinds, outcomes, counts }
     }))
 }
 
-fn listen(worker: &mut Worker, tally: &Mutex<Tally>) -> Result<(Outcome, u64)> {
+fn listen(
+    worker: &mut Worker,
+    kinds: &Mutex<Vec<Tally>>,
+    common: Common,
+) -> Result<(Outcome, u64)> {
     let mut count = 0;
     loop {
         match worker.receive()? {
-            Report::Samples(samples) => count += tally.lock().expect("no panic").add(&samples),
+            Report::Samples(samples) => {
+                let mut kinds = kinds.lock().expect("no panic");
+                for sample in samples {
+                    let len = kinds.len().max(sample.kind + 1);
+                    kinds.resize_with(len, || Tally::new(common));
+                    count += kinds[sample.kind].add(&[sample]);
+                }
+            }
             Report::Done(outcome) => return Ok((outcome, count)),
         }
     }

@@ -18,12 +18,15 @@ pub struct Sample {
     wait: u64,
     service: u64,
     bytes: usize,
+    /// Each kind of operation is summed up apart.
+    pub kind: usize,
 }
 
 impl Sample {
     pub fn new(at: Duration, due: Duration, began: Duration, end: Duration, bytes: usize) -> Self {
         let until_end = |from| end.saturating_sub(from).as_nanos() as u64;
-        Self { at: at.as_nanos() as u64, wait: until_end(due), service: until_end(began), bytes }
+        let (at, wait, service) = (at.as_nanos() as u64, until_end(due), until_end(began));
+        Self { at, wait, service, bytes, kind: 0 }
     }
 }
 
@@ -134,7 +137,7 @@ impl Percentiles {
         Self { p50_us: at(0.5), p99_us: at(0.99), p999_us: at(0.999), max_us: at(1.0) }
     }
 
-    fn row(&self, name: &str) {
+    pub fn row(&self, name: &str) {
         let Self { p50_us, p99_us, p999_us, max_us } = self;
         println!("  {name:<14}{p50_us:>11.1}{p99_us:>11.1}{p999_us:>11.1}{max_us:>11.1}");
     }

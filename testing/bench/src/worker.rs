@@ -4,11 +4,12 @@ use std::io::{self, Read, Write};
 use std::process::{Child, Command, Stdio};
 
 use anyhow::{Context, Result};
+use nix::unistd::{Uid, setgid, setgroups, setuid};
 use rustix::process::{Signal, set_parent_process_death_signal};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::{floor, hot, mail, mailboxes};
+use crate::{floor, hot, mail, mailboxes, server};
 
 /// The first thing that a worker is told.
 #[derive(Debug, Serialize, Deserialize)]
@@ -17,6 +18,7 @@ pub enum Job {
     Hot(hot::Job),
     Floor(floor::Job),
     Mailboxes(mailboxes::Job),
+    Server(server::Job),
 }
 
 pub fn run() -> Result<()> {
@@ -26,7 +28,20 @@ pub fn run() -> Result<()> {
         Job::Hot(job) => job.run(),
         Job::Floor(job) => job.run(),
         Job::Mailboxes(job) => job.run(),
+        Job::Server(job) => job.run(),
     }
+}
+
+/// In a worker, gives up root, as a mail server's processes do.
+pub fn become_mail_owner() -> Result<()> {
+    if Uid::effective().is_root() {
+        let (uid, gid) = emberfs_mail::mail_owner();
+        setgroups(&[])?;
+        setgid(gid.into())?;
+        setuid(uid.into())?;
+    }
+    // A change of user clears it.
+    Ok(set_parent_process_death_signal(Some(Signal::KILL))?)
 }
 
 /// In a worker, the parent's next message.

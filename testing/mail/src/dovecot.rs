@@ -90,13 +90,14 @@ pub struct Dovecot {
 }
 
 impl Dovecot {
-    /// Starts a Dovecot that routes nobody, with its configuration and log in `dir`. `homes` may be
-    /// on any file system, and may contain Dovecot's variables.
+    /// Starts a Dovecot with its configuration and log in `dir`. `homes` may be on any file system,
+    /// and may contain Dovecot's variables. Given the variables for `route.lua`, it runs that.
     pub fn standalone(
         dir: &Path,
         homes: &Path,
         format: Format,
         preload: Option<&Path>,
+        routing: Option<String>,
     ) -> Result<Self> {
         let ports = [Port::reserve()?, Port::reserve()?];
         let [imap, lmtp] = ports.each_ref().map(Port::address);
@@ -107,7 +108,7 @@ impl Dovecot {
             preload: preload.map(Into::into),
             imap,
             lmtp,
-            routing: None,
+            routing,
             switches_user: false,
             overrides: "",
         })

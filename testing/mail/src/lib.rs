@@ -20,5 +20,5 @@ pub use dovecot::{Dovecot, Format, Way};
 pub use message::Message;
 pub use postfix::Postfix;
 pub use protocol::{Imap, Response, Sender};
-pub use server::make_homes;
+pub use server::{mail_owner, make_homes};
 pub use site::Site;

@@ -88,9 +88,11 @@ fn mail_survives_the_faults_of_the_takeover_benchmark_and_a_stale_node_fetches_o
 fn the_mixed_loads_check_their_answers_and_leave_nothing_behind() {
     let dir = tempfile::tempdir().unwrap();
     fs::set_permissions(dir.path(), PermissionsExt::from_mode(0o755)).unwrap();
-    for load in ["maildir", "aged", "lmtp", "imap", "imap --format mdbox"] {
-        let output =
-            bench(dir.path(), &format!("{load} --mailboxes 9 --rate 100")).output().unwrap();
+    for load in
+        ["maildir", "aged", "server", "server --idle 3", "lmtp", "imap", "imap --format mdbox"]
+    {
+        let pace = if load.starts_with("server") { "--percent 2" } else { "--rate 100" };
+        let output = bench(dir.path(), &format!("{load} --mailboxes 9 {pace}")).output().unwrap();
         let report = report(&output);
         assert!(output.status.success() && report["errors"] == 0, "{load}: {report}");
         assert!(report["ops"] != 0 && report["checked"]["messages"] != 0, "{load}: {report}");
@@ -110,6 +112,22 @@ fn a_message_that_vanishes_fails_the_maildir_mix() {
     while child.try_wait().unwrap().is_none() {
         for message in entries(dir.path().into()).flat_map(|run| entries(run.join("0/0/cur"))) {
             let _ = fs::remove_file(message);
+        }
+        thread::sleep(Duration::from_millis(1));
+    }
+    let output = child.wait_with_output().unwrap();
+    assert!(!output.status.success() && report(&output)["checked"]["wrong_files"] == 1);
+}
+
+#[test]
+fn a_log_that_loses_its_end_fails_the_server_load() {
+    let dir = tempfile::tempdir().unwrap();
+    fs::set_permissions(dir.path(), PermissionsExt::from_mode(0o755)).unwrap();
+    let mut command = bench(dir.path(), "server --mailboxes 3 --percent 2");
+    let mut child = command.stdout(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap();
+    while child.try_wait().unwrap().is_none() {
+        for run in dir.path().read_dir().unwrap().flatten() {
+            let _ = fs::File::options().write(true).truncate(true).open(run.path().join("0-0/log"));
         }
         thread::sleep(Duration::from_millis(1));
     }

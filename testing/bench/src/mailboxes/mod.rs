@@ -28,7 +28,7 @@ use crate::message::{Checked, Id};
 use crate::summary::Summary;
 use crate::worker;
 
-const ZIPF_EXPONENT: f64 = 0.99;
+pub const ZIPF_EXPONENT: f64 = 0.99;
 const MAILBOXES_PER_DIRECTORY: usize = 256;
 /// Dovecot's homes are spread over this many directories, `00` to `31`, which may be volumes.
 pub const HOME_DIRECTORIES: usize = 32;
@@ -218,6 +218,6 @@ impl Share {
     }
 }
 
-fn to_io(result: Result<()>) -> io::Result<()> {
+pub fn to_io(result: Result<()>) -> io::Result<()> {
     result.map_err(|error| io::Error::other(format!("{error:#}")))
 }
