@@ -5,6 +5,7 @@ One page for each decision: the problem, what was tried with its numbers, and wh
 ## The fsync
 
 - [What the benchmarks time](benchmarks.md)
+- [A benchmark of a server's whole load](server-load.md)
 - [The baseline](baseline.md)
 - [The core loop: one thread, and how it waits](core-loop.md)
 - [Shards: one node on many cores](shards.md)
@@ -20,6 +21,7 @@ One page for each decision: the problem, what was tried with its numbers, and wh
 - [Three throttles, or one fair queue](throttles.md)
 - [A burst that outlasts the disk](sustained-bursts.md)
 - [Cold mailboxes, and what the core does for a call](cold-mailboxes.md)
+- [Speed before release 0.3, and the targets that it missed](performance-figures.md)
 
 ## The two ways in
 
@@ -32,6 +34,9 @@ One page for each decision: the problem, what was tried with its numbers, and wh
 - [Real mail software](mail.md)
 - [What bounds a Maildir delivery, and Dovecot's](deliveries.md)
 - [The three commits of a Dovecot delivery](dovecot-commits.md)
+- [One lock for each lazy file](lazy-file-locks.md)
+- [One configuration of the mount](one-configuration.md)
+- [Refusing mappings](refusing-mappings.md)
 
 ## Sharing files
 
@@ -54,6 +59,12 @@ One page for each decision: the problem, what was tried with its numbers, and wh
 - [Upgrades: the version travels with the data](upgrades.md)
 - [The worst second of a long run](stalls.md)
 - [Figures for takeover, rejoin and a hot file](takeover-figures.md)
+- [One deadline for a system call, and a timeout that fails only that call](one-deadline.md)
+- [A restarted daemon releases its predecessor's leases](early-release.md)
+- [A catch-up costs what changed](catching-up.md)
+- [Background work that follows the size of the node](background-work.md)
+- [Retiring protocol version 1, and migrating a cluster of release 0.2](migration.md)
+- [What release 0.3 changed](release-0.3.md)
 
 ## The fleet
 
@@ -65,6 +76,9 @@ One page for each decision: the problem, what was tried with its numbers, and wh
 - [Every `EIO` has a cause](eio-causes.md)
 - [Backups: our own format, and not restic's](backups.md)
 - [What a local user could do, and what the kernel lets us refuse](local-users.md)
+- [Noticing a restore of etcd without asking etcd (V8)](watermarks.md)
+- [The trash, and sets of backups](trash.md)
+- [Experiments at scale, before release 0.3](scale-experiments.md)
 
 ## How we know
 
@@ -79,11 +93,12 @@ One page for each decision: the problem, what was tried with its numbers, and wh
 - [Auditing the promises on separate machines](checks/audit.md)
 - [From empty servers to moved mail](way-in.md)
 - [Revoking keys, and rotating the authority](keys.md)
+- [What would catch a breach of each promise, at release 0.3](checks-by-promise.md)
 
 ## Bugs
 
 A review of 3d6dfa5 confirmed over a hundred bugs. Each that has been fixed, or attempted, has a page: how it showed, its cause, the fix, its
-test and its cost. An id is the letter of the review's area and a number. [The README](../README.md#known-issues) lists those that are open.
+test and its cost. An id is the letter of the review's area and a number. [The known issues](../docs/known-issues.md) list those that are open.
 
 - [The promises, checked after the first fixes](checks/promise-check-1.md)
 - [The second check of the promises after the review](checks/promise-check-2.md)
@@ -347,3 +362,18 @@ test and its cost. An id is the letter of the review's area and a number. [The R
 - [V9. overlayfs could not copy up a file for a root without capabilities](bugs/v9-overlay-copy-up.md)
 - [Machines that race to move a directory get `ESTALE`](bugs/racing-moves-give-estale.md)
 - [The mount judged a file that was being written by its old mode](bugs/written-file-keeps-old-mode.md)
+
+### After release 0.3
+
+- [C5 closed. A lock passes on only after other volumes have revoked its tags](bugs/c5-revoke-before-granting.md)
+- [C14. A primary whose heartbeats alone get through was replaced too late](bugs/c14-only-heartbeats-get-through.md)
+- [H5: the bare mount commits a change before it returns](bugs/h5-commit-before-returning.md)
+- [M5: the gate's flag, and a kill without systemd](bugs/m5-gate-flags-and-holder.md)
+- [A flock outlasted its close](bugs/flock-outlasts-close.md)
+- [Under the library, a `flock` outlasted the close of a real descriptor](bugs/library-flock-outlasts-close.md)
+- [A program's descriptor number collided with the library's](bugs/library-descriptor-numbers.md)
+- [The library missed functions of the C library](bugs/library-misses-libc-functions.md)
+- [V25b. A stopped process was given the lock that it had waited for](bugs/v25-stopped-waiter-gets-lock.md)
+- [Backups trusted the store's listings](bugs/backups-trust-listings.md)
+- [A new node took no backups, and the alert could not fire](bugs/new-node-takes-no-backups.md)
+- [Dovecot's protections are defaults, and `status` reports three more faults](bugs/unsafe-defaults.md)

@@ -10,7 +10,7 @@
 
 **Problem.** The simulator runs the protocols, but not the kernel, libc, the library, threads or
 files, and a promise is kept or broken at a system call. `emberfs check` is the same workload and the
-same rules on real processes. [docs/promises.md](../docs/promises.md) lists what each rule is for.
+same rules on real processes. [checks-by-promise.md](checks-by-promise.md) lists what each rule is for.
 
 ## How it records
 
@@ -112,5 +112,5 @@ check counts those apart. The longest in the runs above was 5.9 s. Both have [si
 
 Separate machines, real etcd and real loss of power: `record` and `verify` are for those, and have been
 run only against a cluster on one machine. Changes of membership, damaged disks and clocks that drift
-or step are not among the faults. The end of [docs/promises.md](../docs/promises.md) lists the calls
+or step are not among the faults. The end of [checks-by-promise.md](checks-by-promise.md) lists the calls
 that the workload does not make.

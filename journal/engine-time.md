@@ -5,7 +5,7 @@
 >   code is compiled, or which threads come first.
 > - **Decision.** One polling budget and one credential check for each process, a cache of file contents,
 >   link-time optimization, and a higher priority for the threads that join under a burst.
->   [performance.md](../docs/performance.md) has the result.
+>   [performance-figures.md](performance-figures.md) has the result.
 
 The figures on this page are from single runs of 4 to 8 s, because some seventy variants were tried. They
 chose the direction, and runs of one variant differed by up to a fifth. *Idle* means an idle virtual machine with 32

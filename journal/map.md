@@ -79,7 +79,7 @@ finds the old one, the swap is sent again. Comparing by value also spared the re
 
 With etcd's defaults, a frozen leader now costs 1.0 to 1.9 s, which is its election, and once 2.8 s,
 which we take for two. So the flags are needed too: with them the worst of 27 was 1.3 s
-([docs/scale.md](../docs/scale.md)).
+([scale-experiments.md](scale-experiments.md)).
 
 ## Claiming early
 
@@ -132,7 +132,7 @@ answer came too late, and the copy asked again.
 
 Swaps now go first, the newest request goes before older ones, and a node has four reads under way. We did not try
 exponential backoff, which would delay takeovers after a short outage of etcd.
-[scale.md](../docs/scale.md) has the same test after the change.
+[scale-experiments.md](scale-experiments.md) has the same test after the change.
 
 ## What is not done
 

@@ -7,7 +7,7 @@
 > - **Decision.** Groups of twelve, a planner on each primary, and notifications only to a volume's
 >   copies. Losing a rack then causes 3,840 notifications, where it caused 1.5 million.
 
-The figures, and the commands for them, are in [docs/scale.md](../docs/scale.md). All times were taken
+The figures, and the commands for them, are in [scale-experiments.md](scale-experiments.md). All times were taken
 on an overloaded machine.
 
 ## Groups that nobody stores

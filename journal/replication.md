@@ -4,7 +4,7 @@
 >   volume's first start.
 > - **Options.** Four procedures, or one.
 > - **Decision.** One election serves all four. In virtual time, 30 volumes were served again within
->   100 ms of the lease's end. [docs/replication.md](../docs/replication.md) compares the protocol
+>   100 ms of the lease's end. [The design](../docs/design.md#compared-with-raft) compares the protocol
 >   with Raft.
 
 `crates/replication` commits records, keeps the volume lease, chooses primaries and catches copies

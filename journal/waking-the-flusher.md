@@ -68,4 +68,4 @@ These figures are of the patch, which had the same design as the code that we ke
 
 The dispatcher held the FUSE session's lock while it read each request from the kernel, and a shard needs that lock several times for each request.
 It now reads first. Switching between the two in one idle run, with 5 s for each, gave 34,400 deliveries with the lock held and 41,000 without, or 39,400 with the flusher
-sharing the processor too. [performance.md](../docs/performance.md#the-bare-mount) compares the result with 36a99df.
+sharing the processor too. [performance.md](performance-figures.md#the-bare-mount) compares the result with 36a99df.

@@ -16,7 +16,7 @@ The kernel answers these calls from its cached pages and size, without a request
 ## Fix
 
 At first the daemon refused to fill the cache for anything but a mapping. That ended most old bytes, but not the false end of file, and it made `sendfile` unusable. A node that cannot have the gate still works
-[that way](../../docs/semantics.md#without-the-gate).
+that way, until [that mode was removed](../one-configuration.md).
 
 Each of these calls first waits for fanotify's `FAN_ACCESS_PERM`, if somebody listens. The invalidator now does (`fuse/src/page_cache/gate`), and looks at the caller's system call.
 

@@ -6,7 +6,7 @@
 >   and bursts on five slow disks failed 27 small calls. Just before, on 225b3df, the longest call took 8.5 s, and some reads of damaged blocks failed.
 >   The one later change, 29d33f0, was not audited, and in a short trial such reads still failed.
 
-Each audit was made by someone who wrote none of the system. The promises are listed in [promises.md](../../docs/promises.md), and
+Each audit was made by someone who wrote none of the system. The promises are listed in [promises.md](../checks-by-promise.md), and
 [scripts/audit](../../scripts/audit/README.md) has the schedules and the judge.
 
 ## How
@@ -128,7 +128,7 @@ Four of 530,000 failed at 6f96947, two of them because of a hung shared area und
 - An upgrade between two different commits. Both builds came from one, and differ in their protocol version.
 - Revoking a key under load, stepped clocks, a restored etcd, `give-up`, rot in a journal, Postfix, and mdbox.
 - The test of 120 machines. It ran on cbe7590, before the shards' heartbeats were aligned.
-- All that [promises.md](../../docs/promises.md) lists as not checked under faults. The recorder's rules are the project's own. We read the judge and most of the rules, but planted no fault in them.
+- All that [promises.md](../checks-by-promise.md) lists as not checked under faults. The recorder's rules are the project's own. We read the judge and most of the rules, but planted no fault in them.
 
 ## The earlier audits
 

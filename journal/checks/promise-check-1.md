@@ -87,7 +87,7 @@ Apart from `far-fence`, none of these showed on the new code. The run of `n-kill
 
 ## Verdicts
 
-"Held" means that these runs showed no breach. It is no proof, and it does not clear [the known issues](../../README.md#known-issues), whose directed cases break many of the same promises. Those remain bugs.
+"Held" means that these runs showed no breach. It is no proof, and it does not clear [the known issues](../../docs/known-issues.md), whose directed cases break many of the same promises. Those remain bugs.
 
 | promise | verdict | |
 | --- | --- | --- |

@@ -9,7 +9,7 @@ A tester who wrote none of the code ran [the audit](../../testing/audit/README.m
 - **Other testers' directed cases lost data on the same commit.** They are [listed below](#what-other-testers-found), and the verdicts count them.
 - **Of the review's 149 cases that we ran, 142 pass.** Four show their bug: H5, M12, M8b and U9. Three can no longer set up their case.
 
-"Held" means that nothing in this check broke the promise, which is not a proof. The README's [known issues](../../README.md#known-issues) break further promises, and some of them lose data.
+"Held" means that nothing in this check broke the promise, which is not a proof. The README's [known issues](../../docs/known-issues.md) break further promises, and some of them lose data.
 Those that have only a Rust test were not run here. Changes after be07e0c6 are not covered. The checks of earlier commits follow this one, with the latest first.
 
 ## The check of be07e0c6

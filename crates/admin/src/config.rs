@@ -87,10 +87,10 @@ pub struct Config {
     /// Whether directory changes are durable before their calls return.
     ///
     /// With it, a name survives a crash although nobody synced its directory. It is off because
-    /// every such call then waits for a commit, which POSIX does not ask for. Turn it on for
-    /// Postfix, and for any other program that never syncs a directory. Neither its gain nor its
-    /// cost was measured, and it has no journal entry of its own: `journal/mail.md` is about the
-    /// mail software, and `docs/mail.md` gives the reason.
+    /// every such call then waits for a commit, which POSIX does not ask for. Mail software does
+    /// not need it, since the link or rename of a synced file is committed anyway. Turn it on for
+    /// a program that relies on other names without syncing their directory. Neither its gain nor
+    /// its cost was measured, and it has no journal entry of its own (`journal/mail.md`).
     #[serde(default)]
     pub dirsync: bool,
     /// Whether `CLOCK_BOOTTIME` counts the time for which the machine is paused. See

@@ -1,8 +1,10 @@
-# The promises, and what would catch a breach
+# What would catch a breach of each promise, at release 0.3
+
+This list was made to find the promises that no test protected. [testing.md](../docs/testing.md) describes today's checks.
 
 Every promise that the requirements, the README and the other pages here make, listed from those
-texts alone. [journal/check.md](../journal/check.md) has what checking them found,
-and [journal/checks/audit.md](../journal/checks/audit.md) the same on separate machines.
+texts alone. [journal/check.md](check.md) has what checking them found,
+and [journal/checks/audit.md](checks/audit.md) the same on separate machines.
 
 ## The checks
 
@@ -37,7 +39,7 @@ exhaustively at a small size. Other names are of tests: under `testing/system/te
 
 The 5 s run from when the call began, whatever faults it meets. Only a wait for a lock is excused, and
 a call whose own node or process was stopped. `engine`'s `deadlines` has the cases of several faults in turn.
-Slow disks, and a long queue for one file, [can still break that](../journal/deadlines.md#stalls).
+Slow disks, and a long queue for one file, [can still break that](deadlines.md#stalls).
 
 ## Commit and order
 
@@ -102,7 +104,7 @@ Slow disks, and a long queue for one file, [can still break that](../journal/dea
 | R14. A copy keeps its old state until an import is whole, so a second fault meanwhile loses nothing. | **Durable**; `replication`'s `catch_up`; `store`'s model; sim |
 | R17. A volume never restarts empty or older without `accept-loss`. | `node/damage`; sim; `emberfs check` |
 | R18. Damage is never served or taken for absence, and is repaired while any copy is sound. | `node/damage`; `rocks/service`; sim; `emberfs check`; the audit, on two copies at once |
-| R18. An import, a move or a replacement does not erase the last sound version of a block or a row. | `replication`'s `catch_up`; `store`'s `cases`; `rocks/service`; sim; [with exceptions](known-issues.md#faults) |
+| R18. An import, a move or a replacement does not erase the last sound version of a block or a row. | `replication`'s `catch_up`; `store`'s `cases`; `rocks/service`; sim; [with exceptions](../docs/known-issues.md#limits) |
 | R18. A replaced copy is erased only while all three members are sound, even if they have restarted. | `node/damage`; `replication`'s `catch_up` |
 | A sound primary hands over only to a sound replica, unless its own disk is sick. | `replication`'s `moves`; the audit moves volumes while disks rot |
 | A block that is damaged on every copy gives `EIO`, and the rest of its file and volume go on. | `node/damage` |
@@ -173,7 +175,7 @@ Slow disks, and a long queue for one file, [can still break that](../journal/dea
 | promise | caught by |
 | --- | --- |
 | A dead node's copies are rebuilt, in other racks, so that a second may die. | `fleet`; the audit, which destroys one of twelve racks |
-| The map recovers from an overload, and a whole fleet can start at once. | `map`'s `backends`; 110 machines in [scale.md](scale.md) |
+| The map recovers from an overload, and a whole fleet can start at once. | `map`'s `backends`; 110 machines in [scale.md](../docs/scale.md) |
 | Many `volume create` commands can run at once. | the audit ran 110 on five nodes, against etcd |
 | Moving, draining and rebalancing fail no call, and a departed copy is erased only once three are sound. | `fleet`; sim |
 | A path does not lead through another volume's primary. | `fleet`; **Deadline** with two of the top volume's copies frozen |
@@ -191,14 +193,14 @@ Slow disks, and a long queue for one file, [can still break that](../journal/dea
 
 ## Promised, and seen broken
 
-Each such promise is a bug, and is among [the known issues](../README.md#known-issues). [The last check](../journal/checks/promise-check-4.md) has a verdict on every promise.
+Each such promise is a bug, and is among [the known issues](../docs/known-issues.md). [The last check](checks/promise-check-4.md) has a verdict on every promise.
 
 ## Promised, and not checked under faults
 
 This list is of the checks above. [The outside audit](../testing/audit/README.md) makes many of these calls, and has more kinds of fault.
 
 - That a flush reaches a real disk's stable storage. On one machine a loss of power is imitated only
-  for the journal. [The audit](../journal/checks/audit.md) dropped every unsynced write of virtual machines.
+  for the journal. [The audit](checks/audit.md) dropped every unsynced write of virtual machines.
 - `O_SYNC`, `fallocate`, hard links, renames over a name or of a directory, byte-range and shared
   locks, and writers with several threads. Only tests without faults use them.
 - Damage to the same block on all three copies, or to a block's last sound copy while it is imported. The audit damages two nodes at random,
