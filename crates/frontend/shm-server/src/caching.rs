@@ -7,13 +7,14 @@ use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 
 use emberfs_cache::{Batch, Identity, Source};
 use emberfs_shm::{FileCall, READ_MAX, Slot};
-use emberfs_types::{Caller, FileId, Op, Reply};
+use emberfs_types::{Caller, Op, Reply};
 
 use crate::Server;
 use crate::channel::ChannelId;
 use crate::credentials::Credentials;
-use crate::directories::list;
 use crate::files::{FileRequest, checked};
+use crate::listings::list;
+use crate::paths::Job;
 
 /// A process gets entries with so many replies after its last cache miss. That is more than a run of
 /// stat-ahead, during which `tar` only opens files.
@@ -38,7 +39,7 @@ impl Demand {
 
 impl Credentials {
     /// Which names a process may look up depends on nothing but its user and groups.
-    fn identity(&self) -> Option<Identity> {
+    pub(crate) fn identity(&self) -> Option<Identity> {
         let Caller { uid, gid, ref groups, .. } = self.caller;
         let hasher = BuildHasherDefault::<DefaultHasher>::default();
         let number = hasher.hash_one((uid, gid, groups.as_ref()?));
@@ -48,25 +49,21 @@ impl Credentials {
 }
 
 impl Server {
-    /// Attaches the entries for a call on a path. `steps` are its lookups, and its other calls to the
-    /// engine that succeeded.
+    /// Attaches the entries for a call on a path.
     pub(crate) fn attach_for_path(
         &mut self,
         (id, slot): (ChannelId, Slot),
-        credentials: &Credentials,
-        steps: &[(FileId, Op)],
+        Job { walk, identity }: &Job,
         source: &mut dyn Source,
     ) {
         let channel = self.channels.get_mut(&id).expect("a channel outlives its calls");
+        let steps = walk.steps();
         let only_looks = steps.iter().all(|(_, op)| matches!(op, Op::Lookup(_) | Op::GetAttr));
-        if !channel.demand.note_reply(only_looks) {
+        if !channel.demand.note_reply(only_looks) || identity.is_none() {
             return;
         }
-        // A job without an identity was the node's own, and may have reached files that the process
-        // may not.
-        let identity @ Some(_) = credentials.identity() else { return };
         let loggers = &self.open_files.loggers;
-        let mut batch = Batch::new(source, loggers, &credentials.caller, identity, READ_MAX);
+        let mut batch = Batch::new(source, loggers, walk.caller(), *identity, READ_MAX);
         // Such a call has missed the process's cache, perhaps at a name that the node did not look up.
         if only_looks {
             for (dir, name) in channel.dentries.names() {

@@ -1,25 +1,37 @@
-//! Calls on paths.
+//! Calls on paths: starts their walks, and replies when those end.
 
 use bytes::Bytes;
-use emberfs_cache::Source;
+use emberfs_cache::{Identity, Source};
 use emberfs_host::Handles;
 use emberfs_shm::{Attributes, Hints, Outcome, PathCall, Slot, Start};
-use emberfs_types::{
-    Answer, Create, Errno, FileId, Handle, Inode, Kind, Name, Op, R_OK, RenameMode, SetAttr,
-    SetTime, W_OK, X_OK,
-};
+use emberfs_types::{Answer, Errno, FileId, Kind, LockOwner, Op, SetAttr, VolumeId, W_OK};
+use emberfs_walk::{Conclusion, PathOp, Place, Progress, Rights, Walk};
 
 use crate::channel::ChannelId;
-use crate::files::truncation;
+use crate::credentials::Credentials;
 use crate::open_files::OpenFile;
-use crate::walk::{Conclusion, Job, Progress, Reached, Stop, Walker, decline_unless, found};
-use crate::{Awaited, Server, Tree};
+use crate::{Awaited, Server};
 
-const SET_ID: u16 = 0o6000;
-const DONE: Conclusion = Conclusion::Outcome(Outcome::Done);
+/// The engine's view of the directory tree, taken after the current calls began.
+#[derive(Clone, Copy)]
+pub struct Tree<'a> {
+    /// Changes whenever a path may have come to name another file, or to deny access to some user.
+    pub dentry_generation: u64,
+    /// Whether this node is a volume's primary, so that no such change is made without it.
+    pub leads: &'a dyn Fn(VolumeId) -> bool,
+    /// The path of a volume's top directory, below the mount.
+    pub path_of: &'a dyn Fn(VolumeId) -> Option<String>,
+    /// Whether an owner on this node may hold a lock on a file.
+    pub may_hold_lock: &'a dyn Fn(FileId, LockOwner) -> bool,
+}
 
-/// A path and where it starts.
-struct Place(Reached, Bytes);
+/// A call on a path that is under way.
+pub struct Job {
+    pub walk: Walk,
+    /// Under which the process may cache names. The node's own walks have none, and may reach files
+    /// that the process may not.
+    pub identity: Option<Identity>,
+}
 
 impl Server {
     /// The job that makes a call, if the process's credentials can be established.
@@ -55,19 +67,41 @@ impl Server {
                     .map(|_| file),
                 _ => authenticator.locate(start, &self.host),
             };
-            Ok(Place(Reached::start(file.ok_or(Outcome::Declined)?), path))
+            Ok::<_, Outcome>(Place(file.ok_or(Outcome::Declined)?, path))
         };
-        let to = match call {
-            PathCall::Link { to, .. } | PathCall::Rename { to, .. } => to,
-            _ => Start::Mount,
+        let first = place(start, first)?;
+        let op = match call {
+            PathCall::Stat { follow } => PathOp::Stat { place: first, follow },
+            PathCall::Access { mask, follow, effective } => {
+                PathOp::Access { place: first, mask, follow, effective }
+            }
+            PathCall::ReadLink => PathOp::ReadLink(first),
+            PathCall::Open { flags, mode } => {
+                PathOp::Open { place: first, flags, mode, handle: handles.allocate() }
+            }
+            PathCall::Enter => return Err(Outcome::Declined),
+            PathCall::SetAttributes { attributes, follow } => {
+                let Attributes { mode, uid, gid, atime, mtime } = attributes;
+                let change = SetAttr { mode, uid, gid, atime, mtime, ..SetAttr::default() };
+                PathOp::SetAttributes { place: first, change, follow }
+            }
+            PathCall::MakeDirectory { mode } => PathOp::MakeDirectory { place: first, mode },
+            PathCall::Symlink => PathOp::Symlink { place: first, target: second },
+            PathCall::Remove { directory } => PathOp::Remove { place: first, directory },
+            PathCall::Link { to, follow } => {
+                PathOp::Link { from: first, to: place(to, second)?, follow }
+            }
+            PathCall::Rename { to, replace } => {
+                PathOp::Rename { from: first, to: place(to, second)?, replace }
+            }
         };
-        let (first, second) = (place(start, first)?, place(to, second)?);
-        let handle = if opens { handles.allocate() } else { Handle::default() };
-        let dentries = std::mem::take(&mut channel.dentries).renewed(&credentials.caller, tree);
-        credentials.caller.task = emberfs_types::Task::Walk(self.now.0 as u32);
-        Ok(Job::new(credentials, dentries, self.directories.clone(), move |walker| async move {
-            walker.run(call, first, second, handle).await
-        }))
+        let identity = credentials.identity();
+        let Credentials { mut caller, is_real, umask, point, .. } = credentials;
+        let dentries = std::mem::take(&mut channel.dentries);
+        let dentries = dentries.renewed(&caller, tree.dentry_generation, tree.leads);
+        caller.task = emberfs_types::Task::Walk(self.now.0 as u32);
+        let rights = Rights { caller, is_real, umask, point };
+        Ok(Job { walk: Walk::new(op, rights, dentries, self.directories.clone()), identity })
     }
 
     /// Starts a job, or gives it the answer to its last call.
@@ -80,15 +114,15 @@ impl Server {
     ) {
         let (answer, mut source) = answer.unzip();
         let (process, exited) = (self.channel(id).process, self.channel(id).exited);
-        let conclusion = match job.advance(answer) {
+        let conclusion = match job.walk.advance(answer) {
             // The engine has already handled the process's exit, and would never free the state of
             // a further call.
-            _ if exited => Conclusion::Outcome(Outcome::Declined),
+            _ if exited => Conclusion::Declined,
             Progress::Ask(call) if self.channel(id).declines(slot, &call.op) => {
-                Conclusion::Outcome(Outcome::Declined)
+                Conclusion::Declined
             }
             Progress::Ask(call) if call.op.mutates() && self.channel(id).is_abandoned(slot) => {
-                Conclusion::Outcome(Outcome::Failed(Errno::EIO))
+                Conclusion::Failed(Errno::EIO)
             }
             // A search through a huge directory must not keep the shard from other calls.
             Progress::Ask(call) if matches!(call.op, Op::List { .. }) => {
@@ -103,26 +137,16 @@ impl Server {
             }
             Progress::Done(conclusion) => conclusion,
         };
-        let opened = job.opened();
-        self.channel(id).dentries = job.take_dentries();
-        let attach = |server: &mut Self, source: Option<&mut dyn Source>| {
-            if let Some(source) = source {
-                server.attach_for_path((id, slot), job.credentials(), &job.steps, source);
-            }
-        };
-        match conclusion {
-            Conclusion::Outcome(outcome) => {
-                if let Some((file, handle)) = opened {
-                    self.release(process, file, handle);
-                }
-                if outcome != Outcome::Declined {
-                    attach(self, source);
-                }
-                self.reply(id, slot, &outcome, &[]);
-            }
-            Conclusion::Data(data) => self.reply_with_data(id, slot, data),
+        let opened = job.walk.opened();
+        self.channel(id).dentries = job.walk.take_dentries();
+        let outcome = match conclusion {
+            Conclusion::Declined => Outcome::Declined,
+            Conclusion::Failed(errno) => Outcome::Failed(errno),
+            Conclusion::Done => Outcome::Done,
+            Conclusion::Found(file, inode) => Outcome::Found(file, inode),
+            Conclusion::Data(data) => return self.reply_with_data(id, slot, data),
             Conclusion::Opened { inode, access, created } => {
-                let (file, handle) = opened.expect("the job has opened a file");
+                let (file, handle) = opened.expect("the walk has opened a file");
                 let is_directory = inode.kind == Kind::Directory;
                 let open = OpenFile { process, file, handle, access, is_directory };
                 let open = self.open_files.add_lazy(open);
@@ -130,184 +154,16 @@ impl Server {
                 self.open_file(id, (file, open), 0);
                 let token = (source.as_deref_mut().filter(|_| created && access & W_OK != 0))
                     .map(|source| self.token_after_create(id, (file, open), source));
-                attach(self, source);
-                self.reply(id, slot, &Outcome::Opened { file, inode, open, created, token }, &[]);
+                Outcome::Opened { file, inode, open, created, token }
             }
-        }
-    }
-}
-
-impl Walker {
-    /// Makes a call. If it opens a file, that gets `handle`.
-    async fn run(
-        &self,
-        call: PathCall,
-        place: Place,
-        other: Place,
-        handle: Handle,
-    ) -> Result<Conclusion, Stop> {
-        match call {
-            PathCall::Stat { follow } => {
-                let (file, inode) = self.reach(place, follow).await?;
-                Ok(Conclusion::Outcome(Outcome::Found(file, inode)))
-            }
-            PathCall::Access { mask, follow, effective } => {
-                decline_unless(effective || self.credentials.is_real)?;
-                let (_, inode) = self.reach(place, follow).await?;
-                // The right to execute a file also depends on the mount.
-                decline_unless(mask & X_OK == 0 || inode.kind == Kind::Directory)?;
-                decline_unless(self.permits(&inode, mask)).map(|()| DONE)
-            }
-            PathCall::ReadLink => {
-                let (file, inode) = self.reach(place, false).await?;
-                if inode.kind != Kind::Symlink {
-                    return Err(Stop::Fail(Errno::EINVAL));
-                }
-                self.target(file).await.map(Conclusion::Data)
-            }
-            PathCall::Open { flags, mode } => self.open(place, flags, mode, handle).await,
-            PathCall::Enter => Err(Stop::Decline),
-            PathCall::SetAttributes { attributes, follow } => {
-                let (file, inode) = self.reach(place, follow).await?;
-                let Attributes { mode, uid, gid, atime, mtime } = attributes;
-                // Only the kernel knows who may keep set-id bits.
-                decline_unless((inode.mode | mode.unwrap_or(0)) & SET_ID == 0)?;
-                let change = SetAttr { mode, uid, gid, atime, mtime, ..SetAttr::default() };
-                let is_valid = |time| match time {
-                    Some(SetTime::At(time)) => time.nanos < 1_000_000_000,
-                    _ => true,
-                };
-                decline_unless(change != SetAttr::default() && is_valid(atime) && is_valid(mtime))?;
-                self.ask(file, Op::SetAttr(change)).await.map(|_| DONE)
-            }
-            PathCall::MakeDirectory { mode } => {
-                let (dir, name) = self.vacancy(place).await?;
-                let mode = mode & 0o1777 & !self.credentials.umask;
-                self.create(dir, name, Kind::Directory, mode, Bytes::new()).await.map(|_| DONE)
-            }
-            PathCall::Symlink => {
-                decline_unless(!other.1.is_empty())?;
-                let (dir, name) = self.vacancy(place).await?;
-                self.create(dir, name, Kind::Symlink, 0o777, other.1).await.map(|_| DONE)
-            }
-            PathCall::Remove { directory } => {
-                let (dir, name) = self.parent(place.0, place.1).await?;
-                if directory {
-                    let (victim, _) = self.lookup(dir, &name).await?;
-                    decline_unless(!self.directories.kernel_may_know(victim))?;
-                }
-                self.ask(dir.file, Op::Remove { name, directory }).await.map(|_| DONE)
-            }
-            PathCall::Link { follow, .. } => {
-                let (target, _) = self.reach(place, follow).await?;
-                let (dir, name) = self.vacancy(other).await?;
-                decline_unless(target.volume == dir.volume)?;
-                self.ask(dir, Op::Link { name, target: target.inode }).await.map(|_| DONE)
-            }
-            PathCall::Rename { replace, .. } => self.rename(place, other, replace).await,
-        }
-    }
-
-    async fn reach(
-        &self,
-        Place(start, path): Place,
-        follow: bool,
-    ) -> Result<(FileId, Inode), Stop> {
-        let reached = self.resolve(start, path, follow).await?;
-        Ok((reached.file, self.inode(reached).await?))
-    }
-
-    /// The directory and name for something new. A junction takes up a name too.
-    async fn vacancy(&self, Place(start, path): Place) -> Result<(FileId, Name), Stop> {
-        let (dir, name) = self.parent(start, path).await?;
-        match self.lookup(dir, &name).await {
-            Ok(_) => Err(Stop::Fail(Errno::EEXIST)),
-            Err(Stop::Fail(Errno::ENOENT)) => Ok((dir.file, name)),
-            Err(stop) => Err(stop),
-        }
-    }
-
-    async fn create(
-        &self,
-        dir: FileId,
-        name: Name,
-        kind: Kind,
-        mode: u16,
-        target: Bytes,
-    ) -> Result<(FileId, Inode), Stop> {
-        self.find(dir, Op::Create(Create { name, kind, mode, device: 0, target })).await
-    }
-
-    async fn open(
-        &self,
-        place: Place,
-        flags: i32,
-        mode: u16,
-        handle: Handle,
-    ) -> Result<Conclusion, Stop> {
-        let has = |flag| flags & flag != 0;
-        let access = match flags & libc::O_ACCMODE {
-            libc::O_RDONLY if !has(libc::O_TRUNC) => R_OK,
-            libc::O_WRONLY => W_OK,
-            libc::O_RDWR => R_OK | W_OK,
-            _ => return Err(Stop::Decline),
         };
-        let (file, inode) = if has(libc::O_CREAT) {
-            let (dir, name) = self.parent(place.0, place.1).await?;
-            let Some(found) = self.existing(dir, &name, has(libc::O_EXCL)).await? else {
-                let mode = mode & 0o7777 & !self.credentials.umask;
-                decline_unless(mode & SET_ID == 0)?;
-                let create =
-                    Create { name, kind: Kind::File, mode, device: 0, target: Bytes::new() };
-                return match self.open_with(dir.file, handle, Op::Create(create)).await {
-                    Err(Stop::Fail(Errno::EEXIST)) if !has(libc::O_EXCL) => Err(Stop::Decline),
-                    opened => Ok(Conclusion::Opened { inode: opened?.1, access, created: true }),
-                };
-            };
-            found
-        } else {
-            self.reach(place, !has(libc::O_NOFOLLOW)).await?
-        };
-        match inode.kind {
-            Kind::Directory => decline_unless(access == R_OK && !has(libc::O_CREAT))?,
-            Kind::File if has(libc::O_DIRECTORY) => return Err(Stop::Fail(Errno::ENOTDIR)),
-            // The kernel keeps a running program from being written, and judges set-id bits.
-            Kind::File => decline_unless(access == R_OK || inode.mode & (SET_ID | 0o111) == 0)?,
-            _ => return Err(Stop::Decline),
+        if let Some((file, handle)) = opened.filter(|_| !matches!(outcome, Outcome::Opened { .. }))
+        {
+            self.release(process, file, handle);
         }
-        let (_, mut inode) = self.open_with(file, handle, Op::Open { access }).await?;
-        if has(libc::O_TRUNC) {
-            let truncate = Op::SetAttr(truncation(0));
-            inode = found(self.call(file, Some(handle), truncate).await?).1;
+        if let Some(source) = source.filter(|_| outcome != Outcome::Declined) {
+            self.attach_for_path((id, slot), &job, source);
         }
-        Ok(Conclusion::Opened { inode, access, created: false })
-    }
-
-    /// The file that an `O_CREAT` is to open instead of creating one.
-    async fn existing(
-        &self,
-        dir: Reached,
-        name: &Name,
-        exclusive: bool,
-    ) -> Result<Option<(FileId, Inode)>, Stop> {
-        match self.lookup(dir, name).await {
-            Ok(_) if exclusive => Err(Stop::Fail(Errno::EEXIST)),
-            Ok(found) => {
-                decline_unless(!self.is_suspect(dir, &found.1).await?).map(|()| Some(found))
-            }
-            Err(Stop::Fail(Errno::ENOENT)) => Ok(None),
-            Err(stop) => Err(stop),
-        }
-    }
-
-    async fn rename(&self, from: Place, to: Place, replace: bool) -> Result<Conclusion, Stop> {
-        let (dir, name) = self.parent(from.0, from.1).await?;
-        let (to_dir, to_name) = self.parent(to.0, to.1).await?;
-        decline_unless(dir.file.volume == to_dir.file.volume)?;
-        let (moved, inode) = self.lookup(dir, &name).await?;
-        decline_unless(inode.kind != Kind::Directory || !self.directories.kernel_may_know(moved))?;
-        let mode = if replace { RenameMode::Replace } else { RenameMode::NoReplace };
-        let rename = Op::Rename { name, to_dir: to_dir.file.inode, to_name, mode };
-        self.ask(dir.file, rename).await.map(|_| DONE)
+        self.reply(id, slot, &outcome, &[]);
     }
 }

@@ -1,4 +1,4 @@
-//! Lists directories, and keeps the kernel's paths for them correct.
+//! Keeps the kernel's paths for directories correct.
 //!
 //! The kernel remembers the path of each directory that is in use, for `getcwd` and `..`. So a lazy
 //! directory is upgraded through its current path, which [`Walker::locate`] computes from the open
@@ -8,11 +8,11 @@
 use std::hash::BuildHasher;
 use std::sync::{Mutex, MutexGuard};
 
-use emberfs_shm::{OpenId, Probe, READ_MAX};
-use emberfs_types::{Cookie, Entry, Errno, FileId, InodeId, Name, Op, Reply, with_dots};
+use emberfs_types::{Cookie, Errno, FileId, InodeId, Name, Op, Reply};
 use rustc_hash::{FxBuildHasher, FxHashMap};
 
-use crate::walk::{Conclusion, Stop, Walker, found};
+use crate::Conclusion;
+use crate::walker::{Stop, Walker, found};
 
 /// How many names are asked of the engine at once. It gives fewer only at the end of a directory.
 pub const PAGE: u32 = 512;
@@ -50,7 +50,7 @@ impl Directories {
         self.0.lock().expect("a panic ends the daemon")
     }
 
-    pub fn note_name(&self, dir: FileId, name: &[u8]) {
+    pub(crate) fn note_name(&self, dir: FileId, name: &[u8]) {
         let names = &mut self.state().names;
         if names.len() == NAMES_MAX {
             names.clear();
@@ -68,16 +68,18 @@ impl Directories {
         removed.insert(dir, parent);
     }
 
+    /// Whether a directory has been located after its removal from `parent`.
     pub fn was_removed_from(&self, dir: FileId, parent: FileId) -> bool {
         self.state().removed.get(&dir) == Some(&parent)
     }
 
+    /// Notes that a reply through the mount has named a directory.
     pub fn note_shown_to_kernel(&self, dir: FileId) {
         let (word, bit) = filter_bit(dir);
         self.state().shown_to_kernel[word] |= bit;
     }
 
-    pub fn kernel_may_know(&self, dir: FileId) -> bool {
+    pub(crate) fn kernel_may_know(&self, dir: FileId) -> bool {
         let (word, bit) = filter_bit(dir);
         self.state().shown_to_kernel[word] & bit != 0
     }
@@ -88,8 +90,9 @@ impl Walker {
     /// has been removed too.
     pub async fn locate(
         &self,
-        (mut dir, open): (FileId, OpenId),
-        volume: String,
+        mut dir: FileId,
+        volume: &str,
+        reserved_name: &[u8],
     ) -> Result<Conclusion, Stop> {
         // A fenced process must fail here. The kernel's walk would use up its error unseen.
         if dir.inode == InodeId::ROOT {
@@ -103,7 +106,7 @@ impl Walker {
                 path = [b"/", self.name_in(parent, dir).await?.as_bytes(), &path].concat();
             } else if path.is_empty() {
                 self.directories.note_removed(dir, parent);
-                path = [&b"/"[..], &Probe::Upgrade { file: dir, open }.name()].concat();
+                path = [&b"/"[..], reserved_name].concat();
             } else {
                 return Err(Stop::Fail(Errno::ENOENT));
             }
@@ -137,37 +140,4 @@ impl Walker {
             after = entries.last().ok_or(Stop::Decline)?.0.cookie();
         }
     }
-}
-
-/// Asks for the page of a listing that follows a cookie.
-pub const fn list(after: u64) -> Op {
-    Op::List { after: Cookie(after), limit: PAGE }
-}
-
-/// Lays out a page of a listing as `getdents64` would. The offsets are the cookies that the mount
-/// gives, so a listing can go on through a real descriptor. Also returns whether it is the last page.
-pub fn encode_listing(
-    dir: FileId,
-    after: Cookie,
-    parent: InodeId,
-    entries: &[(Name, Entry)],
-) -> (Vec<u8>, bool) {
-    const HEADER: usize = std::mem::offset_of!(libc::dirent64, d_name);
-
-    let (mut out, mut names) = (Vec::new(), 0);
-    for (name, cookie, entry) in with_dots(dir.inode, parent, after, entries) {
-        let len = (HEADER + name.len() + 1).next_multiple_of(8);
-        let end = out.len() + len;
-        if end > READ_MAX {
-            break;
-        }
-        out.extend(FileId { inode: entry.inode, ..dir }.number().to_ne_bytes());
-        out.extend(cookie.0.to_ne_bytes());
-        out.extend((len as u16).to_ne_bytes());
-        out.push((entry.kind.mode_bits() >> 12) as u8);
-        out.extend(name);
-        out.resize(end, 0);
-        names += usize::from(cookie > Cookie::DOT_DOT);
-    }
-    (out, names == entries.len() && names < PAGE as usize)
 }

@@ -1,43 +1,21 @@
-//! Resolves paths as the kernel would, with one lookup per component and no round trip to the
-//! process.
-//!
-//! Any lookup may have to wait for another node, so a walk is a future. It needs no executor: it is
-//! polled once for each reply, and yields only to make its next call.
+//! Resolves paths, with one lookup for each component.
 
 use std::future::poll_fn;
-use std::pin::Pin;
 use std::sync::{Arc, Mutex, MutexGuard};
-use std::task::{Context, Poll, Waker};
+use std::task::Poll;
 
 use bytes::Bytes;
-use emberfs_shm::Outcome;
-use emberfs_types::{
-    Answer, Arrival, Call, Errno, FileId, Handle, Inode, InodeId, Kind, Name, Op, Reply, X_OK,
-};
+use emberfs_types::{Answer, Errno, FileId, Handle, Inode, InodeId, Kind, Name, Op, Reply, X_OK};
 
-use crate::credentials::Credentials;
-use crate::dentries::Dentries;
-use crate::directories::Directories;
+use crate::{Dentries, Directories, Place, Rights};
 
 /// The kernel's limit on the symbolic links in one path.
 const LINKS_MAX: u32 = 40;
 /// A longer walk is left to the kernel, whose requests do not keep others waiting.
 const STEPS_MAX: u32 = 128;
-pub const STICKY: u16 = 0o1000;
+const STICKY: u16 = 0o1000;
 
-/// How a call on a path ends.
-pub enum Conclusion {
-    Outcome(Outcome),
-    Data(Bytes),
-    /// The engine has opened the file, as the job's [`Job::opened`] handle.
-    Opened {
-        inode: Inode,
-        access: u8,
-        created: bool,
-    },
-}
-
-/// Why it ends early.
+/// Why a walk ends early.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Stop {
     /// Nothing has been changed, and the process should make the call through the kernel.
@@ -71,69 +49,6 @@ pub fn found(reply: Reply) -> (FileId, Inode) {
     }
 }
 
-/// What a job needs next.
-pub enum Progress {
-    Ask(Call),
-    Done(Conclusion),
-}
-
-/// A call on a path that is under way.
-pub struct Job {
-    future: Pin<Box<dyn Future<Output = Result<Conclusion, Stop>> + Send>>,
-    walker: Arc<Walker>,
-    /// Its lookups, and its other calls that have not failed.
-    pub steps: Vec<(FileId, Op)>,
-}
-
-impl Job {
-    pub fn new<F>(
-        credentials: Credentials,
-        dentries: Dentries,
-        directories: Arc<Directories>,
-        run: impl FnOnce(Arc<Walker>) -> F,
-    ) -> Self
-    where
-        F: Future<Output = Result<Conclusion, Stop>> + Send + 'static,
-    {
-        let state = State { dentries, ..State::default() }.into();
-        let walker = Arc::new(Walker { credentials, directories, state });
-        Self { future: Box::pin(run(walker.clone())), walker, steps: Vec::new() }
-    }
-
-    /// The file that the engine has opened for the job, which must be released or handed over.
-    pub fn opened(&self) -> Option<(FileId, Handle)> {
-        self.walker.state().opened
-    }
-
-    pub fn credentials(&self) -> &Credentials {
-        &self.walker.credentials
-    }
-
-    /// Gives back the dentry cache of a job that has ended.
-    pub fn take_dentries(&self) -> Dentries {
-        std::mem::take(&mut self.walker.state().dentries)
-    }
-
-    /// Starts the job, or gives it the answer to its last call.
-    pub fn advance(&mut self, answer: Option<Answer>) -> Progress {
-        self.steps.pop_if(|(_, op)| matches!(answer, Some(Err(_))) && !matches!(op, Op::Lookup(_)));
-        self.walker.state().answer = answer;
-        let outcome = match self.future.as_mut().poll(&mut Context::from_waker(Waker::noop())) {
-            Poll::Ready(Ok(conclusion)) => return Progress::Done(conclusion),
-            Poll::Ready(Err(Stop::Decline)) => Outcome::Declined,
-            Poll::Ready(Err(Stop::Fail(errno))) => Outcome::Failed(errno),
-            Poll::Pending => {
-                let (file, handle, op) =
-                    self.walker.state().question.take().expect("a job yields only to ask");
-                self.steps.push((file, op.clone()));
-                let caller = self.walker.credentials.caller.clone();
-                return Progress::Ask(Call { caller, file, handle, op, arrival: Arrival::Waiting });
-            }
-        };
-        Progress::Done(Conclusion::Outcome(outcome))
-    }
-}
-
 /// A file that a walk has reached. Attributes that it did not see are fetched only if they matter.
 #[derive(Clone, Copy)]
 pub struct Reached {
@@ -149,35 +64,38 @@ impl Reached {
 
 /// Makes calls on behalf of one process.
 pub struct Walker {
-    pub credentials: Credentials,
+    pub rights: Rights,
     pub directories: Arc<Directories>,
     /// Never contended. The lock only lets a server move between threads.
     state: Mutex<State>,
 }
 
 #[derive(Default)]
-struct State {
-    dentries: Dentries,
-    question: Option<(FileId, Option<Handle>, Op)>,
-    answer: Option<Answer>,
-    opened: Option<(FileId, Handle)>,
+pub struct State {
+    pub dentries: Dentries,
+    pub question: Option<(FileId, Option<Handle>, Op)>,
+    pub answer: Option<Answer>,
+    pub opened: Option<(FileId, Handle)>,
     steps: u32,
 }
 
 impl Walker {
-    fn state(&self) -> MutexGuard<'_, State> {
+    pub fn new(rights: Rights, dentries: Dentries, directories: Arc<Directories>) -> Self {
+        Self { rights, directories, state: State { dentries, ..State::default() }.into() }
+    }
+
+    pub fn state(&self) -> MutexGuard<'_, State> {
         self.state.lock().expect("a panic ends the daemon")
     }
 
-    /// Makes one call to the engine. A change must be a job's last call, because a job cannot
-    /// decline after it has changed something.
+    /// Makes one call to the engine.
     pub async fn ask(&self, file: FileId, op: Op) -> Result<Reply, Stop> {
         self.state().steps += 1;
         decline_unless(self.state().steps <= STEPS_MAX)?;
         Ok(self.call(file, None, op).await?)
     }
 
-    /// Makes a call that does not count against the job's limit, and gives its answer as it is.
+    /// Makes a call that does not count against the walk's limit, and gives its answer as it is.
     pub async fn call(&self, file: FileId, handle: Option<Handle>, op: Op) -> Answer {
         self.state().question = Some((file, handle, op));
         poll_fn(|_| self.state().answer.take().map_or(Poll::Pending, Poll::Ready)).await
@@ -214,7 +132,7 @@ impl Walker {
     }
 
     pub fn permits(&self, inode: &Inode, mask: u8) -> bool {
-        emberfs_fs::permits(&self.credentials.caller, inode, mask)
+        emberfs_fs::permits(&self.rights.caller, inode, mask)
     }
 
     async fn search(&self, dir: Reached) -> Result<Inode, Stop> {
@@ -229,7 +147,7 @@ impl Walker {
 
     /// Whether the kernel may want to protect the caller from a file that another user has planted.
     pub async fn is_suspect(&self, dir: Reached, inode: &Inode) -> Result<bool, Stop> {
-        Ok(inode.uid != self.credentials.caller.uid && self.inode(dir).await?.mode & STICKY != 0)
+        Ok(inode.uid != self.rights.caller.uid && self.inode(dir).await?.mode & STICKY != 0)
     }
 
     /// Walks a whole path. A symbolic link at its end is followed if `follow`.
@@ -291,15 +209,15 @@ impl Walker {
     }
 
     fn inside_mount<'a>(&self, path: &'a [u8]) -> Option<&'a [u8]> {
-        let inside = path.strip_prefix(self.credentials.point.as_deref()?)?;
+        let inside = path.strip_prefix(self.rights.point.as_deref()?)?;
         (inside.is_empty() || inside.starts_with(b"/")).then_some(inside)
     }
 
     /// Walks to the directory of a path's last component, which must be a plain name.
-    pub async fn parent(&self, start: Reached, mut path: Bytes) -> Result<(Reached, Name), Stop> {
+    pub async fn parent(&self, Place(start, mut path): Place) -> Result<(Reached, Name), Stop> {
         let name =
             path.split_off(path.iter().rposition(|&byte| byte == b'/').map_or(0, |at| at + 1));
         let name = Name::try_from(name)?;
-        Ok((self.resolve(start, path, true).await?, name))
+        Ok((self.resolve(Reached::start(start), path, true).await?, name))
     }
 }
