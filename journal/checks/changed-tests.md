@@ -1057,3 +1057,28 @@ A tester who wrote none of these changes read them.
 ## A node that was away since before a handover, again
 
 The verdict above noted that the test had gained a wait, so that its original order no longer ran. That order is now its third case.
+
+## Verdicts on the changes from 318cf4c3 to 28d0e504
+
+A tester who wrote none of them read every hunk that removes a line of a test, a rig or a checker. Those that are not named here are moves, new signatures, or expected failures that must now pass.
+
+| change | verdict |
+| --- | --- |
+| The audit: `ESTALE` in a `read` step | **Looser than it had to be, and restored.** It was excused on a faulty node for any file. Now only for one of a kind that loses its name. |
+| The audit: `in_turn`, the straddler's window, `covered` | Stricter. Faults count only among a volume's copies, etcd and the caller. |
+| The audit: `mixes` before `zeros` | As strict. A block of zeros passes only if a state of the file during that call had it. |
+| The audit's default clock | Stricter: it now runs leases and logged writes. `STOPPED_CLOCKS` is still untrusted. |
+| `deliveries_that_waited_for_the_lock_of_a_lost_node…` | **Looser.** An error after the loss of a writer follows from the wide fsync. But the case in which the primary is lost with an idle holder has gone, so nothing says what the waiters then get. |
+| `a_lost_holder_of_thousands_of_files…` | **Weaker.** All its descriptors are later than the loss, so no error is possible. It needs one that is older. `a_loss_of_more_files_than_it_can_name…` has that, without a handover. |
+| Replication's oracle, after an early release | **Looser, by design.** It takes the successor's word for when the old lease ends. The simulator judges the result instead, and catches the planted `IgnoreOldLease`. |
+| `needless_errors` in `testing/history` | Follows the new rule. Each process, not each node, may get one error, also after the loss of a node that had only locked the file. But only on a descriptor from before the outage's end. |
+| fsx on the bare mount, and the harness's `transfer` | **Looser, because the product is narrower.** `sendfile` from a writable descriptor beside a thread is refused. A seeded test through a descriptor for reading replaces it, and the gate's tests use such descriptors, so a refusal does not pass them. |
+| The tests of the causal clock | As strict at version 3: `directed/revocation.rs` has each case, and both expected failures now pass. **At version 2, stopped clocks have lost their protection and their tests**, until the cluster is finalized. |
+| Two tests of a reboot in `exits.rs` | As strict. They are now for version 2, and `…when_its_node_is_back_at_once` covers version 3. |
+| `an idle volume is silent` | Replaced by an exact count of probes, which does not grow with the volumes. |
+| `a_killed_fsync_at_another_machines_primary…`, `an_fsync_fails_if_a_change_to_the_names…` | As strict. The first keeps an old descriptor, and the second leaves out a sync that would now commit the rename. |
+| Case S9b | As strict. The damage is aimed at what the comment always named. |
+| Tests that need a lost write, and T2 | As strict. The bare mount no longer returns before a commit, so they run under the library, and `is_under_library` demands that the second run passes. |
+| `damage_to_any_object…` | As strict. Catalogs are all garbled instead, and must change nothing. |
+| The simulator | Stricter: the excuse for C14 has gone, and writes are logged only with the engine's leave. |
+| Tests without the gate or `CAP_SYS_PTRACE`, of old kernels, of an ordinary user's cluster, and at version 1 | Gone with their modes. `node/requirements.rs` tests the refusals. |

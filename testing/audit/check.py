@@ -34,6 +34,12 @@ def load_tape(path):
     return head.split(), calls
 
 
+def may_be_reclaimed(call):
+    """Whether a failed step read a file that was already open, and of a kind that loses its name."""
+    lasts = "/log/" in call.args[0] or "/cell/" in call.args[0] or call.args[0].endswith(".big") if call.args else True
+    return call.verb in ("read", "reread") and call.answer != ["in-open"] and not lasts
+
+
 class Machines:
     """From the pulses: when each machine was stopped or dead, and when each client was last alive."""
 
@@ -218,6 +224,11 @@ class Volume:
                     self.returned[me].append((change.ended, k))
         if survived < needed:
             self.breach("durable", f"{who} fsynced change {needed}, but {survived} are left; first lost: {changes[survived].line}")
+        if head[2] == "postman":  # Each of its links and renames names a file that it has just synced.
+            named = [k for k, change in enumerate(changes, 1) if change.verb in ("link", "rename") and change.outcome == "ok" and change.began > self.machines.faults.upgraded]
+            self.count["names that no fsync followed"] += len(named)
+            for k in [k for k in named if k > survived][:1]:
+                self.breach("published", f"+{(changes[k - 1].began - self.machines.start) / 1e6:06.2f} {who} lost the name of a synced file: {changes[k - 1].line}")
         if changes and survived == len(changes) and changes[-1].outcome not in UNSURE | {"ok"} and self.differed:
             self.breach("once", f"{who}: made, although refused: {changes[-1].line}")
         for change in changes[survived:]:
@@ -248,7 +259,7 @@ class Volume:
             self.breach("unmounted", f"+{(call.began - self.machines.start) / 1e6:.2f} {who}: {call.line}")
         elif call.outcome == "EDQUOT" and self.machines.faults.quota and call.verb not in ("fsync", "unlink", "rename", "rmdir", "exchange", "truncate", "punch", "unlock"):
             pass
-        elif call.outcome not in UNSURE and not (call.outcome == "ENOSPC" and full) and not (call.verb in ("read", "reread") and call.answer != ["in-open"] and call.outcome == "ESTALE" and (own or down)):
+        elif call.outcome not in UNSURE and not (call.outcome == "ENOSPC" and full) and not (call.outcome == "ESTALE" and may_be_reclaimed(call) and (own or down)):
             self.breach("errors", f"+{(call.began - self.machines.start) / 1e6:.2f} {who}: {call.line}")
         elif not own and down and faults and all(fault.endswith("full") for fault in faults) and (
                 call.outcome != "ENOSPC" or call.verb in ("read", "reread", "open", "fstat", "unlink", "rmdir")):  # Full disks refuse only what needs room.
@@ -510,6 +521,8 @@ def check(run):
             found.append(("heals", f"{who} {verb} {' '.join(args)}"))
         if verb == "sought" and args[1] != "0":
             found.append(("hidden", f"node {who} cannot read {args[0]}, which was fsynced"))
+        if verb == "said" and args[:2] == ["volume", "set"] and args[3] != "0:":
+            found.append(("unproven", f"{who} {verb} {' '.join(args)}"))
         if verb == "doctor" and args != ["0"] or verb == "said" and args[0] == "finalize" and args[3] != "0:":
             found.append(("upgrade", f"{who} {verb} {' '.join(args)}"))
     results[0][0].extend(found + mail.judge(run, results[0][1], machines.faults))

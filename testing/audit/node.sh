@@ -87,6 +87,7 @@ volumes() {  # Volume N is led by node N, with replicas on the next two, so that
     done
     timeout 120 recorder prepare $MOUNT "$VOLUMES"
 }
+trash() { for v in $(seq "$VOLUMES"); do admin volume set $MOUNT/v$v --keep-deleted "$1"; done; }
 scan() { (for v; do timeout 120 recorder scan $MOUNT "v$v" >"$TAPES/end-n$NODE-v$v.scan" & done; wait); }
 verify() {  # A second try is allowed, since the first repairs what it finds.
     timeout 100 emberfs fsck --rate-mb 1000 "$MOUNT/v$1" >"$HOME/fsck$1" 2>&1 || { sleep 5; timeout 100 emberfs fsck --rate-mb 1000 "$MOUNT/v$1" >>"$HOME/fsck$1" 2>&1; }

@@ -358,6 +358,19 @@ static void deliverer(void) {  // Maildir: deliver, and later file away or expun
         if (by_link) unlink_taped(tmp);
     }
 }
+static void postman(void) {  // delivers as Postfix and Exim do: it never syncs the directory
+    Path tmp, new;
+    by_syncfs = 0;
+    for (int n = 0; now() < until; n++) {
+        int box = pick(BOXES), by_link = pick(2);
+        sprintf(tmp, "v%d/box%d/tmp/%u.%d", volume, box, me, n), sprintf(new, "v%d/box%d/new/%u.%d", volume, box, me, n);
+        write_new(tmp, mail_size()), rest();  // Most faults then begin between the fsync and the new name.
+        if (by_link) changes++, begin("link %s %s", tmp, new), done(CALL(link, full(tmp), full(new)));
+        else rename_taped(tmp, new);
+        tell(new, 3);
+        if (by_link) unlink_taped(tmp);
+    }
+}
 static void mover(void) {  // exchanges names, and moves a directory with a file in it from parent to parent
     Path a, b, folder, file, to;
     sprintf(a, "v%d/swap/%u.a", volume, me), sprintf(b, "v%d/swap/%u.b", volume, me), write_new(a, 2), write_new(b, 2);
@@ -594,6 +607,7 @@ static struct { const char *name; void (*run)(void); int count, everywhere; } ro
     {"ranger", ranger, 1, 1},      {"lister", lister, 3, 0},         {"bulky", bulky, 1, 0},         {"crowder", crowder, 0, 0},
     {"dotter", dotlocker, 3, 0},   {"burster", burster, 0, 0},       {"drifter", drifter, 0, 0},     {"straddler", straddler, 0, 1},
     {"spanner", spanner, 0, 0},    {"tenant", tenant, 0, 1},         {"intruder", intruder, 0, 0},   {"hoarder", hoarder, 0, 0},
+    {"postman", postman, 3, 0},
 };
 enum { ROLES = sizeof roles / sizeof *roles, PACED = 40 };
 

@@ -46,6 +46,13 @@ def passed_over(run):  # A process appends once, and that is lost, while others 
     open(run + "/1.tape", "w").write(f"2 1 drifter library\n{t} append v1/log/range0 1 | {t} ok - \n")
 
 
+def unpublished(run):  # A message is synced and renamed, and is found under its first name.
+    t, tmp = check.Machines(run).start + 5_000_000, "v1/box0/tmp/1.0"
+    steps = f"create {tmp}", f"put {tmp} 0 2", "fsync", f"rename {tmp} v1/box0/new/1.0"
+    open(run + "/1.tape", "w").write("1 1 postman library\n" + "".join(f"{t} {step} | {t} ok - \n" for step in steps))
+    scans(r"^v1 0 END", rf"{tmp} 0 1.2*2 1:1\n\g<0>")(run)
+
+
 RECORD = r"\d+\.\d+\*\d+"
 STALE_CELL = r"read (\S+/cell/\S+) \d+ \d+ \|.* ok - (0 (?:4096|8192) 0 \d+\.[1-9]\d?\*8.*)\n(?:.*\n){200,}?\d+ read \1 .* ok - (0 32768.*)"
 STALE_LOG = r"read (\S+/log/\S+) \d+ \d+ \|.* ok - (.*)\n(?:.*\n){300,}?\d+ read \1 .* ok - (?!\2)(.*)"
@@ -55,6 +62,7 @@ tape = lambda pattern, change: lambda run: edit(run, "*.tape", pattern, change)
 MUTATIONS = [
     ("durable", "a mailbox loses its end", scans(rf"^(v1/log/0 0 {RECORD})\S*", r"\1")),
     ("covered", "an fsync passes over another's lost write", passed_over),
+    ("published", "the rename of a synced file is lost", unpublished),
     ("prefix", "a hole in a mailbox", scans(rf"^(v1/log/1 0 ){RECORD},", r"\1")),
     ("once", "an append made twice", scans(rf"^(v1/log/2 0 )({RECORD})(\S*)", r"\1\2\3,\2")),
     ("prefix", "appends out of order", scans(rf"^(v1/log/3 0 )({RECORD}),(\S*)", r"\1\3,\2")),
