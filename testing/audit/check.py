@@ -11,6 +11,7 @@ import mail
 from faults import Faults, STEP
 
 LEASE, DEADLINE, SECTOR, NEVER = 3_000_000, 5_000_000, 512, 1 << 62  # microseconds, but for SECTOR
+LEASE_IDLE = 1_500_000  # A write lease on a file that is open elsewhere is back this long after its last use.
 SECOND_TAPE = 8  # what a client with two tapes adds to its id for the second
 ABSENT, EMPTY, ZEROS = "absent", "empty", "0.0*8"
 UNSURE = {"EIO", "ECONNABORTED", "ENOTCONN", "killed", "SHORT"}  # any other error promises that nothing changed
@@ -100,6 +101,7 @@ class Volume:
         self.told, self.truncations = set(), collections.defaultdict(list)
         self.issued, self.returned, self.failed, self.takeovers = {}, collections.defaultdict(list), collections.defaultdict(list), []
         self.lost_appends, self.covering = collections.defaultdict(list), collections.defaultdict(list)  # by log
+        self.lease_uses, self.failed_fsyncs = collections.defaultdict(list), {}  # the first by log; the second gives a call's log and its opening
         if not self.load_scans(run):
             return
         for path in tapes(run, number):
@@ -183,6 +185,10 @@ class Volume:
                 opened[target] = call.ended
             if (call.verb, call.outcome, call.args) == ("fsync", "ok", []) and target in self.logs:
                 self.covering[target].append((opened[target], who, call))
+            if (call.verb, call.outcome) == ("fsync", "EIO") and target in self.logs:
+                self.failed_fsyncs[call.line] = target, opened[target]
+            if call.verb in ("append", "lock"):
+                self.lease_uses[target].append((node, call))
             if call.verb == "truncate":
                 self.truncations[me].append((call.began, call.ended))
             if call.verb == "lock":
@@ -316,9 +322,23 @@ class Volume:
                 if changes[k].args[0].endswith(".tail"):  # The append has taken its place.
                     changes[k] = changes[k]._replace(args=changes[k - 1].args)
 
+    def follows_lost_lease(self, node, fsync):
+        """Whether another node was lost just after writing or locking the file of a failed fsync, whose descriptor is older than that loss."""
+        path, opened = self.failed_fsyncs.get(fsync.line, (None, 0))
+        for holder, use in self.lease_uses[path] if self.machines.faults.has_leases else []:
+            if holder != node and use.began < fsync.ended:
+                steps = range(use.began // STEP, min((use.ended if use.ended != NEVER else use.began) + LEASE_IDLE, fsync.ended) // STEP + 1)
+                if any(step in self.own[str(holder)] and opened < step * STEP + DEADLINE for step in steps):
+                    return True
+        return False
+
     def availability(self):
         start, faults = self.machines.start, self.machines.faults
-        for (rule, node, outcome, beside), calls in self.failed.items():
+        for (rule, node, outcome, beside), failures in self.failed.items():
+            calls = [it for it in failures if not self.follows_lost_lease(node, it[2])]
+            self.count["fsyncs that were told of a lost lease"] += len(failures) - len(calls)
+            if not calls:
+                continue
             (first, who, call), verbs = min(calls), collections.Counter(call.verb for *_, call in calls)
             self.count[f"errors against `{rule}`"] += len(calls)
             self.breach(rule, f"+{(first - start) / 1e6:06.2f} to +{(max(calls)[0] - start) / 1e6:.2f} {self.name} on node {node}, beside {beside}: {outcome} {dict(verbs)}, as {who}: {call.line}")

@@ -53,6 +53,12 @@ def unpublished(run):  # A message is synced and renamed, and is found under its
     scans(r"^v1 0 END", rf"{tmp} 0 1.2*2 1:1\n\g<0>")(run)
 
 
+def needless_report(run):  # Another node is lost, but it has not written the file.
+    t = check.Machines(run).start + 5_000_000
+    noted("2 signal KILL daemon", t + 1)(run)
+    open(run + "/1.tape", "w").write(f"1 1 drifter library\n{t} open v1/log/far0 | {t} ok - \n{t + 1_000_000} fsync | {t + 1_000_000} EIO - in-fsync\n")
+
+
 RECORD = r"\d+\.\d+\*\d+"
 STALE_CELL = r"read (\S+/cell/\S+) \d+ \d+ \|.* ok - (0 (?:4096|8192) 0 \d+\.[1-9]\d?\*8.*)\n(?:.*\n){200,}?\d+ read \1 .* ok - (0 32768.*)"
 STALE_LOG = r"read (\S+/log/\S+) \d+ \d+ \|.* ok - (.*)\n(?:.*\n){300,}?\d+ read \1 .* ok - (?!\2)(.*)"
@@ -60,12 +66,12 @@ STALE_SENT = r"\A\d \d sender mount\n(?:.*\n)*?\d+ read (\S+/log/\S+) .* ok - (\
 scans = lambda pattern, change: lambda run: edit(run, "*-v1.scan", pattern, change, True)
 tape = lambda pattern, change: lambda run: edit(run, "*.tape", pattern, change)
 MUTATIONS = [
-    ("durable", "a mailbox loses its end", scans(rf"^(v1/log/0 0 {RECORD})\S*", r"\1")),
+    ("durable", "a mailbox loses its end", scans(rf"^(v1/log/range1 0 {RECORD})\S*", r"\1")),
     ("covered", "an fsync passes over another's lost write", passed_over),
     ("published", "the rename of a synced file is lost", unpublished),
-    ("prefix", "a hole in a mailbox", scans(rf"^(v1/log/1 0 ){RECORD},", r"\1")),
-    ("once", "an append made twice", scans(rf"^(v1/log/2 0 )({RECORD})(\S*)", r"\1\2\3,\2")),
-    ("prefix", "appends out of order", scans(rf"^(v1/log/3 0 )({RECORD}),(\S*)", r"\1\3,\2")),
+    ("prefix", "a hole in a mailbox", scans(rf"^(v1/log/dot 0 ){RECORD},", r"\1")),
+    ("once", "an append made twice", scans(rf"^(v1/log/range0 0 )({RECORD})(\S*)", r"\1\2\3,\2")),
+    ("prefix", "appends out of order", scans(rf"^(v1/log/flock 0 )({RECORD}),(\S*)", r"\1\3,\2")),
     ("prefix", "a locked write is overwritten", scans(rf"^(v1/log/fcntl 0 ){RECORD},", r"\1")),
     ("prefix", "one file of several goes back", scans(rf"^(v1/cell/\S+ 0 {RECORD}),\S*", r"\1")),
     ("prefix", "a delivered message is gone", scans(r"^v1/box\d/(cur|new)/\d+\.\d .*\n", "")),
@@ -88,6 +94,7 @@ MUTATIONS = [
     ("shared", "a write under another's shared lock", tape(r"(steady .* ok - )same", r"\1differs")),
     ("listing", "a listing misses a name", tape(r"(list .* ok - )200", r"\g<1>199")),
     ("available", "EIO without a fault", tape(r"(\bread .*\| \d+) ok .*", r"\1 EIO - ")),
+    ("available", "an fsync fails after the loss of a stranger", needless_report),
     ("takeover", "six seconds without an fsync", no_fsyncs),
     ("heals", "fsck fails", lambda run: edit(run, "*.notes", r"(verified v1) 0", r"\1 1")),
     ("errors", "a strange error", tape(r"(\bread .*\| \d+) ok .*", r"\1 ESTALE - ")),
