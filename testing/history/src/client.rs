@@ -60,6 +60,8 @@ pub struct Client {
     profile: Profile,
     /// Whether it closes everything after each run.
     is_tidy: bool,
+    /// Whether it fsyncs a counter as soon as it has the lock.
+    is_wary: bool,
     rng: SmallRng,
     next_stamp: Stamp,
     /// Each with the time to rest before it.
@@ -83,6 +85,7 @@ impl Client {
             role,
             profile: Profile::Mixed,
             is_tidy: false,
+            is_wary: false,
             habit: (rng.random_range(0..plan.volumes), rng.random()),
             rng,
             next_stamp: Stamp { writer, serial: 0 },
@@ -127,6 +130,12 @@ impl Client {
     /// A worker that keeps a queue behind the locks, with others like it.
     pub fn contender(plan: Plan, writer: u32, seat: u32) -> Self {
         Self { profile: Profile::Contending, ..Self::new(plan, writer, Role::Worker { seat }) }
+    }
+
+    /// A contender that fsyncs before it reads, and so vouches for the last holder's write while that can
+    /// still be seen. A plain contender has written over it by the time of its own fsync.
+    pub fn wary_contender(plan: Plan, writer: u32, seat: u32) -> Self {
+        Self { is_wary: true, ..Self::contender(plan, writer, seat) }
     }
 
     /// Takes every lock, to show that none is left held, and reads everything. What it fails to read
@@ -429,6 +438,9 @@ impl Client {
         let (wait, stamp) = (self.rng.random_bool(0.8), self.stamp());
         let thinking = if self.rng.random() { Duration::ZERO } else { self.plan.rest };
         self.push(counter, Action::Lock { kind, wait });
+        if self.is_wary {
+            self.push(counter, Action::Sync);
+        }
         self.push(counter, Action::Read { cell: 0, count: 1 });
         self.push_later(thinking, counter, Action::Write { cell: 0, stamp });
         self.maybe(0.8, counter, Action::Sync);

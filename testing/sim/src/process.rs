@@ -129,6 +129,7 @@ impl World {
         if self.is_hiring && self.machine(node).is_on {
             let is_home = self.map.placements.iter().any(|it| it.primary == node);
             let client = match self.setup {
+                Setup { are_contenders_wary: true, .. } => Client::wary_contender,
                 Setup { has_contenders: true, .. } => Client::contender,
                 Setup { has_short_lived: true, .. } if !is_home => Client::short_lived,
                 _ => Client::worker,
