@@ -34,6 +34,12 @@ It must take each removal that followed another volume's snapshot. A backup's da
 For scheduled backups the restore goes back a minute further, for clocks and for leased writes. That margin would have brought back mail that was removed just before a `backup run`.
 So that command marks every volume's log before it gives the first order, and a restore of one run's backups compares no clocks.
 
+## Where the backups lack the trash
+
+The first version removed the comparison of indexes, and only warned. So backups of release 0.3, and of any cluster at version 2, no longer gave back moved files, although they held them.
+The comparison is back for every case in which the removals are incomplete, which includes a pruned backup and a shortage of space. It now compares each backup with the next, and not with the last,
+so a file that the next one's trash has is not restored twice. `backup run` takes its two rounds again if a volume cannot be marked.
+
 ## Sets
 
 The manifest of a volume with others below it lists those volumes, from the map, each with its newest backup. A separate object for each set would have needed its own catalog and its own retention,
@@ -66,6 +72,7 @@ The disks hold an interval's removed files. Mail that arrives and is removed bet
 
 ## What remains
 
-- A volume's trash goes with the volume. A file that was made after its last backup, and moved out before its removal, is in no backup until its destination's next. The restore warns of that.
+- A volume's trash goes with the volume, so `volume remove` takes a last backup if the trash has removals that none holds. Without `[backup]` it knows no repository, and warns.
+  Refusing there would stop every script that has ever given `backup run` and then empties and removes a volume, for files that still exist.
 - If a page of the log is damaged on all three copies, the primary drops the log, and the space of its files is lost.
 - A removed file that is damaged on every copy fails one more backup, and `fsck` until it is purged.

@@ -42,6 +42,7 @@ pub struct Options {
 }
 
 /// The backup of one volume.
+#[derive(Clone)]
 struct Task {
     /// The volume's top directory in the cluster, and a path that leads into it on this machine.
     volume: String,
@@ -63,18 +64,7 @@ impl Options {
         access.as_ref().map(Repository::open).transpose()?;
         let (mut waiting, run) = (VecDeque::new(), rand::random());
         for (volume, path) in self.volumes()? {
-            let status = status::ask(&path)?;
-            let order = Order {
-                id: run,
-                volume: admin::locate(&path)?.volume,
-                report_to: status.node,
-                attempt: 0,
-                access: access.clone(),
-                full: self.full,
-                scheduled: false,
-            };
-            let given = Instant::now();
-            waiting.push_back(Task { volume, path, order, given, is_given: false, bytes: 0 });
+            waiting.push_back(Task::new(volume, path, run, access.clone(), self.full)?);
         }
         if self.dry_run {
             let paths = waiting.iter().map(|task| &task.volume);
@@ -88,8 +78,14 @@ impl Options {
         let (total, mut done, mut failed) = (waiting.len(), BTreeMap::new(), BTreeSet::new());
         // Every volume must keep its removed files before any is backed up, or a file could move from
         // one that does not to one whose snapshot has been taken.
-        for tasks in waiting.make_contiguous().chunks(ORDERS_MAX) {
-            thread::scope(|scope| tasks.iter().for_each(|it| drop(scope.spawn(|| it.announce()))));
+        if !announce(waiting.make_contiguous()) && total > 1 {
+            // Two rounds do nearly as well. A file that leaves its source before the source's first
+            // snapshot is in its destination's second, and a restore finds any other in that first one.
+            follow(waiting.clone(), json, &mut done, &mut failed);
+            waiting.retain(|task| done.contains_key(&task.volume));
+            for task in &mut waiting {
+                task.order.full = false;
+            }
         }
         // A volume's manifest names the backups of the volumes below it, so those come first.
         while !waiting.is_empty() {
@@ -122,6 +118,26 @@ impl Options {
         }
         Ok(volumes)
     }
+}
+
+/// Backs up the volume with this top directory, by the nodes' own settings. `path` leads into it.
+pub fn back_up_volume(volume: &str, path: PathBuf) -> Result<()> {
+    let mut task = Task::new(volume.into(), path, rand::random(), None, false)?;
+    while task.advance()?.is_none() {
+        thread::sleep(POLL);
+    }
+    Ok(())
+}
+
+/// Returns whether every volume now keeps its removed files. None does before version 3.
+fn announce(tasks: &[Task]) -> bool {
+    let refused = tasks.chunks(ORDERS_MAX).filter(|tasks| {
+        thread::scope(|scope| {
+            let calls: Vec<_> = tasks.iter().map(|it| scope.spawn(|| it.announce())).collect();
+            calls.into_iter().any(|call| !call.join().expect("a call does not panic"))
+        })
+    });
+    refused.count() == 0
 }
 
 /// Carries out the tasks, and records each volume's newest backup, or its failure.
@@ -201,11 +217,30 @@ fn describe(backup: &Summary) -> String {
 }
 
 impl Task {
-    /// Marks the run's beginning in the volume's trash. If that fails, as it does before version 3, the
-    /// backup is good all the same, and a restore says which moved files it may lack.
-    fn announce(&self) {
+    fn new(
+        volume: String,
+        path: PathBuf,
+        run: u64,
+        access: Option<Access>,
+        full: bool,
+    ) -> Result<Self> {
+        let order = Order {
+            id: run,
+            volume: admin::locate(&path)?.volume,
+            report_to: status::ask(&path)?.node,
+            attempt: 0,
+            access,
+            full,
+            scheduled: false,
+        };
+        Ok(Self { volume, path, order, given: Instant::now(), is_given: false, bytes: 0 })
+    }
+
+    /// Marks the run's beginning in the volume's trash, and returns whether that has succeeded.
+    fn announce(&self) -> bool {
         let op = AdminOp::Trash(TrashOp::AwaitBackup(self.order.id));
-        _ = admin::ask(&self.path, &Request::VolumeAdmin(FileId::root_of(self.order.volume), op));
+        let request = Request::VolumeAdmin(FileId::root_of(self.order.volume), op);
+        matches!(admin::ask(&self.path, &request), Ok(Response::VolumeAdmin(Ok(_))))
     }
 
     /// Gives the order, or looks how it is getting on. Returns the backup once it exists.

@@ -14,13 +14,14 @@ use clap::Args;
 use emberfs_admin::{self as admin, Request, Response};
 
 use emberfs_types::{
-    AdminOp, Epoch, Errno, FileId, JunctionStage, MemberState, NodeId, Placement, Reply, VolumeId,
+    AdminOp, Epoch, Errno, FileId, JunctionStage, MemberState, NodeId, Placement, Reply, TrashOp,
+    VolumeId,
 };
 
 use super::batch::Batch;
 use crate::cluster::{Cluster, wait_for, with_retries};
-use crate::list;
 use crate::presence::absent;
+use crate::{backup, list, undelete};
 
 /// How long the nodes that take connections have to confirm the order, and how often it is sent.
 const ORDER_TIMEOUT: Duration = Duration::from_secs(5);
@@ -100,6 +101,9 @@ impl Remove {
             let is_empty = || anyhow::Ok(fs::read_dir(cluster.path(inside))?.next().is_none());
             ensure!(self.destroy_files || copies.is_empty() || is_empty()?, HOLDS_FILES);
             return Ok(format!("Would remove volume {volume} ({inside})."));
+        }
+        if !copies.is_empty() && !self.destroy_files {
+            save_trash(cluster, inside, volume)?;
         }
         if !copies.is_empty() {
             self.close(cluster, audience, volume, &copies)?;
@@ -193,6 +197,28 @@ impl Audience {
             thread::sleep(ORDER_REPEAT.max(began.elapsed() / 8));
         }
     }
+}
+
+/// The trash goes with its volume. But a file that was moved out may be in no backup yet, so an emptied
+/// volume gets a last one. That takes a repository in the nodes' settings.
+fn save_trash(cluster: &Cluster, inside: &str, volume: VolumeId) -> Result<()> {
+    // An earlier command may have closed the volume, after it had done this.
+    let is_empty = fs::read_dir(cluster.path(inside)).is_ok_and(|mut it| it.next().is_none());
+    let trash = is_empty.then(|| undelete::ask(cluster, volume, TrashOp::Report).ok().flatten());
+    if !trash.flatten().is_some_and(|it| it.mark.is_some() && it.saved_tail < it.tail) {
+        return Ok(());
+    }
+    if cluster.config.backup.is_none() {
+        eprintln!(
+            "Warning: no backup has the files that were last removed from {inside}. If you have moved \
+             them to other volumes, back those up now."
+        );
+        return Ok(());
+    }
+    backup::back_up_volume(inside, cluster.path(inside)).context(
+        "files that were moved out of it may be in no backup, and its last one has failed. Try again, \
+         or give --destroy-files",
+    )
 }
 
 /// Fails if the copies that miss the order could go on serving the volume by themselves.

@@ -11,6 +11,7 @@ mod selection;
 mod target;
 mod trash;
 mod tree;
+mod without_trash;
 
 use std::ffi::{CStr, OsStr};
 use std::fs::{self, File};

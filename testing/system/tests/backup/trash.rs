@@ -12,7 +12,7 @@ use serde_json::Value;
 use crate::tree::{describe, paths};
 use crate::{Repo, SmallDisk, builder, expect_failure, healthy, json_of, noise, text};
 
-fn shell(dir: &Path, line: &str) -> String {
+pub fn shell(dir: &Path, line: &str) -> String {
     let output = Command::new("sh").args(["-ec", line]).current_dir(dir).output().unwrap();
     assert!(output.status.success(), "{line}: {output:?}");
     String::from_utf8(output.stdout).unwrap()
@@ -29,7 +29,7 @@ fn wait_for_trash(volume: &Path, files: u64) -> Value {
     wait_for("the trash", || Some(report()).filter(|it| it["trash"]["files"] == files)).unwrap()
 }
 
-fn two_volumes(cluster: &Cluster) -> [std::path::PathBuf; 2] {
+pub fn two_volumes(cluster: &Cluster) -> [std::path::PathBuf; 2] {
     let [from, to] = ["from", "to"].map(|name| cluster.mount(1).join(name));
     cluster.emberfs(&[&"volume", &"create", &from, &to]).unwrap();
     [from, to]
@@ -76,6 +76,26 @@ fn undelete_brings_back_a_removed_home_on_every_node_and_overwrites_nothing() {
     assert_eq!(shell(&mount, "find x y -type f"), "y/mail\n");
     expect_failure(&mut undelete(&mount.join("eve")), "nothing to bring back");
     cluster.emberfs(&[&"fsck", &mount]).unwrap();
+}
+
+#[test]
+fn undelete_fills_a_home_that_has_been_made_again_with_mail_that_others_share() {
+    let cluster = healthy(builder());
+    let mount = cluster.mount(1);
+    cluster.emberfs(&[&"volume", &"set", &mount, &"--keep-deleted", &"1 day"]).unwrap();
+    shell(&mount, "mkdir -p ada/cur bob; echo 1 > ada/cur/own; echo 2 > bob/2; ln bob/2 ada/cur");
+    for path in ["ada", "ada/cur", ""] {
+        // The next delivery makes the home again.
+        shell(&mount, "rm -r ada; mkdir -p ada/cur");
+        json_of(&mut undelete(&mount.join(path)));
+        assert_eq!(shell(&mount, "ls ada/cur"), "2\nown\n", "at {path:?}");
+    }
+
+    // One such name may as well have been moved, so the command only says where it was.
+    shell(&mount, "rm bob/2");
+    assert_eq!(json_of(&mut undelete(&mount))["linked"], serde_json::json!([mount.join("bob/2")]));
+    json_of(&mut undelete(&mount.join("bob")));
+    assert_eq!(shell(&mount, "cat bob/2"), "2\n");
 }
 
 #[test]
@@ -161,6 +181,25 @@ fn dovecot_shows_expunged_mail_again_after_an_undelete() {
     let mut found = Imap::open(site.dovecot(3).imap, "ada").unwrap().messages().unwrap();
     found.sort();
     assert_eq!(found, mail);
+}
+
+#[test]
+fn the_removal_of_an_emptied_volume_takes_a_last_backup_of_the_files_that_left_it() {
+    let (mut cluster, repo) = (healthy(builder()), Repo::in_directory());
+    repo.configure(&mut cluster, "interval_s = 0");
+    let ([from, to], into) = (two_volumes(&cluster), repo.path("into"));
+    repo.run(&from);
+    shell(&from, "echo mail > message");
+    repo.run(&to);
+    shell(&from, "mv message ../to");
+    fs::rename(repo.path("key"), repo.path("away")).unwrap();
+    let refusal = cluster.emberfs(&[&"volume", &"remove", &from]).unwrap_err().to_string();
+    assert!(refusal.contains("in no backup"), "{refusal}");
+    fs::rename(repo.path("away"), repo.path("key")).unwrap();
+    cluster.emberfs(&[&"volume", &"remove", &from]).unwrap();
+    repo.run(&cluster.mount(1));
+    repo.ok(&[&"restore", &"/", &"--into", &into]);
+    assert!(paths(&into).iter().any(|path| path.ends_with("message")));
 }
 
 #[test]

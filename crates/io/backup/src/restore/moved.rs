@@ -4,19 +4,23 @@
 //! destination before it, neither tree has the file. But each backup holds its volume's removals since
 //! the last. Nothing tells a move from any other removal, so all those that came after another volume's
 //! snapshot are restored, in a directory of their own. A volume that has been removed has lost every file.
+//!
+//! The backups lack some removals if they are older than the trash, if a shortage of space emptied it, or
+//! if one of them has been pruned. The files are then also [looked for](vanished) in the earlier trees.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 
 use chrono::{DateTime, TimeDelta, Utc};
-use emberfs_types::{InodeId, Removal, Timestamp, TrashMark};
+use emberfs_types::{InodeId, Name, Removal, Timestamp, TrashMark};
 
 use super::plan::top;
 use super::target::Target;
-use super::tree::{self, Tree};
-use super::{RestorePlan, removals};
-use crate::manifest::{Manifest, SavedTrash, Summary, date, in_run};
+use super::tree::{self, Listing, Tree};
+use super::{RestorePlan, removals, vanished};
+use crate::index::Index;
+use crate::manifest::{BackupId, Manifest, SavedTrash, Summary, date, in_run};
 use crate::{Progress, Result};
 
 pub(super) const PREFIX: &str = "EMBERFS-MAYBE-MOVED-";
@@ -63,7 +67,10 @@ impl RestorePlan<'_> {
             if is_removed {
                 target.or_skip(Path::new(""), search.last_tree())?;
             }
-            if is_removed || (is_complete != Some(true) && backup.id.time() > oldest) {
+            let has_gap = is_complete != Some(true)
+                && backup.id.time() > oldest
+                && target.or_skip(Path::new(""), search.earlier_trees(oldest))? != Some(false);
+            if is_removed || has_gap {
                 gaps.push(oldest);
             }
             let is_whole = target.skipped() == 0;
@@ -151,10 +158,7 @@ impl Search<'_> {
         let backups = self.backups_since(oldest - MARGIN)?;
         let saved = || backups.iter().filter_map(|it| Some((it, it.addenda.trash.as_ref()?)));
         let cutoff = others.cutoff(saved().filter_map(|(_, trash)| trash.mark));
-        let inside = super::join(
-            Path::new(""),
-            self.plan.path.get(top(self.backup).len()..).unwrap_or_default(),
-        );
+        let inside = super::join(Path::new(""), self.inside());
         for (backup, trash) in saved().filter(|(_, trash)| !trash.span.is_empty()) {
             let (target, progress) = (self.target, self.progress);
             let into = &self.directory.join(backup.id.to_string());
@@ -180,35 +184,78 @@ impl Search<'_> {
         Ok(unbroken.is_some_and(|trash| cutoff.follows(trash.since)))
     }
 
+    /// Restores what each backup has and the next lacks, back to the last one before `since`. Returns
+    /// false if the volume has removed no name since then.
+    fn earlier_trees(&mut self, since: DateTime<Utc>) -> Result<bool> {
+        let (repository, target) = (self.plan.repository, self.target);
+        let mut later = repository.index(self.backup)?;
+        if !vanished::has_changed_a_directory(&later, since)? {
+            return Ok(false);
+        }
+        for id in self.earlier_ids()? {
+            let Some(backup) = self.earlier(id)? else { continue };
+            let into = self.directory.join(format!("{id}-tree"));
+            let goes_on = repository.index(&backup).and_then(|index| {
+                let found = vanished::find(&index, &later, self.inside(), &into, target)?;
+                self.restore(&index, found)?;
+                later = index;
+                // Otherwise what this backup lacks had been removed by that time, or was made later.
+                Ok(id.time() > since && vanished::has_changed_a_directory(&later, since)?)
+            });
+            if target.or_skip(&into, goes_on)? == Some(false) {
+                break;
+            }
+        }
+        Ok(true)
+    }
+
     /// The volume's backups from a time up to the restored one, newest first.
     fn backups_since(&self, time: DateTime<Utc>) -> Result<Vec<Summary>> {
+        let mut backups = vec![self.backup.clone()];
+        for id in self.earlier_ids()?.into_iter().take_while(|id| id.time() >= time) {
+            backups.extend(self.earlier(id)?);
+        }
+        Ok(backups)
+    }
+
+    /// The backups at the volume's path that precede the restored one, newest first.
+    fn earlier_ids(&self) -> Result<Vec<BackupId>> {
         let volume = self.plan.repository.volume(self.backup.origin.path.as_bytes());
         // A backup that has lost its manifest counts as damaged.
-        let mut ids = [volume.receipts()?, volume.backups()?].concat();
-        ids.retain(|id| *id < self.backup.id && id.time() >= time);
-        ids.sort_unstable();
-        ids.dedup();
-        let mut backups = vec![self.backup.clone()];
-        for id in ids.into_iter().rev() {
-            let manifest = self.target.or_skip(&self.directory, volume.manifest(id))?;
-            backups.extend(manifest.map(|Manifest { summary, .. }| summary));
-        }
-        backups.retain(|it| it.origin.is_like(&self.backup.origin));
-        Ok(backups)
+        let ids: BTreeSet<_> = volume.receipts()?.into_iter().chain(volume.backups()?).collect();
+        Ok(ids.range(..self.backup.id).rev().copied().collect())
+    }
+
+    /// One of those, unless it is damaged or is of another volume.
+    fn earlier(&self, id: BackupId) -> Result<Option<Summary>> {
+        let volume = self.plan.repository.volume(self.backup.origin.path.as_bytes());
+        let manifest = self.target.or_skip(&self.directory, volume.manifest(id))?;
+        let summary = manifest.map(|Manifest { summary, .. }| summary);
+        Ok(summary.filter(|it| it.origin.is_like(&self.backup.origin)))
+    }
+
+    /// The way from the volume's top to the restored path.
+    fn inside(&self) -> &[Name] {
+        self.plan.path.get(top(self.backup).len()..).unwrap_or_default()
     }
 
     /// Restores all that the last backup of a removed volume holds.
     fn last_tree(&mut self) -> Result<()> {
-        let (index, into) = (
-            self.plan.repository.index(self.backup)?,
-            self.directory.join(self.backup.id.to_string()),
-        );
-        let listing = tree::list(&index, &(InodeId::ROOT, into.clone()))?;
-        if listing.files.is_empty() && listing.directories.is_empty() {
+        let index = self.plan.repository.index(self.backup)?;
+        let into = self.directory.join(format!("{}-tree", self.backup.id));
+        self.restore(&index, tree::list(&index, &(InodeId::ROOT, into))?)
+    }
+
+    /// Restores files and whole directories, and makes the directories above them.
+    fn restore(&mut self, index: &Index<'_>, listing: Listing) -> Result<()> {
+        let paths = listing.files.iter().chain(&listing.directories);
+        let above = paths.flat_map(|(_, path)| path.ancestors().skip(1));
+        let above: BTreeSet<_> = above.filter(|it| it.starts_with(&self.directory)).collect();
+        if above.is_empty() {
             return Ok(());
         }
+        above.into_iter().try_for_each(|it| self.target.make_directory(it))?;
         self.has_found = true;
-        [&self.directory, &into].into_iter().try_for_each(|it| self.target.make_directory(it))?;
-        Tree::new(&index, self.target, self.progress, &|_| Ok(())).restore(listing)
+        Tree::new(index, self.target, self.progress, &|_| Ok(())).restore(listing)
     }
 }

@@ -1,0 +1,59 @@
+//! Restores of moved files from backups that lack some of the trash, as all of version 2 do.
+
+use std::path::Path;
+
+use emberfs_harness::wait_for;
+use serde_json::Value;
+
+use crate::trash::{shell, two_volumes};
+use crate::{Repo, builder, healthy};
+
+/// Restores everything. Returns the report, and the sorted lines of the files that may have been moved.
+fn restore(repo: &Repo) -> (Value, String) {
+    let into = repo.path("into");
+    let report = repo.ok(&[&"restore", &"/", &"--into", &into]);
+    let aside = "find . -path '*/EMBERFS-MAYBE-MOVED-*' -type f -exec cat {} + | sort; rm -r $PWD";
+    (report, shell(&into, aside))
+}
+
+fn step(repo: &Repo, volume: &Path, line: &str) {
+    shell(volume, line);
+    repo.run(volume);
+}
+
+#[test]
+fn moved_files_are_restored_from_backups_of_version_2_and_across_finalizing() {
+    let (cluster, repo) = (healthy(builder().options(["--unfinalized"])), Repo::in_directory());
+    let [from, to] = two_volumes(&cluster);
+    step(&repo, &from, "mkdir ada; echo 1 > ada/1; echo 2 > 2; ln 2 link; echo 4 > 4; echo 5 > 5");
+    repo.run(&to);
+    step(&repo, &from, "true");
+    assert_eq!(restore(&repo).0["moves_may_be_missing_since"], Value::Null);
+
+    step(&repo, &from, "mv ada link ../to; echo 3 > 3");
+    step(&repo, &from, "mv 3 ../to");
+    let (report, aside) = restore(&repo);
+    assert_eq!(aside, "1\n2\n3\n");
+    assert!(report["moves_may_be_missing_since"].is_string(), "{report}");
+
+    shell(&from, "mv 4 ../to");
+    cluster.emberfs(&[&"finalize", &cluster.mount(1)]).unwrap();
+    let is_raised = |node| cluster.status(node).unwrap()["protocol"]["in_use"] != 2;
+    wait_for("the new version", || cluster.nodes().all(is_raised).then_some(())).unwrap();
+    repo.run(&from);
+    step(&repo, &from, "mv 5 ../to");
+    assert_eq!(restore(&repo).1, "1\n2\n3\n4\n5\n");
+}
+
+#[test]
+fn a_removed_volumes_last_backup_may_have_one_name_both_in_its_tree_and_in_its_trash() {
+    let (cluster, repo) = (healthy(builder()), Repo::in_directory());
+    let [from, to] = two_volumes(&cluster);
+    step(&repo, &from, "echo 1 > inbox");
+    repo.run(&to);
+    step(&repo, &from, "mv inbox ../to/1; echo 2 > inbox");
+    shell(&from, "mv inbox ../to/2");
+    cluster.emberfs(&[&"volume", &"remove", &from]).unwrap();
+    repo.run(&cluster.mount(1));
+    assert_eq!(restore(&repo).1, "1\n2\n");
+}
