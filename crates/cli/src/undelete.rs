@@ -7,10 +7,12 @@ use std::io::ErrorKind;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{DirEntryExt, MetadataExt};
 use std::path::{self, Path, PathBuf};
+use std::rc::Rc;
 
 use anyhow::{Context, Result, bail, ensure};
 use chrono::{DateTime, Utc};
 use clap::Args;
+use emberfs_admin::mounts;
 use emberfs_types::{
     AdminOp, Errno, FileId, InodeId, Kind, Removal, Reply, Trash, TrashOp, VolumeId,
 };
@@ -39,8 +41,9 @@ pub fn run(arguments: &Arguments) -> Result<()> {
     let path = path::absolute(&arguments.path)?;
     let start = path.ancestors().find(|it| it.is_dir()).context("no directory leads there")?;
     let (start, missing) = (start.canonicalize()?, path.strip_prefix(start)?);
-    let path: PathBuf = start.join(missing).components().collect();
     let (cluster, top) = (Cluster::behind(&start)?, id_of(&start)?);
+    let (_, inside) = mounts::containing(&start)?.context("it is in no emberfs mount")?;
+    let path = cluster.path(inside.join(missing));
     let volume = cluster.placement(top.volume)?.path;
     let advice =
         format!("See `emberfs volume set {} --keep-deleted`", cluster.path(&volume).display());
@@ -54,21 +57,15 @@ pub fn run(arguments: &Arguments) -> Result<()> {
             removals.entry(removal.dir).or_default().push(removal);
         }
     }
-    let present = files_below(&path, top.volume)?;
-    let (restored, skipped) = Default::default();
-    let mut work = Undelete {
-        cluster,
-        path,
-        dry_run: arguments.dry_run,
-        removals,
-        present,
-        restored,
-        skipped,
-    };
-    let mut waiting = vec![Directory { path: start, id: Some(top), former: Vec::new() }];
+    // Any directory on the way may have been removed and made again.
+    let (start, present) = (cluster.path(&volume), Rc::new(files_below(&path, top.volume)?));
+    let (id, former) = (Some(FileId::root_of(top.volume)), Vec::new());
+    let mut waiting = vec![Directory { path: start, id, former, present, is_in_removed: false }];
+    let (dry_run, [restored, skipped, linked]) = (arguments.dry_run, Default::default());
+    let mut work = Undelete { cluster, path, dry_run, removals, restored, skipped, linked };
     let mut outcome = Ok(());
     while let Some(directory) = waiting.pop().filter(|_| outcome.is_ok()) {
-        outcome = work.fill(&directory).map(|below| waiting.extend(below));
+        outcome = work.fill(directory).map(|below| waiting.extend(below));
     }
     work.report(arguments.json);
     outcome?;
@@ -79,7 +76,7 @@ pub fn run(arguments: &Arguments) -> Result<()> {
             "Warning: the trash of {volume} lacks files that were removed before {time}. {advice}."
         );
     }
-    let is_idle = work.restored.is_empty() && work.skipped.is_empty();
+    let is_idle = work.restored.is_empty() && work.skipped.is_empty() && work.linked.is_empty();
     ensure!(
         !is_idle,
         "the trash has nothing to bring back at {} from that time",
@@ -139,8 +136,8 @@ fn id_of(path: &Path) -> Result<FileId> {
     Ok(FileId::from_number(found.ino()))
 }
 
-/// The names in a directory, each with its file and whether that is a directory.
-fn list(dir: &Path) -> Result<Vec<(PathBuf, FileId, bool)>> {
+/// The wanted names in a directory, each with its file and whether that is a directory.
+fn list(dir: &Path, is_wanted: impl Fn(&Path) -> bool) -> Result<Vec<(PathBuf, FileId, bool)>> {
     let entries = match fs::read_dir(dir) {
         Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory) => {
             return Ok(Vec::new());
@@ -154,6 +151,7 @@ fn list(dir: &Path) -> Result<Vec<(PathBuf, FileId, bool)>> {
             if is_directory { id_of(&entry.path())? } else { FileId::from_number(entry.ino()) };
         Ok((entry.path(), id, is_directory))
     };
+    let entries = entries.filter(|it| it.as_ref().map_or(true, |it| is_wanted(&it.path())));
     entries.map(|entry| describe(entry?)).collect()
 }
 
@@ -161,7 +159,7 @@ fn list(dir: &Path) -> Result<Vec<(PathBuf, FileId, bool)>> {
 fn files_below(path: &Path, volume: VolumeId) -> Result<BTreeSet<InodeId>> {
     let (mut files, mut waiting) = (BTreeSet::new(), vec![path.to_owned()]);
     while let Some(dir) = waiting.pop() {
-        for (path, id, is_directory) in list(&dir)? {
+        for (path, id, is_directory) in list(&dir, |_| true)? {
             if id.volume == volume {
                 files.insert(id.inode);
                 waiting.extend(is_directory.then_some(path));
@@ -183,6 +181,18 @@ struct Directory {
     id: Option<FileId>,
     /// The removed directories that have had its path.
     former: Vec<InodeId>,
+    /// A program may rename by a link and a removal, so these files, which still have a name, are not missed.
+    /// They are those below the wanted path. But a directory that was removed is wanted whole, so inside
+    /// one they are only those below it.
+    present: Rc<BTreeSet<InodeId>>,
+    is_in_removed: bool,
+}
+
+impl Directory {
+    fn child(&self, path: &Path, id: Option<FileId>, former: Vec<InodeId>) -> (PathBuf, Self) {
+        let (present, is_in_removed) = (Rc::clone(&self.present), self.is_in_removed);
+        (path.into(), Self { path: path.into(), id, former, present, is_in_removed })
+    }
 }
 
 struct Undelete {
@@ -191,29 +201,33 @@ struct Undelete {
     dry_run: bool,
     /// By directory.
     removals: BTreeMap<InodeId, Vec<Removal>>,
-    /// A program may rename by a link and a removal. So a file that still has a name below the path is not missed.
-    present: BTreeSet<InodeId>,
     restored: BTreeSet<PathBuf>,
     /// The paths that another file has.
     skipped: BTreeSet<PathBuf>,
+    /// The paths whose files have another name.
+    linked: BTreeSet<PathBuf>,
 }
 
 impl Undelete {
     /// Puts back a directory's names, the last removed first, and returns the directories in it.
-    fn fill(&mut self, dir: &Directory) -> Result<Vec<Directory>> {
+    fn fill(&mut self, mut dir: Directory) -> Result<Vec<Directory>> {
         let wanted = self.path.clone();
         let concerns = |path: &Path| path.starts_with(&wanted) || wanted.starts_with(path);
+        if !dir.is_in_removed && !dir.former.is_empty() && dir.path.starts_with(&wanted) {
+            let present = dir.id.map(|id| files_below(&dir.path, id.volume)).transpose()?;
+            (dir.present, dir.is_in_removed) = (Rc::new(present.unwrap_or_default()), true);
+        }
         let mut below = BTreeMap::new();
-        for (path, id, is_directory) in list(&dir.path)? {
-            if is_directory && concerns(&path) && dir.id.is_some_and(|it| it.volume == id.volume) {
-                below.insert(path.clone(), Directory { path, id: Some(id), former: Vec::new() });
+        for (path, id, is_directory) in list(&dir.path, concerns)? {
+            if is_directory && dir.id.is_some_and(|it| it.volume == id.volume) {
+                below.extend([dir.child(&path, Some(id), Vec::new())]);
             }
         }
         let numbers = dir.former.iter().copied().chain(dir.id.map(|id| id.inode));
         let mut removals: Vec<_> =
             numbers.filter_map(|it| self.removals.remove(&it)).flatten().collect();
         removals.sort_by_key(|removal| std::cmp::Reverse(removal.span.start));
-        for removal in removals.iter().filter(|it| !self.present.contains(&it.inode)) {
+        for removal in &removals {
             let path = dir.path.join(OsStr::from_bytes(removal.name.as_bytes()));
             let is_directory = removal.kind == Kind::Directory;
             // An empty file that was removed without its directory has most likely been a lock.
@@ -223,13 +237,13 @@ impl Undelete {
             {
                 continue;
             }
-            match self.put_back(dir, removal, &path)? {
+            if dir.present.contains(&removal.inode) {
+                self.linked.extend(fs::symlink_metadata(&path).is_err().then_some(path));
+                continue;
+            }
+            match self.put_back(&dir, removal, &path)? {
                 Ok(id) => {
-                    let former = vec![removal.inode];
-                    below.extend(
-                        is_directory
-                            .then(|| (path.clone(), Directory { path: path.clone(), id, former })),
-                    );
+                    below.extend(is_directory.then(|| dir.child(&path, id, vec![removal.inode])));
                     self.restored.insert(path);
                 }
                 Err(Errno::EEXIST) if is_directory && let Some(same) = below.get_mut(&path) => {
@@ -262,12 +276,19 @@ impl Undelete {
     }
 
     fn report(&self, json: bool) {
-        let [restored, skipped] = [&self.restored, &self.skipped]
+        let [restored, skipped, linked] = [&self.restored, &self.skipped, &self.linked]
             .map(|paths| paths.iter().map(|it| it.display().to_string()).collect::<Vec<_>>());
         if json {
-            return print(
-                &json!({ "restored": restored, "skipped": skipped, "dry_run": self.dry_run })
-                    .to_string(),
+            let report = json!({
+                "restored": restored, "skipped": skipped, "linked": linked, "dry_run": self.dry_run
+            });
+            return print(&report.to_string());
+        }
+        if let Some(first) = linked.first() {
+            eprintln!(
+                "Note: {} removed names, such as {first}, are left out, because their files have other \
+                 names below the path. To bring one back, give its own path or its directory's.",
+                linked.len()
             );
         }
         for path in &skipped {
