@@ -367,7 +367,6 @@ static void postman(void) {  // delivers as Postfix and Exim do: it never syncs 
         write_new(tmp, mail_size()), rest();  // Most faults then begin between the fsync and the new name.
         if (by_link) changes++, begin("link %s %s", tmp, new), done(CALL(link, full(tmp), full(new)));
         else rename_taped(tmp, new);
-        tell(new, 3);
         if (by_link) unlink_taped(tmp);
     }
 }
