@@ -307,9 +307,10 @@ fn separate_servers_are_set_up_by_init_and_enroll() {
         fs::rename(dir.path().join(format!("admin/node/{k}")), dir.path().join(format!("etc{k}")))
             .unwrap();
         let file = dir.path().join(format!("etc{k}/config.toml"));
-        let http = format!("127.0.0.2:{}", ports[k as usize - 1].address().port());
-        fs::write(&file, fs::read_to_string(&file).unwrap().replace("127.0.0.1:7480", &http))
-            .unwrap();
+        // The nodes share one machine, and a node that serves no HTTP is not healthy.
+        let mut config: toml::Table = fs::read_to_string(&file).unwrap().parse().unwrap();
+        config.insert("http".into(), "127.0.0.1:0".into());
+        fs::write(file, config.to_string()).unwrap();
         let mut node = Command::new("setpriv");
         node.args([
             "--pdeathsig=TERM",

@@ -51,8 +51,18 @@ const MOUNTS: &str = "EMBERFS_TEST_MOUNTS";
 const NOBODY: u32 = 65534;
 
 /// A test that has one of these in its name maps a file of the mount, or runs one.
-const MAPPING: [&str; 5] =
-    ["mappings", "page_cache", "git_commits", "sh_redirects", "raw_reads_of_an_upgraded"];
+const MAPPING: &[&str] = &[
+    "mappings",
+    "page_cache",
+    "git_commits",
+    "sh_redirects",
+    "raw_reads_of_an_upgraded",
+    "a_pending_cancellation",
+    "holds_the_lock_of_its_log",
+    "running_a_program",
+    "a_set_id_program",
+    "a_program_that_is_run_again",
+];
 
 fn builder() -> Builder {
     let maps =
