@@ -12,6 +12,10 @@ use std::fs::File;
 use std::io;
 use std::os::fd::AsFd;
 
+use emberfs_types::FileId;
+use rustc_hash::FxHashMap;
+
+use crate::abi::opcode;
 use crate::device::Device;
 use crate::sys;
 
@@ -21,4 +25,42 @@ pub fn register(device: &Device) -> io::Result<u32> {
     sys::unnamed_message_queue()
         .and_then(|queue| sys::open_backing(device.as_fd(), queue.as_fd()))
         .or_else(|_| sys::open_backing(device.as_fd(), File::open("/dev/null")?.as_fd()))
+}
+
+/// The opens that bear on a file's backing file, and of which the tracker has no handle. Without these the
+/// kernel would fail an open with `EIO`.
+#[derive(Debug, Default)]
+pub struct UntrackedOpens {
+    /// The unanswered opens with `O_DIRECT`, by request.
+    direct: FxHashMap<u64, FileId>,
+    /// How many descriptors of each file the gate has. One can outlast that of the call which it was made for.
+    gates: FxHashMap<FileId, u32>,
+}
+
+impl UntrackedOpens {
+    pub fn begin_direct(&mut self, unique: u64, file: FileId) {
+        self.direct.insert(unique, file);
+    }
+
+    pub fn end_request(&mut self, unique: u64) {
+        self.direct.remove(&unique);
+    }
+
+    pub fn awaits_direct(&self, file: FileId) -> bool {
+        self.direct.values().any(|&it| it == file)
+    }
+
+    /// An earlier daemon may have answered the open that a release ends.
+    pub fn note_gates_request(&mut self, kind: u32, file: FileId) {
+        match (kind, self.gates.get_mut(&file)) {
+            (opcode::OPEN, _) => *self.gates.entry(file).or_default() += 1,
+            (opcode::RELEASE, Some(count @ 2..)) => *count -= 1,
+            (opcode::RELEASE, _) => drop(self.gates.remove(&file)),
+            _ => {}
+        }
+    }
+
+    pub fn is_open_at_gate(&self, file: FileId) -> bool {
+        self.gates.contains_key(&file)
+    }
 }

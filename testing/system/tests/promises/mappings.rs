@@ -53,10 +53,23 @@ fn a_file_can_be_opened_with_o_direct_unless_it_is_open_without_and_then_fills_n
 }
 
 #[test]
+fn an_open_with_o_direct_that_races_with_plain_ones_fails_only_with_einval() {
+    let cluster = cluster(3);
+    let path = cluster.mount(2).join("inbox");
+    let open_and_read = |flags| read(&File::options().read(true).custom_flags(flags).open(&path)?);
+    std::thread::scope(|scope| {
+        scope.spawn(|| (0..500).for_each(|_| assert_eq!(open_and_read(0).unwrap(), "saved")));
+        for error in (0..500).filter_map(|_| open_and_read(libc::O_DIRECT).err()) {
+            assert_eq!(error.raw_os_error(), Some(libc::EINVAL));
+        }
+    });
+}
+
+#[test]
 fn common_tools_need_no_mapping() {
     const SCRIPT: &str = "mkdir a; seq 100000 >a/list; cp -a a b; rsync -a b/ c; tar -cf t c; rm -r c
         tar -xf t; cmp a/list c/list; grep -c 99999 c/list; sort -rn c/list | head -1
-        dd if=a/list of=d bs=4k oflag=direct status=none; dd if=d bs=4k iflag=direct status=none | tail -1
+        for again in 1 2; do dd if=a/list of=d bs=4k oflag=direct status=none; done; dd if=d bs=4k iflag=direct status=none | tail -1
         sqlite3 db 'create table t (n); insert into t values (7); select n from t'";
     let (cluster, mut shell) = (cluster(3), Command::new("sh"));
     let output = shell.args(["-ec", SCRIPT]).current_dir(cluster.mount(2)).output().unwrap();
