@@ -354,6 +354,17 @@ fn the_gate_leaves_alone_the_flags_of_a_writable_descriptor_that_threads_share()
     }
 }
 
+#[test]
+fn the_gate_leaves_alone_the_flags_of_a_descriptor_that_the_parent_has_under_another_number() {
+    let cluster = cluster(3);
+    let file = open(&cluster, 2);
+    let mut sender = std::process::Command::new("python3");
+    sender.args(["-c", "import os; os.sendfile(os.pipe()[1], 0, 0, 100)"]);
+    let complaint = sender.stdin(file.try_clone().unwrap()).output().unwrap().stderr;
+    assert!(!rustix::fs::fcntl_getfl(&file).unwrap().contains(rustix::fs::OFlags::DIRECT));
+    assert!(complaint.is_empty() || String::from_utf8_lossy(&complaint).contains("[Errno 22]"));
+}
+
 /// Pauses node 2's daemon, and returns once its lease has run out.
 fn let_lease_run_out(cluster: &Cluster) {
     cluster.pause(2).unwrap();

@@ -182,8 +182,8 @@ fn flags_of(tid: u32, source: RawFd) -> Option<i32> {
     i32::from_str_radix(info.lines().find_map(|line| line.strip_prefix("flags:"))?.trim(), 8).ok()
 }
 
-/// Whether a waiting thread's descriptor can be used by another thread, or under the same number by its
-/// parent or a child. Nothing but a search of every process would show other copies.
+/// Whether a waiting thread's descriptor can be used by another thread, or by its parent or a
+/// child. Nothing but a search of every process would show other copies.
 fn is_shared(tid: u32, source: RawFd) -> bool {
     if fs::read_dir(format!("/proc/{tid}/task")).map_or(true, |mut it| it.nth(1).is_some()) {
         return true;
@@ -191,9 +191,12 @@ fn is_shared(tid: u32, source: RawFd) -> bool {
     let children =
         fs::read_to_string(format!("/proc/{tid}/task/{tid}/children")).unwrap_or_default();
     let parent = ancestors(tid).and_then(|all| all.first().copied());
-    let fd = source.cast_unsigned();
-    (children.split(' ').flat_map(str::parse).chain(parent))
-        .any(|relative| sys::is_same_open_file((tid, fd), (relative, fd)).unwrap_or(false))
+    let own = (tid, source.cast_unsigned());
+    children.split(' ').flat_map(str::parse).chain(parent).any(|relative: u32| {
+        let entries = fs::read_dir(format!("/proc/{relative}/fd")).into_iter().flatten().flatten();
+        let mut numbers = entries.filter_map(|it| it.file_name().to_str()?.parse().ok());
+        numbers.any(|fd| sys::is_same_open_file(own, (relative, fd)).unwrap_or(false))
+    })
 }
 
 fn borrow(tid: u32, source: RawFd) -> Option<OwnedFd> {
