@@ -119,7 +119,7 @@ fn unless_hidden(fd: c_int, next: impl FnOnce() -> c_int) -> c_int {
 hook!(dup(old: c_int) -> c_int, |next| calls::duplicate(old, Number::Lowest, next));
 hook!(dup2 | __dup2(old: c_int, new: c_int) -> c_int, |next| calls::duplicate(old, Number::Exactly(new), next));
 hook!(dup3(old: c_int, new: c_int, flags: c_int) -> c_int,
-    |next| if flags & !libc::O_CLOEXEC == 0 { calls::duplicate(old, Number::Exactly(new), next) } else { next() });
+    |next| if flags & !libc::O_CLOEXEC == 0 && old != new { calls::duplicate(old, Number::Exactly(new), next) } else { next() });
 
 /// Makes a call that needs a real descriptor.
 fn upgraded(fd: c_int, next: impl FnOnce() -> c_int) -> c_int {
@@ -184,7 +184,7 @@ fn is_lazy(fd: c_int) -> bool {
 hook!(ioctl(fd: c_int, request: c_ulong, argument: usize) -> c_int, |next| {
     match request {
         libc::FIOCLEX | libc::FIONCLEX => {
-            status(|| calls::set_close_on_exec(descriptor(fd)?, request == libc::FIOCLEX), next)
+            status(|| calls::set_close_on_exec(descriptor(fd)?, request == libc::FIOCLEX), || unless_hidden(fd, next))
         }
         libc::TCGETS | libc::TIOCGWINSZ if is_lazy(fd) => fail(libc::ENOTTY).into(),
         // `cp` tries this first. The mount has no reflinks.
@@ -202,13 +202,14 @@ hook!(ioctl(fd: c_int, request: c_ulong, argument: usize) -> c_int, |next| {
 });
 
 hook!(isatty(fd: c_int) -> c_int, |next| {
-    if !is_lazy(fd) {
+    let is_hidden = calls::is_hidden(fd);
+    if !is_hidden && !is_lazy(fd) {
         return next();
     }
-    fail(libc::ENOTTY);
+    fail(if is_hidden { libc::EBADF } else { libc::ENOTTY });
     0
 });
 
 // The kernel keeps no pages of a lazy file, so there is nothing to advise it of.
 hook!(posix_fadvise | posix_fadvise64(fd: c_int, offset: i64, len: i64, advice: c_int) -> c_int,
-    |next| if is_lazy(fd) { 0 } else { next() });
+    |next| if calls::is_hidden(fd) { libc::EBADF } else if is_lazy(fd) { 0 } else { next() });

@@ -2,7 +2,7 @@
 //! errors.
 
 use std::ffi::{CStr, c_char, c_int, c_void};
-use std::os::fd::BorrowedFd;
+use std::os::fd::{AsRawFd, BorrowedFd};
 use std::sync::atomic::AtomicPtr;
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -189,7 +189,8 @@ pub unsafe fn string<'a>(pointer: *const c_char) -> Option<&'a [u8]> {
 pub unsafe fn at<'a>(dir: c_int, path: *const c_char) -> Option<At<'a>> {
     let dir =
         (dir >= 0 || dir == libc::AT_FDCWD).then(|| unsafe { BorrowedFd::borrow_raw(dir) })?;
-    Some(At(dir, unsafe { string(path) }?))
+    let path = unsafe { string(path) }?;
+    (path.starts_with(b"/") || !calls::is_hidden(dir.as_raw_fd())).then_some(At(dir, path))
 }
 
 pub unsafe fn here<'a>(path: *const c_char) -> Option<At<'a>> {

@@ -86,7 +86,10 @@ fn system_call(arguments: &Arguments) -> Result<(), Errno> {
 /// Prepares to copy a descriptor to a number that the program has picked.
 fn before_copy(fd: libc::c_int, number: usize) -> Result<(), Errno> {
     calls::upgrade_all();
-    calls::upgrade(fd).map(|()| calls::vacate(integer(number)))
+    calls::upgrade(fd)?;
+    calls::vacate(integer(number));
+    // The library's descriptor may have moved to `fd`, if that was free.
+    if calls::is_hidden(fd) { Err(Errno::EBADF) } else { Ok(()) }
 }
 
 static SYSCALL: Next = Next::new("syscall\0");

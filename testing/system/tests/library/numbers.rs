@@ -53,12 +53,15 @@ fn check_each_number(act: impl Fn(&Path, RawFd)) {
 #[test]
 fn the_library_s_numbers_look_free() {
     check_each_number(|_, fd| unsafe {
-        let calls: [&dyn Fn() -> i64; 9] = [
+        let calls: [&dyn Fn() -> i64; 12] = [
             &|| libc::fcntl(fd, libc::F_GETFD).into(),
             &|| libc::fcntl(fd, libc::F_GETFL).into(),
             &|| libc::fstat(fd, &mut mem::zeroed()).into(),
             &|| libc::write(fd, c"x".as_ptr().cast(), 1) as i64,
             &|| libc::shutdown(fd, libc::SHUT_RDWR).into(),
+            &|| libc::ioctl(fd, libc::FIONCLEX).into(),
+            &|| (libc::isatty(fd) - 1).into(),
+            &|| libc::fstatat(fd, c"name".as_ptr(), &mut mem::zeroed(), 0).into(),
             &|| libc::dup(fd).into(),
             &|| libc::dup2(fd, fd).into(),
             &|| libc::close(fd).into(),
@@ -67,6 +70,26 @@ fn the_library_s_numbers_look_free() {
         for (index, call) in calls.iter().enumerate() {
             let result = (call(), io::Error::last_os_error().raw_os_error());
             assert_eq!(result, (-1, Some(libc::EBADF)), "call {index} on {fd}");
+        }
+        assert_eq!(libc::posix_fadvise(fd, 0, 0, libc::POSIX_FADV_NORMAL), libc::EBADF);
+    });
+}
+
+#[test]
+fn a_copy_of_a_closed_number_fails_although_the_library_moves_to_that_number() {
+    let ways: [fn(RawFd, RawFd) -> i64; 3] = [
+        |old, new| unsafe { libc::dup2(old, new) }.into(),
+        |old, new| unsafe { libc::fcntl(old, libc::F_DUPFD, new) }.into(),
+        |old, new| unsafe { libc::syscall(libc::SYS_dup3, old, new, 0) },
+    ];
+    check_each_number(|_, first| {
+        for copy in ways {
+            let free = (first / 32 * 32..1024).find(|&fd| !is_open_in_kernel(fd)).unwrap();
+            let result = copy(free, high_numbers()[0]);
+            assert_eq!(
+                (result, io::Error::last_os_error().raw_os_error()),
+                (-1, Some(libc::EBADF))
+            );
         }
     });
 }
