@@ -47,8 +47,8 @@ None of this was timed on real nodes.
 
 - **Version 2 has no notes.** Until the cluster is finalized, a call has one deadline on its primary's clock. That fails if the clocks of that primary and of a replica stop in the same pause.
   There a call whose lock is lost still ends its session, and a rebooted node still waits a term.
-- An heir that dies between making a call and being inspected has closed its descriptors, and looks like a stranger. Its call is dropped if the exit is reported first. Otherwise it is sent
-  without a tag, which matters only if it is then delayed until the lock has been taken from the other sharers. This is by reading, and is a case of [E10a](e10a-heir-closes-before-inspection.md).
+- An heir that died between making a call and being inspected had closed its descriptors, so it looked like a stranger, and its call went without a tag. An inspection that finds its
+  process gone now counts it as an heir, for tags only.
 
 ## Tests
 

@@ -42,6 +42,11 @@ impl ProcStatus {
         })
     }
 
+    /// The same, or whether the thread has gone altogether.
+    pub fn lacks_descriptors(tid: u32) -> bool {
+        Self::has_left_its_descriptors(tid) || fs::metadata(format!("/proc/{tid}")).is_err()
+    }
+
     /// The signals that a thread has blocked. Bit 0 is signal 1.
     pub fn blocked_signals(tid: u32) -> Option<u64> {
         let text = fs::read(format!("/proc/{tid}/status")).ok()?;

@@ -43,6 +43,8 @@ pub struct Inspection {
     pub process: ProcessId,
     /// The open files.
     pub locks: Vec<LostLock>,
+    /// For the inspector to set: the process had already lost its descriptors, so it may have had any of them.
+    pub was_too_late: bool,
     pub(super) volume: VolumeId,
     /// The number of the latest lock that this covers.
     pub(super) upto: u64,

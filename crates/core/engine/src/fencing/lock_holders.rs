@@ -83,6 +83,8 @@ struct Inspected {
     is_under_way: bool,
     /// The numbers of the locks, not lost, that it was found to share.
     shares: Vec<u64>,
+    /// See [`Inspection::was_too_late`]. Its last changes are then guarded like an heir's.
+    was_too_late: bool,
 }
 
 /// A process that has lost a lock.
@@ -155,7 +157,7 @@ impl Table {
             |it: &Shareable| LostLock { taker: it.lock.taker.filter(|_| !it.has_left), ..it.lock };
         let mut locks: Vec<_> = self.unchecked(process, volume).map(lock).collect();
         locks.sort_by_key(|lock| lock.handle);
-        Some(Inspection { process, locks, volume, upto: self.serial })
+        Some(Inspection { process, locks, was_too_late: false, volume, upto: self.serial })
     }
 }
 
@@ -362,6 +364,7 @@ impl LockHolders {
             state.shares.extend((!it.is_lost).then_some(number));
         }
         (state.upto, state.is_under_way) = (upto, false);
+        state.was_too_late = inspection.was_too_late;
         if is_heir {
             let (number, upto) = (table.take_number(), Some(self.newest()));
             table.losers.insert(process, Loser { number, upto, is_told: false, fenced_in: None });

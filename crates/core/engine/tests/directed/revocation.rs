@@ -399,6 +399,20 @@ fn neither_a_stranger_nor_a_call_to_its_own_node_makes_a_note() {
 }
 
 #[test]
+fn the_change_of_an_heir_that_dies_before_its_inspection_does_not_outlast_the_lock() {
+    let mut pair = Pair::on(D, Rig::new());
+    pair.call(pair.writer, write("old")).unwrap();
+    let heir = Open { pid: 1000, ..pair.writer };
+    pair.data.uninspectable.push(heir.pid);
+    pair.data.delay(|from, _, message| from == D && message.contains("Call"));
+    pair.data.begin(heir, write("late"));
+    pair.data.end_inspections_too_late();
+    pair.run(MOMENT);
+    isolate(&mut pair.locks, D);
+    pair.assert_late_call_is_refused(D);
+}
+
+#[test]
 fn at_version_2_a_deadline_stops_a_late_change_and_nothing_new_is_sent() {
     for mut locks in [Rig::new(), Rig::of_guests()] {
         let mut data = locks.second_shard();

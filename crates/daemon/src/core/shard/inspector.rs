@@ -58,6 +58,7 @@ impl Shard {
                     found.retain(|lock| open.iter().any(|it| it.has_lock(lock.handle, lock.owner)));
                 }
                 let found: Vec<_> = found.iter().map(|lock| lock.handle).collect();
+                inspection.was_too_late = ProcStatus::lacks_descriptors(inspection.process.pid);
                 let Some(common) = common.upgrade() else { return };
                 common.mailboxes.tell(id, move |shard: &mut Shard| {
                     shard.engine.handle_inspected(&inspection, &found);

@@ -47,12 +47,19 @@ impl Table {
         self.losers.get(&guard.process).is_some_and(|it| it.number > guard.since)
     }
 
+    /// Whether a process shares a lock in a volume, or ended before that could be ruled out.
+    fn counts_as_heir(&self, process: ProcessId, volume: VolumeId) -> bool {
+        self.shares(process, volume)
+            || self.inspected.get(&(process, volume)).is_some_and(|it| it.was_too_late)
+    }
+
     /// The files of a volume on which a process has a lock, or may have inherited one up to the number `last_lock`.
     fn locked_files(&self, process: ProcessId, volume: VolumeId, last_lock: u64) -> LockedFiles {
         let found = self.inspected.get(&(process, volume));
         let may_share = |number: u64| {
             found.is_some_and(|it| it.shares.contains(&number))
-                || (number <= last_lock && found.is_none_or(|it| it.upto < number))
+                || (number <= last_lock
+                    && found.is_none_or(|it| it.upto < number || it.was_too_late))
         };
         let shareable = self.shareable.get(&volume).into_iter().flat_map(|it| &it.by_number);
         let shared = shareable.filter(|it| may_share(*it.0)).map(|it| it.1.lock.file.inode);
@@ -90,7 +97,8 @@ impl LockHolders {
         let held = table.held.range(all_of(process)).map(|(&(_, it), _)| it);
         let shared = table.shareable.keys().copied().filter(|&it| {
             !table.held.contains_key(&(process, it))
-                && (table.shares(process, it) || table.has_unchecked(process, it, last_lock))
+                && (table.counts_as_heir(process, it)
+                    || table.has_unchecked(process, it, last_lock))
         });
         let others = held.chain(shared).filter(|&other| other != volume);
         let sessions: Vec<_> = others.map(|it| (it, table.session(it).0)).collect();
@@ -106,7 +114,9 @@ impl LockHolders {
         let (table, process) = (self.lock(), guard.process);
         let volumes = guard.sessions.iter().map(|it| it.0);
         volumes
-            .filter(|&it| !table.held.contains_key(&(process, it)) && !table.shares(process, it))
+            .filter(|&it| {
+                !table.held.contains_key(&(process, it)) && !table.counts_as_heir(process, it)
+            })
             .collect()
     }
 
