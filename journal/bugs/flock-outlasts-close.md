@@ -22,5 +22,10 @@ The holder's node answers only if no unlock is under way. Otherwise the unlock i
 ## What it costs, and what remains
 
 A refused `flock` takes one more round trip, or 250 ms if the holder's node does not answer. A node that takes longer than that to read its queue
-still causes the needless refusal. The messages are new in version 3. A lock of an open file description still ends just after its close: the primary
-cannot tell it from a process's `fcntl` lock, whose refusals mail software depends on being quick.
+still causes the needless refusal. The messages are new in version 3.
+
+## Locks of open file descriptions
+
+These still ended just after their close, since the kernel's request does not tell them from a process's `fcntl` locks. Under the library, another node was refused after 39 of 40 closes.
+The primary now asks about every `fcntl` lock, also for `F_GETLK`, unless the library took it. So mail software under the library gets its refusals as quickly as before, and the bare mount pays the round trip.
+It also asks if both callers use one kernel: their requests arrive in order, but an unlock can then wait for a lease, and be overtaken.

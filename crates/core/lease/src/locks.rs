@@ -62,6 +62,9 @@ struct OwnedLock {
     /// It is wanted by a process that holds a lock which this table does not know.
     #[serde(skip)]
     holds_another: bool,
+    /// Its owner is known to be a process, and not an open file.
+    #[serde(skip)]
+    is_of_process: bool,
 }
 
 impl OwnedLock {
@@ -72,7 +75,8 @@ impl OwnedLock {
         if lock.start > lock.end || lock.end > Lock::END {
             return Err(Errno::EINVAL);
         }
-        Ok(Self { holder, lock, is_converting: false, next_holder: None, holds_another: false })
+        let (is_converting, holds_another, is_of_process) = (false, false, false);
+        Ok(Self { holder, lock, is_converting, next_holder: None, holds_another, is_of_process })
     }
 
     fn owner(&self) -> Owner {
@@ -217,6 +221,25 @@ impl<W: Clone + Eq> LockTable<W> {
             .collect();
         owners.dedup();
         owners
+    }
+
+    /// Notes that the owner of some held `fcntl` locks is a process.
+    pub fn note_process_owner(&mut self, inode: InodeId, session: SessionId, owner: LockOwner) {
+        let held = self.held.get_mut(&inode).into_iter().flatten();
+        held.filter(|it| it.owner() == (session, owner)).for_each(|it| it.is_of_process = true);
+    }
+
+    /// The owner of a lock that stands in the way of `lock`, if each such lock may belong to an open file.
+    pub fn blocking_open_file(
+        &self,
+        inode: InodeId,
+        session: SessionId,
+        lock: Lock,
+    ) -> Option<(SessionId, LockOwner)> {
+        let claim = OwnedLock::new(Holder { session, process: ProcessId::default() }, lock).ok()?;
+        let in_the_way = || blockers(self.held(inode), &claim);
+        let first = in_the_way().next().map(OwnedLock::owner);
+        first.filter(|_| !in_the_way().any(|it| it.is_of_process))
     }
 
     /// Whether a process has taken an exclusive lock on any of the file.

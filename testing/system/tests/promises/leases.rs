@@ -184,6 +184,28 @@ fn a_lost_lock_of_an_idle_holder_fences_its_children_only_if_it_is_the_open_file
 }
 
 #[test]
+#[expect(unsafe_code, reason = "no safe wrapper has these locks")]
+fn no_node_finds_the_lock_of_an_open_file_description_held_once_its_last_close_has_returned() {
+    let lock = |file: &std::fs::File, command, kind: i32| {
+        // SAFETY: zeros are a valid lock, which outlives the call.
+        let result = unsafe {
+            let lock = libc::flock { l_type: kind.try_into().unwrap(), ..std::mem::zeroed() };
+            libc::fcntl(std::os::fd::AsRawFd::as_raw_fd(file), command, &raw const lock)
+        };
+        assert_eq!(result, 0, "{}", std::io::Error::last_os_error());
+    };
+    let cluster = cluster(3);
+    for (holder, other) in [(1, 2), (2, 1), (2, 3)] {
+        let rival = inbox(&cluster, other).unwrap();
+        for _ in 0..200 {
+            lock(&inbox(&cluster, holder).unwrap(), libc::F_OFD_SETLKW, libc::F_WRLCK);
+            lock(&rival, libc::F_OFD_SETLK, libc::F_WRLCK);
+            lock(&rival, libc::F_OFD_SETLK, libc::F_UNLCK);
+        }
+    }
+}
+
+#[test]
 fn no_node_finds_a_flock_held_once_its_last_close_has_returned() {
     let cluster = cluster(3);
     for (holder, other) in [(1, 2), (2, 1), (2, 3)] {

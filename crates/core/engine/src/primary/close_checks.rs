@@ -1,14 +1,17 @@
-//! Refuses a `flock` only once the holder's node has said that the lock's file is still open.
+//! Refuses a lock only once the holder's node has said that the conflicting lock's file is still open.
 //!
 //! The kernel sends the same request for a file's last `close` as for any other. It then queues the
-//! release that ends the `flock`, and lets `close` return without waiting. So a caller on another node can
-//! know of the close before the primary does. The release is queued by then, so the primary asks the
-//! holder's node, which first reads all that its kernel has queued. The node answers only if the lock stays.
+//! release that ends a `flock` or a lock of the open file description, and lets `close` return without
+//! waiting. So a caller can know of the close before the primary does. The release is queued by then, so the
+//! primary asks the holder's node, which first reads all that its kernel has queued. The node answers only if
+//! the lock stays.
+//!
+//! The kernel does not say which kind an `fcntl` lock is. So only those of the library are exempt.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use emberfs_types::{Instant, LockOwner, Op, PageCacheRole, SessionId, Version};
+use emberfs_types::{Instant, LockOwner, Op, SessionId, Version};
 
 use super::{Job, Primary};
 use crate::Shared;
@@ -35,18 +38,18 @@ impl CloseChecks {
 }
 
 impl Primary {
-    /// Whether a call would be refused for a `flock` whose file may have been closed.
+    /// Whether a call would be refused for a lock whose file may have been closed.
     pub(super) fn awaits_close_check(&mut self, job: &Job, shared: &mut Shared) -> bool {
-        let Op::Lock { lock, wait: false } = job.request.op else { return false };
-        if !matches!(lock.owner, LockOwner::Flock(_)) || shared.version < Version::V3 {
+        let (Op::Lock { lock, wait: false } | Op::TestLock(lock)) = job.request.op else {
+            return false;
+        };
+        if shared.version < Version::V3 {
             return false;
         }
         let (inode, call) = (job.request.inode, (job.session, job.request.request_id));
         let (earlier, until) = (self.locks.close_checks.0.remove(&call), job.arrived + CHECK_MAX);
-        // One kernel's requests arrive in order.
-        let is_ordered =
-            |session| session == job.session && job.request.role != PageCacheRole::Bypassed;
-        let Some(holder @ (session, owner)) = self.locks.first_blocker(inode, job.session, lock)
+        let Some(holder @ (session, owner)) =
+            self.locks.blocking_open_file(inode, job.session, lock)
         else {
             return false;
         };
@@ -54,10 +57,7 @@ impl Primary {
             return false;
         };
         let earlier = earlier.filter(|it| it.holder == holder);
-        if is_ordered(session)
-            || shared.now >= until
-            || earlier.as_ref().is_some_and(|it| it.is_confirmed)
-        {
+        if shared.now >= until || earlier.as_ref().is_some_and(|it| it.is_confirmed) {
             return false;
         }
         if earlier.is_none() {

@@ -20,7 +20,7 @@ use emberfs_lease::{GrantReason, Holder, LockTable};
 use emberfs_types::planted::{Bug, is_planted};
 use emberfs_types::{
     Change, Edit, EioCause, Errno, Index, Inode, InodeId, Instant, Journal, Kind, Lock, LockMode,
-    LockOwner, NodeId, Op, Reply, SessionId, SharedArea, TIMING, Undecodable,
+    LockOwner, NodeId, Op, PageCacheRole, Reply, SessionId, SharedArea, TIMING, Undecodable,
 };
 
 use super::execute::{Outcome, Urgency};
@@ -108,14 +108,14 @@ impl Locks {
         self.table.test(inode, session, lock)
     }
 
-    /// The owner of a lock that conflicts with `lock`.
-    pub fn first_blocker(
+    /// See [`LockTable::blocking_open_file`].
+    pub fn blocking_open_file(
         &self,
         inode: InodeId,
         session: SessionId,
         lock: Lock,
-    ) -> Option<(SessionId, emberfs_types::LockOwner)> {
-        self.table.blocking_owners(inode, session, lock).first().copied()
+    ) -> Option<(SessionId, LockOwner)> {
+        self.table.blocking_open_file(inode, session, lock)
     }
 
     /// Takes a session's report of how long the waits that it is about to resend have lasted.
@@ -400,6 +400,14 @@ impl Primary {
         edit.changes.extend(grant.iter().map(|it| Change::PutInode(it.inode, it.attributes)));
         let is_unlock =
             matches!(job.request.op, Op::Lock { lock, .. } if lock.mode == LockMode::Unlocked);
+        // The library leaves the locks of open file descriptions to the kernel.
+        if let Op::Lock { lock: Lock { owner: owner @ LockOwner::Range(_), .. }, .. } =
+            job.request.op
+            && job.request.role == PageCacheRole::Bypassed
+            && !is_unlock
+        {
+            self.locks.table.note_process_owner(inode, job.session, owner);
+        }
         let (commit_dependency, urgency) = match named {
             Some(named) => {
                 env.shared.counters.inheritances += 1;

@@ -1,4 +1,4 @@
-//! Tells the primary that a `flock` is still held, once the daemon has read the closes that the kernel has queued.
+//! Tells the primary that a lock is still held, once the daemon has read the closes that the kernel has queued.
 
 use emberfs_types::{Op, ProcessId};
 
