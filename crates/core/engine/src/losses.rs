@@ -75,9 +75,17 @@ impl LossList {
     pub fn add_session(&mut self, epoch: Epoch, node: NodeId, mut files: Vec<InodeId>) {
         files.sort_unstable();
         files.dedup();
-        let serial = self.last().max(LossNumber::first_of(epoch)).serial + 1;
         let files = (files.len() <= FILES_MAX).then_some(files);
-        self.add(Loss { number: LossNumber { epoch, serial }, node: Some(node), files });
+        self.add(Loss { number: self.next_in(epoch), node: Some(node), files });
+    }
+
+    /// Adds a loss that may concern any node and any file.
+    pub fn add_unknown(&mut self, epoch: Epoch) {
+        self.add(Loss { number: self.next_in(epoch), node: None, files: None });
+    }
+
+    fn next_in(&self, epoch: Epoch) -> LossNumber {
+        LossNumber { epoch, serial: self.last().max(LossNumber::first_of(epoch)).serial + 1 }
     }
 
     fn add(&mut self, loss: Loss) {

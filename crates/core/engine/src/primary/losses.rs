@@ -28,7 +28,6 @@ use super::{Env, Job, Primary, Session};
 use crate::Shared;
 use crate::losses::{LossList, LossNews, LossNumber};
 use crate::message::{Grant, Response, ToSession};
-use crate::open_files::OpenFiles;
 
 /// A write lease on a shared file is recalled once it has gone unused for this long. One that came with a lock
 /// was granted on a guess, and gets less time.
@@ -123,11 +122,8 @@ impl Primary {
         self.losses.is_unrecorded = true;
         let mut exempt = None;
         if env.shared.version < Version::V3 {
-            let (node, open) = (env.shared.config.node, env.handles.returned_in(self.volume));
-            let inodes: Vec<_> = open.map(|(inode, _)| inode).collect();
-            self.unfinalized.note_report(node, &OpenFiles::new(&inodes, 0, 0));
             // Release 0.3 does not record that a primary's own session has no leased writes.
-            exempt = failed.or(Some(node));
+            exempt = failed.or(Some(env.shared.config.node));
         }
         for (&node, session) in &mut self.sessions {
             session.exposure.is_inherited = !session.is_recorded_closed && Some(node) != exempt;
@@ -336,6 +332,10 @@ impl Primary {
 
     /// Brings the stream's list up to date. Returns false if the journal has no room.
     pub(super) fn record_losses<J: Journal, S>(&mut self, env: &mut Env<'_, J, S>) -> bool {
+        if env.shared.version >= Version::V3 && self.unfinalized.take_lost() {
+            self.losses.list.add_unknown(self.epoch);
+            self.losses.note_unrecorded();
+        }
         if !self.losses.is_unrecorded {
             return true;
         }

@@ -317,7 +317,7 @@ impl Primary {
             InSession::Warned(warnings) => self.handle_warned(node, &warnings, env),
             InSession::Waited(ages) => self.locks.note_earlier_waits(id, &ages, now),
             InSession::Stopping => self.record_closed(node, env),
-            InSession::OpenFiles(report) => self.take_open_files(node, report, env.shared),
+            InSession::OpenFiles(report) => self.take_open_files(node, report),
             InSession::Close => self.close(node, env),
             InSession::Unused => {
                 session.keeps_orphans = false;
@@ -371,10 +371,8 @@ impl Primary {
         }
     }
 
-    fn take_open_files(&mut self, node: NodeId, report: OpenFiles, shared: &Shared) {
-        if shared.version < Version::V3 {
-            self.unfinalized.note_report(node, &report);
-        }
+    fn take_open_files(&mut self, node: NodeId, report: OpenFiles) {
+        self.unfinalized.note_report(node, &report);
         let session = self.sessions.get_mut(&node).expect("the caller found the session");
         session.open_files.take_report(report);
     }

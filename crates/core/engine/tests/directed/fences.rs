@@ -1197,7 +1197,7 @@ fn a_report_that_is_lost_on_its_way_lets_no_other_fsync_miss_a_lost_write() {
 #[test]
 fn a_lost_holder_of_thousands_of_files_fails_no_fsync_after_a_later_handover() {
     let mut rig = Rig::large();
-    let (writer, _) = lease_holder(&mut rig);
+    let (writer, syncer) = lease_holder(&mut rig);
     let mut files = Vec::new();
     for _ in 0..2049 {
         let open = rig.create(D);
@@ -1205,8 +1205,13 @@ fn a_lost_holder_of_thousands_of_files_fails_no_fsync_after_a_later_handover() {
         rig.call(open, Op::Release).unwrap();
         files.push(open.file);
     }
-    rig.call(writer, write("old")).unwrap();
+    let older = [files[0], files[2048]].map(|file| rig.open(B, file));
+    for _ in 0..4 {
+        rig.call(writer, write("old")).unwrap();
+        rig.run(SHORT);
+    }
     rig.lose(|from, to, _| [A, D].iter().any(|it| [from, to].contains(it)));
+    rig.call(writer, write("lost")).expect("the write is leased");
     rig.run(LONG);
     let sync = |rig: &mut Rig, file| {
         let open = rig.open(B, file);
@@ -1220,6 +1225,11 @@ fn a_lost_holder_of_thousands_of_files_fails_no_fsync_after_a_later_handover() {
     rig.begin_handing_on();
     rig.run(LONG);
     sync(&mut rig, files[2048]).expect("the file has lost nothing");
+    for open in older {
+        rig.call(open, Op::Sync).expect("the file has lost nothing");
+    }
+    assert_eq!(rig.call(syncer, Op::Sync), Err(Errno::EIO), "this file has lost a write");
+    rig.call(syncer, Op::Sync).expect("the loss has been reported");
 }
 
 /// A takeover keeps the old session alive for longer than the node remembers that it has lost its table.
@@ -1379,6 +1389,35 @@ fn deliveries_that_waited_for_the_lock_of_a_lost_node_get_an_error_only_if_it_wa
                 rig.call(waiter, op).expect("it has been told");
             }
         }
+    }
+}
+
+/// The successor knows the holder's lock, but not whether anything was written under it.
+#[test]
+fn deliveries_that_waited_for_the_lock_of_a_node_that_was_lost_with_the_primary_get_one_error() {
+    let mut rig = Rig::new();
+    let file = rig.create(A).file;
+    let flock = |by: Open, mode| lock(LockOwner::Flock(by.handle), mode);
+    let (holder, waiters) = (rig.open(D, file), [B, B, C].map(|it| rig.open(it, file)));
+    rig.run(LONG);
+    rig.call(holder, flock(holder, LockMode::Exclusive)).unwrap();
+    while rig.status(D).counters.leased_writes == 0 {
+        rig.call(holder, write("old")).unwrap();
+    }
+    rig.lose(|from, to, _| [A, D].iter().any(|it| [from, to].contains(it)));
+    for waiter in waiters {
+        while rig.call(waiter, flock(waiter, LockMode::Exclusive)).is_err() {
+            rig.run(SHORT);
+        }
+        rig.call(waiter, write("mail")).unwrap();
+        assert_eq!(rig.call(waiter, Op::Sync), Err(Errno::EIO));
+        for op in [Op::Sync, flock(waiter, LockMode::Unlocked)] {
+            rig.call(waiter, op).expect("it has been told");
+        }
+    }
+    let later = rig.open(B, file);
+    for op in [flock(later, LockMode::Exclusive), write("mail"), Op::Sync] {
+        rig.call(later, op).expect("its descriptor is later than the loss");
     }
 }
 

@@ -437,18 +437,27 @@ fn a_lease_that_is_lost_with_a_primary_at_version_2_is_reported() {
 }
 
 #[test]
-#[should_panic(expected = "the fsync has missed a lost write")]
-fn known_bug_at_version_2_a_lease_that_was_lost_with_a_primary_is_reported_after_a_handover() {
-    let mut rig = Rig::new();
-    let syncer = rig.create(B);
-    let holder = lock_holder(&mut rig, D, syncer.file);
-    rig.set_version(Version::V2);
-    isolate(&mut rig, &[A, D]);
-    assert!(write_returns(&mut rig, holder));
-    rig.run(LONG);
-    rig.begin_handing_on();
-    rig.run(LONG);
-    assert_told_once(&mut rig, syncer);
+fn at_version_2_a_lease_that_was_lost_with_a_primary_is_reported_after_a_handover() {
+    for finalizes_at in [None, Some(0), Some(1)] {
+        let mut rig = Rig::new();
+        let syncer = rig.create(B);
+        let holder = lock_holder(&mut rig, D, syncer.file);
+        rig.set_version(Version::V2);
+        isolate(&mut rig, &[A, D]);
+        assert!(write_returns(&mut rig, holder));
+        rig.run(LONG);
+        for step in 0..2 {
+            if finalizes_at == Some(step) {
+                rig.set_version(Version::V3);
+                rig.run(SHORT * 5);
+            }
+            rig.begin_handing_on();
+            rig.run(LONG);
+        }
+        assert_told_once(&mut rig, syncer);
+        let later = rig.create(B);
+        rig.call(later, Op::Sync).expect("the descriptor is later than the loss");
+    }
 }
 
 #[test]
