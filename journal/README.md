@@ -373,6 +373,7 @@ test and its cost. An id is the letter of the review's area and a number. [The k
 - [A flock outlasted its close](bugs/flock-outlasts-close.md)
 - [Under the library, a `flock` outlasted the close of a real descriptor](bugs/library-flock-outlasts-close.md)
 - [A program's descriptor number collided with the library's](bugs/library-descriptor-numbers.md)
+- [A reused device number led a path to another cluster](bugs/reused-device-number.md)
 - [The library missed functions of the C library](bugs/library-misses-libc-functions.md)
 - [V25b. A stopped process was given the lock that it had waited for](bugs/v25-stopped-waiter-gets-lock.md)
 - [Backups trusted the store's listings](bugs/backups-trust-listings.md)

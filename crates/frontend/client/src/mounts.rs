@@ -65,10 +65,22 @@ struct Mount {
     device: u64,
     /// The user who made it.
     owner: u32,
+    /// A hash of its node's socket. The kernel gives a dead mount's device to the next mount of any node.
+    node: u64,
     /// `None` if it is no longer listed, as after a `chroot`. Its open files still work.
     socket: Option<ShortPath<107>>,
     /// Where all of it appears, if anywhere.
     point: Option<ShortPath<255>>,
+}
+
+impl Mount {
+    /// Keeps a slot from the successor to its device, which older ids must not lead to.
+    const DEAD: Self = Self { device: 0, owner: 0, node: 0, socket: None, point: None };
+
+    fn new(device: u64, owner: u32, socket: Option<ShortPath<107>>) -> Self {
+        let node = FxBuildHasher.hash_one(socket.as_ref().map(ShortPath::as_bytes));
+        Self { device, owner, node, socket, point: None }
+    }
 }
 
 /// The key by which a mount is looked up.
@@ -128,6 +140,11 @@ impl Table {
     }
 
     fn add(&mut self, mut new: Mount, wanted: MountKey) {
+        for old in self.used.iter_mut().flatten() {
+            if old.device == new.device && old.node != new.node {
+                *old = Mount::DEAD;
+            }
+        }
         let known = self.place(|mount| mount.is_some_and(|mount| mount.device == new.device));
         if let Some(index) = known.or_else(|| self.vacancy().filter(|_| wanted.fits(&new))) {
             new.point = self.used[index].as_ref().and_then(|old| old.point).or(new.point);
@@ -279,7 +296,7 @@ impl Mounts {
             let socket = ShortPath::collect(node.bytes().chain(*b"/").chain(SOCKET.bytes()));
             let point =
                 ShortPath::collect(line.point.bytes()).filter(|_| line.is_whole() && line.plain);
-            table.add(Mount { device: line.device, owner, socket, point }, wanted);
+            table.add(Mount { point, ..Mount::new(line.device, owner, socket) }, wanted);
             ControlFlow::Continue(())
         });
         if table.vacancy().is_none() {
@@ -294,4 +311,30 @@ impl Mounts {
 
 fn seconds() -> u64 {
     clock_gettime(ClockId::MonotonicCoarse).tv_sec.cast_unsigned()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_mounts_id_does_not_lead_to_another_node_whose_mount_has_taken_its_device() {
+        let mounts = Mounts { fresh_until: u64::MAX.into(), ..Mounts::default() };
+        let list = |socket: &str, point: &str| {
+            let (socket, point) =
+                (ShortPath::collect(socket.bytes()), ShortPath::collect(point.bytes()));
+            mounts
+                .table
+                .write()
+                .unwrap()
+                .add(Mount { point, ..Mount::new(40, 0, socket) }, MountKey::Device(40));
+        };
+        list("/run/mail/socket", "/mail");
+        let (mail, _) = mounts.by_path(b"/mail/inbox").unwrap();
+        list("/run/news/socket", "/news");
+
+        assert!(mounts.socket(mail, ShardId::of(emberfs_types::FileId::ROOT.volume)).is_none());
+        assert!(mounts.by_path(b"/mail/inbox").is_none());
+        assert_ne!(mounts.by_device(40).unwrap(), mail);
+    }
 }

@@ -7,7 +7,7 @@ use emberfs_harness::{Direction, tool, wait_for};
 use emberfs_system::EMBERFS;
 use serde_json::{Value, json};
 
-use crate::{deliver, expect, get, healthy_cluster, packaging};
+use crate::{expect, get, healthy_cluster, packaging};
 
 fn promtool(arguments: &[&str]) -> Command {
     let mut command = Command::new(tool("promtool").unwrap());
@@ -62,7 +62,13 @@ fn a_node_reports_what_the_rules_and_the_dashboard_ask_for_and_follows_a_fault()
     // Each fsync is counted once, and as no shorter than the flushes that it waits for.
     let delay = std::time::Duration::from_millis(60);
     cluster.nodes().for_each(|node| cluster.slow_disk(node, delay).unwrap());
-    (0..5).for_each(|_| deliver(&cluster.mount(1).join("inbox"), b"mail").unwrap());
+    for _ in 0..5 {
+        // On the bare mount the write would wait for the flushes, and leave the fsync nothing to wait for.
+        let inbox = format!("of={}", cluster.mount(1).join("inbox").display());
+        cluster
+            .emberfs(&[&"exec", &"dd", &"if=/dev/zero", &inbox, &"count=1", &"conv=fsync"])
+            .unwrap();
+    }
     cluster.nodes().for_each(|node| cluster.heal(node).unwrap());
     let (_, after) = ask(1, "/metrics");
     let added = |series: &str| value(&after, series) - value(&before, series);

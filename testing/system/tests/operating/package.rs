@@ -62,7 +62,7 @@ impl Server {
         expect(&mut enroll, 0, &[]);
         let (path, http) =
             (root.join(&format!("cluster/node/{node}/config.toml")), Port::reserve().unwrap());
-        let text = fs::read_to_string(&path).unwrap().replace("\"text\"", "\"json\"");
+        let text = format!("log_format = \"json\"\n{}", fs::read_to_string(&path).unwrap());
         fs::write(path, text.replace("127.0.0.1:7480", &http.address().to_string())).unwrap();
 
         let mut start = Command::new("setpriv");
