@@ -25,3 +25,16 @@ A transfer of over 32 KiB maps and unmaps a buffer. One to a socket that takes o
 ## Attack
 
 A second engineer read the fix, and found nothing. No attack was run.
+
+## Across a restart (M5t)
+
+The bytes that a transfer had yet to send were in the daemon's memory. After a reload the rest was read afresh, and one call sent 131,072 bytes of one write and 913,408 of the next.
+The same followed from the limits of a minute and of 256 MiB.
+
+| option | verdict |
+| --- | --- |
+| Keep the bytes in shared memory. | It mends only the restart, and copies every transfer once more. Not built. |
+| Have the gate name the threads that are in a transfer. | It does not know whether a call has had its first read, so a reload would fail calls that had sent nothing. Not built. |
+| **Record each transfer's first offset in the runtime directory, and fail a later read that memory cannot answer.** | Chosen. The call returns a short count. |
+
+That costs three writes of 32 bytes for each transfer on the bare mount, which was not timed. The test is case M5t.

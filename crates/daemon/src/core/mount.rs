@@ -57,8 +57,10 @@ impl Mount {
             watch(&epoll, invalidator, token::INVALIDATOR)?;
         }
 
-        if let Err(error) = session.keep_directories_in(runtime_dir) {
-            warn!("moved directories can give ESTALE after the next restart: {error}");
+        if let Err(error) = session.keep_state_in(runtime_dir) {
+            warn!(
+                "the next restart can tear a sendfile, and fail calls in moved directories: {error}"
+            );
         }
         let postponed = runtime_dir.join(POSTPONED);
         if let Ok(ids) = fs::read(&postponed) {

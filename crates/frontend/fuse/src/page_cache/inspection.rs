@@ -94,6 +94,15 @@ pub fn is_judged_by_kernel(tid: u32, is_lookup: bool) -> bool {
     })
 }
 
+/// The calls that always ask the daemon for a file's bytes.
+pub const READS: [libc::c_long; 5] =
+    [libc::SYS_read, libc::SYS_pread64, libc::SYS_readv, libc::SYS_preadv, libc::SYS_preadv2];
+
+/// Whether a thread is known to be in one of those.
+pub fn is_plain_read(tid: u32) -> bool {
+    registers(tid).and_then(|it| it.0).is_some_and(|number| READS.contains(&number))
+}
+
 /// The number of a thread's system call, and then its six arguments, its stack pointer and its program
 /// counter. Gives `None` if the thread is not asleep yet.
 pub fn registers(tid: u32) -> Option<(Option<libc::c_long>, Vec<u64>)> {

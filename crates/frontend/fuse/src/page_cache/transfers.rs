@@ -13,11 +13,13 @@ use bytes::Bytes;
 use emberfs_types::{FileId, IO_MAX, Instant};
 use rustc_hash::FxHashMap;
 
+use super::unfinished::Unfinished;
+
 /// For how long after a transfer has begun the gate announces its thread's next call.
 pub const ANNOUNCING: Duration = Duration::from_mins(2);
 /// For how long a transfer is followed. It must end well before the announcements do.
 const FOLLOWING: Duration = Duration::from_mins(1);
-/// Beyond this many bytes in all, a transfer reads as the kernel asks.
+/// Beyond this many bytes in all, a transfer gets only its first read.
 const KEPT_MAX: usize = 256 << 20;
 
 /// By thread, the transfer that it is making or has last made.
@@ -27,6 +29,7 @@ pub struct Transfers {
     /// How many bytes they hold.
     kept: usize,
     swept: Instant,
+    pub unfinished: Unfinished,
 }
 
 #[derive(Debug)]
@@ -54,6 +57,8 @@ pub enum Plan {
     /// Read so many bytes instead, and give the answer to [`Transfers::keep`].
     Widen(u32),
     Answer(Bytes),
+    /// If the thread is still in its transfer, the read must fail.
+    CutShort,
 }
 
 impl Transfers {
@@ -69,11 +74,32 @@ impl Transfers {
         if len > 0 {
             let transfer = Transfer { file, began: now, unread: len, awaited: None, ahead: None };
             self.threads.insert(tid, transfer);
+            self.unfinished.begin(tid, file, len);
+        } else {
+            self.unfinished.end(tid);
         }
     }
 
     /// Decides on the request `unique`, by which a thread reads `len` bytes at `offset`.
     pub fn plan(
+        &mut self,
+        (tid, unique): (u32, u64),
+        file: FileId,
+        offset: u64,
+        len: u32,
+        now: Instant,
+    ) -> Plan {
+        let goes_on = self.unfinished.note_read(tid, file, offset);
+        match self.plan_from_memory((tid, unique), file, offset, len, now) {
+            Plan::AsAsked | Plan::Widen(_) if goes_on => {
+                self.unfinished.end(tid);
+                Plan::CutShort
+            }
+            plan => plan,
+        }
+    }
+
+    fn plan_from_memory(
         &mut self,
         (tid, unique): (u32, u64),
         file: FileId,
@@ -96,6 +122,9 @@ impl Transfers {
                 // The kernel reads again after a short answer, so the end of the file is kept too.
                 let data = if end == data.len() { Bytes::new() } else { data };
                 let offset = if data.is_empty() { first + end as u64 } else { first };
+                if data.is_empty() {
+                    self.unfinished.end(tid);
+                }
                 self.kept += data.len();
                 transfer.ahead = Some(Ahead { offset, data, is_last });
                 return Plan::Answer(answer);
@@ -124,6 +153,9 @@ impl Transfers {
             && transfer.awaited.take_if(|it| *it == unique).is_some()
         {
             let is_spent = asked.len() == data.len();
+            if is_spent {
+                self.unfinished.end(tid);
+            }
             let (offset, data) =
                 if is_spent { (offset + data.len() as u64, Bytes::new()) } else { (offset, data) };
             self.kept += data.len();

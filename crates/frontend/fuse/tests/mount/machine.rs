@@ -124,7 +124,7 @@ impl Machine {
     }
 
     fn serve(&mut self, mut session: Session) {
-        session.keep_directories_in(self.runtime_dir.path()).unwrap();
+        session.keep_state_in(self.runtime_dir.path()).unwrap();
         let shared = self.shared.clone();
         shared.stop.store(false, Ordering::SeqCst);
         self.daemon = Some(thread::spawn(move || daemon(session, &shared)));

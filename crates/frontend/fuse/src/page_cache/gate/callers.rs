@@ -19,7 +19,7 @@ use rustix::fs::{AtFlags, OFlags, Statx, StatxFlags, fcntl_getfl, fcntl_setfl, s
 use rustix::process::{PidfdFlags, PidfdGetfdFlags, pidfd_getfd, pidfd_open};
 
 use super::rounds::Rounds;
-use crate::page_cache::inspection;
+use crate::page_cache::inspection::{self, READS};
 use crate::sys;
 
 /// How many threads may be looking into one user's processes. The lower limit applies once twice the
@@ -104,8 +104,6 @@ fn retry<T, P>(
 /// Inspects a thread that waits at the gate. Gives `None` if it is outside our pid namespace or cannot be
 /// inspected, or if its user has had its share.
 pub(super) fn reading(tid: u32, rounds: &Rounds) -> Option<Reading> {
-    const READS: [libc::c_long; 5] =
-        [libc::SYS_read, libc::SYS_pread64, libc::SYS_readv, libc::SYS_preadv, libc::SYS_preadv2];
     let look = || match Looking::await_share(tid) {
         Some(_looking) => inspection::registers(tid).map(Ok),
         None => Some(Err(Errno::EPERM)),

@@ -224,7 +224,7 @@ impl PageCache {
                 (PageCacheRole::Cached, Purpose::ReadPages(call.clone()))
             }
             (Op::Read { .. }, _) => {
-                (PageCacheRole::Uncached, plan_read(&mut self.transfers, header, call))
+                (PageCacheRole::Uncached, plan_read(&mut self.transfers, header, call)?)
             }
             (Op::Write(write), Some(io)) => {
                 let end = io.offset.saturating_add(write.data.len() as u64);
@@ -425,16 +425,21 @@ impl PageCache {
 }
 
 /// Fits a read that bypasses the cache into its thread's transfer, if there is one.
-fn plan_read(transfers: &mut Transfers, header: &abi::InHeader, call: &mut Call) -> Purpose {
-    let Op::Read { offset, len } = call.op else { return Purpose::Read };
-    match transfers.plan((header.pid, header.unique), call.file, offset, len, now()) {
-        Plan::AsAsked => Purpose::Read,
+fn plan_read(
+    transfers: &mut Transfers,
+    header: &abi::InHeader,
+    call: &mut Call,
+) -> Result<Purpose, Errno> {
+    let Op::Read { offset, len } = call.op else { return Ok(Purpose::Read) };
+    Ok(match transfers.plan((header.pid, header.unique), call.file, offset, len, now()) {
+        Plan::CutShort if !inspection::is_plain_read(header.pid) => return Err(Errno::EINTR),
+        Plan::AsAsked | Plan::CutShort => Purpose::Read,
         Plan::Answer(data) => Purpose::ReadEarlier(data),
         Plan::Widen(wide) => {
             call.op = Op::Read { offset, len: wide };
             Purpose::ReadAhead { offset, lens: [len, wide] }
         }
-    }
+    })
 }
 
 /// Whether a stale size could have given a lock the wrong range. One on the whole file covers the right
