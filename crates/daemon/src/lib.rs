@@ -45,11 +45,14 @@ pub use migration::MigratingDirs;
 /// Runs a node until SIGINT or SIGTERM.
 ///
 /// The supervisor starts the daemon, the invalidator and the gate's holder by running this same
-/// program, and the daemon starts its probers so. Those processes must also call this function. In the
+/// program, and the daemon starts its probers and its notifier so. Those processes must also call this function. In the
 /// daemon it does not return.
 pub fn run(config: &Path) -> Result<(), Error> {
     if let Ok(order) = std::env::var(emberfs_fuse::PROBER_VARIABLE) {
         return Ok(emberfs_fuse::run_prober(&order)?);
+    }
+    if let Some(mount) = std::env::var_os(emberfs_fuse::NOTIFIER_VARIABLE) {
+        return Ok(emberfs_fuse::run_notifier(mount.as_ref())?);
     }
     if let Ok(pids) = std::env::var(emberfs_fuse::HOLDER_VARIABLE) {
         return Ok(emberfs_fuse::run_holder(&pids)?);

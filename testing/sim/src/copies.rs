@@ -7,8 +7,8 @@ use bytes::Bytes;
 use emberfs_store::Worker;
 use emberfs_store::{MemoryMedium, Reader};
 use emberfs_types::{
-    Cookie, Damage, Entry, Inode, InodeId, MetaKey, Name, NodeId, Removal, Trash, Usage, VolumeId,
-    read_meta,
+    Cookie, Damage, Entry, FileId, Inode, InodeId, MetaKey, Name, NodeId, Removal, Timestamp,
+    Trash, Usage, VolumeId, read_meta,
 };
 
 use crate::Failure;
@@ -29,7 +29,7 @@ enum Item {
 impl World {
     /// Call only once each copy has digested the same records.
     pub fn compare_copies(&mut self) -> Result<(), Failure> {
-        let mut purged = 0;
+        let (mut purged, mut watched) = (0, 0);
         for placement in &self.map.placements {
             let volume = placement.volume;
             let mut first: Option<(NodeId, BTreeMap<Key, Item>)> = None;
@@ -42,6 +42,10 @@ impl World {
                 let Some((other, expected)) = &first else {
                     if let Some(Item::Meta(trash)) = copy.get(&Key::Meta(MetaKey::Trash)) {
                         purged += u64::from(read_meta::<Trash>(trash).unwrap().head > 0);
+                    }
+                    for (dir, listing) in listings(&copy, volume) {
+                        let compared = self.watchers.check(dir, &listing);
+                        watched += compared.map_err(Failure::Misled)?;
                     }
                     first = Some((node, copy));
                     continue;
@@ -56,8 +60,26 @@ impl World {
             }
         }
         self.coverage.purged_trashes = purged;
+        self.coverage.watched_names = watched;
         Ok(())
     }
+}
+
+/// Each directory's names, with the times at which their files were made.
+fn listings(
+    copy: &BTreeMap<Key, Item>,
+    volume: VolumeId,
+) -> impl Iterator<Item = (FileId, BTreeMap<Name, Timestamp>)> {
+    let made = |(name, entry): &(Name, Entry)| match copy.get(&Key::File(entry.inode))? {
+        Item::File(inode, ..) => Some((name.clone(), (*inode)?.atime)),
+        Item::Meta(_) => None,
+    };
+    copy.iter().filter_map(move |it| match it {
+        (&Key::File(inode), Item::File(_, names, _)) => {
+            Some((FileId { volume, inode }, names.iter().filter_map(made).collect()))
+        }
+        _ => None,
+    })
 }
 
 /// Checks that the recorded usage, which quotas are enforced on, is the sum over the copy's files.

@@ -76,6 +76,8 @@ pub struct Coverage {
     pub killings: u64,
     /// Volumes that purged their trash, in the scenarios that have one.
     pub purged_trashes: u64,
+    /// Names that watchers knew of from events, in the scenarios that have watchers.
+    pub watched_names: u64,
     /// Daemons that stopped gracefully, in the scenarios that do that.
     pub reloads: u64,
     /// Nodes that were destroyed, and that the operator was allowed to give up.
@@ -89,6 +91,7 @@ impl Default for Coverage {
             cache_hits: 0,
             killings: 0,
             purged_trashes: 0,
+            watched_names: 0,
             reloads: 0,
             give_ups: 0,
         }
@@ -117,6 +120,7 @@ impl AddAssign for Coverage {
         self.cache_hits += other.cache_hits;
         self.killings += other.killings;
         self.purged_trashes += other.purged_trashes;
+        self.watched_names += other.watched_names;
         self.reloads += other.reloads;
         self.give_ups += other.give_ups;
     }

@@ -56,6 +56,8 @@ pub enum Failure {
     Stuck { hope: &'static str, at: Duration, state: String },
     #[error("the copy of volume {volume} on node {node} is wrong: {how}")]
     Copies { volume: VolumeId, node: NodeId, how: String },
+    #[error("a watcher has been misled: {0}")]
+    Misled(String),
     #[error("an assertion failed: {0}")]
     Panic(String),
 }
@@ -97,6 +99,9 @@ impl World {
     fn suffer(&mut self, scenario: &Scenario) {
         self.is_hiring = true;
         self.tend_trash();
+        for life in self.nodes().filter_map(|node| self.life(node)).collect::<Vec<_>>() {
+            self.start_watching(life);
+        }
         (0..self.setup.plan.seats).for_each(|seat| self.hire(seat));
         for &fault in &scenario.faults {
             self.calm_at = self.calm_at.max(self.now() + fault.at);
@@ -185,6 +190,10 @@ impl World {
         if self.history.operations[before..].iter().any(|op| op.outcome.is_in_doubt()) {
             self.run_until(self.now() + AFTERMATH);
             self.read_back(Duty::Demand)?;
+        }
+        if self.setup.has_watchers {
+            // A node may not have reached the last primary yet.
+            self.run_until(self.now() + LEASE_TERM);
         }
         self.wait_until("every copy has digested everything", |world| {
             (0..plan.volumes).map(|volume| world.copies(VolumeId(volume))).all(|copies| {

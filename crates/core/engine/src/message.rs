@@ -76,7 +76,6 @@ pub(crate) type Attempt = (Incarnation, u64);
 
 /// From a route to a primary.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-#[expect(clippy::large_enum_variant, reason = "a box would cost each call an allocation")]
 pub(crate) enum Request {
     /// Opens a session. A node has one session at a time. An existing one ends early only if the
     /// node names it in `replaces`, so that a late duplicate of this message cannot end a live
@@ -103,6 +102,8 @@ pub(crate) enum Request {
     Following {
         has_callbacks: bool,
     },
+    /// Since version 3.
+    Watch(crate::watching::WatchRequest),
 }
 
 /// What a node that opens a session knows of its last one.
@@ -326,6 +327,8 @@ pub(crate) enum Response {
     /// Asks a node to follow this primary, which waits for that because its predecessor's lease was released
     /// early. Since version 3.
     Follow,
+    /// Since version 3.
+    Watch(crate::watching::WatchResponse),
 }
 
 /// A response within a session.

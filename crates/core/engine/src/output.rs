@@ -50,6 +50,9 @@ pub enum Output {
     Remember(Box<Placement>),
     /// The shared area is beyond repair: start again with an empty one.
     StoreDamaged,
+    /// Raise these events for the processes that [watch](crate::Engine::watch) files of this volume. Nothing
+    /// waits for that.
+    Watched(VolumeId, Vec<emberfs_types::WatchEvent>),
 }
 
 /// See [`Output::Drain`].

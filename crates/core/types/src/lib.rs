@@ -22,6 +22,7 @@ mod time;
 mod timing;
 mod trash;
 mod version;
+mod watch;
 mod xattrs;
 
 pub use call::*;
@@ -40,4 +41,5 @@ pub use time::*;
 pub use timing::*;
 pub use trash::{Removal, Trash, TrashMark, TrashOp};
 pub use version::{Undecodable, Version};
+pub use watch::{Place, Subject, WatchEvent, WatchStart};
 pub use xattrs::*;

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use emberfs_fuse::{PendingReply, Reader, Request, Space};
 use emberfs_host::Handles;
 use emberfs_shm_server::Server;
-use emberfs_types::{Call, CallId, Event, LockMode, Op, ShardId};
+use emberfs_types::{Call, CallId, Event, LockMode, Op, ShardId, WatchStart};
 use rustix::event::{Timespec, epoll};
 
 use super::Common;
@@ -77,6 +77,9 @@ impl Dispatcher {
                 Some(Request::Call(id, call)) => self.post_call(id, call),
                 Some(Request::Interrupt(id)) => mailboxes.broadcast(|| Input::Interrupt(id)),
                 Some(Request::Sync(id, process)) => NodeSync::begin(id, process, mailboxes),
+                Some(Request::Watch(file)) => {
+                    self.common.watches.add(file, WatchStart::Added(emberfs_shm::now()));
+                }
                 Some(Request::StatFs(id, volume)) => {
                     let emberfs_rocks::Space { total, available, .. } = store.space();
                     let (disk, common) = (Space { total, available }, self.common.clone());

@@ -118,6 +118,7 @@ impl<T> AsFd for Inbox<T> {
 }
 
 /// The queues to every shard, every engine thread and the coordinator.
+#[derive(Clone)]
 pub struct Mailboxes {
     shards: Vec<Mailbox<Input>>,
     workers: Vec<Mailbox<Order>>,

@@ -21,6 +21,7 @@ mod mailbox;
 mod mount;
 mod polling;
 mod shard;
+mod watches;
 mod wire;
 mod worker;
 
@@ -78,6 +79,8 @@ pub struct Parts {
 struct Common {
     mailboxes: Mailboxes,
     mount: Mount,
+    watches: Arc<emberfs_fuse::Watches>,
+    notifier: emberfs_fuse::Notifier,
     store: emberfs_rocks::Service,
     completions: Completions,
     version: ClusterVersion,
@@ -116,11 +119,14 @@ impl Core {
         parts: Parts,
     ) -> Result<Self, Error> {
         let Parts { mailboxes, inboxes, store, started, node_state, .. } = parts;
+        let (watches, notifier) = watches::start(&session, &config.mount, &mailboxes)?;
         let mount = Mount::new(session, &config.runtime_dir())?;
         let completions = Completions::start(polling::completion_threads(config.polling))?;
         let common = Arc::new(Common {
             mailboxes,
             mount,
+            watches,
+            notifier,
             store,
             completions,
             version: parts.version,

@@ -50,6 +50,7 @@ mod sys;
 mod table;
 mod threads;
 mod upgrade;
+mod watching;
 
 pub use file::{File, Metadata, hard_link, metadata, remove_file, rename};
 pub use settings::DESCRIPTORS_VARIABLE;
@@ -87,6 +88,7 @@ pub mod calls {
         before_vfork, has_lazy_files, placeholders_end, setting_descriptor_limit, upgrade,
         upgrade_all, upgrade_path,
     };
+    pub use crate::watching::note_watch;
 }
 
 use emberfs_types::{Errno, FileId, Inode};

@@ -305,6 +305,11 @@ impl Directories {
         }
     }
 
+    /// The name that an unanswered lookup or `mkdir` is about.
+    pub fn asked(&self, unique: u64) -> Option<Dentry> {
+        self.asked.get(&unique).copied()
+    }
+
     /// Must see the answer to every request. Returns the node id to reply with, if the answer gives a
     /// directory a dentry.
     pub fn note_answer(&mut self, unique: u64, tid: u32, answer: &Answer) -> Option<u64> {

@@ -81,7 +81,7 @@ forward!(path::<0>;
     removexattr lremovexattr mkstemp mkstemp64 mkostemp mkostemp64 mkstemps mkstemps64 mkostemps
     mkostemps64 mkdtemp mktemp ftok glob glob64 ftw ftw64 setmntent catopen swapon
     swapoff acct utmpname utmpxname updwtmp updwtmpx __statfs __setmntent tempnam);
-forward!(path::<1>; inotify_add_watch __xmknod dlmopen);
+forward!(path::<1>; __xmknod dlmopen);
 pass_on!(|arguments| upgrade_at(integer(arguments[1]), pointer(arguments[2])); __xmknodat);
 pass_on!(path_at;
     openat2 mknodat mkfifoat name_to_handle_at open_tree fspick futimesat scandirat scandirat64);

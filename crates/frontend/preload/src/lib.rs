@@ -18,6 +18,7 @@ mod attributes;
 mod descriptors;
 mod directory;
 mod forwarded;
+mod inotify;
 mod io;
 mod locks;
 mod paths;

@@ -36,7 +36,7 @@ pub use handshake::{Handshake, SOCKET};
 pub use intents::Intents;
 pub use layout::{Counter, Generation, LOG_BYTES, READ_MAX, SLOTS, Slot, WRITE_MAX};
 pub use leftover::Leftover;
-pub use probe::{FAULT_SIGNALS, LockProbe, Probe, SyncProbe, is_upgrade_mask};
+pub use probe::{FAULT_SIGNALS, LockProbe, Probe, SyncProbe, WATCH_PROBE, is_upgrade_mask};
 pub use protocol::*;
 pub use receiver::{Corrupt, Received, Receiver, Wakeup};
 pub use sender::{Published, Refusal, Sender, Waiter, Woken};

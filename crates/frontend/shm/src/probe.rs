@@ -140,6 +140,10 @@ impl SyncProbe {
     }
 }
 
+/// A reserved extended attribute. Reading it tells the node that its file has an inotify watch, and gives
+/// `ENODATA`.
+pub const WATCH_PROBE: &CStr = c"system.emberfs.watch";
+
 #[cfg(test)]
 mod tests {
     use emberfs_types::Lock;

@@ -219,6 +219,7 @@ impl Primary {
                     && self.sessions.get(&node).is_some_and(|it| it.attempt != Some(attempt));
                 return self.report_opening(node, sent, is_occupied, env);
             }
+            Request::Watch(request) => return self.handle_watch(node, request, env),
             Request::Abandon(id) => return self.abandon(node, id, env),
             Request::In(id, request) => (id, request),
             Request::Following { has_callbacks: false } => {

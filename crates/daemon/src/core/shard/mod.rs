@@ -410,6 +410,7 @@ impl Shard {
                         }
                     }
                     Output::StopLogging => self.library.stop_logging(),
+                    Output::Watched(volume, events) => self.common.notifier.notify(volume, events),
                     Output::LockPassed => poller.note_handoff(self.now),
                     Output::Send(to, message) => self.send(to, message),
                     Output::Store(job) => self.jobs.push(job),

@@ -1,0 +1,87 @@
+//! Watches: a node subscribes to inodes at their volume's primary, and is told of their changes.
+//!
+//! A subscription is soft state. It is in no record, no reply waits for it, and the primary may forget it
+//! at any time. The node then subscribes again, and reports a [rescan](emberfs_types::WatchEvent::Rescan).
+//!
+//! Invariants:
+//! - An event leaves the primary only once its change is committed.
+//! - Within one subscription, events arrive once each and in order. Each direction has one message under
+//!   way at a time, which is repeated until it is acknowledged.
+//! - Every change to a watched inode is followed by its event or by a rescan, unless it came through the
+//!   watching node's own kernel, which reports it by itself.
+
+use std::time::Duration;
+
+use emberfs_types::{
+    FileId, InodeId, Instant, Journal, RecoveryTable, SharedArea, WatchEvent, WatchStart,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::Engine;
+use crate::message::Attempt;
+use crate::route::Route;
+
+/// How long a message waits for its acknowledgement before it is sent again.
+pub(crate) const RESEND: Duration = Duration::from_millis(200);
+
+/// From a watching node. It opens the subscription, keeps it alive, and acknowledges events.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct WatchRequest {
+    /// The node's name for the subscription.
+    pub attempt: Attempt,
+    /// How many batches of events the node has had.
+    pub heard: u64,
+    pub sent: Instant,
+    pub update: Option<WatchUpdate>,
+}
+
+/// A change to the set of watched inodes.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct WatchUpdate {
+    /// Updates are numbered from 1.
+    pub number: u64,
+    pub add: Vec<InodeId>,
+    pub remove: Vec<InodeId>,
+}
+
+/// From the primary to a watching node.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct WatchResponse {
+    pub attempt: Attempt,
+    /// The primary's name for the subscription, which changes if it has forgotten the subscription.
+    pub serial: u64,
+    pub news: WatchNews,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum WatchNews {
+    /// Acknowledges an update, with how long ago each added inode last changed, if it is in memory.
+    Updated(u64, Vec<Option<Duration>>),
+    /// A batch of events, with the number of batches before it.
+    Events(u64, Vec<WatchEvent>),
+    /// The node has had every event from before it sent this request.
+    UpToDate(Instant),
+}
+
+impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
+    /// Has the changes to a file or directory reported as [`Output::Watched`](crate::Output::Watched), from
+    /// cluster version 3 on.
+    pub fn watch(&mut self, file: FileId, start: WatchStart) {
+        let route = self.routes.entry(file.volume).or_insert_with(|| {
+            let mut route = Route::new(file.volume, self.shared.now, self.first_request_id);
+            if let Some(row) = self.namespace.row(file.volume) {
+                route.follow(row.primary, row.epoch, &mut self.shared);
+            }
+            route
+        });
+        route.watch(file.inode, start, &mut self.shared);
+        self.deliver_loopback();
+    }
+
+    /// Undoes [`Self::watch`].
+    pub fn unwatch(&mut self, file: FileId) {
+        if let Some(route) = self.routes.get_mut(&file.volume) {
+            route.unwatch(file.inode);
+        }
+    }
+}

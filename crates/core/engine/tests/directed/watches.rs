@@ -1,0 +1,161 @@
+//! What a node is told about the inodes that it watches, and when.
+
+use std::time::Duration;
+
+use emberfs_types::{
+    FileId, InodeId, Name, NodeId, Op, Place, RenameMode, Subject, Version, WatchEvent,
+};
+
+use crate::rig::{A, B, C, D, Open, Rig, create, write};
+
+const A_WHILE: Duration = Duration::from_secs(2);
+const URGENT: WatchEvent = WatchEvent::Rescan { inode: InodeId::ROOT, is_urgent: true };
+
+fn place(name: &str) -> Place {
+    Place { dir: InodeId::ROOT, name: Name::new(name.as_bytes()).unwrap() }
+}
+
+fn created(name: &str) -> WatchEvent {
+    WatchEvent::Created { at: place(name), is_directory: false }
+}
+
+/// Has `watcher` watch the top directory, and gives that directory as a process on `writer` has it.
+fn watch_top(rig: &mut Rig, watcher: NodeId, writer: NodeId) -> Open {
+    let top = Open { file: FileId::ROOT, ..rig.create(writer) };
+    pass_time(rig);
+    rig.watch(watcher, FileId::ROOT);
+    assert_eq!(heard(rig, watcher), []);
+    top
+}
+
+fn pass_time(rig: &mut Rig) {
+    rig.date.seconds += 60;
+    rig.run(A_WHILE);
+}
+
+fn make(rig: &mut Rig, top: Open, name: &str) {
+    let open = Open { handle: rig.new_handle(), ..top };
+    rig.call(open, create(name)).unwrap();
+}
+
+fn heard(rig: &mut Rig, node: NodeId) -> Vec<WatchEvent> {
+    rig.run(A_WHILE);
+    rig.take_events(node)
+}
+
+#[test]
+fn events_come_once_and_in_order_although_messages_are_lost() {
+    let rig = &mut Rig::new();
+    let top = watch_top(rig, D, A);
+    let count = std::cell::Cell::new(0);
+    rig.lose(move |_, _, text| text.contains("Watch") && count.replace(count.get() + 1) % 3 == 0);
+    let (name, to_name) = (place("a").name, place("b").name);
+    make(rig, top, "a");
+    let (to_dir, mode) = (InodeId::ROOT, RenameMode::Replace);
+    rig.call(top, Op::Rename { name, to_dir, to_name: to_name.clone(), mode }).unwrap();
+    rig.call(top, Op::Remove { name: to_name, directory: false }).unwrap();
+    rig.run(A_WHILE);
+    let (from, to, is_directory) = (Some(place("a")), Some(place("b")), false);
+    let moved = WatchEvent::Moved { from, to, is_directory };
+    let removed = WatchEvent::Removed { at: place("b"), is_directory };
+    assert_eq!(heard(rig, D), [created("a"), moved, removed]);
+}
+
+#[test]
+fn an_event_waits_for_its_commit() {
+    let rig = &mut Rig::new();
+    let file = rig.create(A);
+    pass_time(rig);
+    rig.watch(A, file.file);
+    assert_eq!(heard(rig, A), []);
+    rig.hung = vec![B, C];
+    rig.call(file, write("mail")).unwrap();
+    rig.run(Duration::from_millis(500));
+    assert_eq!(rig.take_events(A), []);
+    rig.hung.clear();
+    assert_eq!(heard(rig, A), [WatchEvent::Written(Subject::Itself(file.file.inode))]);
+}
+
+#[test]
+fn no_writer_waits_for_a_deaf_watcher_which_gets_a_rescan_for_what_overflowed() {
+    let rig = &mut Rig::large();
+    let top = watch_top(rig, D, A);
+    rig.lose(|_, to, text| to == D && text.contains("Watch"));
+    let began = rig.now();
+    for number in 0..5000 {
+        let open = Open { handle: rig.new_handle(), ..top };
+        let id = rig.begin(open, create(&format!("m{number}")));
+        let Ok(emberfs_types::Reply::Found(file, _)) = rig.finish(id) else { panic!("no file") };
+        rig.call(Open { file, ..open }, Op::Release).unwrap();
+    }
+    assert!(rig.now() - began < Duration::from_secs(5));
+    rig.heal();
+    let events = heard(rig, D);
+    assert!((4096..5000).contains(&events.len()), "{}", events.len());
+    assert_eq!((events.first(), events.last()), (Some(&created("m0")), Some(&URGENT)));
+}
+
+#[test]
+fn a_change_that_overtakes_its_watch_gives_a_rescan() {
+    let rig = &mut Rig::new();
+    let top = Open { file: FileId::ROOT, ..rig.create(A) };
+    pass_time(rig);
+    rig.lose(|_, _, text| text.contains("Watch"));
+    rig.watch(D, FileId::ROOT);
+    make(rig, top, "early");
+    rig.heal();
+    assert_eq!(heard(rig, D), [URGENT]);
+}
+
+#[test]
+fn a_takeover_gives_a_rescan_which_is_urgent_if_an_event_was_lost() {
+    for is_lost in [false, true] {
+        let rig = &mut Rig::new();
+        let top = watch_top(rig, D, B);
+        rig.lose(|from, to, text| (from, to) == (A, D) && text.contains("Watch"));
+        if is_lost {
+            make(rig, top, "lost");
+        }
+        rig.lose(|from, to, _| from == A || to == A);
+        rig.run(3 * A_WHILE);
+        let rescan = WatchEvent::Rescan { inode: InodeId::ROOT, is_urgent: is_lost };
+        assert_eq!(heard(rig, D), [rescan]);
+        make(rig, top, "later");
+        assert_eq!(heard(rig, D), [created("later")]);
+    }
+}
+
+#[test]
+fn a_subscription_that_has_expired_is_resumed_with_a_rescan() {
+    let rig = &mut Rig::new();
+    let top = watch_top(rig, D, A);
+    rig.lose(|_, _, text| text.contains("Watch"));
+    rig.run(6 * A_WHILE);
+    make(rig, top, "missed");
+    rig.heal();
+    assert_eq!(heard(rig, D), [URGENT]);
+}
+
+#[test]
+fn a_node_is_not_told_what_its_own_kernel_has_done() {
+    let rig = &mut Rig::new();
+    let top = watch_top(rig, B, B);
+    rig.watch(A, FileId::ROOT);
+    assert_eq!(heard(rig, A), []);
+    let open = Open { handle: rig.new_handle(), ..top };
+    let id = rig.begin_mounted(open, create("mounted"));
+    rig.finish(id).unwrap();
+    assert_eq!((heard(rig, A), heard(rig, B)), (vec![created("mounted")], vec![]));
+}
+
+#[test]
+fn nothing_is_sent_before_version_3() {
+    let rig = &mut Rig::new();
+    rig.set_version(Version::V2);
+    rig.lose(|_, _, text| text.contains("Watch") && panic!("{text}"));
+    let top = watch_top(rig, D, A);
+    make(rig, top, "before");
+    rig.heal();
+    rig.set_version(Version::V3);
+    assert_eq!(heard(rig, D), [URGENT]);
+}

@@ -1,0 +1,175 @@
+//! The system call that raises each event.
+
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
+use std::path::Path;
+
+use emberfs_types::{FileId, InodeId, Place, Subject, VolumeId, WatchEvent};
+use rustix::fs::{
+    self, AtFlags, FileType, Mode, OFlags, Statx, StatxFlags, Timespec, Timestamps, UTIME_OMIT,
+};
+use rustix::io::{Errno, Result};
+
+use crate::inotify::{ECHO_DIRECTORY, ECHO_DIRECTORY_ID, Finding};
+use crate::sys;
+
+/// A rescan of a directory is a file that comes under the first of these names, and goes under the second.
+/// So it reaches a watch with any mask.
+const RESCAN_NAMES: [&str; 2] = [".emberfs-rescan", ".emberfs-rescanned"];
+
+const PATH_ONLY: OFlags = OFlags::PATH.union(OFlags::NOFOLLOW).union(OFlags::CLOEXEC);
+
+/// One thread's way into the mount.
+pub struct Echo {
+    volume: VolumeId,
+    directory: OwnedFd,
+}
+
+impl Echo {
+    /// Fails unless the mount answers as a session does, since anything else would make the changes.
+    pub fn enter(mount: &Path, volume: VolumeId) -> Result<Self> {
+        sys::leave_working_directory().map_err(|error| errno(&error))?;
+        find(Finding::Directory)?;
+        rustix::process::chdir(mount)?;
+        let directory = fs::open(ECHO_DIRECTORY, PATH_ONLY, Mode::empty())?;
+        let is_ours = cached(&directory)?.stx_ino == ECHO_DIRECTORY_ID;
+        is_ours.then_some(Self { volume, directory }).ok_or(Errno::XDEV)
+    }
+
+    /// Fails with `ENOMEM` if a name is in use for a directory.
+    pub fn raise(&self, event: &WatchEvent) -> Result<()> {
+        let raised = match event {
+            WatchEvent::Created { at, is_directory } => self.at(at, |dir, name| {
+                find(Finding::Nothing)?;
+                if *is_directory { fs::mkdirat(dir, name, Mode::RWXU) } else { create(dir, name) }
+            }),
+            WatchEvent::Removed { at, is_directory } => self.at(at, |dir, name| {
+                find(phantom(*is_directory))?;
+                let flags = if *is_directory { AtFlags::REMOVEDIR } else { AtFlags::empty() };
+                fs::unlinkat(dir, name, flags)
+            }),
+            WatchEvent::Moved { from, to, is_directory } => {
+                self.at_end(from.as_ref(), |dir, name| {
+                    self.at_end(to.as_ref(), |to_dir, to_name| {
+                        find(phantom(*is_directory))?;
+                        fs::renameat(dir, name, to_dir, to_name)
+                    })
+                })
+            }
+            WatchEvent::Written(subject) => self.touch(subject, UTIME_OMIT),
+            WatchEvent::Attributes(subject) => self.touch(subject, 0),
+            WatchEvent::Rescan { inode, .. } => self.rescan(*inode),
+        };
+        // The file is gone, which has an event of its own.
+        raised.or_else(|it| matches!(it, Errno::STALE | Errno::NOENT).then_some(()).ok_or(it))
+    }
+
+    /// A watch keeps its inode in the kernel, but not its dentry, and a handle cannot open a directory that has
+    /// none. Such a directory gets a dentry in the echo directory, until its own name is next looked up.
+    fn open(&self, inode: InodeId) -> Result<OwnedFd> {
+        let number = FileId { volume: self.volume, inode }.number();
+        sys::open_node(number).or_else(|_| {
+            find(Finding::Truth)?;
+            fs::openat(&self.directory, number.to_string(), PATH_ONLY, Mode::empty())
+        })
+    }
+
+    fn at(&self, place: &Place, call: impl Fn(BorrowedFd, &[u8]) -> Result<()>) -> Result<()> {
+        let (dir, name) = (self.open(place.dir)?, place.name.as_bytes());
+        match call(dir.as_fd(), name) {
+            // If that directory has left the name, a true lookup frees it.
+            Err(Errno::NOMEM) => {
+                find(Finding::Truth)?;
+                _ = fs::openat(&dir, name, PATH_ONLY, Mode::empty());
+                call(dir.as_fd(), name)
+            }
+            result => result,
+        }
+    }
+
+    fn at_end(
+        &self,
+        end: Option<&Place>,
+        call: impl Fn(BorrowedFd, &[u8]) -> Result<()>,
+    ) -> Result<()> {
+        match end {
+            Some(place) => self.at(place, call),
+            None => call(self.directory.as_fd(), b"elsewhere"),
+        }
+    }
+
+    /// The kernel reports a change of the modification time alone as a write.
+    fn touch(&self, subject: &Subject, access_nanos: i64) -> Result<()> {
+        let last_access = Timespec { tv_sec: 0, tv_nsec: access_nanos };
+        let times = Timestamps { last_access, last_modification: Timespec::default() };
+        let flags = AtFlags::EMPTY_PATH | AtFlags::SYMLINK_NOFOLLOW;
+        match subject {
+            Subject::Named(place) => {
+                let dir = self.open(place.dir)?;
+                find(Finding::Truth)?;
+                fs::utimensat(dir, place.name.as_bytes(), &times, flags)
+            }
+            Subject::Itself(inode) => {
+                let file = self.open(*inode)?;
+                find(match kind_of(&file)? {
+                    FileType::RegularFile => Finding::File,
+                    FileType::Directory => Finding::Directory,
+                    _ => Finding::Truth,
+                })?;
+                fs::utimensat(&file, "", &times, flags)?;
+                if cached(&file)?.stx_nlink == 0 { drop_dentry(&file) } else { Ok(()) }
+            }
+        }
+    }
+
+    fn rescan(&self, inode: InodeId) -> Result<()> {
+        let (file, [first, second]) = (self.open(inode)?, RESCAN_NAMES);
+        self.touch(&Subject::Itself(inode), UTIME_OMIT)?;
+        self.touch(&Subject::Itself(inode), 0)?;
+        if kind_of(&file)? != FileType::Directory {
+            return Ok(());
+        }
+        let come_and_go = || {
+            find(Finding::Nothing)?;
+            create(file.as_fd(), first.as_bytes())?;
+            find(Finding::File)?;
+            fs::renameat(&file, first, &file, second)?;
+            fs::unlinkat(&file, second, AtFlags::empty())
+        };
+        // Somebody has made a directory of such a name, and another rescan would fail too.
+        come_and_go().or_else(|error| (error == Errno::NOMEM).then_some(()).ok_or(error))
+    }
+}
+
+/// Chooses what this thread's lookups find.
+fn find(finding: Finding) -> Result<()> {
+    sys::set_file_system_group(finding as u32).then_some(()).ok_or(Errno::PERM)
+}
+
+const fn phantom(is_directory: bool) -> Finding {
+    if is_directory { Finding::Directory } else { Finding::File }
+}
+
+fn create(dir: BorrowedFd, name: &[u8]) -> Result<()> {
+    fs::mknodat(dir, name, FileType::RegularFile, Mode::RWXU, 0)
+}
+
+/// The kernel raises `IN_DELETE_SELF` as it drops the last dentry, which a lookup makes it do.
+fn drop_dentry(file: &OwnedFd) -> Result<()> {
+    let path = fs::readlink(format!("/proc/self/fd/{}", file.as_raw_fd()), Vec::new())?;
+    find(Finding::Truth)?;
+    _ = fs::open(path, PATH_ONLY, Mode::empty());
+    Ok(())
+}
+
+fn kind_of(file: &OwnedFd) -> Result<FileType> {
+    Ok(FileType::from_raw_mode(cached(file)?.stx_mode.into()))
+}
+
+fn cached(file: &OwnedFd) -> Result<Statx> {
+    let flags = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;
+    fs::statx(file, "", flags, StatxFlags::BASIC_STATS)
+}
+
+fn errno(error: &std::io::Error) -> Errno {
+    Errno::from_io_error(error).unwrap_or(Errno::IO)
+}

@@ -1,0 +1,58 @@
+# inotify across machines
+
+## The problem
+
+The kernel raises inotify events only for calls that pass through it. So a watcher heard nothing of other machines, nor of the
+library. The Dovecot example polled each idle mailbox once a second instead, at about 22% of a core for 1,000 sessions. A *hibernated*
+session does not poll, and was never told of new mail.
+
+FUSE offers no help. It does not say what is watched, and none of its notifications raises an event.
+
+## Finding the watches
+
+| option | verdict |
+| --- | --- |
+| The library reports `inotify_add_watch`. | Kept. It reads a reserved attribute through the mount, so it needs no channel. It misses the bare mount, and the end of a watch. |
+| Read `/proc/TID/syscall` during each request for attributes. | Not built. It is exact, but a delivery on the bare mount makes about 260 such requests, and the read can sleep on the engine thread. |
+| `FUSE_NOTIFY_PRUNE`, after which the kernel keeps only the inodes in use. | Not built. Linux 6.12 lacks it, and it throws the dentry cache away. |
+| Read `/proc/PID/fdinfo` of every process, all the time. | Too slow for 10,000 processes. Kept as a *sweep* every 30 s or more, while anything is or may be watched. It ends watches, and finds them again after a restart. |
+| Read it only for *suspects*. | Kept. Each step of a path is a `GETATTR` and a `LOOKUP`, and `inotify_add_watch` adds a `GETATTR` with no `LOOKUP`. So does `stat`, which makes false suspects, so the thread rests 50 times as long as it has worked, up to half a second. |
+
+A watch on the bare mount is thus found late. The primary answers a subscription with the age of the inode's last change, and the node
+raises a *rescan* if that could be after the watch began. No history of changes is kept, since the main job would pay for it.
+
+## Carrying the events
+
+Subscriptions are soft state at the primary, outside the stream and the session. Cache callbacks were not reused, because writers wait for them.
+An event is queued with its record's index, and leaves after the commit. One batch is under way at a time, so a slow node makes larger batches. Beyond 4,096 events
+it gets a rescan for each inode. With no subscriber, a change costs one test of an empty map.
+
+After a takeover every watch gets a rescan. Raising them all at once would start an `imap` process for each hibernated session. So those whose inode has changed
+come at once, and the others at 200 a second. The slow ones only cover clocks that differ by over a second.
+
+In the simulator, each node keeps the listing of every folder from events alone, through all faults, and is compared with the copies at the end.
+
+## Raising them
+
+The notifier *echoes* a change: it makes the same system call, and the daemon answers without changing anything.
+
+| event | echo | what was rejected |
+| --- | --- | --- |
+| a write | `utimensat` of the modification time alone | `fallocate` needs a descriptor that can write, whose close raises `IN_CLOSE_WRITE`. A program would take a half-written file for whole. |
+| a name | `mknod`, `rename` or `unlink` of a *phantom* inode | `IN_MODIFY` on the directory is enough for Dovecot, but not for a watch with `IN_CREATE` or `IN_MOVED_TO`. |
+| the end of a watched file | the same `utimensat`, and a lookup that drops its dentry | |
+
+The kernel asks for a directory's attributes before each echo. Invented ones would race with other callers' checks of permission. They could be cancelled with `INVAL_INODE`, but
+that also cancels other callers' replies. So these requests go to the engine like any `stat`. On a replica they can earn a read lease, which a writer must recall, as it must
+after the watcher's own listing.
+
+A phantom displaces the real dentry of its name. For a file, that only makes `/proc` show an open descriptor as deleted. For a directory it would fail `getcwd`, and detach mounts.
+So the daemon refuses a phantom at a name under which it has lately given the kernel a directory, and a rescan is raised instead.
+
+## Wrong guesses
+
+- A watch was expected to keep its directory's dentry. It keeps only the inode, and `open_by_handle_at` cannot open a directory without a dentry. The notifier then looks the
+  number up in a directory of its own. Holding a descriptor for each watch would have taken 20,000, and kept the mount busy.
+- The first rule for directories also counted the notifier's own lookups, so a name that had once been a directory never got its event again.
+- A test of hibernation failed at times because an `imap` process lingered. Dovecot 2.3.19 does that on a local disk without the library too, for one client in 23, if the client hangs up
+  while its session is being resumed.
