@@ -5,6 +5,7 @@
 use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io::read_to_string;
+use std::os::fd::AsRawFd;
 use std::os::unix::fs::PermissionsExt;
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::process::Command;
@@ -160,6 +161,17 @@ pub fn fallocate_clears_set_id_bits_unless_the_caller_may_keep_them(mounts: &Mou
     }
 }
 
+/// Reads with the C library's `sendfile`. A raw system call would meet a lazy descriptor's placeholder.
+fn sendfile(file: &File, offset: usize, len: usize) -> String {
+    let ((reader, writer), mut offset) = (std::io::pipe().unwrap(), offset.try_into().unwrap());
+    // SAFETY: `offset` outlives the call.
+    let sent =
+        unsafe { libc::sendfile(writer.as_raw_fd(), file.as_raw_fd(), &raw mut offset, len) };
+    assert!(sent >= 0, "{}", std::io::Error::last_os_error());
+    drop(writer);
+    std::io::read_to_string(reader).unwrap()
+}
+
 pub fn sendfile_follows_random_writes_and_truncations(mounts: &Mounts) {
     let mut rng = SmallRng::seed_from_u64(1);
     for path in &paths(mounts, "file")[..2] {
@@ -176,8 +188,10 @@ pub fn sendfile_follows_random_writes_and_truncations(mounts: &Mounts) {
                 expected[start..start + len].fill(letter);
             }
             let start = rng.random_range(0..=expected.len());
-            let sent = emberfs_harness::sendfile(&reader, start as u64, len).unwrap();
-            assert!(sent.as_bytes() == &expected[start..expected.len().min(start + len)]);
+            assert!(
+                sendfile(&reader, start, len).as_bytes()
+                    == &expected[start..expected.len().min(start + len)]
+            );
         }
     }
 }
