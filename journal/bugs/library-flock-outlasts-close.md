@@ -22,9 +22,11 @@ Closing a real descriptor of a file on the mount makes one more request. On a bu
 With `--real-descriptors`, open, append, fsync and close went from 678, 742 and 874 µs to 791, 956 and 1,080. Lazy descriptors pay nothing, and any other `close` pays one `statx`.
 On a node that was cut off, the close of a locked file waited for 3.2 s, and that of another file did not wait.
 
-## What remains
+## Removed again
 
-The kernel's own closes, at `exit` and `exec`, do not wait. Nor does a lock of an open file description, or a `close_range` of a number above all that the library has opened.
+[The primary's check](flock-outlasts-close.md) was built beside this fix. It covers every descriptor, also at `exit` and `exec`, and only a refusal pays for it. So the commit
+"Leave the end of a real descriptor's flock to the primary's check" deleted this mechanism, with its request for each close on the mount and its `statx` for every other close. The tests are unchanged.
+Until the cluster is finalized, such a lock can outlast its close, as in release 0.3.
 
 ## Tests
 

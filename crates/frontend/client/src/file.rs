@@ -24,17 +24,7 @@ fn at(path: &Path) -> Option<At<'_>> {
 
 /// An open file. Its descriptor is lazy until [`AsFd`] or a `fork` needs a real one.
 #[derive(Debug)]
-pub struct File(fs::File, AfterClose);
-
-/// Is dropped after the descriptor.
-#[derive(Debug, Default)]
-struct AfterClose(calls::Closing);
-
-impl Drop for AfterClose {
-    fn drop(&mut self) {
-        self.0.finish();
-    }
-}
+pub struct File(fs::File);
 
 impl File {
     /// Opens a file for reading.
@@ -61,7 +51,7 @@ impl File {
             calls::forget(fd.as_raw_fd());
             Ok(fd)
         })?;
-        Ok(Self(fd.into(), AfterClose::default()))
+        Ok(Self(fd.into()))
     }
 
     /// The file, for a call that the kernel is to make.
@@ -113,13 +103,13 @@ impl File {
 impl From<fs::File> for File {
     fn from(file: fs::File) -> Self {
         calls::forget(file.as_raw_fd());
-        Self(file, AfterClose::default())
+        Self(file)
     }
 }
 
 impl Drop for File {
     fn drop(&mut self) {
-        self.1.0 = calls::closing(self.0.as_raw_fd());
+        calls::closing(self.0.as_raw_fd());
     }
 }
 

@@ -33,7 +33,6 @@ mod file_lock;
 mod hidden;
 mod io;
 mod kept_paths;
-mod last_close;
 mod locks;
 mod logging;
 mod mounts;
@@ -70,7 +69,6 @@ pub mod calls {
         allocate, fstat, is_on_mount, offset, read, refresh, seek, sync, truncate, write, write_as,
     };
     pub use crate::kept_paths::{before_chdir, renamed};
-    pub use crate::last_close::Closing;
     pub use crate::locks::{Conflict, flock, lock, note_kernel_lock, test_lock};
     pub use crate::nesting::in_call;
     pub use crate::paths::{

@@ -87,15 +87,18 @@ hook!(fopen | fopen64(path: *const c_char, mode: *const c_char) -> *mut FILE, ne
 hook!(fdopen(fd: c_int, mode: *const c_char) -> *mut FILE, needs [fd], |next| new_stream(next()));
 hook!(freopen | freopen64(path: *const c_char, mode: *const c_char, stream: *mut FILE) -> *mut FILE, |next| {
     calls::upgrade_all();
-    calls::Closing::of_real(number_of(stream)).by(next)
+    next()
 });
 hook!(tmpfile | tmpfile64() -> *mut FILE, |next| new_stream(next()));
 hook!(fclose(stream: *mut FILE) -> c_int, |next| {
     calls::stream_closing(number_of(stream));
-    calls::Closing::of_real(number_of(stream)).by(next)
+    next()
 });
 
-hook!(close | __close(fd: c_int) -> c_int, |next| unless_hidden(fd, || calls::closing(fd).by(next)));
+hook!(close | __close(fd: c_int) -> c_int, |next| unless_hidden(fd, || {
+    calls::closing(fd);
+    next()
+}));
 hook!(closefrom(first: c_int) -> c_int, |next| match close_range(first.max(0).cast_unsigned(), c_uint::MAX, 0) {
     0 => 0,
     // The C library has another way, for a sandbox that refuses the system call.

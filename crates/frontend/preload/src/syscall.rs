@@ -126,7 +126,8 @@ extern "C" fn close_by_number(number: usize, fd: usize) -> isize {
         return Failure::with(libc::EBADF);
     }
     calls::in_call(|| {
-        calls::closing(integer(fd)).by(|| unsafe { unhooked(number, [fd, 0, 0, 0, 0, 0]) })
+        calls::closing(integer(fd));
+        unsafe { unhooked(number, [fd, 0, 0, 0, 0, 0]) }
     })
 }
 

@@ -99,13 +99,7 @@ impl Server {
 
     /// Inspects a call from the mount. Every such call must pass through here, after the earlier
     /// records of the process logs have been given to the engine.
-    pub fn intercept(
-        &mut self,
-        id: CallId,
-        call: &mut Call,
-        origin: Origin,
-        may_hold_lock: impl Fn(FileId, LockOwner) -> bool,
-    ) -> Intercepted {
+    pub fn intercept(&mut self, id: CallId, call: &mut Call, origin: Origin) -> Intercepted {
         let process = call.caller.process;
         // The kernel sends a release in the background, some time after the close that is counted.
         if let Some(channel) = self.newest_channel(process).filter(|_| call.op != Op::Release) {
@@ -157,10 +151,6 @@ impl Server {
             ) => {
                 if is_close(lock) {
                     self.handle_close(id, call, handle, origin.thread)
-                } else if (lock.start, lock.end) == LockProbe::BEFORE_CLOSE.range() {
-                    let is_noted = may_hold_lock(call.file, LockOwner::Flock(handle))
-                        && self.closes.note(process, origin.thread, call.file, handle);
-                    Some(is_noted.then_some(Reply::Done).ok_or(Errno::ENOLCK))
                 } else {
                     let probe = LockProbe::from_range(lock.start, lock.end);
                     probe.map(|probe| self.register(probe, call, handle, lock))
@@ -168,7 +158,6 @@ impl Server {
             }
             (Op::Release, Some(handle)) => {
                 self.open_files.handle_release(handle);
-                self.closes.handle_release(handle);
                 None
             }
             _ => None,

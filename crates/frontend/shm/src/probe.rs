@@ -97,10 +97,6 @@ pub struct LockProbe {
 }
 
 impl LockProbe {
-    /// Registers nothing, and says that the descriptor is about to be closed. It succeeds only if the
-    /// file has a `flock`. The thread's next close of a [`Probe::LockOwner`] then waits for that to end.
-    pub const BEFORE_CLOSE: Self = Self { channel: 0, number: 0 };
-
     /// The id under which the descriptor is registered.
     pub const fn open_id(self) -> OpenId {
         OpenId::registered(self.channel, self.number)

@@ -38,8 +38,7 @@ impl Shard {
         if let Some(owner) = origin.lock_owner {
             self.engine.note_lock_owner(call.caller.process, owner);
         }
-        let may_hold_lock = |file, owner| self.engine.may_hold_lock(file, owner);
-        match self.library.intercept(id, &mut call, origin, may_hold_lock) {
+        match self.library.intercept(id, &mut call, origin) {
             Intercepted::Answered(answer) => _ = self.answer_mount(id, answer),
             Intercepted::Held => _ = self.admit_library_calls(),
             Intercepted::Upgrade(handle) => {
