@@ -310,6 +310,10 @@ impl Primary {
             InSession::Probes(wait, probes) => self.pass_probes((node, wait), &probes, env.shared),
             InSession::KnowsLosses { upto, has_older_files } => {
                 self.note_known_losses(node, upto, has_older_files);
+                // This comes before the session's first call, so no file that it opens is ever in doubt.
+                if !has_older_files && self.is_staying() {
+                    self.end_absence(node, env);
+                }
                 self.retry_parked(env);
             }
             InSession::LossNoted(inode, holder) => {

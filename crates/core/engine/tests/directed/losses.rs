@@ -475,3 +475,21 @@ fn no_write_is_logged_until_the_end_of_an_openers_session_is_committed() {
     rig.run(SHORT);
     assert!(rig.allow_logging(writer));
 }
+
+#[test]
+fn a_node_that_crashes_just_after_its_session_began_has_missed_nothing() {
+    for node in [A, D] {
+        for delay in 0..4 {
+            let mut rig = Rig::with_map_known_to(&[]);
+            for node in [A, B, C, D] {
+                rig.tell(node, rig.entry());
+            }
+            rig.run(SHORT / 2 * delay);
+            let open = rig.create(node);
+            rig.call(open, Op::Sync).unwrap();
+            rig.crash(A);
+            rig.run(LONG);
+            rig.call(open, Op::Sync).expect("nothing was lost");
+        }
+    }
+}
