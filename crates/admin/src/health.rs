@@ -70,8 +70,8 @@ impl Status {
             found.insert((Health::Degraded, what), Vec::new());
         }
         if !self.shared_racks.is_empty() {
-            let what = "Two copies are in one rack, so the loss of that rack would stop the volume. \
-                        Add a server in another rack if there is none, and run `emberfs rebalance`.";
+            let what = "Two copies are in one rack or site, whose loss would stop the volume. \
+                        Add a server in another if there is none, and run `emberfs rebalance`.";
             found.insert((Health::Degraded, what.into()), self.shared_racks.clone());
         }
         if let Some(version) = self.unsupported_protocol {

@@ -46,7 +46,7 @@ pub struct Status {
     /// Why the node serves no HTTP, if it does not.
     #[serde(default)]
     pub http_error: Option<String>,
-    /// The volumes of which it holds a copy, and which have two copies in one rack.
+    /// The volumes of which it holds a copy, and which have two copies in one rack or site.
     #[serde(default)]
     pub shared_racks: Vec<VolumeId>,
     /// Its fail-stop programs and lock files.

@@ -1,7 +1,9 @@
 //! The part of a node's status that it reports to commands on other servers.
 
-use emberfs_replication::RoleName;
-use emberfs_types::{VolumeId, VolumeSpace};
+use std::collections::BTreeSet;
+
+use emberfs_replication::{RoleName, VolumeStatus};
+use emberfs_types::{NodeId, VolumeId, VolumeSpace};
 use serde::{Deserialize, Serialize};
 
 use crate::health::Problem;
@@ -27,14 +29,27 @@ pub struct Summary {
     pub keys: Option<emberfs_net::KeyStatus>,
     /// Its fail-stop programs and lock files.
     pub protections: Option<Protections>,
+    /// For each volume that it serves, the copies that are caught up and on sound disks, its own among them.
+    pub sound_copies: Vec<(VolumeId, Vec<NodeId>)>,
+    /// The other copies of its volumes with which it is in contact, as their primary or their replica.
+    pub hears: BTreeSet<NodeId>,
 }
 
 impl From<&Status> for Summary {
     fn from(status: &Status) -> Self {
         let spaces: std::collections::BTreeMap<_, _> =
             status.engine.space.iter().copied().collect();
-        let copies = status.engine.replication.volumes.iter();
-        let served = copies.filter(|it| it.role == RoleName::Primary && it.waiting_for.is_none());
+        let own = &status.engine.replication;
+        let working = own.volumes.iter().filter(|it| it.waiting_for.is_none());
+        let served = working.clone().filter(|it| it.role == RoleName::Primary);
+        let is_sick = own.stalled || own.slow || own.space_low;
+        let sound = |copy: &VolumeStatus| {
+            let replicas = copy.replicas.iter().filter(|it| it.live && it.is_in_sync());
+            let nodes = replicas.map(|it| it.node).chain((!is_sick).then_some(status.node));
+            (copy.volume, nodes.collect())
+        };
+        let replicas = own.volumes.iter().flat_map(|copy| &copy.replicas);
+        let live = replicas.filter(|it| it.live).map(|it| it.node);
         Self {
             version: status.version.clone(),
             protocol: status.protocol,
@@ -43,6 +58,8 @@ impl From<&Status> for Summary {
             keys: status.keys.clone(),
             protections: status.protections.clone(),
             problems: status.problems(),
+            sound_copies: served.clone().map(sound).collect(),
+            hears: live.chain(working.filter_map(|copy| copy.primary)).collect(),
             serves: served.map(|copy| (copy.volume, spaces.get(&copy.volume).copied())).collect(),
         }
     }

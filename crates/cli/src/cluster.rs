@@ -185,7 +185,7 @@ impl Cluster {
         }
         let mut waiting: VecDeque<_> = targets.into_iter().map(Move::new).collect();
         let (mut under_way, mut arrived) = (Vec::<Move>::new(), 0);
-        let mut down = BTreeSet::new();
+        let (fleet, mut down) = (self.fleet()?, BTreeSet::new());
         while !waiting.is_empty() || !under_way.is_empty() {
             for _ in 0..waiting.len() {
                 let next = waiting.pop_front().expect("it has been counted");
@@ -199,7 +199,7 @@ impl Cluster {
                 let placement = self.placement(planned_move.target.volume)?;
                 let path = &placement.path;
                 if self
-                    .advance(&mut planned_move, &placement)
+                    .advance(&fleet, &mut planned_move, &placement)
                     .with_context(|| format!("cannot move {path}"))?
                 {
                     arrived += 1;
@@ -241,9 +241,14 @@ impl Cluster {
     }
 
     /// Asks for the next step if it is time to. Returns whether the volume has arrived.
-    fn advance(&self, planned_move: &mut Move, placement: &Placement) -> Result<bool> {
+    fn advance(
+        &self,
+        fleet: &Fleet,
+        planned_move: &mut Move,
+        placement: &Placement,
+    ) -> Result<bool> {
         ensure!(!placement.is_removed(), "it has been removed");
-        let Some(step) = planned_move.target.next_step(placement) else { return Ok(true) };
+        let Some(step) = planned_move.target.next_step(fleet, placement) else { return Ok(true) };
         let now = Instant::now();
         if planned_move.step.replace(step) != Some(step) {
             planned_move.probe_at = now + START_TIMEOUT;

@@ -37,7 +37,7 @@ pub struct Node {
 
 #[derive(Subcommand)]
 enum Command {
-    /// List the nodes, with whether they are up, their racks and the number of copies on each
+    /// List the nodes, with whether they are up, their sites and racks, and the number of copies on each
     List {
         /// A mount, or any path inside one [default: this server's mount]
         mount: Option<PathBuf>,
@@ -136,15 +136,24 @@ fn list(cluster: &Cluster, json: bool) -> Result<()> {
             rows.entry(node).and_modify(|row| row.holds += 1);
         }
     }
-    let mut text = String::from("node  state          rack        group  leads  holds  address\n");
-    for Shown { member: Member { node, address, rack, state, .. }, up, group, leads, holds } in
-        rows.values()
-    {
-        let (state, rack) = (format!("{state:?}").to_lowercase(), rack.as_deref().unwrap_or("-"));
-        let state = if *up == Some(false) { state + ",DOWN" } else { state };
+    let has_sites = rows.values().any(|row| row.member.site.is_some());
+    let column = |site: &str| if has_sites { format!("{site:<10}  ") } else { String::new() };
+    let mut text = format!(
+        "node  state          {}rack        group  leads  holds  address\n",
+        column("site")
+    );
+    for Shown { member, up, group, leads, holds } in rows.values() {
+        let Member { node, address, rack, site, state, is_given_up, .. } = member;
+        let (site, rack) = (column(site.as_deref().unwrap_or("-")), rack.as_deref().unwrap_or("-"));
+        let state = format!("{state:?}").to_lowercase();
+        let state = match up {
+            Some(false) if *is_given_up => "given-up,DOWN".into(),
+            Some(false) => state + ",DOWN",
+            _ => state,
+        };
         let _ = writeln!(
             text,
-            "{node:<4}  {state:<13}  {rack:<10}  {group:<5}  {leads:<5}  {holds:<5}  {address}"
+            "{node:<4}  {state:<13}  {site}{rack:<10}  {group:<5}  {leads:<5}  {holds:<5}  {address}"
         );
     }
     print(&if json { serde_json::to_string(&rows.values().collect::<Vec<_>>())? } else { text });

@@ -23,6 +23,7 @@ mod lab;
 mod links;
 mod manual;
 mod migrate;
+mod outage;
 mod paths;
 mod presence;
 mod remote;
@@ -40,7 +41,6 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use clap::{CommandFactory, Parser, Subcommand};
-use emberfs_admin::{self as admin, Request};
 use emberfs_types::NodeId;
 
 pub use self::manual::write_pages as write_manual_pages;
@@ -110,7 +110,7 @@ enum Command {
     Keys(keys::Command),
     /// Run a node on this server; or list, drain or forget nodes
     Node(fleet::Node),
-    /// Spread the volumes evenly over the nodes and racks
+    /// Spread the volumes evenly over the nodes, racks and sites
     Rebalance(fleet::Rebalance),
     /// End an upgrade, by moving the cluster to the newest protocol version
     ///
@@ -128,19 +128,21 @@ enum Command {
     /// The cluster gets an id, and a key that authenticates the entries of its map. A cluster that was
     /// finalized under release 0.3 also runs without those, and can be migrated at any later time.
     Migrate(migrate::Migrate),
-    /// Declare a node's copies lost for good, so that recovery stops waiting for them
+    /// Check that some nodes, a rack or a site can be stopped while every volume stays available
+    ///
+    /// The exit code is 0 if every volume with a copy there has two others that are caught up and on
+    /// sound disks, and the map takes writes. The command does not know where etcd's members run.
+    OkToStop(outage::OkToStop),
+    /// Declare the copies on a node, rack or site lost, so that recovery stops waiting for them
     ///
     /// When fewer than two copies of a volume have stayed up, as after a power cut, recovery waits
     /// for all three. This command lets it continue with two. No confirmed write is lost: if one of
     /// those two has also lost its disk, the volume waits for `accept-loss`. The command is refused
-    /// while any reachable node is still in contact with the lost one.
-    GiveUp {
-        /// The number of the lost node
-        #[arg(value_parser = node_id)]
-        node: NodeId,
-        /// The mount of a node that is waiting for the lost one [default: this server's mount]
-        mount: Option<PathBuf>,
-    },
+    /// while any reachable node is still in contact with a lost one.
+    ///
+    /// A rack or site is given up in advance, once the other copies have caught up. That is stored in
+    /// the map, and holds for each of its nodes until that node returns.
+    GiveUp(outage::GiveUp),
     /// Restart a volume from the remaining data, after two or more of its copies have lost data
     ///
     /// Such a volume stays unavailable, because it may lack confirmed writes. Without --yes, this
@@ -216,12 +218,8 @@ fn run(command: Command) -> Result<ExitCode> {
         Command::Finalize(finalize) => finalize.run()?,
         Command::AcceptLoss(arguments) => accept_loss::run(&arguments)?,
         Command::ConfirmMap(confirm) => confirm.run()?,
-        Command::GiveUp { node, mount } => {
-            admin::ask(&status::or_only_mount(mount.as_deref())?, &Request::GiveUp(node))?;
-            print(&format!(
-                "Recovery continues without node {node}. Follow it with `emberfs status`."
-            ));
-        }
+        Command::OkToStop(command) => command.run()?,
+        Command::GiveUp(command) => command.run()?,
     }
     Ok(ExitCode::SUCCESS)
 }

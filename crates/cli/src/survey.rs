@@ -9,8 +9,10 @@ use anyhow::{Context, Result};
 use emberfs_admin::summary::Summary;
 use emberfs_admin::{Config, load_tls};
 use emberfs_net::Querier;
-use emberfs_types::{Member, MemberState, NodeId, VolumeId, VolumeSpace};
+use emberfs_types::{ClusterId, Member, MemberState, NodeId, Version, VolumeId, VolumeSpace};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+
+use crate::keys::Issuer;
 
 /// Long enough for one lost packet of a connection attempt, which is repeated after a second.
 const TIMEOUT: Duration = Duration::from_millis(1400);
@@ -31,6 +33,14 @@ impl Survey {
     pub fn take(config: &Config, members: &[Member]) -> Result<Self> {
         let (cluster, node) = (config.qualified_name(), config.node);
         Self::take_as(Querier { cluster, node, tls: load_tls(config)? }, members)
+    }
+
+    /// Asks from the administrator's machine.
+    pub fn take_as_authority(issuer: &Issuer, members: &[Member]) -> Result<Self> {
+        let cluster = ClusterId::qualify(&issuer.spec.cluster, issuer.spec.cluster_id);
+        let mut querier = issuer.authority.querier(&cluster)?;
+        querier.tls.iter_mut().for_each(|tls| _ = tls.offer_revocations(&issuer.revocations.pem));
+        Self::take_as(querier, members)
     }
 
     pub fn take_as(querier: Querier, members: &[Member]) -> Result<Self> {
@@ -75,6 +85,11 @@ impl Survey {
         let is_revoked =
             |answer: &Result<_, String>| matches!(answer, Err(why) if why == Querier::REVOKED);
         self.0.iter().filter_map(move |(&node, answer)| is_revoked(answer).then_some(node))
+    }
+
+    /// Whether some node has seen the cluster reach this version.
+    pub fn has_reached(&self, version: Version) -> bool {
+        self.answers().any(|(_, summary)| summary.protocol.in_use >= version)
     }
 
     /// The volumes that some node serves, with that node and the volume's usage.

@@ -42,7 +42,7 @@ impl World {
     pub fn set_state(&mut self, is_chosen: impl Fn(NodeId) -> bool, state: MemberState) {
         let member = |node| {
             let state = self.fleet.state(node).filter(|_| !is_chosen(node)).unwrap_or(state);
-            Member { node, address: String::new(), rack: None, state, version: 0 }
+            Member { state, ..Member::new(node, String::new()) }
         };
         self.fleet = Fleet::new(&self.nodes().map(member).collect::<Vec<_>>());
     }

@@ -268,12 +268,7 @@ fn survey(issuer: &Issuer) -> Result<Reports> {
             issuer.revocations.number
         )
     })?;
-    let mut querier = issuer.authority.querier(&emberfs_types::ClusterId::qualify(
-        &issuer.spec.cluster,
-        issuer.spec.cluster_id,
-    ))?;
-    querier.tls.iter_mut().for_each(|tls| _ = tls.offer_revocations(&issuer.revocations.pem));
-    let survey = Survey::take_as(querier, &members)?;
+    let survey = Survey::take_as_authority(issuer, &members)?;
     let report = |node| match survey.of(node) {
         Some(Ok(summary)) => summary.keys.clone().ok_or("runs an older emberfs. Upgrade it".into()),
         Some(Err(why)) => {

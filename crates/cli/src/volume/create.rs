@@ -34,7 +34,7 @@ pub struct Create {
     /// The primary of the new volumes [default: the node of the mount]
     #[arg(long, value_name = "NODE", value_parser = node_id)]
     primary: Option<NodeId>,
-    /// The two replicas [default: peers of the primary, in other racks]
+    /// The two replicas [default: peers of the primary, in other sites or racks]
     #[arg(long, value_name = "NODES", value_delimiter = ',', value_parser = node_id)]
     replicas: Vec<NodeId>,
     /// Give each volume to the node that is the primary of the fewest
@@ -188,9 +188,13 @@ impl Create {
 
         let copies = self.copies(cluster, fleet, known)?;
         let mut pairs = copies.iter().flat_map(|&one| copies.iter().map(move |&two| (one, two)));
-        if let Some((one, two)) = pairs.find(|&(one, two)| one < two && fleet.share_rack(one, two))
+        if let Some((one, two)) =
+            pairs.find(|&(one, two)| one < two && fleet.share_domain(one, two))
         {
-            eprintln!("Warning: {inside} has two copies in one rack, on nodes {one} and {two}.");
+            let domain = if fleet.has_sites() { "site" } else { "rack" };
+            eprintln!(
+                "Warning: {inside} has two copies in one {domain}, on nodes {one} and {two}."
+            );
         }
         let number = known.number(cluster, dir.volume)?;
         let volume = self.cover(cluster, dir, number)?;

@@ -1,7 +1,8 @@
 //! A whole fleet in virtual time, on the shipped replicator, placement and planner. It loses a
-//! node, repairs that, and loses a rack. Disks keep nothing, and the map answers in 10 ms.
+//! node, repairs that, and loses a rack. With three sites it then loses one of those. Disks keep
+//! nothing, and the map answers in 10 ms.
 //!
-//! `cargo run --release -p emberfs-placement --example outage -- NODES PER_RACK VOLUMES`
+//! `cargo run --release -p emberfs-placement --example outage -- NODES PER_RACK VOLUMES [sites]`
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -12,8 +13,7 @@ use emberfs_placement::{Fleet, Order, Planner, Step};
 use emberfs_replication::{Config, Message, Notice, Output, Replicator};
 use emberfs_types::{
     Chunk, Event, ExportId, Incarnation, Instant, JournalMark, MapEvent, MapRequest, Member,
-    MemberState, NodeId, NullJournal, Placement, Position, Staged, StoreEvent, StoreJob,
-    StoredCopy, VolumeId,
+    NodeId, NullJournal, Placement, Position, Staged, StoreEvent, StoreJob, StoredCopy, VolumeId,
 };
 
 const NETWORK: Duration = Duration::from_micros(200);
@@ -27,6 +27,8 @@ enum Input {
     Message(NodeId, Box<Message>),
     News(Box<Event>),
     MapAsked(MapRequest),
+    Probe(NodeId),
+    Answer(NodeId),
     Tick(u32),
     Alarm,
 }
@@ -58,15 +60,8 @@ struct World {
 }
 
 impl World {
-    fn new(nodes: u32, per_rack: u32, volumes: u32) -> Self {
-        let member = |k: u32| Member {
-            node: NodeId(k + 1),
-            address: String::new(),
-            rack: Some((k / per_rack).to_string()),
-            state: MemberState::Active,
-            version: 0,
-        };
-        let (fleet, now) = (Fleet::new(&(0..nodes).map(member).collect::<Vec<_>>()), Instant(1));
+    fn new(members: &[Member], volumes: u32) -> Self {
+        let (fleet, nodes, now) = (Fleet::new(members), members.len() as u32, Instant(1));
         let start = |node| {
             let config = Config { node, incarnation: Incarnation(1), log_bytes: 256 << 20 };
             let core =
@@ -139,7 +134,7 @@ impl World {
         self.tell(MAP, asker, Event::Map(answer));
     }
 
-    fn hand_in(&mut self, id: NodeId, Node { core, planner, .. }: &mut Node, input: Input) {
+    fn hand_in(&mut self, id: NodeId, Node { core, planner, sent, .. }: &mut Node, input: Input) {
         let now = self.now;
         match input {
             Input::Message(from, message) => core.handle_message(now, from, *message),
@@ -157,8 +152,17 @@ impl World {
                         _ = core.replace_copy(now, volume, leaving, joining);
                     }
                 }
+                for peer in planner.poll_probes(now, &self.fleet) {
+                    *sent += 1;
+                    self.after(NETWORK, peer, Input::Probe(id));
+                }
                 self.after(TICK, id, Input::Tick(count + 1));
             }
+            Input::Probe(from) => {
+                *sent += 1;
+                self.after(NETWORK, from, Input::Answer(id));
+            }
+            Input::Answer(from) => planner.handle_answer(now, from),
             Input::Alarm | Input::MapAsked(_) => {}
         }
     }
@@ -207,7 +211,6 @@ impl World {
     }
 
     fn lose(&mut self, what: &str, lost: &[NodeId]) {
-        let start = self.now;
         for id in lost {
             let node = self.nodes.remove(id).expect("it is alive");
             let led = self.map.iter().filter(|placement| placement.primary == *id);
@@ -224,15 +227,22 @@ impl World {
             orphans.len(),
             successors.len()
         );
+    }
+
+    fn lose_and_repair(&mut self, what: &str, lost: &[NodeId]) {
+        let start = self.now;
+        self.lose(what, lost);
         while self.map.iter().flat_map(|it| &it.copies).any(|node| lost.contains(node)) {
             assert!(self.now - start < Duration::from_mins(2), "repair has stalled");
             self.run(TICK);
         }
-        let clashes = |[a, b]: [NodeId; 2]| self.fleet.share_rack(a, b);
+        let clashes = |[a, b]: [NodeId; 2]| self.fleet.share_domain(a, b);
         let is_exposed =
             |it: &&Placement| (0..3).any(|k| clashes([it.copies[k], it.copies[(k + 1) % 3]]));
         let (exposed, took) = (self.map.iter().filter(is_exposed).count(), self.now - start);
-        println!("  three copies again after {took:.1?}; {exposed} volumes have two in one rack");
+        println!(
+            "  three copies again after {took:.1?}; {exposed} volumes have two in one rack or site"
+        );
     }
 }
 
@@ -292,12 +302,30 @@ fn heap_kib() -> u32 {
 fn main() {
     let arguments: Vec<u32> = env::args().skip(1).flat_map(|word| word.parse()).collect();
     let [nodes, per_rack, volumes] = arguments[..] else { panic!("give NODES PER_RACK VOLUMES") };
-    let before = heap_kib();
-    let mut world = World::new(nodes, per_rack, volumes);
+    let has_sites = env::args().any(|word| word == "sites");
+    // The nodes of a site are numbered across its racks, as the guide advises.
+    let rack = |k: u32| if has_sites { k % (nodes / per_rack) } else { k / per_rack };
+    let member = |k: u32| Member {
+        site: has_sites.then(|| (rack(k) % 3).to_string()),
+        rack: Some(rack(k).to_string()),
+        ..Member::new(NodeId(k + 1), String::new())
+    };
+    let (members, before): (Vec<_>, _) = ((0..nodes).map(member).collect(), heap_kib());
+    let mut world = World::new(&members, volumes);
     world.run(Duration::from_secs(2));
     world.observe("steady", Duration::from_secs(4));
     println!("  {} KiB a node, with the simulator's share", (heap_kib() - before) / nodes);
-    world.lose("a node is lost", &[NodeId(nodes)]);
-    world.lose("a rack is lost", &(1..=per_rack).map(NodeId).collect::<Vec<_>>());
+    let those = |is_chosen: &dyn Fn(u32) -> bool| -> Vec<_> {
+        (0..nodes - 1).filter(|&k| is_chosen(rack(k))).map(|k| NodeId(k + 1)).collect()
+    };
+    world.lose_and_repair("a node is lost", &[NodeId(nodes)]);
+    world.lose_and_repair("a rack is lost", &those(&|rack| rack == 0));
     world.observe("steady again", Duration::from_secs(2));
+    if has_sites {
+        let before: Vec<_> = world.map.iter().map(|it| it.copies.clone()).collect();
+        world.lose("a site is lost", &those(&|rack| rack % 3 == 1));
+        world.observe("without it", Duration::from_secs(4));
+        let moved = world.map.iter().zip(before).filter(|(now, copies)| now.copies != *copies);
+        println!("  {} copies have been rebuilt", moved.count());
+    }
 }

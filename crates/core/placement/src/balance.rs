@@ -31,28 +31,33 @@ pub enum Step {
 
 impl Target {
     /// The least change that has `primary` lead. If it holds no copy, it takes the place of one in
-    /// its own rack, or else of one that is unwanted, or else of a replica.
+    /// its own site or rack, or else of one that is unwanted, or else of a replica.
     pub fn led_by(fleet: &Fleet, placement: &Placement, primary: NodeId) -> Self {
         let mut copies = placement.copies.clone();
         copies.sort_by_key(|&node| {
-            let is_other_rack = !fleet.share_rack(node, primary);
-            (node != primary, is_other_rack, fleet.is_active(node), node == placement.primary)
+            let is_apart = !fleet.share_domain(node, primary);
+            (node != primary, is_apart, fleet.is_active(node), node == placement.primary)
         });
         copies[0] = primary;
         Self { volume: placement.volume, copies }
     }
 
-    /// What to do next, unless the volume has arrived. No step lowers the number of copies.
-    pub fn next_step(&self, placement: &Placement) -> Option<Step> {
+    /// What to do next, unless the volume has arrived. No step lowers the number of copies, and none
+    /// puts a second copy in a site unless the target has it so.
+    pub fn next_step(&self, fleet: &Fleet, placement: &Placement) -> Option<Step> {
         let Placement { primary, copies, .. } = placement;
-        let missing = self.copies.iter().find(|node| !copies.contains(node));
-        let spare = copies.iter().find(|&node| node != primary && !self.copies.contains(node));
-        if let (Some(&leaving), Some(&joining)) = (spare, missing) {
-            return Some(Step::Replace { leaving, joining });
-        }
+        let missing = self.copies.iter().filter(|node| !copies.contains(node));
+        let spare = copies.iter().filter(|&node| node != primary && !self.copies.contains(node));
+        let mut pairs = missing.flat_map(|&joining| spare.clone().map(move |&it| (it, joining)));
+        let keeps_sites = |&(leaving, joining): &(NodeId, NodeId)| {
+            copies.iter().all(|&node| node == leaving || !fleet.share_site(node, joining))
+        };
+        let replace = |(leaving, joining)| Step::Replace { leaving, joining };
         // A primary that is to leave must first become a replica.
         let successor = self.copies.iter().find(|node| copies.contains(node));
-        successor.filter(|&successor| successor != primary).copied().map(Step::HandOver)
+        let handover = successor.filter(|&it| it != primary).copied().map(Step::HandOver);
+        let within_site = pairs.clone().find(keeps_sites).map(replace);
+        within_site.or(handover).or_else(|| pairs.next().map(replace))
     }
 }
 
@@ -75,7 +80,7 @@ impl Counts {
 }
 
 /// The moves after which the active nodes lead equal shares to within one, and the replicas are in
-/// the racks and groups that they should be, evenly. Once they are made, it asks for no more.
+/// the sites, racks and groups that they should be, evenly. Once they are made, it asks for no more.
 pub fn rebalance(fleet: &Fleet, placements: &[Placement]) -> Vec<Target> {
     if fleet.active().count() < COPIES {
         return Vec::new();
@@ -89,7 +94,7 @@ pub fn rebalance(fleet: &Fleet, placements: &[Placement]) -> Vec<Target> {
     // Each change corrects a fault of placement or narrows a gap in load, so this ends.
     while targets.iter_mut().filter_map(|target| improve(fleet, target, &mut held)).count() > 0 {}
     let moves = targets.into_iter().zip(placements);
-    moves.filter(|(target, now)| target.next_step(now).is_some()).map(|(to, _)| to).collect()
+    moves.filter(|(target, now)| target.next_step(fleet, now).is_some()).map(|(to, _)| to).collect()
 }
 
 fn spread_primaries(fleet: &Fleet, placements: &[&Placement]) -> Vec<NodeId> {

@@ -1,15 +1,16 @@
-//! Chooses the node for a copy: one in another rack, and in the same small group of peers. The
-//! groups are a form of copyset placement.
+//! Chooses the node for a copy: one in another site or rack, and in the same small group of peers.
+//! The groups are a form of copyset placement.
 //!
 //! With copies on any three nodes, a node would have two hundred peers, and almost any two failures
 //! would hit the same volume. With fixed sets of three, a dead node's whole load would fall on two
 //! others. A group of twelve is a compromise: a node has at most eleven peers, and all of them
-//! share its load when it dies.
+//! share its load when it dies. With sites, only the nodes of its own site can take its copies, so
+//! a group has sixteen in each site.
 //!
 //! Groups are not stored. They are computed from the members in order of id, and no member is ever
 //! deleted. So every node computes the same groups, and adding a node changes no existing one.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{Hash, Hasher};
 
 use emberfs_types::{Member, MemberState, NodeId, VolumeId};
@@ -18,42 +19,77 @@ use siphasher::sip::SipHasher13;
 use crate::COPIES;
 
 const GROUP_MAX: usize = 12;
-/// So a full group spans six racks, and has somewhere to rebuild after losing one.
+/// With sites, this limits a group instead.
+const OF_ONE_SITE_MAX: usize = 16;
+/// So a full group spans six racks, or eight in each site, and has somewhere to rebuild after losing one.
 const OF_ONE_RACK_MAX: usize = 2;
 
-/// The members, by rack and group.
+/// The members, by site, rack and group.
 #[derive(Clone, Debug, Default)]
 pub struct Fleet {
     locations: BTreeMap<NodeId, Location>,
     groups: Vec<Vec<NodeId>>,
+    /// The active nodes of each site.
+    sites: BTreeMap<NodeId, Vec<NodeId>>,
 }
 
+/// A site or a rack is identified by its first node.
 #[derive(Clone, Copy, Debug)]
 struct Location {
-    /// A rack is identified by its first node.
+    site: Option<NodeId>,
     rack: NodeId,
     group: usize,
     state: MemberState,
+    is_given_up: bool,
 }
 
 impl Fleet {
-    /// Divides the members into groups. They must come in order of node.
+    /// Divides the members into groups. They must come in order of node. Sites count once there are
+    /// three, and every node that has not been forgotten has one.
     pub fn new<'a>(members: impl IntoIterator<Item = &'a Member>) -> Self {
-        let (mut fleet, mut racks) = (Self::default(), BTreeMap::new());
-        for Member { node, rack, state, .. } in members {
-            let rack = rack.as_ref().map_or(*node, |name| *racks.entry(name).or_insert(*node));
-            let has_room = |group: &Vec<NodeId>| {
-                let neighbours = group.iter().filter(|peer| fleet.locations[peer].rack == rack);
-                group.len() < GROUP_MAX && neighbours.count() < OF_ONE_RACK_MAX
+        let members: Vec<_> = members.into_iter().collect();
+        let named: BTreeSet<_> = members.iter().filter_map(|it| it.site.as_ref()).collect();
+        let has_sites = named.len() >= COPIES
+            && members.iter().all(|it| it.site.is_some() || it.state == MemberState::Forgotten);
+        let of_one_site_max = if has_sites { OF_ONE_SITE_MAX } else { GROUP_MAX };
+
+        let (mut fleet, mut sites, mut racks) = (Self::default(), BTreeMap::new(), BTreeMap::new());
+        // How many nodes each group has of a site, and of a rack.
+        let (mut of_site, mut of_rack) = (BTreeMap::new(), BTreeMap::new());
+        for &Member { node, ref site, ref rack, state, is_given_up, .. } in members {
+            let site = site.as_ref().filter(|_| has_sites);
+            let site = site.map(|name| *sites.entry(name).or_insert(node));
+            let rack = rack.as_ref().map_or(node, |it| *racks.entry((site, it)).or_insert(node));
+            let has_room = |&group: &usize| {
+                of_site.get(&(group, site)) < Some(&of_one_site_max)
+                    && of_rack.get(&(group, rack)) < Some(&OF_ONE_RACK_MAX)
             };
-            let group = fleet.groups.iter().position(has_room).unwrap_or(fleet.groups.len());
+            let group = (0..fleet.groups.len()).find(has_room).unwrap_or(fleet.groups.len());
             if group == fleet.groups.len() {
                 fleet.groups.push(Vec::new());
             }
-            fleet.groups[group].push(*node);
-            fleet.locations.insert(*node, Location { rack, group, state: *state });
+            *of_site.entry((group, site)).or_default() += 1;
+            *of_rack.entry((group, rack)).or_default() += 1;
+            fleet.groups[group].push(node);
+            if let Some(site) = site {
+                let active = fleet.sites.entry(site).or_default();
+                active.extend((state == MemberState::Active).then_some(node));
+            }
+            fleet.locations.insert(node, Location { site, rack, group, state, is_given_up });
         }
         fleet
+    }
+
+    /// Whether copies are placed by site.
+    pub fn has_sites(&self) -> bool {
+        !self.sites.is_empty()
+    }
+
+    /// Whether recovery need not wait for a node (R13).
+    pub fn is_given_up(&self, node: NodeId) -> bool {
+        self.locations
+            .get(&node)
+            .is_some_and(|it| it.is_given_up || it.state == MemberState::Forgotten)
     }
 
     /// What the operator wants of a node, if it is a member.
@@ -76,14 +112,53 @@ impl Fleet {
         self.locations.get(&node).map(|location| location.group)
     }
 
-    /// Whether two nodes may fail together.
-    pub fn share_rack(&self, one: NodeId, other: NodeId) -> bool {
+    /// The nodes of a node's group, itself among them.
+    pub fn group_of(&self, node: NodeId) -> &[NodeId] {
+        self.group(node).map_or(&[], |group| &self.groups[group])
+    }
+
+    fn site(&self, node: NodeId) -> Option<NodeId> {
+        self.locations.get(&node)?.site
+    }
+
+    /// Whether two nodes are in one site. None are in a fleet without sites.
+    pub fn share_site(&self, one: NodeId, other: NodeId) -> bool {
+        self.site(one).is_some_and(|site| self.site(other) == Some(site))
+    }
+
+    fn share_rack(&self, one: NodeId, other: NodeId) -> bool {
         let rack = |node| self.locations.get(&node).map_or(node, |location| location.rack);
         rack(one) == rack(other)
     }
 
-    /// The best node to join the `kept` copies of a volume, of which the first leads. Racks count
-    /// most, then groups, then `cost`, which is `None` for a node that must not be chosen.
+    /// Whether two nodes are in one site or rack, and so may fail together.
+    pub fn share_domain(&self, one: NodeId, other: NodeId) -> bool {
+        self.share_site(one, other) || self.share_rack(one, other)
+    }
+
+    /// The other active nodes of a node's site that are in its group. If there are none, as when the
+    /// sites differ in size, some from the rest of that site.
+    pub(crate) fn neighbours(&self, node: NodeId) -> Vec<NodeId> {
+        let Some(site) = self.site(node) else { return Vec::new() };
+        let near = self.group_of(node).iter().copied();
+        let near = near.filter(|&it| it != node && self.is_active(it) && self.share_site(it, node));
+        Some(near.collect::<Vec<_>>()).filter(|near| !near.is_empty()).unwrap_or_else(|| {
+            self.sites[&site]
+                .iter()
+                .copied()
+                .filter(|&it| it != node)
+                .take(OF_ONE_SITE_MAX)
+                .collect()
+        })
+    }
+
+    /// Whether a node has no site, or the operator has left that without an active node.
+    pub(crate) fn lacks_active_site(&self, node: NodeId) -> bool {
+        self.site(node).is_none_or(|site| self.sites[&site].is_empty())
+    }
+
+    /// The best node to join the `kept` copies of a volume, of which the first leads. Sites count
+    /// most, then racks, then groups, then `cost`, which is `None` for a node that must not be chosen.
     pub fn choose(
         &self,
         volume: VolumeId,
@@ -95,13 +170,14 @@ impl Fleet {
             let Location { group, state, .. } = self.locations[&node];
             let cost =
                 cost(node).filter(|_| state == MemberState::Active && !kept.contains(&node))?;
-            let clashes = kept.iter().filter(|&&copy| self.share_rack(copy, node)).count();
+            let clashes = [Self::share_site, Self::share_rack]
+                .map(|share| kept.iter().filter(|&&copy| share(self, copy, node)).count());
             // A group that is short of racks always borrows from the same other one.
             let distance = home.filter(|&home| home != group).map(|home| shuffle((home, group)));
             Some((clashes, distance, cost, shuffle((volume, node)), node))
         };
         let near = home.and_then(|home| self.groups[home].iter().filter_map(rank).min());
-        let best = near.filter(|&(clashes, ..)| clashes == 0);
+        let best = near.filter(|&(clashes, ..)| clashes == [0, 0]);
         best.or_else(|| self.locations.keys().filter_map(rank).min()).map(|(.., node)| node)
     }
 

@@ -5,6 +5,7 @@
 //! | --- | --- | --- |
 //! | [`Fleet`] | which node suits a copy | everywhere, from the map's members alone |
 //! | [`Planner`] | what to repair or evacuate next | on each node, for the volumes that it leads |
+//! | [`Leveler`] | which primaries to hand over, in a fleet with sites | on each node, with its peers |
 //! | [`rebalance`] | an even spread of everything | in the operator's command |
 //!
 //! Safety does not depend on this crate. Each decision is an order to a volume's primary, which
@@ -14,10 +15,13 @@
 
 mod balance;
 mod fleet;
+mod leveler;
 mod planner;
+mod probes;
 
 pub use balance::{Step, Target, rebalance};
 pub use fleet::Fleet;
+pub use leveler::Leveler;
 pub use planner::{Order, Planner, successor};
 
 /// How many copies a volume has, and so the fewest nodes in a cluster.

@@ -12,11 +12,8 @@ const GRACE: Duration = Duration::from_mins(10);
 /// Racks of `per_rack` nodes, numbered rack by rack.
 fn members(nodes: u32, per_rack: u32) -> Vec<Member> {
     let member = |k: u32| Member {
-        node: NodeId(k + 1),
-        address: String::new(),
         rack: Some((k / per_rack).to_string()),
-        state: MemberState::Active,
-        version: 0,
+        ..Member::new(NodeId(k + 1), String::new())
     };
     (0..nodes).map(member).collect()
 }
@@ -37,7 +34,7 @@ fn populate(fleet: &Fleet, nodes: u32, volumes: u32) -> Vec<Placement> {
 
 fn is_in_three_racks(fleet: &Fleet, placement: &Placement) -> bool {
     let [a, b, c] = placement.copies[..] else { return false };
-    !fleet.share_rack(a, b) && !fleet.share_rack(b, c) && !fleet.share_rack(a, c)
+    !fleet.share_domain(a, b) && !fleet.share_domain(b, c) && !fleet.share_domain(a, c)
 }
 
 /// Takes every step, as a primary would. Returns how many copies were made.
@@ -45,7 +42,7 @@ fn settle(fleet: &Fleet, placements: &mut [Placement]) -> usize {
     let mut copied = 0;
     for target in rebalance(fleet, placements) {
         let placement = &mut placements[target.volume.0 as usize];
-        while let Some(step) = target.next_step(placement) {
+        while let Some(step) = target.next_step(fleet, placement) {
             match step {
                 Step::HandOver(successor) => placement.primary = successor,
                 Step::Replace { leaving, joining } => {

@@ -56,6 +56,8 @@ pub enum Control {
     HasNoRemoval(VolumeId),
     /// Repeats an earlier order, which holds only for the volume with this nonce. Version 2.
     HasRemoval(VolumeId, u64),
+    /// The sender leads this many volumes, and asks for one more if the receiver can spare it. Version 3.
+    WantsVolume(u32),
 }
 
 #[test]

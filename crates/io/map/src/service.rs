@@ -101,6 +101,8 @@ struct Requests {
     stopped: bool,
     /// A list of revocations that the map has, and the later one that is to replace it.
     write_back: Option<(Vec<u8>, Vec<u8>)>,
+    /// When to withdraw the statement that this node has been given up, if the map has that.
+    withdraw_at: Option<Instant>,
 }
 
 impl Requests {
@@ -404,6 +406,7 @@ impl Shared {
             Some(resumed) => resumed,
             None => last.insert(self.list((!is_curious).then_some(self.node))?),
         };
+        self.withdraw_give_up();
         self.lock().open = true;
         self.submitted.notify_all();
         if self.is_down.swap(false, Relaxed) {
@@ -413,12 +416,33 @@ impl Shared {
             let news = watch.next(WATCH_SLICE);
             self.relay_revocations(watch.take_revocations());
             self.relay(news?);
+            self.withdraw_give_up();
             // If this fails, the watch is resumed, and reports the stale list again.
             if let Some((stale, latest)) = { self.lock().write_back.take() } {
                 self.map.set_revocations(Some(&stale), &latest)?;
             }
         }
         Ok(())
+    }
+
+    /// A node that has returned takes part in commits, so a later recovery must wait for it again (R13).
+    fn withdraw_give_up(&self) {
+        const RETRY_AFTER: Duration = Duration::from_secs(5);
+        if self.lock().withdraw_at.take_if(|at| *at <= Instant::now()).is_none() {
+            return;
+        }
+        let withdrawn = self.map.members().and_then(|members| {
+            let own = members.iter().find(|it| it.node == self.node && it.is_given_up);
+            own.map_or(Ok(()), |own| {
+                info!("this node was given up, and has returned");
+                self.map
+                    .set_member(&Member { is_given_up: false, ..own.clone() }.replacing(Some(own)))
+            })
+        });
+        if let Err(error) = withdrawn {
+            warn!("the map still has this node as given up: {error}");
+            self.lock().withdraw_at = Some(Instant::now() + RETRY_AFTER);
+        }
     }
 
     /// Starts a watch, and passes on its listing. That comes in pages, and is never whole in memory.
@@ -455,6 +479,9 @@ impl Shared {
             }
         }
         self.known.keep_members(&mut members);
+        if members.iter().any(|it| it.node == self.node && it.is_given_up) {
+            self.lock().withdraw_at = Some(Instant::now());
+        }
         if !members.is_empty() && self.members.send(members).is_ok() {
             (self.wake)();
         }

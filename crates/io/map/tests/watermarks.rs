@@ -105,7 +105,7 @@ fn a_watermark_begins_no_era_in_the_map_of_another_cluster() {
     let etcd = found();
     let theirs = || location(&etcd, "/other").open_for(Some(ClusterId(7))).unwrap();
     let (address, state) = (String::new(), MemberState::Active);
-    let member = Member { node: NODE, address, rack: None, state, version: 0 };
+    let member = Member { state, ..Member::new(NODE, address) };
     with_retries(|| theirs().set_member(&member));
     let misdirected = location(&etcd, "/other").open().unwrap();
     misdirected.expect_watermark(raise(&*start(&etcd, None)).unwrap());

@@ -9,11 +9,11 @@ mod layout;
 mod prepare;
 mod process;
 
-use std::fs;
 use std::path::PathBuf;
 use std::time::Duration;
+use std::{fs, thread};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use clap::{Args, Subcommand, ValueEnum};
 use emberfs_admin::{self as admin, Request};
 use emberfs_harness::wait_for;
@@ -45,7 +45,10 @@ struct Options {
     /// How many nodes to run [default: 3]
     #[arg(long, value_name = "N")]
     nodes: Option<u32>,
-    /// Spread the nodes over this many racks [default: one rack per node]
+    /// Deal the nodes out to this many sites, named s1, s2 and so on [default: no sites]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(3..), conflicts_with = "unfinalized")]
+    sites: Option<u32>,
+    /// Spread the nodes, or those of each site, over this many racks [default: one rack per node]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..))]
     racks: Option<u32>,
     /// Keep node K's journal in DIR2/K. On tmpfs this stands in for persistent memory
@@ -108,8 +111,11 @@ enum Way {
 #[derive(Args)]
 struct Target {
     /// The node's number
-    #[arg(value_name = "K", value_parser = node_id)]
-    node: NodeId,
+    #[arg(value_name = "K", value_parser = node_id, required_unless_present = "site")]
+    node: Option<NodeId>,
+    /// Act on every node of this site instead. A cut leaves the links inside the site
+    #[arg(long, conflicts_with = "node")]
+    site: Option<String>,
     /// The directory of the running cluster
     #[arg(long)]
     dir: PathBuf,
@@ -118,28 +124,26 @@ struct Target {
 pub fn run(arguments: Arguments) -> Result<()> {
     match arguments.command {
         None => cluster::run(&arguments.dir.expect("it is required"), &arguments.options),
-        Some(Command::Start(target)) => target.find()?.start(),
-        Some(Command::Kill(target)) => target.find()?.kill(),
-        Some(Command::Pause(target)) => target.find()?.daemon()?.freeze(),
-        Some(Command::Resume(target)) => target.find()?.daemon()?.signal(Signal::CONT),
+        Some(Command::Start(target)) => target.find()?.each(Node::start),
+        Some(Command::Kill(target)) => target.find()?.each(Node::kill),
+        Some(Command::Pause(target)) => target.find()?.each(|node| node.daemon()?.freeze()),
+        Some(Command::Resume(target)) => {
+            target.find()?.each(|node| node.daemon()?.signal(Signal::CONT))
+        }
         Some(Command::Cut { target, one_way, peer }) => target.find()?.cut(peer, one_way),
         Some(Command::Slow { target, flush_ms, digest_mb }) => {
             let bytes_per_second = digest_mb.map(|mb| u64::from(mb) << 20);
-            target.find()?.change_faults(|faults| {
-                faults.slow(target.node, flush_ms.map(Duration::from_millis), bytes_per_second);
+            target.find()?.change_faults(|faults, node| {
+                faults.slow(node, flush_ms.map(Duration::from_millis), bytes_per_second);
             })
         }
-        Some(Command::Fill(target)) => {
-            target.find()?.change_faults(|faults| faults.fill(target.node))
-        }
-        Some(Command::Heal(target)) => {
-            target.find()?.change_faults(|faults| faults.heal(target.node))
-        }
+        Some(Command::Fill(target)) => target.find()?.change_faults(Faults::fill),
+        Some(Command::Heal(target)) => target.find()?.change_faults(Faults::heal),
     }
 }
 
 impl Target {
-    fn find(&self) -> Result<Node> {
+    fn find(&self) -> Result<Nodes> {
         let dir = self.dir.display();
         ensure!(
             ClusterSpec::exists(&self.dir),
@@ -151,29 +155,76 @@ impl Target {
             "the cluster is not running; start it: emberfs dev --dir {dir}"
         );
         let all = ClusterSpec::load(&self.dir)?.nodes.into_keys().collect();
-        let node = Node { id: self.node, all, layout };
-        node.check(self.node)?;
-        Ok(node)
+        let mut chosen = Vec::from_iter(self.node);
+        if let Some(site) = &self.site {
+            chosen = prepare::nodes_of_site(layout.dir(), site)?;
+            ensure!(!chosen.is_empty(), "there is no site {site}: see `emberfs node list`");
+        }
+        let nodes = Nodes { chosen, all, layout };
+        nodes.check(&nodes.chosen)?;
+        Ok(nodes)
+    }
+}
+
+/// Some nodes of a cluster that runs.
+struct Nodes {
+    chosen: Vec<NodeId>,
+    all: Vec<NodeId>,
+    layout: Layout,
+}
+
+impl Nodes {
+    fn check(&self, nodes: &[NodeId]) -> Result<()> {
+        match nodes.iter().find(|node| !self.all.contains(node)) {
+            Some(node) => bail!("there is no node {node}; the nodes are {}", list(&self.all)),
+            None => Ok(()),
+        }
+    }
+
+    /// Acts on all of them at once, as the loss of a site does.
+    fn each(&self, act: impl Fn(&Node) -> Result<()> + Copy + Send) -> Result<()> {
+        thread::scope(|scope| {
+            let begin = |&id| scope.spawn(move || act(&Node { id, layout: self.layout.clone() }));
+            let acts: Vec<_> = self.chosen.iter().map(begin).collect();
+            acts.into_iter().try_for_each(|it| it.join().expect("it does not panic"))
+        })
+    }
+
+    fn cut(&self, mut peers: Vec<NodeId>, one_way: Option<Way>) -> Result<()> {
+        self.check(&peers)?;
+        ensure!(
+            peers.iter().all(|peer| !self.chosen.contains(peer)),
+            "a node cannot be cut off from itself; name another --peer"
+        );
+        if peers.is_empty() {
+            peers.extend(self.all.iter().filter(|peer| !self.chosen.contains(peer)));
+        }
+        self.change_faults(|faults, node| {
+            for &peer in &peers {
+                if one_way != Some(Way::In) {
+                    faults.cut(node, peer);
+                }
+                if one_way != Some(Way::Out) {
+                    faults.cut(peer, node);
+                }
+            }
+        })
+    }
+
+    fn change_faults(&self, change: impl Fn(&mut Faults, NodeId)) -> Result<()> {
+        Faults::change(&self.layout, &self.all, |faults| {
+            self.chosen.iter().for_each(|&node| change(faults, node));
+        })
     }
 }
 
 /// A node of a cluster that runs.
 struct Node {
     id: NodeId,
-    all: Vec<NodeId>,
     layout: Layout,
 }
 
 impl Node {
-    fn check(&self, node: NodeId) -> Result<()> {
-        ensure!(
-            self.all.contains(&node),
-            "there is no node {node}; the nodes are {}",
-            list(&self.all)
-        );
-        Ok(())
-    }
-
     fn daemon(&self) -> Result<Process> {
         Process::daemon(&self.layout, self.id).with_context(|| {
             let (node, dir) = (self.id, self.layout.dir().display());
@@ -221,30 +272,5 @@ impl Node {
             log()
         );
         Ok(())
-    }
-
-    fn cut(&self, mut peers: Vec<NodeId>, one_way: Option<Way>) -> Result<()> {
-        peers.iter().try_for_each(|&peer| self.check(peer))?;
-        ensure!(
-            !peers.contains(&self.id),
-            "a node cannot be cut off from itself; name another --peer"
-        );
-        if peers.is_empty() {
-            peers.extend(self.all.iter().filter(|&&peer| peer != self.id));
-        }
-        self.change_faults(|faults| {
-            for peer in peers {
-                if one_way != Some(Way::In) {
-                    faults.cut(self.id, peer);
-                }
-                if one_way != Some(Way::Out) {
-                    faults.cut(peer, self.id);
-                }
-            }
-        })
-    }
-
-    fn change_faults(&self, change: impl FnOnce(&mut Faults)) -> Result<()> {
-        Faults::change(&self.layout, &self.all, change)
     }
 }

@@ -140,7 +140,7 @@ fn twelve_hundred_nodes_are_asked_at_once_and_answer_no_other_authority() {
         };
         let net = Net::<()>::new(settings, epoll.clone(), u64::from(id) << 32).unwrap();
         let (address, state) = (net.local_address().unwrap().to_string(), MemberState::Active);
-        map.set_member(&Member { node, address, rack: None, state, version: 0 }).unwrap();
+        map.set_member(&Member { state, ..Member::new(node, address) }).unwrap();
         let (volume, path) = (VolumeId(id), format!("/{id}"));
         let placement =
             Placement { volume, path, primary: node, copies: vec![node], ..Placement::default() };

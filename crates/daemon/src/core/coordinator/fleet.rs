@@ -5,25 +5,42 @@ use std::time::Duration;
 
 use emberfs_admin::Config;
 use emberfs_engine::Refusal;
-use emberfs_placement::{Fleet, Order, Planner, Step, successor};
+use emberfs_placement::{Fleet, Leveler, Order, Planner, Step, successor};
 use emberfs_replication::VolumeStatus;
 use emberfs_shm::now;
-use emberfs_types::{Instant, Member, MemberState, NodeId, Placement, ShardId, VolumeId};
+use emberfs_types::{Instant, Member, MemberState, NodeId, Placement, ShardId, Version, VolumeId};
 use tracing::{debug, info};
 
 use super::Coordinator;
+use crate::core::wire::Control;
 
 /// The node's view of the other nodes, and its planner.
 pub struct Members {
     by_node: BTreeMap<NodeId, Member>,
     fleet: Fleet,
     planner: Planner,
+    leveler: Leveler,
+    /// The given-up nodes that have been heard since, with the versions of their entries. A node withdraws
+    /// the statement itself, but may be unable to reach the map.
+    returned: BTreeMap<NodeId, u32>,
 }
 
 impl Members {
     pub fn new(config: &Config) -> Self {
-        let planner = Planner::new(config.node, Duration::from_secs(config.repair_after_s));
-        Self { by_node: BTreeMap::new(), fleet: Fleet::default(), planner }
+        let grace = Duration::from_secs(config.repair_after_s);
+        let (planner, leveler) =
+            (Planner::new(config.node, grace), Leveler::new(config.node, grace));
+        let (by_node, fleet, returned) = Default::default();
+        Self { by_node, fleet, planner, leveler, returned }
+    }
+
+    fn has_returned(&self, node: NodeId) -> bool {
+        self.returned.get(&node).is_some_and(|&version| self.by_node[&node].version == version)
+    }
+
+    /// Notes that a node has answered a probe.
+    pub fn handle_answer(&mut self, node: NodeId, now: Instant) {
+        self.planner.handle_answer(now, node);
     }
 
     /// The nodes that have not been forgotten.
@@ -37,11 +54,11 @@ impl Members {
         self.group_of(node).filter(|&peer| self.fleet.state(peer) != Some(MemberState::Forgotten))
     }
 
-    /// Those of a node's volumes that have two copies in one rack.
+    /// Those of a node's volumes that have two copies in one rack or site.
     pub fn shared_racks(&self, node: NodeId, placements: &[Placement]) -> Vec<VolumeId> {
         let shares = |copies: &[NodeId]| {
             let mut pairs = copies.iter().flat_map(|one| copies.iter().map(move |it| (one, it)));
-            pairs.any(|(&one, &other)| one != other && self.fleet.share_rack(one, other))
+            pairs.any(|(&one, &other)| one != other && self.fleet.share_domain(one, other))
         };
         let held = placements.iter().filter(|it| it.copies.contains(&node));
         held.filter(|it| shares(&it.copies)).map(|it| it.volume).collect()
@@ -49,8 +66,7 @@ impl Members {
 
     /// A node and the peers among whom its copies are placed.
     pub fn group_of(&self, node: NodeId) -> impl Iterator<Item = NodeId> {
-        let group = self.fleet.group(node);
-        self.by_node.keys().copied().filter(move |&peer| self.fleet.group(peer) == group)
+        self.fleet.group_of(node).iter().copied()
     }
 }
 
@@ -75,13 +91,57 @@ impl Coordinator {
     pub(super) fn plan(&mut self, now: Instant) {
         let copies = self.copies();
         self.ask_for_orders(&copies);
+        self.notice_returns();
         for order in self.members.planner.decide(now, &self.members.fleet, &copies) {
             match order {
+                Order::GiveUp(node) if self.members.has_returned(node) => {}
                 Order::GiveUp(node) => self.give_up_on(node),
                 // If the step is refused, the planner orders it again.
                 Order::Step(volume, step) => _ = self.take_step(volume, step),
             }
         }
+        let Members { fleet, planner, leveler, .. } = &mut self.members;
+        let (probed, request) =
+            (planner.poll_probes(now, fleet), leveler.poll(now, fleet, &copies));
+        for node in probed {
+            self.send(node, Control::Missing(node));
+        }
+        if let Some((peer, leads)) = request.filter(|_| self.may_level()) {
+            self.send(peer, Control::WantsVolume(leads));
+        }
+    }
+
+    fn notice_returns(&mut self) {
+        let members = &self.members;
+        let peers = members.expected_beside(self.about.config.node);
+        let away = peers.filter(|&it| members.fleet.is_given_up(it) && !members.has_returned(it));
+        let away: Vec<_> = away.collect();
+        if away.is_empty() {
+            return;
+        }
+        let heard = self.common.mailboxes.ask_all(move |shard| {
+            away.iter().copied().filter(|&node| shard.engine().hears(node)).collect::<Vec<_>>()
+        });
+        for node in heard.concat() {
+            self.members.returned.insert(node, self.members.by_node[&node].version);
+        }
+    }
+
+    /// Hands a volume to a peer that leads fewer, if it should have one.
+    pub(super) fn spare_volume(&mut self, asker: NodeId, leads: u32) {
+        if self.may_level()
+            && let Some(volume) = self.members.leveler.spare(now(), asker, leads)
+        {
+            _ = self.take_step(volume, Step::HandOver(asker));
+        }
+    }
+
+    fn may_level(&self) -> bool {
+        self.common.version.get() >= Version::V3
+            && self.stop_order.is_none()
+            && self.stopping.is_none()
+            && !self.map.is_down()
+            && !self.map.refuses_writes()
     }
 
     /// Begins a step with a volume that this node leads.

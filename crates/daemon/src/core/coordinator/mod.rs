@@ -262,7 +262,9 @@ impl Coordinator {
             Control::Heard(node) => {
                 self.has_heard_version = true;
                 self.probes.handle_sighting(from, node, now());
+                self.members.handle_answer(node, now());
             }
+            Control::WantsVolume(leads) => self.spare_volume(from, leads),
             Control::BeginScrub(order) => self.position_scrub(order, from),
             Control::TakeScrub(order, asker) => self.scrubs.note_taken(order.id, asker),
             Control::Backup(message) => self.backups.receive(*message),

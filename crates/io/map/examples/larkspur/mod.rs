@@ -4,7 +4,7 @@ use std::error::Error;
 use std::ops::Range;
 
 use emberfs_types::{
-    Ancestor, FileId, InodeId, Member, MemberState, Name, NodeId, Placement, Timestamp, VolumeId,
+    Ancestor, FileId, InodeId, Member, Name, NodeId, Placement, Timestamp, VolumeId,
 };
 use etcd_client::{Client, Txn, TxnOp};
 use serde_json::json;
@@ -30,7 +30,7 @@ pub fn placement(volume: u32) -> Placement {
 
 fn member(node: u32) -> Member {
     let (address, rack) = (format!("mail{node}.invalid:7400"), Some(format!("r{}", node / RACK)));
-    Member { node: NodeId(node), address, rack, state: MemberState::Active, version: 0 }
+    Member { rack, ..Member::new(NodeId(node), address) }
 }
 
 /// Writes entries a hundred at a time, with no news of them. Nodes that are not among `nodes`, unless

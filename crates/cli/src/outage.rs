@@ -1,0 +1,218 @@
+//! `emberfs ok-to-stop` and `emberfs give-up`: what the volumes have left without some nodes.
+//!
+//! Both ask every node which copies of the volumes that it serves are sound. A volume whose primary
+//! does not answer has none, so doubt always counts against the operator's request.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt::Write;
+use std::path::PathBuf;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use clap::Args;
+use emberfs_admin::{self as admin, Request};
+use emberfs_types::{Member, MemberState, NodeId, Placement, Version};
+
+use crate::cluster::{Cluster, with_retries};
+use crate::status::or_only_mount;
+use crate::survey::Survey;
+use crate::{list, node_id, print};
+
+/// How many copies a volume needs to commit.
+const QUORUM: usize = 2;
+const POLL: Duration = Duration::from_secs(1);
+/// How many volumes a refusal names.
+const SHOWN_MAX: usize = 10;
+
+/// Some nodes, and the mount through which to reach their cluster.
+#[derive(Args)]
+struct Scope {
+    /// The nodes' numbers, separated by commas. Leave it out with --rack or --site
+    #[arg(value_name = "NODES", required_unless_present_any = ["rack", "site"])]
+    nodes: Option<PathBuf>,
+    /// The mount of a node that is up [default: this server's mount]
+    #[arg(conflicts_with_all = ["rack", "site"])]
+    mount: Option<PathBuf>,
+    /// Every node of this rack
+    #[arg(long)]
+    rack: Option<String>,
+    /// Every node of this site, or with --rack the site of that rack
+    #[arg(long)]
+    site: Option<String>,
+}
+
+#[derive(Args)]
+pub struct OkToStop {
+    #[command(flatten)]
+    scope: Scope,
+    /// Ask again for up to this many seconds, until the answer is yes
+    #[arg(long, value_name = "SECONDS", default_value_t = 0)]
+    wait: u32,
+}
+
+#[derive(Args)]
+pub struct GiveUp {
+    #[command(flatten)]
+    scope: Scope,
+    /// Give up the rack or site although other copies have not caught up, as when their volumes are
+    /// already waiting for it. Be sure that no disk of those copies has been put back to an earlier state
+    #[arg(long)]
+    without_catching_up: bool,
+}
+
+impl Scope {
+    /// The nodes that were named by number, unless a rack or site was named.
+    fn numbered(&self) -> Result<Option<BTreeSet<NodeId>>> {
+        let Some(text) = self.nodes.as_ref().filter(|_| !self.is_domain()) else { return Ok(None) };
+        let parse = |word: &str| {
+            node_id(word.trim()).map_err(|why| anyhow!("{word:?} is not a node: {why}"))
+        };
+        text.to_string_lossy().split(',').map(parse).collect::<Result<_>>().map(Some)
+    }
+
+    const fn is_domain(&self) -> bool {
+        self.rack.is_some() || self.site.is_some()
+    }
+
+    /// With a rack or site, the only argument is the mount.
+    fn mount(&self) -> Result<PathBuf> {
+        let given = if self.is_domain() { &self.nodes } else { &self.mount };
+        let is_number =
+            |it: &PathBuf| it.to_str().is_some_and(|it| node_id(it).is_ok()) && !it.exists();
+        ensure!(!given.as_ref().is_some_and(is_number), "name either nodes, or a rack or site");
+        or_only_mount(given.as_deref())
+    }
+
+    fn choose(&self, members: &[Member]) -> Result<BTreeSet<NodeId>> {
+        if let Some(nodes) = self.numbered()? {
+            let unknown = nodes.iter().find(|&&node| members.iter().all(|it| it.node != node));
+            return match unknown {
+                Some(node) => bail!("there is no node {node}: see `emberfs node list`"),
+                None => Ok(nodes),
+            };
+        }
+        let inside = members.iter().filter(|it| {
+            it.state != MemberState::Forgotten
+                && (self.rack.is_none() || it.rack == self.rack)
+                && (self.site.is_none() || it.site == self.site)
+        });
+        let sites: BTreeSet<_> = inside.clone().map(|member| &member.site).collect();
+        ensure!(!sites.is_empty(), "no node is in {}: see `emberfs node list`", self.name());
+        ensure!(sites.len() == 1, "several sites have a {}; add --site", self.name());
+        Ok(inside.map(|member| member.node).collect())
+    }
+
+    fn name(&self) -> String {
+        match (&self.rack, &self.site, &self.nodes) {
+            (Some(rack), Some(site), _) => format!("rack {rack} of site {site}"),
+            (Some(rack), None, _) => format!("rack {rack}"),
+            (None, Some(site), _) => format!("site {site}"),
+            (None, None, nodes) => {
+                let nodes = nodes.as_ref().expect("it is required").to_string_lossy();
+                format!("node{} {nodes}", if nodes.contains(',') { "s" } else { "" })
+            }
+        }
+    }
+}
+
+/// Describes the volumes that have a copy on the `lost` nodes and no sound quorum elsewhere, if any do.
+fn exposure(volumes: &[Placement], survey: &Survey, lost: &BTreeSet<NodeId>) -> Option<String> {
+    let reports = survey.answers().flat_map(|(node, summary)| {
+        summary.sound_copies.iter().map(move |(volume, sound)| ((*volume, node), sound))
+    });
+    let reports: BTreeMap<_, _> = reports.collect();
+    let describe = |Placement { volume, path, primary, copies, .. }: &Placement| {
+        let others: Vec<_> = copies.iter().filter(|node| !lost.contains(node)).collect();
+        let why = if others.len() == copies.len() {
+            return None;
+        } else if others.len() < QUORUM {
+            format!("{} of its copies are there", copies.len() - others.len())
+        } else if let Some(sound) = reports.get(&(*volume, *primary)) {
+            let unsound = others.iter().find(|node| !sound.contains(node))?;
+            format!("its copy on node {unsound} is down, behind or on a sick disk")
+        } else {
+            format!("node {primary} does not report that it serves it")
+        };
+        Some(format!("{path}: {why}"))
+    };
+    let exposed: Vec<_> = volumes.iter().filter_map(describe).collect();
+    let mut text = format!("{} of the volumes would lack two sound copies:", exposed.len());
+    for line in exposed.iter().take(SHOWN_MAX) {
+        _ = write!(text, "\n  {line}");
+    }
+    (!exposed.is_empty()).then_some(text)
+}
+
+impl OkToStop {
+    pub fn run(&self) -> Result<()> {
+        self.scope.numbered()?;
+        let cluster = Cluster::for_reading(&self.scope.mount()?)?;
+        let until = Instant::now() + Duration::from_secs(self.wait.into());
+        while let Some(objection) = self.objection(&cluster)? {
+            ensure!(Instant::now() < until, "do not stop {}. {objection}", self.scope.name());
+            thread::sleep(POLL);
+        }
+        print(&format!("Every volume stays available without {}.", self.scope.name()));
+        Ok(())
+    }
+
+    fn objection(&self, cluster: &Cluster) -> Result<Option<String>> {
+        let members = cluster.members()?;
+        let stopped = self.scope.choose(&members)?;
+        if let Some(alarm) = with_retries(|| cluster.map.alarm())? {
+            return Ok(Some(format!("The map refuses writes, so no volume can move: {alarm}")));
+        }
+        let volumes = cluster.volumes()?;
+        Ok(exposure(&volumes, &Survey::take(&cluster.config, &members)?, &stopped))
+    }
+}
+
+impl GiveUp {
+    pub fn run(&self) -> Result<()> {
+        let (numbered, mount, name) =
+            (self.scope.numbered()?, self.scope.mount()?, self.scope.name());
+        match numbered {
+            // This needs no map, since it ends an outage. The nodes keep it in memory.
+            Some(nodes) => {
+                for node in nodes {
+                    admin::ask(&mount, &Request::GiveUp(node))?;
+                }
+            }
+            None => self.store(&Cluster::behind(&mount)?)?,
+        }
+        print(&format!("Recovery continues without {name}. Follow it with `emberfs status`."));
+        Ok(())
+    }
+
+    fn store(&self, cluster: &Cluster) -> Result<()> {
+        const ADVICE: &str = "Stop it first, or repair the network, or drain it instead";
+        let (members, volumes) = (cluster.members()?, cluster.volumes()?);
+        let lost = self.scope.choose(&members)?;
+        let survey = Survey::take(&cluster.config, &members)?;
+        // A node of release 0.3 would not withdraw the statement when it returns.
+        ensure!(
+            survey.has_reached(Version::V3),
+            "this needs protocol version 3; run `emberfs finalize` first, or give up nodes {}",
+            list(&lost).replace(' ', "")
+        );
+        for (observer, summary) in survey.answers() {
+            ensure!(!lost.contains(&observer), "node {observer} is alive: it answers. {ADVICE}");
+            if let Some(node) = summary.hears.intersection(&lost).next() {
+                bail!("node {node} is alive: node {observer} hears it. {ADVICE}");
+            }
+        }
+        if let Some(exposure) = exposure(&volumes, &survey, &lost) {
+            ensure!(
+                self.without_catching_up,
+                "{exposure}\nWait for them to catch up. If they cannot, see \"A lost site\" in the runbook"
+            );
+        }
+        for member in members.iter().filter(|it| lost.contains(&it.node) && !it.is_given_up) {
+            let given_up = Member { is_given_up: true, ..member.clone() }.replacing(Some(member));
+            with_retries(|| cluster.map.set_member(&given_up))
+                .context("only some of the nodes have been given up; run the command again")?;
+        }
+        Ok(())
+    }
+}

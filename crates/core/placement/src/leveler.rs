@@ -1,0 +1,108 @@
+//! Evens out how many volumes the nodes of a fleet with sites lead, by work stealing.
+//!
+//! Once a second, a node tells one peer how many volumes it leads. If the peer leads at least two more,
+//! it hands one over. That spreads a lost site's volumes over the survivors, and gives a node its share
+//! back once it has returned and caught up.
+//!
+//! The node that is short asks, because thirty peers that each pushed a volume would overshoot. It has
+//! one request under way and the peer knows its own count, so every handover narrows a gap, and they end.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use emberfs_replication::{RoleName, VolumeStatus};
+use emberfs_types::{Instant, NodeId, VolumeId};
+
+use crate::Fleet;
+use crate::fleet::shuffle;
+use crate::planner::is_sound;
+
+/// A node asks for at most one volume in this time, and gives at most one away.
+const PACE: Duration = Duration::from_secs(1);
+/// How long a node's copies must have been caught up before it asks. A node in a loop of crashes gets none.
+const SETTLE: Duration = Duration::from_secs(30);
+
+/// One node's part in the leveling.
+pub struct Leveler {
+    node: NodeId,
+    settle: Duration,
+    caught_up_since: Option<Instant>,
+    ask_at: Instant,
+    last_asked: Option<NodeId>,
+    give_at: Instant,
+    /// The volumes that it led at the last poll, the longest led first. An operator's move is the
+    /// last to be undone.
+    led: Vec<Led>,
+    /// The peers of which some replica here is not in sync.
+    lagging: BTreeSet<NodeId>,
+}
+
+struct Led {
+    volume: VolumeId,
+    /// The replicas that could take it now.
+    successors: Vec<NodeId>,
+}
+
+impl Leveler {
+    /// `grace` is that of the [`Planner`](crate::Planner). A node never waits longer than that to ask.
+    pub fn new(node: NodeId, grace: Duration) -> Self {
+        let (caught_up_since, ask_at, last_asked, give_at, led, lagging) = Default::default();
+        let settle = SETTLE.min(grace);
+        Self { node, settle, caught_up_since, ask_at, last_asked, give_at, led, lagging }
+    }
+
+    /// The peer to ask for a volume now, if any, and how many this node leads. To be called a few
+    /// times a second.
+    pub fn poll(
+        &mut self,
+        now: Instant,
+        fleet: &Fleet,
+        copies: &[VolumeStatus],
+    ) -> Option<(NodeId, u32)> {
+        self.led.clear();
+        if !fleet.has_sites() || !fleet.is_active(self.node) {
+            return None;
+        }
+        self.observe(fleet, copies);
+        // A volume that has no primary cannot be caught up with, and must not hold up the others.
+        let followed = copies.iter().filter(|copy| copy.role == RoleName::Replica);
+        let is_caught_up = followed.clone().all(|copy| copy.trusted && !copy.incomplete);
+        self.caught_up_since = is_caught_up.then(|| self.caught_up_since.unwrap_or(now));
+        let is_counted = copies.iter().all(|copy| copy.role != RoleName::Candidate);
+        if now < self.ask_at || now - self.caught_up_since? < self.settle || !is_counted {
+            return None;
+        }
+        // Each node goes round its peers in another order, so that a site does not ask the same one.
+        let turn = |peer: NodeId| shuffle((self.node, peer));
+        let peers = followed.filter_map(|copy| copy.primary);
+        let last = self.last_asked.map(turn);
+        let peer = peers.min_by_key(|&peer| (Some(turn(peer)) <= last, turn(peer)))?;
+        (self.ask_at, self.last_asked) = (now + PACE, Some(peer));
+        Some((peer, self.led.len() as u32))
+    }
+
+    fn observe(&mut self, fleet: &Fleet, copies: &[VolumeStatus]) {
+        let is_led = |it: &&VolumeStatus| it.role == RoleName::Primary && it.handing_to.is_none();
+        let mut led: Vec<_> = copies.iter().filter(is_led).collect();
+        led.sort_by_key(|copy| copy.promoted);
+        let replicas = led.iter().flat_map(|copy| &copy.replicas);
+        self.lagging = replicas.filter(|it| !is_sound(it)).map(|it| it.node).collect();
+        self.led.extend(led.into_iter().map(|copy| {
+            let is_free = copy.joining.is_none() && copy.waiting_for.is_none();
+            let replicas = copy.replicas.iter().map(|replica| replica.node);
+            let successors = replicas.filter(|&node| is_free && fleet.is_active(node)).collect();
+            Led { volume: copy.volume, successors }
+        }));
+    }
+
+    /// The volume to hand to a peer that has asked for one, and leads `leads`.
+    pub fn spare(&mut self, now: Instant, asker: NodeId, leads: u32) -> Option<VolumeId> {
+        let is_short = self.led.len() >= leads as usize + 2;
+        if !is_short || now < self.give_at || self.lagging.contains(&asker) {
+            return None;
+        }
+        let place = self.led.iter().position(|it| it.successors.contains(&asker))?;
+        self.give_at = now + PACE;
+        Some(self.led.remove(place).volume)
+    }
+}

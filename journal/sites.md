@@ -1,0 +1,62 @@
+# Sites above racks
+
+> - **Problem.** Larkspur's 1,200 servers are on three sites, and one may be lost in the busiest hour. With sites given as racks, a group had
+>   six nodes, a dead server had one peer to be rebuilt on, and a lost site started 38,000 rebuilds into the other two. Primaries never moved back.
+> - **Options.** For repair: stay within the site; a limit on the rate; a failure detector for sites. For primaries: remember a home; push by load; pull by load.
+> - **Decision.** Groups of sixteen in each site, repair within the site while three quarters of it answer, and work stealing of primaries.
+>   An operator may give up a site in advance, and each node withdraws that when it returns.
+
+## Groups
+
+A volume has one copy in each site, so only the nodes of a dead node's own site can take its copies. With sixteen, the survivors are 89% full
+if they were 83%, and with eight 95%. The price is 32 peers where there were 11.
+
+Groups still follow from the members in order of number, by first fit. That keeps them stable as the fleet grows, and has a flaw that sites make worse.
+Ten racks of forty, numbered rack by rack, fill twenty groups from the first eight racks, and leave twenty groups of four for the last two. Numbered across the racks
+they give 25 full groups. Any rule that fixes the first case must know the racks that are still to come, so the guide says how to number instead.
+
+Sites count only once every node has one. So a fleet that is being given sites changes its groups once, and not with each node.
+
+## When to rebuild
+
+A primary sees that a replica is silent, but not whether its site is. It has replicas on most of that site's sixteen nodes only if it leads many volumes.
+So while a replica fails, its primary probes that replica's neighbours once a second, with the message that `give-up` already used.
+
+The rule was first "three quarters of the group's nodes in the site". With two nodes in a site that can never hold, since one of them is the dead one. It now counts the *other* nodes.
+A neighbour counts once it has answered for `repair_after_s`. Otherwise a site whose servers return over half an hour would have its last quarter rebuilt as soon as the
+twelfth was up. A limit on the rate alone was ruled out on paper: it would still fill the surviving sites, only later.
+
+## Primaries
+
+The replica with the longer log takes over, so a site's volumes fall to the survivors at random. We had expected to cure that with a better order of the copies.
+But under load that order hardly ever decides.
+
+Remembering each volume's home would need a field that the map's frozen entry lacks, or memory that a rolling reboot erases. And it would do nothing for the survivors. Leveling by count
+does both jobs. If the loaded nodes pushed, all 32 peers of a returning node would push at once, on old news of its count. So the short node asks one peer at a time, and the peer compares with its
+own count. Each handover lowers the sum of the squares, so they end.
+
+These are from `tests/sites.rs` in `placement`, which runs every node's planner and leveler, with 32 volumes for each node:
+
+| volumes that a node leads | 48 nodes | 1,200 nodes |
+| --- | --- | --- |
+| after the takeovers alone | 40 to 53 | 38 to 60 |
+| two minutes later; handovers for each survivor | 47 to 49; 2.0 | 47 to 49; 2.4 |
+| after the site's return; handovers for each volume that it had lost | 31 to 33; 1.18 | 31 to 33; 1.20 |
+| copies rebuilt | 0 | 0 |
+| a node's messages a second for this: at rest; without the site | 1; 17 | 1; 17 |
+
+A node gets back its share, and not the same volumes. It counts volumes and not their load, as `rebalance` does. It undoes a `volume move` that leaves two nodes two apart,
+though with another volume if it can. That is why a cluster without sites is not leveled.
+
+## Giving up a site
+
+While a site is away, any reboot of a survivor can make a recovery wait for the lost copy (R13), and so can a restart that forgets an earlier `give-up`, which was kept in memory.
+The statement is now a field of the node's entry. It lets two rebooted copies recover alone, so a disk that went back among them would go unnoticed. Hence:
+
+- It is refused until both other copies have caught up, when the lost one has nothing that they lack. It is never automatic.
+- It must not outlive the outage. The node clears it before it serves its first read of the map. Its peers also disregard it once they have heard the node, in case that cannot reach etcd.
+  We did not let the peers clear it, since 32 writers with old entries could overwrite an operator's `drain`.
+
+One case is left. A node returns without ever reaching etcd, and is lost again; then its peers restart, and one of their disks has gone back.
+
+Asking each of 400 nodes' peers whether they hear it would take 2 s a node. So `give-up` and `ok-to-stop` make one survey, in which every primary lists its sound copies and whom it hears.
