@@ -62,6 +62,10 @@ impl Status {
             let what = "This node's certificate has been revoked, so its peers refuse it. See \"A node's files are stolen\" in the runbook.";
             found.insert((Health::Unavailable, what.into()), Vec::new());
         }
+        if let Some(reason) = &self.absence {
+            let what = format!("This node serves its mount without its copies, because {reason}.");
+            found.insert((Health::Degraded, what), Vec::new());
+        }
         if let Some(error) = &self.http_error {
             let what = format!(
                 "This node serves no HTTP, which routing and monitoring need ({error}). Free that \

@@ -43,6 +43,9 @@ pub struct Status {
     /// Whether the mount has been detached, as by `umount -l`, while something keeps it in use.
     #[serde(default)]
     pub is_unmounted: bool,
+    /// Why the node does without its copies, if it does.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub absence: Option<String>,
     /// Why the node serves no HTTP, if it does not.
     #[serde(default)]
     pub http_error: Option<String>,

@@ -3,6 +3,7 @@
 //! On a fatal error, the thread that finds it ends the whole process at once. The journal and the
 //! replicas make that safe, whereas a half-working node could hold its leases for ever.
 
+use std::collections::BTreeMap;
 use std::hash::{BuildHasher, RandomState};
 use std::os::fd::{AsFd, OwnedFd};
 use std::path::Path;
@@ -15,11 +16,12 @@ use emberfs_fuse::{DeviceError, Features, InvalidatorLink, Session};
 use emberfs_journal::{FileJournal, MappedRecoveryTable};
 use emberfs_shm::now;
 use emberfs_types::planted::{self, Bug};
-use emberfs_types::{Incarnation, Instant, ShardId};
+use emberfs_types::{Incarnation, Instant, ShardId, StoredCopy, VolumeId};
 use rustix::process::{Pid, Signal, getppid, set_parent_process_death_signal};
 use signal_hook::low_level::exit;
 use tracing::{error, info, warn};
 
+use crate::absence::{self, Absence};
 use crate::core::{Core, Mailboxes, Parts};
 use crate::moves::Moves;
 use crate::process::{StopSignals, start_logging};
@@ -108,7 +110,7 @@ fn live(config: Result<Config, ConfigError>, path: &Path) -> Result<(), (Exit, E
     let since = restart::waiting_since(&config.runtime_dir());
     start(&config, path, since).map_err(cannot_start)?.run(since).map_err(|error| match error {
         Error::Device(DeviceError::Unmounted) => (Exit::Unmounted, error),
-        Error::StoreHasRoom => (Exit::StartAgain, error),
+        Error::StoreHasRoom | Error::CopiesAreBack => (Exit::StartAgain, error),
         Error::StoreDamaged => match emberfs_rocks::request_rebuild(&config.store_dir()) {
             Ok(()) => (Exit::StartAgain, error),
             Err(error) => (Exit::Failed, Error::File(config.store_dir(), error)),
@@ -123,10 +125,12 @@ fn start(config: &Config, path: &Path, since: Instant) -> Result<Core, Error> {
     }
     // The next daemon assumes that this one is gone once it gets the lock, so only our exit may
     // release it.
-    std::mem::forget(dirs::claim_data(config)?);
+    let claimed = dirs::claim_data(config).map(std::mem::forget);
+    let failed_disk = claimed.err().map(|error| Absence::of_disk(config, error)).transpose()?;
     let device = io::stdin().as_fd().try_clone_to_owned()?;
     let (kept_until, kept) = restart::take_sessions(&config.runtime_dir())?;
-    let prepare = || Ok((open(config, kept)?, InvalidatorLink::connect(&config.runtime_dir())));
+    let prepare =
+        || Ok((open(config, kept, failed_disk)?, InvalidatorLink::connect(&config.runtime_dir())));
     let (mut parts, link) = restart::refusing_late_calls(config, device.as_fd(), since, prepare)?;
     if now() >= kept_until {
         parts.engines.iter_mut().for_each(Engine::end_kept_sessions);
@@ -141,47 +145,45 @@ fn start(config: &Config, path: &Path, since: Instant) -> Result<Core, Error> {
     Ok(core)
 }
 
-fn open(config: &Config, kept: Vec<emberfs_engine::KeptSession>) -> Result<Parts, Error> {
+fn open(
+    config: &Config,
+    kept: Vec<emberfs_engine::KeptSession>,
+    failed_disk: Option<Absence>,
+) -> Result<Parts, Error> {
     // The lease promises of an earlier daemon expire one term after this moment (R13), so read the
     // clock first.
     let started = now();
     let signals = StopSignals::catch()?;
     plant_bug();
     let tls = load_tls(config)?;
-    let version = identity::cluster_version(config)?;
+    let version = match failed_disk {
+        Some(_) => absence::cluster_version(config),
+        None => identity::cluster_version(config)?,
+    };
     tls.iter().try_for_each(|it| identity::check_authority(config, it))?;
     let (mailboxes, inboxes) = Mailboxes::new(config.engine_threads())?;
 
-    let (journal, recovery) = open_journal(config)?;
+    absence::remove_stand_ins(config);
+    let absence = if failed_disk.is_some() { failed_disk } else { Absence::for_rebuild(config)? };
+    let ((journal, recovery), stand_in) = match &absence {
+        Some(absence) => {
+            let (journal, store) = absence.open_stand_ins(config, mailboxes.store_waker())?;
+            (journal, Some(store))
+        }
+        None => (open_journal(config)?, None),
+    };
     let metadata_entries = recovery.copies.values().filter_map(|copy| copy.metadata.as_ref());
     let held = metadata_entries.map(|metadata| metadata.placement.clone());
-    let memory = emberfs_map::KnownEntries::open(held, config.data_dir.join("nodes.json"));
+    let mut memory = emberfs_map::KnownEntries::open(held, config.data_dir.join("nodes.json"));
+    memory.lacks_journal = absence.is_some();
     let wake = mailboxes.map_waker();
     let map = emberfs_map::Service::start(config.open_map()?, config.node, memory, wake)?;
     let recovery_table = MappedRecoveryTable::open(&config.runtime_dir())
         .map_err(|error| Error::Log("recovery table", error))?;
 
     let engine_cache = config.cache_bytes() / ENGINE_CACHE_SHARE;
-    let start_store = || {
-        let settings = emberfs_rocks::Config {
-            cache_bytes: config.cache_bytes() - engine_cache,
-            log_bytes: config.journal_bytes(),
-            ..emberfs_rocks::Config::default()
-        };
-        emberfs_rocks::Service::start(&config.store_dir(), settings, mailboxes.store_waker())
-    };
-    let (area, store, stored) = match start_store() {
-        Err(error) if error.is_damage() => {
-            error!("{error}; setting the shared area aside, to fill a new one from the peers");
-            let dir = config.store_dir();
-            emberfs_rocks::set_aside(&dir).map_err(Error::file(&dir))?;
-            start_store()?
-        }
-        store => store?,
-    };
-    // These keep the mail private even if somebody opens `data_dir` up while the node runs.
-    dirs::make_private(&config.journal_dir(), "data_dir")?;
-    dirs::make_private(&config.store_dir(), "data_dir")?;
+    let (area, store, stored) =
+        stand_in.map_or_else(|| open_store(config, || mailboxes.store_waker()), Ok)?;
 
     if !config.trusts_clock() {
         info!(
@@ -213,7 +215,10 @@ fn open(config: &Config, kept: Vec<emberfs_engine::KeptSession>) -> Result<Parts
         Engine::new(settings, &node_state, journal, area.clone(), recovery_table, own, opened)
             .map_err(|error| Error::Log("journal or recovery table", error.into()))
     };
-    let engines = ShardId::all().map(start_engine).collect::<Result<_, _>>()?;
+    let mut engines = ShardId::all().map(start_engine).collect::<Result<Vec<_>, _>>()?;
+    if absence.is_some() {
+        engines.iter_mut().for_each(Engine::do_without_copies);
+    }
     let (moves, move_feed) = Moves::start(config, map.scope())?;
     let http = http::start(config, moves)?;
     Ok(Parts {
@@ -230,7 +235,36 @@ fn open(config: &Config, kept: Vec<emberfs_engine::KeptSession>) -> Result<Parts
         inboxes,
         signals,
         started,
+        absence,
     })
+}
+
+/// An open shared area, and the copies that it holds.
+pub type Store = (emberfs_rocks::Reader, emberfs_rocks::Service, BTreeMap<VolumeId, StoredCopy>);
+
+pub fn open_store<W>(config: &Config, waker: impl Fn() -> W) -> Result<Store, Error>
+where
+    W: Fn() + Send + Sync + 'static,
+{
+    let dir = config.store_dir();
+    let start = || {
+        let settings = emberfs_rocks::Config {
+            cache_bytes: config.cache_bytes() - config.cache_bytes() / ENGINE_CACHE_SHARE,
+            log_bytes: config.journal_bytes(),
+            ..emberfs_rocks::Config::default()
+        };
+        emberfs_rocks::Service::start(&dir, settings, waker())
+    };
+    let store = match start() {
+        Err(error) if error.is_damage() => {
+            error!("{error}; setting the shared area aside, to fill a new one from the peers");
+            emberfs_rocks::set_aside(&dir).map_err(Error::file(&dir))?;
+            start()?
+        }
+        store => store?,
+    };
+    // This keeps the mail private even if somebody opens `data_dir` up while the node runs.
+    dirs::make_private(&dir, "data_dir").map(|()| store)
 }
 
 fn open_journal(config: &Config) -> Result<(FileJournal, emberfs_journal::Recovery), Error> {
@@ -252,6 +286,7 @@ fn open_journal(config: &Config) -> Result<(FileJournal, emberfs_journal::Recove
         opened => opened,
     };
     let (journal, mut recovery) = opened.map_err(|error| Error::Log("journal", error))?;
+    dirs::make_private(&config.journal_dir(), "data_dir")?;
     journal.resume_proof(inherited(PROOF_VARIABLE)?, &mut recovery)?;
     migration::add_nonces(config, &mut recovery);
     if journal.is_volatile() {

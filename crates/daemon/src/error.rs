@@ -86,6 +86,8 @@ pub enum Error {
     StoreDamaged,
     #[error("the disk has free space again: restarting, to open the shared area for writing")]
     StoreHasRoom,
+    #[error("this node's copies can be used again: restarting, to open them")]
+    CopiesAreBack,
     #[error(transparent)]
     Map(#[from] emberfs_map::Error),
     #[error("the daemon could not start ({0}): its reason is logged above")]

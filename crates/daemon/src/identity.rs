@@ -107,7 +107,7 @@ pub fn record_authorities(config: &Config, trusted: &[Serial]) {
 }
 
 /// The cluster version that a node's directories name. Fails if this build may not open them.
-fn stored_version(config: &Config) -> Result<Version, Error> {
+pub fn stored_version(config: &Config) -> Result<Version, Error> {
     let newest = |so_far: Version, dir| Ok(so_far.max(identified(dir, config)?.unwrap_or(so_far)));
     disks(config).try_fold(Version::OLDEST_RUNNABLE, newest)
 }

@@ -15,6 +15,7 @@
 
 #![forbid(unsafe_code)]
 
+mod absence;
 mod activity;
 mod admin_socket;
 mod backup;

@@ -69,6 +69,11 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
         }
     }
 
+    /// See [`Replicator::do_without_copies`].
+    pub const fn do_without_copies(&mut self) {
+        self.replicator.do_without_copies();
+    }
+
     /// See [`Replicator::note_creation`].
     pub fn note_creation(&mut self, volume: VolumeId) {
         self.replicator.note_creation(volume);

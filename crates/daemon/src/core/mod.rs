@@ -42,6 +42,7 @@ use emberfs_types::planted::{Bug, is_planted, plant};
 use emberfs_types::{Instant, ShardId};
 use tracing::{Span, info};
 
+use crate::absence::Absence;
 use crate::moves::MoveFeed;
 use crate::process::StopSignals;
 use crate::{Error, daemon, restart};
@@ -73,6 +74,7 @@ pub struct Parts {
     pub inboxes: Inboxes,
     pub signals: StopSignals,
     pub started: Instant,
+    pub absence: Option<Absence>,
 }
 
 /// The state that the engine threads and the coordinator share.
@@ -91,9 +93,15 @@ struct Common {
     runtime_dir: PathBuf,
     /// Set once the index cannot be read. The daemon then stops, and the next one rebuilds it.
     is_store_damaged: AtomicBool,
+    /// Set if the daemon does without the node's copies.
+    absence: Option<Absence>,
 }
 
 impl Common {
+    fn has_copies_back(&self) -> bool {
+        self.absence.as_ref().is_some_and(Absence::is_over)
+    }
+
     /// Records how long calls have waited, for the next daemon. This one has left some calls
     /// unserved since `stopped`, if it is stopping.
     fn record_wait(&self, stopped: Option<Instant>) {
@@ -135,6 +143,7 @@ impl Core {
             kept_sessions: std::sync::Mutex::default(),
             runtime_dir: config.runtime_dir(),
             is_store_damaged: AtomicBool::new(false),
+            absence: parts.absence,
         });
         for ((id, engine), inbox) in ShardId::all().zip(parts.engines).zip(inboxes.shards) {
             let shard = Shard::new(id, config, &common, inbox, engine, parts.tls.clone())?;
@@ -187,11 +196,12 @@ impl Core {
         if !common.mount.session().owes_answers() {
             restart::keep_sessions(&common.runtime_dir, kept);
         }
+        let outcome = if common.has_copies_back() { Err(Error::CopiesAreBack) } else { Ok(()) };
         let store = Arc::into_inner(common).expect("every part has been dropped").store;
         let reopens = store.wants_reopening();
         store.shutdown();
         info!("stopped");
-        if reopens { Err(Error::StoreHasRoom) } else { Ok(()) }
+        if reopens { Err(Error::StoreHasRoom) } else { outcome }
     }
 }
 

@@ -27,6 +27,8 @@ pub struct KnownEntries {
     /// Where the members are kept. The placements are in the journal.
     file: Option<PathBuf>,
     pub(crate) removals: Removals,
+    /// Whether the node runs without its journal, and so cannot say that it has written back its entries.
+    pub lacks_journal: bool,
 }
 
 /// The entries that a listing has not shown to be as good as the node's own.
@@ -49,6 +51,7 @@ impl KnownEntries {
             members: Mutex::new(members.into_iter().map(|it| (it.node, it)).collect()),
             removals: Removals::open(file.with_file_name("removed.jsonl")),
             file: Some(file),
+            lacks_journal: false,
         }
     }
 

@@ -455,7 +455,9 @@ impl Shared {
             self.relay(page);
             if !watch.is_listing() {
                 gaps.fill(&*self.map)?;
-                self.map.check_in(self.node)?;
+                if !self.known.lacks_journal {
+                    self.map.check_in(self.node)?;
+                }
                 self.watermark.as_ref().map(WatermarkWriter::raise);
                 return Ok(watch);
             }

@@ -1,5 +1,6 @@
 //! Real nodes, given bad input, damaged disks and sudden deaths.
 
+mod absence;
 mod bad_input;
 mod capacity;
 mod damage;

@@ -171,6 +171,7 @@ impl Coordinator {
             lacks_gate: false,
             is_unmounted: emberfs_admin::mounts::leads_to(&self.about.config.mount, &runtime_dir)
                 .is_ok_and(|it| !it),
+            absence: self.common.absence.as_ref().map(|it| it.reason.clone()),
             http_error: self.about.http.error(),
             shared_racks: self.members.shared_racks(self.about.config.node, &placements),
             protections: Some(self.about.config.protections()),

@@ -160,7 +160,9 @@ impl Coordinator {
             }
             let (now, mailboxes) = (now(), &self.common.mailboxes);
             self.lookups.answer_due(now, mailboxes);
-            let must_stop = self.signals.take() || self.common.store.wants_reopening();
+            let must_stop = self.signals.take()
+                || self.common.store.wants_reopening()
+                || self.common.has_copies_back();
             if must_stop && self.stopping.is_none() {
                 self.stop_order.get_or_insert_with(StopOrder::new);
             }
