@@ -14,6 +14,7 @@ Each find was repeated by a test that failed before its fix. The machine was bus
 | `undelete` of a home brought back nothing if a delivery had made the home again. | It began at the deepest directory that existed, and so missed that directory's own removal. | `undelete_fills_a_home` |
 | `undelete` of a volume silently left out of a removed home each message that another user shares by a hard link. | A file with any name below the path counted as renamed. Inside a removed directory, only names in that directory now count. Any other such name is reported. | the same |
 | A file that left a volume just before its removal was in no backup (O13). | The trash went with the volume. | `the_removal_of_an_emptied_volume` |
+| `prune` deleted the objects of a running backup whose lock a listing lacked, if release 0.3 was taking it or its entry had been undone. | Only manifests were asked for by name. | `prune_spares_a_running_backup_whose_lock_is_neither` |
 
 ## Held
 
@@ -32,4 +33,4 @@ Old nodes caught up from new ones, and new from old. `fsck` found the copies equ
 
 **Two writers of one catalog (O17).** A writer that stalls between its read and its write can undo any later entry. With blind writes, only an object for each writer prevents that,
 and a reader could find those only by a listing. So a fix needs conditional writes, which a directory and some stores lack. Harm takes that stall, then the writer's death or a wrong listing, and then another wrong listing.
-By reading, the undone entry may also be a running backup's lock, and a `prune` whose listing lacks that lock but shows its objects would then delete them. `verify` finds that, and the next backup replaces them.
+A restore may then use an older backup. `prune` asks by name for the manifest or the lock of whatever it would delete.

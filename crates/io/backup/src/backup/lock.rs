@@ -98,6 +98,10 @@ impl Lock {
         Ok(true)
     }
 
+    pub fn exists(self, volume: &VolumeStore<'_>) -> Result<bool> {
+        volume.storage().exists(&self.name(volume))
+    }
+
     /// Fails if `prune` has taken the backup for dead.
     pub fn check(self, volume: &VolumeStore<'_>) -> Result<()> {
         match volume.storage().get(&self.name(volume)) {

@@ -120,6 +120,22 @@ fn prune_spares_a_running_backup_whose_lock_is_not_listed() {
 }
 
 #[test]
+fn prune_spares_a_running_backup_whose_lock_is_neither_listed_nor_in_a_catalog() {
+    for earlier in 0..3 {
+        let dir = tempfile::tempdir().unwrap();
+        let [sound, mut spoilt] = open_twice(dir.path());
+        spoilt.storage.spoil_listing =
+            Some(Box::new(|prefix, all| if prefix.starts_with("data") { all } else { vec![] }));
+        (1..=earlier).for_each(|round| _ = back_up(&sound, 1, round, || ()));
+        let volume = sound.volume(b"/1");
+        let backup = crate::backup::Lock::take(&volume, chrono::Utc::now(), 0).unwrap().backup;
+        volume.put_object(crate::manifest::ObjectId { backup, number: 0 }, vec![0]).unwrap();
+        std::fs::remove_dir_all(dir.path().join("catalogs")).unwrap();
+        assert_eq!(spoilt.prune_volume("/1", KEEP).unwrap().freed_bytes, 0);
+    }
+}
+
+#[test]
 fn prune_spares_an_unlisted_backup_that_is_in_no_catalog() {
     let dir = tempfile::tempdir().unwrap();
     let [sound, mut spoilt] = open_twice(dir.path());
