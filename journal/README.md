@@ -64,6 +64,7 @@ One page for each decision: the problem, what was tried with its numbers, and wh
 - [A restarted daemon releases its predecessor's leases](early-release.md)
 - [A catch-up costs what changed](catching-up.md)
 - [Background work that follows the size of the node](background-work.md)
+- [A node without its copies serves as a client](absent-copies.md)
 - [Retiring protocol version 1, and migrating a cluster of release 0.2](migration.md)
 - [What release 0.3 changed](release-0.3.md)
 
