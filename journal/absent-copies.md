@@ -24,9 +24,14 @@ And it does not check in after a restore of etcd, since the entries that it shou
 
 A thread rebuilds the index, or tries the disk every 2 s. When it succeeds, the daemon stops as for a reload, and the next one opens the copies. A rebuild first gets 0.5 s, so a small index costs no second restart.
 
+## Trials
+
+Both faults have a test in `node/absence.rs`. By hand, one of four nodes on etcd got a read-only `data_dir`, and went on serving the library without an error. Its copies were rebuilt on the fourth node,
+and a volume was removed meanwhile. With its disk back it became healthy by itself, and `fsck` passed. The promises have not been checked under load during an absence, since the checker's indexes are rebuilt too soon.
+
 ## Cost
 
-A node with sound disks pays one test of a flag for each message of replication. The stand-ins take about 100 MB of the runtime directory, most of which is the shared area's ballast.
+A node with sound disks pays one test of a flag for each message of replication. The stand-ins took 113 MB of the runtime directory, most of which is the shared area's ballast.
 If they do not fit, the mount waits as it did before.
 
 ## What remains

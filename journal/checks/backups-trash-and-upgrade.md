@@ -29,6 +29,14 @@ Old nodes caught up from new ones, and new from old. `fsck` found the copies equ
 
 **A restore of etcd**, with its old token, under a stopped cluster, and from a snapshot that lacked a volume. The nodes noticed, put the volume back, and waited for `confirm-map`.
 
+**`migrate`**, on a cluster that release 0.3 had run without an id. Its steps were killed 21 times, at ever later moments, and repeated. The tree was the same afterwards, and the next backup built on that release's.
+
+**`undelete`** of 821 names, once while the primary was killed, and once killed itself and repeated. Both gave the tree back. At a quota it stopped with `EDQUOT`, and the counts stayed right.
+
+**Prunes of both releases**, 84 in all, two at a time and with a kill due within 160 ms, beside 14 backups. After each backup, `verify` passed and a restore equalled the volume.
+
+Not tried: the trash on a full disk beyond its own test, S3 with both releases, and the real programs of release 0.2.
+
 ## Left open
 
 **Two writers of one catalog (O17).** A writer that stalls between its read and its write can undo any later entry. With blind writes, only an object for each writer prevents that,
