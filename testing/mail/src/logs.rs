@@ -1,7 +1,8 @@
 //! Checks what the Dovecots log during a failover test. Any warning or error fails the test, with
 //! two exceptions:
 //!
-//! - A worker was killed because its node could not serve it.
+//! - A worker was killed because its node could not serve it. After many such deaths in a row, that
+//!   node's Dovecot waits before it starts another worker.
 //! - Dovecot ran its mdbox recovery. An mdbox delivery ends with several writes under one lock. If
 //!   the worker dies between them, the next worker finds Dovecot's marker and recovers, as on any
 //!   file system.
@@ -11,6 +12,7 @@ use std::collections::BTreeSet;
 use anyhow::{Result, ensure};
 
 const KILLED: [&str; 2] = ["killed with signal 9", "emberfs: killed in place of getting EIO"];
+const THROTTLED: &str = "command startup failed, throttling";
 const ORPHAN: &str = " already exists, rebuilding index";
 /// The map lacks its closing record, or the delivery's file has its name and is not in the map.
 const MARKS: [&str; 2] = ["Inconsistency in map index", ORPHAN];
@@ -37,7 +39,9 @@ impl Warnings {
         let interrupted = self.interrupted();
         let is_expected = |line: &str| {
             let recovers = says(line, &MARKS) || says(line, &RECOVERY);
+            let is_killed_there = |it: &String| says(it, &KILLED) && node(it) == node(line);
             says(line, &KILLED)
+                || (line.contains(THROTTLED) && self.0.iter().any(is_killed_there))
                 || (recovers && user(line).is_some_and(|it| interrupted.contains(it)))
         };
         let rest: Vec<_> =
@@ -49,6 +53,11 @@ impl Warnings {
 
 fn says(line: &str, any: &[&str]) -> bool {
     any.iter().any(|words| line.contains(words))
+}
+
+/// A site's lines begin as `node 1:`.
+fn node(line: &str) -> Option<&str> {
+    line.split(':').next()
 }
 
 /// A worker's lines begin as `lmtp(ada)<pid>`.
@@ -65,6 +74,16 @@ mod tests {
         let line = "lmtp(ada)<1>: Error: mdbox: /home/ada/m.7 already exists, rebuilding index";
         let warnings = Warnings(vec![line.into(), "lmtp(ada)<1>: Warning: other".into()]);
         assert_eq!(warnings.orphans().collect::<Vec<_>>(), ["/home/ada/m.7"]);
+    }
+
+    #[test]
+    fn a_service_may_be_throttled_only_where_workers_were_killed() {
+        let killed = "node 1: lmtp(2): Fatal: master: service(lmtp): child 2 killed with signal 9";
+        let check = |node| {
+            let throttled = format!("node {node}: master: Error: service(lmtp): {THROTTLED}");
+            Warnings(vec![killed.into(), throttled]).check()
+        };
+        assert!(check(1).is_ok() && check(2).is_err());
     }
 
     #[test]

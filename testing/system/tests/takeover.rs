@@ -8,6 +8,9 @@ use emberfs_system::EMBERFS;
 
 #[test]
 fn writes_made_under_a_lease_survive_on_the_node_that_takes_over_as_on_the_other() {
+    if !emberfs_system::is_under_library() {
+        return;
+    }
     let small = ["--journal-mb=32", "--cache-mb=32"];
     let cluster = Cluster::builder(*EMBERFS).options(small).start().unwrap();
     let leased_writes = |node| {
@@ -15,6 +18,7 @@ fn writes_made_under_a_lease_survive_on_the_node_that_takes_over_as_on_the_other
     };
     let mut files = [2, 3].map(|node| {
         let mut file = File::create(cluster.mount(node).join(node.to_string())).unwrap();
+        cluster.wait_for_library(node).unwrap();
         let has_lease = || {
             file.write_all(b"early ").unwrap();
             file.sync_all().unwrap();
