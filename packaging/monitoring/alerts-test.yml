@@ -94,3 +94,17 @@ tests:
             exp_annotations:
               summary: "The certificate of a has expired, so its peers refuse new connections."
               action: "Runbook: A certificate expires."
+  - name: a burst of fallbacks wakes nobody, but lasting ones do
+    interval: 1m
+    input_series:
+      - series: emberfs_library_fallbacks_total{instance="a", reason="channels"}
+        values: 0 50x19 51+1x20
+    alert_rule_test:
+      - {alertname: EmberfsLibraryFallback, eval_time: 12m}
+      - alertname: EmberfsLibraryFallback
+        eval_time: 35m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a, reason: channels}
+            exp_annotations:
+              summary: "Programs on a keep falling back to the mount (channels)."
+              action: "Run `emberfs status` there, which says why and what to do."

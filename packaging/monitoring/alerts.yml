@@ -109,6 +109,13 @@ groups:
         annotations:
           summary: "One fsync in a hundred on {{ $labels.instance }} takes {{ $value | humanizeDuration }} or more."
           action: "Run `emberfs top` there, and `emberfs doctor` on the nodes with its copies."
+      - alert: EmberfsLibraryFallback
+        expr: rate(emberfs_library_fallbacks_total[5m]) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Programs on {{ $labels.instance }} keep falling back to the mount ({{ $labels.reason }})."
+          action: "Run `emberfs status` there, which says why and what to do."
       - alert: EmberfsCallsFailing
         expr: rate(emberfs_fsync_failures_total[5m]) > 0 or rate(emberfs_call_timeouts_total[5m]) > 0
         for: 10m

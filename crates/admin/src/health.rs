@@ -16,6 +16,9 @@ use crate::status::Status;
 /// Above this, writers are being paced noticeably.
 const JOURNAL_HIGH: f64 = 0.8;
 
+/// A node is degraded for this long after it had no room for a process that has the library.
+const SHORTAGE_SECONDS: u64 = 60;
+
 /// How many closed directories are reported. The status as JSON has them all.
 const UNFINISHED_MAX: usize = 64;
 
@@ -72,6 +75,13 @@ impl Status {
                  address, or correct `http` and reload."
             );
             found.insert((Health::Degraded, what), Vec::new());
+        }
+        for (reason, count) in &self.library.fallbacks {
+            if reason.is_shortage() && count.seconds_ago < SHORTAGE_SECONDS {
+                let what =
+                    format!("Some processes use the mount, which is slow: {}.", reason.advice());
+                found.insert((Health::Degraded, what), Vec::new());
+            }
         }
         if !self.shared_racks.is_empty() {
             let what = "Two copies are in one rack or site, whose loss would stop the volume. \

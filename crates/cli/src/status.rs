@@ -195,7 +195,7 @@ impl Report {
         for file in self.unreadable_files.iter().take(ROWS_MAX) {
             let _ = writeln!(text, "    damaged: {file}");
         }
-        text + &self.vitals() + &self.copies() + &self.library()
+        text + &self.vitals() + &self.copies() + &self.fallbacks() + &self.library()
     }
 
     fn vitals(&self) -> String {
@@ -242,6 +242,20 @@ impl Report {
                 format!("{schedule}; the stalest, of {path}, is {age} old")
             }
         }
+    }
+
+    /// Why processes that have the client library have had to use the mount.
+    fn fallbacks(&self) -> String {
+        let mut text = String::new();
+        for (reason, count) in &self.node.library.fallbacks {
+            let (times, advice) = (count.times, reason.advice());
+            let ago = show::uptime(Duration::from_secs(count.seconds_ago));
+            let _ = writeln!(
+                text,
+                "\nProcesses fell back to the mount {times} times, last {ago} ago: {advice}."
+            );
+        }
+        text
     }
 
     /// How the busiest programs that use the client library are served.

@@ -41,6 +41,8 @@ const NODE: &[Family<Status>] = &[
     ("index_bytes", "The shared area's index, on the disk.", |it| it.store.index_bytes as f64),
     ("fenced_processes", "Live processes that have lost a write or a lock.", |it| it.engine.fenced_processes as f64),
     ("library_processes", "Processes that use the client library.", |it| it.library.processes.len() as f64),
+    ("library_channels", "Channels between those processes and the node's shards.", |it| it.library.channels as f64),
+    ("library_channels_max", "The channels that the node has room for. One user may have seven eighths.", |it| it.library.channels_max as f64),
     ("calls_total", "Calls by local processes.", |it| it.engine.counters.calls as f64),
     ("library_calls_total", "Calls that the client library served.", |it| it.library.total.served as f64),
     ("call_timeouts_total", "Calls that failed because no answer came in time.", |it| it.engine.counters.timeouts as f64),
@@ -59,6 +61,11 @@ const NODE: &[Family<Status>] = &[
 
 const EIO: &[Family<u64>] =
     &[("eio_total", "Calls that failed with EIO, by cause.", |it| *it as f64)];
+
+#[rustfmt::skip]
+const FALLBACKS: &[Family<u64>] = &[
+    ("library_fallbacks_total", "Connections and calls of the client library that were sent to the mount, by reason.", |it| *it as f64),
+];
 
 #[rustfmt::skip]
 const COPY: &[Family<VolumeStatus>] = &[
@@ -129,6 +136,11 @@ impl Collector for Metrics {
         let causes =
             status.eio.iter().map(|(it, count)| (vec![("cause", it.label().into())], count));
         encode(&mut page, EIO, &causes.collect::<Vec<_>>())?;
+        let reasons = emberfs_shm_server::Fallback::ALL.map(|reason| {
+            let times = status.library.fallbacks.get(&reason).map_or(&0, |it| &it.times);
+            (vec![("reason", reason.label().into())], times)
+        });
+        encode(&mut page, FALLBACKS, &reasons)?;
 
         let (mut copies, mut replicas, mut backups) = (Vec::new(), Vec::new(), Vec::new());
         let mut spaces = Vec::new();

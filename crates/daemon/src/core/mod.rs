@@ -130,6 +130,11 @@ impl Core {
         let (watches, notifier) = watches::start(&session, &config.mount, &mailboxes)?;
         let mount = Mount::new(session, &config.runtime_dir())?;
         let completions = Completions::start(polling::completion_threads(config.polling))?;
+        let (keeper, version) = (Some(daemon::log_keeper()?), parts.version.clone());
+        let library =
+            emberfs_shm_server::NodeWide::new(keeper, mount.shared_processes(), move || {
+                version.get()
+            })?;
         let common = Arc::new(Common {
             mailboxes,
             mount,
@@ -138,7 +143,7 @@ impl Core {
             store,
             completions,
             version: parts.version,
-            library: emberfs_shm_server::NodeWide::new(Some(daemon::log_keeper()?)).into(),
+            library: library.into(),
             node_state,
             kept_sessions: std::sync::Mutex::default(),
             runtime_dir: config.runtime_dir(),

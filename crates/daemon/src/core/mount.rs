@@ -7,7 +7,7 @@
 use std::fs;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::path::{Path, PathBuf};
-use std::sync::{Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard};
 
 use emberfs_engine::Drain;
 use emberfs_fuse::Session;
@@ -40,7 +40,7 @@ pub struct Mount {
     epoll: OwnedFd,
     /// Whoever needs both locks takes this one first.
     session: Mutex<Session>,
-    processes: Mutex<Processes>,
+    processes: Arc<Mutex<Processes>>,
     handles: Handles,
     postponed: PathBuf,
     /// The shards that wait for the dispatcher to empty the kernel's queue.
@@ -68,7 +68,7 @@ impl Mount {
             fs::remove_file(&postponed).map_err(Error::file(&postponed))?;
             session.inherit(ids.as_chunks().0.iter().map(|&id| CallId(u64::from_le_bytes(id))));
         }
-        let (session, processes) = (Mutex::new(session), Mutex::new(processes));
+        let (session, processes) = (Mutex::new(session), Arc::new(Mutex::new(processes)));
         let (drains, has_drains) = (Mutex::default(), Waker::new()?);
         watch(&epoll, has_drains.as_fd(), token::DRAINS)?;
         Ok(Self {
@@ -88,6 +88,10 @@ impl Mount {
 
     pub fn processes(&self) -> MutexGuard<'_, Processes> {
         emberfs_spin::lock(&self.processes)
+    }
+
+    pub fn shared_processes(&self) -> Arc<Mutex<Processes>> {
+        self.processes.clone()
     }
 
     pub fn handles(&self) -> Handles {

@@ -14,8 +14,8 @@ use std::time::Duration;
 
 use emberfs_shm::fd_passing;
 use emberfs_shm::{
-    ControlView, Counter, ExecCookie, FileCall, Generation, Handshake, Outcome, Probe, Published,
-    Refusal, Request, Sender, Waiter, Woken, now,
+    Bell, ChannelFiles, ControlView, Counter, ExecCookie, FileCall, Generation, Handshake, Outcome,
+    Probe, Published, Refusal, Request, Ringer, Sender, Waiter, Woken, now,
 };
 use emberfs_types::{Errno, Instant, ShardId, VolumeId, WAIT_MAX};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
@@ -97,6 +97,8 @@ pub struct ChannelSlot {
 pub struct Connection {
     pub sender: Sender,
     pub control: ControlView,
+    ringer: Ringer,
+    bell: Bell,
     pub cache: ProcessCache,
     /// Tells this connection from the process's others. It is never zero.
     pub serial: u32,
@@ -251,15 +253,21 @@ impl Connection {
         let polled = sys::borrow(socket.number()?);
         retry_on_intr(|| poll(&mut [PollFd::new(&polled, PollFlags::IN)], Some(&HANDSHAKE_MAX)))
             .ok()?;
-        let (handshake, log, control) = socket.with(Handshake::receive)??;
+        let (handshake, ChannelFiles { log, control, doorbell, socket: waker }) =
+            socket.with(Handshake::receive)??;
         (before..=now()).contains(&handshake.now).then_some(())?;
-        let control = ControlView::map(control.as_fd()).ok()?;
+        // Each descriptor is closed once it is mapped, since the process may have few to spare.
+        let control = ControlView::map({ control }.as_fd()).ok()?;
         (control.device() == key.mount.device).then_some(())?;
+        let (ringer, cache) = (Ringer::map({ doorbell }.as_fd()).ok()?, ProcessCache::new()?);
+        socket.keep(waker.as_fd())?;
         Some(Self {
             sender: Sender::map(log.as_fd()).ok()?,
             control,
+            ringer,
+            bell: handshake.bell,
             owner,
-            cache: ProcessCache::new()?,
+            cache,
             serial: SERIAL.fetch_add(1, Relaxed),
             key,
             channel: handshake.channel,
@@ -301,8 +309,11 @@ impl Connection {
     /// Publishes a request that has no reply. A close can wait until the node wakes by itself.
     pub fn tell(&self, request: &Request) -> Option<()> {
         let published = Retry::Briefly.publish(|| self.sender.tell(request))?;
-        if published.is_idle || !matches!(request, Request::Close { .. }) {
-            self.announce(published);
+        if published.is_idle {
+            self.ringer.ring(self.bell);
+        }
+        if self.control.is_asleep() && !matches!(request, Request::Close { .. }) {
+            self.wake_node();
         }
         Some(())
     }
@@ -375,14 +386,13 @@ impl Connection {
         })
     }
 
-    /// Whether the log is open. Closes it if the daemon is dead, or if the doorbell is needed and the
+    /// Whether the log is open. Closes it if the daemon is dead, or if the node sleeps and the
     /// program has closed the socket, or to get retired slots back once the daemon has thawed.
     fn is_usable(&self) -> bool {
-        let needs_doorbell = self.control.is_asleep() || self.sender.is_idle();
         let has_thawed = self.frozen_at.load(Relaxed) != u64::MAX && !self.is_frozen();
         if self.control.is_dead()
             || has_thawed
-            || (needs_doorbell && self.key.socket().number().is_none())
+            || (self.control.is_asleep() && self.key.socket().number().is_none())
         {
             self.sender.close();
         }
@@ -390,16 +400,20 @@ impl Connection {
     }
 
     fn announce(&self, published: Published) {
-        if published.is_idle || self.control.is_asleep() {
-            self.ring();
+        if published.is_idle {
+            self.ringer.ring(self.bell);
+        }
+        if self.control.is_asleep() {
+            self.wake_node();
         }
     }
 
-    /// Rings the doorbell. False, with the log closed, if the daemon is gone.
-    fn ring(&self) -> bool {
+    /// Rings through the socket. False, with the log closed, if the daemon is gone. The control page says
+    /// that sooner, but while some of the daemon's threads may still be taking records.
+    fn wake_node(&self) -> bool {
         let flags = SendFlags::DONTWAIT | SendFlags::NOSIGNAL;
-        let sent = self.key.socket().with(|socket| send(socket, &[0], flags));
-        let gone = matches!(sent, Some(Err(Raw::PIPE | Raw::CONNRESET)));
+        let sent = self.key.socket().with(|socket| send(socket, &self.bell.datagram(), flags));
+        let gone = matches!(sent, Some(Err(Raw::CONNREFUSED | Raw::NOTCONN | Raw::CONNRESET)));
         if gone {
             self.sender.close();
         }
@@ -479,7 +493,7 @@ impl Connection {
                 continue;
             }
             check_at = now() + CHECK_EVERY;
-            if !self.ring() {
+            if !self.wake_node() {
                 let in_doubt = waiter.was_taken() && request.mutates();
                 let verdict =
                     if in_doubt { Outcome::Failed(Errno::EIO) } else { Outcome::Declined };
@@ -492,6 +506,13 @@ impl Connection {
                 return self.give_up(waiter, request);
             }
         }
+    }
+}
+
+impl Drop for Connection {
+    fn drop(&mut self) {
+        self.sender.close();
+        self.ringer.ring(self.bell);
     }
 }
 

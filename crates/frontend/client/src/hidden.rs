@@ -174,7 +174,7 @@ pub fn giving_away<T>(process: &Process, fd: RawFd, call: impl FnOnce() -> T) ->
     }
 }
 
-/// For a child that has just been forked. The node must see a socket close when its process ends.
+/// For a child that has just been forked. It has no use for its parent's sockets.
 pub extern "C" fn close_sockets() {
     let kept = SOCKETS.iter().filter(|it| it.is_kept());
     kept.filter_map(|it| verified(it.0.swap(0, SeqCst))).for_each(sys::close);

@@ -9,34 +9,38 @@
 //! rest of a call. They are read when the ids or the library's [`Hints::version`] have changed, and
 //! at least every [`RECHECK_AFTER`].
 //!
-//! A channel must also not *gain* a privilege through `exec`. So it is valid only while its process
-//! still has the channel's [`ExecCookie`].
+//! A [plain](Identity::is_plain) process cannot change its groups or capabilities while it stays in
+//! our user namespace. So its reading is renewed by a look at that namespace, its root and its mounts.
+//!
+//! A channel must also not *gain* a privilege through `exec`. So a full reading counts only for the
+//! channels whose [`ExecCookie`] the process still has.
 //!
 //! All of a process's channels share one [`Authenticator`], so `/proc` is read no more often for a
-//! process that uses many shards.
+//! process that uses many shards. It holds descriptors only while it needs full readings.
 
 use std::io;
-use std::ops::ControlFlow;
 use std::os::fd::{AsFd, OwnedFd};
 use std::path::Path;
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
 use std::time::Duration;
 
-use emberfs_host::ProcStatus;
-use emberfs_shm::{ExecCookie, Hints, Outcome, Start, mount_table};
+use emberfs_host::{ProcStatus, is_alive};
+use emberfs_shm::{ExecCookie, Hints, Outcome, PathCall, Start};
 use emberfs_types::{Caller, FileId, Instant, ProcessId};
 use rustc_hash::FxHashMap;
-use rustix::event::{PollFd, PollFlags, Timespec, poll};
-use rustix::fs::{AtFlags, CWD, Mode, OFlags, StatxFlags, fstat, makedev, open, openat, statx};
-use rustix::process::{PidfdFlags, pidfd_open};
+use rustix::fs::{CWD, Mode, OFlags, open, openat};
 use rustix::thread::CapabilitySet;
 
 use crate::channel::ChannelId;
-use crate::shares::{Shares, Tenant};
+use crate::shares::{Held, Shares, Tenant};
 use crate::sys::{self, Ids};
+use crate::views::{FileLocation, MountTable, View};
+use crate::{Fallback, NodeWide};
 
-/// A process that sees this many mounts is declined: reading its table would block the engine.
-const MOUNTS_MAX: usize = 512;
+/// Reading one user's mounts may take `1 / TIME_SHARE` of a shard's time.
+const TIME_SHARE: u32 = 10;
+/// A process's files in `/proc` stay open for this long after a full reading.
+const FILES_KEPT_FOR: Duration = Duration::from_secs(1);
 
 /// The longest that a change which bypasses the C library can go unnoticed.
 const RECHECK_AFTER: Duration = Duration::from_millis(10);
@@ -61,16 +65,18 @@ pub struct Host {
     /// Holds the namespace open, so that the kernel does not recreate its inode for every `statx`.
     _held: Option<OwnedFd>,
     pub shares: Shares,
+    node: Arc<NodeWide>,
 }
 
 impl Host {
-    pub fn of(mount: &Path) -> io::Result<Self> {
+    pub fn of(mount: &Path, node: Arc<NodeWide>) -> io::Result<Self> {
         let namespace = "/proc/self/ns/user";
         Ok(Self {
             device: FileLocation::of(CWD, mount)?.device,
             user_namespace: FileLocation::of(CWD, namespace).ok(),
             _held: open(namespace, OFlags::CLOEXEC, Mode::empty()).ok(),
-            shares: Shares::default(),
+            shares: Shares::new(TIME_SHARE),
+            node,
         })
     }
 
@@ -78,25 +84,6 @@ impl Host {
     pub fn tenant(&self, process: ProcessId, uid: u32) -> Tenant {
         let namespace = FileLocation::of(CWD, format!("/proc/{}/ns/user", process.pid)).ok();
         if namespace == self.user_namespace { Tenant::User(uid) } else { Tenant::Contained }
-    }
-}
-
-/// A file on a mount.
-#[derive(Clone, Copy, PartialEq, Eq)]
-struct FileLocation {
-    mount: u64,
-    device: u64,
-    inode: u64,
-}
-
-impl FileLocation {
-    /// Uses only cached attributes. A request to the file system could deadlock, since this thread
-    /// may be the one that serves it.
-    fn of(dir: impl AsFd, path: impl rustix::path::Arg) -> rustix::io::Result<Self> {
-        let wanted = StatxFlags::INO | StatxFlags::MNT_ID;
-        let found = statx(dir, path, AtFlags::STATX_DONT_SYNC, wanted)?;
-        let device = makedev(found.stx_dev_major, found.stx_dev_minor);
-        Ok(Self { mount: found.stx_mnt_id, device, inode: found.stx_ino })
     }
 }
 
@@ -108,17 +95,12 @@ struct Identity {
     effective: CapabilitySet,
 }
 
-/// The mount, as the process sees it.
-#[derive(PartialEq, Eq)]
-struct View {
-    root: FileLocation,
-    /// The ids of the mounts that show the whole file system. Empty if any is restricted or has
-    /// another mount on top, because a probe does not show which one it came through.
-    mounts: Vec<u64>,
-    /// The mount point, if there is exactly one.
-    point: Option<Arc<[u8]>>,
-    /// The mounts on the way to them.
-    above: Vec<u64>,
+impl Identity {
+    /// Whether it has one user, who is not root, one group, and no capability.
+    fn is_plain(&self) -> bool {
+        let is_one = |ids: &[u32]| ids.iter().all(|&id| id == ids[0]);
+        self.ids[0] != 0 && self.ids.chunks(4).all(is_one) && self.permitted.is_empty()
+    }
 }
 
 /// What a call on a path may assume.
@@ -144,6 +126,8 @@ struct Probed {
     /// The [`Hints::version`] when `/proc` was last read, and when that reading expires.
     version: u32,
     until: Instant,
+    /// When the umask expires, which only a full reading renews.
+    umask_until: Instant,
     /// The channels whose cookies the process had at that reading.
     channels: Vec<u32>,
 }
@@ -153,16 +137,27 @@ struct Probed {
 pub struct Authenticators(Mutex<FxHashMap<ProcessId, Weak<Mutex<Authenticator>>>>);
 
 impl Authenticators {
-    pub fn of(&self, process: ProcessId, tenant: Tenant) -> Option<SharedAuthenticator> {
-        let known = emberfs_spin::lock(&self.0).get(&process).and_then(Weak::upgrade);
-        let shared =
-            known.or_else(|| Some(Arc::new(Authenticator::new(process, tenant)?.into())))?;
+    /// The authenticator of a process, and whether it is new.
+    pub fn of(
+        &self,
+        process: ProcessId,
+        pidfd: Arc<OwnedFd>,
+        tenant: Tenant,
+    ) -> (SharedAuthenticator, bool) {
         let mut all = emberfs_spin::lock(&self.0);
+        if let Some(known) = all.get(&process).and_then(Weak::upgrade) {
+            return (SharedAuthenticator(known), false);
+        }
         if all.len() == all.capacity() {
             all.retain(|_, authenticator| authenticator.strong_count() > 0);
+            let live = all.len();
+            all.reserve(live);
         }
-        all.insert(process, Arc::downgrade(&shared));
-        Some(SharedAuthenticator(shared))
+        let (files, view, probed, keeps_set_id) = Default::default();
+        let new = Authenticator { process, tenant, pidfd, files, view, probed, keeps_set_id };
+        let new = Arc::new(Mutex::new(new));
+        all.insert(process, Arc::downgrade(&new));
+        (SharedAuthenticator(new), true)
     }
 }
 
@@ -175,16 +170,41 @@ impl SharedAuthenticator {
     }
 }
 
+/// A process's files in `/proc`.
+struct ProcFiles {
+    dir: OwnedFd,
+    status: OwnedFd,
+    timers: OwnedFd,
+}
+
+impl ProcFiles {
+    const COUNT: usize = 3;
+
+    fn open(pid: u32, pidfd: &OwnedFd) -> Option<Self> {
+        let dir =
+            open(format!("/proc/{pid}"), OFlags::PATH | OFlags::CLOEXEC, Mode::empty()).ok()?;
+        let open = |name| openat(&dir, name, OFlags::CLOEXEC, Mode::empty()).ok();
+        let (status, timers) = (open(c"status")?, open(c"timers")?);
+        // If the pid still means this process, it did when the directory was opened.
+        is_alive(pidfd).then_some(Self { dir, status, timers })
+    }
+
+    fn read_status(&self) -> Option<(Identity, u16)> {
+        let mut text = [0; 4096];
+        let len = rustix::io::pread(&self.status, &mut text, 0).ok()?;
+        parse_status(&text[..len])
+    }
+}
+
 /// Finds out who a process is.
 pub struct Authenticator {
     process: ProcessId,
     tenant: Tenant,
-    pidfd: OwnedFd,
-    dir: OwnedFd,
-    status: OwnedFd,
-    timers: OwnedFd,
-    /// The view, and a mount table that reports any change since.
-    view: Option<(View, OwnedFd)>,
+    pidfd: Arc<OwnedFd>,
+    /// Kept while the node has descriptors to spare, with the time of their last use.
+    files: Option<(ProcFiles, Held, Instant)>,
+    /// The process's mount table, and what that showed when it was last asked.
+    view: Option<(Arc<MountTable>, Arc<View>)>,
     /// The most recently checked comes first.
     probed: Vec<Probed>,
     /// Whether the process had `CAP_FSETID` with these ids, and when that reading expires.
@@ -192,40 +212,63 @@ pub struct Authenticator {
 }
 
 impl Authenticator {
-    fn new(process: ProcessId, tenant: Tenant) -> Option<Self> {
-        let pid = emberfs_host::pid(process.pid)?;
-        let dir =
-            open(format!("/proc/{pid}"), OFlags::PATH | OFlags::CLOEXEC, Mode::empty()).ok()?;
-        let open = |name| openat(&dir, name, OFlags::CLOEXEC, Mode::empty()).ok();
-        let (status, timers) = (open("status")?, open("timers")?);
-        let pidfd = pidfd_open(pid, PidfdFlags::empty()).ok()?;
-        // If the pid still means this process, it did when the directory was opened.
-        (fstat(&pidfd).ok()?.st_ino == process.started).then_some(())?;
-        let (view, probed) = (None, Vec::new());
-        Some(Self { process, tenant, pidfd, dir, status, timers, view, probed, keeps_set_id: None })
+    pub fn is_alive(&self) -> bool {
+        is_alive(&self.pidfd)
+    }
+
+    /// Closes the process's files in `/proc`, unless they are in use.
+    pub fn release_descriptors(&mut self, now: Instant) {
+        self.files.take_if(|(.., used)| now - *used >= FILES_KEPT_FOR);
+    }
+
+    /// The channels that the process's present program has made, if that can be found out.
+    pub fn cookies(&mut self, host: &Host) -> Option<Vec<u32>> {
+        self.with_files(&host.node, |_, files| ExecCookie::channels(files.timers.as_fd()))
+    }
+
+    fn with_files<T>(
+        &mut self,
+        node: &NodeWide,
+        read: impl FnOnce(&mut Self, &ProcFiles) -> T,
+    ) -> Option<T> {
+        let (files, held) = match self.files.take() {
+            Some((files, held, _)) => (files, Some(held)),
+            None => (
+                ProcFiles::open(self.process.pid, &self.pidfd)?,
+                node.descriptors.take_spare(ProcFiles::COUNT),
+            ),
+        };
+        let result = read(self, &files);
+        self.files = held.map(|held| (files, held, emberfs_shm::now()));
+        Some(result)
     }
 
     /// Notes that the process has reached the top of the mount as `caller`.
     pub fn handle_probe(&mut self, caller: &Caller, host: &mut Host) {
-        self.update_view(host);
-        if let Some((identity, umask)) = self.read_status()
+        let status = self.with_files(&host.node.clone(), |this, files| {
+            this.update_view(files, host);
+            files.read_status()
+        });
+        if let Some((identity, umask)) = status.flatten()
             && (identity.ids[FS_UID], identity.ids[FS_GID]) == (caller.uid, caller.gid)
         {
             self.probed.retain(|probed| probed.identity != identity);
             self.probed.truncate(PROBED_MAX - 1);
-            let (until, channels) = (Instant(0), Vec::new());
-            self.probed.insert(0, Probed { identity, umask, version: 0, until, channels });
+            let (version, until, umask_until, channels) = Default::default();
+            self.probed
+                .insert(0, Probed { identity, umask, version, until, umask_until, channels });
         }
     }
 
     /// Whether the process is root, and may write a file without clearing its set-id bits.
-    pub fn may_keep_set_id(&mut self, now: Instant) -> bool {
+    pub fn may_keep_set_id(&mut self, now: Instant, host: &Host) -> bool {
         let ids = sys::ids(self.pidfd.as_fd()).ok();
         if ids.is_some_and(|ids| ids[FS_UID] != 0) {
             return false;
         }
         if !self.keeps_set_id.is_some_and(|(known, _, until)| Some(known) == ids && now < until) {
-            self.keeps_set_id = self.read_status().map(|(Identity { ids, effective, .. }, _)| {
+            let status = self.with_files(&host.node, |_, files| files.read_status()).flatten();
+            self.keeps_set_id = status.map(|(Identity { ids, effective, .. }, _)| {
                 let may = ids[FS_UID] == 0 && effective.contains(CapabilitySet::FSETID);
                 (ids, may, now + RECHECK_AFTER)
             });
@@ -237,25 +280,37 @@ impl Authenticator {
     pub fn check(
         &mut self,
         channel: ChannelId,
-        hints: Hints,
+        (call, hints): (PathCall, Hints),
         now: Instant,
         host: &mut Host,
     ) -> Result<Credentials, Outcome> {
         let ids = sys::ids(self.pidfd.as_fd()).ok();
-        let latest = self.probed.iter().position(|probed| Some(probed.identity.ids) == ids);
-        let is_fresh = |it: &Probed| {
-            it.version == hints.version && now < it.until && it.channels.contains(&channel.0)
+        let needs_umask = hints.umask.is_none() && takes_umask(call);
+        let applies = |it: &Probed| {
+            it.version == hints.version
+                && it.channels.contains(&channel.0)
+                && (!needs_umask || now < it.umask_until)
         };
-        let index = match latest.filter(|&index| is_fresh(&self.probed[index])) {
-            Some(index) => index,
-            None => self.recheck(channel, hints.version, now, host).map(|()| 0)?,
+        let latest = self.probed.iter().position(|probed| Some(probed.identity.ids) == ids);
+        let index = match latest.filter(|&index| applies(&self.probed[index])) {
+            Some(index) if now < self.probed[index].until || self.renew(index, now, host) => index,
+            _ => {
+                let read = self.with_files(&host.node.clone(), |this, files| {
+                    this.recheck(files, (channel, hints.version), now, host)
+                });
+                read.ok_or(Outcome::Declined)?.map(|()| 0)?
+            }
         };
         let Probed { identity: Identity { ids, groups, permitted, effective }, umask, .. } =
             &self.probed[index];
         let (uid, gid) = (ids[FS_UID], ids[FS_GID]);
-        let view = self.view.as_ref().map(|(view, _)| view).filter(|it| !it.mounts.is_empty());
-        let is_usual = uid == hints.uid && (uid != 0 || effective.contains(ROOT_CAPABILITIES));
-        let view = view.filter(|_| is_usual).ok_or(Outcome::Declined)?;
+        let Some((_, view)) = self.view.as_ref().filter(|(_, view)| !view.mounts.is_empty()) else {
+            host.node.fallbacks.note(Fallback::Mounts);
+            return Err(Outcome::Declined);
+        };
+        if uid != hints.uid || (uid == 0 && !effective.contains(ROOT_CAPABILITIES)) {
+            return Err(Outcome::Declined);
+        }
         let groups = Some(if uid == 0 { Vec::new() } else { groups.clone() });
         Ok(Credentials {
             caller: Caller { process: self.process, uid, gid, groups, ..Caller::default() },
@@ -268,107 +323,106 @@ impl Authenticator {
         })
     }
 
+    /// Extends the last reading, if that showed a plain process and nothing has changed around it. Its
+    /// root is looked at too, since a privileged process can share it and change it.
+    fn renew(&mut self, index: usize, now: Instant, host: &mut Host) -> bool {
+        let (Some((table, view)), 0) = (&self.view, index) else { return false };
+        // The namespace is read from the pidfd, and so shows that the pid meant this process before.
+        let is_same = self.probed[0].identity.is_plain()
+            && FileLocation::of(CWD, format!("/proc/{}/root", self.process.pid)) == Ok(table.root)
+            && sys::user_namespace(self.pidfd.as_fd())
+                .is_ok_and(|it| FileLocation::of(it, c"").ok() == host.user_namespace)
+            && table.view(self.tenant, host).as_ref() == Some(view);
+        if is_same {
+            self.probed[0].until = now + RECHECK_AFTER;
+        }
+        is_same
+    }
+
     /// Reads `/proc`, and moves the credentials that the process has now to the front.
     fn recheck(
         &mut self,
-        channel: ChannelId,
-        version: u32,
+        files: &ProcFiles,
+        (channel, version): (ChannelId, u32),
         now: Instant,
         host: &mut Host,
     ) -> Result<(), Outcome> {
-        self.update_view(host);
+        self.update_view(files, host);
         // In a user namespace of its own, a process's ids and capabilities mean something else.
-        let status = self.read_status().filter(|_| self.view.is_some() && self.is_native(host));
-        let Some((identity, umask)) = status else {
+        let (status, is_native) = (files.read_status(), host.is_native(files));
+        let Some((identity, umask)) = status.filter(|_| self.view.is_some() && is_native) else {
             self.probed.clear();
+            if self.is_alive() && (self.view.is_none() || !is_native) {
+                let reason = if is_native { Fallback::Mounts } else { Fallback::Namespace };
+                host.node.fallbacks.note(reason);
+            }
             return Err(Outcome::Declined);
         };
         // An `exec` deletes the cookies before it changes the ids, so read the cookies after the ids.
-        let channels = ExecCookie::channels(self.timers.as_fd());
+        let channels = ExecCookie::channels(files.timers.as_fd());
         if !channels.contains(&channel.0) {
             self.probed.iter_mut().for_each(|probed| probed.channels.clear());
             return Err(Outcome::Declined);
         }
         let index = self.probed.iter().position(|probed| probed.identity == identity);
         self.probed[..=index.ok_or(Outcome::Unproven)?].rotate_right(1);
-        self.probed[0] = Probed { identity, umask, version, until: now + RECHECK_AFTER, channels };
+        let until = now + RECHECK_AFTER;
+        self.probed[0] = Probed { identity, umask, version, until, umask_until: until, channels };
         Ok(())
     }
 
     /// The file at which a path starts, if the kernel shows that the process holds it.
     pub fn locate(&self, start: Start, host: &Host) -> Option<FileId> {
-        let (spot, claimed) = match start {
+        let pid = self.process.pid;
+        let (path, claimed) = match start {
             Start::Mount => return Some(FileId::ROOT),
             Start::Open(..) => return None,
-            Start::WorkingDirectory(file) => (FileLocation::of(&self.dir, c"cwd").ok()?, file),
-            Start::Descriptor(fd, file) => {
-                (FileLocation::of(&self.dir, format!("fd/{fd}")).ok()?, file)
-            }
+            Start::WorkingDirectory(file) => (format!("/proc/{pid}/cwd"), file),
+            Start::Descriptor(fd, file) => (format!("/proc/{pid}/fd/{fd}"), file),
         };
-        let ours = spot.device == host.device && self.view.as_ref()?.0.mounts.contains(&spot.mount);
+        let spot = FileLocation::of(CWD, path).ok().filter(|_| self.is_alive())?;
+        let ours = spot.device == host.device && self.view.as_ref()?.1.mounts.contains(&spot.mount);
         (ours && FileId::from_number(spot.inode) == claimed).then_some(claimed)
     }
 
-    fn is_native(&self, host: &Host) -> bool {
-        FileLocation::of(&self.dir, c"ns/user").ok() == host.user_namespace
-    }
-
     /// Forgets all probes if the view has changed. Mounts that come and go elsewhere do not change it.
-    fn update_view(&mut self, host: &mut Host) {
-        let is_current = |(view, table): &(View, OwnedFd)| {
-            poll(&mut [PollFd::new(table, PollFlags::PRI)], Some(&Timespec::default())) == Ok(0)
-                && FileLocation::of(&self.dir, c"root") == Ok(view.root)
+    fn update_view(&mut self, files: &ProcFiles, host: &mut Host) {
+        let (old, root) = (self.view.take(), FileLocation::of(&files.dir, c"root").ok());
+        let known = old.as_ref().map(|(table, _)| table.clone()).filter(|it| Some(it.root) == root);
+        let table = known.or_else(|| host.mount_table(files, root?));
+        self.view = table.and_then(|table| Some((table.clone(), table.view(self.tenant, host)?)));
+        let is_same = |(old, new): (&(Arc<MountTable>, _), &(Arc<MountTable>, _))| {
+            old.0.root == new.0.root && old.1 == new.1
         };
-        if self.view.as_ref().is_some_and(is_current) {
-            return;
-        }
-        let old = self.view.take();
-        let table = openat(&self.dir, "mountinfo", OFlags::CLOEXEC, Mode::empty());
-        // Any user can fill the mount table of their own namespace with long lines, so reading it
-        // is charged to the tenant.
-        if let Some(table) = table.ok().filter(|_| self.is_native(host)) {
-            let device = host.device;
-            self.view = host.shares.spend(self.tenant, || self.look(table, device)).flatten();
-        }
-        if !matches!((&old, &self.view), (Some((old, _)), Some((new, _))) if old == new) {
+        if !old.as_ref().zip(self.view.as_ref()).is_some_and(is_same) {
             self.probed.clear();
         }
     }
+}
 
-    /// The kernel lists only the mounts that are beneath the process's root directory.
-    fn look(&self, table: OwnedFd, device: u64) -> Option<(View, OwnedFd)> {
-        let root = FileLocation::of(&self.dir, "root").ok()?;
-        let (mut ours, mut all, mut plain) = (Vec::new(), Vec::new(), true);
-        let mut allowance = MOUNTS_MAX;
-        let visit = |line: mount_table::Line| {
-            let point: Arc<[u8]> = line.point.bytes().collect();
-            if line.device == device && line.is_whole() {
-                ours.push((line.id, point.clone()));
-                plain &= line.plain;
-            }
-            all.push((line.id, line.parent, point));
-            allowance -= 1;
-            if allowance == 0 { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
-        };
-        mount_table::read(table.as_fd(), visit).ok()?;
-        let is_covered = all.iter().any(|(_, parent, _)| ours.iter().any(|(id, _)| id == parent));
-        if !plain || is_covered || allowance == 0 {
-            ours.clear();
-        }
-        all.retain(|(.., path)| ours.iter().any(|(_, point)| point.starts_with(path)));
-        let view = View {
-            root,
-            mounts: ours.iter().map(|&(id, _)| id).collect(),
-            point: ours.pop().filter(|_| ours.is_empty()).map(|(_, point)| point),
-            above: all.iter().map(|&(id, ..)| id).collect(),
-        };
-        Some((view, table))
+impl Host {
+    fn is_native(&self, files: &ProcFiles) -> bool {
+        FileLocation::of(&files.dir, c"ns/user").ok() == self.user_namespace
     }
 
-    fn read_status(&self) -> Option<(Identity, u16)> {
-        let mut text = [0; 4096];
-        let len = rustix::io::pread(&self.status, &mut text, 0).ok()?;
-        parse_status(&text[..len])
+    /// The mount table of a process that has this root. None is read for another user namespace.
+    fn mount_table(&self, files: &ProcFiles, root: FileLocation) -> Option<Arc<MountTable>> {
+        let find = |name| FileLocation::of(&files.dir, name).ok();
+        let namespace = find(c"ns/mnt").filter(|_| self.is_native(files))?;
+        self.node.mount_tables.of((namespace, root), || {
+            let held = self.node.descriptors.take(1);
+            let held = held.or_else(|| (self.node.fallbacks.note(Fallback::Resources), None).1)?;
+            let file = openat(&files.dir, c"mountinfo", OFlags::CLOEXEC, Mode::empty()).ok()?;
+            // Others will rely on this table, so the process must not have moved meanwhile.
+            (find(c"ns/mnt").zip(find(c"root")) == Some((namespace, root))).then_some((file, held))
+        })
+    }
+}
+
+const fn takes_umask(call: PathCall) -> bool {
+    match call {
+        PathCall::Open { flags, .. } => flags & libc::O_CREAT != 0,
+        call => matches!(call, PathCall::MakeDirectory { .. }),
     }
 }
 
@@ -380,7 +434,7 @@ fn parse_status(text: &[u8]) -> Option<(Identity, u16)> {
 
 #[cfg(test)]
 mod tests {
-    use rustix::process::{getegid, geteuid, getpid};
+    use rustix::process::{PidfdFlags, getegid, geteuid, getpid, pidfd_open};
     use rustix::thread::capabilities;
 
     use super::*;

@@ -194,12 +194,12 @@ impl Server {
     }
 
     fn newest_channel(&mut self, process: ProcessId) -> Option<&mut Channel> {
-        self.channels.get_mut(self.by_process.get(&process)?.last()?)
+        Some(self.channels.get_mut(self.by_process.get(&process)?.last()?)?)
     }
 
     /// The channel that a probe names, if it is the caller's.
     fn probed_channel(&mut self, channel: u32, caller: &Caller) -> Option<&mut Channel> {
-        self.channels.get_mut(&ChannelId(channel)).filter(|it| it.process == caller.process)
+        Some(self.channels.get_mut(&ChannelId(channel)).filter(|it| it.process == caller.process)?)
     }
 
     /// Answers the lookup of a reserved name, or turns it into a call for the engine.
@@ -208,9 +208,8 @@ impl Server {
         match probe {
             Probe::Authenticate { channel } => {
                 let channel = self.channels.get_mut(&ChannelId(channel));
-                let own = channel.filter(|channel| channel.process == process);
-                if let Some(authenticator) = own.and_then(|it| it.authenticator.as_ref()) {
-                    authenticator.lock().handle_probe(&call.caller, &mut self.host);
+                if let Some(own) = channel.filter(|channel| channel.process == process) {
+                    own.authenticator.lock().handle_probe(&call.caller, &mut self.host);
                 }
             }
             // Directories are excluded, because the kernel would move a directory to the reserved

@@ -1,20 +1,20 @@
 //! Keeps the process logs in the supervisor, so that they outlive the daemon.
 //!
-//! The daemon sends the supervisor each log with the path of its [intent file](Intents), and later
+//! The daemon sends the supervisor each log with the path of its [intent file](emberfs_shm::Intents), and later
 //! that path alone. When the daemon has ended, the supervisor narrows each intent file to what the
 //! log really holds. Safety depends on none of this: without it, the next daemon fences every process
 //! that *may* have lost a write.
 
 use std::collections::{BTreeSet, HashMap};
 use std::ffi::OsStr;
-use std::fs::File;
+use std::fs;
 use std::io::{self, IoSliceMut};
 use std::mem::MaybeUninit;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 
-use emberfs_shm::{Intents, Leftover, Slot, fd_passing};
+use emberfs_shm::{Leftover, Slot, fd_passing};
 use rustix::cmsg_space;
 use rustix::io::retry_on_intr;
 use rustix::net::{
@@ -23,12 +23,16 @@ use rustix::net::{
 };
 use tracing::warn;
 
+use crate::logs::{create_intents, read_leftover};
+use crate::roster::DESCRIPTORS_RESERVED;
+
 /// The supervisor's end. As a descriptor, it is readable while [`LogKeeper::receive`] has work.
 pub struct LogKeeper {
     socket: OwnedFd,
     for_daemon: OwnedFd,
-    /// By the path of the intent file. The daemon's limit on channels bounds them.
+    /// By the path of the intent file. The daemon's limit on channels is meant to stay within `capacity`.
     logs: HashMap<PathBuf, OwnedFd>,
+    capacity: usize,
 }
 
 impl LogKeeper {
@@ -36,7 +40,8 @@ impl LogKeeper {
     pub fn new() -> io::Result<Self> {
         let (socket, for_daemon) =
             socketpair(AddressFamily::UNIX, SocketType::SEQPACKET, SocketFlags::CLOEXEC, None)?;
-        Ok(Self { socket, for_daemon, logs: HashMap::new() })
+        let capacity = emberfs_host::raise_descriptor_limit()?.saturating_sub(DESCRIPTORS_RESERVED);
+        Ok(Self { socket, for_daemon, logs: HashMap::new(), capacity })
     }
 
     /// The socket that a daemon's [`crate::NodeWide`] must be given.
@@ -58,7 +63,7 @@ impl LogKeeper {
                 RecvAncillaryMessage::ScmRights(mut files) => files.next(),
                 _ => None,
             });
-            match log {
+            match log.filter(|_| self.logs.len() < self.capacity) {
                 Some(log) => self.logs.insert(path.into(), log),
                 None => self.logs.remove(path),
             };
@@ -87,18 +92,27 @@ impl AsFd for LogKeeper {
 
 fn narrow(path: &Path, log: BorrowedFd) -> io::Result<()> {
     let found = Leftover::close(log)?;
-    let file = File::options().read(true).write(true).open(path)?;
-    let intended = Leftover::close(file.as_fd())?.writes;
-    let mut intents = Intents::resume(file, intended);
-    for (slot, volume) in Slot::all().zip(found.doubts).filter(|(_, it)| it.is_some()) {
-        intents.set_doubt(slot, volume)?;
-    }
-    // A supervisor keeps its release through upgrades, and the log may have a later one's requests.
-    if found.is_garbled {
+    // A process may have given up on a change that the daemon never saw, and so made no intent file for.
+    let intended = match read_leftover(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Leftover::default(),
+        intended => intended?,
+    };
+    if intended.writes.is_empty() && found.doubts.iter().all(Option::is_none) {
         return Ok(());
     }
+    let draft = path.with_extension("new");
+    let mut intents = create_intents(&draft)?;
+    for slot in Slot::all() {
+        intents.set_doubt(slot, found.doubts[slot.index()].or(intended.doubts[slot.index()]));
+    }
     let written: BTreeSet<_> = found.writes.iter().map(|&(file, _)| file).collect();
-    intents.retain(|file| written.contains(&file))
+    // A supervisor keeps its release through upgrades, and the log may have a later one's requests.
+    for (file, token) in intended.writes {
+        if found.is_garbled || written.contains(&file) {
+            intents.add(file, token)?;
+        }
+    }
+    fs::rename(draft, path)
 }
 
 /// Gives the supervisor a log, unless it is too far behind to take it.

@@ -2,7 +2,7 @@
 //!
 //! In the kernel, `SIGSTOP` ends a wait, which begins again when the process is continued. The library
 //! cannot see that signal. So the node gives the lock back, and declines the call. The process then
-//! repeats it through the mount.
+//! repeats it through the mount. The same goes for a wait whose thread was ended by another's `exec`.
 
 use std::ops::ControlFlow;
 use std::time::Duration;
@@ -48,7 +48,7 @@ impl Server {
             self.channel(id).slot(slot).lock_wait.take()
             && answer.is_ok()
             && self.now - began >= WAIT_MIN
-            && is_stopped(undo.caller.process.pid)
+            && (is_stopped(undo.caller.process.pid) || self.has_left(id))
         {
             self.submit(Awaited::Undone(id, slot), *undo);
             return ControlFlow::Break(());

@@ -45,6 +45,10 @@ impl Outputs {
         }
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
     pub fn pop(&mut self) -> Option<Output> {
         self.0.pop_front()
     }

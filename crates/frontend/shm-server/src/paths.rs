@@ -44,8 +44,8 @@ impl Server {
         tree: Tree,
     ) -> Result<Job, Outcome> {
         let channel = self.channels.get_mut(&id).expect("a channel outlives its records");
-        let mut authenticator = channel.authenticator.as_ref().ok_or(Outcome::Declined)?.lock();
-        let mut credentials = authenticator.check(id, hints, self.now, &mut self.host)?;
+        let mut authenticator = channel.authenticator.lock();
+        let mut credentials = authenticator.check(id, (call, hints), self.now, &mut self.host)?;
         // Dovecot calls `access` in each delivery, while only its effective user is the mailbox's.
         if matches!(call, PathCall::Access { effective: false, .. }) && credentials.is_really_root {
             (credentials.caller.uid, credentials.is_real) = (0, true);

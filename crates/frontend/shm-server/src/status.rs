@@ -5,7 +5,7 @@ use std::fs;
 
 use serde::{Deserialize, Serialize};
 
-use crate::Server;
+use crate::{Fallback, FallbackCount, Server};
 
 /// Programs beyond this many are counted together, since a process chooses its own name.
 const PROGRAMS_MAX: usize = 256;
@@ -45,7 +45,10 @@ impl Programs {
     pub fn add(&mut self, program: &str, counts: Counts) {
         let fits = self.0.len() < PROGRAMS_MAX || self.0.contains_key(program);
         let name = if fits && !program.is_empty() { program } else { OTHER_PROGRAMS };
-        self.0.entry(name.into()).or_default().add(counts);
+        match self.0.get_mut(name) {
+            Some(known) => known.add(counts),
+            None => _ = self.0.insert(name.into(), counts),
+        }
     }
 }
 
@@ -75,27 +78,41 @@ pub struct Status {
     pub programs: BTreeMap<String, Counts>,
     /// Over all the programs.
     pub total: Counts,
+    /// How many channels the node has. A process needs one for each shard that it uses.
+    #[serde(default)]
+    pub channels: usize,
+    /// How many it has room for.
+    #[serde(default)]
+    pub channels_max: usize,
+    /// Why processes that have the library have had to use the mount.
+    #[serde(default)]
+    pub fallbacks: BTreeMap<Fallback, FallbackCount>,
 }
 
 impl Status {
     /// Joins the reports of two of a node's shards.
     #[must_use]
     pub fn merged(mut self, other: Self) -> Self {
-        for process in other.processes {
-            match self.processes.binary_search_by_key(&process.pid, |known| known.pid) {
-                Ok(at) => {
-                    self.processes[at].open_files += process.open_files;
-                    self.processes[at].counts.add(process.counts);
-                }
-                Err(at) => self.processes.insert(at, process),
-            }
-        }
+        self.processes.extend(other.processes);
+        join_channels(&mut self.processes);
         for (program, counts) in other.programs {
             self.programs.entry(program).or_default().add(counts);
         }
         self.total.add(other.total);
         self
     }
+}
+
+/// Sorts by pid, and adds up each process's entries.
+fn join_channels(processes: &mut Vec<ProcessStatus>) {
+    processes.sort_by_key(|process| process.pid);
+    processes.dedup_by(|next, first| {
+        if next.pid == first.pid {
+            first.open_files += next.open_files;
+            first.counts.add(next.counts);
+        }
+        next.pid == first.pid
+    });
 }
 
 impl Server {
@@ -105,14 +122,16 @@ impl Server {
         for channel in self.channels.values() {
             let (pid, counts) = (channel.process.pid, channel.counts());
             programs.add(&channel.program, counts);
-            if channel.socket.is_some() && !channel.exited {
+            if !channel.log.receiver.is_closed() && channel.log.receiver.is_attached() {
                 let open_files = self.open_files.count(channel.process);
                 processes.push(ProcessStatus { pid, open_files, counts });
             }
         }
-        processes.sort_by_key(|process| process.pid);
         let mut total = Counts::default();
         programs.0.values().for_each(|&counts| total.add(counts));
-        Status { processes, programs: programs.0, total }
+        let ((channels, channels_max), fallbacks) =
+            (self.node.roster.occupancy(), self.node.fallbacks.report());
+        processes.sort_by_key(|process| process.pid);
+        Status { processes, programs: programs.0, total, channels, channels_max, fallbacks }
     }
 }

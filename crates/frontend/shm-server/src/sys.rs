@@ -35,6 +35,18 @@ pub fn ids(pidfd: BorrowedFd) -> io::Result<Ids> {
     Ok([0, 2, 4, 6, 1, 3, 5, 7].map(|at| info.ids[at]))
 }
 
+/// The user namespace of the process behind a pidfd. Needs Linux 6.11.
+pub fn user_namespace(pidfd: BorrowedFd) -> io::Result<OwnedFd> {
+    const GET_USER_NAMESPACE: libc::Ioctl = libc::_IO(0xff, 9);
+    // SAFETY: the request takes no memory, and its result is a new descriptor that nothing else owns.
+    unsafe {
+        match libc::ioctl(pidfd.as_raw_fd(), GET_USER_NAMESPACE, 0) {
+            -1 => Err(io::Error::last_os_error()),
+            fd => Ok(OwnedFd::from_raw_fd(fd)),
+        }
+    }
+}
+
 /// The inode of a pidfd for the process that connected to a socket, which is that process's
 /// [`emberfs_types::ProcessId::started`]. `None` before Linux 6.5.
 pub fn peer_started(socket: BorrowedFd) -> io::Result<Option<u64>> {

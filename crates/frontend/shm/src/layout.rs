@@ -4,6 +4,7 @@
 //!        0 ┌────────────────────────────────────────────┐
 //!          │ tail            the process publishes here │
 //!        8 │ generation      the node revokes here      │
+//!       16 │ attached        the process has mapped it  │
 //!       64 │ taken, freed    the node's progress        │
 //!      128 │ counters        the process's own counts   │
 //!      256 │ 8 × slot: a state and an outcome         │
@@ -15,13 +16,16 @@
 //!          └────────────────────────────────────────────┘
 //! ```
 //!
-//! A place in the ring is a count of all the bytes before it, so it never wraps.
+//! A place in the ring is a count of all the bytes before it, so it never wraps. Pages are allocated
+//! on first use, and a log that goes idle skips to the start of its ring, so that few are ever used.
 
 use emberfs_types::Instant;
 use serde::{Deserialize, Serialize};
 
 pub const TAIL: usize = 0;
 pub const GENERATION: usize = 8;
+/// Zero until a library has accepted the handshake.
+pub const ATTACHED: usize = 16;
 /// Records before this place may have been acted on.
 pub const TAKEN: usize = 64;
 /// Every logged write before this place has been answered, and the space can be used again.
@@ -48,7 +52,7 @@ impl Counter {
 const SLOTS_START: usize = 256;
 const SLOT_BYTES: usize = 256;
 const DOUBTS_START: usize = SLOTS_START + SLOTS * SLOT_BYTES;
-const RING_START: usize = 4096;
+pub const RING_START: usize = 4096;
 pub const RING_BYTES: usize = 256 << 10;
 const DATA_START: usize = RING_START + RING_BYTES;
 
@@ -221,6 +225,7 @@ fn golden() {
         .text("tail", &format!("{:?}", [Tail::IDLE, Tail::CLOSED, Tail::REVOKED]))
         .text("slot states", &format!("{:?}", [Slot::WAITING, Slot::ASLEEP, Slot::ANSWERED]))
         .text("doubt", &Slot(1).doubt().to_string())
+        .text("attached", &ATTACHED.to_string())
         .text("socket", crate::SOCKET)
         .check();
 }

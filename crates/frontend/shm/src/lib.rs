@@ -4,7 +4,7 @@
 //!  process ── Sender ──▶ process log (a ring) ──▶ Receiver ── node
 //!          ◀──────────── reply slots ◀───────────
 //!          ◀──────────── control page (read-only, shared by all processes)
-//!          ── socket ──▶ hands over the two mappings, and then serves as a doorbell
+//!          ── doorbell ──▶ a bitmap of the idle logs that have a record, and a socket that wakes the node
 //!          ── mount  ──▶ probes: requests whose sender the kernel identifies (R16)
 //! ```
 //!
@@ -15,6 +15,7 @@
 //!   handler.
 
 mod control_page;
+mod doorbell;
 mod exec_cookie;
 pub mod fd_passing;
 mod handshake;
@@ -31,8 +32,9 @@ mod sender;
 mod truncation;
 
 pub use control_page::{ControlPage, ControlView};
+pub use doorbell::{Bell, Doorbell, Ringer};
 pub use exec_cookie::ExecCookie;
-pub use handshake::{Handshake, SOCKET};
+pub use handshake::{ChannelFiles, Handshake, SOCKET};
 pub use intents::Intents;
 pub use layout::{Counter, Generation, LOG_BYTES, READ_MAX, SLOTS, Slot, WRITE_MAX};
 pub use leftover::Leftover;

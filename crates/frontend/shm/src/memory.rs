@@ -6,11 +6,24 @@
 #![allow(unsafe_code)]
 
 use std::io;
-use std::os::fd::BorrowedFd;
+use std::os::fd::{BorrowedFd, OwnedFd};
 use std::ptr::{self, NonNull};
 use std::sync::atomic::{AtomicU32, AtomicU64};
 
+use rustix::fs::{MemfdFlags, SealFlags, fcntl_add_seals, ftruncate, memfd_create};
 use rustix::mm::{Advice, MapFlags, ProtFlags, madvise, mmap, munmap};
+
+/// The smallest page of any machine.
+pub const PAGE: usize = 4096;
+
+/// Anonymous memory of a fixed size, which has no pages yet.
+pub fn sealed_file(name: &str, len: usize) -> io::Result<OwnedFd> {
+    let file = memfd_create(name, MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING)?;
+    ftruncate(&file, len as u64)?;
+    // Without the last seal, a process could add one that keeps others from mapping it.
+    fcntl_add_seals(&file, SealFlags::SHRINK | SealFlags::GROW | SealFlags::SEAL)?;
+    Ok(file)
+}
 
 /// A shared mapping of a file. A forked child does not inherit it: the child may go on to drop a
 /// privilege, and must not then be able to speak for its parent (R16).
@@ -48,6 +61,27 @@ impl Memory {
     fn at(&self, offset: usize, len: usize) -> *mut u8 {
         assert!(offset <= self.len && len <= self.len - offset, "out of bounds");
         self.base.as_ptr().wrapping_add(offset)
+    }
+
+    /// Gives a range its pages, so that a shortage of memory is an error here, and not `SIGBUS` later.
+    pub fn populate(&self, offset: usize, len: usize) -> io::Result<()> {
+        // SAFETY: the first call only reads a constant, and the advice changes no byte.
+        unsafe {
+            let excess = offset % libc::sysconf(libc::_SC_PAGESIZE).unsigned_abs() as usize;
+            let (start, len) = (self.at(offset - excess, len + excess), len + excess);
+            Ok(madvise(start.cast(), len, Advice::LinuxPopulateWrite)?)
+        }
+    }
+
+    /// Populates the first `needed` bytes from `start` on, of which `done` have their pages.
+    #[inline]
+    pub fn populate_to(&self, start: usize, done: &mut usize, needed: usize) -> io::Result<()> {
+        if needed > *done {
+            let needed = needed.next_multiple_of(PAGE);
+            self.populate(start + *done, needed - *done)?;
+            *done = needed;
+        }
+        Ok(())
     }
 
     pub fn u32(&self, offset: usize) -> &AtomicU32 {

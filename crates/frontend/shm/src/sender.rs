@@ -11,8 +11,8 @@ use rustix::mm::{MapFlags, ProtFlags};
 use rustix::thread::futex::{self, Timespec};
 
 use crate::layout::{
-    self, Counter, FREED, GENERATION, Generation, Header, LOG_BYTES, OUTCOME_MAX, READ_MAX,
-    REQUEST_MAX, RING_BYTES, SLOTS, Slot, TAIL, TAKEN, Tail, WRITE_MAX,
+    self, ATTACHED, Counter, FREED, GENERATION, Generation, Header, LOG_BYTES, OUTCOME_MAX,
+    READ_MAX, REQUEST_MAX, RING_BYTES, RING_START, SLOTS, Slot, TAIL, TAKEN, Tail, WRITE_MAX,
 };
 use crate::memory::Memory;
 use crate::{ControlView, Outcome, Request, liveness};
@@ -28,7 +28,7 @@ const TURN_TRIES: u32 = 200;
 /// Why a record was not published.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Refusal {
-    /// There is no room for it now, or no free slot.
+    /// There is no room or memory for it now, or no free slot.
     #[error("the log is busy")]
     Busy,
     /// The write must wait for its answer after all.
@@ -53,7 +53,8 @@ pub struct Published {
 #[derive(Debug)]
 pub struct Sender {
     memory: Memory,
-    turn: Mutex<()>,
+    /// Held while publishing. It guards how much of the ring has its pages.
+    turn: Mutex<usize>,
     /// One bit for each slot in use.
     slots: AtomicU8,
     /// Those of them that are [never given out again](Waiter::retire_slot).
@@ -66,13 +67,9 @@ impl Sender {
     /// Maps a log that the node has made.
     pub fn map(file: BorrowedFd) -> io::Result<Self> {
         let access = ProtFlags::READ | ProtFlags::WRITE;
-        let memory = Memory::map(file, LOG_BYTES, access, MapFlags::POPULATE)?;
-        Ok(Self {
-            memory,
-            turn: Mutex::new(()),
-            slots: AtomicU8::new(0),
-            retired: AtomicU8::new(0),
-        })
+        let memory = Memory::map(file, LOG_BYTES, access, MapFlags::empty())?;
+        memory.u64(ATTACHED).store(1, Relaxed);
+        Ok(Self { memory, turn: Mutex::new(0), slots: AtomicU8::new(0), retired: AtomicU8::new(0) })
     }
 
     /// Publishes a write that nobody will wait for, if the log is still in `generation`.
@@ -124,29 +121,32 @@ impl Sender {
         let payload_len = payload.iter().map(|piece| piece.len()).sum();
         assert!(payload_len <= WRITE_MAX);
 
-        let _turn = self.take_turn()?;
+        let mut populated = self.take_turn()?;
         let header = Header { stamp: crate::now(), payload_len, request_len: encoded.len(), slot };
-        let word = self.memory.u64(TAIL);
-        let mut tail = Tail(word.load(Acquire));
-        let place = tail.place();
         let needed =
             header.span() + if matches!(request, Request::Logged { .. }) { RESERVE } else { 0 };
-        if place + needed >= Tail::IDLE {
-            self.close();
-            return Err(Refusal::Closed);
-        }
-        if place + needed > self.memory.u64(FREED).load(Acquire) + RING_BYTES as u64 {
-            return Err(if tail.has(Tail::CLOSED) { Refusal::Closed } else { Refusal::Busy });
-        }
-        let at = self.copy(place, &header.encode());
-        payload.iter().fold(self.copy(at, encoded), |at, piece| self.copy(at, piece));
+        let word = self.memory.u64(TAIL);
+        let (mut tail, mut copied_to) = (Tail(word.load(Acquire)), None);
         loop {
-            if tail.has(Tail::CLOSED) {
+            let (place, generation) =
+                (tail.place(), Generation(self.memory.u64(GENERATION).load(SeqCst)));
+            if place + needed >= Tail::IDLE || tail.has(Tail::CLOSED) {
+                self.close();
                 return Err(Refusal::Closed);
             }
-            let generation = Generation(self.memory.u64(GENERATION).load(SeqCst));
             if !allowed(tail, generation) {
                 return Err(Refusal::Revoked);
+            }
+            // The place moves if the log goes idle meanwhile.
+            if copied_to.replace(place) != Some(place) {
+                let reach = RING_BYTES.min(place as usize % RING_BYTES + header.span() as usize);
+                if place + needed > self.memory.u64(FREED).load(Acquire) + RING_BYTES as u64
+                    || self.memory.populate_to(RING_START, &mut populated, reach).is_err()
+                {
+                    return Err(Refusal::Busy);
+                }
+                let at = self.copy(place, &header.encode());
+                payload.iter().fold(self.copy(at, encoded), |at, piece| self.copy(at, piece));
             }
             match word.compare_exchange(tail.0, tail.0 + header.span(), SeqCst, Acquire) {
                 Ok(_) => {
@@ -157,7 +157,7 @@ impl Sender {
         }
     }
 
-    fn take_turn(&self) -> Result<MutexGuard<'_, ()>, Refusal> {
+    fn take_turn(&self) -> Result<MutexGuard<'_, usize>, Refusal> {
         let attempt = |_| self.turn.try_lock().inspect_err(|_| std::hint::spin_loop()).ok();
         (0..TURN_TRIES).find_map(attempt).ok_or(Refusal::Busy)
     }
@@ -177,11 +177,6 @@ impl Sender {
     /// Whether either end has closed the log.
     pub fn is_closed(&self) -> bool {
         Tail(self.memory.u64(TAIL).load(Relaxed)).has(Tail::CLOSED)
-    }
-
-    /// Whether the node has stopped polling the log.
-    pub fn is_idle(&self) -> bool {
-        Tail(self.memory.u64(TAIL).load(Relaxed)).has(Tail::IDLE)
     }
 
     /// Counts a call on the mount.

@@ -10,8 +10,8 @@ use std::thread;
 use std::time::Duration;
 
 use emberfs_shm::{
-    FileCall, Generation, LOG_BYTES, Leftover, OpenId, Outcome, Receiver, Refusal, Request, SLOTS,
-    Sender, WRITE_MAX, WriteToken, now,
+    Bell, Doorbell, FileCall, Generation, LOG_BYTES, Leftover, OpenId, Outcome, Receiver, Refusal,
+    Request, Ringer, SLOTS, Sender, WRITE_MAX, WriteToken, now,
 };
 use emberfs_types::{Epoch, FileId, Instant};
 use rand::rngs::SmallRng;
@@ -129,11 +129,13 @@ fn no_write_is_logged_after_the_node_has_revoked_stopped_polling_or_closed() {
     assert_eq!(log(FIRST), Some(Refusal::Revoked));
     assert!(receiver.go_idle());
     assert_eq!(log(Generation(1)), Some(Refusal::Revoked));
+    assert_eq!(log(Generation(2)), Some(Refusal::Revoked));
     receiver.wake();
-    assert_eq!(log(Generation(1)), None);
+    assert_eq!(log(Generation(1)), Some(Refusal::Revoked), "going idle revokes");
+    assert_eq!(log(Generation(2)), None);
     assert!(!receiver.go_idle(), "it has a record to take");
     receiver.close();
-    assert_eq!(log(Generation(1)), Some(Refusal::Closed));
+    assert_eq!(log(Generation(2)), Some(Refusal::Closed));
     assert!(receiver.take(now()).unwrap().is_some());
 }
 
@@ -215,6 +217,73 @@ fn a_log_that_is_scribbled_on_or_truncated_harms_nothing() {
 #[test]
 fn a_node_can_map_every_log_that_its_shards_admit() {
     let (file, ..) = log();
-    let receivers: Result<Vec<_>, _> = (0..9 * 1280).map(|_| Receiver::map(file.as_fd())).collect();
+    let receivers: Result<Vec<_>, _> =
+        (0..Bell::COUNT).map(|_| Receiver::map(file.as_fd())).collect();
     receivers.unwrap();
+}
+
+#[test]
+fn no_call_is_lost_while_a_log_goes_idle() {
+    const CALLS: u32 = 100_000;
+    let ((_file, sender, mut receiver), (mut doorbell, bells)) = (log(), Doorbell::new().unwrap());
+    let (ringer, mut rests) = (Ringer::map(bells.as_fd()).unwrap(), 0);
+    let payload = |number: u32| number.to_le_bytes().repeat(number as usize % 700);
+    let began = now();
+    let is_in_time = || assert!(now() - began < Duration::from_secs(100), "a call was lost");
+    thread::scope(|scope| {
+        scope.spawn(|| {
+            for number in 0..CALLS {
+                let data = payload(number);
+                let request = Request::Close { open: OpenId(number.into()) };
+                let published = loop {
+                    is_in_time();
+                    let waited =
+                        || sender.ask(&SYNC, &[IoSlice::new(&data)]).map(|it| it.published);
+                    match if number % 8 == 0 { sender.tell(&request) } else { waited() } {
+                        Ok(published) => break published,
+                        Err(_) => thread::yield_now(),
+                    }
+                };
+                if published.is_idle {
+                    ringer.ring(Bell::new(7));
+                }
+            }
+        });
+        let (mut number, mut is_idle) = (0, false);
+        while number < CALLS {
+            is_in_time();
+            if is_idle && doorbell.take().is_none() {
+                continue;
+            }
+            receiver.wake();
+            while let Some(record) = receiver.take(now()).unwrap() {
+                if let Some(slot) = record.slot {
+                    assert!(record.payload == payload(number));
+                    drop(receiver.answer(slot, &Outcome::Done, &[]));
+                } else {
+                    assert_eq!(record.request, Request::Close { open: OpenId(number.into()) });
+                    receiver.settle(record.place);
+                }
+                number += 1;
+            }
+            is_idle = receiver.go_idle();
+            rests += u32::from(is_idle);
+        }
+    });
+    assert!(rests > 0);
+}
+
+#[test]
+fn a_log_that_often_goes_idle_uses_only_a_few_pages() {
+    let (mut receiver, file) = Receiver::create().unwrap();
+    let sender = Sender::map(file.as_fd()).unwrap();
+    for _ in 0..5000 {
+        let _waiter = sender.ask(&SYNC, &[IoSlice::new(&[7; 100])]).unwrap();
+        receiver.wake();
+        let slot = receiver.take(now()).unwrap().unwrap().slot.unwrap();
+        receiver.attach(slot, &[7; 500]);
+        drop(receiver.answer(slot, &Outcome::Done, &[]));
+        assert!(receiver.go_idle());
+    }
+    assert_eq!(rustix::fs::fstat(&file).unwrap().st_blocks * 512, 3 * 4096);
 }

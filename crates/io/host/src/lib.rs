@@ -17,5 +17,5 @@ pub use fail_stop::FailStop;
 pub use handles::Handles;
 pub use origin::Origin;
 pub use proc_status::{ProcStatus, ancestors};
-pub use processes::{Processes, pid};
+pub use processes::{Processes, is_alive, pid, raise_descriptor_limit};
 pub use requirements::{Unsupported, check_kernel, check_privileges};

@@ -11,6 +11,7 @@
 use std::io;
 use std::mem::{self, MaybeUninit};
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::sync::Arc;
 
 use emberfs_types::{Errno, ProcessId};
 use rustc_hash::FxHashMap;
@@ -19,8 +20,11 @@ use rustix::process::{Pid, PidfdFlags, Resource, Rlimit, getrlimit, pidfd_open, 
 
 use crate::{ProcStatus, sys};
 
-/// Beyond this many live processes, or half the limit on open files, new ones get `ENFILE`.
-const PROCESSES_MAX: u64 = 1 << 16;
+/// Beyond this many live processes, or as many as there are descriptors for, new ones get `ENFILE`.
+const PROCESSES_MAX: usize = 1 << 16;
+/// The store and the rest of the daemon keep a quarter of the descriptors. If that is less than this,
+/// they keep up to half.
+const RESERVE_MIN: usize = 4096;
 /// Beyond this many threads, all are forgotten and looked up again.
 const THREADS_MAX: usize = 1 << 14;
 
@@ -46,7 +50,7 @@ pub struct Processes {
 #[derive(Debug)]
 struct Watched {
     id: ProcessId,
-    pidfd: OwnedFd,
+    pidfd: Arc<OwnedFd>,
 }
 
 impl Processes {
@@ -56,12 +60,12 @@ impl Processes {
 
     /// An empty table. Raises the limit on open files as far as it may, since each entry is one.
     pub fn new() -> io::Result<Self> {
-        let files = getrlimit(Resource::Nofile).maximum;
-        setrlimit(Resource::Nofile, Rlimit { current: files, maximum: files })?;
+        let files = raise_descriptor_limit()?;
+        let reserve = (files / 4).max(RESERVE_MIN).min(files / 2);
         Ok(Self {
             exits: epoll::create(epoll::CreateFlags::CLOEXEC)?,
             by_pid: FxHashMap::default(),
-            capacity: files.map_or(PROCESSES_MAX, |files| PROCESSES_MAX.min(files / 2)) as usize,
+            capacity: PROCESSES_MAX.min(files - reserve),
             pid_of_thread: FxHashMap::default(),
             ended: Vec::new(),
         })
@@ -90,6 +94,11 @@ impl Processes {
         // If the table is full, assume that the process is alive.
         process == Self::UNKNOWN
             || self.by_main_thread(process.pid).map_or(true, |found| found == Some(process))
+    }
+
+    /// The pidfd of a process that is being watched.
+    pub fn pidfd(&self, process: ProcessId) -> Option<Arc<OwnedFd>> {
+        self.by_pid.get(&process.pid).filter(|it| it.id == process).map(|it| it.pidfd.clone())
     }
 
     /// Processes that have ended, each reported once. Never waits. If many have, the descriptor
@@ -129,7 +138,7 @@ impl Processes {
         let key = epoll::EventData::new_u64(pid.into());
         epoll::add(&self.exits, &pidfd, key, epoll::EventFlags::IN).map_err(|_| Errno::ENFILE)?;
         let id = ProcessId { pid, started };
-        self.by_pid.insert(pid, Watched { id, pidfd });
+        self.by_pid.insert(pid, Watched { id, pidfd: pidfd.into() });
         Ok(Some(id))
     }
 
@@ -153,7 +162,15 @@ pub fn pid(id: u32) -> Option<Pid> {
     Pid::from_raw(id.try_into().ok()?)
 }
 
-fn is_alive(pidfd: &OwnedFd) -> bool {
+/// Raises this process's limit on open files as far as it may, and returns the limit.
+pub fn raise_descriptor_limit() -> io::Result<usize> {
+    let files = getrlimit(Resource::Nofile).maximum;
+    setrlimit(Resource::Nofile, Rlimit { current: files, maximum: files })?;
+    Ok(files.map_or(usize::MAX, |files| files as usize))
+}
+
+/// Whether the process behind a pidfd has yet to exit.
+pub fn is_alive(pidfd: &OwnedFd) -> bool {
     poll(&mut [PollFd::new(pidfd, PollFlags::IN)], Some(&NO_WAIT)) != Ok(1)
 }
 

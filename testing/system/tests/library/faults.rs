@@ -32,9 +32,9 @@ pub fn primed(path: &Path) -> File {
 pub fn wait_for_permit(cluster: &Cluster) {
     let config = emberfs_admin::Config::load(&cluster.node_dir(1).join("config.toml")).unwrap();
     let socket = UnixStream::connect(config.runtime_dir().join(SOCKET)).unwrap();
-    let (.., control) = wait_for("a handshake", || Handshake::receive(socket.as_fd())).unwrap();
+    let (_, files) = wait_for("a handshake", || Handshake::receive(socket.as_fd())).unwrap();
     let (control, mut file) =
-        (ControlView::map(control.as_fd()).unwrap(), create(&cluster.mount(1).join("probe")));
+        (ControlView::map(files.control.as_fd()).unwrap(), create(&cluster.mount(1).join("probe")));
     file.write_all(b"probe").unwrap();
     wait_for("a permit", || control.permit(VolumeId::ROOT, emberfs_shm::now())).unwrap();
 }

@@ -1,45 +1,77 @@
 //! A user who asks for more of the node than its share.
 
 use std::fs;
-use std::io::{self, Read, Write};
+use std::os::fd::AsFd;
 use std::os::unix::net::UnixStream;
 
-use emberfs_shm::SOCKET;
-use emberfs_types::ShardId;
+use emberfs_harness::{Cluster, deliver};
+use emberfs_shm::{ExecCookie, Handshake, SOCKET, Sender};
+use emberfs_shm_server::Fallback;
 use rustix::mount::mount_bind;
+use rustix::net::{RecvFlags, recv};
+use rustix::process::{Resource, Rlimit, setrlimit};
 
+use crate::crowd::{Crowd, status};
 use crate::privileges::become_nobody;
-use crate::{Child, check_alone_raw as check_alone, in_child, is_root, served};
+use crate::{
+    REAL, builder, check_alone_raw as check_alone, errno, in_child, is_preloaded, is_root,
+    open_to_all, served, wait_until_served,
+};
+
+/// Runs a test on a cluster whose processes may each have only so many descriptors.
+fn check_with_descriptors(limit: u64, test: impl FnOnce(&Cluster)) {
+    if is_root() && is_preloaded(REAL, |_| Vec::new()) {
+        setrlimit(Resource::Nofile, Rlimit { current: Some(limit), maximum: Some(limit) }).unwrap();
+        let cluster = open_to_all(builder());
+        cluster.wait_until_healthy().unwrap();
+        wait_until_served(&cluster.mount(1), || drop(fs::metadata(cluster.mount(1).join("none"))));
+        test(&cluster);
+    }
+}
 
 #[test]
-fn a_user_that_takes_every_channel_it_can_leaves_some_for_others() {
-    check_alone(|cluster| {
-        if !is_root() {
-            return;
-        }
+fn a_user_that_takes_every_channel_it_can_leaves_some_for_others_and_is_reported() {
+    check_with_descriptors(1500, |cluster| {
         let config = emberfs_admin::Config::load(&cluster.node_dir(1).join("config.toml")).unwrap();
         let (socket, mount) = (config.runtime_dir().join(SOCKET), cluster.mount(1));
-        let ((mut reports, report), (ends, mut end)) = (io::pipe().unwrap(), io::pipe().unwrap());
         let hoard = |_| {
-            let child = Child::fork(|| {
-                become_nobody();
-                let mut sockets = [(); 8].map(|()| UnixStream::connect(&socket).unwrap());
+            become_nobody();
+            let connect = |()| {
+                let socket = UnixStream::connect(&socket).unwrap();
                 // A handshake, or the end of a socket that was refused.
-                for socket in &mut sockets {
-                    _ = socket.read(&mut [0]);
-                }
-                (&report).write_all(&[0]).and_then(|()| (&ends).read_exact(&mut [0])).unwrap();
-            });
-            reports.read_exact(&mut [0]).unwrap();
-            child
+                _ = recv(&socket, &mut [0], RecvFlags::PEEK);
+                let (handshake, files) = Handshake::receive(socket.as_fd())?;
+                Some((ExecCookie::new(handshake.channel), Sender::map(files.log.as_fd())))
+            };
+            std::mem::forget([(); 8].map(connect));
         };
-        let hoarders: Vec<_> = (0..162).map(hoard).collect();
+        let hoarders = Crowd::gather(162, hoard, |_| ());
         in_child(|| {
             fs::metadata(&mount).unwrap();
             served(&mount, || fs::symlink_metadata(mount.join("none")).unwrap_err());
         });
-        end.write_all(&vec![0; hoarders.len()]).unwrap();
-        hoarders.into_iter().for_each(Child::wait);
+        let status = status(&mount);
+        assert!(status.library.fallbacks.contains_key(&Fallback::Channels));
+        assert!(status.problems().iter().any(|it| it.what.contains(Fallback::Channels.advice())));
+        hoarders.dismiss();
+    });
+}
+
+#[test]
+fn more_processes_than_descriptors_are_refused_and_the_node_goes_on() {
+    check_with_descriptors(1000, |cluster| {
+        let (mount, daemon) = (cluster.mount(1), cluster.pid(1).unwrap());
+        let look = |_| {
+            let found = errno(fs::metadata(mount.join("none")));
+            assert!(matches!(found, libc::ENOENT | libc::ENFILE), "{found}");
+        };
+        let crowd = Crowd::gather(1000, look, |_| ());
+        assert!(status(&mount).library.fallbacks.contains_key(&Fallback::Resources));
+        for number in 0..200 {
+            deliver(&mount.join(number.to_string()), &vec![7; 100_000]).unwrap();
+        }
+        crowd.dismiss();
+        assert_eq!(cluster.pid(1).unwrap(), daemon, "{}", cluster.logs());
     });
 }
 
@@ -68,36 +100,5 @@ fn the_mounts_of_a_namespace_that_anyone_can_make_are_not_read() {
         // To read the table after each change would take 35 MB.
         let read = bytes_read() - before;
         assert!(read < 1 << 20, "the daemon read {read} bytes");
-    });
-}
-
-#[test]
-fn channels_to_one_shard_do_not_count_against_another() {
-    check_alone(|cluster| {
-        let config = emberfs_admin::Config::load(&cluster.node_dir(1).join("config.toml")).unwrap();
-        let connect = |shard: ShardId| {
-            let path = config.runtime_dir().join([SOCKET, shard.suffix()].concat());
-            let mut socket = UnixStream::connect(path).unwrap();
-            // A socket that is refused ends without a handshake.
-            (socket.read(&mut [0]).unwrap() == 1).then_some(socket)
-        };
-        let ((mut reports, report), (ends, mut end)) = (io::pipe().unwrap(), io::pipe().unwrap());
-        let mut accepted = 0;
-        let work = |_| {
-            let child = Child::fork(|| {
-                let sockets: Vec<_> = ShardId::all().filter_map(connect).collect();
-                (&report).write_all(&[sockets.len() as u8]).unwrap();
-                (&ends).read_exact(&mut [0]).unwrap();
-            });
-            let mut count = [0];
-            reports.read_exact(&mut count).unwrap();
-            accepted += usize::from(count[0]);
-            child
-        };
-        // One user can have 1,120 channels in a shard, and these take 1,350 in all.
-        let workers: Vec<_> = (0..150).map(work).collect();
-        end.write_all(&vec![0; workers.len()]).unwrap();
-        workers.into_iter().for_each(Child::wait);
-        assert_eq!(accepted, 150 * ShardId::COUNT);
     });
 }

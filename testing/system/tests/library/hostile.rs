@@ -1,10 +1,11 @@
 //! A process that speaks to its node by itself, and lies.
 
 mod cache;
+mod credentials;
 
 use std::fs::{self, File};
 use std::io::{self, IoSlice, Read, Write};
-use std::os::fd::{AsFd, AsRawFd};
+use std::os::fd::{AsFd, AsRawFd, OwnedFd};
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::os::unix::net::UnixStream;
@@ -16,8 +17,9 @@ use std::{env, ffi, thread};
 
 use emberfs_harness::{Cluster, Signal, wait_for};
 use emberfs_shm::{
-    Attributes, ExecCookie, FileCall, Generation, Handshake, Hints, LockProbe, OpenId, Outcome,
-    PathCall, Probe, READ_MAX, Request, SOCKET, Sender, Start, WriteToken, fd_passing,
+    Attributes, Bell, ChannelFiles, ExecCookie, FileCall, Generation, Handshake, Hints, LockProbe,
+    OpenId, Outcome, PathCall, Probe, READ_MAX, Request, SOCKET, Sender, Start, WriteToken,
+    fd_passing,
 };
 use emberfs_types::{Epoch, FileId, LockMode};
 use rand::rngs::SmallRng;
@@ -35,7 +37,8 @@ use crate::{
 };
 
 struct Liar {
-    socket: UnixStream,
+    socket: OwnedFd,
+    bell: Bell,
     channel: u32,
     log: File,
     sender: Sender,
@@ -47,13 +50,13 @@ impl Liar {
         let connected = || {
             let socket = UnixStream::connect(&scene.socket).unwrap();
             rustix::net::recv(&socket, &mut [0], RecvFlags::PEEK).unwrap();
-            Handshake::receive(socket.as_fd()).map(|handshake| (socket, handshake))
+            Handshake::receive(socket.as_fd())
         };
-        let (socket, (Handshake { channel, .. }, log, _)) =
+        let (Handshake { channel, bell, .. }, ChannelFiles { log, socket, .. }) =
             wait_for("a channel", connected).unwrap();
         let (sender, cookie) =
             (Sender::map(log.as_fd()).unwrap(), ExecCookie::new(channel).unwrap());
-        let liar = Self { socket, channel, sender, log: log.into(), cookie };
+        let liar = Self { socket, bell, channel, sender, log: log.into(), cookie };
         let _ = rustix::fs::stat(liar.name(&scene.mount));
         liar
     }
@@ -76,7 +79,8 @@ impl Liar {
     }
 
     fn ring(&self) {
-        let _ = send(&self.socket, &[0], SendFlags::NOSIGNAL | SendFlags::DONTWAIT);
+        let _ =
+            send(&self.socket, &self.bell.datagram(), SendFlags::NOSIGNAL | SendFlags::DONTWAIT);
     }
 
     fn ask(&self, request: Request, payload: &[u8]) -> Outcome {
@@ -95,6 +99,21 @@ impl Liar {
         (wait_for("an answer", answered).unwrap(), waiter.read_batch(&mut vec![0; READ_MAX]).into())
     }
 
+    /// Logs a write, whatever the node has revoked. A call comes first, since an idle log takes none.
+    fn log(&self, write: &Request, data: &[u8]) {
+        let is_logged = || {
+            let (file, open) = (FileId::ROOT, OpenId(0));
+            let call =
+                self.sender.ask(&Request::File { file, open, call: FileCall::Stat }, &[]).unwrap();
+            self.ring();
+            while call.outcome().is_none() {
+                call.sleep(Duration::from_secs(1));
+            }
+            self.sender.log(write, &[IoSlice::new(data)], call.published.generation).ok()
+        };
+        wait_for("the write to be logged", is_logged).unwrap();
+    }
+
     fn open(&self, path: &str, flags: i32) -> Option<(FileId, OpenId)> {
         match self
             .ask(on_path(Start::Mount, PathCall::Open { flags, mode: 0 }, NOBODY), path.as_bytes())
@@ -108,17 +127,16 @@ impl Liar {
     /// `act` and then writes to `report`.
     fn exec(self, shell: &Path, script: &str, mut report: impl Write, act: impl FnOnce(&Self)) {
         let ((mut ran, stdout), (stdin, _open)) = (io::pipe().unwrap(), io::pipe().unwrap());
-        let Self { socket, channel, log, sender, cookie } = self;
+        let Self { socket, bell, channel, log, sender, cookie } = self;
         std::mem::forget(cookie);
         drop(sender);
         Child::fork(|| {
             ran.read_exact(&mut [0]).unwrap();
             let (sender, cookie) =
                 (Sender::map(log.as_fd()).unwrap(), ExecCookie::new(channel).unwrap());
-            act(&Self { socket, channel, log, sender, cookie });
+            act(&Self { socket, bell, channel, log, sender, cookie });
             report.write_all(b"refused").unwrap();
         });
-        // The child's copy of the socket keeps the channel open.
         let script = format!("{script}; echo; read line || true");
         let error = Command::new(shell).args(["-pc", &script]).stdin(stdin).stdout(stdout).exec();
         panic!("{error}");
@@ -176,7 +194,10 @@ fn nobody_can_make_the_node_wait_by_giving_it_a_descriptor_to_close() {
         if fd_passing::refuse_descriptors(probe.as_fd()).is_err() {
             return;
         }
-        for name in [SOCKET, "admin.sock", "supervisor.sock", "events.sock"] {
+        let waker = Liar::connect(&scene).socket;
+        assert_eq!(errno(fd_passing::send(waker.as_fd(), b"x", [probe.as_fd()])), libc::EPERM);
+        // The node hangs up on a channel's connection without reading it.
+        for name in ["admin.sock", "supervisor.sock", "events.sock"] {
             let socket = UnixStream::connect(scene.socket.with_file_name(name)).unwrap();
             assert_eq!(errno(fd_passing::send(socket.as_fd(), b"x", [probe.as_fd()])), libc::EPERM);
         }
@@ -263,7 +284,7 @@ fn a_process_cannot_grow_its_log() {
 fn a_process_that_holds_the_lock_of_its_log_keeps_no_daemon_from_serving_or_ending() {
     check_alone(|cluster| {
         let scene = Scene::set(cluster);
-        let Liar { socket, log, .. } = Liar::connect(&scene);
+        let Liar { socket, bell, sender, log, .. } = Liar::connect(&scene);
         let notice = raw_open(&cluster.mount(3).join("notice"), OFlags::RDONLY);
         let (access, flags) = (libc::PROT_READ, libc::MAP_PRIVATE);
         let page =
@@ -276,7 +297,8 @@ fn a_process_that_holds_the_lock_of_its_log_keeps_no_daemon_from_serving_or_endi
             // The kernel takes the log's lock, and then waits for the paused node to give it the page.
             scope.spawn(|| log.write_at(page, 8192));
             thread::sleep(Duration::from_millis(100));
-            drop(socket);
+            sender.close();
+            send(&socket, &bell.datagram(), SendFlags::empty()).unwrap();
             thread::sleep(Duration::from_millis(500));
             let next = UnixStream::connect(&scene.socket).unwrap();
             let served = wait_for("a handshake", || Handshake::receive(next.as_fd()));
@@ -368,7 +390,7 @@ fn forged_requests_reach_nothing_that_the_kernel_would_deny() {
                 epoch: Epoch(1),
                 token: WriteToken(0),
             };
-            liar.sender.log(&logged, &[IoSlice::new(b"forged")], Generation(0)).unwrap();
+            liar.log(&logged, b"forged");
             liar.ring();
             wait_for("the log to be closed", || liar.sender.is_closed().then_some(())).unwrap();
         });
@@ -557,8 +579,7 @@ fn a_file_that_was_closed_is_out_of_reach_though_another_process_keeps_it_open()
 
             assert_eq!(on(READ), Outcome::Unproven);
             let write = Request::Logged { file, open, offset: 0, epoch: Epoch(1), token };
-            let log = |it| liar.sender.log(&write, &[IoSlice::new(b"forged")], Generation(it));
-            assert!((0..200).any(|generation| log(generation).is_ok()));
+            liar.log(&write, b"forged");
             // Its answer shows that the node has taken the write.
             assert_eq!(on(READ), Outcome::Unproven);
         });

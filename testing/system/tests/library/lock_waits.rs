@@ -2,12 +2,16 @@
 
 use std::ffi::c_int;
 use std::fs::{self, File};
+use std::io::{Read, Write};
 use std::os::fd::{AsRawFd, BorrowedFd};
+use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::process::Command;
 use std::sync::atomic::{AtomicI32, AtomicUsize, Ordering::SeqCst};
+use std::time::Duration;
 use std::{io, mem, ptr};
 
+use emberfs_harness::wait_for;
 use emberfs_system::EMBERFS;
 use rustix::fs::{FlockOperation, OFlags, fcntl_lock};
 
@@ -123,4 +127,32 @@ fn a_thread_that_waits_for_a_lock_can_be_cancelled() {
 #[test]
 fn a_thread_that_keeps_writing_can_be_cancelled() {
     check_program("write");
+}
+
+#[test]
+fn a_wait_that_another_threads_exec_has_ended_gets_no_lock() {
+    check(|dir, other| {
+        let holder = raw_open(&other.join("file"), OFlags::RDWR | OFlags::CREATE);
+        fcntl_lock(&holder, FlockOperation::LockExclusive).unwrap();
+        let ((stdin, open), (mut ran, stdout)) = (io::pipe().unwrap(), io::pipe().unwrap());
+        let child = crate::Child::fork(|| {
+            let file = File::options().write(true).open(dir.join("file")).unwrap();
+            assert_eq!(unsafe { libc::fcntl(file.as_raw_fd(), libc::F_SETFD, 0) }, 0);
+            std::thread::spawn(move || lockf(&file, libc::F_LOCK));
+            std::thread::sleep(Duration::from_millis(200));
+            let error = Command::new("sh")
+                .args(["-c", "echo; read line"])
+                .stdin(stdin)
+                .stdout(stdout)
+                .exec();
+            panic!("{error}");
+        });
+        ran.read_exact(&mut [0]).unwrap();
+        fcntl_lock(&holder, FlockOperation::Unlock).unwrap();
+        std::thread::sleep(Duration::from_millis(100));
+        wait_for("the lock", || fcntl_lock(&holder, FlockOperation::NonBlockingLockExclusive).ok())
+            .unwrap();
+        (&open).write_all(b"\n").unwrap();
+        child.wait();
+    });
 }

@@ -8,6 +8,7 @@
 
 mod cache;
 mod corners;
+mod crowd;
 mod descriptors;
 mod differences;
 mod directories;

@@ -77,6 +77,24 @@ fn a_lost_write_is_found_behind_calls_that_the_last_daemon_had_served() {
 }
 
 #[test]
+fn a_crash_fences_only_the_logs_that_had_unanswered_changes() {
+    check_alone_with(LAZY, builder(), |cluster| {
+        let volume = cluster.mount(1).join("volume");
+        cluster.emberfs(&[&"volume", &"create", &"--primary=1", &volume]).unwrap();
+        cluster.wait_until_healthy().unwrap();
+        wait_for_permit(cluster);
+        let (spared, struck) =
+            (primed(&volume.join("file")), primed(&cluster.mount(1).join("file")));
+        signal(cluster.pid(1).unwrap(), Signal::STOP);
+        // If a slow machine has let the permit run out, this fails instead, and fences the same.
+        _ = struck.write_all_at(b" lost", 6);
+        restart(cluster);
+        assert_eq!(errno(struck.write_all_at(b" later", 11)), libc::EIO);
+        spared.write_all_at(b" later", 6).and_then(|()| spared.sync_all()).unwrap();
+    });
+}
+
+#[test]
 fn an_append_that_the_last_daemon_made_is_not_made_again() {
     check_alone_with(LAZY, builder(), |cluster| {
         let [first, second] = volumes_of_one_shard(cluster);

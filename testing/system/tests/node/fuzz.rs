@@ -312,7 +312,9 @@ fn fuzz(is_primary: bool) {
 
     // Probes count only if they come from the owner of the channel that they name.
     let channel = UnixStream::connect(config(&cluster, 3).runtime_dir().join(SOCKET)).unwrap();
-    let (handshake, ..) = wait_for("a handshake", || Handshake::receive(channel.as_fd())).unwrap();
+    let (handshake, files) =
+        wait_for("a handshake", || Handshake::receive(channel.as_fd())).unwrap();
+    let _log = emberfs_shm::Sender::map(files.log.as_fd()).unwrap();
 
     // The supervisor's remaining child has lookups of its own.
     let children = format!("/proc/{supervisor}/task/{supervisor}/children");

@@ -254,10 +254,7 @@ impl Shard {
         for event in epoll::wait(&self.epoll, &mut ready, Some(&Timespec::default()))?.0 {
             match event.data.u64() {
                 token::WAKE => {}
-                token::LIBRARY => {
-                    let identify = |pid| self.common.mount.processes().identify(pid);
-                    self.library.handle_sockets(self.common.version.get(), identify);
-                }
+                token::LIBRARY => self.library.handle_sockets(),
                 token => self.net.ready(token, event.flags, now(), &mut self.messages),
             }
         }
@@ -405,7 +402,8 @@ impl Shard {
                         }
                     }
                     Output::FindAncestors(process) => {
-                        if let Some(pids) = emberfs_host::ancestors(process.pid) {
+                        let known = self.library.take_ancestors(process);
+                        if let Some(pids) = known.or_else(|| emberfs_host::ancestors(process.pid)) {
                             self.engine.handle_ancestors(process, pids);
                         }
                     }

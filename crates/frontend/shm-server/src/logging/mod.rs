@@ -6,7 +6,7 @@
 //! | --- | --- | --- | --- |
 //! | a [permit](permits) | one volume and epoch, for all processes | while the engine has one, and somebody writes | by clearing it on the control page |
 //! | a [`WriteToken`] | one process and file | with the reply to a write, a create or an `fsync`, once the engine [agrees](Source::allow_logging) and the intent file names the file | never: it only proves a right to write |
-//! | the log's generation | all tokens of one log | with each token | by advancing it |
+//! | the log's generation | all tokens of one log | with each token | by advancing it, also when the log goes idle |
 //!
 //! Publishing a record fails atomically if the generation has advanced. So a revocation divides the log
 //! into writes that must be honoured, and none after them. The process's side of the rule is the
@@ -41,7 +41,9 @@ impl Server {
     ) {
         let revoked = self.permits.refresh(&self.control, self.now, permit);
         if !revoked.is_empty() {
-            self.channels.values_mut().for_each(|channel| channel.revoke_permits(&revoked));
+            for id in &self.polling.awake {
+                self.channels.get_mut(id).expect("it is awake").revoke_permits(&revoked);
+            }
         }
     }
 
@@ -100,9 +102,9 @@ impl Server {
         self.by_process.get(&process).into_iter().flatten().map(revoke).collect()
     }
 
-    /// Makes every process wait for its next write to each file.
+    /// Makes every process wait for its next write to each file. An idle log has no tokens.
     pub fn stop_logging(&self) {
-        self.channels.values().for_each(|channel| channel.log.receiver.revoke());
+        self.polling.awake.iter().for_each(|id| self.channels[id].log.receiver.revoke());
     }
 
     /// Lets a process log writes to an open file. Unless the engine has allowed that, the token is
@@ -131,6 +133,7 @@ impl Server {
         }
         let token = self.logs.write_token(process, file);
         let channel = self.channels.get_mut(&id).expect("a channel outlives its calls");
+        channel.changed = self.now;
         channel.intend_writes(file, token, &self.open_files.loggers);
         token
     }
@@ -197,20 +200,25 @@ impl Channel {
     /// Names a file in the log's intent file, since the process is about to get a token for it. If
     /// there is no room for that, the token is revoked.
     fn intend_writes(&mut self, file: FileId, token: WriteToken, loggers: &Loggers) {
-        if self.log.intents.add(file, token).is_err() {
+        let add = |log: &mut Log| log.intents.make().and_then(|it| it.add(file, token)).is_ok();
+        if !add(&mut self.log) {
             self.trim_intents(loggers);
-            if self.log.intents.add(file, token).is_err() {
+            if !add(&mut self.log) {
                 self.log.receiver.revoke();
             }
         }
     }
 
+    /// Whether the process may have a token.
+    pub fn may_log(&mut self) -> bool {
+        self.log.intents.get().is_some_and(|intents| !intents.is_empty())
+    }
+
     /// Takes the files that the process has closed out of the intent file, if no write is unanswered.
     pub fn trim_intents(&mut self, loggers: &Loggers) {
-        let Log { receiver, intents, .. } = &mut self.log;
-        let is_open = |file| !receiver.is_closing() && loggers.includes(file, self.process);
-        if receiver.has_settled_writes() && intents.retain(is_open).is_err() {
-            receiver.close();
+        let Log { receiver, intents } = &mut self.log;
+        if let Some(intents) = intents.get().filter(|_| receiver.has_settled_writes()) {
+            intents.retain(|file| !receiver.is_closing() && loggers.includes(file, self.process));
         }
     }
 }

@@ -7,7 +7,7 @@ use std::os::unix::net::UnixStream;
 use std::sync::atomic::Ordering::SeqCst;
 
 use emberfs_harness::wait_for;
-use emberfs_shm::{ControlView, FileCall, Handshake, PathCall, Request, Start};
+use emberfs_shm::{ChannelFiles, ControlView, FileCall, Handshake, PathCall, Request, Start};
 use emberfs_types::Name;
 
 use super::{Liar, Scene, check_alone, on_path};
@@ -70,7 +70,7 @@ fn the_control_page_cannot_be_written_and_does_not_say_which_file_has_changed() 
         fs::write(&path, "").unwrap();
         for _ in 0..2 {
             let socket = UnixStream::connect(&scene.socket).unwrap();
-            let (.., page) =
+            let (_, ChannelFiles { control: page, .. }) =
                 wait_for("a handshake", || Handshake::receive(socket.as_fd())).unwrap();
             let reopened =
                 File::options().write(true).open(format!("/proc/self/fd/{}", page.as_raw_fd()));

@@ -1,0 +1,186 @@
+//! Decides which logs are polled, so that a shard's work grows with its calls and not with its processes.
+//!
+//! A log is polled while it has a call, for a moment afterwards, and while its process may log writes.
+//! Every other log is idle: it takes no logged write, and its process rings the doorbell after adding
+//! anything else. So R9 never rests on the doorbell, which any process can tamper with.
+//!
+//! A slow sweep visits every channel. It finds the records whose bells were lost, and takes back what a
+//! channel has stopped using.
+
+use std::fs;
+use std::io;
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::os::unix::net::UnixDatagram;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use emberfs_shm::{Bell, Doorbell};
+use emberfs_types::{Instant, ShardId};
+
+use crate::Server;
+use crate::channel::{Channel, ChannelId};
+use crate::registrar::protect;
+
+/// The name of the socket that wakes the first shard.
+const SOCKET: &str = "wake.sock";
+/// The most bells that a turn takes from the bitmap, and from the socket.
+const BELLS_PER_TURN: usize = 64;
+
+/// A log is polled for this long after a record, since calls come in runs.
+const LINGER: Duration = Duration::from_millis(2);
+/// How often polled logs are checked for idleness and for removal.
+const REST_EVERY: Duration = Duration::from_millis(1);
+/// A process keeps its tokens for this long after its last write, unless `POLLED_MAX` logs are polled.
+const TOKENS_LAST: Duration = Duration::from_secs(2);
+const POLLED_MAX: usize = 64;
+
+/// The sweep visits each channel about this often, in steps of at most `SWEEP_STEP_MAX`.
+const SWEEP_PERIOD: Duration = Duration::from_secs(2);
+const SWEEP_STEP_MAX: usize = 128;
+/// After this long without a record, a channel loses its buffers, or is closed if no program has it.
+const ABANDONED_AFTER: Duration = Duration::from_secs(2);
+/// After this long without use, an intent file is removed, and so is a channel that is not needed.
+const UNUSED_AFTER: Duration = Duration::from_secs(10);
+
+pub struct Polling {
+    doorbell: Doorbell,
+    socket: UnixDatagram,
+    /// The channels whose logs are polled.
+    pub awake: Vec<ChannelId>,
+    by_bell: Vec<Option<ChannelId>>,
+    rest_at: Instant,
+    /// The next bell that the sweep visits, and when it last took a step.
+    sweep: (usize, Instant),
+}
+
+impl Polling {
+    /// Also gives the doorbell's file and the path of its socket.
+    pub fn new(runtime_dir: &Path, shard: ShardId) -> io::Result<(Self, OwnedFd, PathBuf)> {
+        let path = runtime_dir.join([SOCKET, shard.suffix()].concat());
+        _ = fs::remove_file(&path);
+        let (socket, (doorbell, file)) = (UnixDatagram::bind(&path)?, Doorbell::new()?);
+        socket.set_nonblocking(true)?;
+        // Processes get sockets that are connected already.
+        protect(socket.as_fd(), &path, 0o600)?;
+        let (awake, by_bell, rest_at, sweep) = Default::default();
+        Ok((Self { doorbell, socket, awake, by_bell, rest_at, sweep }, file, path))
+    }
+
+    pub fn is_ringing(&self) -> bool {
+        self.doorbell.is_ringing()
+    }
+
+    pub fn assign(&mut self, bell: Bell, channel: Option<ChannelId>) {
+        self.by_bell.resize(self.by_bell.len().max(bell.index() + 1), None);
+        self.by_bell[bell.index()] = channel;
+    }
+
+    fn owner(&self, bell: Bell) -> Option<ChannelId> {
+        *self.by_bell.get(bell.index())?
+    }
+}
+
+impl AsFd for Server {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.polling.socket.as_fd()
+    }
+}
+
+impl Server {
+    /// Takes the bells that processes have rung through their sockets.
+    pub fn handle_sockets(&mut self) {
+        let mut datagram = [0; _];
+        for _ in 0..BELLS_PER_TURN {
+            let Ok(_) = self.polling.socket.recv(&mut datagram) else { return };
+            self.answer_bell(Bell::from_datagram(datagram));
+        }
+    }
+
+    pub(crate) fn answer_doorbell(&mut self) {
+        for _ in 0..BELLS_PER_TURN {
+            let Some(bell) = self.polling.doorbell.take() else { return };
+            self.answer_bell(bell);
+        }
+    }
+
+    fn answer_bell(&mut self, bell: Bell) {
+        if self.polling.owner(bell).is_none() {
+            self.adopt_arrivals();
+        }
+        if let Some(id) = self.polling.owner(bell).filter(|id| self.channels[id].needs_waking()) {
+            self.wake(id);
+        }
+    }
+
+    pub(crate) fn wake(&mut self, id: ChannelId) {
+        if self.channel(id).wake() {
+            self.polling.awake.push(id);
+        }
+    }
+
+    /// Stops polling the logs that no longer need it, and removes those that are finished.
+    pub(crate) fn rest_logs(&mut self) {
+        let now = self.now;
+        if now < self.polling.rest_at {
+            return;
+        }
+        self.polling.rest_at = now + REST_EVERY;
+        let mut awake = std::mem::take(&mut self.polling.awake);
+        let tokens_last = if awake.len() > POLLED_MAX { LINGER } else { TOKENS_LAST };
+        awake.retain(|&id| {
+            let receiver = &self.channels[&id].log.receiver;
+            if receiver.is_closed() && !receiver.is_closing() {
+                self.close(id);
+            }
+            let channel = self.channels.get_mut(&id).expect("only channels that exist are awake");
+            if channel.log.receiver.is_finished() {
+                self.remove(id);
+                return false;
+            }
+            if now - channel.used < LINGER {
+                return true;
+            }
+            channel.trim_intents(&self.open_files.loggers);
+            (channel.may_log() && now - channel.changed < tokens_last) || !channel.go_idle()
+        });
+        self.polling.awake.append(&mut awake);
+    }
+
+    pub(crate) fn sweep(&mut self) {
+        let ((first, stepped), bells) = (self.polling.sweep, self.polling.by_bell.len());
+        let share = (self.now - stepped).min(SWEEP_PERIOD).as_millis() * bells as u128;
+        let count = SWEEP_STEP_MAX.min(share.div_ceil(SWEEP_PERIOD.as_millis()) as usize);
+        self.polling.sweep = ((first + count) % bells.max(1), self.now);
+        let is_crowded = self.node.roster.is_crowded();
+        for index in (first..first + count).map(|index| index % bells) {
+            if let Some(id) = self.polling.by_bell[index] {
+                self.visit(id, is_crowded);
+            }
+        }
+    }
+
+    fn visit(&mut self, id: ChannelId, is_crowded: bool) {
+        let channel: &mut Channel =
+            self.channels.get_mut(&id).expect("a bell goes with its channel");
+        if channel.needs_waking() {
+            return self.wake(id);
+        }
+        let unused = self.now - channel.used;
+        channel.authenticator.lock().release_descriptors(self.now);
+        if unused >= ABANDONED_AFTER {
+            channel.drop_buffers();
+        }
+        if channel.is_idle() && self.now - channel.changed >= UNUSED_AFTER {
+            channel.log.intents.remove();
+        }
+        // Most processes have a channel to the root's shard only because they asked it the way.
+        let is_spare = (is_crowded || channel.has_only_redirected())
+            && unused >= UNUSED_AFTER
+            && self.open_files.count(channel.process) == 0;
+        let (is_attached, waits) = (channel.log.receiver.is_attached(), channel.waits_for_lock());
+        if is_spare || (unused >= ABANDONED_AFTER && (!is_attached || (waits && self.has_left(id))))
+        {
+            self.close(id);
+        }
+    }
+}

@@ -1,0 +1,193 @@
+//! The registrar: a thread for each shard, which gives new processes their channels.
+//!
+//! Making a channel takes many system calls, so no engine thread does it. The shard is sent a channel
+//! before its process is, and so knows it by the time of the process's first record or probe.
+
+use std::fs::{self, Permissions};
+use std::io;
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::os::unix::fs::PermissionsExt;
+use std::os::unix::net::{UnixDatagram, UnixListener};
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, mpsc};
+use std::thread;
+use std::time::Duration;
+
+use emberfs_host::{FailStop, Processes};
+use emberfs_shm::{ChannelFiles, Handshake, SOCKET, fd_passing};
+use emberfs_types::{ProcessId, ShardId};
+use rustix::net::{RecvFlags, Shutdown, recv, shutdown};
+use tracing::{debug, warn};
+
+use crate::channel::Channel;
+use crate::credentials::Host;
+use crate::logs::LogFactory;
+use crate::shares::{Shares, Tenant};
+use crate::status::program_name;
+use crate::{Fallback, NodeWide, sys};
+
+/// Accepting one user's processes may take `1 / TIME_SHARE` of a registrar's time.
+const TIME_SHARE: u32 = 2;
+/// How long to wait for descriptors to become free.
+const SHORTAGE_PAUSE: Duration = Duration::from_millis(10);
+
+/// Everything that a shard's registrar needs.
+pub struct Registrar {
+    pub shard: ShardId,
+    pub node: Arc<NodeWide>,
+    pub host: Host,
+    pub logs: LogFactory,
+    pub fail_stop: FailStop,
+    pub control: OwnedFd,
+    pub doorbell: OwnedFd,
+    /// The path of the socket that wakes the shard.
+    pub waker: PathBuf,
+}
+
+/// The shard's end. Dropping it ends the thread.
+pub struct Arrivals {
+    channels: mpsc::Receiver<Box<Channel>>,
+    listener: Option<Arc<UnixListener>>,
+}
+
+impl Arrivals {
+    pub fn take(&self) -> Option<Box<Channel>> {
+        self.channels.try_recv().ok()
+    }
+
+    /// Refuses further connections. Channels that are being made still arrive.
+    pub fn stop(&mut self) {
+        if let Some(listener) = self.listener.take() {
+            _ = shutdown(&listener, Shutdown::Read);
+        }
+    }
+
+    pub const fn is_stopped(&self) -> bool {
+        self.listener.is_none()
+    }
+}
+
+impl Drop for Arrivals {
+    fn drop(&mut self) {
+        self.stop();
+    }
+}
+
+/// Lets nobody send a descriptor to the socket at `path`, and lets `mode` say who may reach it.
+pub fn protect(socket: BorrowedFd, path: &Path, mode: u32) -> io::Result<()> {
+    if let Err(error) = fd_passing::refuse_descriptors(socket) {
+        let path = path.display();
+        warn!("before Linux 6.16, whoever can reach {path} can stall the node: {error}");
+    }
+    fs::set_permissions(path, Permissions::from_mode(mode))
+}
+
+impl Registrar {
+    pub fn start(self, runtime_dir: &Path) -> io::Result<Arrivals> {
+        let path = runtime_dir.join([SOCKET, self.shard.suffix()].concat());
+        // The supervisor has the directory locked, so whatever is there is a dead daemon's.
+        _ = fs::remove_file(&path);
+        let listener = Arc::new(UnixListener::bind(&path)?);
+        // A channel allows nothing until the kernel has identified its process.
+        protect(listener.as_fd(), &path, 0o666)?;
+        // The roster bounds this queue.
+        let ((shard, channels), own) = (mpsc::channel(), listener.clone());
+        thread::Builder::new().name("registrar".into()).spawn(move || self.run(&own, &shard))?;
+        Ok(Arrivals { channels, listener: Some(listener) })
+    }
+
+    fn run(self, listener: &Arc<UnixListener>, shard: &mpsc::Sender<Box<Channel>>) {
+        let mut shares = Shares::new(TIME_SHARE);
+        loop {
+            let accepted = listener.accept();
+            if Arc::strong_count(listener) == 1 {
+                return;
+            }
+            let refusal = match accepted {
+                Ok((socket, _)) => self.register(socket.as_fd(), &mut shares, shard).err(),
+                Err(error) if error.kind() == io::ErrorKind::InvalidInput => return,
+                Err(_) => {
+                    thread::sleep(SHORTAGE_PAUSE);
+                    Some(Fallback::Resources)
+                }
+            };
+            if let Some(reason) = refusal {
+                debug!(
+                    reason = reason.label(),
+                    "a process gets no channel, and will use the mount"
+                );
+                self.node.fallbacks.note(reason);
+            }
+            shares.tidy(emberfs_shm::now());
+        }
+    }
+
+    fn register(
+        &self,
+        socket: BorrowedFd,
+        shares: &mut Shares,
+        shard: &mpsc::Sender<Box<Channel>>,
+    ) -> Result<(), Fallback> {
+        let peer = fd_passing::peer(socket).map_err(shortage)?;
+        let pid =
+            Some(peer.pid.cast_unsigned()).filter(|&it| it != 0).ok_or(Fallback::Namespace)?;
+        let Some((process, pidfd)) = self.identify(pid, socket)? else { return Ok(()) };
+        if matches!(recv(socket, &mut [0], RecvFlags::DONTWAIT | RecvFlags::PEEK), Ok((0, _))) {
+            return Err(Fallback::Busy);
+        }
+        let tenant = self.host.tenant(process, peer.uid);
+        let admit = || self.admit(socket, (process, pidfd), tenant, shard);
+        shares.spend(tenant, admit).ok_or(Fallback::Busy)?
+    }
+
+    /// The process that has connected, and its pidfd, unless it is gone.
+    fn identify(
+        &self,
+        pid: u32,
+        socket: BorrowedFd,
+    ) -> Result<Option<(ProcessId, Arc<OwnedFd>)>, Fallback> {
+        let Ok(started) = sys::peer_started(socket) else { return Ok(None) };
+        let mut processes = emberfs_spin::lock(&self.node.processes);
+        let process = processes.identify(pid).map_err(shortage)?;
+        // The pid may have passed to another process while the connection was in the backlog.
+        let is_peer =
+            process != Processes::UNKNOWN && started.is_none_or(|it| it == process.started);
+        Ok(processes.pidfd(process).filter(|_| is_peer).map(|pidfd| (process, pidfd)))
+    }
+
+    fn admit(
+        &self,
+        socket: BorrowedFd,
+        (process, pidfd): (ProcessId, Arc<OwnedFd>),
+        tenant: Tenant,
+        shard: &mpsc::Sender<Box<Channel>>,
+    ) -> Result<(), Fallback> {
+        let seat = self.node.roster.take(self.shard, tenant).ok_or(Fallback::Channels)?;
+        // Each process has a socket of its own, so that none can shut another's down.
+        let waker = UnixDatagram::unbound().map_err(shortage)?;
+        waker.connect(&self.waker).map_err(shortage)?;
+        let (log, file) = self.logs.create(process, seat.id).map_err(shortage)?;
+        let (version, fail_stop) = ((self.node.version)(), self.fail_stop.covers(process.pid));
+        let (id, bell, now) = (seat.id, seat.bell, emberfs_shm::now());
+        let (authenticator, is_new) = self.node.authenticators.of(process, pidfd, tenant);
+        let mut channel = Box::new(Channel::new(process, seat, log, authenticator, now));
+        channel.program = program_name(process.pid);
+        channel.ancestors = is_new.then(|| emberfs_host::ancestors(process.pid)).flatten();
+        if shard.send(channel).is_ok() {
+            let files = ChannelFiles {
+                log: file.as_fd(),
+                control: self.control.as_fd(),
+                doorbell: self.doorbell.as_fd(),
+                socket: waker.as_fd(),
+            };
+            // If this fails, the shard finds that nobody has taken the channel.
+            _ = Handshake { version, channel: id.0, bell, fail_stop, now }.send(socket, &files);
+        }
+        Ok(())
+    }
+}
+
+fn shortage(error: impl std::fmt::Debug) -> Fallback {
+    debug!(?error, "cannot make a channel");
+    Fallback::Resources
+}

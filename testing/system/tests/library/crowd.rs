@@ -1,0 +1,226 @@
+//! Thousands of processes that are mostly idle, as on a mail server.
+
+use std::fs::{self, File};
+use std::io::{self, PipeReader, PipeWriter, Read, Write};
+use std::os::fd::AsFd;
+use std::os::unix::fs::FileExt;
+use std::os::unix::net::UnixStream;
+use std::path::{Path, PathBuf};
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::thread;
+use std::time::Duration;
+
+use emberfs_admin::{self as admin, Request, Response};
+use emberfs_harness::{Cluster, deliver, wait_for};
+use emberfs_shm::{ChannelFiles, Handshake, LOG_BYTES, SOCKET, Sender};
+use emberfs_shm_server::Fallback;
+use rustix::fs::{FallocateFlags, fallocate};
+use rustix::net::{SendFlags, send};
+
+use crate::privileges::become_nobody;
+use crate::{
+    Child, LAZY, builder, check_alone_with, errno, in_child, is_root, raw_contents, served,
+};
+
+/// Processes that sleep, and act only one at a time.
+pub struct Crowd {
+    members: Vec<Child>,
+    orders: PipeWriter,
+    reports: PipeReader,
+}
+
+impl Crowd {
+    const ACT: u8 = 0;
+    const END: u8 = 1;
+
+    /// Each member is given its number, for `join` at its start and for `act` when its turn comes.
+    pub fn gather(count: usize, join: impl Fn(usize), act: impl Fn(usize)) -> Self {
+        let ((mut reports, report), (turns, orders)) = (io::pipe().unwrap(), io::pipe().unwrap());
+        let start = |number| {
+            let child = Child::fork(|| {
+                let (mut order, mut step): (_, &dyn Fn(usize)) = ([Self::ACT], &join);
+                while order == [Self::ACT] {
+                    let done = std::panic::AssertUnwindSafe(|| step(number));
+                    (&report).write_all(&[std::panic::catch_unwind(done).is_ok().into()]).unwrap();
+                    // A pipe wakes the reader that has waited longest.
+                    (&turns).read_exact(&mut order).unwrap();
+                    step = &act;
+                }
+            });
+            expect_success(&mut reports);
+            child
+        };
+        Self { members: (0..count).map(start).collect(), orders, reports }
+    }
+
+    /// Gives out as many turns as there are members.
+    pub fn act(&mut self) {
+        for _ in &self.members {
+            self.orders.write_all(&[Self::ACT]).unwrap();
+            expect_success(&mut self.reports);
+        }
+    }
+
+    pub fn dismiss(mut self) {
+        for _ in &self.members {
+            self.orders.write_all(&[Self::END]).unwrap();
+            thread::sleep(Duration::from_micros(200));
+        }
+        self.members.into_iter().for_each(Child::wait);
+    }
+}
+
+fn expect_success(reports: &mut PipeReader) {
+    let mut report = [0];
+    reports.read_exact(&mut report).unwrap();
+    assert_eq!(report, [1], "a member has failed");
+}
+
+pub fn status(mount: &Path) -> admin::Status {
+    let Ok(Response::Status(status)) = admin::ask(mount, &Request::Status) else {
+        panic!("the node gave no status");
+    };
+    *status
+}
+
+fn runtime_dir(cluster: &Cluster) -> PathBuf {
+    admin::Config::load(&cluster.node_dir(1).join("config.toml")).unwrap().runtime_dir()
+}
+
+/// A channel that the library knows nothing of.
+fn connect(cluster: &Cluster) -> (Handshake, ChannelFiles<std::os::fd::OwnedFd>) {
+    let socket = UnixStream::connect(runtime_dir(cluster).join(SOCKET)).unwrap();
+    wait_for("a handshake", || Handshake::receive(socket.as_fd())).unwrap()
+}
+
+/// The descriptors of node 1's daemon, and the KiB of its process logs.
+fn footprint(cluster: &Cluster) -> [usize; 2] {
+    let daemon = cluster.pid(1).unwrap();
+    let maps = fs::read_to_string(format!("/proc/{daemon}/smaps")).unwrap();
+    let logs = maps.split("process-logs").skip(1).filter_map(|rest| rest.split_once("Rss:"));
+    let sizes = logs.map(|(_, rest)| rest.split_whitespace().next().unwrap().parse::<usize>());
+    [fs::read_dir(format!("/proc/{daemon}/fd")).unwrap().count(), sizes.map(Result::unwrap).sum()]
+}
+
+#[test]
+fn thousands_of_idle_processes_cost_little_and_reconnect_beside_mail() {
+    const COUNT: usize = 2000;
+    check_alone_with(LAZY, builder(), |cluster| {
+        if !is_root() {
+            return;
+        }
+        let (mount, volume) = (cluster.mount(1), cluster.mount(1).join("volume"));
+        cluster.emberfs(&[&"volume", &"create", &volume]).unwrap();
+        let before = footprint(cluster);
+        let poll = |number| {
+            let dir = if number % 2 == 0 { &mount } else { &volume };
+            assert_eq!(errno(fs::metadata(dir.join(format!("new-{number}")))), libc::ENOENT);
+        };
+        let mut crowd = Crowd::gather(COUNT, |number| (become_nobody(), poll(number)).1, poll);
+        crowd.act();
+        let is_small = || {
+            let [descriptors, memory] = footprint(cluster);
+            let has_few = descriptors <= before[0] + COUNT + COUNT / 10;
+            (has_few && memory <= before[1] + 32 * COUNT).then_some(())
+        };
+        wait_for("one descriptor and 32 KiB for each process", is_small).unwrap();
+        assert!(status(&mount).library.processes.len() > COUNT);
+        in_child(|| {
+            fs::metadata(&mount).unwrap();
+            served(&mount, || fs::symlink_metadata(mount.join("none")).unwrap_err());
+        });
+        assert_eq!(status(&mount).library.fallbacks, [].into());
+
+        let is_over = AtomicBool::new(false);
+        let delivered = thread::scope(|scope| {
+            let mail = scope.spawn(|| {
+                let numbers = (0..).take_while(|_| !is_over.load(Relaxed));
+                let paced = numbers.inspect(|_| thread::sleep(Duration::from_millis(5)));
+                paced.map(|it| deliver(&volume.join(it.to_string()), b"mail").unwrap()).count()
+            });
+            let reloaded = cluster.reload(1).and_then(|()| cluster.wait_until_healthy());
+            let are_back = || {
+                crowd.act();
+                (status(&mount).library.processes.len() > COUNT).then_some(())
+            };
+            let back = reloaded.and_then(|()| wait_for("every process to reconnect", are_back));
+            is_over.store(true, Relaxed);
+            back.unwrap();
+            mail.join().unwrap()
+        });
+        for number in 0..delivered {
+            assert_eq!(raw_contents(&cluster.mount(2).join(format!("volume/{number}"))), b"mail");
+        }
+        crowd.dismiss();
+    });
+}
+
+#[test]
+fn cleared_or_flooded_doorbells_only_delay() {
+    check_alone_with(LAZY, builder(), |cluster| {
+        let (mount, (_, files)) = (cluster.mount(1), connect(cluster));
+        let (doorbell, is_over) = (File::from(files.doorbell), AtomicBool::new(false));
+        for byte in [0, 0xff] {
+            is_over.store(false, Relaxed);
+            thread::scope(|scope| {
+                let mail = scope.spawn(|| {
+                    for number in 0..10 {
+                        // The log goes idle meanwhile.
+                        thread::sleep(Duration::from_millis(10));
+                        let path = mount.join(format!("{byte}-{number}"));
+                        deliver(&path, b"mail").unwrap();
+                        assert_eq!(raw_contents(&path), b"mail");
+                    }
+                });
+                while !mail.is_finished() {
+                    doorbell.write_all_at(&[byte; 8192], 0).unwrap();
+                    _ = send(&files.socket, &[byte; 2], SendFlags::DONTWAIT);
+                }
+            });
+        }
+    });
+}
+
+#[test]
+fn a_record_whose_bell_is_lost_is_found_by_the_sweep() {
+    check_alone_with(LAZY, builder(), |cluster| {
+        let (_, files) = connect(cluster);
+        let sender = Sender::map(files.log.as_fd()).unwrap();
+        let (file, open) = (emberfs_types::FileId::ROOT, emberfs_shm::OpenId(1));
+        let request = emberfs_shm::Request::File { file, open, call: emberfs_shm::FileCall::Stat };
+        let waiter = sender.ask(&request, &[]).unwrap();
+        assert!(waiter.published.is_idle);
+        let outcome = wait_for("an answer", || waiter.outcome()).unwrap();
+        assert_eq!(outcome, emberfs_shm::Outcome::Unproven);
+    });
+}
+
+#[test]
+fn a_hole_in_a_log_or_in_the_doorbell_harms_no_other_process() {
+    check_alone_with(LAZY, builder(), |cluster| {
+        let (daemon, (handshake, files)) = (cluster.pid(1).unwrap(), connect(cluster));
+        let hole = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
+        for number in 0..50 {
+            fallocate(&files.log, hole, 0, LOG_BYTES as u64).unwrap();
+            fallocate(&files.doorbell, hole, 0, LOG_BYTES as u64).unwrap();
+            _ = send(&files.socket, &handshake.bell.datagram(), SendFlags::DONTWAIT);
+            deliver(&cluster.mount(1).join(number.to_string()), b"mail").unwrap();
+            thread::sleep(Duration::from_millis(4));
+        }
+        assert_eq!(cluster.pid(1).unwrap(), daemon, "{}", cluster.logs());
+    });
+}
+
+#[test]
+fn a_library_that_declines_the_handshake_shows_in_the_status() {
+    check_alone_with(LAZY, builder(), |cluster| {
+        drop(connect(cluster));
+        let is_counted =
+            || status(&cluster.mount(1)).library.fallbacks.remove(&Fallback::Handshake);
+        assert_eq!(wait_for("the fallback", is_counted).unwrap().times, 1);
+        cluster.wait_until_healthy().unwrap();
+        let screen = cluster.emberfs(&[&"status", &cluster.mount(1)]).unwrap();
+        assert!(screen.contains(Fallback::Handshake.advice()), "{screen}");
+    });
+}
