@@ -62,7 +62,11 @@ impl Route {
         }
         // What was read may be older than a leased write made since.
         let is_current = grants.iter().all(|grant| grant.after == self.leased.count());
-        let current = is_current.then_some((call, &answer));
+        // A write lease that its writer cannot use would only fail other nodes' fsyncs, if this node were lost.
+        let is_useless = !grants.is_empty()
+            && matches!(call.op, Op::Write(_))
+            && super::unseen_syncs::must_commit_first(call, shared);
+        let current = (is_current && !is_useless).then_some((call, &answer));
         self.take_grants(grants, current, shared);
         if let Some(position) = unconfirmed {
             let slot = sent.unconfirmed.take().expect("only a call with a slot is unstable");

@@ -493,3 +493,16 @@ fn a_node_that_crashes_just_after_its_session_began_has_missed_nothing() {
         }
     }
 }
+
+#[test]
+fn a_writer_on_the_bare_mount_keeps_no_lease_whose_loss_would_fail_an_fsync() {
+    let mut rig = Rig::new();
+    let syncer = rig.create(B);
+    let writer = rig.open(D, syncer.file);
+    rig.run(LONG);
+    rig.recipient = emberfs_types::Recipient::Kernel(1);
+    assert!(!gets_lease(&mut rig, writer));
+    isolate(&mut rig, &[D]);
+    rig.run(LONG);
+    rig.call(syncer, Op::Sync).expect("each write was committed before it returned");
+}

@@ -406,6 +406,7 @@ fn the_change_of_an_heir_that_dies_before_its_inspection_does_not_outlast_the_lo
     pair.data.uninspectable.push(heir.pid);
     pair.data.delay(|from, _, message| from == D && message.contains("Call"));
     pair.data.begin(heir, write("late"));
+    pair.run(MOMENT / 10);
     pair.data.end_inspections_too_late();
     pair.run(MOMENT);
     isolate(&mut pair.locks, D);
