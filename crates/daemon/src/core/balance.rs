@@ -7,6 +7,8 @@
 //! - A busy thread sheds a shard, to the first thread that has room for it or else to the least busy.
 //! - The first thread also reads the mount and runs the quiet shards, so it sheds even its only busy
 //!   one. It always keeps the first shard.
+//! - While cores are spare, a thread sheds shards long before it is busy, because calls already queue
+//!   at half of its capacity (`journal/spreading-early.md`).
 //! - A thread that has been quiet for a while gives its shards to an earlier one, and then sleeps.
 
 use std::sync::Arc;
@@ -17,7 +19,7 @@ use std::time::Duration;
 pub const PERIOD: Duration = Duration::from_millis(10);
 
 /// Loads are percentages of a period. A thread that is more than this busy for so many periods in a
-/// row has calls queueing. Far less would not do: normal load alone can take half of a thread.
+/// row cannot keep up for long.
 const BUSY: u32 = 85;
 const BUSY_PERIODS: u32 = 3;
 /// A thread also counts as busy if one shard alone has this load, since others wait behind its turns.
@@ -27,12 +29,45 @@ const QUIET: u32 = 70;
 const QUIET_PERIODS: u32 = 10;
 /// A move between busy threads must leave the receiver this much less busy than the giver was.
 const MARGIN: u32 = 15;
+/// While cores are spare, a thread keeps no more than this average load. Two threads are then merged
+/// only below the second figure.
+const EASY: u32 = 40;
+const EASY_MERGED: u32 = 33;
+/// The most threads that are used to keep below [`EASY`]. Each polls, and so costs a core.
+const EASY_THREADS: usize = 4;
+/// An average follows the load with a lag of about this many periods.
+const AVERAGE_PERIODS: u32 = 16;
+
+/// A shard's load: in the last period, and on average.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Load {
+    last: u32,
+    /// The average, times [`AVERAGE_PERIODS`].
+    sum: u32,
+}
+
+impl Load {
+    /// Ends a period that had this load.
+    pub const fn note(&mut self, load: u32) {
+        (self.last, self.sum) = (load, self.sum - self.sum.div_ceil(AVERAGE_PERIODS) + load);
+    }
+
+    const fn average(self) -> u32 {
+        self.sum.div_ceil(AVERAGE_PERIODS)
+    }
+}
+
+/// A thread's load, as the others see it.
+#[derive(Default)]
+struct Published {
+    last: AtomicU32,
+    average: AtomicU32,
+}
 
 /// One thread's side of the decisions.
 pub struct Balancer {
     me: usize,
-    /// The last load of each thread.
-    loads: Arc<[AtomicU32]>,
+    loads: Arc<[Published]>,
     quiet_periods: u32,
     busy_periods: u32,
 }
@@ -47,7 +82,7 @@ pub struct Move {
 impl Balancer {
     /// One for each of so many threads.
     pub fn for_threads(count: usize) -> impl Iterator<Item = Self> {
-        let loads: Arc<[_]> = (0..count).map(|_| AtomicU32::new(0)).collect();
+        let loads: Arc<[_]> = (0..count).map(|_| Published::default()).collect();
         (0..count).map(move |me| Self {
             me,
             loads: loads.clone(),
@@ -57,20 +92,26 @@ impl Balancer {
     }
 
     /// Ends a period in which the thread's shards had these loads, and its other work had `other`.
-    pub fn decide(&mut self, shards: &[u32], other: u32) -> Option<Move> {
-        let load = shards.iter().sum::<u32>() + other;
+    pub fn decide(&mut self, loads: &[Load], other: u32, has_spare_core: bool) -> Option<Move> {
+        let (shards, averages): (Vec<_>, Vec<_>) =
+            loads.iter().map(|it| (it.last, it.average())).unzip();
+        let (load, average) = (shards.iter().sum::<u32>() + other, averages.iter().sum());
         let is_busy = load > BUSY || shards.iter().any(|&shard| shard > HOT);
         self.busy_periods = if is_busy { self.busy_periods + 1 } else { 0 };
         let decision = if self.busy_periods >= BUSY_PERIODS {
-            self.shed(shards, load)
+            self.shed(&shards, load)
+        } else if has_spare_core && average > EASY {
+            self.spread(&averages, average)
         } else {
-            self.merge(shards, load)
+            self.merge(&shards, load, has_spare_core.then_some(average))
         };
-        let moved = decision.as_ref().map_or(0, |it| shards[it.shard]);
-        self.loads[self.me].store(load - moved, Relaxed);
+        let moved = decision.as_ref().map_or_else(Load::default, |it| loads[it.shard]);
+        self.loads[self.me].last.store(load - moved.last, Relaxed);
+        self.loads[self.me].average.store(average - moved.average(), Relaxed);
         if let Some(Move { to, .. }) = decision {
             // Until the receiver has measured the shard, this keeps others from choosing it too.
-            self.loads[to].fetch_add(moved, Relaxed);
+            self.loads[to].last.fetch_add(moved.last, Relaxed);
+            self.loads[to].average.fetch_add(moved.average(), Relaxed);
         }
         decision
     }
@@ -81,7 +122,25 @@ impl Balancer {
     }
 
     fn load_of(&self, thread: usize) -> u32 {
-        self.loads[thread].load(Relaxed)
+        self.loads[thread].last.load(Relaxed)
+    }
+
+    fn average_of(&self, thread: usize) -> u32 {
+        self.loads[thread].average.load(Relaxed)
+    }
+
+    /// Gives the busiest shard that fits to the first thread that it leaves at ease.
+    fn spread(&mut self, averages: &[u32], average: u32) -> Option<Move> {
+        self.quiet_periods = 0;
+        // Calls that queue for one shard would queue on any thread.
+        if average - averages.iter().max()? < MARGIN {
+            return None;
+        }
+        (1..self.loads.len().min(EASY_THREADS)).filter(|&to| to != self.me).find_map(|to| {
+            let room = EASY.saturating_sub(self.average_of(to));
+            let fitting = (0..averages.len()).filter(|&at| (1..=room).contains(&averages[at]));
+            Some(Move { shard: fitting.max_by_key(|&at| averages[at])?, to })
+        })
     }
 
     fn shed(&mut self, shards: &[u32], load: u32) -> Option<Move> {
@@ -102,8 +161,11 @@ impl Balancer {
         })
     }
 
-    fn merge(&mut self, shards: &[u32], load: u32) -> Option<Move> {
-        let to = (0..self.me).find(|&thread| self.load_of(thread) + load < QUIET);
+    /// `average` is the thread's, if cores are spare.
+    fn merge(&mut self, shards: &[u32], load: u32, average: Option<u32>) -> Option<Move> {
+        let average = average.filter(|_| self.me < EASY_THREADS);
+        let stays_easy = |to| average.is_none_or(|it| self.average_of(to) + it < EASY_MERGED);
+        let to = (0..self.me).find(|&to| self.load_of(to) + load < QUIET && stays_easy(to));
         let to = to.filter(|_| !shards.is_empty() && self.busy_periods == 0);
         self.quiet_periods = if to.is_some() { self.quiet_periods + 1 } else { 0 };
         (self.quiet_periods >= QUIET_PERIODS).then_some(Move { shard: 0, to: to? })
@@ -114,25 +176,32 @@ impl Balancer {
 mod tests {
     use super::*;
 
-    /// Threads, each with the shards that it runs.
-    struct Node(Vec<(Balancer, Vec<usize>)>);
+    /// Threads, each with the shards that it runs, and the load of each shard.
+    struct Node(Vec<(Balancer, Vec<usize>)>, [Load; 9]);
 
     impl Node {
         fn new(threads: usize) -> Self {
             let mut all: Vec<_> = Balancer::for_threads(threads).map(|it| (it, vec![])).collect();
             all[0].1.extend(0..9);
-            Self(all)
+            Self(all, Default::default())
         }
 
         /// Runs for a second, with shards that want these loads. Returns how many moves were made in
         /// its second half.
         fn run(&mut self, demands: [u32; 9]) -> usize {
+            self.run_with(demands, false)
+        }
+
+        fn run_with(&mut self, demands: [u32; 9], has_spare_core: bool) -> usize {
             let mut late_moves = 0;
             for (period, thread) in (0..100).flat_map(|it| (0..9).map(move |thread| (it, thread))) {
                 let Some((balancer, shards)) = self.0.get_mut(thread) else { continue };
                 let total = shards.iter().map(|&it| demands[it]).sum::<u32>().max(100);
-                let loads: Vec<_> = shards.iter().map(|&it| demands[it] * 100 / total).collect();
-                if let Some(Move { shard, to }) = balancer.decide(&loads, 0) {
+                for &shard in shards.iter() {
+                    self.1[shard].note(demands[shard] * 100 / total);
+                }
+                let loads: Vec<_> = shards.iter().map(|&it| self.1[it]).collect();
+                if let Some(Move { shard, to }) = balancer.decide(&loads, 0, has_spare_core) {
                     let shard = shards.remove(shard);
                     self.0[to].1.push(shard);
                     late_moves += usize::from(period >= 50);
@@ -155,6 +224,23 @@ mod tests {
         assert_eq!((node.run(NORMAL), node.counts()[0]), (0, 9));
         assert_eq!((node.run(BURST), node.counts()), (0, vec![1; 9]));
         assert_eq!((node.run(NORMAL), node.counts()[0]), (0, 9));
+    }
+
+    #[test]
+    fn spare_cores_keep_threads_at_ease_and_are_given_back() {
+        let mut node = Node::new(9);
+        for (each, threads) in [(3, 1), (7, 2), (12, 3), (25, 4), (90, 9), (3, 1)] {
+            let demands = [0, each, each, each, each, each, each, each, each];
+            node.run_with(demands, true);
+            assert_eq!(node.run_with(demands, true), 0, "{each}% each: shards still move");
+            assert_eq!(node.counts().iter().filter(|&&it| it > 0).count(), threads, "{each}% each");
+        }
+    }
+
+    #[test]
+    fn no_spare_core_is_taken_for_a_load_that_is_all_in_one_shard() {
+        let mut node = Node::new(9);
+        assert_eq!((node.run_with([0, 1, 1, 1, 50, 1, 1, 1, 1], true), node.counts()[0]), (0, 9));
     }
 
     #[test]

@@ -46,7 +46,7 @@ use crate::absence::Absence;
 use crate::moves::MoveFeed;
 use crate::process::StopSignals;
 use crate::{Error, daemon, restart};
-use balance::Balancer;
+use balance::{Balancer, Load};
 use completion::Completions;
 use coordinator::{About, Coordinator};
 use dispatcher::Dispatcher;
@@ -152,7 +152,7 @@ impl Core {
         });
         for ((id, engine), inbox) in ShardId::all().zip(parts.engines).zip(inboxes.shards) {
             let shard = Shard::new(id, config, &common, inbox, engine, parts.tls.clone())?;
-            common.mailboxes.worker(0).post(Order::Adopt(shard.into()));
+            common.mailboxes.worker(0).post(Order::Adopt(shard.into(), Load::default()));
         }
         let mut dispatcher = Some(Dispatcher::new(&common)?);
         let workers = Balancer::for_threads(config.engine_threads()).zip(inboxes.workers);

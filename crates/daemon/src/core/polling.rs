@@ -114,6 +114,11 @@ impl Poller {
         self.flusher.as_mut().map(Flusher::journal)
     }
 
+    /// Whether the thread may poll, as far as other threads' need for its core goes.
+    pub fn has_spare_core(&self, now: Instant) -> bool {
+        self.mode != Polling::Never && now >= self.policy.backoff_ends
+    }
+
     /// What [`Self::polls`] last said.
     pub const fn is_polling(&self) -> bool {
         self.is_polling

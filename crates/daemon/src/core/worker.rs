@@ -15,7 +15,7 @@ use rustix::event::{PollFd, PollFlags, poll};
 use rustix::io::Errno;
 
 use super::Common;
-use super::balance::{self, Balancer, Move};
+use super::balance::{self, Balancer, Load, Move};
 use super::dispatcher::Dispatcher;
 use super::flusher::Flusher;
 use super::mailbox::Inbox;
@@ -33,8 +33,8 @@ const BURST_NICE: i32 = -10;
 
 /// What other threads post to an engine thread.
 pub enum Order {
-    /// Run this shard from now on.
-    Adopt(Box<Shard>),
+    /// Run this shard from now on. It has had this load.
+    Adopt(Box<Shard>, Load),
     /// Another thread cannot go on, so the daemon must end. Only the first thread gets this.
     Fail(Error),
     Stop,
@@ -46,7 +46,7 @@ pub struct Worker {
     balancer: Balancer,
     dispatcher: Option<Dispatcher>,
     /// Each shard, with how long its turns have taken in this period.
-    shards: Vec<(Box<Shard>, Duration)>,
+    shards: Vec<(Box<Shard>, Duration, Load)>,
     /// How long the dispatcher has run in this period.
     dispatching: Duration,
     period_began: Instant,
@@ -95,10 +95,10 @@ impl Worker {
         loop {
             for order in self.inbox.take() {
                 match order {
-                    Order::Adopt(shard) => self.shards.push((shard, Duration::ZERO)),
+                    Order::Adopt(shard, load) => self.shards.push((shard, Duration::ZERO, load)),
                     Order::Fail(error) => return Err(error),
                     Order::Stop => {
-                        let kept = self.shards.iter_mut().map(|(shard, _)| shard.kept_sessions());
+                        let kept = self.shards.iter_mut().map(|(shard, ..)| shard.kept_sessions());
                         emberfs_spin::lock(&self.common.kept_sessions).extend(kept);
                         return Ok(());
                     }
@@ -112,7 +112,7 @@ impl Worker {
                 self.dispatching += lap(&mut clock);
                 was_busy = true;
             }
-            for ((shard, spent), is_ready) in self.shards.iter_mut().zip(ready) {
+            for ((shard, spent, _), is_ready) in self.shards.iter_mut().zip(ready) {
                 if shard.run(is_ready, clock, poller)? {
                     *spent += lap(&mut clock);
                     was_busy = true;
@@ -126,7 +126,7 @@ impl Worker {
                 poller.idle(clock);
             }
             if clock - self.period_began >= balance::PERIOD {
-                self.end_period(clock);
+                self.end_period(clock, poller.has_spare_core(clock));
             }
         }
     }
@@ -140,12 +140,12 @@ impl Worker {
         // A thread other than the first must wake in time to give idle shards back.
         let is_borrowing = self.dispatcher.is_none() && is_wanted;
         let mut deadline = now + if is_borrowing { balance::PERIOD } else { SLEEP_MAX };
-        for (shard, _) in self.shards.iter_mut().filter(|_| may_sleep) {
+        for (shard, ..) in self.shards.iter_mut().filter(|_| may_sleep) {
             deadline = deadline.min(shard.prepare_to_sleep());
         }
         let timeout = if may_sleep { deadline - now } else { Duration::ZERO };
 
-        let shards = self.shards.iter().map(|(shard, _)| shard.as_fd());
+        let shards = self.shards.iter().map(|(shard, ..)| shard.as_fd());
         let sources = shards.chain(self.dispatcher.as_ref().map(Dispatcher::as_fd));
         let (journal, journal_at) = (poller.journal(), self.shards.len() + 1);
         let sources = sources.chain(journal.as_ref().map(|journal| journal.completion_fd()));
@@ -170,29 +170,31 @@ impl Worker {
         Ok(ready)
     }
 
-    fn end_period(&mut self, now: Instant) {
+    fn end_period(&mut self, now: Instant, has_spare_core: bool) {
         let period = now - std::mem::replace(&mut self.period_began, now);
         // Time in which the thread was preempted does not count as load, since another thread would
         // do no better.
         let cpu_before = std::mem::replace(&mut self.cpu_time, thread_cpu_time());
-        let busy = self.shards.iter().map(|&(_, spent)| spent).sum::<Duration>() + self.dispatching;
+        let busy =
+            self.shards.iter().map(|&(_, spent, _)| spent).sum::<Duration>() + self.dispatching;
         let on_cpu = self.cpu_time.saturating_sub(cpu_before).div_duration_f64(busy).min(1.0);
         let load = |spent: &mut Duration| {
             (std::mem::take(spent).mul_f64(on_cpu).as_nanos() * 100).div_ceil(period.as_nanos())
                 as u32
         };
         let (mut fixed, mut loads) = (load(&mut self.dispatching), Vec::new());
-        for (shard, spent) in &mut self.shards {
+        for (shard, spent, its) in &mut self.shards {
             // Every path through the mount starts in the first shard, so it stays with the dispatcher.
             if shard.id() == ShardId::FIRST {
                 fixed += load(spent);
             }
-            loads.push(load(spent));
+            its.note(load(spent));
+            loads.push(*its);
         }
-        if let Some(Move { shard, to }) = self.balancer.decide(&loads, fixed) {
-            let (shard, _) = self.shards.remove(shard);
+        if let Some(Move { shard, to }) = self.balancer.decide(&loads, fixed, has_spare_core) {
+            let (shard, _, load) = self.shards.remove(shard);
             tracing::debug!(shard = %shard.id(), to, ?loads, "moving a shard to another thread");
-            self.common.mailboxes.worker(to).post(Order::Adopt(shard));
+            self.common.mailboxes.worker(to).post(Order::Adopt(shard, load));
         }
     }
 }
