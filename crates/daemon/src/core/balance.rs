@@ -91,6 +91,11 @@ impl Balancer {
         })
     }
 
+    /// The number of the thread that it decides for.
+    pub const fn thread(&self) -> usize {
+        self.me
+    }
+
     /// Ends a period in which the thread's shards had these loads, and its other work had `other`.
     pub fn decide(&mut self, loads: &[Load], other: u32, has_spare_core: bool) -> Option<Move> {
         let (shards, averages): (Vec<_>, Vec<_>) =

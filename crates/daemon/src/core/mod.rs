@@ -21,6 +21,7 @@ mod mailbox;
 mod mount;
 mod polling;
 mod shard;
+mod shard_pool;
 mod watches;
 mod wire;
 mod worker;
@@ -46,7 +47,7 @@ use crate::absence::Absence;
 use crate::moves::MoveFeed;
 use crate::process::StopSignals;
 use crate::{Error, daemon, restart};
-use balance::{Balancer, Load};
+use balance::Balancer;
 use completion::Completions;
 use coordinator::{About, Coordinator};
 use dispatcher::Dispatcher;
@@ -54,7 +55,8 @@ use flusher::Flusher;
 pub use mailbox::{Inboxes, Mailboxes};
 use mount::Mount;
 use shard::Shard;
-use worker::{Order, Worker};
+use shard_pool::ShardPool;
+use worker::{Order, Resident, Worker};
 
 type Engine = emberfs_engine::Engine<FileJournal, emberfs_rocks::Reader, MappedRecoveryTable>;
 
@@ -150,14 +152,19 @@ impl Core {
             is_store_damaged: AtomicBool::new(false),
             absence: parts.absence,
         });
+        let mut shards = Vec::new();
         for ((id, engine), inbox) in ShardId::all().zip(parts.engines).zip(inboxes.shards) {
             let shard = Shard::new(id, config, &common, inbox, engine, parts.tls.clone())?;
-            common.mailboxes.worker(0).post(Order::Adopt(shard.into(), Load::default()));
+            common.mailboxes.worker(0).post(Order::Adopt(Resident::new(&shard)));
+            shards.push(shard);
         }
+        let pool = Arc::new(ShardPool::new(shards, config.engine_threads()));
         let mut dispatcher = Some(Dispatcher::new(&common)?);
         let workers = Balancer::for_threads(config.engine_threads()).zip(inboxes.workers);
         let workers = workers
-            .map(|(balancer, inbox)| Worker::new(&common, inbox, balancer, dispatcher.take()))
+            .map(|(balancer, inbox)| {
+                Worker::new(&common, &pool, inbox, balancer, dispatcher.take())
+            })
             .collect();
         let about = About { config: config.clone(), file, started, http: parts.http };
         let (map, move_feed, inbox) = (parts.map, parts.move_feed, inboxes.coordinator);

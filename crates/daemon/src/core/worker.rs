@@ -1,10 +1,10 @@
 //! An engine thread: waits for input, by polling or by sleeping, and gives turns to the shards that
 //! have some. The first thread also runs the dispatcher.
 //!
-//! A shard belongs to one thread at a time, so nothing inside it needs a lock. It changes threads
-//! between two turns, when the [`Balancer`] says so.
+//! A shard runs on one thread at a time, so nothing inside it needs a lock. It changes its home
+//! thread when the [`Balancer`] says so, and may get single turns from others ([`ShardPool`]).
 
-use std::os::fd::AsFd;
+use std::os::fd::{AsFd, OwnedFd};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -21,6 +21,7 @@ use super::flusher::Flusher;
 use super::mailbox::Inbox;
 use super::polling::Poller;
 use super::shard::Shard;
+use super::shard_pool::ShardPool;
 use crate::Error;
 
 /// The kernel's timeouts stand still while the machine is suspended, and our deadlines do not.
@@ -33,20 +34,34 @@ const BURST_NICE: i32 = -10;
 
 /// What other threads post to an engine thread.
 pub enum Order {
-    /// Run this shard from now on. It has had this load.
-    Adopt(Box<Shard>, Load),
+    /// Be the home of this shard from now on.
+    Adopt(Resident),
     /// Another thread cannot go on, so the daemon must end. Only the first thread gets this.
     Fail(Error),
     Stop,
 }
 
+/// What a thread keeps of a shard whose home it is.
+pub struct Resident {
+    id: ShardId,
+    /// Readable when the shard has sockets to serve, or has been woken.
+    epoll: Arc<OwnedFd>,
+    load: Load,
+}
+
+impl Resident {
+    pub fn new(shard: &Shard) -> Self {
+        Self { id: shard.id(), epoll: shard.epoll(), load: Load::default() }
+    }
+}
+
 pub struct Worker {
     common: Arc<Common>,
+    pool: Arc<ShardPool<Shard>>,
     inbox: Inbox<Order>,
     balancer: Balancer,
     dispatcher: Option<Dispatcher>,
-    /// Each shard, with how long its turns have taken in this period.
-    shards: Vec<(Box<Shard>, Duration, Load)>,
+    shards: Vec<Resident>,
     /// How long the dispatcher has run in this period.
     dispatching: Duration,
     period_began: Instant,
@@ -57,6 +72,7 @@ pub struct Worker {
 impl Worker {
     pub(super) fn new(
         common: &Arc<Common>,
+        pool: &Arc<ShardPool<Shard>>,
         inbox: Inbox<Order>,
         balancer: Balancer,
         dispatcher: Option<Dispatcher>,
@@ -65,6 +81,7 @@ impl Worker {
         let common = common.clone();
         Self {
             common,
+            pool: pool.clone(),
             inbox,
             balancer,
             dispatcher,
@@ -95,10 +112,11 @@ impl Worker {
         loop {
             for order in self.inbox.take() {
                 match order {
-                    Order::Adopt(shard, load) => self.shards.push((shard, Duration::ZERO, load)),
+                    Order::Adopt(shard) => self.shards.push(shard),
                     Order::Fail(error) => return Err(error),
                     Order::Stop => {
-                        let kept = self.shards.iter_mut().map(|(shard, ..)| shard.kept_sessions());
+                        let shards = self.shards.iter().filter_map(|it| self.pool.remove(it.id));
+                        let kept: Vec<_> = shards.map(|shard| shard.kept_sessions()).collect();
                         emberfs_spin::lock(&self.common.kept_sessions).extend(kept);
                         return Ok(());
                     }
@@ -112,11 +130,12 @@ impl Worker {
                 self.dispatching += lap(&mut clock);
                 was_busy = true;
             }
-            for ((shard, spent, _), is_ready) in self.shards.iter_mut().zip(ready) {
-                if shard.run(is_ready, clock, poller)? {
-                    *spent += lap(&mut clock);
-                    was_busy = true;
-                }
+            for (resident, is_ready) in self.shards.iter().zip(ready) {
+                was_busy |=
+                    self.give_turn(resident.id, &mut clock, |it, at| it.run(is_ready, at, poller))?;
+            }
+            if !was_busy && poller.is_polling() {
+                was_busy = self.cover(&mut clock, poller)?;
             }
             // The next batch starts only now, so that the answers for the last one have gone first.
             if let Some(journal) = poller.journal() {
@@ -131,6 +150,33 @@ impl Worker {
         }
     }
 
+    /// Lets `run` give a shard a turn, unless it is having one elsewhere. Returns whether it took one.
+    fn give_turn(
+        &self,
+        id: ShardId,
+        clock: &mut Instant,
+        run: impl FnOnce(&mut Shard, Instant) -> Result<bool, Error>,
+    ) -> Result<bool, Error> {
+        let Some(mut slot) = self.pool.try_lock(id) else { return Ok(false) };
+        let Some(shard) = slot.as_mut() else { return Ok(false) };
+        // A shard that has failed gets no other turn, and is not dropped, as in `Self::run`.
+        let has_run = run(shard, *clock).inspect_err(|_| std::mem::forget(slot.take()))?;
+        if has_run {
+            self.pool.add_spent(id, lap(clock));
+        }
+        Ok(has_run)
+    }
+
+    /// Gives one turn to a shard whose home is held up, if any wants one.
+    fn cover(&self, clock: &mut Instant, poller: &mut Poller) -> Result<bool, Error> {
+        for id in self.pool.neglected(self.balancer.thread(), *clock) {
+            if self.give_turn(id, clock, |shard, at| shard.run_away_from_home(at, poller))? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
     /// Returns whose descriptors are readable: each shard's, and then the dispatcher's.
     fn wait(&mut self, poller: &mut Poller) -> Result<[bool; ShardId::COUNT + 1], Error> {
         let now = now();
@@ -140,12 +186,16 @@ impl Worker {
         // A thread other than the first must wake in time to give idle shards back.
         let is_borrowing = self.dispatcher.is_none() && is_wanted;
         let mut deadline = now + if is_borrowing { balance::PERIOD } else { SLEEP_MAX };
-        for (shard, ..) in self.shards.iter_mut().filter(|_| may_sleep) {
-            deadline = deadline.min(shard.prepare_to_sleep());
+        let awake = self.shards.iter().map(|it| it.id).filter(|_| !may_sleep);
+        self.pool.begin_pass(self.balancer.thread(), awake, now);
+        for resident in self.shards.iter().filter(|_| may_sleep) {
+            let mut slot = self.pool.try_lock(resident.id);
+            let shard = slot.as_deref_mut().and_then(Option::as_mut);
+            deadline = deadline.min(shard.map_or(now, Shard::prepare_to_sleep));
         }
         let timeout = if may_sleep { deadline - now } else { Duration::ZERO };
 
-        let shards = self.shards.iter().map(|(shard, ..)| shard.as_fd());
+        let shards = self.shards.iter().map(|it| it.epoll.as_fd());
         let sources = shards.chain(self.dispatcher.as_ref().map(Dispatcher::as_fd));
         let (journal, journal_at) = (poller.journal(), self.shards.len() + 1);
         let sources = sources.chain(journal.as_ref().map(|journal| journal.completion_fd()));
@@ -175,26 +225,26 @@ impl Worker {
         // Time in which the thread was preempted does not count as load, since another thread would
         // do no better.
         let cpu_before = std::mem::replace(&mut self.cpu_time, thread_cpu_time());
-        let busy =
-            self.shards.iter().map(|&(_, spent, _)| spent).sum::<Duration>() + self.dispatching;
+        let spent: Vec<_> = self.shards.iter().map(|it| self.pool.take_spent(it.id)).collect();
+        let dispatching = std::mem::take(&mut self.dispatching);
+        let busy = (spent.iter().sum::<Duration>() + dispatching).min(period);
         let on_cpu = self.cpu_time.saturating_sub(cpu_before).div_duration_f64(busy).min(1.0);
-        let load = |spent: &mut Duration| {
-            (std::mem::take(spent).mul_f64(on_cpu).as_nanos() * 100).div_ceil(period.as_nanos())
-                as u32
+        let load = |spent: Duration| {
+            (spent.mul_f64(on_cpu).as_nanos() * 100).div_ceil(period.as_nanos()) as u32
         };
-        let (mut fixed, mut loads) = (load(&mut self.dispatching), Vec::new());
-        for (shard, spent, its) in &mut self.shards {
+        let (mut fixed, mut loads) = (load(dispatching), Vec::new());
+        for (shard, mut spent) in self.shards.iter_mut().zip(spent) {
             // Every path through the mount starts in the first shard, so it stays with the dispatcher.
-            if shard.id() == ShardId::FIRST {
-                fixed += load(spent);
+            if shard.id == ShardId::FIRST {
+                fixed += load(std::mem::take(&mut spent));
             }
-            its.note(load(spent));
-            loads.push(*its);
+            shard.load.note(load(spent));
+            loads.push(shard.load);
         }
         if let Some(Move { shard, to }) = self.balancer.decide(&loads, fixed, has_spare_core) {
-            let (shard, _, load) = self.shards.remove(shard);
-            tracing::debug!(shard = %shard.id(), to, ?loads, "moving a shard to another thread");
-            self.common.mailboxes.worker(to).post(Order::Adopt(shard, load));
+            let shard = self.shards.remove(shard);
+            tracing::debug!(shard = %shard.id, to, ?loads, "moving a shard to another thread");
+            self.common.mailboxes.worker(to).post(Order::Adopt(shard));
         }
     }
 }

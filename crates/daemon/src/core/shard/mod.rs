@@ -18,7 +18,7 @@ mod syncs;
 mod volume_admin;
 
 use std::mem::MaybeUninit;
-use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::os::fd::{AsFd, OwnedFd};
 use std::sync::Arc;
 
 use emberfs_admin::{Config, ConfigError};
@@ -31,8 +31,8 @@ use emberfs_types::{
     Call, CallId, Event, Instant, Invalidation, JournalMark, NodeId, PageCacheRole, ProcessId,
     ShardId, StoreJob, Timestamp,
 };
-use rustix::event::Timespec;
 use rustix::event::epoll::{self, EventData, EventFlags};
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::time::{ClockId, clock_gettime};
 
 use super::completion::Replies;
@@ -85,7 +85,7 @@ pub enum Input {
     TendMount,
 }
 
-/// As a descriptor, it is readable when [`Shard::run`] has sockets to serve or has been woken.
+/// One ninth of a node's volumes, and all that serves them.
 pub struct Shard {
     id: ShardId,
     common: Arc<Common>,
@@ -205,6 +205,26 @@ impl Shard {
 
     pub(super) const fn id(&self) -> ShardId {
         self.id
+    }
+
+    /// A descriptor that is readable when [`Self::run`] has sockets to serve, or has been woken.
+    pub(super) fn epoll(&self) -> Arc<OwnedFd> {
+        self.epoll.clone()
+    }
+
+    /// As [`Self::run`], for a thread that does not poll the shard's descriptor. It does nothing if
+    /// the thread that does is about to sleep.
+    pub(super) fn run_away_from_home(
+        &mut self,
+        lately: Instant,
+        poller: &mut Poller,
+    ) -> Result<bool, Error> {
+        if self.is_asleep {
+            return Ok(false);
+        }
+        let mut epoll = [PollFd::new(&self.epoll, PollFlags::IN)];
+        let is_ready = poll(&mut epoll, Some(&Timespec::default())) == Ok(1);
+        self.run(is_ready, lately, poller)
     }
 
     /// Asks processes and other threads to wake the shard. Returns when it must run at the latest.
@@ -482,12 +502,6 @@ impl Shard {
 
     pub(super) const fn activity(&mut self) -> &mut Activity {
         &mut self.activity
-    }
-}
-
-impl AsFd for Shard {
-    fn as_fd(&self) -> BorrowedFd<'_> {
-        self.epoll.as_fd()
     }
 }
 
