@@ -141,9 +141,7 @@ impl Worker {
             if let Some(journal) = poller.journal() {
                 journal.start_flush();
             }
-            if !was_busy {
-                poller.idle(clock);
-            }
+            poller.end_pass(clock, was_busy);
             if clock - self.period_began >= balance::PERIOD {
                 self.end_period(clock, poller.has_spare_core(clock));
             }
