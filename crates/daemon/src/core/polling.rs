@@ -39,8 +39,18 @@ const STARVED: u32 = 4;
 const BACKOFF: Duration = Duration::from_secs(2);
 /// With fewer cores than this, one cannot be spared.
 const CORES_FOR_CORE: usize = 6;
+/// Longer than nearly every turn.
+const TIME_SLICE: Duration = Duration::from_micros(300);
 const CORES_FOR_HELPERS: usize = 16;
 const COMPLETION_THREADS: usize = 3;
+
+/// Gives a thread that commits wait for a short time slice. When it wakes on a busy processor, it would
+/// otherwise wait for the end of another's, for up to 3 ms (`journal/spreading-early.md`).
+pub fn shorten_time_slice(tid: i32) {
+    if let Err(error) = emberfs_host::set_time_slice(tid, TIME_SLICE) {
+        tracing::debug!(%error, "cannot shorten a thread's time slice");
+    }
+}
 
 /// Whether the threads that help the engine threads may poll as well.
 pub fn helpers_may_poll(polling: Polling) -> bool {

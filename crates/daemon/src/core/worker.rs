@@ -19,7 +19,7 @@ use super::balance::{self, Balancer, Load, Move};
 use super::dispatcher::Dispatcher;
 use super::flusher::Flusher;
 use super::mailbox::Inbox;
-use super::polling::Poller;
+use super::polling::{self, Poller};
 use super::shard::Shard;
 use super::shard_pool::ShardPool;
 use crate::Error;
@@ -99,6 +99,7 @@ impl Worker {
         {
             tracing::debug!(%error, "cannot raise an engine thread's priority");
         }
+        polling::shorten_time_slice(0);
         let mut poller = Poller::new(polling, flusher);
         let outcome = self.serve(&mut poller);
         if outcome.is_err() {

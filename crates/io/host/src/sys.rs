@@ -3,6 +3,7 @@
 #![allow(unsafe_code)]
 
 use std::io;
+use std::time::Duration;
 
 /// Whether `tid` is now a thread of the process `pid`.
 pub fn is_thread_of(tid: u32, pid: u32) -> bool {
@@ -10,4 +11,33 @@ pub fn is_thread_of(tid: u32, pid: u32) -> bool {
     let result = unsafe { libc::syscall(libc::SYS_tgkill, pid, tid, 0) };
     // A thread that this user may not signal exists all the same.
     result == 0 || io::Error::last_os_error().raw_os_error() == Some(libc::EPERM)
+}
+
+/// Sets the time slice of the thread `tid`, or of this one if that is 0, and of the threads that it
+/// starts. A thread that wakes may preempt one that has a longer slice. Its share of the processor is
+/// unchanged. Linux before 6.12 ignores this.
+pub fn set_time_slice(tid: i32, slice: Duration) -> io::Result<()> {
+    // SAFETY: it is all integers.
+    let mut attributes: libc::sched_attr = unsafe { std::mem::zeroed() };
+    let size = size_of_val(&attributes);
+    // SAFETY: the kernel writes at most `size` bytes.
+    if unsafe { libc::syscall(libc::SYS_sched_getattr, tid, &raw mut attributes, size, 0) } != 0 {
+        return Err(io::Error::last_os_error());
+    }
+    attributes.sched_runtime = slice.as_nanos() as u64;
+    // SAFETY: the kernel only reads, as many bytes as it has just written.
+    match unsafe { libc::syscall(libc::SYS_sched_setattr, tid, &raw const attributes, 0) } {
+        0 => Ok(()),
+        _ => Err(io::Error::last_os_error()),
+    }
+}
+
+#[test]
+fn a_time_slice_leaves_the_priority_as_it_was() {
+    let test = || {
+        let nice = rustix::process::nice(3).unwrap();
+        set_time_slice(0, Duration::from_micros(300)).unwrap();
+        assert_eq!(rustix::process::getpriority_process(None), Ok(nice));
+    };
+    std::thread::spawn(test).join().unwrap();
 }
