@@ -110,10 +110,9 @@ impl Poller {
         self.policy.convoy_ends = now + CONVOY_WINDOW;
     }
 
-    /// Ends a pass of the loop. The flusher gets the processor even after a busy one, or a run of
-    /// calls would hold up every commit.
-    pub fn end_pass(&self, now: Instant, was_busy: bool) {
-        if (!was_busy && now < self.policy.convoy_ends)
+    /// Ends a pass of the loop that found nothing to do.
+    pub fn idle(&self, now: Instant) {
+        if now < self.policy.convoy_ends
             || self.flusher.as_ref().is_some_and(Flusher::needs_processor)
         {
             yield_now();

@@ -142,7 +142,9 @@ impl Worker {
             if let Some(journal) = poller.journal() {
                 journal.start_flush();
             }
-            poller.end_pass(clock, was_busy);
+            if !was_busy {
+                poller.idle(clock);
+            }
             if clock - self.period_began >= balance::PERIOD {
                 self.end_period(clock, poller.has_spare_core(clock));
             }
