@@ -31,6 +31,9 @@ more of the processor than before. The engine threads, their send workers and th
 | p90 | 374; 648; 407 | 368; 502; 375 |
 | p99 | 1,157; 3,658; 1,747 | 904; 2,183; 1,251 |
 
+The hot file did not move beyond the noise, with these changes and covering together: 61,400 and 62,900 appends a second became 64,100 and 55,100, and
+2,260 and 2,390 locked writes became 2,160 and 2,300.
+
 ## Yielding to the flusher
 
 "Yield to the flusher after busy passes too" tried to shorten its wait to start. Other work on the disk swamped the comparison: medians of 947, 888 and 920 became
