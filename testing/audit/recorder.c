@@ -520,7 +520,7 @@ static void hoarder(void) {  // takes as many locks on its own file as it may, a
 
 typedef struct { Notice notice; int fd; off_t end; } Known;
 static Sector seen[LARGEST + 1] __attribute__((aligned(4096)));
-static int sending;
+static int sending, was_cut_short;
 
 // Reads with sendfile or splice, up to the count of 0 that means the end. Nothing else refreshes the kernel's cache.
 static long send_from(int fd, off_t offset, long want, int by_splice) {
@@ -530,6 +530,7 @@ static long send_from(int fd, off_t offset, long want, int by_splice) {
     for (lseek(memory, 0, SEEK_SET); n < want && step > 0; n += step) {
         step = by_splice ? CALL(splice, fd, &offset, pipes[1], NULL, want - n, 0) : CALL(sendfile, memory, fd, &offset, want - n);
         if (step < 0) return -1;
+        was_cut_short = !by_splice && n && (step || was_cut_short);  // A later call may send a later write.
         if (step && (by_splice ? read(pipes[0], (char *)seen + n, step) : pread(memory, (char *)seen + n, step, n)) != step) exit(2);
     }
     return n;
@@ -564,7 +565,7 @@ static void look(Known *k) {
     else {  // The size is -1 if the end was not reached.
         FILE *out = fmemopen(text, sizeof text - 1, "w");
         fprintf(out, "%ld %ld ", !how || !log ? st.st_size : n == want ? -1 : offset + n, offset + n);
-        describe(out, seen, n, offset, log && n == want), fclose(out);
+        describe(out, seen, n, offset, log && n == want), fputs(how && was_cut_short ? " in-pieces" : "", out), fclose(out);
         end(0, text), k->end = how && n == want ? -1 : offset + n;
     }
     if (k->fd >= 0 && n > 0 && !lasting && !strstr(path, ".big")) keep(k->fd, path), k->fd = -1;
