@@ -110,6 +110,7 @@ test and its cost. An id is the letter of the review's area and a number. [The k
 - [The second check of the promises after the review](checks/promise-check-2.md)
 - [The third check of the promises after the review](checks/promise-check-3.md)
 - [The fourth check of the promises after the review](checks/promise-check-4.md)
+- [The fifth check of the promises](checks/promise-check-5.md)
 - [An attack on backups, the trash, and the upgrade from release 0.3](checks/backups-trash-and-upgrade.md)
 - [An attack on fsync, locks, the mount and descriptors](checks/calls-after-release-0.3.md)
 - [What the fixes cost in speed](cost-of-the-fixes.md)

@@ -1082,3 +1082,11 @@ A tester who wrote none of them read every hunk that removes a line of a test, a
 | `damage_to_any_object…` | As strict. Catalogs are all garbled instead, and must change nothing. |
 | The simulator | Stricter: the excuse for C14 has gone, and writes are logged only with the engine's leave. |
 | Tests without the gate or `CAP_SYS_PTRACE`, of old kernels, of an ordinary user's cluster, and at version 1 | Gone with their modes. `node/requirements.rs` tests the refusals. |
+
+The two weaker engine tests have since got their cases back. These changes came later:
+
+| change | verdict |
+| --- | --- |
+| `caches_beside_logged_writes…` | Its least share of logged writes is halved, over three times the seeds. So it demands more of them in all. |
+| The metric of fsyncs in `monitoring.rs`, the lists of tests that map, the HTTP ports | As strict. |
+| The audit: `follows_lost_lease`, and a `sendfile` that was cut short | **Looser, and written by this reader, so they need another.** [The fifth check](promise-check-5.md) has the reasons: findings 6 and 2. |
