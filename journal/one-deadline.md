@@ -65,3 +65,8 @@ Each of the first three causes an error only if the call meets a second fault.
 
 A call on a volume that stays down fails after 4 s instead of 3.8, and one that its primary has parked after 4.25 s instead of 3.65. That also lets a write outlast a journal that is full for 4 s.
 A caller has 8 more bytes in memory. While any call on the node is late, each request takes one shared lock and one entry in a table. Otherwise it reads one flag more.
+
+## A call that began before a stop
+
+An `open` took 5.97 s. It had begun 1.3 s before its daemon began to stop, and the stop then stayed 4 s for a takeover, since it counted only from its own start. A stop now counts from the oldest
+call that is late while it leaves requests for the next daemon. That was inferred from the logs, and has a unit test. In the same runs a `read` took 5.5 s across such a stop, which has not been traced.

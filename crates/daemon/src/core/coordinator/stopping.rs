@@ -88,7 +88,7 @@ impl LateTakeover {
 }
 
 pub struct Stopping {
-    /// From this time on, some calls have been left for the next daemon.
+    /// When the oldest system call began that may have been left for the next daemon.
     since: Instant,
     /// When the present phase began.
     began: Instant,
@@ -146,9 +146,11 @@ impl Stopping {
             leaving.sort_unstable();
             leaving.dedup();
         }
+        self.observe_wait(common.node_state.waiting_since(now()));
+        let is_leaving = self.leaving.as_ref().is_some_and(|it| !it.is_empty());
         let settled = mailboxes.ask_all(|it| it.engine().is_settled() && it.library().is_settled());
         let now = now();
-        if settled.contains(&false) || mount.session().owes_answers() || !leaving.is_empty() {
+        if settled.contains(&false) || mount.session().owes_answers() || is_leaving {
             self.last_busy = now;
         }
         self.observe_recalls(now, |time_left| {
@@ -159,6 +161,12 @@ impl Stopping {
             common.record_wait(Some(self.since));
         }
         has_finished
+    }
+
+    /// Notes when the oldest late system call `began`. Its next request will be left for the next daemon, and
+    /// the engines forget it soon after its last one has been answered.
+    fn observe_wait(&mut self, began: Option<Instant>) {
+        self.since = began.map_or(self.since, |began| began.min(self.since));
     }
 
     /// `ends_within` says whether a recall from a silent node will end in the given time.
@@ -229,6 +237,20 @@ mod tests {
     fn the_wait_for_locks_counts_against_the_stay_for_a_takeover() {
         assert_eq!(leaves_after_lock_wait(LOCK_TIMEOUT, 0..10_000), Some(3200));
         assert_eq!(leaves_after_lock_wait(LOCK_TIMEOUT, 0..2100), Some(2599));
+    }
+
+    #[test]
+    fn a_call_that_began_before_the_stop_has_its_wait_counted_against_the_stay_for_a_takeover() {
+        let began = Instant(0) + Duration::from_millis(1300);
+        let mut stopping = Stopping { since: began, ..after_lock_wait(began - Instant(0)) };
+        let left = (0..10_000).find(|&ms| {
+            let now = began + Duration::from_millis(ms);
+            stopping.takeover.observe(true, now);
+            stopping.observe_wait((ms < 1000).then_some(Instant(0)));
+            stopping.last_busy = now;
+            stopping.may_leave(now)
+        });
+        assert_eq!((left, stopping.since), (Some(2900), Instant(0)));
     }
 
     /// When a node leaves whose handover waits for a silent holder until `expiry`, and is over at `end`.
