@@ -31,6 +31,8 @@ One page for each decision: the problem, what was tried with its numbers, and wh
 - [The mount](fuse.md)
 - [Keeping the kernel's memory true](watches.md)
 - [inotify across machines](inotify.md)
+- [Cyrus, and read-only shared mappings](cyrus.md)
+- [What routing a user costs](routing-users.md)
 - [The client library](client-library.md)
 - [Opening a file without the kernel](blanks.md), replaced by [lazy descriptors](lazy-descriptors.md)
 - [The cache in the process](process-cache.md)

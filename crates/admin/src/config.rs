@@ -104,7 +104,7 @@ pub struct Config {
     pub clock_runs_through_pauses: Option<bool>,
     /// Whether files can be mapped privately, and programs run from the mount. A change takes a restart.
     ///
-    /// git needs it, and mail software does not. It gains no speed. It is off because a mapping can show
+    /// git and Cyrus need it, and Dovecot does not. It gains no speed. It is off because a mapping can show
     /// old bytes while its whole node is paused, or after it was killed. Turn it on for such programs
     /// if their mapped files never change (`journal/refusing-mappings.md`).
     #[serde(default)]

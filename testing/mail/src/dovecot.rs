@@ -131,6 +131,11 @@ impl Dovecot {
         Ok(Self { server, format: settings.format, imap: *imap, lmtp: *lmtp })
     }
 
+    /// Whether one of its programs, such as `imap`, has a process.
+    pub fn runs(&self, program: &str) -> bool {
+        self.server.programs().iter().any(|it| it == program)
+    }
+
     /// All that it has logged.
     pub fn log(&self) -> String {
         self.server.log()

@@ -6,6 +6,7 @@
 
 #![forbid(unsafe_code)]
 
+mod cyrus;
 pub mod demo;
 mod dovecot;
 pub mod failover;
@@ -16,6 +17,7 @@ mod protocol;
 mod server;
 mod site;
 
+pub use cyrus::Cyrus;
 pub use dovecot::{Dovecot, Format, Way};
 pub use message::Message;
 pub use postfix::Postfix;

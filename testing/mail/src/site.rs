@@ -10,7 +10,7 @@ use emberfs_harness::{Cluster, Port};
 
 use crate::dovecot::Settings;
 use crate::server::make_homes;
-use crate::{Dovecot, Format, Postfix, Way};
+use crate::{Cyrus, Dovecot, Format, Postfix, Way};
 
 /// A running site. At first node 1 leads the mail.
 pub struct Site {
@@ -67,7 +67,7 @@ impl Site {
                 switches_user: !routed,
                 // Until one worker has ended well, the master takes deaths for a broken set-up and
                 // backs off for up to a minute. On a real site one has; here the first visit ends one.
-                overrides: "service lmtp {\n  service_count = 1\n}",
+                overrides: "service lmtp {\n  service_count = 1\n}\nimap_hibernate_timeout = 1s",
             })?);
         }
         Ok(())
@@ -81,6 +81,11 @@ impl Site {
     /// Starts a Postfix that delivers to Maildirs through a node.
     pub fn postfix(&self, node: u32, way: Way) -> Result<Postfix> {
         Postfix::start(&self.new_dir(), &self.homes(node), self.preload(way)?.as_deref())
+    }
+
+    /// Starts a Cyrus under the library, whose store is shared with those of the other nodes.
+    pub fn cyrus(&self, node: u32) -> Result<Cyrus> {
+        Cyrus::start(&self.new_dir(), &self.homes(node), &self.cluster.preload()?)
     }
 
     /// What the Dovecots have logged that `choose` picks out.

@@ -110,8 +110,10 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Source for Engine<J, S, L> {
 
     fn allow_logging(&mut self, file: FileId) -> bool {
         let primary = self.primaries.get_mut(&file.volume);
-        let is_allowed =
-            primary.as_ref().is_none_or(|it| !it.may_be_open_elsewhere(file.inode, &self.shared));
+        let is_allowed = !self.shared.logging.is_mapped(file)
+            && primary
+                .as_ref()
+                .is_none_or(|it| !it.may_be_open_elsewhere(file.inode, &self.shared));
         if is_allowed && self.writers.is_open(file) {
             self.shared.logging.allow(file);
             if let Some(primary) = primary {

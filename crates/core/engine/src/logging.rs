@@ -5,7 +5,7 @@
 //! The library's server turns these decisions into tokens, in its module of the same name.
 
 use emberfs_types::{FileId, VolumeId};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::counts::count_down;
 use crate::{Output, Shared};
@@ -17,6 +17,8 @@ pub(crate) struct Logging {
     /// The open files to which processes have been allowed to log writes, and the batch in which that
     /// was [stopped](Output::StopLogging), if it was.
     loggable: FxHashMap<FileId, Option<u64>>,
+    /// The open files of which the kernel has read pages. A load from a mapping cannot wait for a logged write.
+    mapped: FxHashSet<FileId>,
 }
 
 impl Logging {
@@ -27,6 +29,15 @@ impl Logging {
     /// Notes that no local process has a file open any more.
     pub fn closed(&mut self, file: FileId) {
         self.loggable.remove(&file);
+        self.mapped.remove(&file);
+    }
+
+    pub fn note_mapped(&mut self, file: FileId) {
+        self.mapped.insert(file);
+    }
+
+    pub fn is_mapped(&self, file: FileId) -> bool {
+        self.mapped.contains(&file)
     }
 
     /// Whether a process may have logged a write to a file that the engine has not seen.

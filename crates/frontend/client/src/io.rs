@@ -51,8 +51,11 @@ impl Descriptor<'_> {
 
 impl OpenFile<'_> {
     /// Whether the library may make a change that ends at `end`. The kernel must handle it if it
-    /// could exceed `RLIMIT_FSIZE`, or if the file has set-id bits.
+    /// could exceed `RLIMIT_FSIZE`, or if the file has set-id bits or is [mapped](crate::mappings).
     fn is_plain(&self, end: impl FnOnce() -> Option<u64>) -> bool {
+        if crate::mappings::is_mapped(self.file.number()) {
+            return false;
+        }
         let limit = getrlimit(Resource::Fsize).current;
         match self.backing {
             // The node opens no set-id file for writing.

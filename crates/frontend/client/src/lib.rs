@@ -35,6 +35,7 @@ mod io;
 mod kept_paths;
 mod locks;
 mod logging;
+mod mappings;
 mod mounts;
 mod mutex;
 mod nesting;
@@ -70,6 +71,7 @@ pub mod calls {
     };
     pub use crate::kept_paths::{before_chdir, renamed};
     pub use crate::locks::{Conflict, flock, lock, note_kernel_lock, test_lock};
+    pub use crate::mappings::{before_making_writable, map_privately};
     pub use crate::nesting::in_call;
     pub use crate::paths::{
         At, access, is_mount, link, mkdir, open, readlink, remove, rename, set_attributes, stat,

@@ -163,6 +163,12 @@ unsafe extern "C" fn mmap(
     let map = || {
         file.map_or(Ok(()), |_| calls::upgrade(fd))?;
         file.map(calls::refresh);
+        let is_shared_for_reading = flags & libc::MAP_SHARED != 0 && access & libc::PROT_WRITE == 0;
+        let flags = if is_shared_for_reading && file.is_some_and(calls::map_privately) {
+            flags & !libc::MAP_TYPE | libc::MAP_PRIVATE
+        } else {
+            flags
+        };
         let access = ProtFlags::from_bits_retain(access.cast_unsigned());
         let raw_flags = MapFlags::from_bits_retain(flags.cast_unsigned());
         // The kernel ignores the descriptor of an anonymous mapping, and refuses this one otherwise.
@@ -188,3 +194,20 @@ unsafe extern "C" fn mmap64(
 ) -> *mut c_void {
     unsafe { mmap(at, len, access, flags, fd, offset) }
 }
+
+fn may_protect(at: *mut c_void, len: usize, access: c_int) -> Result<(), Errno> {
+    let addresses = at.addr() as u64..at.addr().saturating_add(len) as u64;
+    if access & libc::PROT_WRITE == 0 { Ok(()) } else { calls::before_making_writable(&addresses) }
+}
+
+/// Looks no function up, as [`mmap`].
+#[unsafe(no_mangle)]
+unsafe extern "C" fn mprotect(at: *mut c_void, len: usize, access: c_int) -> c_int {
+    let flags = rustix::mm::MprotectFlags::from_bits_retain(access.cast_unsigned());
+    let protect =
+        |()| unsafe { rustix::mm::mprotect(at, len, flags) }.map_err(|it| Errno(it.raw_os_error()));
+    may_protect(at, len, access).and_then(protect).map_or_else(|errno| fail(errno.0).into(), |()| 0)
+}
+
+hook!(pkey_mprotect(at: *mut c_void, len: usize, access: c_int, key: c_int) -> c_int,
+    |next| may_protect(at, len, access).map_or_else(|errno| fail(errno.0).into(), |()| next()));

@@ -1,5 +1,6 @@
 //! Debian's Dovecot and Postfix on real nodes, configured by the files in `examples/`.
 
+mod cyrus;
 mod failover;
 mod routing;
 mod steady;
@@ -68,6 +69,33 @@ fn a_client_in_idle_hears_of_mail_in_a_maildir_whoever_delivered_it() {
 #[test]
 fn a_client_in_idle_hears_of_mail_in_an_mdbox_whoever_delivered_it() {
     check_idle(Format::Mdbox, [Way::Mount, Way::Library, Way::Mount]);
+}
+
+#[test]
+fn hibernated_clients_hear_of_mail_also_after_a_takeover_and_a_reload() {
+    let site = site(Format::Maildir, [Way::Library, Way::Library, Way::Mount]);
+    let mut clients = [2, 3].map(|node| Imap::open(site.dovecot(node).imap, "ada").unwrap());
+    for client in &mut clients {
+        client.idle().unwrap();
+    }
+    let mut check = |node, count: usize| {
+        let is_hibernated = |node| !site.dovecot(node).runs("imap");
+        wait_for("hibernation", || (is_hibernated(2) && is_hibernated(3)).then_some(())).unwrap();
+        deliver(&site, node, "ada", Message(count as u64));
+        for client in &mut clients {
+            client.wait_for_count(count).unwrap();
+        }
+    };
+    check(1, 1);
+    check(2, 2);
+    site.cluster.kill(1).unwrap();
+    site.cluster.wait_for_takeover(2, 1).unwrap();
+    site.cluster.start(1).and_then(|()| site.cluster.wait_until_healthy()).unwrap();
+    check(3, 3);
+    for node in [2, 3] {
+        site.cluster.reload(node).and_then(|()| site.cluster.wait_until_healthy()).unwrap();
+    }
+    check(2, 4);
 }
 
 /// Dovecot inherits the setting, so these tests are run again in a process that has it.
