@@ -2,7 +2,7 @@
 --
 --   EMBERFS_LOCATE   the URL that locates the directory of homes
 --   EMBERFS_NODE     this server's node
---   EMBERFS_HOSTS    each node's Dovecot, as 1=ADDRESS,2=ADDRESS,... All use the same ports.
+--   EMBERFS_HOSTS    a file with each node's Dovecot, as NODE=ADDRESS. All use the same ports.
 
 -- A home's path within that directory. It must agree with mail_home.
 local HOME = "%{user | md5 | hexlify | substr(0, 1)}/%{user}"
@@ -25,14 +25,21 @@ local function primary(home)
   return response:status() == 200 and response:payload():match('"primary":(%d+)')
 end
 
+local function address(node)
+  for line in io.lines(settings.EMBERFS_HOSTS) do
+    local host = line:match("^%s*" .. node .. "%s*=%s*(%S+)")
+    if host then return host end
+  end
+end
+
 -- A user whom it cannot place is served here.
 function auth_passdb_lookup(request)
   local node = primary(request:var_expand(HOME))
   local elsewhere = node and node ~= settings.EMBERFS_NODE
-  local host = elsewhere and ("," .. settings.EMBERFS_HOSTS):match("," .. node .. "=([^,]+)")
+  local host = elsewhere and address(node)
   local port = request:var_expand("%{real_local_port}")
   -- The servers talk to each other in the clear, so a client that came by IMAPS goes on by IMAP.
-  local fields = host and { proxy = "y", host = host, port = port == "993" and "143" or port }
+  local fields = host and { proxy = "y", host = host, port = ({ ["993"] = "143", ["995"] = "110" })[port] or port }
   if not fields then return dovecot.auth.PASSDB_RESULT_NEXT end
   fields.noauthenticate = "y"
   return dovecot.auth.PASSDB_RESULT_OK, fields

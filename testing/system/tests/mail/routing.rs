@@ -43,9 +43,31 @@ fn users_are_served_at_their_primary_and_follow_it_when_it_moves() {
     (1..=3).for_each(|node| cluster.move_volume(&site.homes(node), 2).unwrap());
     wait_for("her session to be ended", || ada.messages().err()).unwrap();
     bob.messages().expect("his volume has stayed");
+    // Deliveries go by an answer for up to a second.
+    std::thread::sleep(std::time::Duration::from_secs(1));
     (1..=3).for_each(|node| deliver(&site, node, "ada", Message(u64::from(node) + 3)));
     wait_for_log("saved mail to INBOX", [3, 3, 0]);
     assert_eq!(inbox(&site, 1, "ada"), [1, 2, 3, 4, 5, 6].map(Message));
     let warnings = site.logged(Dovecot::warnings);
     assert!(warnings.iter().all(|it| it.contains("Killed with signal 15")), "{warnings:#?}");
+}
+
+#[test]
+fn no_delivery_bounces_between_servers_that_remember_different_primaries() {
+    let mut site = Site::on(cluster().start().unwrap()).unwrap();
+    site.start_dovecots(Format::Maildir, [Way::Library; 3], true).unwrap();
+    let mut sent = Vec::new();
+    for round in 0..12 {
+        // The new primary has just been told of the old one, which may have forgotten itself.
+        let to = (round + 1) % 2 + 1;
+        for is_after in [false, true] {
+            if is_after {
+                (1..=3).for_each(|node| site.cluster.move_volume(&site.homes(node), to).unwrap());
+                Imap::login(site.dovecot(3 - to).imap, "bob").unwrap();
+            }
+            sent.push(Message(sent.len() as u64));
+            deliver(&site, to, "ada", sent[sent.len() - 1]);
+        }
+    }
+    assert_eq!(inbox(&site, 3, "ada"), sent);
 }

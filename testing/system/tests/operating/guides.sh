@@ -37,7 +37,7 @@ eventually() {
     false
 }
 
-overlay /usr usr "${DOVECOT_24:+$DOVECOT_24/usr:}/usr"
+overlay /usr usr "${DOVECOT_24:-$source/.tools/dovecot}/usr:/usr"
 [ -z "${DOVECOT_24:-}" ] || mount --bind "$DOVECOT_24/usr/lib/dovecot" /usr/lib/dovecot
 overlay /etc etc
 install -D -t /usr/bin "$build/emberfs"
@@ -162,7 +162,14 @@ for refusal in "${refusals[@]}"; do wait "$refusal"; done
 deliver mail1 nobody hello || true
 grep -q '^550' $work/reply
 emberfs --remote cluster status --json | grep -qP '"total":\{[^}]*"served":[1-9]'
+# POP3S must work through every server, and not only at the primary.
+[ -n "${DOVECOT_24:-}" ] || for n in 1 2 3; do
+    curl --silent --show-error --max-time 30 --insecure --user user1:secret "pop3s://mail$n/1" | grep -q '^Subject: hello'
+done
+masters() { for n in 1 2 3; do ssh mail$n cat /run/dovecot/master.pid; done; }
+before=$(masters)
 eval "$(guide deploy.md '## Add a server')"
+[ "$(masters)" = "$before" ]
 check_routing 2 4
 
 # Arguments and exit codes must survive the remote shell, and a drained node must not be chosen.
@@ -182,7 +189,10 @@ ssh mail2 cat /etc/emberfs/config.toml | cmp - cluster/node/2/config.toml
 
 if [ -z "${DOVECOT_24:-}" ]; then
     ssh old 'useradd --uid 5000 vmail && install -d -o vmail /var/lib/mail && cat >/etc/dovecot/dovecot.conf' <<'END'
-protocols = imap lmtp
+protocols = imap pop3 lmtp
+protocol lmtp {
+  mail_plugins = sieve
+}
 ssl = no
 disable_plaintext_auth = no
 mail_home = /var/lib/mail/%u
@@ -211,6 +221,11 @@ END
     imap imap://old/INBOX ada 'UID MOVE 1:5 Archive'
     imap imap://old/INBOX ada 'UID STORE 6 +FLAGS (\Flagged)'
     validity=$(imap imap://old/ ada 'STATUS INBOX (UIDVALIDITY)')
+    echo 'require "fileinto"; if header :is "subject" "filtered" { fileinto "Archive"; }' |
+        ssh old doveadm sieve put -u ada -a rules
+    uidl() { imap "pop3://$1/" ada UIDL | head -n 1; }
+    first=$(uidl old)
+    [ -n "$first" ]
 
     move=$(guide migration.md '## Move a user')
     functions=$(sed '$d' <<<"$move")
@@ -240,6 +255,11 @@ END
     deliver old bob last
     [ -z "$(ssh old doveadm search -u ada subject last)" ]
     imap imap://old/INBOX ada 'SEARCH SUBJECT last' | grep -q 'SEARCH [0-9]'
+    # Her filter has moved with her, and a POP3 client does not take her old mail for new.
+    deliver old ada filtered
+    imap imap://mail3/ ada 'STATUS Archive (MESSAGES)' | grep -q 'MESSAGES 6)'
+    [ "$(uidl old)" = "$first" ]
+    [ "$(uidl mail2)" = "$first" ]
     ssh old test -d /var/lib/mail/bob
     echo "ada had $(cat delivered) messages."
 fi
