@@ -63,7 +63,7 @@ pub fn waiters_poll_for(polling: Polling) -> Duration {
     if may { Duration::from_micros(300) } else { Duration::ZERO }
 }
 
-/// How long a process may busy-poll without yielding. Other threads that wake on its processor must
+/// How long a process that seldom polls may do so. Other threads that wake on its processor must
 /// wait that long, so the limit covers a whole commit only if the journal is in memory.
 pub const fn busy_poll_limit(is_volatile: bool) -> Duration {
     Duration::from_micros(if is_volatile { 1000 } else { 100 })

@@ -24,7 +24,7 @@ use rustix::io::{Errno as Raw, retry_on_intr};
 use rustix::net::{AddressFamily, SendFlags, SocketAddrUnix, SocketFlags, SocketType};
 use rustix::net::{connect, send, socket_with};
 use rustix::process::{Signal, geteuid, kill_process};
-use rustix::thread::{NanosleepRelativeResult, nanosleep, sched_yield};
+use rustix::thread::{NanosleepRelativeResult, nanosleep};
 
 use crate::Served;
 use crate::cache::ProcessCache;
@@ -39,9 +39,12 @@ const NODE_TIMEOUT: Duration = WAIT_MAX;
 const CHECK_EVERY: Duration = Duration::from_millis(50);
 /// How often a wait for a lock looks for signals.
 const SIGNALS_EVERY: Duration = Duration::from_millis(20);
-/// A waiter that yields its core may not get it back for milliseconds. So a process may busy-poll
-/// for up to `1 / BUSY_POLL_SHARE` of its time, and can save up at most [`BUSY_POLL_MAX`]. That
-/// covers every wait of a process that delivers mail, but few waits of one that runs at full speed.
+/// A waiter never yields its core, because it might not get it back for milliseconds, whereas a sleeper
+/// is woken at once. It may always poll for this long, if the node allows polling at all.
+const POLL_MIN: Duration = Duration::from_micros(200);
+/// It may poll for longer during `1 / BUSY_POLL_SHARE` of its time, and can save up at most
+/// [`BUSY_POLL_MAX`]. That covers every wait of a process that delivers mail, but few waits of one
+/// that runs at full speed.
 const BUSY_POLL_SHARE: u32 = 10;
 const BUSY_POLL_MAX: Duration = Duration::from_millis(1);
 /// A call is slow if it takes this many times as long as a waiter polls.
@@ -53,6 +56,7 @@ const FAIL_STOP_MESSAGE: &[u8] = b"emberfs: killed in place of getting EIO, as `
 /// How long [`Retry::Briefly`] waits. It cannot wait indefinitely, because the caller may be a
 /// signal handler that has interrupted the thread which holds the ring.
 const BUSY_MAX: Duration = Duration::from_millis(50);
+const BUSY_PAUSE: Timespec = Timespec { tv_sec: 0, tv_nsec: 10_000 };
 
 pub const CHANNELS_MAX: usize = MOUNTS_MAX * ShardId::COUNT;
 
@@ -148,7 +152,7 @@ impl Retry {
             {
                 return result;
             }
-            sched_yield();
+            _ = nanosleep(&BUSY_PAUSE);
         }
     }
 
@@ -381,7 +385,7 @@ impl Connection {
             } else {
                 self.sleep(waiter, request)
             };
-            was_slow.store(now() - began > SLOW * self.control.spin(), Relaxed);
+            was_slow.store(now() - began > SLOW * self.poll_limit(BUSY_POLL_MAX), Relaxed);
             outcome
         })
     }
@@ -420,17 +424,19 @@ impl Connection {
         !gone
     }
 
+    /// How long to poll, for a process that has saved up `saved`.
+    fn poll_limit(&self, saved: Duration) -> Duration {
+        self.control.busy_poll().min(saved).max(POLL_MIN).min(self.control.spin())
+    }
+
     fn poll(&self, waiter: &Waiter, began: Instant) -> Option<Outcome> {
         let unused =
             (began - Instant(BUSY_POLL_USED.load(Relaxed))).min(BUSY_POLL_SHARE * BUSY_POLL_MAX);
-        let busy_poll = || self.control.busy_poll().min(unused / BUSY_POLL_SHARE);
+        let limit = self.poll_limit(unused / BUSY_POLL_SHARE);
         loop {
             let spent = now() - began;
             match waiter.outcome() {
-                None if spent < busy_poll() && self.control.runs_elsewhere() => {
-                    std::hint::spin_loop();
-                }
-                None if spent < self.control.spin() => sched_yield(),
+                None if spent < limit && self.control.runs_elsewhere() => std::hint::spin_loop(),
                 outcome => {
                     let left = unused.saturating_sub(BUSY_POLL_SHARE * spent);
                     BUSY_POLL_USED.store(began.0 - left.as_nanos() as u64, Relaxed);

@@ -89,12 +89,12 @@ impl ControlPage {
         self.memory.u64(DEVICE).store(device, SeqCst);
     }
 
-    /// Tells waiters how long to poll before they sleep.
+    /// Tells waiters the longest that they may poll before they sleep.
     pub fn set_spin(&self, spin: Duration) {
         self.update(SPIN, spin.as_nanos().try_into().unwrap_or(u32::MAX));
     }
 
-    /// Tells waiters for how much of a wait they may keep their processor from other threads.
+    /// Tells waiters how long one that seldom polls may do so.
     pub fn set_busy_poll(&self, busy_poll: Duration) {
         self.update(BUSY_POLL, busy_poll.as_nanos().try_into().unwrap_or(u32::MAX));
     }
@@ -185,12 +185,12 @@ impl ControlView {
         !self.is_asleep() && self.0.u32(PROCESSOR).load(Relaxed) != sched_getcpu() as u32
     }
 
-    /// How long to poll for an answer before sleeping.
+    /// The longest that a waiter may poll before it sleeps.
     pub fn spin(&self) -> Duration {
         Duration::from_nanos(self.0.u32(SPIN).load(Relaxed).into())
     }
 
-    /// How long to poll without yielding.
+    /// How long a waiter that seldom polls may do so.
     pub fn busy_poll(&self) -> Duration {
         Duration::from_nanos(self.0.u32(BUSY_POLL).load(Relaxed).into())
     }
