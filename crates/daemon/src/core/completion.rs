@@ -2,16 +2,20 @@
 //!
 //! Waking a thread on another core takes longer than most calls do. A shard wakes an occasional
 //! caller itself, since waking a completion thread would cost as much. It hands over a large batch,
-//! and also a steady stream, which keeps the threads awake so that handing over is cheap.
+//! and also a steady stream, which keeps a thread awake so that handing over is cheap.
 //!
 //! The threads share one queue. A woken process often takes the processor of the thread that woke
-//! it, and anything queued for that thread alone would wait until the process slept again.
+//! it, and anything queued for that thread alone would wait until the process slept again. They never
+//! yield, and have a raised priority, since on a busy machine one that gives way stays off for long.
 
+use std::collections::VecDeque;
 use std::io;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Condvar, Mutex};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
-use crossbeam_channel::{Receiver, Sender, bounded};
 use emberfs_types::Instant;
 
 /// A batch of more replies than this is handed over.
@@ -22,7 +26,8 @@ const PERIOD: Duration = Duration::from_millis(10);
 /// With this many queued the threads are behind, and the shard delivers replies itself.
 const QUEUE_MAX: usize = 512;
 /// How long a thread polls for another reply before it sleeps.
-const SPIN: Duration = Duration::from_millis(2);
+const SPIN: Duration = Duration::from_micros(100);
+const NICE: i32 = -10;
 
 /// An answer whose last step is to wake the caller.
 pub enum Reply {
@@ -41,20 +46,54 @@ impl Reply {
 
 /// A node's completion threads.
 pub struct Completions {
-    /// `None` if there are no threads.
-    queue: Option<Sender<Reply>>,
+    queue: Arc<Queue>,
     threads: Vec<JoinHandle<()>>,
+}
+
+/// A channel's receiver would yield before it sleeps.
+#[derive(Default)]
+struct Queue {
+    state: Mutex<State>,
+    /// Whether there are replies, for the thread that polls.
+    has_replies: AtomicBool,
+    wake: Condvar,
+}
+
+#[derive(Default)]
+struct State {
+    replies: VecDeque<Reply>,
+    /// At most one thread polls, and the others sleep.
+    is_polled: bool,
+    sleepers: usize,
+    is_closed: bool,
 }
 
 impl Completions {
     pub fn start(count: usize) -> io::Result<Self> {
-        let (queue, replies) = bounded(QUEUE_MAX);
+        let queue = Arc::<Queue>::default();
         let start = |_| {
-            let replies = replies.clone();
-            thread::Builder::new().name("completion".into()).spawn(move || run(&replies))
+            let queue = queue.clone();
+            thread::Builder::new().name("completion".into()).spawn(move || run(&queue))
         };
         let threads = (0..count).map(start).collect::<io::Result<_>>()?;
-        Ok(Self { queue: (count > 0).then_some(queue), threads })
+        Ok(Self { queue, threads })
+    }
+
+    /// Takes the replies, unless there are no threads or they are behind.
+    fn take(&self, replies: &mut Vec<Reply>) {
+        let mut state = emberfs_spin::lock(&self.queue.state);
+        if self.threads.is_empty() || state.replies.len() >= QUEUE_MAX {
+            return;
+        }
+        // Replies that are still there show that the threads which are awake are not enough.
+        let needs_more = !state.is_polled || !state.replies.is_empty();
+        state.replies.extend(replies.drain(..));
+        self.queue.has_replies.store(true, Relaxed);
+        let wakes = needs_more && state.sleepers > 0;
+        drop(state);
+        if wakes {
+            self.queue.wake.notify_one();
+        }
     }
 }
 
@@ -62,17 +101,42 @@ impl Drop for Completions {
     /// Delivers the queued replies first. Otherwise the next daemon would treat those calls as in
     /// doubt.
     fn drop(&mut self) {
-        self.queue = None;
+        emberfs_spin::lock(&self.queue.state).is_closed = true;
+        self.queue.wake.notify_all();
         for thread in self.threads.drain(..) {
             let _ = thread.join();
         }
     }
 }
 
-fn run(replies: &Receiver<Reply>) {
-    let poll = || emberfs_spin::poll(SPIN, thread::yield_now, || replies.try_recv().ok());
-    while let Some(reply) = poll().or_else(|| replies.recv().ok()) {
+fn run(queue: &Queue) {
+    if let Err(error) = rustix::process::nice(NICE) {
+        tracing::debug!(%error, "cannot raise a completion thread's priority");
+    }
+    while let Some(reply) = queue.next() {
         reply.deliver();
+    }
+}
+
+impl Queue {
+    /// Waits for a reply. `None` once the queue is closed and empty.
+    fn next(&self) -> Option<Reply> {
+        let mut state = emberfs_spin::lock(&self.state);
+        if state.replies.is_empty() && !std::mem::replace(&mut state.is_polled, true) {
+            drop(state);
+            emberfs_spin::poll(SPIN, std::hint::spin_loop, || {
+                self.has_replies.load(Relaxed).then_some(())
+            });
+            state = emberfs_spin::lock(&self.state);
+            state.is_polled = false;
+        }
+        state.sleepers += 1;
+        let is_idle = |it: &mut State| it.replies.is_empty() && !it.is_closed;
+        state = self.wake.wait_while(state, is_idle).expect("a panic ends the daemon");
+        state.sleepers -= 1;
+        let reply = state.replies.pop_front();
+        self.has_replies.store(!state.replies.is_empty(), Relaxed);
+        reply
     }
 }
 
@@ -97,11 +161,9 @@ impl Replies {
         }
         self.counts[0] += self.pending.len();
         let is_worth_it = self.pending.len() > FEW || self.counts[1] >= STREAM;
-        for reply in self.pending.drain(..) {
-            match completions.queue.as_ref().filter(|_| is_worth_it) {
-                Some(queue) => queue.try_send(reply).unwrap_or_else(|it| it.into_inner().deliver()),
-                None => reply.deliver(),
-            }
+        if is_worth_it && !self.pending.is_empty() {
+            completions.take(&mut self.pending);
         }
+        self.pending.drain(..).for_each(Reply::deliver);
     }
 }
