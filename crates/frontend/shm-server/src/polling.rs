@@ -12,6 +12,7 @@ use std::io;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::os::unix::net::UnixDatagram;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use emberfs_shm::{Bell, Doorbell};
@@ -144,6 +145,12 @@ impl Server {
             (channel.may_log() && now - channel.changed < tokens_last) || !channel.go_idle()
         });
         self.polling.awake.append(&mut awake);
+        let callers = self.polling.awake.iter().map(|id| &self.channels[id]);
+        let callers = callers.filter(|it| it.has_call() || it.log.receiver.has_more()).count();
+        let before = std::mem::replace(&mut self.callers, callers);
+        if before != callers {
+            self.node.callers.fetch_add(callers.wrapping_sub(before), Relaxed);
+        }
     }
 
     pub(crate) fn sweep(&mut self) {
