@@ -54,10 +54,11 @@ impl Server {
         let first = paths.split_to(paths.iter().position(|&byte| byte == 0).unwrap_or(paths.len()));
         let second = paths.slice(paths.len().min(1)..);
         let opens = matches!(call, PathCall::Open { .. });
-        if first.len().max(second.len()) >= libc::PATH_MAX as usize
-            || second.contains(&0)
-            || (opens && !self.open_files.has_room(channel.process, self.awaited.len()))
-        {
+        if first.len().max(second.len()) >= libc::PATH_MAX as usize || second.contains(&0) {
+            return Err(Outcome::Declined);
+        }
+        if opens && !self.open_files.has_room(channel.process, self.awaited.len()) {
+            self.node.fallbacks.note(crate::Fallback::OpenFiles);
             return Err(Outcome::Declined);
         }
         let mut place = |start, path| {

@@ -181,9 +181,11 @@ impl Server {
             channel.log.intents.remove();
         }
         // Most processes have a channel to the root's shard only because they asked it the way.
-        let is_spare = (is_crowded || channel.has_only_redirected())
-            && unused >= UNUSED_AFTER
-            && self.open_files.count(channel.process) == 0;
+        let is_spare = match (channel.has_only_redirected(), is_crowded) {
+            (true, true) => channel.is_idle(),
+            (true, false) | (false, true) => unused >= UNUSED_AFTER,
+            (false, false) => false,
+        } && self.open_files.count(channel.process) == 0;
         let (is_attached, waits) = (channel.log.receiver.is_attached(), channel.waits_for_lock());
         if is_spare || (unused >= ABANDONED_AFTER && (!is_attached || (waits && self.has_left(id))))
         {
