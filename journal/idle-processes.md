@@ -51,6 +51,17 @@ Three nodes and all processes shared a 32-core machine whose load average was 80
 | the daemon's memory for each: logs, heap, page tables | 160 KiB | 12 + 4.4 + 1.1 KiB |
 | the daemon's processor time while they sleep | | 0.03 of a core |
 
+When all of them polled once a second, the engine thread used a whole core. Most of that was spinning, since it takes any steady traffic as a reason to. About
+70% of its samples were in that loop, which leaves roughly 30 µs for a call. Mail's p99 beside them could not be compared on so busy a machine.
+
+A new process's first call in a volume took 2.7 to 2.8 ms, against 3.1 to 3.4 before. It still connects to two shards and reads its mounts twice.
+
+**A reload still stalls mail**, for 3 to 4 s beside 10,000 polling processes, at a load average of 220. The daemon was away for 0.9 s. Then all processes
+reconnected within a second, which took about 5 s of processor time, and mail's own reconnection queued among them. Halving that cost would not be enough. The remedy
+is for channels to outlive the daemon, as their logs already do in the supervisor.
+
+Starting 650 processes a second reached the limit on channels, because each kept its channel to the root's shard for 10 s. A crowded node now closes those at once.
+
 ## What nearly went wrong
 
 - **Mapping the intent file made it tear.** A `pwrite` is not cut short by `SIGKILL`, but a copy to a mapping is, and the next daemon stops
