@@ -9,6 +9,9 @@ One page for each decision: the problem, what was tried with its numbers, and wh
 - [Where the tail of a server's load comes from](server-tail.md)
 - [Spreading shards early, and short time slices](spreading-early.md)
 - [Covering for an engine thread](covering-for-a-thread.md)
+- [Idle processes](idle-processes.md)
+- [Renewing credentials](renewing-credentials.md)
+- [Callers never yield](never-yielding.md)
 - [The baseline](baseline.md)
 - [The core loop: one thread, and how it waits](core-loop.md)
 - [Shards: one node on many cores](shards.md)
