@@ -82,6 +82,7 @@ One page for each decision: the problem, what was tried with its numbers, and wh
 - [A map that goes back in time](restoring.md)
 - [Placement, repair, and a node that does not notice the fleet](placement.md)
 - [Sites above racks](sites.md)
+- [The claims of a lost site](batched-claims.md)
 - [Seeing a running cluster](operating.md)
 - [The health of the whole cluster](cluster-status.md)
 - [Every `EIO` has a cause](eio-causes.md)

@@ -3,7 +3,7 @@
 //! ```text
 //! PREFIX/node/N     a node
 //! PREFIX/volume/V   a volume
-//! PREFIX/news/N     the latest change to a volume of which node N holds a copy, or did until then
+//! PREFIX/news/N     the latest changes to volumes of which node N holds a copy, or did until then
 //! PREFIX/news/all   the latest change to the nodes or to the paths of volumes
 //! PREFIX/era        when etcd was last restored
 //! PREFIX/heard/N    the era in which node N last checked in
@@ -17,26 +17,24 @@
 //!
 //! The client keeps a separate connection to each member of etcd, because a load balancer would
 //! keep sending some calls to a frozen member. A read goes to the member that answered last, and to
-//! the others as well if that one is slow. A write that reaches a frozen leader is silently lost,
-//! whichever member took it. So a slow swap is followed by a read, which returns as soon as etcd
-//! has a leader again, and the swap is resent if the entry is unchanged.
+//! the others as well if that one is slow.
 
 mod era;
 mod rewrite;
+mod swaps;
 mod users;
 mod watch;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-use std::sync::{Arc, Mutex, mpsc};
-use std::thread;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use emberfs_types::{ClusterId, NodeId, Placement, VolumeId};
 use etcd_client::{
     AlarmAction, AlarmType, Certificate, Client, Compare, CompareOp, ConnectOptions, GetOptions,
-    GetResponse, Identity, KeyValue, StatusResponse, TlsOptions, Txn, TxnOp,
+    GetResponse, Identity, KeyValue, StatusResponse, TlsOptions, Txn, TxnOp, TxnOpResponse,
 };
 use tokio::runtime::{self, Runtime};
 use tokio::task::JoinSet;
@@ -44,17 +42,19 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 use tracing::warn;
 
 use crate::format::Era;
-use crate::{Entry, Error, EtcdSettings, Map, SealKey, Swap, Watch, Watermark, format};
+use crate::{Batch, Entry, Error, EtcdSettings, Map, SealKey, Swap, Watch, Watermark, format};
 
 /// How long a member may take over a read before the next one is asked too.
 const HEDGE_READ: Duration = Duration::from_millis(50);
-/// How long each sending of a swap may take before a read asks what has become of it.
-const HEDGE_WRITE: [Duration; 3] =
-    [Duration::from_millis(150), Duration::from_millis(300), CALL_TIMEOUT];
 /// How soon a member that has failed is asked again.
 const ASK_AGAIN: Duration = Duration::from_millis(50);
-/// How long one call may take.
+/// How long one call may take, unless it swaps entries.
 const CALL_TIMEOUT: Duration = Duration::from_secs(1);
+/// A connection is kept until it has brought no reply for this long. Replacing every one that is slow would
+/// add a handshake for each node to the load of an etcd that is already behind.
+const SILENCE_MAX: Duration = Duration::from_secs(4);
+/// What etcd allows in one transaction, unless it is told otherwise.
+const OPERATIONS_MAX: usize = 128;
 /// The interval of pings, which etcd will not have below five seconds, and the wait for each.
 const KEEP_ALIVE: (Duration, Duration) = (Duration::from_secs(6), Duration::from_secs(1));
 /// Entries in one reply, which must stay below gRPC's four megabytes.
@@ -88,14 +88,16 @@ struct Member {
     url: String,
     settings: EtcdSettings,
     client: Mutex<Option<Client>>,
+    /// When a call first timed out, if none has been answered since.
+    silent_since: Mutex<Option<Instant>>,
 }
 
 impl Member {
     /// Makes one call, connecting first if need be.
-    async fn call<T>(
-        &self,
-        call: impl AsyncFnOnce(Client) -> Result<T, etcd_client::Error>,
-    ) -> Result<T, Error> {
+    async fn call<T, F>(&self, limit: Duration, call: impl FnOnce(Client) -> F) -> Result<T, Error>
+    where
+        F: Future<Output = Result<T, etcd_client::Error>>,
+    {
         let cached = self.cached();
         // The files are read for each connection, since the credentials may have been renewed.
         let options = cached.is_none().then(|| connect_options(&self.settings)).transpose();
@@ -108,7 +110,9 @@ impl Member {
             self.cache(Some(client.clone()));
             call(client).await
         };
-        let problem = match Box::pin(timeout(CALL_TIMEOUT, attempt)).await {
+        let outcome = Box::pin(timeout(limit, attempt)).await;
+        let silence = self.note_silence(outcome.is_err());
+        let problem = match outcome {
             Ok(Ok(reply)) => return Ok(reply),
             Ok(Err(etcd_client::Error::GRpcStatus(status))) => match status.message() {
                 said if said.contains("required revision") => return Err(Error::NoHistory),
@@ -117,11 +121,20 @@ impl Member {
                 said => said.to_owned(),
             },
             Ok(Err(error)) => error.to_string(),
+            Err(_) if silence < SILENCE_MAX => return Err(self.failed("timed out")),
             Err(_) => "timed out".to_owned(),
         };
+        self.note_silence(false);
         // A fresh connection also brings a fresh token.
         self.cache(None);
         Err(self.failed(&problem))
+    }
+
+    /// Returns how long the member has been silent.
+    fn note_silence(&self, is_silent: bool) -> Duration {
+        let mut since = self.silent_since.lock().expect("copying does not panic");
+        *since = is_silent.then(|| since.unwrap_or_else(Instant::now));
+        since.map_or(Duration::ZERO, |since| since.elapsed())
     }
 
     fn failed(&self, problem: &str) -> Error {
@@ -146,6 +159,7 @@ impl Etcd {
                 url: url.clone(),
                 settings: settings.clone(),
                 client: Mutex::default(),
+                silent_since: Mutex::default(),
             })
         };
         let runtime = runtime::Builder::new_multi_thread()
@@ -186,7 +200,11 @@ impl Etcd {
     /// The entry under a key, or `None` if it is forged. One that has been copied from another
     /// volume's or node's key is forged too.
     fn decode(&self, stored: &KeyValue, era: Era) -> Result<Option<Entry>, Error> {
-        let (key, bytes) = (String::from_utf8_lossy(stored.key()), stored.value());
+        self.decode_value(stored.key(), stored.value(), era)
+    }
+
+    fn decode_value(&self, key: &[u8], bytes: &[u8], era: Era) -> Result<Option<Entry>, Error> {
+        let key = String::from_utf8_lossy(key);
         let is_in_place = |entry: &Entry| {
             key.starts_with(&self.table(NEWS))
                 || key
@@ -239,7 +257,7 @@ impl Etcd {
         &self,
         call: impl AsyncFnOnce(Client) -> Result<T, etcd_client::Error>,
     ) -> Result<T, Error> {
-        self.runtime.block_on(self.last_to_answer().call(call))
+        self.runtime.block_on(self.last_to_answer().call(CALL_TIMEOUT, |client| call(client)))
     }
 
     /// The status of the member that answered last. Many releases of etcd give it only to root.
@@ -247,118 +265,87 @@ impl Etcd {
         self.call(async |mut client| unless_refused(DENIED, client.status().await))
     }
 
-    /// A linearizable read. It goes to the member that answered last, and to one more after each
-    /// [`HEDGE_READ`]. One that fails is asked again meanwhile, since an election may end while a
-    /// frozen one is awaited.
     fn get(&self, key: &[u8], options: &GetOptions) -> Result<GetResponse, Error> {
-        self.runtime.block_on(async {
-            let first = self.answered_last.load(Relaxed);
-            let (replies, mut inbox) = tokio::sync::mpsc::unbounded_channel();
-            let mut attempts = JoinSet::new();
-            for turn in 0..self.members.len() {
-                let index = (first + turn) % self.members.len();
-                let (member, replies) = (Arc::clone(&self.members[index]), replies.clone());
-                let (key, options) = (key.to_vec(), options.clone());
-                attempts.spawn(async move {
-                    if turn > 0 {
-                        sleep(HEDGE_READ * turn as u32).await;
-                    }
-                    loop {
-                        let (key, options) = (key.clone(), Some(options.clone()));
-                        let get = async move |mut client: Client| client.get(key, options).await;
-                        let reply = member.call(get).await;
-                        let _ = replies.send((index, reply));
-                        sleep(ASK_AGAIN).await;
-                    }
-                });
-            }
-            let (deadline, mut problems) =
-                (Instant::now() + CALL_TIMEOUT + HEDGE_READ, BTreeMap::new());
-            while let Ok(Some((index, reply))) = timeout_at(deadline, inbox.recv()).await {
-                match reply {
-                    Ok(reply) => {
-                        self.answered_last.store(index, Relaxed);
-                        return Ok(reply);
-                    }
-                    Err(Error::Unreachable(problem)) => drop(problems.insert(index, problem)),
-                    Err(error) => return Err(error),
-                }
-            }
-            Err(Error::Unreachable(problems.into_values().collect::<Vec<_>>().join("; ")))
-        })
+        self.runtime.block_on(self.get_async(key, options))
     }
 
-    /// A volume's entry, and the bytes that are stored for it. A forged entry has only the bytes.
-    fn current(&self, volume: VolumeId) -> Result<(Option<Placement>, Option<Vec<u8>>), Error> {
-        let reply = self.get(self.key(VOLUMES, volume.0).as_bytes(), &GetOptions::new())?;
-        let Some(stored) = reply.kvs().first() else { return Ok((None, None)) };
-        let entry = self.decode(stored, self.present_era()?)?;
-        Ok((entry.and_then(Entry::placement), Some(stored.value().into())))
-    }
-
-    /// Stores `new`, with its news, if the volume's entry is `old`.
-    fn replace(&self, old: Option<&Placement>, new: &Placement) -> Result<Swap, Error> {
-        let key = self.key(VOLUMES, new.volume.0);
-        let news = match old.and_then(|old| new.audience(old)) {
-            Some(nodes) => nodes.into_iter().map(|node| self.key(NEWS, node.0)).collect(),
-            None => vec![self.news_for_all()],
+    async fn get_async(&self, key: &[u8], options: &GetOptions) -> Result<GetResponse, Error> {
+        let (key, options) = (key.to_vec(), Some(options.clone()));
+        let get = move |mut client: Client| {
+            let (key, options) = (key.clone(), options.clone());
+            async move { client.get(key, options).await }
         };
-        let era = self.known_era()?;
-        let keys: Vec<_> = [key.clone()].into_iter().chain(news).collect();
-        let mut expected = old.map(|old| self.encode(old, era, None));
-        let (sender, answers) = mpsc::channel();
-        // How many sendings may have taken effect.
-        let mut in_doubt = 0;
-        let mut problem = self.last_to_answer().failed("a write is in doubt");
-        for wait_max in HEDGE_WRITE {
-            let value = self.encode(new, era, old.and(expected.as_deref()));
-            let unchanged = match expected {
-                Some(bytes) => Compare::value(key.clone(), CompareOp::Equal, bytes),
-                None => Compare::version(key.clone(), CompareOp::Equal, 0),
-            };
-            self.send(
-                Txn::new().when([unchanged]).and_then(puts(keys.clone(), &value)),
-                sender.clone(),
-            );
-            match answers.recv_timeout(wait_max) {
-                Ok(Ok(true)) => return Ok(Swap::Won),
-                Ok(Ok(false)) => {}
-                Ok(Err(error)) => {
-                    (in_doubt, problem) = (in_doubt + 1, error);
-                    thread::sleep(ASK_AGAIN);
-                }
-                Err(_) => in_doubt += 1,
-            }
-            // Another era, or another version of emberfs, may have spelled the same entry differently.
-            let found;
-            (found, expected) = self.current(new.volume)?;
-            if found.as_ref() == old {
-                continue;
-            }
-            let found = found.ok_or(Error::NoVolume(new.volume))?;
-            if in_doubt > 0 && found == *new {
-                return Ok(Swap::Won);
-            }
-            // It may have won, and been replaced already.
-            drop(sender);
-            for has_won in answers.into_iter().flatten() {
-                if has_won {
-                    return Ok(Swap::Won);
-                }
-                in_doubt -= 1;
-            }
-            return if in_doubt == 0 { Ok(Swap::Lost(found)) } else { Err(problem) };
-        }
-        Err(problem)
+        self.read_with(HEDGE_READ, get).await
     }
 
-    /// Sends a transaction to the member that answered last, and tells whether its condition held.
-    fn send(&self, txn: Txn, tell: mpsc::Sender<Result<bool, Error>>) {
-        let member = Arc::clone(self.last_to_answer());
-        self.runtime.spawn(async move {
-            let reply = member.call(async move |mut client| client.txn(txn).await).await;
-            _ = tell.send(reply.map(|reply| reply.succeeded()));
-        });
+    /// A linearizable read. It goes to the member that answered last, and to one more after each
+    /// `hedge`. One that fails is asked again meanwhile, since an election may end while a
+    /// frozen one is awaited.
+    async fn read_with<T, F>(
+        &self,
+        hedge: Duration,
+        read: impl Fn(Client) -> F + Clone + Send + 'static,
+    ) -> Result<T, Error>
+    where
+        T: Send + 'static,
+        F: Future<Output = Result<T, etcd_client::Error>> + Send,
+    {
+        let first = self.answered_last.load(Relaxed);
+        let (replies, mut inbox) = tokio::sync::mpsc::unbounded_channel();
+        let mut attempts = JoinSet::new();
+        for turn in 0..self.members.len() {
+            let index = (first + turn) % self.members.len();
+            let (member, replies) = (Arc::clone(&self.members[index]), replies.clone());
+            let read = read.clone();
+            attempts.spawn(async move {
+                if turn > 0 {
+                    sleep(hedge * turn as u32).await;
+                }
+                loop {
+                    let reply = member.call(CALL_TIMEOUT, read.clone()).await;
+                    let _ = replies.send((index, reply));
+                    sleep(ASK_AGAIN).await;
+                }
+            });
+        }
+        let (deadline, mut problems) = (Instant::now() + CALL_TIMEOUT + hedge, BTreeMap::new());
+        while let Ok(Some((index, reply))) = timeout_at(deadline, inbox.recv()).await {
+            match reply {
+                Ok(reply) => {
+                    self.answered_last.store(index, Relaxed);
+                    return Ok(reply);
+                }
+                Err(Error::Unreachable(problem)) => drop(problems.insert(index, problem)),
+                Err(error) => return Err(error),
+            }
+        }
+        Err(Error::Unreachable(problems.into_values().collect::<Vec<_>>().join("; ")))
+    }
+
+    /// Each volume's entry, and the bytes that are stored for it. A forged entry has only the bytes.
+    fn current_of(&self, volumes: &[VolumeId]) -> Batch<(Option<Placement>, Option<Vec<u8>>)> {
+        let mut found = Vec::new();
+        for volumes in volumes.chunks(OPERATIONS_MAX) {
+            let gets = volumes.iter().map(|it| TxnOp::get(self.key(VOLUMES, it.0), None));
+            let txn = Txn::new().and_then(gets.collect::<Vec<_>>());
+            let get_all = move |mut client: Client| {
+                let txn = txn.clone();
+                async move { client.txn(txn).await }
+            };
+            // A large read takes longer, and costs more to repeat.
+            let hedge = HEDGE_READ * volumes.len().min(5) as u32;
+            let reply = self.runtime.block_on(self.read_with(hedge, get_all))?;
+            let era = self.present_era()?;
+            found.extend(reply.op_responses().iter().map(|reply| {
+                let TxnOpResponse::Get(reply) = reply else {
+                    return Err(self.last_to_answer().failed("it has answered another request"));
+                };
+                let Some(stored) = reply.kvs().first() else { return Ok((None, None)) };
+                let entry = self.decode(stored, era)?;
+                Ok((entry.and_then(Entry::placement), Some(stored.value().into())))
+            }));
+        }
+        Ok(found)
     }
 
     /// A table's entries with numbers in a range, as of a revision. Zero asks for the latest.
@@ -391,7 +378,19 @@ impl Etcd {
 
 impl Map for Etcd {
     fn read(&self, volume: VolumeId) -> Result<Option<Placement>, Error> {
-        Ok(self.current(volume)?.0)
+        self.read_each(&[volume])?.pop().expect("each volume has an outcome")
+    }
+
+    fn takes_batches(&self) -> bool {
+        true
+    }
+
+    fn read_each(&self, volumes: &[VolumeId]) -> Batch<Option<Placement>> {
+        Ok(self.current_of(volumes)?.into_iter().map(|found| Ok(found?.0)).collect())
+    }
+
+    fn swap_each(&self, swaps: &[(&Placement, &Placement)]) -> Batch<Swap> {
+        self.replace_each(swaps)
     }
 
     fn swap(&self, old: &Placement, new: &Placement) -> Result<Swap, Error> {
@@ -571,5 +570,6 @@ fn golden() {
     emberfs_golden::Golden::new("etcd")
         .text("tables", &tables)
         .text("watermarks", WATERMARKS)
+        .bytes("separator of news", [swaps::SEPARATOR])
         .check();
 }

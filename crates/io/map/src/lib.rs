@@ -66,6 +66,9 @@ pub enum Error {
     NoVolume(VolumeId),
 }
 
+/// The outcome of each request of a batch, in order, unless the batch has failed as a whole.
+pub type Batch<T> = Result<Vec<Result<T, Error>>, Error>;
+
 /// How a swap ended.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Swap {
@@ -115,6 +118,22 @@ pub trait Map: Send + Sync {
 
     /// Stores `new` if the volume's entry is still `old`.
     fn swap(&self, old: &Placement, new: &Placement) -> Result<Swap, Error>;
+
+    /// Whether [`Self::read_each`] and [`Self::swap_each`] cost about as much as one read or swap.
+    fn takes_batches(&self) -> bool {
+        false
+    }
+
+    /// As [`Self::read`], for each volume.
+    fn read_each(&self, volumes: &[VolumeId]) -> Batch<Option<Placement>> {
+        Ok(volumes.iter().map(|&volume| self.read(volume)).collect())
+    }
+
+    /// As [`Self::swap`], for each pair of an old and a new entry. They must be of different volumes.
+    /// Only a watch of protocol version 3 understands the news of more than one.
+    fn swap_each(&self, swaps: &[(&Placement, &Placement)]) -> Batch<Swap> {
+        Ok(swaps.iter().map(|(old, new)| self.swap(old, new)).collect())
+    }
 
     /// Stores a volume's first entry. Returns false, and changes nothing, if it has one.
     fn create(&self, placement: &Placement) -> Result<bool, Error>;

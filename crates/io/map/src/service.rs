@@ -2,20 +2,18 @@
 //! events.
 //!
 //! Every request gets exactly one answer within [`REQUEST_TIMEOUT`], even if the backend hangs.
-//! Requests run concurrently, because all the volumes of a dead node are claimed together. While
-//! the map is down, a request is retried until its time is up, so an engine that asks again at once
-//! after a failure does not spin.
-//!
-//! An overloaded map must be able to recover, although every request that fails is made again. So
-//! swaps go before reads, few reads run at once, and the newest request goes first. The oldest
-//! would expire while it is served, and then no request would ever succeed.
+//! Requests run [in batches or concurrently](queue), because all the volumes of a dead node are claimed
+//! together. While the map is down, a request is retried until its time is up, so an engine that asks
+//! again at once after a failure does not spin.
 //!
 //! A volume is reported only after the mount points inside it are known. Otherwise a lookup could
 //! find a directory that another volume covers. After each listing, the service writes back the
 //! node's [`KnownEntries`] that the map has lost.
 
+mod queue;
+
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Condvar, Mutex, MutexGuard, mpsc};
 use std::time::{Duration, Instant};
@@ -25,14 +23,13 @@ use emberfs_types::{MapEvent, MapRequest, Member, NodeId, Placement, VolumeId};
 use tracing::{info, warn};
 
 use crate::watermark::WatermarkWriter;
-use crate::{Entry, Error, KnownEntries, Map, Swap, Watch};
+use crate::{Batch, Entry, Error, KnownEntries, Map, Swap, Watch};
+use queue::{Queue, Queued, RequestId, volume_of};
 
 /// How long a request may take before it is answered with [`MapEvent::Failed`].
 pub const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
 
 const WORKERS: usize = 16;
-/// How many workers may read at once. A starting node reads the entry of every copy that it holds.
-const READERS: usize = 4;
 /// Further requests fail at once.
 const MAX_PENDING: usize = 1 << 16;
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
@@ -84,16 +81,11 @@ struct Shared {
     wake: Box<dyn Fn() + Send + Sync>,
 }
 
-/// Requests are numbered as they come, so the lowest number has the earliest deadline.
-type RequestId = u64;
-
 #[derive(Default)]
 struct Requests {
     last_request_id: RequestId,
     /// Not yet taken by a worker.
-    queue: VecDeque<(RequestId, MapRequest)>,
-    /// How many workers are serving a read.
-    readers: usize,
+    queue: Queue,
     /// Not yet answered. Whoever removes a request gives the answer.
     pending: BTreeMap<RequestId, (VolumeId, Instant)>,
     /// None is served until the whole map has been reported.
@@ -103,15 +95,6 @@ struct Requests {
     write_back: Option<(Vec<u8>, Vec<u8>)>,
     /// When to withdraw the statement that this node has been given up, if the map has that.
     withdraw_at: Option<Instant>,
-}
-
-impl Requests {
-    /// The place in the queue of the request to serve next, if any may be served now.
-    fn next(&self) -> Option<usize> {
-        let swap = self.queue.iter().rposition(|(_, it)| matches!(it, MapRequest::Swap { .. }));
-        let read = self.queue.len().checked_sub(1).filter(|_| self.readers < READERS);
-        swap.or(read).filter(|_| self.open)
-    }
 }
 
 impl Service {
@@ -144,6 +127,9 @@ impl Service {
             revocations: revocation_sender,
             wake: Box::new(wake),
         });
+        if shared.map.takes_batches() {
+            shared.lock().queue.batch_reads();
+        }
         let service = Self { shared, events, members, revocations, stopping: None };
         service.spawn("map-watch", Shared::follow)?;
         service.spawn("map-alarm", Shared::watch_alarms)?;
@@ -193,6 +179,13 @@ impl Service {
         }
     }
 
+    /// Lets swaps go in batches. Every node that watches the map must know protocol version 3.
+    pub fn allow_batched_swaps(&self) {
+        if self.shared.map.takes_batches() {
+            self.shared.lock().queue.batch_swaps();
+        }
+    }
+
     /// Hands in a request, without waiting.
     pub fn submit(&self, request: MapRequest) {
         let volume = volume_of(&request);
@@ -207,7 +200,7 @@ impl Service {
             self.shared.first_pending.notify_one();
         }
         requests.pending.insert(request_id, (volume, Instant::now() + REQUEST_TIMEOUT));
-        requests.queue.push_back((request_id, request));
+        requests.queue.push(Queued { id: request_id, request, is_in_doubt: false });
         self.shared.submitted.notify_one();
     }
 
@@ -285,59 +278,91 @@ impl Shared {
 
     fn serve(&self) {
         loop {
-            let idle = |requests: &mut Requests| requests.next().is_none() && !requests.stopped;
+            let idle = |it: &mut Requests| !((it.open && it.queue.is_ready()) || it.stopped);
             let mut requests = self.submitted.wait_while(self.lock(), idle).expect(UNPOISONED);
-            let next = requests.next().and_then(|place| requests.queue.remove(place));
-            let Some((request_id, request)) = next else { return };
-            let readers = usize::from(matches!(request, MapRequest::Read(_)));
-            requests.readers += readers;
-            drop(requests);
-            let event = self.persist(request_id, &request);
-            self.lock().readers -= readers;
-            // This worker may go on with a swap, and leave a read to another.
-            self.submitted.notify_one();
-            if let Some(event) = event
-                && { self.lock().pending.remove(&request_id).is_some() }
-            {
-                self.emit(event);
+            if requests.stopped {
+                return;
             }
+            let batch = requests.queue.take().expect("it is ready");
+            drop(requests);
+            // There may be work of the other kind.
+            self.submitted.notify_one();
+            self.serve_batch(batch);
         }
     }
 
-    /// Tries a request until it has an answer or has expired.
-    fn persist(&self, request_id: RequestId, request: &MapRequest) -> Option<MapEvent> {
-        let mut in_doubt = false;
-        loop {
-            let requests = self.lock();
-            if requests.stopped || !requests.pending.contains_key(&request_id) {
-                return None;
+    /// Makes one attempt. The requests that it leaves unanswered go back into the queue after a pause.
+    fn serve_batch(&self, mut batch: Vec<Queued>) {
+        let (kind, attempt) = (batch[0].request.clone(), self.attempt(&batch));
+        let backoff = self.lock().queue.back_off(&batch, attempt.is_err());
+        match attempt {
+            Ok(outcomes) => {
+                let mut outcomes = outcomes.into_iter();
+                batch.retain(|it| {
+                    !outcomes.next().is_some_and(|outcome| self.conclude(it, outcome))
+                });
             }
-            drop(requests);
-            match self.attempt(request, in_doubt) {
-                Ok(event) => return Some(event),
-                // Its entry has been deleted, or replaced by a forged one.
-                Err(Error::NoVolume(volume)) if self.known.put_back(&*self.map, volume) => {}
-                Err(error) if !in_doubt => warn!(volume = %volume_of(request), "{error}"),
-                Err(_) => {}
-            }
-            in_doubt = true;
+            Err(error) if batch.iter().any(|it| !it.is_in_doubt) => warn!("{error}"),
+            Err(_) => {}
+        }
+        // A map that is down holds up the next batch too. One bad entry does not.
+        thread::sleep(backoff);
+        self.lock().queue.end(&kind);
+        if backoff.is_zero() && !batch.is_empty() {
+            self.submitted.notify_one();
             thread::sleep(RETRY_PAUSE);
         }
+        let mut requests = self.lock();
+        for queued in batch {
+            if requests.pending.contains_key(&queued.id) {
+                requests.queue.push(Queued { is_in_doubt: true, ..queued });
+            }
+        }
     }
 
-    fn attempt(&self, request: &MapRequest, in_doubt: bool) -> Result<MapEvent, Error> {
-        Ok(match request {
-            MapRequest::Read(volume) => {
-                MapEvent::Read(self.map.read(*volume)?.ok_or(Error::NoVolume(*volume))?)
+    /// Gives a request its answer, if the outcome is one. Returns whether it was.
+    fn conclude(&self, queued: &Queued, outcome: Result<MapEvent, Error>) -> bool {
+        match outcome {
+            Ok(event) => {
+                if { self.lock().pending.remove(&queued.id) }.is_some() {
+                    self.emit(event);
+                }
+                return true;
             }
-            MapRequest::Swap { old, new } => match self.map.swap(old, new)? {
-                Swap::Won => MapEvent::Swapped((**new).clone()),
+            // Its entry has been deleted, or replaced by a forged one.
+            Err(Error::NoVolume(volume)) if self.known.put_back(&*self.map, volume) => {}
+            Err(error) if !queued.is_in_doubt => {
+                warn!(volume = %volume_of(&queued.request), "{error}");
+            }
+            Err(_) => {}
+        }
+        false
+    }
+
+    fn attempt(&self, batch: &[Queued]) -> Batch<MapEvent> {
+        let swaps = batch.iter().filter_map(|it| match &it.request {
+            MapRequest::Swap { old, new } => Some((&**old, &**new)),
+            MapRequest::Read(_) => None,
+        });
+        let swaps: Vec<_> = swaps.collect();
+        if swaps.is_empty() {
+            let volumes: Vec<_> = batch.iter().map(|it| volume_of(&it.request)).collect();
+            let found = self.map.read_each(&volumes)?.into_iter().zip(volumes);
+            return Ok(found
+                .map(|(it, of)| it?.map(MapEvent::Read).ok_or(Error::NoVolume(of)))
+                .collect());
+        }
+        let outcomes = self.map.swap_each(&swaps)?.into_iter().zip(swaps).zip(batch);
+        let events = outcomes.map(|((outcome, (_, new)), Queued { is_in_doubt, .. })| {
+            outcome.map(|swap| match swap {
+                Swap::Won => MapEvent::Swapped(new.clone()),
                 // It may have lost to its own earlier attempt.
-                Swap::Lost(found) if in_doubt && found == **new => MapEvent::Swapped(found),
-                Swap::Lost(_) if in_doubt => MapEvent::Failed(old.volume),
+                Swap::Lost(found) if *is_in_doubt && found == *new => MapEvent::Swapped(found),
+                Swap::Lost(_) if *is_in_doubt => MapEvent::Failed(new.volume),
                 Swap::Lost(found) => MapEvent::Read(found),
-            },
-        })
+            })
+        });
+        Ok(events.collect())
     }
 
     fn expire(&self) {
@@ -353,7 +378,7 @@ impl Shared {
                 continue;
             }
             requests.pending.remove(&request_id);
-            requests.queue.pop_front_if(|(queued, _)| *queued == request_id);
+            requests.queue.remove(request_id);
             drop(requests);
             self.emit(MapEvent::Failed(volume));
             requests = self.lock();
@@ -489,6 +514,10 @@ impl Shared {
         }
         for entry in &placements {
             self.known.removals.keep_seen(entry);
+            self.lock().queue.note_entry(entry);
+        }
+        if !placements.is_empty() {
+            self.submitted.notify_one();
         }
         placements.sort_by_key(|placement| Reverse(placement.path.len()));
         for placement in placements {
@@ -498,10 +527,3 @@ impl Shared {
 }
 
 const UNPOISONED: &str = "nothing panics while it holds the requests";
-
-fn volume_of(request: &MapRequest) -> VolumeId {
-    match request {
-        MapRequest::Read(volume) => *volume,
-        MapRequest::Swap { old, .. } => old.volume,
-    }
-}

@@ -41,18 +41,36 @@ pub fn fill(
     nodes: Range<u32>,
     volumes: Range<u32>,
 ) -> Result<(), Box<dyn Error>> {
-    let put = |table, number: u32, entry: serde_json::Value| {
-        TxnOp::put(format!("{prefix}/{table}/{number:010}"), entry.to_string(), None)
-    };
-    let members = nodes.clone().map(|n| put("node", n, json!({"version": 1, "member": member(n)})));
-    let volumes = volumes.map(|volume| {
+    let place = |volume| {
         let mut placement = placement(volume);
         for node in placement.copies.iter_mut().filter(|_| !nodes.is_empty()) {
             node.0 = nodes.start + node.0 % (nodes.end - nodes.start);
         }
         placement.primary = placement.copies[0];
-        put("volume", volume, json!({"version": 1, "placement": placement}))
-    });
+        placement
+    };
+    store(endpoints, prefix, nodes.clone().map(member).collect(), volumes.map(place).collect())
+}
+
+/// As [`fill`], with these entries.
+pub fn store(
+    endpoints: &[String],
+    prefix: &str,
+    members: Vec<Member>,
+    placements: Vec<Placement>,
+) -> Result<(), Box<dyn Error>> {
+    let put = |table, number: u32, entry: serde_json::Value| {
+        TxnOp::put(format!("{prefix}/{table}/{number:010}"), entry.to_string(), None)
+    };
+    let members =
+        members.into_iter().map(|it| put("node", it.node.0, json!({"version": 1, "member": it})));
+    // As a node would write it, so that the first sending of a swap finds what it expects.
+    let spell = |it: Placement| {
+        let value =
+            format!(r#"{{"version":1,"era":0,"placement":{}}}"#, serde_json::to_string(&it)?);
+        Ok(TxnOp::put(format!("{prefix}/volume/{:010}", it.volume.0), value, None))
+    };
+    let volumes = placements.into_iter().map(spell).collect::<serde_json::Result<Vec<_>>>()?;
     let puts: Vec<_> = members.chain(volumes).collect();
     tokio::runtime::Runtime::new()?.block_on(async {
         let mut client = Client::connect(endpoints, None).await?;

@@ -5,16 +5,16 @@
 
 use std::collections::BTreeSet;
 
-use etcd_client::{Permission, Txn, TxnOp, UserAddOptions};
+use etcd_client::{Client, Permission, Txn, TxnOp, UserAddOptions};
 
-use super::{DENIED, Etcd, unless_refused};
+use super::{CALL_TIMEOUT, DENIED, Etcd, unless_refused};
 use crate::{Error, Map};
 
 impl Etcd {
     /// Whether etcd lets this client read the map. Fails if no member accepts its connection.
     pub fn may_read(&self) -> Result<bool, Error> {
         let ask = |member: &std::sync::Arc<super::Member>| {
-            self.runtime.block_on(member.call(async |mut client| {
+            self.runtime.block_on(member.call(CALL_TIMEOUT, async |mut client: Client| {
                 succeeds_unless(DENIED, client.get(self.revoked_key(), None).await)
             }))
         };
@@ -28,10 +28,9 @@ impl Etcd {
     pub fn may_write_nested(&self) -> Result<bool, Error> {
         let write = Txn::new().and_then([TxnOp::delete(self.unused_key(), None)]);
         let nested = Txn::new().and_then([TxnOp::txn(write)]);
-        self.runtime.block_on(
-            self.members[0]
-                .call(async |mut client| succeeds_unless(DENIED, client.txn(nested).await)),
-        )
+        self.runtime.block_on(self.members[0].call(CALL_TIMEOUT, async |mut client: Client| {
+            succeeds_unless(DENIED, client.txn(nested).await)
+        }))
     }
 
     /// The client URLs of the members of etcd that none of the configured URLs has led to.
@@ -40,7 +39,8 @@ impl Etcd {
         self.revocations()?;
         let listed = self.call(async |mut client| client.member_list().await)?;
         let id_of = |member: &std::sync::Arc<super::Member>| {
-            let status = member.call(async |mut client| client.status().await);
+            let status =
+                member.call(CALL_TIMEOUT, async |mut client: Client| client.status().await);
             Some(self.runtime.block_on(status).ok()?.header()?.member_id())
         };
         let reached: BTreeSet<_> = self.members.iter().filter_map(id_of).collect();

@@ -14,6 +14,7 @@ use emberfs_types::{NodeId, VolumeId};
 use etcd_client::{Client, EventType, GetOptions, KeyValue, WatchOptions, WatchStream};
 use tokio::time::timeout;
 
+use super::swaps::SEPARATOR;
 use super::{Etcd, NEWS, NODES, PAGE, VOLUMES, era, revision_of};
 use crate::format::Era;
 use crate::{Entry, Error, Watch};
@@ -109,12 +110,16 @@ impl Watcher {
         Ok(Some(page))
     }
 
-    fn unless_overtaken(&mut self, news: &KeyValue) -> Result<Option<Entry>, Error> {
+    /// The entries that a key's new value brings, but for those that later news has overtaken.
+    fn take_in(&mut self, news: &KeyValue) -> Result<Vec<Entry>, Error> {
         if era::is_announcement(news) {
             self.must_list_again = true;
             return Err(Error::NoHistory);
         }
-        let Some(entry) = self.map.decode(news, self.era)? else {
+        let is_notification = news.key().starts_with(self.map.table(NEWS).as_bytes());
+        let lines = news.value().split(|&byte| is_notification && byte == SEPARATOR);
+        let decoded = lines.map(|line| self.map.decode_value(news.key(), line, self.era));
+        let Some(mut entries) = decoded.collect::<Result<Option<Vec<_>>, _>>()? else {
             self.must_list_again = true;
             return Err(Error::Damaged("it is forged".into()));
         };
@@ -122,14 +127,13 @@ impl Watcher {
         if let Some(mark) = self.bookmarks.iter_mut().find(|it| it.key.as_bytes() == news.key()) {
             (mark.revision, mark.last) = (revision, Some((revision, news.value().into())));
         }
-        if let Entry::Placement(placement) = &entry {
+        entries.retain(|entry| {
+            let Entry::Placement(placement) = entry else { return true };
             let latest = self.latest.entry(placement.volume).or_default();
-            if *latest > revision {
-                return Ok(None);
-            }
-            *latest = revision;
-        }
-        Ok(Some(entry))
+            *latest = revision.max(*latest);
+            *latest == revision
+        });
+        Ok(entries)
     }
 }
 
@@ -153,7 +157,7 @@ impl Watch for Watcher {
                 self.revocations.extend(revocations.map(|it| it.value().into()));
                 let puts = others.into_iter().filter(|e| e.event_type() == EventType::Put);
                 let puts = puts.filter_map(etcd_client::Event::kv);
-                puts.filter_map(|put| self.unless_overtaken(put).transpose()).collect()
+                Ok(puts.map(|put| self.take_in(put)).collect::<Result<Vec<_>, _>>()?.concat())
             }
         }
     }
