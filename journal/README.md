@@ -36,6 +36,7 @@ One page for each decision: the problem, what was tried with its numbers, and wh
 - [inotify across machines](inotify.md)
 - [Cyrus, and read-only shared mappings](cyrus.md)
 - [What routing a user costs](routing-users.md)
+- [Containers](containers.md)
 - [The client library](client-library.md)
 - [Opening a file without the kernel](blanks.md), replaced by [lazy descriptors](lazy-descriptors.md)
 - [The cache in the process](process-cache.md)

@@ -49,6 +49,22 @@ after the watcher's own listing.
 A phantom displaces the real dentry of its name. For a file, that only makes `/proc` show an open descriptor as deleted. For a directory it would fail `getcwd`, and detach mounts.
 So the daemon refuses a phantom at a name under which it has lately given the kernel a directory, and a rescan is raised instead.
 
+## Measured
+
+One run on a machine with a load of 70, so the times are rough. Node 2 had 900 hibernated Dovecot sessions, and a plain watcher with the same three watches on each of 9,000 more mailboxes.
+Each real session takes an inotify instance, and that machine allowed a user 1,024. Mail came through node 3, and node 1 was the primary until it was killed.
+
+| ms from the sender's answer | median | p99 | worst |
+| --- | --- | --- | --- |
+| to `EXISTS`, with the start of an `imap` process (120 deliveries) | 17 | 36 | 61 |
+| the same, just after the takeover | 12 | 33 | 149 |
+| to the plain watcher's named event (240 renames) | 0.7 | 6.2 | 55 |
+| the same, just after the takeover | 0.5 | 4.6 | 7.7 |
+
+No event was missed. With those 29,700 watches and no mail, the daemon used 1.2% of a core, against 2.0% before it had any. Before the first watch, the finder's threads had used 3 ms in all.
+They used 4.5 s during the 43 s in which the watches were added, since a caller in the middle of a path is a suspect too. After the takeover, the slow rescans kept the engine thread polling,
+at a whole core. At 200 a second they take 150 s for so many watches.
+
 ## Wrong guesses
 
 - A watch was expected to keep its directory's dentry. It keeps only the inode, and `open_by_handle_at` cannot open a directory without a dentry. The notifier then looks the

@@ -10,6 +10,7 @@ mod backup;
 mod cluster;
 pub mod cluster_spec;
 mod cluster_status;
+mod containers;
 mod doctor;
 mod dovecot;
 mod events;
