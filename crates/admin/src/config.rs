@@ -102,6 +102,13 @@ pub struct Config {
     /// pause allows stale reads. Turn it on only if the hypervisor is known to keep that clock
     /// running through every pause and migration (`journal/bugs/c5-paused-clock.md`).
     pub clock_runs_through_pauses: Option<bool>,
+    /// For how many milliseconds a node that does not trust its clock relies on one confirmation.
+    ///
+    /// With 10, most calls need none, and processes may cache answers. It is 0 because after a pause that
+    /// stops the clock, and a takeover, the node then gives stale answers for that long. Set it if the
+    /// hypervisor may stop the clock, and speed matters more than that (`journal/confirming-once.md`).
+    #[serde(default, alias = "confirm_within")]
+    pub confirm_within_ms: u64,
     /// Whether files can be mapped privately, and programs run from the mount. A change takes a restart.
     ///
     /// git and Cyrus need it, and Dovecot does not. It gains no speed. It is off because a mapping can show
@@ -299,6 +306,7 @@ impl Config {
             dirsync: false,
             mappings: false,
             clock_runs_through_pauses: None,
+            confirm_within_ms: 0,
             shared_mappings: false,
             fail_stop: Vec::new(),
             lock_files: Vec::new(),
@@ -426,6 +434,15 @@ impl Config {
         self.clock_runs_through_pauses.unwrap_or_else(hypervisor::is_absent)
     }
 
+    /// [`Self::confirm_within_ms`], or 0 on a node that never confirms.
+    pub fn confirm_within(&self) -> std::time::Duration {
+        std::time::Duration::from_millis(if self.trusts_clock() {
+            0
+        } else {
+            self.confirm_within_ms
+        })
+    }
+
     /// The directory that holds the journal.
     pub fn journal_dir(&self) -> PathBuf {
         self.log_dir.clone().unwrap_or_else(|| self.data_dir.join("log"))
@@ -517,6 +534,11 @@ impl Config {
                 let fix = format!("give a size in MiB from {least} to {SIZE_MB_MAX}");
                 return Err(ConfigError::field(field, format!("is {mb}"), fix));
             }
+        }
+        if self.confirm_within_ms > 1000 {
+            let fix = "give at most 1000 milliseconds; more than 10 gains little";
+            let problem = format!("is {}", self.confirm_within_ms);
+            return Err(ConfigError::field("confirm_within_ms", problem, fix));
         }
         if self.shared_mappings {
             let fix = "a shared mapping can show stale data, so emberfs no longer offers any. Remove the setting, and restart the node";

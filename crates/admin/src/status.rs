@@ -46,6 +46,9 @@ pub struct Status {
     /// Why the node does without its copies, if it does.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub absence: Option<String>,
+    /// For how long it relies on a confirmation, although its clock may stop.
+    #[serde(default)]
+    pub confirm_within: Duration,
     /// Why the node serves no HTTP, if it does not.
     #[serde(default)]
     pub http_error: Option<String>,

@@ -89,6 +89,15 @@ fn show_cluster(Arguments { mount, config, json, .. }: &Arguments) -> Result<Hea
     Ok(report.health)
 }
 
+/// What `confirm_within_ms` gives up, to follow the word "leases".
+pub fn reliance(span: Duration) -> String {
+    let ms = span.as_millis();
+    format!(
+        "last {ms} ms (`confirm_within_ms`). After a stopped clock and a takeover, reads can be stale for that \
+         long, and another machine's fsync can miss a write made then"
+    )
+}
+
 fn unreadable_files(node: &admin::Status) -> Vec<String> {
     let (began, mut names) = (Instant::now(), Vec::new());
     for copy in &node.engine.replication.volumes {
@@ -194,6 +203,9 @@ impl Report {
         }
         for file in self.unreadable_files.iter().take(ROWS_MAX) {
             let _ = writeln!(text, "    damaged: {file}");
+        }
+        if !self.node.confirm_within.is_zero() {
+            let _ = writeln!(text, "Leases {}.", reliance(self.node.confirm_within));
         }
         text + &self.vitals() + &self.copies() + &self.fallbacks() + &self.library()
     }

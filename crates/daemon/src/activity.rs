@@ -96,6 +96,15 @@ impl Activity {
         }
     }
 
+    /// Counts a call that has been answered without any wait.
+    pub fn count(&mut self, call: &Call) {
+        if self.now < self.counting_until {
+            let (id, now) = (CallId(u64::MAX), self.now);
+            self.begin(id, call);
+            self.end(id, false, || now);
+        }
+    }
+
     /// The clock is read only for a call that is being timed.
     pub fn end(&mut self, id: CallId, has_failed: bool, clock: impl FnOnce() -> Instant) {
         let Some(call) = self.waiting.remove(&id) else { return };

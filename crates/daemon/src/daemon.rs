@@ -186,9 +186,7 @@ fn open(
         stand_in.map_or_else(|| open_store(config, || mailboxes.store_waker()), Ok)?;
 
     if !config.trusts_clock() {
-        info!(
-            "the clock may stop in a pause, so a replica confirms every call: see `emberfs doctor`"
-        );
+        info!("the clock may stop in a pause, so a replica confirms calls: see `emberfs doctor`");
     }
     let settings = emberfs_engine::Config {
         node: config.node,
@@ -197,6 +195,7 @@ fn open(
         dirsync: config.dirsync,
         kernel_passes_sync: Features::inherited().passes_sync,
         trusts_clock: config.trusts_clock(),
+        confirm_within: config.confirm_within(),
         lock_files: Vec::leak(
             config.protections().lock_files.into_iter().map(|it| &*it.leak()).collect(),
         ),

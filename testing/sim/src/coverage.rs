@@ -72,6 +72,8 @@ pub struct Coverage {
     paths: [u64; Path::ALL.len()],
     /// Calls that a process answered from its own cache, in the scenarios that have caches.
     pub cache_hits: u64,
+    /// Direct answers that were compared with those of the queued path.
+    pub direct_answers: u64,
     /// Processes that were killed in the middle of a call, in the scenarios that do that.
     pub killings: u64,
     /// Volumes that purged their trash, in the scenarios that have one.
@@ -87,6 +89,7 @@ pub struct Coverage {
 impl Default for Coverage {
     fn default() -> Self {
         Self {
+            direct_answers: 0,
             paths: [0; Path::ALL.len()],
             cache_hits: 0,
             killings: 0,
@@ -118,6 +121,7 @@ impl AddAssign for Coverage {
             self[path] += other[path];
         }
         self.cache_hits += other.cache_hits;
+        self.direct_answers += other.direct_answers;
         self.killings += other.killings;
         self.purged_trashes += other.purged_trashes;
         self.watched_names += other.watched_names;
@@ -134,6 +138,7 @@ impl fmt::Display for Coverage {
         writeln!(f, "{:12} destroyed nodes given up by the operator", self.give_ups)?;
         writeln!(f, "{:12} daemons stopped gracefully", self.reloads)?;
         writeln!(f, "{:12} processes killed in the middle of a call", self.killings)?;
+        writeln!(f, "{:12} direct answers checked", self.direct_answers)?;
         writeln!(f, "{:12} calls answered from a process's cache", self.cache_hits)
     }
 }

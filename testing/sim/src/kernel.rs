@@ -75,6 +75,8 @@ pub struct Kernel {
     pub write_tokens: BTreeSet<(ShardId, Handle)>,
     /// The unanswered calls that wait in the library, in the scenarios that kill their processes.
     pub through_library: BTreeSet<CallId>,
+    /// The unanswered calls that are on whole paths.
+    pub walks: BTreeMap<CallId, emberfs_walk::PathOp>,
     pub dying: BTreeMap<ProcessId, Dying>,
     /// Until when no daemon was running, or it was frozen.
     pub stopped_until: Time,
@@ -213,6 +215,7 @@ impl World {
         let kernel = &mut self.machine_mut(node).kernel;
         let unanswered = kernel.unanswered.remove(&id).expect("a call is answered once");
         kernel.through_library.remove(&id);
+        kernel.walks.remove(&id);
         if matches!(unanswered.call.arrival, Arrival::Logged(_)) && answer.is_ok() {
             kernel.logged_at = now;
         }

@@ -45,6 +45,7 @@ mod sick_disks;
 mod stopping;
 mod sweep;
 mod trash;
+mod walks;
 mod watchers;
 mod world;
 

@@ -46,6 +46,8 @@ pub enum Failure {
         "at {at:?} a cache on node {node} hid a logged write that had returned (R9): {call:.300}"
     )]
     Stale { node: NodeId, call: String, at: Duration },
+    #[error("at {at:?} node {node} answered directly, but the queued path gives {what:.600}")]
+    Direct { node: NodeId, what: String, at: Duration },
     #[error("all is well, and yet a call fails: {0}")]
     Refused(Operation),
     #[error("no fault explains the failure of a call: {0}")]

@@ -17,6 +17,7 @@ use rand::Rng;
 
 use crate::caching::ProcessCache;
 use crate::event_queue::Time;
+use crate::walks::{DECLINED, path_op};
 use crate::world::{Event, World};
 use crate::{Failure, Path, Setup};
 
@@ -181,6 +182,9 @@ impl World {
         process.names.clear();
         let (node, step) = (process.node(), process.step.expect("a step was planned"));
         let mut call = self.first_call(writer, step);
+        if self.setup.has_walks && self.rng.random() && self.begin_walk(node, step, &call) {
+            return;
+        }
         if let Some(arrival) = self.permit_for(node, &call) {
             call.arrival = arrival;
             self.coverage[Path::LoggedWrites] += 1;
@@ -200,6 +204,23 @@ impl World {
             let wait_max = self.about(mean);
             self.queue.after(wait_max, Event::Interrupt(node, id));
         }
+    }
+
+    /// Makes a step as one call on a path, if it is one. `first` is what the kernel would have sent.
+    fn begin_walk(&mut self, node: NodeId, step: Step, first: &Call) -> bool {
+        let handle = self.new_handle();
+        let Some(walk) = path_op(step, handle) else { return false };
+        let (op, handle) = match (step.action, &first.op) {
+            (Action::Create, Op::Lookup(name)) => (creation(name, Kind::File), Some(handle)),
+            (Action::Open, Op::Lookup(_)) => (Op::Open { access: 6 }, Some(handle)),
+            (Action::Stat, _) => (Op::GetAttr, None),
+            // The file that guards a counter is opened first.
+            (Action::Open, _) => return false,
+            (_, op) => (op.clone(), None),
+        };
+        let id = self.call(node, Call { op, handle, ..first.clone() });
+        self.machine_mut(node).kernel.walks.insert(id, walk);
+        true
     }
 
     fn call_unless_cached(&mut self, node: NodeId, call: Call) -> Option<CallId> {
@@ -328,6 +349,7 @@ impl World {
         let (far_lock, now) = (self.far_lock(file), self.now());
         let process = self.process_mut(writer);
         let outcome = match (action, &call.op, answer) {
+            (_, _, Err(DECLINED)) => return Next::Call(self.first_call(writer, step)),
             (Action::Close, _, answer) => {
                 self.release(writer, file);
                 answer.map_or_else(|errno| Outcome::from_errno(errno.0), |_| Outcome::Done)
@@ -335,15 +357,8 @@ impl World {
             (Action::Create, Op::Lookup(_), Ok(_)) => Outcome::Exists,
             (Action::Create, Op::Lookup(name), Err(Errno::ENOENT)) => {
                 let kind = if file.is_directory() { Kind::Directory } else { Kind::File };
-                let create = Create {
-                    name: name.clone(),
-                    kind,
-                    mode: 0o700,
-                    device: 0,
-                    target: Bytes::new(),
-                };
                 let handle = handle.filter(|_| kind == Kind::File);
-                return Next::Call(Call { handle, ..process.on(call.file, Op::Create(create)) });
+                return Next::Call(Call { handle, ..process.on(call.file, creation(name, kind)) });
             }
             (Action::Open, Op::Lookup(_), Ok(Reply::Found(found, _))) => {
                 return Next::Call(Call { handle, ..process.on(found, Op::Open { access: 6 }) });
@@ -422,4 +437,9 @@ impl World {
 
 fn name(file: File) -> Name {
     Name::new(file.name().as_bytes()).expect("the workload's names are valid")
+}
+
+fn creation(name: &Name, kind: Kind) -> Op {
+    let mode = if kind == Kind::Directory { 0o700 } else { 0o600 };
+    Op::Create(Create { name: name.clone(), kind, mode, device: 0, target: Bytes::new() })
 }

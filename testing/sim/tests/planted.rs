@@ -2,12 +2,14 @@
 
 #![cfg(debug_assertions)]
 
+use std::time::Duration;
+
 use emberfs_history::Rule;
 use emberfs_sim::{Cut, Disk, Failure, Scenario, Trouble, run, sweep};
 use emberfs_types::planted::Bug;
 
 /// The trouble that a bug needs in order to show, and the rule that it then breaks, unless all that
-/// it does is leave a call waiting for ever or hide a logged write.
+/// it does is leave a call waiting for ever or hide a logged write, or give a direct answer that the queued path would not.
 const fn exposure(bug: Bug) -> (&'static [Trouble], Option<Rule>) {
     match bug {
         Bug::ConfirmBeforeReplicating => (&[Trouble::Cut(Cut::All)], Some(Rule::Durable)),
@@ -31,9 +33,17 @@ const fn exposure(bug: Bug) -> (&'static [Trouble], Option<Rule>) {
         Bug::ForgetLostRows => (&[Trouble::DamagedIndexes], Some(Rule::Durable)),
         Bug::KeepRefusedNextHolder => (&[Trouble::Cut(Cut::All), Trouble::Handover], None),
         Bug::IgnoreOldLease => (&[Trouble::Exit], Some(Rule::Fresh)),
+        Bug::ReplyUnconfirmed => (&[Trouble::Pause], Some(Rule::Told)),
         Bug::SkipCacheDeadline => (&[Trouble::Pause], Some(Rule::Fresh)),
         Bug::OutlastLock => (&[Trouble::Pause, Trouble::Kill(Disk::Same)], Some(Rule::Exclusion)),
-        Bug::CacheDespiteLoggers => (&[Trouble::Pause], None),
+        Bug::CacheDespiteLoggers
+        | Bug::DirectSkipsConfirmation
+        | Bug::DirectSkipsGuard
+        | Bug::DirectSkipsRecall
+        | Bug::DirectShowsUncommitted => (&[Trouble::Pause], None),
+        Bug::DirectSkipsLease => (&[Trouble::Cut(Cut::All), Trouble::Pause], None),
+        Bug::DirectSkipsFence => (&[Trouble::Kill(Disk::Same)], None),
+        Bug::DirectPassesLoggedWrite => (&[Trouble::SlowStore], None),
     }
 }
 
@@ -56,6 +66,16 @@ fn every_planted_bug_is_caught() {
                 Bug::CacheDespiteLoggers => scenario.caching().logging(),
                 Bug::OutlastLock => scenario.straddling().virtualized(),
                 Bug::IgnoreOldLease => scenario.flickering(),
+                Bug::DirectSkipsLease | Bug::DirectShowsUncommitted | Bug::DirectSkipsRecall => {
+                    scenario.walking()
+                }
+                Bug::DirectSkipsFence => scenario.straddling().walking(),
+                Bug::DirectPassesLoggedWrite => scenario.walking().logging().cramped(),
+                Bug::DirectSkipsConfirmation => scenario.walking().virtualized(),
+                Bug::DirectSkipsGuard => {
+                    scenario.straddling().walking().confirming_within(Duration::from_millis(100))
+                }
+                Bug::ReplyUnconfirmed => scenario.virtualized(),
                 _ => scenario,
             }
         };
@@ -63,6 +83,7 @@ fn every_planted_bug_is_caught() {
             (Failure::Wrong(report), Some(rule)) => report.count(rule) > 0,
             (Failure::Stuck { .. }, None) => bug == Bug::KeepRefusedNextHolder,
             (Failure::Stale { .. }, None) => bug == Bug::CacheDespiteLoggers,
+            (Failure::Direct { .. }, None) => format!("{bug:?}").starts_with("Direct"),
             _ => false,
         };
         let mut from = 0;

@@ -39,6 +39,7 @@ impl Node {
             dirsync: false,
             kernel_passes_sync: true,
             trusts_clock: true,
+            confirm_within: Duration::ZERO,
             lock_files: &[],
             cache_bytes,
             log_bytes,

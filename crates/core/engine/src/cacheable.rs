@@ -11,8 +11,8 @@ use emberfs_types::{
     Op, RecoveryTable, Reply, SharedArea,
 };
 
-use crate::Engine;
 use crate::primary::Env;
+use crate::{Config, Engine};
 
 impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
     /// Lets local processes cache answers, which will be revoked through these counters.
@@ -20,9 +20,11 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
     /// A restarted node takes back its leases without waiting for them to run out. So the daemon must
     /// first make sure that no process still trusts the counters of an earlier daemon.
     ///
-    /// Entries expire by the clock, so there are none if it may stop.
+    /// Entries expire by the clock, so there are none if it may stop, unless `confirm_within` is set.
     pub fn allow_caching(&mut self, generations: Generations) {
-        self.shared.generations = self.shared.config.trusts_clock.then_some(generations);
+        let Config { trusts_clock, confirm_within, .. } = self.shared.config;
+        self.shared.generations =
+            (trusts_clock || !confirm_within.is_zero()).then_some(generations);
     }
 
     fn validity(&self, topics: &[Topic<'_>], until: Instant) -> Option<Validity> {

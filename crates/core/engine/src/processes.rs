@@ -7,7 +7,7 @@ use emberfs_types::{
 
 use crate::fencing::Unconfirmed;
 use crate::route::Route;
-use crate::{Drain, Engine, Fragment, Inspection, Output, RefusedRead, primary};
+use crate::{Drain, Engine, Fragment, Inspection, Output, RefusedRead};
 
 impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
     /// Takes a call by a local process. It gets exactly one answer, often at once, or is
@@ -33,6 +33,15 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
         if let Some(answer) = self.namespace.answer(&mut call) {
             return self.shared.answer(id, answer);
         }
+        match self.ask_primary_directly(Some(id), &mut call, role) {
+            Some(answer) => self.shared.answer(id, answer),
+            None => self.queue_call(id, call, role),
+        }
+    }
+
+    /// Takes a call that the map cannot answer, and sends it through its route even if it need not wait.
+    /// The simulator checks direct answers against this.
+    pub fn queue_call(&mut self, id: CallId, call: Call, role: PageCacheRole) {
         let volume = call.file.volume;
         if ShardId::of(volume) != self.shared.config.shard {
             self.shared.stalls.note_forwarding(&call, role);
@@ -45,17 +54,6 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
             }
             route
         });
-        if role != PageCacheRole::Cached
-            && let Some(session) =
-                route.needs_no_message(&call, &mut self.writers, &mut self.shared)
-            && let Some(primary) = self.primaries.get_mut(&volume)
-        {
-            let Self { shared, replicator, area, writers, .. } = self;
-            let env = &mut primary::Env { shared, replicator, area, handles: writers.handles() };
-            if let Some(answer) = primary.answer_at_once(session, &mut call, env) {
-                return self.shared.answer(id, answer);
-            }
-        }
         route.handle_call(id, call, role, &mut self.writers, &mut self.shared);
         self.deliver_loopback();
     }

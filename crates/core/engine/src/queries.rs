@@ -59,19 +59,6 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
         at_primary.or_else(|| self.routes.get(&volume).map(Route::space)).unwrap_or_default()
     }
 
-    /// A number that changes whenever a path may come to lead to another directory, or to be closed
-    /// to someone: by the map, or in a volume that this node [leads](Self::leads).
-    pub const fn dentry_generation(&self) -> u64 {
-        self.shared.dentry_generation
-    }
-
-    /// Whether this node may answer for a volume from its own state just now (R10).
-    pub fn leads(&self, volume: VolumeId) -> bool {
-        self.trusts_clock()
-            && self.primaries.contains_key(&volume)
-            && self.shared.now < self.replicator.lease(volume)
-    }
-
     /// See [`Config::trusts_clock`](crate::Config::trusts_clock).
     pub const fn trusts_clock(&self) -> bool {
         self.shared.config.trusts_clock

@@ -27,7 +27,7 @@ pub(crate) struct Shared {
     pub version: Version,
     /// Counts the daemon's batches of inputs.
     pub batch: u64,
-    /// See [`Engine::dentry_generation`](crate::Engine::dentry_generation).
+    /// See [`emberfs_walk::Shortcut::dentry_generation`].
     pub dentry_generation: u64,
     pub logging: Logging,
     /// Through these the caches of local processes are revoked. Without them nothing is cached.

@@ -31,6 +31,8 @@ pub struct Config {
     /// Whether the clock is known to run while the machine is paused. If not, the node answers
     /// nothing on the strength of a lease alone (R10).
     pub trusts_clock: bool,
+    /// For how long after a confirmation such a node answers its own processes without another.
+    pub confirm_within: std::time::Duration,
     /// The names of files that are locks. One `*` in a name stands for any bytes.
     pub lock_files: &'static [&'static str],
     /// Memory for the inodes and names of volumes led here, and for files held under lease.

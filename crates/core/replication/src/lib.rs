@@ -56,8 +56,8 @@ use emberfs_types::{
 };
 
 pub use commit::ship::WINDOW;
-pub use election::confirmation::Ticket;
 pub use election::handover::Refusal;
+pub use emberfs_types::Ticket;
 pub use integrity::Loss;
 pub use message::Message;
 pub use replicator::Replicator;

@@ -48,11 +48,27 @@ pub enum Bug {
     HideLostLease,
     /// A primary serves while other nodes still rely on a lease that was released early (R8).
     IgnoreOldLease,
+    /// A direct answer is given without the volume lease (R10).
+    DirectSkipsLease,
+    /// A guest's direct answer is given before any confirmation (R10).
+    DirectSkipsConfirmation,
+    /// A direct answer shows what is not committed (R5).
+    DirectShowsUncommitted,
+    /// A direct answer passes its process's logged write (R9).
+    DirectPassesLoggedWrite,
+    /// A fenced process gets a direct answer (R6).
+    DirectSkipsFence,
+    /// A guest's direct answer ignores its caller's lock in another volume (R6).
+    DirectSkipsGuard,
+    /// A direct answer ignores another node's write lease (R8).
+    DirectSkipsRecall,
+    /// A guest's write or fsync returns before its confirmation (R10).
+    ReplyUnconfirmed,
 }
 
 impl Bug {
     /// Every bug.
-    pub const ALL: [Self; 21] = [
+    pub const ALL: [Self; 29] = [
         Self::ConfirmBeforeReplicating,
         Self::SkipFlush,
         Self::SkipEpochCheck,
@@ -74,6 +90,14 @@ impl Bug {
         Self::OutlastLock,
         Self::HideLostLease,
         Self::IgnoreOldLease,
+        Self::DirectSkipsLease,
+        Self::DirectSkipsConfirmation,
+        Self::DirectShowsUncommitted,
+        Self::DirectPassesLoggedWrite,
+        Self::DirectSkipsFence,
+        Self::DirectSkipsGuard,
+        Self::DirectSkipsRecall,
+        Self::ReplyUnconfirmed,
     ];
 }
 

@@ -28,7 +28,7 @@ pub enum PathOp {
     ReadLink(Place),
     /// Opens or creates a regular file, or opens a directory, as `handle`. Gives [`Conclusion::Opened`].
     Open { place: Place, flags: i32, mode: u16, handle: Handle },
-    /// `chmod`, `chown` or `utimensat`.
+    /// `chmod`, `chown` or `utimensat`. An empty change is a `chown` that names no owner.
     SetAttributes { place: Place, change: SetAttr, follow: bool },
     /// `mkdir`.
     MakeDirectory { place: Place, mode: u16 },
@@ -78,7 +78,7 @@ impl Walker {
                     Some(SetTime::At(time)) => time.nanos < 1_000_000_000,
                     _ => true,
                 };
-                decline_unless(change != SetAttr::default() && is_valid(atime) && is_valid(mtime))?;
+                decline_unless(is_valid(atime) && is_valid(mtime))?;
                 self.ask(file, Op::SetAttr(change)).await.map(|_| DONE)
             }
             PathOp::MakeDirectory { place, mode } => {

@@ -17,4 +17,4 @@ mod walker;
 pub use calls::{PathOp, Place};
 pub use dentries::Dentries;
 pub use directories::{Directories, PAGE};
-pub use walk::{Conclusion, Progress, Rights, Walk};
+pub use walk::{Conclusion, Progress, Rights, Shortcut, Walk};

@@ -1,17 +1,37 @@
 //! One system call on a path, from its start to its conclusion.
 //!
 //! Any lookup may have to wait for another node, so a walk is a future. It needs no executor: it is
-//! polled once for each answer, and yields only to make its next call.
+//! polled once for each answer, and yields only to make its next call. Where this node leads, most answers
+//! come [directly](Shortcut), and only a change is queued in the engine.
 
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
 
 use bytes::Bytes;
-use emberfs_types::{Answer, Arrival, Call, Caller, Errno, FileId, Handle, Inode, Op};
+use emberfs_types::{
+    Answer, Arrival, Call, Caller, Errno, FileId, Handle, Inode, Op, Ticket, VolumeId,
+};
 
 use crate::walker::{Stop, Walker};
 use crate::{Dentries, Directories, PathOp};
+
+/// An engine, as far as it can answer a walk without queueing a call. No method waits.
+pub trait Shortcut {
+    /// Answers a call that changes nothing, unless it has any reason to wait. Otherwise the call is to
+    /// be handed in as usual, and may have been turned into an equivalent one.
+    fn answer_directly(&mut self, call: &mut Call) -> Option<Answer>;
+
+    /// Marks the present moment, for [`Caller::began`].
+    fn next_ticket(&self) -> Ticket;
+
+    /// Whether this node may answer a system call that `began` then from its own state of a volume (R10).
+    fn leads(&self, volume: VolumeId, began: Ticket) -> bool;
+
+    /// A number that changes whenever a path may come to lead to another directory, or to be closed
+    /// to someone: by the map, or in a volume that this node [leads](Self::leads).
+    fn dentry_generation(&self) -> u64;
+}
 
 /// Who makes a walk, as the kernel reports it (R16).
 #[derive(Clone, Default)]
@@ -63,6 +83,8 @@ pub struct Walk {
     future: Pin<Box<dyn Future<Output = Result<Conclusion, Stop>> + Send>>,
     walker: Arc<Walker>,
     steps: Vec<(FileId, Op)>,
+    /// The caller's credentials are lent to each call in turn.
+    caller: Caller,
 }
 
 impl Walk {
@@ -73,9 +95,11 @@ impl Walk {
         dentries: Dentries,
         directories: Arc<Directories>,
     ) -> Self {
+        let caller = rights.caller.clone();
         let walker = Arc::new(Walker::new(rights, dentries, directories));
         let runner = walker.clone();
-        Self { future: Box::pin(async move { runner.run(op).await }), walker, steps: Vec::new() }
+        let future = Box::pin(async move { runner.run(op).await });
+        Self { future, walker, steps: Vec::new(), caller }
     }
 
     /// The file that the engine has opened for the walk, which must be released or handed over.
@@ -84,8 +108,8 @@ impl Walk {
     }
 
     /// Who makes the call.
-    pub fn caller(&self) -> &Caller {
-        &self.walker.rights.caller
+    pub const fn caller(&self) -> &Caller {
+        &self.caller
     }
 
     /// Its lookups, and its other calls that have not failed.
@@ -98,21 +122,47 @@ impl Walk {
         std::mem::take(&mut self.walker.state().dentries)
     }
 
-    /// Starts the walk, or gives it the answer to its last call.
-    pub fn advance(&mut self, answer: Option<Answer>) -> Progress {
+    /// Starts the walk, or gives it the answer to its last call. It goes on until it ends, or needs an
+    /// answer that the engine cannot give directly. With `must_queue` it asks for none.
+    pub fn advance(
+        &mut self,
+        mut answer: Option<Answer>,
+        engine: &mut dyn Shortcut,
+        must_queue: bool,
+    ) -> Progress {
+        if self.caller.began.is_none() {
+            self.walker.state().dentries.begin(&self.caller, engine.dentry_generation());
+        }
+        let began = *self.caller.began.get_or_insert_with(|| engine.next_ticket());
+        self.walker.state().dentries.validate(engine, began);
+        loop {
+            if let Some(conclusion) = self.poll(answer) {
+                return Progress::Done(conclusion);
+            }
+            let (file, handle, op) =
+                self.walker.state().question.take().expect("a walk yields only to ask");
+            self.steps.push((file, op.clone()));
+            // A search through a huge directory must not keep the shard from other calls.
+            let may_be_direct = !must_queue && !matches!(op, Op::List { .. });
+            let caller = std::mem::take(&mut self.caller);
+            let mut call = Call { caller, file, handle, op, arrival: Arrival::Waiting };
+            answer = may_be_direct.then(|| engine.answer_directly(&mut call)).flatten();
+            if answer.is_none() {
+                self.caller.clone_from(&call.caller);
+                return Progress::Ask(call);
+            }
+            self.caller = call.caller;
+        }
+    }
+
+    fn poll(&mut self, answer: Option<Answer>) -> Option<Conclusion> {
         self.steps.pop_if(|(_, op)| matches!(answer, Some(Err(_))) && !matches!(op, Op::Lookup(_)));
         self.walker.state().answer = answer;
-        Progress::Done(match self.future.as_mut().poll(&mut Context::from_waker(Waker::noop())) {
-            Poll::Ready(Ok(conclusion)) => conclusion,
-            Poll::Ready(Err(Stop::Decline)) => Conclusion::Declined,
-            Poll::Ready(Err(Stop::Fail(errno))) => Conclusion::Failed(errno),
-            Poll::Pending => {
-                let (file, handle, op) =
-                    self.walker.state().question.take().expect("a walk yields only to ask");
-                self.steps.push((file, op.clone()));
-                let caller = self.caller().clone();
-                return Progress::Ask(Call { caller, file, handle, op, arrival: Arrival::Waiting });
-            }
-        })
+        match self.future.as_mut().poll(&mut Context::from_waker(Waker::noop())) {
+            Poll::Ready(Ok(conclusion)) => Some(conclusion),
+            Poll::Ready(Err(Stop::Decline)) => Some(Conclusion::Declined),
+            Poll::Ready(Err(Stop::Fail(errno))) => Some(Conclusion::Failed(errno)),
+            Poll::Pending => None,
+        }
     }
 }

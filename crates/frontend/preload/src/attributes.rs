@@ -72,7 +72,8 @@ unsafe fn times<T: Copy>(
             is_plausible(pair, size_of::<[T; 2]>()).then(|| unsafe { pair.read() })?;
         (convert(atime)?, convert(mtime)?)
     };
-    Some(Attributes { atime, mtime, ..Attributes::default() })
+    // The node would take no time at all for an empty `chown`, which sets the change time.
+    atime.or(mtime).map(|_| Attributes { atime, mtime, ..Attributes::default() })
 }
 
 unsafe fn nanos(pair: *const [timespec; 2]) -> Option<Attributes> {

@@ -16,6 +16,8 @@ pub enum Output {
     NewProcess(ProcessId),
     /// Give the engine a call, and its answer to [`crate::Server::handle_answer`].
     Call(CallId, Call),
+    /// Call [`crate::Server::begin_walk`].
+    Walk(CallId),
     /// Interrupt a wait for a lock.
     Interrupt(CallId),
     /// Let a close that was [held](crate::Intercepted::Held) succeed.
@@ -27,15 +29,20 @@ pub enum Output {
     Wake(Wakeup),
 }
 
-/// Outputs in the order in which they arose, except that a loss goes ahead of every call (R6).
+/// Outputs in the order in which they arose, except that a loss goes ahead of every call (R6), and that
+/// walks begin last.
 #[derive(Default)]
-pub struct Outputs(VecDeque<Output>);
+pub struct Outputs {
+    queue: VecDeque<Output>,
+    walks: VecDeque<CallId>,
+}
 
 impl Outputs {
     pub fn push(&mut self, output: Output) {
         match output {
-            Output::Loss(_) => self.0.push_front(output),
-            _ => self.0.push_back(output),
+            Output::Loss(_) => self.queue.push_front(output),
+            Output::Walk(call) => self.walks.push_back(call),
+            _ => self.queue.push_back(output),
         }
     }
 
@@ -46,10 +53,14 @@ impl Outputs {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.queue.is_empty() && self.walks.is_empty()
     }
 
     pub fn pop(&mut self) -> Option<Output> {
-        self.0.pop_front()
+        self.queue.pop_front().or_else(|| self.walks.pop_front().map(Output::Walk))
+    }
+
+    pub fn has_loss(&self) -> bool {
+        matches!(self.queue.front(), Some(Output::Loss(_)))
     }
 }

@@ -4,25 +4,27 @@ use bytes::Bytes;
 use emberfs_cache::{Identity, Source};
 use emberfs_host::Handles;
 use emberfs_shm::{Attributes, Hints, Outcome, PathCall, Slot, Start};
-use emberfs_types::{Answer, Errno, FileId, Kind, LockOwner, Op, SetAttr, VolumeId, W_OK};
-use emberfs_walk::{Conclusion, PathOp, Place, Progress, Rights, Walk};
+use emberfs_types::{Answer, CallId, Errno, FileId, Kind, LockOwner, Op, SetAttr, VolumeId, W_OK};
+use emberfs_walk::{Conclusion, PathOp, Place, Progress, Rights, Shortcut, Walk};
 
 use crate::channel::ChannelId;
 use crate::credentials::Credentials;
 use crate::open_files::OpenFile;
-use crate::{Awaited, Server};
+use crate::{Awaited, Output, Server};
 
-/// The engine's view of the directory tree, taken after the current calls began.
+/// What the engine knows while records are gathered.
 #[derive(Clone, Copy)]
 pub struct Tree<'a> {
-    /// Changes whenever a path may have come to name another file, or to deny access to some user.
-    pub dentry_generation: u64,
-    /// Whether this node is a volume's primary, so that no such change is made without it.
-    pub leads: &'a dyn Fn(VolumeId) -> bool,
     /// The path of a volume's top directory, below the mount.
     pub path_of: &'a dyn Fn(VolumeId) -> Option<String>,
     /// Whether an owner on this node may hold a lock on a file.
     pub may_hold_lock: &'a dyn Fn(FileId, LockOwner) -> bool,
+}
+
+/// The engine, as the server needs it for answering.
+pub trait Engine: Shortcut {
+    /// Where the entries for processes' caches come from.
+    fn source(&mut self) -> &mut dyn Source;
 }
 
 /// A call on a path that is under way.
@@ -41,7 +43,6 @@ impl Server {
         (start, call, hints): (Start, PathCall, Hints),
         mut paths: Bytes,
         handles: &mut Handles,
-        tree: Tree,
     ) -> Result<Job, Outcome> {
         let channel = self.channels.get_mut(&id).expect("a channel outlives its records");
         let mut authenticator = channel.authenticator.lock();
@@ -99,10 +100,24 @@ impl Server {
         let identity = credentials.identity();
         let Credentials { mut caller, is_real, umask, point, .. } = credentials;
         let dentries = std::mem::take(&mut channel.dentries);
-        let dentries = dentries.renewed(&caller, tree.dentry_generation, tree.leads);
         caller.task = emberfs_types::Task::Walk(self.now.0 as u32);
         let rights = Rights { caller, is_real, umask, point };
         Ok(Job { walk: Walk::new(op, rights, dentries, self.directories.clone()), identity })
+    }
+
+    /// Has a job begin once the engine has been given all else that has been gathered. Its answers and
+    /// cache entries then take in every write that has returned (R9).
+    pub(crate) fn queue_job(&mut self, id: ChannelId, slot: Slot, job: Job) {
+        let call = self.expect(Awaited::Path(id, slot, job));
+        self.outputs.push(Output::Walk(call));
+    }
+
+    /// Carries out an [`Output::Walk`].
+    pub fn begin_walk(&mut self, call: CallId, engine: &mut dyn Engine) {
+        let Some(Awaited::Path(id, slot, job)) = self.awaited.remove(&call) else {
+            unreachable!("a walk begins once");
+        };
+        self.advance(id, slot, job, None, engine);
     }
 
     /// Starts a job, or gives it the answer to its last call.
@@ -111,11 +126,13 @@ impl Server {
         id: ChannelId,
         slot: Slot,
         mut job: Job,
-        answer: Option<(Answer, &mut dyn Source)>,
+        answer: Option<Answer>,
+        engine: &mut dyn Engine,
     ) {
-        let (answer, mut source) = answer.unzip();
         let (process, exited) = (self.channel(id).process, self.channel(id).exited);
-        let conclusion = match job.walk.advance(answer) {
+        // No step may pass a loss that the engine has yet to hear of (R6).
+        let must_queue = exited || self.outputs.has_loss();
+        let conclusion = match job.walk.advance(answer, engine, must_queue) {
             // The engine has already handled the process's exit, and would never free the state of
             // a further call.
             _ if exited => Conclusion::Declined,
@@ -153,8 +170,8 @@ impl Server {
                 let open = self.open_files.add_lazy(open);
                 // The channel that opened the file knows its id from the start.
                 self.open_file(id, (file, open), 0);
-                let token = (source.as_deref_mut().filter(|_| created && access & W_OK != 0))
-                    .map(|source| self.token_after_create(id, (file, open), source));
+                let token = (created && access & W_OK != 0)
+                    .then(|| self.token_after_create(id, (file, open), engine.source()));
                 Outcome::Opened { file, inode, open, created, token }
             }
         };
@@ -162,8 +179,8 @@ impl Server {
         {
             self.release(process, file, handle);
         }
-        if let Some(source) = source.filter(|_| outcome != Outcome::Declined) {
-            self.attach_for_path((id, slot), &job, source);
+        if outcome != Outcome::Declined {
+            self.attach_for_path((id, slot), &job, engine.source());
         }
         self.reply(id, slot, &outcome, &[]);
     }

@@ -38,6 +38,21 @@ fn calls_on_names_ask_the_kernel_nothing() {
 }
 
 #[test]
+fn a_chown_of_nothing_is_served_and_sets_the_change_time_unlike_a_utimensat_of_nothing() {
+    check(|dir, _| {
+        let path = dir.join("maildirfolder");
+        fs::write(&path, "").unwrap();
+        let changed = || fs::metadata(&path).map(|it| (it.ctime(), it.ctime_nsec())).unwrap();
+        let (text, before) = (CString::new(path.to_str().unwrap()).unwrap(), changed());
+        let times = [libc::timespec { tv_sec: 0, tv_nsec: libc::UTIME_OMIT }; 2];
+        assert_eq!(unsafe { libc::utimensat(libc::AT_FDCWD, text.as_ptr(), times.as_ptr(), 0) }, 0);
+        assert_eq!(changed(), before);
+        served(dir, || chown(&path, None, None).unwrap());
+        assert_ne!(changed(), before);
+    });
+}
+
+#[test]
 fn a_directory_is_synced_without_the_kernel_and_keeps_its_place() {
     check_raw(|dir, _| {
         fs::create_dir_all(dir.join("box/new")).unwrap();

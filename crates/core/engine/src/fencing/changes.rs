@@ -105,7 +105,10 @@ impl<L: RecoveryTable> Writers<L> {
         if let Some(inode) = change.inodes[1].filter(|_| is_create) {
             self.changes.created.insert((change.volume, position), inode);
         }
-        self.changes.appended.entry(change.volume).or_default().push_back((position, change, slot));
+        // A guest's reply to a write waits for its confirmation, and later changes' replies can pass it.
+        let all = self.changes.appended.entry(change.volume).or_default();
+        let at = all.iter().rposition(|it| it.0 <= position).map_or(0, |before| before + 1);
+        all.insert(at, (position, change, slot));
     }
 
     /// Forgets the changes of the current epoch up to `committed`.

@@ -10,6 +10,7 @@ use emberfs_types::{
     Answer, Caller, Change, Edit, FileId, Instant, Journal, Kind, Name, Op, Reply, SharedArea,
 };
 
+use super::confirmations::trusted_until;
 use super::{Env, Primary, Session};
 use crate::Shared;
 
@@ -59,9 +60,12 @@ impl Primary {
     ) -> Option<(Context<'a>, Instant)> {
         let session = self.sessions.get(&env.shared.config.node)?.id;
         let context = Context { caller, session, now: env.shared.wall, space_low: false };
-        let until = self.lease(env);
-        (env.shared.now < until && self.commits.min_dependency() <= self.commits.committed())
-            .then_some((context, until))
+        let until =
+            self.lease(env).min(trusted_until(self.volume, &env.shared.config, env.replicator));
+        (env.shared.now < until
+            && self.commits.min_dependency() <= self.commits.committed()
+            && !env.shared.must_guard_reads(caller.process, self.volume))
+        .then_some((context, until))
     }
 
     /// Revokes the entries that an edit makes untrue.

@@ -1,27 +1,61 @@
 //! What waits for a replica's word that this primary has no successor, on a node whose clock may stop
 //! (R10).
 //!
-//! A call waits before it is executed, so every kind of answer is covered: reads, errors, locks and
-//! unstable changes. A write that has already returned reveals nothing, and does not wait. The reply
-//! to a renewal waits too, because it extends another node's file leases.
+//! Invariant: no answer leaves until a heartbeat has been answered that was sent after its system call
+//! began. That covers reads, errors, locks and unstable changes. The steps of a walk share one
+//! confirmation. A write that has already returned reveals nothing, and nor does an unlock that nobody
+//! waits for.
+//!
+//! Most calls wait before they are executed. A local write or fsync is executed at once and its *reply*
+//! waits, so that the confirmation overlaps the flush. The reply to a renewal waits too, because it extends
+//! another node's file leases.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use emberfs_replication::Ticket;
-use emberfs_types::{EioCause, Instant, Journal, LEASE_TERM, NodeId, SharedArea, TIMING};
+use emberfs_replication::Replicator;
+use emberfs_types::planted::{Bug, is_planted};
+use emberfs_types::{
+    EioCause, Errno, Instant, Journal, LEASE_TERM, Lock, LockMode, NodeId, Op, SessionId,
+    SharedArea, TIMING, Ticket, VolumeId,
+};
 
 use super::{Env, Job, Primary};
-use crate::message::Response;
+use crate::Config;
+use crate::message::{RequestId, Response, ToSession};
+use crate::tags::Reliance;
 
 /// A renewal that has waited this long shows that the replicas are silent, and not merely far away.
 const OVERDUE: Duration = Duration::from_secs(1);
 
-/// Both queues are in the order of their tickets.
+/// Until when a node may answer its own processes on the strength of its volume lease alone.
+pub(crate) fn trusted_until<J: Journal>(
+    volume: VolumeId,
+    config: &Config,
+    replicator: &Replicator<J>,
+) -> Instant {
+    if config.trusts_clock {
+        Instant::NEVER
+    } else if config.confirm_within.is_zero() {
+        Instant::default()
+    } else {
+        replicator.confirmed_at(volume) + config.confirm_within
+    }
+}
+
+/// A local call that has been started ahead of its confirmation, and its reply once it has one.
+struct Ahead {
+    ticket: Ticket,
+    call: (SessionId, RequestId),
+    reply: Option<Response>,
+}
+
+/// The queues are in the order of their tickets.
 #[derive(Default)]
 pub(super) struct Unconfirmed {
     /// The sessions' limits on outstanding calls bound these.
     jobs: VecDeque<(Ticket, Job)>,
+    ahead: VecDeque<Ahead>,
     /// With the time of each. They are dropped after a lease term, when they could extend nothing.
     renewals: VecDeque<(Ticket, Instant, NodeId, Response)>,
 }
@@ -32,6 +66,28 @@ impl Unconfirmed {
         at.and_then(|at| self.jobs.remove(at)).is_some()
     }
 
+    pub fn holds_reply_to(&self, job: &Job) -> bool {
+        self.ahead.iter().any(|it| it.call == (job.session, job.request.request_id))
+    }
+
+    /// Keeps a response if it must wait for a confirmation, and otherwise gives it back.
+    pub fn hold(&mut self, response: Response) -> Option<Response> {
+        let Response::In(session, ToSession::CallReply(reply)) = &response else {
+            return Some(response);
+        };
+        let Some(at) = self.ahead.iter().position(|it| it.call == (*session, reply.request_id))
+        else {
+            return Some(response);
+        };
+        // This error says nothing of the volume, and is what a call gets if nobody confirms it.
+        if reply.answer == Err(Errno::EIO) {
+            self.ahead.remove(at);
+            return Some(response);
+        }
+        self.ahead[at].reply = Some(response);
+        None
+    }
+
     /// Whether this primary has been keeping back its replies to renewals.
     pub fn is_overdue(&self, now: Instant) -> bool {
         self.renewals.front().is_some_and(|&(_, since, ..)| now - since >= OVERDUE)
@@ -39,17 +95,58 @@ impl Unconfirmed {
 }
 
 impl Primary {
-    /// Starts a call that has just arrived, as soon as this node is known to have been the primary
-    /// since then.
+    /// Whether a local read or change needs no further confirmation, given when its system call `began`.
+    pub(super) fn is_sure<J: Journal, S>(
+        &self,
+        began: Option<Ticket>,
+        env: &mut Env<'_, J, S>,
+    ) -> bool {
+        let (now, config) = (env.shared.now, &env.shared.config);
+        let until = trusted_until(self.volume, config, env.replicator);
+        // A busy volume is confirmed again before anybody has to wait.
+        if now < until && until - now < config.confirm_within / 2 {
+            env.replicator.take_ticket(self.volume);
+        }
+        now < until || began.is_some_and(|it| env.replicator.is_confirmed(self.volume, it))
+    }
+
+    /// Takes a call that has just arrived. It is answered only once this node is known to have been the
+    /// primary since its system call began.
     pub(super) fn confirm_call<J: Journal, S: SharedArea>(
         &mut self,
         job: Job,
         env: &mut Env<'_, J, S>,
     ) {
-        if env.shared.config.trusts_clock || job.request.returned {
+        let request = &job.request;
+        if env.shared.config.trusts_clock || request.returned {
             return self.start_confirmed(job, env);
         }
-        self.unconfirmed.jobs.push_back((env.replicator.take_ticket(self.volume), job));
+        let is_local = job.node == env.shared.config.node;
+        let is_plain = is_local && matches!(request.reliance, Reliance::None);
+        let began = request.caller.began;
+        let is_sure = match request.op {
+            _ if !is_plain => {
+                is_local && began.is_some_and(|it| env.replicator.is_confirmed(self.volume, it))
+            }
+            // These stay exact under `confirm_within`.
+            Op::Sync | Op::Admin(_) => false,
+            // It cannot fail for what the table holds, and grants nothing.
+            Op::Lock {
+                lock: Lock { mode: LockMode::Unlocked, start: 0, end: Lock::END, .. },
+                ..
+            } if !self.locks.has_waiters(request.inode) => true,
+            _ => self.is_sure(began, env),
+        };
+        if !is_sure {
+            let ticket = env.replicator.take_ticket(self.volume);
+            if !(is_plain && matches!(request.op, Op::Write(_) | Op::Sync)) {
+                return self.unconfirmed.jobs.push_back((ticket, job));
+            } else if !is_planted(Bug::ReplyUnconfirmed) {
+                let call = (job.session, request.request_id);
+                self.unconfirmed.ahead.push_back(Ahead { ticket, call, reply: None });
+            }
+        }
+        self.start_confirmed(job, env);
     }
 
     fn start_confirmed<J: Journal, S: SharedArea>(&mut self, job: Job, env: &mut Env<'_, J, S>) {
@@ -75,6 +172,16 @@ impl Primary {
     /// Calls go first, since a route resends those that a later renewal has overtaken.
     pub fn handle_confirmed<J: Journal, S: SharedArea>(&mut self, env: &mut Env<'_, J, S>) {
         let volume = self.volume;
+        while let Some(Ahead { reply, .. }) =
+            self.unconfirmed.ahead.pop_front_if(|it| env.replicator.is_confirmed(volume, it.ticket))
+        {
+            let Some(mut response) = reply else { continue };
+            // No later commit may come to tell the route that this change is stable.
+            if let Response::In(_, ToSession::CallReply(reply)) = &mut response {
+                reply.unconfirmed.take_if(|it| it.index <= self.commits.committed());
+            }
+            self.release(env.shared.config.node, response, env.shared);
+        }
         while let Some((_, job)) =
             self.unconfirmed.jobs.pop_front_if(|it| env.replicator.is_confirmed(volume, it.0))
         {
@@ -92,6 +199,8 @@ impl Primary {
     /// Fails the calls that have waited as long as a parked one may, and drops old renewals.
     pub(super) fn expire_unconfirmed<J: Journal, S>(&mut self, env: &mut Env<'_, J, S>) {
         let now = env.shared.now;
+        let session = self.sessions.get(&env.shared.config.node).map(|it| it.id);
+        self.unconfirmed.ahead.retain(|it| Some(it.call.0) == session);
         while self.unconfirmed.renewals.pop_front_if(|it| now - it.1 >= LEASE_TERM).is_some() {}
         while let Some((_, job)) =
             self.unconfirmed.jobs.pop_front_if(|(_, job)| now - job.arrived >= TIMING.parked_max())

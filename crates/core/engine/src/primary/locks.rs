@@ -104,6 +104,10 @@ impl Locks {
     }
 
     /// A lock that conflicts with `lock`, if there is one.
+    pub fn has_waiters(&self, inode: InodeId) -> bool {
+        self.table.has_waiters(inode)
+    }
+
     pub fn test(&self, inode: InodeId, session: SessionId, lock: &Lock) -> Option<Lock> {
         self.table.test(inode, session, lock)
     }

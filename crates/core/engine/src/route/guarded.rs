@@ -7,7 +7,8 @@
 use std::time::Duration;
 
 use emberfs_types::{
-    Arrival, EioCause, Epoch, Instant, Position, RecoveryTable, Version, VolumeId, less_drift,
+    Arrival, EioCause, Epoch, Instant, Position, ProcessId, RecoveryTable, Version, VolumeId,
+    less_drift,
 };
 
 use super::barriers::is_change;
@@ -58,6 +59,14 @@ pub(super) struct ClockReading {
     pub epoch: Epoch,
     pub time: Instant,
     pub arrived: Instant,
+}
+
+impl Shared {
+    /// Whether a process's reads of a volume must be guarded, so that no shortcut or cache may answer them.
+    pub fn must_guard_reads(&self, process: ProcessId, volume: VolumeId) -> bool {
+        !self.config.trusts_clock
+            && self.lock_holders.guard(process, volume, false, &mut None).is_some()
+    }
 }
 
 impl Route {

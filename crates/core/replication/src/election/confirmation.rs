@@ -12,17 +12,12 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use emberfs_types::{Instant, LEASE_TERM, VolumeId, less_drift};
+use emberfs_types::{Instant, LEASE_TERM, Ticket, VolumeId, less_drift};
 
 use crate::commit::primary::Leading;
 
 /// The least step between two timestamps.
 pub(crate) const STEP: Duration = Duration::from_nanos(1);
-
-/// A point in the order of a shard's heartbeats. It is later than the `sent` of every heartbeat
-/// before it, even if the clock has not moved.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Ticket(pub(crate) Instant);
 
 #[derive(Default)]
 pub(crate) struct Confirmations {
@@ -33,8 +28,12 @@ pub(crate) struct Confirmations {
 }
 
 impl Confirmations {
+    pub fn next_ticket(&self) -> Ticket {
+        Ticket(self.last_sent + STEP)
+    }
+
     pub fn take_ticket(&mut self, volume: VolumeId) -> Ticket {
-        let ticket = Ticket(self.last_sent + STEP);
+        let ticket = self.next_ticket();
         self.wanted.insert(volume, ticket);
         ticket
     }
@@ -49,8 +48,17 @@ impl Confirmations {
 impl Leading {
     /// Whether every set of voters has renewed the lease since the ticket was taken.
     pub fn is_confirmed(&self, ticket: Ticket) -> bool {
+        self.promised() >= ticket.0 + less_drift(LEASE_TERM)
+    }
+
+    /// When the latest heartbeat was sent that every set of voters has answered.
+    pub fn confirmed_at(&self) -> Instant {
+        Instant(self.promised().0.saturating_sub(less_drift(LEASE_TERM).as_nanos() as u64))
+    }
+
+    fn promised(&self) -> Instant {
         let promised =
             |outsider| self.reached_without(outsider, Instant::NEVER, |peer| Some(peer.promised));
-        self.least_over_sets(promised) >= ticket.0 + less_drift(LEASE_TERM)
+        self.least_over_sets(promised)
     }
 }

@@ -169,6 +169,7 @@ impl Coordinator {
             uptime: now() - self.about.started,
             map_down: self.map.is_down() || self.map.refuses_writes(),
             lacks_gate: false,
+            confirm_within: self.about.config.confirm_within(),
             is_unmounted: emberfs_admin::mounts::leads_to(&self.about.config.mount, &runtime_dir)
                 .is_ok_and(|it| !it),
             absence: self.common.absence.as_ref().map(|it| it.reason.clone()),

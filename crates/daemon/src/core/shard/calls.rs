@@ -14,6 +14,7 @@ use emberfs_types::{
 };
 
 use super::volume_admin::VolumeAdmin;
+use super::walks::Counted;
 use super::{Input, Shard};
 use crate::core::completion::Reply;
 use crate::core::polling::Poller;
@@ -104,15 +105,19 @@ impl Shard {
     pub(super) fn admit_library_calls(&mut self) -> bool {
         let mut had_any = false;
         while let Some(output) = self.library.poll() {
-            had_any |= matches!(output, Output::Call(..) | Output::Interrupt(_));
+            had_any |= matches!(output, Output::Call(..) | Output::Walk(_) | Output::Interrupt(_));
             match output {
                 Output::Loss(loss) => fence(loss, &mut self.engine),
                 Output::NewProcess(process) => self.engine.handle_process_log(process),
                 // The library then makes the call through the mount.
                 Output::Call(id, call) if self.must_postpone(&call) => {
-                    self.library.handle_answer(id, Err(Errno::EINTR), &mut self.engine);
+                    let engine = &mut Counted(&mut self.engine, &mut self.activity);
+                    self.library.handle_answer(id, Err(Errno::EINTR), engine);
                 }
                 Output::Call(id, call) => self.admit(id, call),
+                Output::Walk(id) => {
+                    self.library.begin_walk(id, &mut Counted(&mut self.engine, &mut self.activity));
+                }
                 Output::Interrupt(id) => self.engine.handle_interrupt(id),
                 Output::Closed(id) => _ = self.answer_mount(id, Ok(emberfs_types::Reply::Done)),
                 Output::RaiseSize(id, file, size) => {
@@ -179,7 +184,11 @@ impl Shard {
     pub(super) fn answer(&mut self, id: CallId, answer: Answer) -> bool {
         self.activity.end(id, answer.is_err(), now);
         if Server::owns(id) {
-            self.library.handle_answer(id, answer, &mut self.engine);
+            self.library.handle_answer(
+                id,
+                answer,
+                &mut Counted(&mut self.engine, &mut self.activity),
+            );
             false
         } else if VolumeAdmin::owns(id) {
             self.engine.handle_exit(self.volume_admin.finish(id, answer));

@@ -16,6 +16,7 @@ mod inspector;
 mod lanes;
 mod syncs;
 mod volume_admin;
+mod walks;
 
 use std::mem::MaybeUninit;
 use std::os::fd::{AsFd, OwnedFd};
@@ -283,8 +284,6 @@ impl Shard {
 
     fn hand_in(&mut self, poller: &mut Poller) -> Result<(), Error> {
         let tree = Tree {
-            dentry_generation: self.engine.dentry_generation(),
-            leads: &|volume| self.engine.leads(volume),
             path_of: &|volume| Some(self.engine.placement(volume)?.path),
             may_hold_lock: &|file, owner| self.engine.may_hold_lock(file, owner),
         };

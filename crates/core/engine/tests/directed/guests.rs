@@ -1,0 +1,176 @@
+//! A primary whose clock may stop confirms each system call once, and reveals nothing before that (R10).
+
+use std::time::Duration;
+
+use emberfs_types::{Errno, Lock, LockMode, LockOwner, Op, Reply};
+use emberfs_walk::Conclusion;
+
+use crate::rig::{A, B, Open, Rig, append, create, write};
+use crate::walks::{Process, maildir, rename, stat};
+
+const SECOND: Duration = Duration::from_secs(1);
+const ROUND_TRIP: Duration = Duration::from_millis(2);
+const READ: Op = Op::Read { offset: 0, len: 100 };
+const PATH: &str = "mail/ada/tmp/1";
+
+fn flock(open: Open, mode: LockMode) -> Lock {
+    Lock { owner: LockOwner::Flock(open.handle), mode, start: 0, end: Lock::END, pid: 0 }
+}
+
+fn set(open: Open, mode: LockMode, wait: bool) -> Op {
+    Op::Lock { lock: flock(open, mode), wait }
+}
+
+/// Pauses `A` until it has a successor, through which the file is replaced. `A` then runs again, and
+/// neither its clock nor any message tells it.
+fn replace_during_pause(rig: &mut Rig) {
+    rig.paused = vec![A];
+    rig.run(8 * SECOND);
+    assert_ne!(rig.entry().primary, A);
+    let mut other = Process::on(B, 5000);
+    let new = other.open(rig, "mail/new", libc::O_RDWR | libc::O_CREAT);
+    rig.call(new, write("new")).and_then(|_| rig.call(new, Op::Sync)).unwrap();
+    assert_eq!(other.call(rig, rename("mail/new", PATH)), Conclusion::Done);
+    rig.delay(|from, to, _| from == A || to == A);
+    rig.paused.clear();
+}
+
+fn guests() -> (Rig, Process, Open) {
+    let mut rig = Rig::of_guests();
+    rig.deaf_to_map = vec![A];
+    let (owner, open) = maildir(&mut rig);
+    (rig, owner, open)
+}
+
+#[test]
+fn a_whole_walk_takes_one_confirmation() {
+    let (mut rig, mut owner, _) = guests();
+    let limit = ROUND_TRIP * 3 / 2;
+    let found = Process::on(A, 2000).try_for(&mut rig, stat(PATH), limit);
+    assert!(matches!(found, Some(Conclusion::Found(..))));
+    rig.run(SECOND / 100);
+    let op = owner.opening(&rig, "mail/ada/tmp/2", libc::O_RDWR | libc::O_CREAT);
+    assert!(matches!(owner.try_for(&mut rig, op, limit), Some(Conclusion::Opened { .. })));
+}
+
+#[test]
+fn a_deposed_guest_gives_no_kind_of_reply() {
+    let (mut rig, mut owner, open) = guests();
+    let ops = |open| {
+        let test = Op::TestLock(flock(open, LockMode::Exclusive));
+        let lock = set(open, LockMode::Exclusive, false);
+        let part = Lock { end: 9, ..flock(open, LockMode::Unlocked) };
+        let unlock_part = Op::Lock { lock: part, wait: false };
+        // The last fails, since the file is no directory.
+        [READ, Op::GetAttr, Op::Sync, write("late"), test, lock, unlock_part, create("inside")]
+    };
+    let callers = ops(open).map(|_| rig.open(A, open.file));
+    rig.call(callers[6], set(callers[6], LockMode::Shared, false)).unwrap();
+    replace_during_pause(&mut rig);
+    let calls = (0..callers.len()).map(|at| rig.begin(callers[at], ops(callers[at])[at].clone()));
+    let calls: Vec<_> = calls.collect();
+    assert_eq!(owner.try_for(&mut rig, stat(PATH), SECOND / 10), None);
+    assert_eq!(Process::on(A, 2000).try_for(&mut rig, stat("mail/none"), SECOND), None);
+    for (at, &call) in calls.iter().enumerate() {
+        assert_eq!(rig.answer(call), None, "{:?}", ops(open)[at]);
+    }
+}
+
+#[test]
+fn a_deposed_guests_write_does_not_return() {
+    let (mut rig, _, open) = guests();
+    replace_during_pause(&mut rig);
+    let late = rig.begin(open, append("late"));
+    rig.run(SECOND / 2);
+    assert_eq!(rig.answer(late), None);
+    rig.heal();
+    assert_eq!(rig.finish(late), Err(Errno::EIO));
+}
+
+#[test]
+fn a_deposed_guests_open_syncs_no_mail_into_a_replaced_file() {
+    let (mut rig, mut owner, old) = guests();
+    replace_during_pause(&mut rig);
+    let op = owner.opening(&rig, PATH, libc::O_WRONLY);
+    assert_eq!(owner.try_for(&mut rig, op, SECOND / 2), None);
+    rig.heal();
+    assert!(matches!(owner.wait(&mut rig, 4 * SECOND), Some(Conclusion::Opened { .. })));
+    assert_ne!(owner.last_opened().file, old.file);
+}
+
+#[test]
+fn a_deposed_guests_unlock_passes_the_lock_to_nobody() {
+    let (mut rig, _, holder) = guests();
+    let waiter = rig.open(A, holder.file);
+    rig.call(holder, set(holder, LockMode::Exclusive, false)).unwrap();
+    let wait = rig.begin(waiter, set(waiter, LockMode::Exclusive, true));
+    rig.run(SECOND);
+    replace_during_pause(&mut rig);
+    rig.begin(holder, set(holder, LockMode::Unlocked, false));
+    rig.run(SECOND);
+    assert_eq!(rig.answer(wait), None);
+}
+
+#[test]
+fn an_earlier_ticket_confirms_nothing() {
+    let (mut rig, mut owner, open) = guests();
+    rig.delay(|_, to, _| to == A);
+    let early = rig.begin(open, READ);
+    rig.run(2 * ROUND_TRIP);
+    replace_during_pause(&mut rig);
+    let late = rig.begin(open, READ);
+    assert_eq!(owner.try_for(&mut rig, stat(PATH), Duration::ZERO), None);
+    // Only the answers from before the pause arrive.
+    rig.delay(|from, to, message| from == A || (to == A && !message.contains("Promises {")));
+    rig.run(SECOND / 10);
+    assert_eq!(rig.answer(early), Some(Ok(Reply::Data("old".into()))));
+    assert_eq!(rig.answer(late), None);
+    assert_eq!(owner.wait(&mut rig, SECOND / 10), None);
+}
+
+#[test]
+fn a_write_whose_reply_is_lost_with_its_primary_is_made_once() {
+    let (mut rig, _, open) = guests();
+    rig.deaf_to_map.clear();
+    rig.lose(|_, to, message| to == A && message.contains("Promises {"));
+    let call = rig.begin(open, append("once"));
+    rig.run(SECOND / 10);
+    assert_eq!(rig.answer(call), None);
+    rig.hand_over(A, B);
+    rig.heal();
+    assert_eq!(rig.finish(call), Ok(Reply::Written { end: 7 }));
+    assert_eq!(rig.call(open, READ), Ok(Reply::Data("oldonce".into())));
+}
+
+#[test]
+fn a_write_that_commits_before_its_confirmation_is_not_left_unstable() {
+    let (mut rig, _, open) = guests();
+    rig.delay(|_, to, message| to == A && message.contains("Promises {"));
+    let call = rig.begin(open, append("mail"));
+    rig.run(SECOND / 10);
+    assert_eq!(rig.answer(call), None);
+    rig.heal();
+    rig.finish(call).unwrap();
+    assert!(rig.is_settled(A));
+}
+
+#[test]
+fn staleness_ends_with_confirm_within() {
+    let within = Duration::from_millis(10);
+    let rig = &mut Rig::confirming_within(within);
+    rig.deaf_to_map = vec![A];
+    let (mut owner, open) = maildir(rig);
+    for _ in 0..50 {
+        rig.call(open, READ).unwrap();
+        rig.run(Duration::from_millis(1));
+    }
+    assert!(matches!(owner.try_for(rig, stat(PATH), Duration::ZERO), Some(Conclusion::Found(..))));
+    replace_during_pause(rig);
+    let stale = owner.try_for(rig, stat(PATH), Duration::ZERO);
+    assert!(matches!(stale, Some(Conclusion::Found(file, _)) if file == open.file));
+    let sync = rig.begin(open, Op::Sync);
+    rig.run(within);
+    assert_eq!(owner.try_for(rig, stat(PATH), SECOND), None);
+    assert_eq!(rig.answer(sync), None, "an fsync is always confirmed");
+    assert_eq!(rig.call(open, READ), Err(Errno::EIO));
+}
