@@ -24,9 +24,9 @@ impl Message {
         matches!(self.body, Body::Heartbeat(_) | Body::Promises(_) | Body::PromisesAt(..))
     }
 
-    /// Whether this message is an acknowledgement. Those are small, and commits wait for them.
+    /// Whether this message is an acknowledgement. Those are small, and calls wait for them.
     pub fn is_ack(&self) -> bool {
-        matches!(self.body, Body::About(_, Topic::Ack(_)))
+        matches!(self.body, Body::About(_, Topic::Ack(_)) | Body::Confirmed(..))
     }
 }
 
@@ -37,6 +37,10 @@ pub(crate) enum Body {
     About(VolumeId, Topic),
     /// Promises, with the time by their sender's clock. Since version 2.
     PromisesAt(Promises, Instant),
+    /// A heartbeat for a confirmation, which travels with the records. Since version 3.
+    Confirm(Heartbeat),
+    /// Its answer, as [`Self::PromisesAt`].
+    Confirmed(Promises, Instant),
 }
 
 /// A message about one volume.

@@ -5,7 +5,7 @@
 //! confirmed when enough replicas have given a lease promise in answer to a heartbeat that was sent
 //! after it was taken. Only the order of those events matters.
 //!
-//! The messages are the ordinary heartbeats and promises, so replicas of any release take part. One
+//! Such an extra heartbeat shares a packet with any record that is being sent, and is answered before that is flushed. One
 //! extra heartbeat at a time is on its way to each replica, and it serves every ticket taken
 //! meanwhile. If it is lost, the next periodic one confirms them.
 
@@ -18,6 +18,9 @@ use crate::commit::primary::Leading;
 
 /// The least step between two timestamps.
 pub(crate) const STEP: Duration = Duration::from_nanos(1);
+
+/// Behind more uncommitted bytes than this, a confirmation takes the heartbeats' own connection.
+pub(crate) const QUEUE_MAX: usize = 64 << 10;
 
 #[derive(Default)]
 pub(crate) struct Confirmations {
