@@ -2,8 +2,10 @@
 //!
 //! Only the primary's engine is timed, and its journal keeps nothing. For a count that does not depend
 //! on the machine, run it under `valgrind --tool=callgrind --toggle-collect='*Cluster::deliver'
-//! --toggle-collect='*Cluster::carry_out'`, and divide by the deliveries.
+//! --toggle-collect='*Cluster::carry_out'`, and divide by the deliveries. With the argument `queued`,
+//! every step of a walk is a call of its own.
 
+use std::sync::Arc;
 use std::time::{Duration, Instant as Clock};
 
 use bytes::Bytes;
@@ -13,8 +15,9 @@ use emberfs_store::{MemoryMedium, Reader, Worker};
 use emberfs_types::{
     Answer, Arrival, Call, CallId, Caller, Create, Epoch, Event, FileId, Handle, Incarnation,
     Instant, JournalMark, Kind, MapEvent, MapRequest, MembershipVersion, Name, NodeId, NullJournal,
-    Op, Placement, RenameMode, Reply, ShardId, Timestamp, VolumeId, Write,
+    Op, Placement, Reply, ShardId, Timestamp, VolumeId, Write,
 };
+use emberfs_walk::{Conclusion, Dentries, Directories, PathOp, Place, Progress, Rights, Walk};
 
 const MAILBOXES: usize = 256;
 const DELIVERIES: u32 = 5000;
@@ -78,6 +81,9 @@ struct Cluster {
     map: Placement,
     now: Instant,
     calls: u64,
+    must_queue: bool,
+    dentries: Dentries,
+    directories: Arc<Directories>,
     /// Outputs of the primary that have yet to be carried out.
     outputs: Vec<Output>,
     /// Spent on everything but the primary's engine.
@@ -100,7 +106,17 @@ impl Cluster {
             nonce: None,
         };
         let nodes = NODES.map(|node| Node::new(node, &map, now));
-        Self { nodes, map, now, calls: 0, outputs: Vec::new(), elsewhere: Duration::ZERO }
+        Self {
+            nodes,
+            map,
+            now,
+            calls: 0,
+            must_queue: std::env::args().any(|it| it == "queued"),
+            dentries: Dentries::default(),
+            directories: Directories::new(false).into(),
+            outputs: Vec::new(),
+            elsewhere: Duration::ZERO,
+        }
     }
 
     /// Does what the daemons would, and gives the replicas a turn.
@@ -169,30 +185,38 @@ impl Cluster {
         }
     }
 
-    fn walk(&mut self, path: &[Name], last: &Name) -> FileId {
-        let step = |dir, name: &Name| self.find(dir, None, Op::Lookup(name.clone()));
-        path.iter().chain([last]).fold(FileId::ROOT, step)
+    /// Makes a call on a path, and gives the file that it has opened, if any.
+    fn walk(&mut self, op: PathOp) -> Option<FileId> {
+        let dentries = std::mem::take(&mut self.dentries);
+        let mut walk = Walk::new(op, Rights::default(), dentries, self.directories.clone());
+        let mut answer = None;
+        loop {
+            match walk.advance(answer, &mut self.nodes[0].engine, self.must_queue) {
+                Progress::Ask(call) => answer = Some(self.call(call.file, call.handle, call.op)),
+                Progress::Done(Conclusion::Done | Conclusion::Opened { .. }) => break,
+                Progress::Done(other) => unreachable!("{other:?} in place of success"),
+            }
+        }
+        self.dentries = walk.take_dentries();
+        walk.opened().map(|(file, _)| file)
     }
 
-    /// The calls that the library's `open`, `write`, `fsync`, `close` and `rename` come to, and then
-    /// an `open`, `fsync` and `close` of the directory.
+    /// The library's `open`, `write`, `fsync`, `close` and `rename`, and then an `open`, `fsync` and
+    /// `close` of the directory.
     #[inline(never)]
-    fn deliver(&mut self, maildir: &[Name], message: Name, data: Bytes) -> Answer {
-        let (tmp, new, handle) = (name("tmp"), name("new"), Some(Handle(self.calls)));
-        let dir = self.walk(maildir, &tmp);
-        self.call(dir, None, Op::Lookup(message.clone())).expect_err("the name is new");
-        let file = self.find(dir, None, create(message.clone(), Kind::File));
+    fn deliver(&mut self, [draft, delivered, new]: [Place; 3], data: Bytes) -> Answer {
+        let handle = Handle(self.calls);
+        let open = |place, flags| PathOp::Open { place, flags, mode: 0o600, handle };
+        let flags = libc::O_WRONLY | libc::O_CREAT | libc::O_EXCL;
+        let file = self.walk(open(draft.clone(), flags)).expect("it is open");
         let write = Op::Write(Write { offset: Some(0), data, sync: false, drop_setid: false });
-        for op in [Op::Open { access: 2 }, write, Op::Sync, Op::Release] {
-            self.call(file, handle, op)?;
+        for op in [write, Op::Sync, Op::Release] {
+            self.call(file, Some(handle), op)?;
         }
-        let (dir, to_dir) = (self.walk(maildir, &tmp), self.walk(maildir, &new).inode);
-        self.call(dir, None, Op::Lookup(message.clone()))?;
-        let (name, mode) = (message.clone(), RenameMode::Replace);
-        self.call(dir, None, Op::Rename { name, to_dir, to_name: message, mode })?;
-        let dir = self.walk(maildir, &new);
-        for op in [Op::Open { access: 4 }, Op::Sync, Op::Release] {
-            self.call(dir, handle, op)?;
+        self.walk(PathOp::Rename { from: draft, to: delivered, replace: true });
+        let dir = self.walk(open(new, libc::O_RDONLY)).expect("it is open");
+        for op in [Op::Sync, Op::Release] {
+            self.call(dir, Some(handle), op)?;
         }
         Ok(Reply::Done)
     }
@@ -212,21 +236,22 @@ fn main() {
     let above = ["maildir", "3", "17"].map(name);
     let leaf = above.iter().cloned().fold(FileId::ROOT, &mut mkdir);
     let make = |number: usize| {
-        let own = name(&number.to_string());
-        let dir = mkdir(leaf, own.clone());
+        let dir = mkdir(leaf, name(&number.to_string()));
         mkdir(dir, name("tmp"));
         mkdir(dir, name("new"));
-        [&above[..], &[own]].concat()
+        format!("maildir/3/17/{number}")
     };
     let maildirs: Vec<_> = (0..MAILBOXES).map(make).collect();
 
     let (data, started) = (Bytes::from(vec![1; 4500]), Clock::now());
     (cluster.calls, cluster.elsewhere) = (0, Duration::ZERO);
     for (number, maildir) in maildirs.iter().cycle().take(DELIVERIES as usize).enumerate() {
-        let message = name(&format!("1700000000.M{number}P1234.mail"));
-        cluster.deliver(maildir, message, data.clone()).expect("it is delivered");
+        let message = format!("1700000000.M{number}P1234.mail");
+        let paths = [format!("tmp/{message}"), format!("new/{message}"), "new".into()];
+        let places = paths.map(|path| Place(FileId::ROOT, format!("{maildir}/{path}").into()));
+        cluster.deliver(places, data.clone()).expect("it is delivered");
     }
     let each = started.elapsed().saturating_sub(cluster.elsewhere) / DELIVERIES;
     let calls = cluster.calls / u64::from(DELIVERIES);
-    println!("{DELIVERIES} deliveries of {calls} calls: {each:.1?} each");
+    println!("{DELIVERIES} deliveries of {calls} queued calls: {each:.1?} each");
 }

@@ -1,0 +1,56 @@
+# A guest confirms once for each system call
+
+> - **Problem.** A node that does not trust its clock confirmed every step of every path, and kept no directories. Dovecot ran at 0.13 of ext4.
+> - **Options.** Confirm before a walk, or execute it at once and hold its reply. Let an open for writing return unconfirmed. Rely on a confirmation for a while.
+> - **Decision.** A walk is confirmed at its first step. Only writes and fsyncs are executed ahead of their confirmation. `confirm_within_ms` is off by default.
+
+All timings are from a machine with a load average of 50 to 100, and from builds without link-time optimization. They show directions, and no more.
+
+## The rule
+
+A guest whose clock has stopped cannot tell, so each answer needs a heartbeat that was sent after its system call began. One is enough: if this node had no successor
+at some moment since then, its state holds everything that had been committed before the call.
+
+A walk notes the shard's next ticket when it starts, without asking anybody. A step needs no confirmation if its volume's primary has had that ticket confirmed.
+So the primary keeps nothing for a walk, a second volume on the path gets its own confirmation, and a successor is never credited with its predecessor's.
+Remembered directories are followed only once the walk is confirmed.
+
+## The options
+
+| question | option | outcome |
+| --- | --- | --- |
+| When is a walk confirmed? | After it has run, by holding its reply | Not built. The caller waits one round trip either way. But the last step could reach a successor with names that a deposed primary had looked up, so it would need an epoch, and a way to start again. |
+| | **At its first step** | It needs no new state in the route. |
+| A write or an fsync? | Before it is executed | The flush starts a round trip later. |
+| | **At once, and its reply waits** | The record also holds the reply, as a stable change's does, so a resend after a handover is not applied twice. |
+| An unlock? | Never | Its waiter would get the lock from a deposed primary. |
+| | **Not if it is of the whole file, and nobody waits** | |
+| An open for writing? | Provisionally, with a fence if the epoch ends first | Not built. It would save one of the two round trips that open, append and fsync still show, and few of Dovecot's. The cheapest form is an unstable change with an empty record, for which fences, restarts and handovers already work. |
+| Which connection? | The heartbeats', through the first shard | It takes two posts between shards on each node. It remains at version 2, and behind 64 KiB of uncommitted records. |
+| | **The records'** | The confirmation shares their packet. |
+| Which replicas are asked? | One, and the other after a timeout | Not built. Under load the first is always busy with an earlier ticket, and when idle the second message delays nobody. |
+
+## What each change gained
+
+| medians, three alternating runs | before | once for each system call | and with the records | a trusted clock |
+| --- | --- | --- | --- | --- |
+| open, append and fsync, journals on disk, µs | 2,648, 2,284, 2,851 | 1,696, 1,783, 1,697 | 1,481, 1,446, 1,428 | 1,244, 1,093, 525 |
+| a Dovecot delivery, one client, tmpfs, µs | | 11,379, 5,792, 5,980 | 5,100, 5,689, 5,075 | |
+
+## `confirm_within_ms`
+
+The node then trusts its lease for that long after the last answered heartbeat was *sent*, and asks again when half of that has passed. Processes' cache entries end with that time.
+Fsyncs, calls under a lock in another volume, other nodes' calls and renewals are still confirmed exactly.
+
+Two things stay off, unlike on bare metal. **No write is logged**, because a logged write has no tag, and would be judged by the stopped clock until its lock's next renewal, which is
+far beyond 10 ms. **No file lease is kept**, because sessions are renewed too rarely for one to be of use. We did not publish each volume's deadline to the processes, since cached names end after 10 ms anyway.
+
+## What we got wrong
+
+- Replies to writes can now pass each other, and the list of a node's unstable changes assumed that they came in order.
+- A write can be committed before it is confirmed. Its reply must then not call it unstable, or an idle node would wait for a further commit for ever.
+
+## Tests
+
+The engine's `directed/guests.rs` pauses a primary with its clock stopped, and tries every kind of call. The simulator's `--virtualized --walking` runs catch a reply or a direct answer that skips its confirmation.
+No directed test follows a link from one volume into another of the same shard.
