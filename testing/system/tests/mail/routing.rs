@@ -58,12 +58,14 @@ fn no_delivery_bounces_between_servers_that_remember_different_primaries() {
     site.start_dovecots(Format::Maildir, [Way::Library; 3], true).unwrap();
     let mut sent = Vec::new();
     for round in 0..12 {
-        // The new primary has just been told of the old one, which may have forgotten itself.
+        // The new primary's server remembers the old primary, whose server asks again after the move.
         let to = (round + 1) % 2 + 1;
         for is_after in [false, true] {
             if is_after {
                 (1..=3).for_each(|node| site.cluster.move_volume(&site.homes(node), to).unwrap());
-                Imap::login(site.dovecot(3 - to).imap, "bob").unwrap();
+                let mut doveadm = std::process::Command::new("doveadm");
+                doveadm.arg("-c").arg(site.dovecot_dir(3 - to).join("dovecot.conf"));
+                assert!(doveadm.args(["auth", "lookup", "bob"]).output().unwrap().status.success());
             }
             sent.push(Message(sent.len() as u64));
             deliver(&site, to, "ada", sent[sent.len() - 1]);
