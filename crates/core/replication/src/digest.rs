@@ -16,10 +16,6 @@ use crate::{NodeTotals, Notice};
 /// Records are digested when they weigh this much, or the oldest has waited this long.
 const DIGEST_WEIGHT: u64 = 4 << 20;
 const DIGEST_DELAY: Duration = Duration::from_millis(50);
-/// A job costs about as much as ten small records. So a copy that has less than `1 / LIGHT` of that
-/// weight waits longer (`journal/many-volumes-cost.md`).
-const LIGHT: u64 = 32;
-const LIGHT_DELAY: Duration = Duration::from_millis(250);
 
 /// A node that has digested nothing for this long takes a checkpoint, to shorten its next start.
 const IDLE: Duration = Duration::from_secs(3);
@@ -92,10 +88,8 @@ impl VolumeCopy {
                 end
             } else if through > after {
                 let arrived = self.log.arrival(after.next()).expect("undigested records are held");
-                let is_light = weight < enough / LIGHT && cx.journal.fill() < FILL_EASY;
-                let due = arrived + if is_light { LIGHT_DELAY } else { DIGEST_DELAY };
-                if cx.now < due && weight < enough && limit.is_none() {
-                    return due;
+                if cx.now < arrived + DIGEST_DELAY && weight < enough && limit.is_none() {
+                    return arrived + DIGEST_DELAY;
                 }
                 let through = self.log.boundary_at_or_before(through);
                 if through <= after {
