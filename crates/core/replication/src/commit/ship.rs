@@ -3,8 +3,7 @@
 //! Records are pipelined, and never resent on a timer, which would only pile more data on a frozen
 //! replica. When the stream goes quiet while something is unacknowledged, the primary sends a
 //! probe. The replica answers with its flushed index, or with the position where the logs diverge.
-//! Every record and probe carries the commit index. A replica that lacks only that index is probed
-//! once the next record is overdue, so a volume with steady traffic needs few probes.
+//! The probe also carries the commit index, so a busy volume needs no probes.
 
 use std::time::Duration;
 
@@ -31,10 +30,6 @@ pub(crate) const BATCH: u64 = 512 << 10;
 /// wait.
 const PROBE_MIN: Duration = Duration::from_millis(10);
 const PROBE_MAX: Duration = Duration::from_millis(160);
-
-/// The next record is overdue after this many of the usual gaps. It is not awaited at all if that
-/// would take longer than [`PROBE_MAX`].
-const OVERDUE_GAPS: u32 = 4;
 
 /// A replica this far behind is degraded, and writers are no longer slowed for it.
 pub(crate) const LAG_MAX: Duration = Duration::from_millis(500);
@@ -99,9 +94,6 @@ pub(crate) struct Peer {
     owes_reply: bool,
     probe_at: Instant,
     probe_wait: Duration,
-    /// When records were last sent, and a moving average of the gaps between such sends.
-    last_records: Instant,
-    usual_gap: Duration,
 }
 
 impl Peer {
@@ -130,8 +122,6 @@ impl Peer {
             owes_reply: false,
             probe_at: now,
             probe_wait: PROBE_MIN,
-            last_records: now,
-            usual_gap: Duration::ZERO,
         }
     }
 
@@ -261,19 +251,14 @@ impl Peer {
 
         // A replica reports only once that it has been repaired, and that message may be lost, so
         // keep probing it.
-        let has_all = self.is_streaming
+        let is_settled = self.is_streaming
             && self.condition == Some(Condition::Sound)
             && !self.owes_reply
             && !self.needs_membership(stream)
-            && self.flushed == last;
-        if has_all && self.committed >= stream.committed {
+            && self.flushed == last
+            && self.committed >= stream.committed;
+        if is_settled {
             return Instant::NEVER;
-        }
-        // A replica whose journal is filling needs the index at once, to digest and free space.
-        let can_wait = has_all && cx.health_of(self.node).fill.share() < FILL_EASY;
-        let wait = self.usual_gap * OVERDUE_GAPS;
-        if can_wait && wait <= PROBE_MAX && cx.now < self.last_records + wait {
-            return self.probe_at.max(self.last_records + wait);
         }
         if self.probe_at <= cx.now {
             self.send(cx, stream, SmallVec::new());
@@ -301,10 +286,6 @@ impl Peer {
     fn send(&mut self, cx: &mut Cx<'_>, stream: &Stream<'_>, records: SmallVec<[Record; 1]>) {
         let previous = stream.log.position_at(self.sent).expect("what was sent is in memory");
         self.sent = records.last().map_or(self.sent, |record| record.position.index);
-        if !records.is_empty() {
-            let gap = cx.now - std::mem::replace(&mut self.last_records, cx.now);
-            self.usual_gap = (7 * self.usual_gap + gap.min(PROBE_MAX)) / 8;
-        }
         self.probe_at = cx.now + self.probe_wait;
         self.unanswered.get_or_insert(cx.now);
         let append = Append {

@@ -23,23 +23,6 @@ fn a_commit_costs_one_message_each_way_for_each_replica() {
 }
 
 #[test]
-fn a_volume_that_has_a_small_share_of_the_mail_sends_no_more_for_each_commit() {
-    let mut world = running();
-    world.write_interval = None;
-    let mut messages_for_100_commits = || {
-        world.messages = 0;
-        for _ in 0..100 {
-            world.append(A, V);
-            world.run(ms(19));
-        }
-        world.messages
-    };
-    messages_for_100_commits();
-    assert_eq!(messages_for_100_commits(), 400);
-    expect_identical_copies(&mut world);
-}
-
-#[test]
 fn an_idle_replica_is_probed_five_times_a_second_however_many_volumes_it_holds() {
     for volumes in [1, 30] {
         let setup = crate::world::Setup { volumes, log_bytes: 1 << 20, ..Default::default() };
