@@ -9,6 +9,7 @@ One page for each decision: the problem, what was tried with its numbers, and wh
 - [Where the tail of a server's load comes from](server-tail.md)
 - [Spreading shards early, and short time slices](spreading-early.md)
 - [Covering for an engine thread](covering-for-a-thread.md)
+- [What many volumes cost, and what limits a burst](many-volumes-cost.md)
 - [Idle processes](idle-processes.md)
 - [Renewing credentials](renewing-credentials.md)
 - [Callers never yield](never-yielding.md)
