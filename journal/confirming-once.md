@@ -37,6 +37,18 @@ Remembered directories are followed only once the walk is confirmed.
 | open, append and fsync, journals on disk, µs | 2,648, 2,284, 2,851 | 1,696, 1,783, 1,697 | 1,481, 1,446, 1,428 | 1,244, 1,093, 525 |
 | a Dovecot delivery, one client, tmpfs, µs | | 11,379, 5,792, 5,980 | 5,100, 5,689, 5,075 | |
 
+The next table is of a later build, which also has that day's changes to credentials and waiting. Its rows were run in turn.
+
+| Dovecot, 8 clients, journals on tmpfs; three runs of 2 s | deliveries a second | |
+| --- | --- | --- |
+| ext4 without a journal | 1,956, 1,916, 1,753 | |
+| a guest, before | 272, 304, 322 | 0.14, 0.16, 0.18 of ext4 |
+| a guest | 455, 677, 521 | 0.23, 0.35, 0.30 of ext4 |
+| with `confirm_within_ms = 10` | 986, 1,019, 1,404 | 0.73, 0.55, 0.86 of the next row |
+| a trusted clock | 1,350, 1,838, 1,630 | |
+
+The targets were 0.35 of ext4, 0.85 of a trusted clock, and 1.15 times its time for an append. These runs show none of them met. The open's round trip is what an append has left, and we suspect the unlogged writes for `confirm_within_ms`.
+
 ## `confirm_within_ms`
 
 The node then trusts its lease for that long after the last answered heartbeat was *sent*, and asks again when half of that has passed. Processes' cache entries end with that time.

@@ -36,3 +36,20 @@ That catches seven planted bugs, which skip the lease, the confirmation, the com
 Three of them showed only once reads on descriptors were checked too.
 
 It raised two false alarms. The simulated shared area forgets at random, so the repeated call had to fetch. And after a partition a route fails calls until its next renewal, although its primary has the lease back. The check now excludes both.
+
+## What it gained
+
+Little. The engine's `deliveries` example makes a Maildir delivery of eight system calls, without the server or the network.
+
+| | every step queued | direct |
+| --- | --- | --- |
+| queued calls | 14 | 7 |
+| instructions, by callgrind | 239,000 | 235,000 |
+| µs, three alternating runs on a busy machine | 53, 47, 55 | 61, 53, 50 |
+
+Lookups already skipped the route, so we had overrated the queue. The server's own queue is saved too, but a second profile of Dovecot was too noisy to show that. We kept the change because a guest's
+walk needs its loop in order to [share one confirmation](confirming-once.md), and because the simulator now checks the shortcut.
+
+**The targets are missed**: 450 µs for a Dovecot delivery, and 17 µs for a small one. No trimming was tried. Of the instructions, `conclude` has 18%, `plan` 16%, the turns 15%, the route 15%, and the walk itself 14%.
+Copying is 14% across all of them, probably of calls and plans that are passed by value. Working out the lease and the bottleneck anew for each call is 5%. Removing both would gain a fifth, and not a half,
+so the next step is fewer calls and records, as under a process's lease.
