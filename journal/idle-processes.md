@@ -68,6 +68,8 @@ Starting 650 processes a second reached the limit on channels, because each kept
   reading at a garbled record. The first draft moved records in place. Now survivors are appended, and then the start moves.
 - **`go_idle` freed the parts of long writes.** That was harmless after 2 s, and would have broken them after 2 ms. The sweep does it now.
 - **A log with a waiting call could go idle.** A process that then gave up on a change was fenced late. Only a wait for a lock may be under way now.
+- **So could a fence rest on the doorbell.** A process can give up on a frozen daemon that never saw its change, and a turn takes only 64 bells. The first turn after
+  a stall now looks at every log.
 
 ## What it costs
 

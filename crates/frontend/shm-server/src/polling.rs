@@ -16,7 +16,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use emberfs_shm::{Bell, Doorbell};
-use emberfs_types::{Instant, ShardId};
+use emberfs_types::{Instant, ShardId, WAIT_MAX};
 
 use crate::Server;
 use crate::channel::{Channel, ChannelId};
@@ -101,6 +101,14 @@ impl Server {
         for _ in 0..BELLS_PER_TURN {
             let Some(bell) = self.polling.doorbell.take() else { return };
             self.answer_bell(bell);
+        }
+    }
+
+    /// Looks at every log if the shard has not run for `gap`, and a process may have given up on a change
+    /// meanwhile. That process must be fenced before its next call, however many bells are ahead of its own (R6).
+    pub(crate) fn look_after_stall(&mut self, gap: Duration) {
+        if gap >= WAIT_MAX / 2 {
+            (0..self.polling.by_bell.len()).for_each(|index| self.answer_bell(Bell::new(index)));
         }
     }
 
@@ -191,5 +199,42 @@ impl Server {
         {
             self.close(id);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::net::UnixStream;
+    use std::sync::{Arc, Mutex};
+
+    use emberfs_host::{FailStop, Handles, Processes};
+    use emberfs_shm::{FileCall, Handshake, OpenId, Request, Sender, now};
+    use emberfs_types::{FileId, Version};
+    use rustix::net::{RecvFlags, recv};
+
+    use super::*;
+    use crate::{NodeWide, Tree};
+
+    #[test]
+    fn the_first_turn_after_a_stall_takes_every_record_without_a_bell() {
+        let (dir, processes) = (tempfile::tempdir().unwrap(), Processes::new().unwrap());
+        let node =
+            NodeWide::new(None, Arc::new(Mutex::new(processes)), || Version::NEWEST).unwrap();
+        let (path, fail_stop) = (dir.path(), FailStop::default());
+        let mut server =
+            Server::start(ShardId::FIRST, path, path, Duration::ZERO, fail_stop, node.into())
+                .unwrap();
+        let socket = UnixStream::connect(path.join(emberfs_shm::SOCKET)).unwrap();
+        recv(&socket, &mut [0], RecvFlags::PEEK).unwrap();
+        let sender =
+            Sender::map(Handshake::receive(socket.as_fd()).unwrap().1.log.as_fd()).unwrap();
+        let tree = Tree { path_of: &|_| None, may_hold_lock: &|_, _| false };
+        let mut gather = |at| server.gather(at, &mut Handles::default(), tree);
+        let began = now();
+        assert!(!gather(began));
+        let request = Request::File { file: FileId::ROOT, open: OpenId(1), call: FileCall::Stat };
+        let _waiter = sender.ask(&request, &[]).unwrap();
+        assert!(!gather(began), "an idle log is not polled");
+        assert!(gather(now() + WAIT_MAX));
     }
 }
