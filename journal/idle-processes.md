@@ -52,7 +52,9 @@ Three nodes and all processes shared a 32-core machine whose load average was 80
 | the daemon's processor time while they sleep | | 0.03 of a core |
 
 When all of them polled once a second, the engine thread used a whole core. Most of that was spinning, since it takes any steady traffic as a reason to. About
-70% of its samples were in that loop, which leaves roughly 30 µs for a call. Mail's p99 beside them could not be compared on so busy a machine.
+70% of its samples were in that loop, which leaves roughly 30 µs for a call. In one run at a load average of 25, 1,667 deliveries a second had a
+p50 and p99 of 0.24 and 0.57 ms while the crowd slept, and of 0.18 and 0.37 ms while it polled. That run's figure without the crowd was spoiled
+([the engine had stopped polling](never-yielding.md)), so the ratio is not known.
 
 A new process's first call in a volume took 2.7 to 2.8 ms, against 3.1 to 3.4 before. It still connects to two shards and reads its mounts twice.
 

@@ -41,3 +41,6 @@ At normal load, separate runs differed by 30 times in their p99, whatever the va
 
 That is a gain of a tenth in five pairs, and a loss in one. The 12 ms did not recur here with either library, since the engine kept a core and callers mostly
 stayed within their budget. Whether the p99 stays under 1 ms with every core busy has yet to be measured on a machine that runs nothing else.
+
+One case is open. When the engine backs off from polling because its core is contended, a caller finds it asleep, and now sleeps at once where it used to yield. Runs
+that seem to have been in that state had a p50 of 0.5 to 1.9 ms and a p99 of 4 to 24 ms. The one such run of the old library had 0.65 and 8. The two were not compared side by side.
