@@ -35,7 +35,7 @@ pub enum Request {
     /// Gives [`Response::Status`].
     Status,
     /// Finds the volume of a path within the cluster's namespace, even if the map is down. Gives
-    /// [`Response::Located`]. See also [`locate`].
+    /// [`Response::Located`]. See also `locate`.
     Locate(PathBuf),
     /// Begins one step of a move. Any node forwards this to the primary. It may be lost on the way,
     /// so the client must check the map for its effect.

@@ -69,12 +69,12 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
         }
     }
 
-    /// See [`Replicator::do_without_copies`].
+    /// See [`emberfs_replication::Replicator::do_without_copies`].
     pub const fn do_without_copies(&mut self) {
         self.replicator.do_without_copies();
     }
 
-    /// See [`Replicator::note_creation`].
+    /// See [`emberfs_replication::Replicator::note_creation`].
     pub fn note_creation(&mut self, volume: VolumeId) {
         self.replicator.note_creation(volume);
     }
@@ -170,12 +170,12 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
         self.settle();
     }
 
-    /// See [`Replicator::set_unheard`].
+    /// See [`emberfs_replication::Replicator::set_unheard`].
     pub fn set_unheard(&mut self, nodes: Vec<NodeId>) {
         self.replicator.set_unheard(self.shared.now, nodes);
     }
 
-    /// See [`Replicator::accept_loss`].
+    /// See [`emberfs_replication::Replicator::accept_loss`].
     pub fn accept_loss(&mut self, volume: VolumeId, best: emberfs_types::Position) -> bool {
         self.replicator.accept_loss(self.shared.now, volume, best)
     }

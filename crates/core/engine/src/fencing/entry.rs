@@ -20,7 +20,7 @@ pub(super) enum RecoveryEntry {
     Fence(Scope, Fence),
     /// As [`Self::Appended`], for the change that made its second file.
     Created(Unconfirmed, Position),
-    /// A numbered block of the filter of [`Evicted`] fences, of this volume's shard.
+    /// A numbered block of the filter of `Evicted` fences, of this volume's shard.
     Evicted(VolumeId, u32, evicted::Bits),
     /// Who took the lock that a fenced handle has lost.
     LostLock(VolumeId, Locker),
