@@ -47,7 +47,7 @@ The next table is of a later build, which also has that day's changes to credent
 | with `confirm_within_ms = 10` | 986, 1,019, 1,404 | 0.73, 0.55, 0.86 of the next row |
 | a trusted clock | 1,350, 1,838, 1,630 | |
 
-The targets were 0.35 of ext4, 0.85 of a trusted clock, and 1.15 times its time for an append. These runs show none of them met. The open's round trip is what an append has left, and we suspect the unlogged writes for `confirm_within_ms`.
+The targets were 0.35 of ext4, 0.85 of a trusted clock, and 1.15 times its time for an append. These runs show none of them met: three later pairs gave an append 1.25, 1.72 and 1.38 times that time. The open's round trip is what an append has left, and we suspect the unlogged writes for `confirm_within_ms`.
 
 ## `confirm_within_ms`
 

@@ -47,7 +47,9 @@ Little. The engine's `deliveries` example makes a Maildir delivery of eight syst
 | instructions, by callgrind | 239,000 | 235,000 |
 | µs, three alternating runs on a busy machine | 53, 47, 55 | 61, 53, 50 |
 
-Lookups already skipped the route, so we had overrated the queue. The server's own queue is saved too, but a second profile of Dovecot was too noisy to show that. We kept the change because a guest's
+Lookups already skipped the route, so we had overrated the queue. The server's own queue is saved too, but three pairs of Dovecot profiles showed no gain. At a load average of 115, a delivery's calls took
+430, 459 and 1,250 µs before, and 436, 577 and 510 after. The whole thread took 1,109, 1,125 and 3,650, and then 1,240, 1,472 and 1,432. The later build's callers also sleep where they
+used to yield, and waking them took 117 to 133 µs, against 15 and 22 in the first two runs. We kept the change because a guest's
 walk needs its loop in order to [share one confirmation](confirming-once.md), and because the simulator now checks the shortcut.
 
 **The targets are missed**: 450 µs for a Dovecot delivery, and 17 µs for a small one. No trimming was tried. Of the instructions, `conclude` has 18%, `plan` 16%, the turns 15%, the route 15%, and the walk itself 14%.
