@@ -129,7 +129,9 @@ fn exposure(volumes: &[Placement], survey: &Survey, lost: &BTreeSet<NodeId>) -> 
         } else if others.len() < QUORUM {
             format!("{} of its copies are there", copies.len() - others.len())
         } else if let Some(sound) = reports.get(&(*volume, *primary)) {
-            let unsound = others.iter().find(|node| !sound.contains(node))?;
+            // A primary takes a moment to notice that a replica has gone.
+            let is_up = |node: NodeId| survey.of(node).is_some_and(Result::is_ok);
+            let unsound = others.into_iter().find(|&&it| !(sound.contains(&it) && is_up(it)))?;
             format!("its copy on node {unsound} is down, behind or on a sick disk")
         } else {
             format!("node {primary} does not report that it serves it")

@@ -1,11 +1,13 @@
 //! Real nodes in three sites: the loss and return of a site, and the operator's commands for it.
 
 use std::collections::BTreeSet;
+use std::process::Command;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::Duration;
 use std::{fs, thread};
 
-use emberfs_harness::{Builder, Cluster, EtcdCluster, deliver, wait_for};
+use emberfs::cluster_spec::ClusterSpec;
+use emberfs_harness::{Builder, Cluster, EtcdCluster, Port, deliver, wait_for};
 use emberfs_system::EMBERFS;
 use serde::Deserialize;
 
@@ -241,4 +243,33 @@ fn a_site_that_is_given_up_is_not_awaited_after_any_reboot_until_it_has_returned
     wait_for_refusal(&cluster, give_up, "Wait for them to catch up");
     run(&cluster, &format!("{give_up} --without-catching-up")).unwrap();
     expect_mail();
+}
+
+#[test]
+fn a_cluster_is_founded_on_three_sites_or_none_and_a_new_node_needs_one() {
+    let (etcd, dir) = (EtcdCluster::start(&[]).unwrap(), tempfile::tempdir().unwrap());
+    let run = |line: &str| {
+        let mut command = Command::new(*EMBERFS);
+        let output = command.args(line.split(' ')).current_dir(&dir).output().unwrap();
+        (output.status.success(), String::from_utf8_lossy(&output.stderr).into_owned())
+    };
+    let [a, b, c, d] = [(); 4].map(|()| Port::reserve().unwrap());
+    let [a, b, c, d] = [&a, &b, &c, &d].map(Port::address);
+    let init = format!("init --dir cluster --etcd {}", etcd.endpoints().join(","));
+    for servers in [format!("{a}@r@x {b}@r@y {c}@r@y"), format!("{a}@@x {b}@@y {c}@@z {d}@r")] {
+        assert!(run(&format!("{init} {servers}")).1.contains("give every node a site"));
+    }
+    let found = || run(&format!("{init} {a}@@x {b}@@x {c}@@y {d}@@z")).0.then_some(());
+    wait_for("the founding", found).unwrap();
+    let newcomer = Port::reserve().unwrap();
+    let enroll = format!("enroll 5 --dir cluster --address {}", newcomer.address());
+    assert!(run(&enroll).1.contains("give node 5's with --site"));
+    assert!(run(&format!("{enroll} --site y")).0);
+
+    let map = ClusterSpec::load(&dir.path().join("cluster")).unwrap().open_map().unwrap();
+    let members = wait_for("the map", || map.members().ok()).unwrap();
+    let sites: Vec<_> = members.iter().filter_map(|it| it.site.as_deref()).collect();
+    assert_eq!(sites, ["x", "x", "y", "z", "y"]);
+    let root = wait_for("the map", || map.list().ok()).unwrap().remove(0);
+    assert_eq!(root.copies.iter().map(|node| node.0).collect::<Vec<_>>(), [1, 3, 4]);
 }
