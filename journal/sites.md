@@ -48,6 +48,22 @@ These are from `tests/sites.rs` in `placement`, which runs every node's planner 
 A node gets back its share, and not the same volumes. It counts volumes and not their load, as `rebalance` does. It undoes a `volume move` that leaves two nodes two apart,
 though with another volume if it can. That is why a cluster without sites is not leveled.
 
+## One group of 48 nodes
+
+This is one run of `scripts/lose-site`, an optimized debug build on one machine with a load of about 20. The disks were tmpfs, and etcd had one member.
+Each node led 32 volumes, and a client on a surviving node fsynced twice a second to each volume of the first site. Its sixteen daemons were killed within 0.26 s.
+
+| | |
+| --- | --- |
+| its 511 volumes were served again, counted from the last kill, with leases of 3 s | median 2.92 s, worst 2.94 s |
+| volumes that a survivor led: 8 s after the loss; 5 s later | 44 to 52; 47 to 50 |
+| after the site's start, until every node led 31 to 33 | 73 s, of which the first 20 were its wait |
+| a delivery's p99 and worst while primaries moved | 13 ms, 181 ms |
+| fsyncs; failed; lost; copies rebuilt | 92,861; 0; 0; 0 |
+
+What is left for separate machines: with real round trips and three members of etcd under TLS, is a site's takeover still within 2 s of expiry under full load? And what do 32 peers
+cost a node, given that eleven cost 3 to 12% ([placement.md](placement.md#what-48-machines-lose))? One group of 48 would answer both.
+
 ## Giving up a site
 
 While a site is away, any reboot of a survivor can make a recovery wait for the lost copy (R13), and so can a restart that forgets an earlier `give-up`, which was kept in memory.
