@@ -61,6 +61,9 @@ Each node led 32 volumes, and a client on a surviving node fsynced twice a secon
 | a delivery's p99 and worst while primaries moved | 13 ms, 181 ms |
 | fsyncs; failed; lost; copies rebuilt | 92,861; 0; 0; 0 |
 
+The audit's `sites.plan` loses a site of its five servers, gives it up, reboots a third server, and brings the site back one server at a time. It then cuts off a second site, and freezes the last.
+One run kept every promise, and its six takeovers ended at most 0.32 s after expiry.
+
 What is left for separate machines: with real round trips and three members of etcd under TLS, is a site's takeover still within 2 s of expiry under full load? And what do 32 peers
 cost a node, given that eleven cost 3 to 12% ([placement.md](placement.md#what-48-machines-lose))? One group of 48 would answer both.
 

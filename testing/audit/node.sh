@@ -80,7 +80,9 @@ serve_mail() {  # with the example settings, and under the library on all machin
 healthy() { for _ in $(seq $(($1 * 2))); do timeout 10 emberfs status --cluster --config "$CONFIG" >"$HOME/status" 2>&1 && return; sleep 0.5; done; false; }
 volumes() {  # Volume N is led by node N, with replicas on the next two, so that plans can aim.
     for v in $(seq "$VOLUMES"); do
-        timeout 60 emberfs volume create --primary $(((v - 1) % 5 + 1)) --replicas $((v % 5 + 1)),$(((v + 1) % 5 + 1)) $MOUNT/v$v || return
+        local last=$(((v + 1) % 5 + 1))
+        [ -z "$SITES" ] || [ $last -gt 2 ] || last=3  # Otherwise two copies would share a site.
+        timeout 60 emberfs volume create --primary $(((v - 1) % 5 + 1)) --replicas $((v % 5 + 1)),$last $MOUNT/v$v || return
     done
     for v in ${MAIL:+1 2 3}; do
         timeout 60 emberfs volume create --primary $v --replicas $((v + 1)),$((v + 2)) $MOUNT/mail$v && mkdir -m 777 $MOUNT/mail$v/homes || return
