@@ -20,5 +20,7 @@ A node with one active thread pays an uncontended lock for each shard and pass.
 | p90 | 1,203; 1,408; 742; 1,853 | 1,111; 1,228; 666; 1,522 |
 | p99 | 4,297; 5,288; 3,392; 8,503 | 3,985; 4,293; 2,509; 6,087 |
 
+At the whole load, once calls had become cheaper, the p99 went from 2,476, 2,929 and 4,219 to 1,773, 1,708 and 3,244, and the median did not move.
+
 **With the default time slices it did not help.** The median fell by up to 8%, but the p99 was worse in five runs of seven. The tail on so busy a machine was the
 scheduler's, and a thread that is preempted while it covers holds a shard that is not its own. It has yet to be measured by itself on an idle machine.

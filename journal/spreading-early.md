@@ -31,6 +31,9 @@ more of the processor than before. The engine threads, their send workers and th
 | p90 | 374; 648; 407 | 368; 502; 375 |
 | p99 | 1,157; 3,658; 1,747 | 904; 2,183; 1,251 |
 
+**A short slice does nothing for a node that is starved.** Without the raised priority, at a load average of 100, the first thread ran for 0.4 of the time and waited for
+half of it. Offered 1,860 writes a second, this build carried 665 and 675, and an optimized build of 0.3 carried 706 and 831. Switching the slice within such a run changed nothing.
+
 The hot file did not move beyond the noise, with these changes and covering together: 61,400 and 62,900 appends a second became 64,100 and 55,100, and
 2,260 and 2,390 locked writes became 2,160 and 2,300.
 
