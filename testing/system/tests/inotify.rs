@@ -33,8 +33,13 @@ impl Watcher {
     /// Takes the events up to `last`.
     #[track_caller]
     fn until(&mut self, last: &str) -> Vec<(String, u32)> {
+        self.until_any(&[last])
+    }
+
+    #[track_caller]
+    fn until_any(&mut self, last: &[&str]) -> Vec<(String, u32)> {
         loop {
-            if let Some(at) = self.heard.iter().position(|it| it.0 == last) {
+            if let Some(at) = self.heard.iter().position(|it| last.contains(&&*it.0)) {
                 return self.heard.drain(..=at).collect();
             }
             self.read();
@@ -189,9 +194,15 @@ fn a_takeover_a_reload_and_a_dead_notifier_each_give_a_rescan_and_events_go_on()
     let cluster = cluster();
     let mut watcher = watch_new(&cluster, 2, NAMES);
     let mut check = |name: &str| {
-        watcher.until("MOVED_TO .emberfs-rescanned");
-        deliver(&cluster, 3, name);
-        watcher.until(&format!("MOVED_TO {name}"));
+        const RESCAN: &str = "MOVED_TO .emberfs-rescanned";
+        watcher.until(RESCAN);
+        // A reload can hand the volume over first, so the last subscription may be yet to come.
+        let is_named = |round| {
+            deliver(&cluster, 3, &format!("{name}-{round}"));
+            let heard = watcher.until_any(&[&format!("MOVED_TO {name}-{round}"), RESCAN]);
+            heard.last().is_some_and(|it| it.0 != RESCAN)
+        };
+        assert!((0..10).any(is_named), "there are only rescans {name}");
     };
     cluster.kill(1).unwrap();
     cluster.wait_for_takeover(3, 1).unwrap();
