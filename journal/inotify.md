@@ -71,4 +71,5 @@ at a whole core. At 200 a second they take 150 s for so many watches.
   number up in a directory of its own. Holding a descriptor for each watch would have taken 20,000, and kept the mount busy.
 - The first rule for directories also counted the notifier's own lookups, so a name that had once been a directory never got its event again.
 - A test of hibernation failed at times because an `imap` process lingered. Dovecot 2.3.19 does that on a local disk without the library too, for one client in 23, if the client hangs up
-  while its session is being resumed.
+  while its session is being resumed. The window lies between the lines `RECENT` and `FETCH`, where Dovecot locks and writes its index log. That takes longer on emberfs,
+  where such a client often meets it. One that ends its IDLE first does not.

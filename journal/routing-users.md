@@ -1,6 +1,7 @@
 # What routing a user costs
 
 `route.lua` asked the node at each delivery, which added 1.8 ms and multiplied Dovecot's rate by 0.56. In a trial, keeping each volume's answer for a second made that 0.87.
+The script that was kept gave 0.74, 1.00, 1.03 and 0.92, in four alternating pairs of 3 s on a machine with a load of 110, with every user on the primary.
 
 | option | verdict |
 | --- | --- |
