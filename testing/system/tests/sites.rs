@@ -179,6 +179,17 @@ fn it_is_ok_to_stop_only_what_leaves_every_volume_two_sound_copies() {
     wait_for_refusal(&cluster, "ok-to-stop --site s2 @2", "its copy on node 3 is");
 }
 
+#[test]
+fn it_is_not_ok_to_stop_a_node_whose_peer_has_only_just_died() {
+    let cluster = sited(3).start().unwrap();
+    for _ in 0..3 {
+        run(&cluster, "ok-to-stop 2 --wait 30 @1").unwrap();
+        cluster.kill(3).unwrap();
+        assert!(run(&cluster, "ok-to-stop 2 @1").is_err());
+        cluster.start(3).unwrap();
+    }
+}
+
 /// The runbook's procedure. Stopping the supervisor is what `systemctl stop` does, and the next cannot
 /// prove that its disk is current.
 #[test]
