@@ -161,6 +161,22 @@ fn writes_and_attributes_are_reported_to_a_file_and_its_directory_and_the_echo_c
 }
 
 #[test]
+#[should_panic(expected = "a write is not reported")]
+fn known_bug_a_directorys_watch_misses_the_writes_to_a_file_that_stays_open_through_a_handover() {
+    let cluster = cluster();
+    let mut watcher = watch_new(&cluster, 2, NAMES | Mask::IN_MODIFY);
+    let mut log = File::create(new(&cluster, 3).join("log")).unwrap();
+    log.write_all(b"line\n").unwrap();
+    watcher.until("MODIFY log");
+    cluster.move_volume(&cluster.mount(2), 3).unwrap();
+    watcher.until("DELETE .emberfs-rescanned");
+    log.write_all(b"line\n").unwrap();
+    deliver(&cluster, 3, "end");
+    let heard = watcher.until("MOVED_TO end");
+    assert!(heard.iter().any(|it| it.0.starts_with("MODIFY")), "a write is not reported");
+}
+
+#[test]
 fn a_watched_file_or_directory_that_is_removed_elsewhere_ends_its_watch() {
     let cluster = cluster();
     shell(&cluster, 1, false, "cd box/tmp; mkdir dir; : >file");
@@ -263,6 +279,21 @@ fn a_directory_in_use_keeps_its_path_through_the_echo_of_its_creation() {
     send_signal(stopped, Signal::CONT).unwrap();
     watcher.until("DELETE .emberfs-rescanned");
     assert_eq!(path_of(&folder), path);
+}
+
+#[test]
+fn a_directory_that_is_moved_here_keeps_its_path_through_the_echo_of_its_predecessors_removal() {
+    let cluster = cluster();
+    shell(&cluster, 1, false, "cd box/new; mkdir live next");
+    let mut watcher = watch_new(&cluster, 2, NAMES);
+    let (stopped, here) = (notifier(&cluster, 2).unwrap(), new(&cluster, 2));
+    send_signal(stopped, Signal::STOP).unwrap();
+    let next = open_path(&here.join("next"));
+    shell(&cluster, 1, false, "cd box/new; rmdir live; : >end");
+    fs::rename(here.join("next"), here.join("live")).unwrap();
+    send_signal(stopped, Signal::CONT).unwrap();
+    watcher.until("CREATE end");
+    assert_eq!(path_of(&next), here.join("live"));
 }
 
 #[test]

@@ -223,11 +223,7 @@ impl Directories {
                 self.asked.extend(dentries[0].map(|it| (header.unique, it)));
             }
             opcode::RENAME | opcode::RENAME2 => {
-                let to_dir = args.take().unwrap_or(0);
-                if header.opcode == opcode::RENAME2 {
-                    _ = args.take::<u64>();
-                }
-                dentries = [dentry(header.node, &mut args), dentry(to_dir, &mut args)];
+                dentries = renamed(header, args);
                 dentries.iter().flatten().for_each(|it| _ = self.attempts.remove(it));
             }
             _ => {}
@@ -452,4 +448,13 @@ impl Directories {
 
 pub fn dentry(parent: u64, args: &mut Arguments) -> Option<Dentry> {
     Some(Dentry(parent, FxBuildHasher.hash_one(args.string().ok()?)))
+}
+
+/// The old and the new name in a request for a rename.
+pub fn renamed(header: &abi::InHeader, mut args: Arguments) -> [Option<Dentry>; 2] {
+    let to_dir = args.take().unwrap_or(0);
+    if header.opcode == opcode::RENAME2 {
+        _ = args.take::<u64>();
+    }
+    [dentry(header.node, &mut args), dentry(to_dir, &mut args)]
 }

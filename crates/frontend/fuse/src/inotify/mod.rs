@@ -27,7 +27,7 @@ use rustix::process::geteuid;
 use crate::abi::{self, opcode};
 use crate::decode::Arguments;
 use crate::device::Device;
-use crate::directories::{Dentry, dentry};
+use crate::directories::{Dentry, dentry, renamed};
 use crate::encode::{ReplyKind, encode};
 use crate::page_cache::POISONED_SIZE;
 use finder::Suspects;
@@ -120,6 +120,10 @@ impl Inotify {
             (opcode::GETATTR, _) if is_phantom(header.node) => {
                 (ReplyKind::Attributes, Ok(phantom(header.node)))
             }
+            (opcode::RENAME | opcode::RENAME2, None) => {
+                self.note_rename(renamed(header, args));
+                return false;
+            }
             (_, None) | (opcode::LOOKUP, Some(Finding::Truth)) => return false,
             (opcode::LOOKUP, Some(_))
                 if header.node == FileId::ROOT.number()
@@ -129,8 +133,7 @@ impl Inotify {
             }
             (opcode::LOOKUP, Some(finding)) => {
                 let name = dentry(header.node, &mut args);
-                let is_taken =
-                    name.is_some_and(|it| self.found.iter().any(|set| set.contains_key(&it)));
+                let is_taken = name.and_then(|it| self.directory_at(it)).is_some();
                 let answer = match finding {
                     // After any other error the kernel would drop the dentry that it has.
                     _ if is_taken => Err(Errno(libc::ENOMEM)),
@@ -199,11 +202,28 @@ impl Inotify {
             }
         }
         if let Some(directory) = directory.filter(|_| !is_own) {
-            if self.found[0].len() == FOUND_MAX {
-                self.found = [FxHashMap::default(), std::mem::take(&mut self.found[0])];
-            }
-            self.found[0].insert(name, directory);
+            self.remember(name, directory);
         }
+    }
+
+    /// The kernel moves a directory's dentry to its new name without a lookup. If the rename fails, the
+    /// notifier's true lookup frees that name again.
+    fn note_rename(&mut self, [from, to]: [Option<Dentry>; 2]) {
+        let moved = |from: Option<Dentry>, to: Option<Dentry>| to.zip(self.directory_at(from?));
+        for (name, directory) in [moved(from, to), moved(to, from)].into_iter().flatten() {
+            self.remember(name, directory);
+        }
+    }
+
+    fn directory_at(&self, name: Dentry) -> Option<FileId> {
+        self.found.iter().find_map(|set| set.get(&name)).copied()
+    }
+
+    fn remember(&mut self, name: Dentry, directory: FileId) {
+        if self.found[0].len() == FOUND_MAX {
+            self.found = [FxHashMap::default(), std::mem::take(&mut self.found[0])];
+        }
+        self.found[0].insert(name, directory);
     }
 }
 
