@@ -196,6 +196,7 @@ fn open(
         kernel_passes_sync: Features::inherited().passes_sync,
         trusts_clock: config.trusts_clock(),
         confirm_within: config.confirm_within(),
+        mappings: config.mappings,
         lock_files: Vec::leak(
             config.protections().lock_files.into_iter().map(|it| &*it.leak()).collect(),
         ),

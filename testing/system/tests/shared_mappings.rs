@@ -115,3 +115,40 @@ for line in sys.stdin:
         writer.wait().unwrap();
     }
 }
+
+#[test]
+fn a_read_only_mapping_shows_what_was_written_under_the_lock_of_another_file() {
+    const WRITER: &str = "import fcntl, os, sys
+file, lock = (os.open(path, os.O_RDWR) for path in sys.argv[1:3])
+for line in sys.stdin:
+    fcntl.flock(lock, fcntl.LOCK_EX)
+    if sys.argv[3] == 'true':
+        fcntl.flock(file, fcntl.LOCK_EX)
+    print(flush=True)
+    for value in 0, int(line):
+        os.pwrite(file, bytes([value]), 0)
+    fcntl.flock(lock, fcntl.LOCK_UN)
+    fcntl.flock(file, fcntl.LOCK_UN)";
+    if !emberfs_system::is_under_library() {
+        return;
+    }
+    let cluster = Cluster::builder(*EMBERFS).options(["--mappings"]).start().unwrap();
+    for reader in [1, 2] {
+        let (mapping, name) = (map(&create(&cluster, reader)).unwrap(), format!("file{reader}"));
+        let lock = fs::File::create(cluster.mount(reader).join("lock")).unwrap();
+        for (node, locks_both) in [(1, true), (2, false), (2, true), (3, true)] {
+            let mut python = Command::new("python3");
+            python.args(["-c", WRITER, &name, "lock", &locks_both.to_string()]);
+            python.current_dir(cluster.mount(node)).stdin(Stdio::piped()).stdout(Stdio::piped());
+            let mut writer = python.spawn().unwrap();
+            for value in 1..=200 {
+                writeln!(writer.stdin.as_mut().unwrap(), "{value}").unwrap();
+                writer.stdout.as_mut().unwrap().read_exact(&mut [0]).unwrap();
+                lock.lock().unwrap();
+                assert_eq!(load(&mapping, 0), value, "on node {reader}, from node {node}");
+                lock.unlock().unwrap();
+            }
+            writer.wait().unwrap();
+        }
+    }
+}

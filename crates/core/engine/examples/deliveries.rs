@@ -43,6 +43,7 @@ impl Node {
             kernel_passes_sync: true,
             trusts_clock: true,
             confirm_within: Duration::ZERO,
+            mappings: false,
             lock_files: &[],
             cache_bytes,
             log_bytes,

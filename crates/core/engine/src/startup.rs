@@ -17,6 +17,7 @@ use crate::{Counters, Engine, KeptSession, NodeState, Shared};
 
 /// What a node is, and how much it may keep.
 #[derive(Clone, Copy, Debug)]
+#[expect(clippy::struct_excessive_bools, reason = "they are independent settings")]
 pub struct Config {
     /// This node.
     pub node: NodeId,
@@ -33,6 +34,8 @@ pub struct Config {
     pub trusts_clock: bool,
     /// For how long after a confirmation such a node answers its own processes without another.
     pub confirm_within: std::time::Duration,
+    /// Whether files may be mapped. A load cannot wait, so a write then never returns ahead of its invalidations.
+    pub mappings: bool,
     /// The names of files that are locks. One `*` in a name stands for any bytes.
     pub lock_files: &'static [&'static str],
     /// Memory for the inodes and names of volumes led here, and for files held under lease.
