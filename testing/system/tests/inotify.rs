@@ -173,7 +173,7 @@ fn known_bug_a_directorys_watch_misses_the_writes_to_a_file_that_stays_open_thro
     log.write_all(b"line\n").unwrap();
     deliver(&cluster, 3, "end");
     let heard = watcher.until("MOVED_TO end");
-    assert!(heard.iter().any(|it| it.0.starts_with("MODIFY")), "a write is not reported");
+    assert!(heard.iter().any(|it| it.0 == "MODIFY log"), "a write is not reported");
 }
 
 #[test]
