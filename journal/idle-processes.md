@@ -75,8 +75,7 @@ Starting 650 processes a second reached the limit on channels, because each kept
 
 ## What it costs
 
-- The library of 0.3 needs its socket, so the handshake turns it away, and its process uses the mount until it is restarted. `status` says so. The same
-  holds for this library after a rollback.
+- The library of 0.3 needs its socket. The handshake first turned it away, [which broke its open directories](checks/channels.md). A relay thread now keeps that socket.
 - A supervisor of 0.3 does not make a missing intent file. So until it is restarted, a process is not fenced if it gave up on a frozen daemon at
   its first change in 10 s, and that daemon was killed. The process got `EIO`, and the change was never made.
 - A wait for a lock whose thread is ended by another thread's `exec` lives on for up to 4 s. If it is granted meanwhile the lock is given back,

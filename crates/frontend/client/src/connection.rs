@@ -14,13 +14,13 @@ use std::time::Duration;
 
 use emberfs_shm::fd_passing;
 use emberfs_shm::{
-    Bell, ChannelFiles, ControlView, Counter, ExecCookie, FileCall, Generation, Handshake, Outcome,
-    Probe, Published, Refusal, Request, Ringer, Sender, Waiter, Woken, now,
+    Bell, ControlView, Counter, ExecCookie, FileCall, Generation, Handshake, Outcome, Probe,
+    Published, Refusal, Request, Ringer, Sender, Waiter, Woken, now,
 };
 use emberfs_types::{Errno, Instant, ShardId, VolumeId, WAIT_MAX};
-use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::event::Timespec;
 use rustix::fs::OFlags;
-use rustix::io::{Errno as Raw, retry_on_intr};
+use rustix::io::Errno as Raw;
 use rustix::net::{AddressFamily, SendFlags, SocketAddrUnix, SocketFlags, SocketType};
 use rustix::net::{connect, send, socket_with};
 use rustix::process::{Signal, geteuid, kill_process};
@@ -49,7 +49,6 @@ const BUSY_POLL_SHARE: u32 = 10;
 const BUSY_POLL_MAX: Duration = Duration::from_millis(1);
 /// A call is slow if it takes this many times as long as a waiter polls.
 const SLOW: u32 = 3;
-const HANDSHAKE_MAX: Timespec = Timespec { tv_sec: 1, tv_nsec: 0 };
 /// How long the kernel is used after a failure to connect.
 const RETRY_AFTER: Duration = Duration::from_millis(250);
 const FAIL_STOP_MESSAGE: &[u8] = b"emberfs: killed in place of getting EIO, as `fail_stop` asks\n";
@@ -101,7 +100,8 @@ pub struct ChannelSlot {
 pub struct Connection {
     pub sender: Sender,
     pub control: ControlView,
-    ringer: Ringer,
+    /// A daemon of release 0.3 has no doorbell but the socket.
+    ringer: Option<Ringer>,
     bell: Bell,
     pub cache: ProcessCache,
     /// Tells this connection from the process's others. It is never zero.
@@ -254,17 +254,24 @@ impl Connection {
         socket.with(|socket| connect(socket, &address))?.ok()?;
         // A mount can name any node as its source, so the node must prove that the mount is its own.
         (socket.with(fd_passing::peer)?.ok()?.uid == owner).then_some(())?;
-        let polled = sys::borrow(socket.number()?);
-        retry_on_intr(|| poll(&mut [PollFd::new(&polled, PollFlags::IN)], Some(&HANDSHAKE_MAX)))
-            .ok()?;
-        let (handshake, ChannelFiles { log, control, doorbell, socket: waker }) =
-            socket.with(Handshake::receive)??;
+        Handshake::wait(sys::borrow(socket.number()?));
+        let (handshake, [log, control]) = socket.with(Handshake::receive_log)??;
         (before..=now()).contains(&handshake.now).then_some(())?;
         // Each descriptor is closed once it is mapped, since the process may have few to spare.
         let control = ControlView::map({ control }.as_fd()).ok()?;
         (control.device() == key.mount.device).then_some(())?;
-        let (ringer, cache) = (Ringer::map({ doorbell }.as_fd()).ok()?, ProcessCache::new()?);
-        socket.keep(waker.as_fd())?;
+        let ringer = if handshake.has_doorbell() {
+            Handshake::wait(sys::borrow(socket.number()?));
+            let [doorbell, waker] = socket.with(Handshake::receive_doorbell)??;
+            let ringer = Ringer::map({ doorbell }.as_fd()).ok()?;
+            // The connection's number may be the only high one that the program has left us.
+            socket.close();
+            socket.keep(waker.as_fd())?;
+            Some(ringer)
+        } else {
+            None
+        };
+        let cache = ProcessCache::new()?;
         Some(Self {
             sender: Sender::map(log.as_fd()).ok()?,
             control,
@@ -314,7 +321,7 @@ impl Connection {
     pub fn tell(&self, request: &Request) -> Option<()> {
         let published = Retry::Briefly.publish(|| self.sender.tell(request))?;
         if published.is_idle {
-            self.ringer.ring(self.bell);
+            self.ring();
         }
         if self.control.is_asleep() && !matches!(request, Request::Close { .. }) {
             self.wake_node();
@@ -390,13 +397,14 @@ impl Connection {
         })
     }
 
-    /// Whether the log is open. Closes it if the daemon is dead, or if the node sleeps and the
-    /// program has closed the socket, or to get retired slots back once the daemon has thawed.
+    /// Whether the log is open. Closes it if the daemon is dead, or if the socket is needed and the
+    /// program has closed it, or to get retired slots back once the daemon has thawed.
     fn is_usable(&self) -> bool {
         let has_thawed = self.frozen_at.load(Relaxed) != u64::MAX && !self.is_frozen();
+        let needs_socket = self.control.is_asleep() || self.ringer.is_none();
         if self.control.is_dead()
             || has_thawed
-            || (self.control.is_asleep() && self.key.socket().number().is_none())
+            || (needs_socket && self.key.socket().number().is_none())
         {
             self.sender.close();
         }
@@ -405,10 +413,18 @@ impl Connection {
 
     fn announce(&self, published: Published) {
         if published.is_idle {
-            self.ringer.ring(self.bell);
+            self.ring();
         }
         if self.control.is_asleep() {
             self.wake_node();
+        }
+    }
+
+    /// Has the node look at the log, which is idle.
+    fn ring(&self) {
+        match &self.ringer {
+            Some(ringer) => ringer.ring(self.bell),
+            None => _ = self.wake_node(),
         }
     }
 
@@ -417,7 +433,8 @@ impl Connection {
     fn wake_node(&self) -> bool {
         let flags = SendFlags::DONTWAIT | SendFlags::NOSIGNAL;
         let sent = self.key.socket().with(|socket| send(socket, &self.bell.datagram(), flags));
-        let gone = matches!(sent, Some(Err(Raw::CONNREFUSED | Raw::NOTCONN | Raw::CONNRESET)));
+        let gone =
+            matches!(sent, Some(Err(Raw::CONNREFUSED | Raw::NOTCONN | Raw::CONNRESET | Raw::PIPE)));
         if gone {
             self.sender.close();
         }
@@ -518,7 +535,7 @@ impl Connection {
 impl Drop for Connection {
     fn drop(&mut self) {
         self.sender.close();
-        self.ringer.ring(self.bell);
+        self.ring();
     }
 }
 

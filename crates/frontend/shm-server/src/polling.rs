@@ -210,30 +210,52 @@ mod tests {
     use emberfs_host::{FailStop, Handles, Processes};
     use emberfs_shm::{FileCall, Handshake, OpenId, Request, Sender, now};
     use emberfs_types::{FileId, Version};
+    use rustix::event::{PollFd, PollFlags, Timespec, poll};
     use rustix::net::{RecvFlags, recv};
 
     use super::*;
     use crate::{NodeWide, Tree};
 
-    #[test]
-    fn the_first_turn_after_a_stall_takes_every_record_without_a_bell() {
-        let (dir, processes) = (tempfile::tempdir().unwrap(), Processes::new().unwrap());
-        let node =
-            NodeWide::new(None, Arc::new(Mutex::new(processes)), || Version::NEWEST).unwrap();
-        let (path, fail_stop) = (dir.path(), FailStop::default());
-        let mut server =
+    const REQUEST: Request =
+        Request::File { file: FileId::ROOT, open: OpenId(1), call: FileCall::Stat };
+
+    /// A server, and a connection to it with its log.
+    fn connect(path: &Path) -> (Server, UnixStream, Sender) {
+        let processes = Arc::new(Mutex::new(Processes::new().unwrap()));
+        let node = NodeWide::new(None, processes, || Version::NEWEST).unwrap();
+        let fail_stop = FailStop::default();
+        let server =
             Server::start(ShardId::FIRST, path, path, Duration::ZERO, fail_stop, node.into())
                 .unwrap();
         let socket = UnixStream::connect(path.join(emberfs_shm::SOCKET)).unwrap();
         recv(&socket, &mut [0], RecvFlags::PEEK).unwrap();
         let sender =
             Sender::map(Handshake::receive(socket.as_fd()).unwrap().1.log.as_fd()).unwrap();
+        (server, socket, sender)
+    }
+
+    #[test]
+    fn a_byte_on_a_connection_rings_its_bell_and_wakes_the_shard_even_while_that_stops() {
+        let dir = tempfile::tempdir().unwrap();
+        let (mut server, socket, sender) = connect(dir.path());
+        let _waiter = sender.ask(&REQUEST, &[]).unwrap();
+        server.arrivals.stop();
+        assert!(!server.has_records());
+        rustix::io::write(&socket, &[0]).unwrap();
+        let limit = Timespec { tv_sec: 60, tv_nsec: 0 };
+        assert_eq!(poll(&mut [PollFd::new(&server, PollFlags::IN)], Some(&limit)), Ok(1));
+        assert!(server.has_records());
+    }
+
+    #[test]
+    fn the_first_turn_after_a_stall_takes_every_record_without_a_bell() {
+        let dir = tempfile::tempdir().unwrap();
+        let (mut server, _, sender) = connect(dir.path());
         let tree = Tree { path_of: &|_| None, may_hold_lock: &|_, _| false };
         let mut gather = |at| server.gather(at, &mut Handles::default(), tree);
         let began = now();
         assert!(!gather(began));
-        let request = Request::File { file: FileId::ROOT, open: OpenId(1), call: FileCall::Stat };
-        let _waiter = sender.ask(&request, &[]).unwrap();
+        let _waiter = sender.ask(&REQUEST, &[]).unwrap();
         assert!(!gather(began), "an idle log is not polled");
         assert!(gather(now() + WAIT_MAX));
     }

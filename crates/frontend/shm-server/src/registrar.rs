@@ -15,13 +15,14 @@ use std::time::Duration;
 
 use emberfs_host::{FailStop, Processes};
 use emberfs_shm::{ChannelFiles, Handshake, SOCKET, fd_passing};
-use emberfs_types::{ProcessId, ShardId};
+use emberfs_types::{ProcessId, ShardId, Version};
 use rustix::net::{RecvFlags, Shutdown, recv, shutdown};
 use tracing::{debug, warn};
 
 use crate::channel::Channel;
 use crate::credentials::Host;
 use crate::logs::LogFactory;
+use crate::relay::Waker;
 use crate::shares::{Shares, Tenant};
 use crate::status::program_name;
 use crate::{Fallback, NodeWide, sys};
@@ -42,6 +43,7 @@ pub struct Registrar {
     pub doorbell: OwnedFd,
     /// The path of the socket that wakes the shard.
     pub waker: PathBuf,
+    pub relayed: Arc<Waker>,
 }
 
 /// The shard's end. Dropping it ends the thread.
@@ -180,8 +182,11 @@ impl Registrar {
                 doorbell: self.doorbell.as_fd(),
                 socket: waker.as_fd(),
             };
+            let is_kept = self.node.relay.keep(socket, bell, self.relayed.clone()).is_some();
+            let oldest = if is_kept { Version::V2 } else { Version::V3 };
+            let handshake = Handshake { oldest, version, channel: id.0, bell, fail_stop, now };
             // If this fails, the shard finds that nobody has taken the channel.
-            _ = Handshake { version, channel: id.0, bell, fail_stop, now }.send(socket, &files);
+            _ = handshake.send(socket, &files);
         }
         Ok(())
     }

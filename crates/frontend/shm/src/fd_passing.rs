@@ -10,8 +10,8 @@ use rustix::net::{
     SendAncillaryMessage, SendFlags, recvmsg, sendmsg,
 };
 
-/// Room for four descriptors.
-const SPACE: usize = cmsg_space!(ScmRights(4));
+/// Room for two descriptors.
+const SPACE: usize = cmsg_space!(ScmRights(2));
 
 /// Sends a message without waiting.
 pub fn send<const N: usize>(

@@ -1,16 +1,21 @@
-//! The handshake: the only message on a connection to a node's socket. The node then hangs up, so that a
-//! channel costs it no descriptor.
+//! The handshake: the two messages that a node sends to a process that connects.
 //!
-//! A process keeps its library through upgrades and rollbacks of the daemon. So the node names the
-//! oldest library that it can serve and the newest requests that it may be sent, and it answers each
-//! request in terms of the version that introduced the request. A library that cannot be served, or that
-//! is too new for the node, uses the mount.
+//! The first brings the process log and the control page. The second brings the doorbell, and the library
+//! then hangs up, so that a channel costs the node no descriptor. Release 0.3 has only the first. If either
+//! end is of that release, the connection stays open, and the process rings by sending on it.
+//!
+//! A process keeps its library through upgrades and rollbacks of the daemon, and its lazy directories
+//! work only through a channel. So the node names the oldest library that it can serve and the newest
+//! requests that it may be sent, and it answers each request in terms of the version that introduced the
+//! request. A library that cannot be served, or that is too new for the node, uses the mount.
 
 use std::io;
 use std::ops::RangeInclusive;
 use std::os::fd::{BorrowedFd, OwnedFd};
 
 use emberfs_types::{Instant, Version};
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::io::retry_on_intr;
 use rustix::net::RecvFlags;
 
 use crate::{Bell, fd_passing};
@@ -19,8 +24,9 @@ use crate::{Bell, fd_passing};
 /// [suffix](emberfs_types::ShardId::suffix).
 pub const SOCKET: &str = "channel.sock";
 
-/// Before this version each channel had a socket of its own in the node, and no shared doorbell.
-const OLDEST_LIBRARY: Version = Version::V3;
+/// How long a process waits for each message.
+const MESSAGE_MAX: Timespec = Timespec { tv_sec: 1, tv_nsec: 0 };
+const RECEIVING: RecvFlags = RecvFlags::DONTWAIT.union(RecvFlags::CMSG_CLOEXEC);
 
 /// The descriptors that come with a handshake.
 #[derive(Debug)]
@@ -38,6 +44,8 @@ pub struct ChannelFiles<F> {
 /// What a node says to a process that connects.
 #[derive(Clone, Copy, Debug)]
 pub struct Handshake {
+    /// The version of the oldest library that may take the channel.
+    pub oldest: Version,
     /// The newest version whose requests the process may make. The node sends its cluster version,
     /// so that no log holds a request which a daemon could not read after a rollback.
     pub version: Version,
@@ -53,22 +61,43 @@ pub struct Handshake {
 }
 
 impl Handshake {
-    /// Sends the handshake without waiting.
+    /// Sends both messages without waiting.
     pub fn send(self, socket: BorrowedFd, files: &ChannelFiles<BorrowedFd>) -> io::Result<()> {
-        let files = [files.log, files.control, files.doorbell, files.socket];
-        fd_passing::send(socket, &self.encode(OLDEST_LIBRARY), files)
+        fd_passing::send(socket, &self.encode(), [files.log, files.control])?;
+        fd_passing::send(socket, &[0], [files.doorbell, files.socket])
     }
 
-    /// The handshake and its descriptors, if a node has sent them and can serve this library.
+    /// Waits a second at most for the next message, or for the node to hang up.
+    pub fn wait(socket: BorrowedFd) {
+        _ = retry_on_intr(|| poll(&mut [PollFd::new(&socket, PollFlags::IN)], Some(&MESSAGE_MAX)));
+    }
+
+    /// The first message, with the log and the control page, if it has come and suits this library.
+    pub fn receive_log(socket: BorrowedFd) -> Option<(Self, [OwnedFd; 2])> {
+        let (bytes, files) = fd_passing::receive(socket, RECEIVING)?;
+        Some((Self::decode(bytes, &Version::SUPPORTED)?, files))
+    }
+
+    /// Whether a second message follows. Only a node of release 0.3 or before serves version 1.
+    pub fn has_doorbell(&self) -> bool {
+        self.oldest >= Version::V2
+    }
+
+    /// The doorbell and its socket, if the second message has come.
+    pub fn receive_doorbell(socket: BorrowedFd) -> Option<[OwnedFd; 2]> {
+        fd_passing::receive(socket, RECEIVING).map(|([_], files)| files)
+    }
+
+    /// Both messages, if the first has come.
     pub fn receive(socket: BorrowedFd) -> Option<(Self, ChannelFiles<OwnedFd>)> {
-        let (bytes, [log, control, doorbell, socket]) =
-            fd_passing::receive(socket, RecvFlags::DONTWAIT | RecvFlags::CMSG_CLOEXEC)?;
-        let handshake = Self::decode(bytes, &(OLDEST_LIBRARY..=Version::NEWEST))?;
+        let (handshake, [log, control]) = Self::receive_log(socket)?;
+        Self::wait(socket);
+        let [doorbell, socket] = Self::receive_doorbell(socket)?;
         Some((handshake, ChannelFiles { log, control, doorbell, socket }))
     }
 
-    fn encode(self, oldest: Version) -> [u8; 16] {
-        let bits = u128::from(oldest.0)
+    fn encode(self) -> [u8; 16] {
+        let bits = u128::from(self.oldest.0)
             | u128::from(self.version.0) << 8
             | u128::from(self.fail_stop) << 16
             | (self.bell.index() as u128) << 17
@@ -79,8 +108,10 @@ impl Handshake {
 
     fn decode(bytes: [u8; 16], supported: &RangeInclusive<Version>) -> Option<Self> {
         let (oldest, bits) = (Version(bytes[0]), u128::from_le_bytes(bytes));
-        supported.contains(&oldest).then_some(Self {
-            version: Version(bytes[1]).min(*supported.end()),
+        let version = Version(bytes[1]).min(*supported.end());
+        (oldest <= *supported.end() && version >= *supported.start()).then_some(Self {
+            oldest,
+            version,
             bell: Bell::new((bits >> 17) as usize),
             channel: (bits >> 32) as u32,
             fail_stop: bits >> 16 & 1 != 0,
@@ -91,11 +122,13 @@ impl Handshake {
 
 #[test]
 fn golden() {
-    let (version, bell) = (Version(2), Bell::new(0));
-    let handshake = Handshake { version, channel: 3, bell, fail_stop: true, now: Instant(4) };
+    let (oldest, version, bell) = (Version(1), Version(2), Bell::new(0));
+    let handshake =
+        Handshake { oldest, version, channel: 3, bell, fail_stop: true, now: Instant(4) };
+    let with_bell = Handshake { oldest: Version::V3, bell: Bell::new(5), ..handshake };
     emberfs_golden::Golden::new("handshake")
-        .bytes("handshake", handshake.encode(Version(1)))
-        .bytes("with a bell", Handshake { bell: Bell::new(5), ..handshake }.encode(OLDEST_LIBRARY))
+        .bytes("handshake", handshake.encode())
+        .bytes("with a bell", with_bell.encode())
         .check();
 }
 
@@ -104,16 +137,16 @@ mod tests {
     use super::*;
 
     fn offer(oldest: u8, newest: u8) -> [u8; 16] {
-        let (version, bell) = (Version(newest), Bell::new(Bell::COUNT - 1));
-        Handshake { version, channel: 3, bell, fail_stop: true, now: Instant(4) }
-            .encode(Version(oldest))
+        let (oldest, version, bell) =
+            (Version(oldest), Version(newest), Bell::new(Bell::COUNT - 1));
+        Handshake { oldest, version, channel: 3, bell, fail_stop: true, now: Instant(4) }.encode()
     }
 
     #[test]
     fn the_library_takes_the_newest_version_in_common() {
-        let taken = |offer| Some(Handshake::decode(offer, &(Version(3)..=Version(4)))?.version.0);
-        let offers = [offer(2, 2), offer(3, 2), offer(3, 4), offer(4, 5), offer(5, 6)];
-        assert_eq!(offers.map(taken), [None, Some(2), Some(4), Some(4), None]);
+        let taken = |offer| Some(Handshake::decode(offer, &(Version(2)..=Version(4)))?.version.0);
+        let offers = [offer(1, 1), offer(1, 2), offer(3, 2), offer(3, 4), offer(4, 5), offer(5, 6)];
+        assert_eq!(offers.map(taken), [None, Some(2), Some(2), Some(4), Some(4), None]);
     }
 
     #[test]

@@ -24,7 +24,7 @@ use serde::{Deserialize, Serialize};
 
 pub const TAIL: usize = 0;
 pub const GENERATION: usize = 8;
-/// Zero until a library has accepted the handshake.
+/// Zero until a library has accepted the handshake. That of release 0.3 never sets it.
 pub const ATTACHED: usize = 16;
 /// Records before this place may have been acted on.
 pub const TAKEN: usize = 64;

@@ -84,7 +84,7 @@ pub fn status(mount: &Path) -> admin::Status {
     *status
 }
 
-fn runtime_dir(cluster: &Cluster) -> PathBuf {
+pub fn runtime_dir(cluster: &Cluster) -> PathBuf {
     admin::Config::load(&cluster.node_dir(1).join("config.toml")).unwrap().runtime_dir()
 }
 

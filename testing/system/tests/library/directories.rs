@@ -1,12 +1,17 @@
 //! Calls in a directory whose path can no longer be followed go where they would on the mount (R15).
 
 use std::fs::{self, File};
+use std::io::{Read, Write};
 use std::os::fd::AsRawFd;
+use std::os::unix::net::UnixStream;
 use std::path::Path;
 use std::process::Command;
-use std::{env, io};
+use std::{env, io, iter};
 
-use crate::{LAZY, NOBODY, check_with, chmod, create, in_child, is_root, wait_until_served};
+use crate::{
+    Child, LAZY, NOBODY, builder, check_alone_with, check_with, chmod, create, in_child, is_root,
+    wait_until_served,
+};
 
 /// Runs a test in a process that has one thread.
 fn check(test: impl FnOnce(&Path, &Path)) {
@@ -135,4 +140,38 @@ fn a_lock_on_a_directory_is_refused() {
         let local = tempfile::tempdir().unwrap();
         File::open(local.path()).unwrap().lock().unwrap();
     });
+}
+
+/// Uses a directory after a reload, in a process that has run out of descriptors and then closed so many.
+fn check_reload_with_free_numbers(free: usize) {
+    check_alone_with(LAZY, builder(), |cluster| {
+        let (mut ours, mut theirs) = UnixStream::pair().unwrap();
+        let child = Child::fork(|| {
+            let limit = libc::rlimit { rlim_cur: 64, rlim_max: 64 };
+            assert_eq!(unsafe { libc::setrlimit(libc::RLIMIT_NOFILE, &raw const limit) }, 0);
+            fs::metadata(cluster.mount(1)).unwrap();
+            let dir = File::open(cluster.mount(1)).unwrap();
+            let mut copies: Vec<_> = iter::from_fn(|| theirs.try_clone().ok()).collect();
+            copies.drain(..free);
+            dir.sync_all().unwrap();
+            theirs.write_all(&[0]).and_then(|()| theirs.read_exact(&mut [0])).unwrap();
+            dir.sync_all().expect("the directory cannot be used");
+        });
+        drop(theirs);
+        ours.read_exact(&mut [0]).unwrap();
+        cluster.reload(1).and_then(|()| cluster.wait_until_healthy()).unwrap();
+        ours.write_all(&[0]).unwrap();
+        child.wait();
+    });
+}
+
+#[test]
+fn a_directory_works_after_a_reload_in_a_process_that_has_only_low_numbers_free() {
+    check_reload_with_free_numbers(3);
+}
+
+#[test]
+#[should_panic(expected = "the directory cannot be used")]
+fn known_bug_a_directory_works_after_a_reload_in_a_process_that_has_no_number_free() {
+    check_reload_with_free_numbers(0);
 }

@@ -196,8 +196,7 @@ fn nobody_can_make_the_node_wait_by_giving_it_a_descriptor_to_close() {
         }
         let waker = Liar::connect(&scene).socket;
         assert_eq!(errno(fd_passing::send(waker.as_fd(), b"x", [probe.as_fd()])), libc::EPERM);
-        // The node hangs up on a channel's connection without reading it.
-        for name in ["admin.sock", "supervisor.sock", "events.sock"] {
+        for name in [SOCKET, "admin.sock", "supervisor.sock", "events.sock"] {
             let socket = UnixStream::connect(scene.socket.with_file_name(name)).unwrap();
             assert_eq!(errno(fd_passing::send(socket.as_fd(), b"x", [probe.as_fd()])), libc::EPERM);
         }

@@ -26,6 +26,7 @@ mod offsets;
 mod paths;
 mod privileges;
 mod programs;
+mod releases;
 mod restarts;
 mod shards;
 mod streams;
