@@ -69,4 +69,21 @@ A caller has 8 more bytes in memory. While any call on the node is late, each re
 ## A call that began before a stop
 
 An `open` took 5.97 s. It had begun 1.3 s before its daemon began to stop, and the stop then stayed 4 s for a takeover, since it counted only from its own start. A stop now counts from the oldest
-call that is late while it leaves requests for the next daemon. That was inferred from the logs, and has a unit test. In the same runs a `read` took 5.5 s across such a stop, which has not been traced.
+call that is late while it leaves requests for the next daemon. That was inferred from the logs, and has a unit test. In the same runs a `read` took 5.5 s across such a stop.
+
+That `read` began 1.6 s into a stop of 4.1 s. The next daemon charged it from the start of the stop, but a stall was forgotten 4.9 s after it began, since every call from then must have ended.
+That was half a second after the restart, and any later step had a whole new deadline. A restart's stall now lasts for 1.1 s after the restart, however old it is. A directed test with those times
+failed before. The logs agree with it, but do not show the steps of the `read` itself.
+
+## A queue of renames
+
+Behind a call that had timed out, only calls on the same directory failed at once. Renames look their names up under one lock, in different directories, so each had its least wait of 250 ms.
+
+| option | verdict |
+| --- | --- |
+| Fail every lookup in the volume for 300 ms after a timeout. | No. The kernel does not say which lookups belong to renames, so one timeout would fail bystanders. |
+| Shorten the least wait. | No. The waits still add up, and a busy machine fails sound calls. |
+| Fail the volume's lookups that have no time left, once a second call by path has timed out after its least wait. | Chosen. A bystander fails only if its thread has not been seen for 4 s, and only within 300 ms of two such timeouts. |
+
+Two changes whose cancellations both go unanswered still take 4.6 s and 0.45 s, and each further volume adds a least wait. That is row Y6. The renames of 5.3 s in the audit came behind such a change,
+and succeeded when a frozen node went on, so they may be of the kind that remains.

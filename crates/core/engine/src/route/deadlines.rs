@@ -65,7 +65,7 @@ impl Route {
         let (Pending { id, call, role, behind, .. }, now) = (pending, shared.now);
         let has_waited_in_vain = |stall: Stall| {
             (self.liveness.is_silent(now) && now >= stall.began() + CALL_DEADLINE)
-                || shared.stalls.would_time_out(call, *role, now)
+                || shared.stalls.would_time_out(call, *role, stall, now)
         };
         id.is_some()
             && (self.liveness.refuses(call.op.mutates(), now)

@@ -9,7 +9,7 @@ use emberfs_types::{
 use super::Stall;
 
 /// How long after one step of a system call the next may come. The mount can hold a reply for a second.
-const STEP_GAP: Duration = Duration::from_millis(1100);
+pub(super) const STEP_GAP: Duration = Duration::from_millis(1100);
 
 /// Something that makes one request at a time.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]

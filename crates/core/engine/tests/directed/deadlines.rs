@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use emberfs_types::{
-    Answer, CALL_DEADLINE, Cookie, Errno, FileId, Instant, Name, Op, PageCacheRole, Recipient,
-    Write,
+    Answer, CALL_DEADLINE, Cookie, Create, Errno, FileId, Instant, Kind, Name, Op, PageCacheRole,
+    Recipient, RenameMode, Reply, Write,
 };
 
 use crate::rig::{A, B, C, D, Open, Rig, create, write};
@@ -439,6 +439,27 @@ fn call_across_a_reload(op: impl Fn(Open) -> Op) {
     assert_in_time(&rig, began);
 }
 
+/// A call has several steps, and the first may fail without ending it, as an upgrade does.
+#[test]
+fn a_call_that_began_late_in_a_long_stop_does_not_start_afresh_at_its_next_step() {
+    for step_gap in [0, 300, 600].map(Duration::from_millis) {
+        let mut rig = Rig::new();
+        let open = rig.create(D);
+        rig.lose(|from, to, _| from == D || to == D);
+        let stopped = rig.now();
+        rig.run(Duration::from_millis(1600));
+        let began = rig.now();
+        rig.run(Duration::from_secs(3));
+        rig.reload(D);
+        rig.resume_waits(D, stopped);
+        assert_eq!(rig.call_as(PageCacheRole::Uncached, open, Op::GetAttr), Err(Errno::EIO));
+        rig.run(step_gap);
+        let read = Op::Read { offset: 0, len: 1 };
+        assert_eq!(rig.call_as(PageCacheRole::Uncached, open, read), Err(Errno::EIO));
+        assert_in_time(&rig, began);
+    }
+}
+
 fn flock(open: Open, wait: bool) -> Op {
     use emberfs_types::{Lock, LockMode, LockOwner};
 
@@ -455,4 +476,55 @@ fn a_lock_that_does_not_wait_has_five_seconds_for_a_reload_and_an_outage() {
 #[test]
 fn a_blocking_lock_of_a_free_file_has_five_seconds_for_a_reload_and_an_outage() {
     call_across_a_reload(|open| flock(open, true));
+}
+
+/// Directories on `D`, each with a process of its own.
+fn directories(rig: &mut Rig, count: u32) -> Vec<Open> {
+    let root = Open { file: FileId::ROOT, ..rig.create(D) };
+    let make = |number: u32| {
+        let Op::Create(new) = create(&format!("box{number}")) else { unreachable!() };
+        let made = rig.call(root, Op::Create(Create { kind: Kind::Directory, ..new }));
+        let Ok(Reply::Found(file, _)) = made else { panic!("{made:?}") };
+        Open { pid: 1000 + number, file, ..root }
+    };
+    (0..count).map(make).collect()
+}
+
+/// Each rename looks its names up under the mount's one lock for renames.
+#[test]
+fn renames_that_queue_in_different_directories_do_not_each_have_their_least_wait() {
+    let mut rig = Rig::new();
+    let dirs = directories(&mut rig, 20);
+    rig.lose(|_, _, message| message.contains("CallRequest"));
+    let began = rig.now();
+    for &dir in &dirs {
+        assert_eq!(rig.call_as(PageCacheRole::Uncached, dir, lookup("mail")), Err(Errno::EIO));
+    }
+    assert_in_time(&rig, began);
+}
+
+#[test]
+fn one_lookup_that_times_out_fails_none_in_another_directory() {
+    let mut rig = Rig::new();
+    let dirs = directories(&mut rig, 2);
+    rig.lose(|_, _, message| message.contains("CallRequest"));
+    assert_eq!(rig.call_as(PageCacheRole::Uncached, dirs[0], lookup("mail")), Err(Errno::EIO));
+    assert_eq!(delayed(&mut rig, dirs[1], lookup("mail"), 0), Err(Errno::ENOENT));
+}
+
+/// The second has its least wait, and then waits for the reply to its cancellation, as the first did.
+#[test]
+#[should_panic(expected = "it took 5.0")]
+fn known_bug_two_queued_renames_whose_cancellations_are_lost_have_five_seconds_together() {
+    let mut rig = Rig::new();
+    let dirs = directories(&mut rig, 3);
+    rig.lose(|_, _, message| message.contains("CallRequest"));
+    let began = rig.now();
+    // A rename waits under the mount's lock for this directory's, and the next one waits for that rename.
+    assert_eq!(rig.call_as(PageCacheRole::Uncached, dirs[0], create("mail")), Err(Errno::EIO));
+    let name = Name::new(b"mail").unwrap();
+    let (to_dir, mode) = (dirs[2].file.inode, RenameMode::Replace);
+    let rename = Op::Rename { name: name.clone(), to_dir, to_name: name, mode };
+    assert_eq!(rig.call_as(PageCacheRole::Uncached, dirs[1], rename), Err(Errno::EIO));
+    assert_in_time(&rig, began);
 }
