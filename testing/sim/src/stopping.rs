@@ -110,8 +110,12 @@ impl World {
                         .placement(volume)
                         .is_some_and(|it| it.primary == life.node)
                 });
-                if now >= *last_ordered + HANDOVER_RETRY {
+                // The daemon looks once more for volumes that it has won. Here that takes a round.
+                let has_looked = now <= *last_ordered + CHECK_EVERY;
+                let is_last_look = now >= *last_busy + GRACE_PERIOD && !has_looked;
+                if is_last_look || now >= *last_ordered + HANDOVER_RETRY {
                     (*last_ordered, must_hand_over) = (now, true);
+                    stop.leaving.retain(|&volume| !daemon.engine(volume).keeps_volume(volume));
                 }
                 if is_any(|it| !it.is_settled())
                     || machine.kernel.is_owed_answers()
@@ -125,7 +129,7 @@ impl World {
                     let until = (now + QUEUE_PERIOD).min(stop.postponing_since + STOP_MAX);
                     *gives_up = until.max(*gives_up);
                 }
-                has_finished = now >= (*last_busy + GRACE_PERIOD).min(*gives_up);
+                has_finished = (has_looked && now >= *last_busy + GRACE_PERIOD) || now >= *gives_up;
             }
         }
         if has_finished {

@@ -152,6 +152,11 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
         successors.into_iter().filter_map(hand_over).collect()
     }
 
+    /// Whether this node serves a volume, and no handover of it is under way.
+    pub fn keeps_volume(&self, volume: VolumeId) -> bool {
+        self.primaries.get(&volume).is_some_and(crate::primary::Primary::is_staying)
+    }
+
     /// Starts to give `joining` a copy of a volume that this node leads, in place of a replica.
     pub fn replace_copy(
         &mut self,

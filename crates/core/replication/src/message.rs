@@ -41,6 +41,8 @@ pub(crate) enum Body {
     Confirm(Heartbeat),
     /// Its answer, as [`Self::PromisesAt`].
     Confirmed(Promises, Instant),
+    /// The sender's daemon is about to end, so no volume should be handed to it. Since version 3.
+    Stopping,
 }
 
 /// A message about one volume.

@@ -240,6 +240,22 @@ fn a_replica_that_is_told_to_stop_during_a_takeover_finishes_it_first() {
     assert_ne!(elected.0, replica, "the replica has left without handing over");
 }
 
+#[test]
+fn a_primary_and_a_replica_that_stop_together_leave_the_volume_to_the_third_node() {
+    for which in 0..2 {
+        let cluster = small_cluster().start().unwrap();
+        cluster.wait_until_healthy().unwrap();
+        let found = cluster.locate(&cluster.mount(1)).unwrap();
+        let (replica, third) = (found.replicas[which].0, found.replicas[1 - which].0);
+        thread::scope(|scope| {
+            scope.spawn(|| end_daemon(&cluster, replica, Signal::TERM));
+            end_daemon(&cluster, found.primary.0, Signal::TERM);
+        });
+        let elected = config(&cluster, third).map.open().unwrap().list().unwrap()[0].primary;
+        assert_eq!(elected.0, third);
+    }
+}
+
 /// Signals a node's daemon, and waits until its supervisor has seen it end.
 fn end_daemon(cluster: &Cluster, node: u32, how: Signal) {
     let daemon = format!("/proc/{}", cluster.pid(node).unwrap());

@@ -28,6 +28,7 @@ const ECHO_AGE_MAX: Duration = Duration::from_secs(2);
 
 /// What this node knows about a peer.
 #[derive(Default)]
+#[expect(clippy::struct_excessive_bools, reason = "they are independent facts")]
 pub(crate) struct Link {
     pub incarnation: Option<Incarnation>,
     /// When this incarnation of the peer was first heard from, and when last.
@@ -48,6 +49,8 @@ pub(crate) struct Link {
     pub may_confirm: bool,
     /// Whether the peer leaves a probe unanswered, and acknowledges nothing in any other volume.
     pub drops_records: bool,
+    /// Whether this incarnation of the peer has said that it is about to end.
+    pub is_stopping: bool,
 }
 
 impl Link {

@@ -3,13 +3,15 @@
 //! A takeover needs this node's vote, and its calls have no time to spare for a restart, so the node
 //! serves on until that has ended, and until every call that began before the order has its answer.
 //! It also stays for a takeover that it notices while it is stopping, and for
-//! a handover that must wait for the file leases of a silent node to expire.
+//! a handover that must wait for the file leases of a silent node to expire. A node whose index
+//! is damaged waits for no takeover: it can serve no volume that it wins, and its restart is slow.
 //!
 //! Not every lock can be handed on to the next daemon, so the node first lets its processes release theirs. Then it
 //! stops accepting calls, finishes those in progress, and hands over the volumes that it leads.
 //! Safety does not depend on this: any work that is unfinished at a timeout is left as a crash would
 //! leave it.
 
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use emberfs_shm::now;
@@ -85,6 +87,11 @@ impl LateTakeover {
     fn keeps_node(&self, began: Instant, now: Instant) -> bool {
         now < self.stays_until.min(began + TAKEOVER_TIMEOUT)
     }
+
+    /// Whether it has held up a node for longer than a planned handover would, since that `began` to leave.
+    fn holds_up(&self, began: Instant, now: Instant) -> bool {
+        self.noticed.is_some_and(|noticed| now - noticed.max(began) >= HANDOVER_RETRY)
+    }
 }
 
 pub struct Stopping {
@@ -99,6 +106,7 @@ pub struct Stopping {
     takeover: LateTakeover,
     /// Until when a handover that has waited for a silent lease holder may overrun [`TIMEOUT`].
     recall_until: Instant,
+    is_index_damaged: bool,
 }
 
 impl Stopping {
@@ -113,12 +121,15 @@ impl Stopping {
             leaving: None,
             takeover: LateTakeover::default(),
             recall_until: Instant::default(),
+            is_index_damaged: false,
         }
     }
 
     pub(in crate::core) fn has_finished(&mut self, me: NodeId, common: &Common) -> bool {
         let Common { mailboxes, mount, .. } = common;
         self.takeover.observe(is_amid_takeover(common), now());
+        self.is_index_damaged = common.is_store_damaged.load(Relaxed);
+        let is_last_look = self.may_leave(now());
         let Some(leaving) = &mut self.leaving else {
             let has_locks = mailboxes.ask_all(|it| it.engine().has_locks()).contains(&true);
             if !has_locks || now() - self.began >= LOCK_TIMEOUT {
@@ -139,24 +150,27 @@ impl Stopping {
             placement.is_some_and(|placement| placement.primary == me)
         });
         // The node may also have won an election since the last order.
-        if now() - self.last_ordered >= HANDOVER_RETRY {
+        if is_last_look || now() - self.last_ordered >= HANDOVER_RETRY {
             self.last_ordered = now();
+            // A handover is abandoned if its successor begins to stop too, and there may be no other.
+            leaving.retain(|&volume| {
+                !mailboxes.ask(ShardId::of(volume), move |it| it.engine().keeps_volume(volume))
+            });
             mailboxes.ask_all(Shard::withdraw_lock_waits);
             leaving.extend(mailboxes.ask_all(|shard| shard.engine().hand_over_all()).concat());
             leaving.sort_unstable();
             leaving.dedup();
         }
         self.observe_wait(common.node_state.waiting_since(now()));
-        let is_leaving = self.leaving.as_ref().is_some_and(|it| !it.is_empty());
         let settled = mailboxes.ask_all(|it| it.engine().is_settled() && it.library().is_settled());
         let now = now();
-        if settled.contains(&false) || mount.session().owes_answers() || is_leaving {
+        if settled.contains(&false) || mount.session().owes_answers() || self.is_handing_over() {
             self.last_busy = now;
         }
         self.observe_recalls(now, |time_left| {
             mailboxes.ask_all(move |it| it.engine().stays_for_recall(time_left)).contains(&true)
         });
-        let has_finished = self.may_leave(now);
+        let has_finished = is_last_look && self.may_leave(now);
         if has_finished {
             common.record_wait(Some(self.since));
         }
@@ -176,9 +190,19 @@ impl Stopping {
         }
     }
 
+    fn is_handing_over(&self) -> bool {
+        self.leaving.as_ref().is_some_and(|it| !it.is_empty())
+    }
+
     fn may_leave(&self, now: Instant) -> bool {
-        (now - self.last_busy >= GRACE_PERIOD || now >= self.recall_until.max(self.began + TIMEOUT))
-            && !(self.takeover.keeps_node(self.began, now) && now - self.since < STOP_MAX)
+        let is_done = now - self.last_busy >= GRACE_PERIOD
+            || now >= self.recall_until.max(self.began + TIMEOUT);
+        if self.is_index_damaged {
+            // Its next daemon can vote a lease term after it has started, so that must be soon.
+            is_done || (self.takeover.holds_up(self.began, now) && !self.is_handing_over())
+        } else {
+            is_done && !(self.takeover.keeps_node(self.began, now) && now - self.since < STOP_MAX)
+        }
     }
 }
 
@@ -198,6 +222,7 @@ mod tests {
             leaving: Some(Vec::new()),
             takeover: LateTakeover::default(),
             recall_until: Instant::default(),
+            is_index_damaged: false,
         }
     }
 
@@ -208,7 +233,10 @@ mod tests {
 
     /// The same, counted from the end of a wait for the node's processes to release their locks.
     fn leaves_after_lock_wait(lock_wait: Duration, takeover: Range<u64>) -> Option<u64> {
-        let mut stopping = after_lock_wait(lock_wait);
+        leaves(after_lock_wait(lock_wait), takeover)
+    }
+
+    fn leaves(mut stopping: Stopping, takeover: Range<u64>) -> Option<u64> {
         let began = stopping.began;
         (0..10_000).find(|&ms| {
             let now = began + Duration::from_millis(ms);
@@ -231,6 +259,18 @@ mod tests {
     fn neither_a_handover_nor_a_takeover_that_is_stuck_keeps_a_stopping_node_for_long() {
         assert_eq!(leaves_after(0..20), Some(119));
         assert_eq!(leaves_after(300..10_000), Some(4000));
+    }
+
+    #[test]
+    fn a_node_with_a_damaged_index_stays_for_its_handovers_and_for_no_takeover() {
+        let damaged = |leaving| Stopping {
+            is_index_damaged: true,
+            leaving: Some(leaving),
+            ..after_lock_wait(Duration::ZERO)
+        };
+        assert_eq!(leaves(damaged(Vec::new()), 0..3000), Some(200));
+        assert_eq!(leaves(damaged(vec![VolumeId(1)]), 0..1000), Some(1099));
+        assert_eq!(leaves(damaged(vec![VolumeId(1)]), 0..3000), Some(2000));
     }
 
     #[test]
