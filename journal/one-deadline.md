@@ -85,5 +85,7 @@ Behind a call that had timed out, only calls on the same directory failed at onc
 | Shorten the least wait. | No. The waits still add up, and a busy machine fails sound calls. |
 | Fail the volume's lookups that have no time left, once a second call by path has timed out after its least wait. | Chosen. A bystander fails only if its thread has not been seen for 4 s, and only within 300 ms of two such timeouts. |
 
-Two changes whose cancellations both go unanswered still take 4.6 s and 0.45 s, and each further volume adds a least wait. That is row Y6. The renames of 5.3 s in the audit came behind such a change,
-and succeeded when a frozen node went on, so they may be of the kind that remains.
+Two changes whose cancellations both go unanswered still take 4.6 s and 0.45 s, and each further volume adds a least wait.
+
+This probably does not explain the audit's renames of 5.3 s, which succeeded. A later run showed another cause. Two renames had waited 3 s for a takeover, and then queued for the lock behind a younger
+one, which had its own deadline for a second fault. They wait in the kernel, where we cannot end their wait. Row Y6 has what remains, with two tests.

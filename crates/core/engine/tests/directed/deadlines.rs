@@ -528,3 +528,19 @@ fn known_bug_two_queued_renames_whose_cancellations_are_lost_have_five_seconds_t
     assert_eq!(rig.call_as(PageCacheRole::Uncached, dirs[1], rename), Err(Errno::EIO));
     assert_in_time(&rig, began);
 }
+
+/// The older one waits in the kernel, where no deadline can end its wait.
+#[test]
+#[should_panic(expected = "it took 7.")]
+fn known_bug_two_queued_renames_have_five_seconds_each_if_the_younger_goes_first() {
+    let mut rig = Rig::new();
+    let [older, younger] = directories(&mut rig, 2)[..] else { unreachable!() };
+    let began = rig.now();
+    assert_eq!(delayed(&mut rig, older, lookup("mail"), 3000), Err(Errno::ENOENT));
+    rig.call_as(PageCacheRole::Uncached, younger, Op::Sync).unwrap();
+    rig.lose(|_, _, message| message.contains("CallRequest"));
+    assert_eq!(rig.call_as(PageCacheRole::Uncached, younger, lookup("mail")), Err(Errno::EIO));
+    rig.heal();
+    _ = rig.call_as(PageCacheRole::Uncached, older, lookup("other"));
+    assert_in_time(&rig, began);
+}
