@@ -463,8 +463,9 @@ class Volume:
             truncating = call.args[3:] and content.endswith(ZEROS) and any(a < call.ended and call.began < b for a, b in self.truncations[writer])
             if call.args[3:] and (not possible or possible[-1][1] < needed) and self.mixes(history, changed, needed, min(issued, self.survived[writer]), content):
                 self.count["sendfiles that mixed current states"] += 1
-                self.count["sendfiles that were cut short"] += call.answer[4:] == ["in-pieces"]
-                if "BAD" in content and call.args[3] == "sendfile" and call.answer[4:] != ["in-pieces"]:
+                was_cut = call.answer[4:] == ["in-pieces"] and self.machines.faults.may_have_restarted(node, call.began, call.ended)
+                self.count["sendfiles that were cut short"] += was_cut
+                if "BAD" in content and call.args[3] == "sendfile" and not was_cut:
                     self.misread("torn", who, call, "sent part of a write")
             elif truncating and who.endswith("mount)") and (not possible or possible[-1][1] < needed):
                 self.misread("zeros", who, call, "read zeros during a truncate")

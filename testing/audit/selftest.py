@@ -59,6 +59,13 @@ def needless_report(run):  # Another node is lost, but it has not written the fi
     open(run + "/1.tape", "w").write(f"1 1 drifter library\n{t} open v1/log/far0 | {t} ok - \n{t + 1_000_000} fsync | {t + 1_000_000} EIO - in-fsync\n")
 
 
+def cut_short(run: str) -> None:  # One long sendfile gives parts of two writes, in pieces, and no daemon restarts.
+    machines, scan = check.Machines(run), open(glob.glob(run + "/*-v1.scan")[0]).read()
+    path, me = re.findall(r"^(v1/swap/(\d+)\.big) 0 \d+\.\d+\*2040", scan, re.M)[0]
+    answer = f"0 1044480 0 BAD-{me}.2*256,BAD-{me}.3*1784 in-pieces"
+    open(run + "/1.tape", "w").write(f"1 1 sender mount\n{machines.start} read {path} {me} 0 sendfile | {machines.end} ok - {answer}\n")
+
+
 RECORD = r"\d+\.\d+\*\d+"
 STALE_CELL = r"read (\S+/cell/\S+) \d+ \d+ \|.* ok - (0 (?:4096|8192) 0 \d+\.[1-9]\d?\*8.*)\n(?:.*\n){200,}?\d+ read \1 .* ok - (0 32768.*)"
 STALE_LOG = r"read (\S+/log/\S+) \d+ \d+ \|.* ok - (.*)\n(?:.*\n){300,}?\d+ read \1 .* ok - (?!\2)(.*)"
@@ -88,6 +95,7 @@ MUTATIONS = [
     ("exclusion", "two win O_EXCL", tape(r"ok - taken(?=\n.*\n)", "ok - won")),
     ("deadline", "a slow fsync", tape(r"^(\d+)( fsync \| \d+ ok) -", r"\1\2 fsync:\1:5000001")),
     ("fresh-sendfile", "a stale end from sendfile", tape(STALE_SENT, stale)),
+    ("torn-sendfile", "a sendfile is cut short without a restart", cut_short),
     ("links", "a link count is wrong", scans(r"^(v1/cell/.*):2$", r"\1:1")),
     ("prefix", "an attribute is lost", scans(r"^v1/cell/\S+@ .*\n", "")),
     ("prefix", "half of an exchange", scans(r"^(v1/swap/\d+\.b 0 )\S+", r"\g<1>1.1*2")),
