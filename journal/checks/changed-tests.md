@@ -1094,13 +1094,13 @@ The two weaker engine tests have since got their cases back. These changes came 
 ## Verdicts on the changes from ce5f6ec4 to 9e1a2526
 
 Another tester, who wrote none of them, read every hunk that removes or changes a line of a test, a rig or a checker. Those that are not named here are additions, moves or new signatures.
-The verdicts are from reading, but for the first two.
+The verdicts are from reading.
 
 | change | verdict |
 | --- | --- |
 | The audit: a `sendfile` that was cut short | **Looser than it had to be, and restored.** Any short count excused a torn write. Now only one near a restart of that node's daemon does, and a mutation guards that. |
 | The audit: `follows_lost_lease` | **Looser, as D57 requires, and a little wider than its cause.** It also excuses a writer on the bare mount, which now returns its lease at once, and a loss that had ended a few seconds before the write. It excuses only an fsync's error, never an answer. We left it, since that lease still exists for a moment. |
-| `nobody_can_make_the_node_wait…` | **Looser.** It no longer sends a descriptor to the channels' listening socket, because the node hangs up without reading. But hanging up closes an unread descriptor too. The node does still refuse them there, and nothing would notice if it stopped. The test could connect while the daemon is stopped. |
+| `nobody_can_make_the_node_wait…` | **Looser, and since restored.** It no longer sent a descriptor to the channels' listening socket, because the node hung up without reading. But hanging up closes an unread descriptor too. |
 | Dovecot's `command startup failed, throttling` | **Looser, narrowly.** One killed worker excuses it on that node, for any service and at any time. No check of the mail has changed. |
 | `users_are_served_at_their_primary…` | **Looser, because the product is.** Deliveries follow a move after a second. `no_delivery_bounces…` covers that second. |
 | The simulator's `losing_a_holder` | As strict for what it is for: only now does it catch `HideLostLease`. Contenders that write before they fsync still run under random faults, but no longer under this aimed schedule. |
@@ -1109,7 +1109,7 @@ The verdicts are from reading, but for the first two.
 | `a_user_that_takes_every_channel…` | Stricter. It runs under a lower limit, and demands that the limit was reached and reported. The test of the shares has moved to `roster.rs` with its numbers. |
 | `channels_to_one_shard…` | Gone with the limit for each shard. `thousands_of_idle_processes…` has more channels of one user, and allows no fallback. |
 | `Liar`, and `no_write_is_logged_after…` | As strict, and stricter. A forged write is still logged before the node judges it, and going idle must now revoke. |
-| The test of the handshake | Follows the new rule, by which the libraries of 0.3 and of today each refuse the other's daemon. |
+| The test of the handshake | It followed a rule by which the libraries of 0.3 and of today each refused the other's daemon. That rule [was wrong](promise-check-6.md#findings), and has gone. |
 | The test of `sendfile` among random writes | As strict on the mount. Under the library it no longer makes the raw system call, which a lazy descriptor does not support. |
 | `takeover.rs`, and the slow deliveries in `monitoring.rs` | As strict. They run under the library, since only it still writes under a lease, or leaves an fsync anything to wait for. |
 | The simulator's file mode, and its warm area | As strict. The mode lets walks open the files. The area is warm only while a direct answer is checked. |
