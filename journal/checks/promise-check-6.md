@@ -60,7 +60,7 @@ We then ran the same plan on a development build of that commit, and it passed, 
 
 A daemon froze, and 2.5 s later another node lost power. Two renames on a third node's bare mount took 5.29 and 5.31 s, and succeeded. They had waited 3 s for a takeover. They ended within 12 ms of the failure of a rename in another volume,
 which had begun 1.4 s after them. So we infer that it had taken the kernel's lock for renames first, and held it while it waited for the second node's lease, until its own deadline. Three more renames and two reads failed with it.
-This is not starvation: the whole queue emptied in 14 ms. 58c50c51 has since changed how such queues drain, and was not checked.
+This is not starvation: the whole queue emptied in 14 ms. The test `two_queued_renames` now reproduces it (Y6).
 
 ### 3. Starved renames
 
