@@ -192,6 +192,8 @@ pub struct Measured {
 
 /// Runs groups of workers at the same time, and sums each group up apart.
 pub fn measure<const N: usize>(groups: &[Vec<Job>; N], common: Common) -> Result<[Measured; N]> {
+    // Each worker takes two pipes.
+    emberfs_host::raise_descriptor_limit()?;
     let mut workers = Vec::new();
     for (group, jobs) in groups.iter().enumerate() {
         for job in jobs {
