@@ -13,6 +13,7 @@ One page for each decision: the problem, what was tried with its numbers, and wh
 - [Idle processes](idle-processes.md)
 - [Renewing credentials](renewing-credentials.md)
 - [Callers never yield](never-yielding.md)
+- [Polling on a machine whose cores are all busy](polling-when-busy.md)
 - [The baseline](baseline.md)
 - [The core loop: one thread, and how it waits](core-loop.md)
 - [Shards: one node on many cores](shards.md)

@@ -2,7 +2,7 @@
 //!
 //! Waking a sleeping thread costs more than the rest of a replicated fsync, so a busy node polls
 //! through the gaps between calls. It sleeps when there is too little traffic to justify a core, or
-//! when other threads are waiting for the core, since the mail processes need it more.
+//! when other threads leave it little of its core, since the mail processes then need it more.
 //!
 //! Processes that take turns at a file, because of its lock or the kernel's inode lock, form a
 //! *convoy*: all of them wait for the one that has just been woken. The scheduler often queues that
@@ -30,10 +30,8 @@ const CONVOY_WINDOW: Duration = Duration::from_millis(50);
 const PERIOD: Duration = Duration::from_millis(100);
 /// With fewer turns of traffic in a period, the node counts as idle.
 const DENSE: u32 = 12;
-/// If a thread waits to run for more than `1 / CONTENDED` of two periods in a row, no core is spare.
-const CONTENDED: u32 = 10;
-/// A thread that yields also waits behind other polling threads. So it stops polling only if it has
-/// run for less than `1 / STARVED` of a period.
+/// No core is spare once a thread has run for less than `1 / STARVED` of two periods in a row. Until then
+/// it polls, since on a busy machine each sleep can cost a time slice (`journal/polling-when-busy.md`).
 const STARVED: u32 = 4;
 /// How long a thread stops polling once no core is spare.
 const BACKOFF: Duration = Duration::from_secs(2);
@@ -201,16 +199,10 @@ impl Policy {
         let period = now - self.period_began;
         if period >= PERIOD {
             self.was_dense = self.turns >= DENSE && period < 2 * PERIOD;
-            let has_yielded = self.period_began < self.convoy_ends;
             (self.period_began, self.turns) = (now, 0);
             let (queued, lent) = totals();
             let waited = (queued + self.lent).saturating_sub(self.queued + lent);
-            let bearable = if has_yielded {
-                period.saturating_sub(period / STARVED)
-            } else {
-                period / CONTENDED
-            };
-            let is_contended = waited > bearable;
+            let is_contended = waited > period.saturating_sub(period / STARVED);
             if std::mem::replace(&mut self.was_contended, is_contended) && is_contended {
                 self.backoff_ends = now + BACKOFF;
             }
@@ -271,14 +263,15 @@ mod tests {
     }
 
     #[test]
-    fn polling_is_given_up_if_no_core_is_spare() {
-        assert_eq!(share_polling(1, 30, 0), 1);
+    fn polling_is_given_up_only_if_the_thread_is_starved() {
+        assert_eq!(share_polling(1, 50, 0), 99);
+        assert_eq!(share_polling(1, 80, 0), 1);
     }
 
     #[test]
     fn only_waits_for_threads_other_than_the_flusher_end_polling() {
-        assert_eq!(share_polling(1, 30, 25), 99);
-        assert_eq!(share_polling(1, 50, 25), 1);
+        assert_eq!(share_polling(1, 80, 25), 99);
+        assert_eq!(share_polling(1, 90, 10), 1);
     }
 
     #[test]
