@@ -76,3 +76,10 @@ The disks hold an interval's removed files. Mail that arrives and is removed bet
   Refusing there would stop every script that has ever given `backup run` and then empties and removes a volume, for files that still exist.
 - If a page of the log is damaged on all three copies, the primary drops the log, and the space of its files is lost.
 - A removed file that is damaged on every copy fails one more backup, and `fsck` until it is purged.
+
+## A backup that meets a full trash
+
+`new_mail_gets_the_space_of_the_trash_and_the_next_backup_says_so` failed in one full run. The trash had taken nearly all of the disk, space became low
+1.1 s into the backup, and the backup gave way, although it held nothing that had been removed since it began. On the primary, shedding freed 170 MB within 0.1 s.
+A backup that gives way in its first 2.5 s now waits for space and starts once more. No test forces that moment. A long backup on a disk that the trash fills
+can still be stopped (row O18). The cure is to shed earlier while a backup is due, so that it starts with room.

@@ -24,6 +24,8 @@ fn a_node_the_doctor_and_a_development_cluster_name_the_capability_that_they_lac
             let mut command = Command::new("timeout");
             command.args(["20", "setpriv", &format!("--bounding-set=-{capability}"), *EMBERFS]);
             let output = command.args(words).arg(path).output().unwrap();
+            // A node that fails leaves a disconnected mount, if it may.
+            _ = emberfs_fuse::unmount(&cluster.mount(1));
             let said = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
             let expected = format!("lacks CAP_{}", capability.to_uppercase());
             assert!(said.contains(&expected) && !output.status.success(), "{words:?}: {said}");
