@@ -14,6 +14,8 @@ One page for each decision: the problem, what was tried with its numbers, and wh
 - [Renewing credentials](renewing-credentials.md)
 - [Callers never yield](never-yielding.md)
 - [Polling on a machine whose cores are all busy](polling-when-busy.md)
+- [What the fixes cost, and what the first speed work gained](scorecards.md)
+- [The build](build.md)
 - [The baseline](baseline.md)
 - [The core loop: one thread, and how it waits](core-loop.md)
 - [Shards: one node on many cores](shards.md)

@@ -1,0 +1,44 @@
+# What the fixes cost, and what the first speed work gained
+
+Each comparison is three runs of `scripts/scorecard` on an otherwise idle machine of 32 cores, alternating with release 0.3. Times are in ms.
+
+## The fixes alone (cd7f24ba)
+
+The classes of losses were measured together, not one by one. The host was busy in several runs, most in the third of 0.3.
+
+| | 0.3 | cd7f24ba |
+| --- | --- | --- |
+| server's load, p99: disk | 3.6, 3.8, 3.7 | 3.4, 4.6, 4.6 |
+| tmpfs | 5.2, 3.3, 61 | 1.9, 1.7, 1.7 |
+| untrusted clock | 16, 21, 100 | 5.0, 5.0, 6.1 |
+| Dovecot's deliveries a second: disk | 818, 747, 838 | 757, 567, 846 |
+| tmpfs | 789, 902, 961 | 945, 967, 868 |
+| untrusted clock | 176, 272, 237 | 268, 253, 262 |
+| bare mount, appends: p50; p99 | 2.3, 2.3, 1.9; 5.3, 5.9, 5.6 | 2.6, 2.3, 2.1; 7.7, 5.5, 7.2 |
+
+Committing before a change returns costs the bare mount's appends about a tenth at most, since each was followed by an fsync anyway. Programs that write
+without syncing pay a commit for each call, which this load does not show. I do not credit the fixes with the lower tails on tmpfs: 0.3 had 1.3 to 1.9 on quieter hosts.
+
+## With the speed work (9e1a2526)
+
+The host was busy in the second run of 9e1a2526 and in the third of 0.3.
+
+| | 0.3 | 9e1a2526 |
+| --- | --- | --- |
+| server's load, p99: disk | 3.7, 4.2, 6.3 | 4.0, 61, 2.7 |
+| tmpfs | 1.5, 1.4, 1.9 | 0.72, 2.2, 0.78 |
+| Dovecot's deliveries a second: disk | 1,245, 1,302, 773 | 1,343, 432, 1,280 |
+| untrusted clock | 271, 303, 252 | 680, 348, 519 |
+
+That run also found [the collapse beside busy cores](polling-when-busy.md).
+
+## After that was mended (0551d09f)
+
+[The manual](../docs/performance.md) has the figures. The tail on tmpfs is halved, and a guest's Dovecot runs 1.8 to 2.5 times as fast. Nothing moved on disk.
+
+- **A lone writer got worse.** At 1,667 a second in one volume on disk, the p99 went from 0.82-1.12 to 1.32-1.58, and the worst second from 1.0-1.4 to 3.3-4.6.
+  I did not trace it. The first suspect is that callers now sleep through a flush where they used to yield. The second is the short time slice of the engine
+  thread, which shares its processor with the flusher.
+- Beside busy cores the median is 0.22-0.26 against 0.56-0.75, but the p99 of 5 to 66 is worse than in the shorter trial.
+- Appends at full speed in one volume ran at 14,973, 17,789 and 14,632 a second, against 16,388, 15,306 and 15,143.
+- The hot file gave 61,121 appends a second in the one run that finished within my limit of 50 s for three loads, against 62,292 and 63,294 in two of 0.3.
