@@ -113,7 +113,6 @@ fn run(queue: &Queue) {
     if let Err(error) = rustix::process::nice(NICE) {
         tracing::debug!(%error, "cannot raise a completion thread's priority");
     }
-    if trial(128) { super::polling::shorten_time_slice(0); }
     while let Some(reply) = queue.next() {
         reply.deliver();
     }
@@ -167,12 +166,4 @@ impl Replies {
         }
         self.pending.drain(..).for_each(Reply::deliver);
     }
-}
-
-/// Whether a switch of `EMBERFS_TRIAL` is on.
-fn trial(bit: u32) -> bool {
-    static BITS: std::sync::LazyLock<u32> = std::sync::LazyLock::new(|| {
-        std::env::var("EMBERFS_TRIAL").map_or(0, |it| it.parse().unwrap_or(0))
-    });
-    *BITS & bit != 0
 }

@@ -45,7 +45,7 @@ const COMPLETION_THREADS: usize = 3;
 /// Gives a thread that commits wait for a short time slice. When it wakes on a busy processor, it would
 /// otherwise wait for the end of another's, for up to 3 ms (`journal/spreading-early.md`).
 pub fn shorten_time_slice(tid: i32) {
-    if !trial(64) && let Err(error) = emberfs_host::set_time_slice(tid, TIME_SLICE) {
+    if let Err(error) = emberfs_host::set_time_slice(tid, TIME_SLICE) {
         tracing::debug!(%error, "cannot shorten a thread's time slice");
     }
 }
@@ -124,7 +124,7 @@ impl Poller {
 
     /// Whether the thread may poll, as far as other threads' need for its core goes.
     pub fn has_spare_core(&self, now: Instant) -> bool {
-        !trial(8) && self.mode != Polling::Never && now >= self.policy.backoff_ends
+        self.mode != Polling::Never && now >= self.policy.backoff_ends
     }
 
     /// What [`Self::polls`] last said.
@@ -202,13 +202,8 @@ impl Policy {
             (self.period_began, self.turns) = (now, 0);
             let (queued, lent) = totals();
             let waited = (queued + self.lent).saturating_sub(self.queued + lent);
-            let bearable = if has_yielded {
-                period.saturating_sub(period / STARVED)
-            } else {
-                period / CONTENDED
-            };
-            let is_contended = waited > bearable;
-            if std::mem::replace(&mut self.was_contended, is_contended) && is_contended && !trial(16) {
+            let is_contended = waited > period.saturating_sub(period / STARVED);
+            if std::mem::replace(&mut self.was_contended, is_contended) && is_contended {
                 self.backoff_ends = now + BACKOFF;
             }
             (self.queued, self.lent) = (queued, lent);
@@ -217,15 +212,6 @@ impl Policy {
             && (now - self.last_traffic < WINDOW || now < self.convoy_ends)
             && now >= self.backoff_ends
     }
-}
-
-
-/// Whether a switch of `EMBERFS_TRIAL` is on.
-fn trial(bit: u32) -> bool {
-    static BITS: std::sync::LazyLock<u32> = std::sync::LazyLock::new(|| {
-        std::env::var("EMBERFS_TRIAL").map_or(0, |it| it.parse().unwrap_or(0))
-    });
-    *BITS & bit != 0
 }
 
 #[cfg(test)]

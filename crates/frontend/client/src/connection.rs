@@ -385,8 +385,7 @@ impl Connection {
             matches!(request, Request::File { call: FileCall::Sync | FileCall::SyncAndRenew, .. });
         let was_slow = &self.was_slow[if waits_for_lock { 2 } else { usize::from(is_sync) }];
         let began = now();
-        if trial(4) { sys::shorten_time_slice(); }
-        let polled = if was_slow.load(Relaxed) && !trial(32) { None } else { self.poll(waiter, began) };
+        let polled = if was_slow.load(Relaxed) { None } else { self.poll(waiter, began) };
         polled.unwrap_or_else(|| {
             let outcome = if waits_for_lock {
                 self.sleep_for_lock(waiter, request)
@@ -455,7 +454,6 @@ impl Connection {
             let spent = now() - began;
             match waiter.outcome() {
                 None if spent < limit && self.control.runs_elsewhere() => std::hint::spin_loop(),
-                None if trial(2) && spent < self.control.spin() => rustix::thread::sched_yield(),
                 outcome => {
                     let left = unused.saturating_sub(BUSY_POLL_SHARE * spent);
                     BUSY_POLL_USED.store(began.0 - left.as_nanos() as u64, Relaxed);
@@ -563,12 +561,4 @@ pub fn conclude<T>(outcome: Outcome, success: impl FnOnce(Outcome) -> Option<T>)
 /// The result of a call that gives nothing.
 pub fn done(outcome: Outcome) -> Served<()> {
     conclude(outcome, |_| Some(()))
-}
-
-/// Whether a switch of `EMBERFS_TRIAL` is on.
-fn trial(bit: u32) -> bool {
-    static BITS: std::sync::LazyLock<u32> = std::sync::LazyLock::new(|| {
-        std::env::var("EMBERFS_TRIAL").map_or(0, |it| it.parse().unwrap_or(0))
-    });
-    *BITS & bit != 0
 }

@@ -243,17 +243,3 @@ impl Drop for PrivateMemory {
         let _ = unsafe { munmap(memory.as_mut_ptr().cast(), memory.len()) };
     }
 }
-
-pub fn shorten_time_slice() {
-    thread_local!(static IS_DONE: std::cell::Cell<bool> = const { std::cell::Cell::new(false) });
-    if IS_DONE.replace(true) { return; }
-    unsafe {
-        let mut attributes: libc::sched_attr = std::mem::zeroed();
-        let size = size_of_val(&attributes);
-        let get = |it: *mut libc::sched_attr| { let r: c_long; std::arch::asm!("syscall", inlateout("rax") libc::SYS_sched_getattr => r, in("rdi") 0, in("rsi") it, in("rdx") size, in("r10") 0, out("rcx") _, out("r11") _); r };
-        if get(&raw mut attributes) == 0 {
-            attributes.sched_runtime = 300_000;
-            std::arch::asm!("syscall", inlateout("rax") libc::SYS_sched_setattr => _, in("rdi") 0, in("rsi") &raw const attributes, in("rdx") 0, out("rcx") _, out("r11") _);
-        }
-    }
-}
