@@ -202,13 +202,7 @@ impl Policy {
             (self.period_began, self.turns) = (now, 0);
             let (queued, lent) = totals();
             let waited = (queued + self.lent).saturating_sub(self.queued + lent);
-            let bearable = if has_yielded {
-                period.saturating_sub(period / STARVED)
-            } else {
-                let percent = std::env::var("EMBERFS_TRIAL").ok().and_then(|it| it.parse().ok());
-                period * percent.unwrap_or(100 / CONTENDED) / 100
-            };
-            let is_contended = waited > bearable;
+            let is_contended = waited > period.saturating_sub(period / STARVED);
             if std::mem::replace(&mut self.was_contended, is_contended) && is_contended {
                 self.backoff_ends = now + BACKOFF;
             }
