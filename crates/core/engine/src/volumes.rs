@@ -22,7 +22,9 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
                     return;
                 }
             }
-            Event::Store(StoreEvent::Fetched(fetch, found)) => {
+            Event::Store(
+                StoreEvent::Fetched(fetch, found) | StoreEvent::FetchedCold(fetch, found),
+            ) => {
                 self.handle_fetched(fetch, (**found).clone());
             }
             &Event::Store(StoreEvent::Inspected(volume, _)) => self.handle_repaired(volume),

@@ -123,7 +123,7 @@ impl Repairs {
                 is_wanted && !self.covers(block) && self.blocks.insert(block)
             }
             Damage::Rows(_) => !std::mem::replace(&mut self.has_lost_rows, true),
-            Damage::Store => false,
+            Damage::Store | Damage::Unavailable(_) => false,
         };
         if is_news {
             self.has_news = true;
@@ -195,7 +195,7 @@ impl Repairs {
         self.unrepairable.as_ref().is_some_and(|report| match damage {
             Damage::Block(_, block) => report.blocks.iter().any(|it| it.overlaps(&block)),
             Damage::Rows(_) => report.has_lost_rows,
-            Damage::Store => false,
+            Damage::Store | Damage::Unavailable(_) => false,
         })
     }
 

@@ -29,11 +29,13 @@ mod key;
 mod lost;
 mod medium;
 mod memory;
+mod memory_shelf;
 mod patch;
 mod ranges;
 mod reader;
 mod retention;
 mod scrub;
+mod shelf;
 mod snapshot;
 mod stage;
 mod suspects;
@@ -48,9 +50,13 @@ pub use key::{GROUP_PREFIX, MEDIUM_KEYS, SUMMARY_KEYS, keys_of};
 pub use lost::{Gap, blobs_of, record_gaps};
 pub use medium::{Address, Batch, Fault, Medium, NonBlockingRead, Owner, Rows, View};
 pub use memory::MemoryMedium;
+pub use memory_shelf::MemoryShelf;
 pub use patch::read_patch;
 pub use reader::Reader;
 pub use scrub::{Difference, Scrub};
+pub use shelf::{
+    PackId, PackName, PackWriter, Priority, Shelf, ShelfError, ShelfId, ShelfSpace, TRANSFER_MAX,
+};
 pub use snapshot::{DataRange, VolumeSnapshot};
 pub use sweep::{Move, Step, Sweep};
 pub use worker::Worker;

@@ -193,13 +193,17 @@ pub enum Damage {
     /// The index cannot be read. It must be rebuilt, which shows what rows have been lost.
     #[error("the shared area is damaged")]
     Store,
+    /// The bytes are in a pack that cannot be reached now. They may well be sound, so this starts no
+    /// repair, and is neither stored nor sent.
+    #[error("a slow disk with contents of volume {0} is unavailable")]
+    Unavailable(VolumeId),
 }
 
 impl Damage {
     /// The volume whose copy is damaged, unless all may be.
     pub fn volume(self) -> Option<VolumeId> {
         match self {
-            Self::Block(volume, _) | Self::Rows(volume) => Some(volume),
+            Self::Block(volume, _) | Self::Rows(volume) | Self::Unavailable(volume) => Some(volume),
             Self::Store => None,
         }
     }
@@ -410,6 +414,13 @@ pub enum StoreEvent {
     PatchRead(VolumeId, ExportId, Option<Patch>),
     /// A fetch has ended.
     Fetched(Fetch, Box<Result<Reading, Damage>>),
+    /// A fetch needs a slow disk, so its time says nothing about the node's own. It will end with
+    /// [`Self::FetchedCold`], in place of [`Self::Fetched`].
+    Deferred(VolumeId),
+    /// A fetch that was deferred has ended.
+    FetchedCold(Fetch, Box<Result<Reading, Damage>>),
+    /// Whether the copy is now *bare*: some of its packs cannot be reached. Its rows are whole.
+    Bare(VolumeId, bool),
     /// A job or the scrub met damage.
     Damaged(Damage),
     /// The room on the disk has reached another level.
@@ -443,6 +454,9 @@ impl StoreEvent {
             | Self::Inspected(volume, _)
             | Self::PatchesFlushed(volume)
             | Self::PatchRead(volume, ..)
+            | Self::Deferred(volume)
+            | Self::Bare(volume, _)
+            | Self::FetchedCold(Fetch { volume, .. }, _)
             | Self::Fetched(Fetch { volume, .. }, _) => Some(ShardId::of(volume)),
             Self::Damaged(damage) => damage.volume().map(ShardId::of),
             Self::Checkpointed(_) | Self::Space(_) => None,
