@@ -66,8 +66,8 @@ The first and the third of those bugs came from trusting the map for ten seconds
 It now asks the volume itself. If a volume that has ever had an unclean election covers no directory for an entry, its node calls that entry's volume once a second. A removed volume has no primary, and a forged one is closed.
 So an answer that its top is open shows that the way was lost, and the primary makes it again (`ask_unlisted` in the daemon's `coordinator/volumes.rs`). Release 0.2 recorded unclean elections too, so this also mends its losses after `finalize`.
 
-By then the directories may be on the way to volumes that were made after the loss. A late mending therefore moves and changes nothing that is pinned. If it would have to, `status` reports the volume as unlisted,
-and the operator must copy its files out through one of its own nodes. Those take the lost directory for the one of that name, and the other nodes take the new one. That is open, and the case V1i shows it.
+By then the directories may be on the way to volumes that were made after the loss. A late mending therefore moves and changes nothing that is pinned. If it would have to, the volume
+[gets another name](#repair-two-histories-claim-one-name).
 
 **Test.** The case V1g, which was an expected failure, and `a_late_mending_leaves_the_way_to_another_volume_alone` in the `fs` crate. The tests have no build of 0.2, so its loss was checked by hand, with the steps of the case V1a and an upgrade.
 
@@ -89,3 +89,21 @@ If no node that had the order is left, nothing can tell the removal from a forge
 
 A fourth tester accepted a loss that reached back before five removals, one of them nested and one with a successor at its path. In three runs, two of them with a daemon killed just afterwards, every directory opened, the live volumes kept their files, and four nodes listed the same.
 Twenty volumes that returned late were all listed on six nodes, with the right owner and mode above them, and a directory made meanwhile was displaced with its file (two runs, one with the root's primary killed). Nothing was found. A loss that 0.2 accepted was not tried.
+
+## Repair: two histories claim one name
+
+A volume returned after a new `/mail` had been made, with another volume in it. Its own nodes took the lost directory for `/mail`, which gave `ESTALE`, and the others took the new one (V1i).
+The cause was that the order of hearing decided: the first claim for a directory, and the last for a mount point. By that second rule, a returning volume also hid a new one at the very same path.
+
+The greater volume number now keeps a name, since numbers are skipped after a loss. The other directory appears as `EMBERFS-DISPLACED-` and its number. Every node and command derives that from the map
+(`resolve_paths`), so no entry changes, and the mending that existed makes the displaced way.
+
+- *The number alone* would let a forged entry redirect a known directory, which `a_forged_entry_does_not_redirect…` forbids. So a disputed name of a plain directory is looked up at its primary.
+  The volumes below it then depend on that primary, and `status` is degraded until the displaced volume is removed.
+- *Rewriting the entry's path* was not built. Copies put back the path that they remember, as a defence against forgery.
+- *Displacing for good* would outlast the removal of a forged entry. Instead, `volume remove` refuses the last volume that keeps another displaced.
+
+**Test.** The case V1i, `a_directory_of_a_lost_history…` and `of_two_volumes_that_claim_a_name…`.
+
+**What remains.** If the lost history had a restore of its own, its random skip can have given the returning volume the greater number. At one mount point, the new volume is then the one displaced, on every node.
+A plain directory keeps its name, and `status` reports the returning volume as unlisted.

@@ -104,6 +104,11 @@ impl Status {
                 found.entry(problem).or_default().push(copy.volume);
             }
         }
+        for entry in self.placements.iter().filter(|it| it.path.contains("/EMBERFS-DISPLACED-")) {
+            let what = "The volume is from before an accepted loss, and a later one has taken its path. \
+                        Move its files to where they belong, and run `emberfs volume remove` on it.";
+            found.entry((Health::Degraded, what.into())).or_default().push(entry.volume);
+        }
         for &volume in &self.engine.undecodable {
             let what = "This release cannot decode the volume's metadata, so it is not served. Keep its \
                         copies, and install a release that can.";

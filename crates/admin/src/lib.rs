@@ -22,6 +22,7 @@ pub use client::{Error, ask, ask_async, ask_at, connect, locate, tell_at};
 pub use config::{Config, LogFormat, Polling, TlsFiles};
 pub use config_error::ConfigError;
 pub use dovecot::{DOVECOT, DovecotSettings};
+pub use emberfs_engine::resolve_paths;
 pub use emberfs_journal::FlushMethod;
 pub use emberfs_rocks::{Difference, Scrub, ScrubResult};
 pub use protocol::{

@@ -103,6 +103,13 @@ impl Cluster {
             .collect())
     }
 
+    /// As [`Self::volumes`], with the paths at which the nodes show them.
+    pub fn shown_volumes(&self) -> Result<Vec<Placement>> {
+        let mut volumes = self.volumes()?;
+        emberfs_admin::resolve_paths(&mut volumes);
+        Ok(volumes)
+    }
+
     pub fn placement(&self, volume: VolumeId) -> Result<Placement> {
         with_retries(|| self.map.read(volume))?
             .with_context(|| format!("the map has no volume {volume}"))

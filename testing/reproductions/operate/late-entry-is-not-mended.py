@@ -6,6 +6,19 @@ With `number`, a volume is made elsewhere meanwhile, and must not get the same n
 """
 from rig import *
 
+def check_displaced(cluster: Cluster) -> list[str]:
+    """Every node lists the old volume under a displaced name, and the new one at /mail."""
+    for n in cluster.nodes:
+        if not eventually(lambda: "/a/message" in run(f"find m{n}")[1], 60):
+            return [f"no listing on node {n} leads to /mail/a"]
+        if run(f"ls m{n}/mail && cat m{n}/EMBERFS-DISPLACED-*/a/message", show=True) != (0, "b\nmail"):
+            return [f"node {n} mixes up the two directories"]
+    if "has displaced" not in run("emberfs volume remove m1/mail/b", show=True)[1]:
+        return ["the old directory could take its name back"]
+    if run("cd m1 && mv EMBERFS-*/a/message mail/b && emberfs volume remove EMBERFS-*/a", show=True)[0]:
+        return ["the displaced volume cannot be emptied and removed"]
+    return []
+
 def case():
     etcd = Etcd()
     cluster = Cluster(etcd, 6)
@@ -27,6 +40,7 @@ def case():
         return ["a new volume has the number of /mail/a"]
     if "control" not in sys.argv: cluster.start(4, 5, 6)
     time.sleep(5), run("emberfs confirm-map m4")
+    if "taken" in sys.argv: return check_displaced(cluster)
     time.sleep(5), eventually(lambda: cluster.status()[0] == 0, 15), cluster.status(show=True)
     run("cat m4/mail/a/message; ls m4/mail", show=True)
     return ["no listing leads to /mail/a"] * ("message" not in run("find m4", show=True)[1])

@@ -110,7 +110,7 @@ impl Options {
         if self.recursive {
             let cluster = Cluster::behind(&paths[0])?;
             let tops: Vec<_> = paths.iter().map(|it| cluster.inside(it)).collect::<Result<_>>()?;
-            for placement in cluster.volumes()? {
+            for placement in cluster.shown_volumes()? {
                 if tops.iter().any(|top| Path::new(&placement.path).starts_with(top)) {
                     volumes.insert(placement.path.clone(), cluster.path(&placement.path));
                 }

@@ -121,7 +121,11 @@ impl Create {
             let nodes: Vec<_> = cluster.members()?.iter().map(|member| member.node).collect();
             !with_retries(|| cluster.map.unheard(&nodes))?.is_empty()
         };
-        with_retries(|| cluster.map.list())?.iter().for_each(|placement| known.count(placement));
+        let mut entries = with_retries(|| cluster.map.list())?;
+        emberfs_admin::resolve_paths(&mut entries);
+        for placement in &entries {
+            known.count(placement);
+        }
         if may_lack_numbers {
             known.skip_lost_numbers(&cluster)?;
         }

@@ -106,7 +106,7 @@ fn list_volumes(cluster: &Cluster, json: bool) -> Result<()> {
         let (bytes, files) = used.map(|used| (used.bytes, used.files)).unzip();
         Listed { location: placement.into(), bytes, files }
     };
-    let rows: Vec<_> = cluster.volumes()?.iter().map(row).collect();
+    let rows: Vec<_> = cluster.shown_volumes()?.iter().map(row).collect();
     let mut text = String::from("volume  primary  replicas  epoch       bytes       files  path\n");
     for Listed { location, bytes, files } in &rows {
         let Location { volume, path, primary, replicas, epoch } = location;

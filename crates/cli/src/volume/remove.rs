@@ -55,7 +55,11 @@ impl Remove {
     pub fn run(&self) -> Result<()> {
         let cluster = Cluster::behind(&self.paths[0])?;
         let (mut volumes, mut removed) = (BTreeMap::new(), BTreeMap::new());
-        for found in with_retries(|| cluster.map.list())? {
+        let stored = with_retries(|| cluster.map.list())?;
+        let mut shown = stored.clone();
+        admin::resolve_paths(&mut shown);
+        let mut contested = if shown == stored { Vec::new() } else { stored };
+        for found in shown {
             if found.is_removed() { &mut removed } else { &mut volumes }
                 .insert(found.path, found.volume);
         }
@@ -73,6 +77,7 @@ impl Remove {
             let Some(volume) = listed.or(unlisted).or(removed.get(&inside).copied()) else {
                 bail!("{failure}: it is not the top directory of a volume");
             };
+            withdraw(cluster, &mut contested, volume).with_context(|| failure.clone())?;
             if !self.dry_run || listed.or(unlisted).is_some() {
                 let job = move || self.remove(cluster, audience, &inside, volume).context(failure);
                 batch.add(place, job);
@@ -197,6 +202,27 @@ impl Audience {
             thread::sleep(ORDER_REPEAT.max(began.elapsed() / 8));
         }
     }
+}
+
+/// Takes a volume out of `entries`. Fails if a volume that it has displaced would get its name back,
+/// and so hide the directory that has that name.
+fn withdraw(cluster: &Cluster, entries: &mut Vec<Placement>, volume: VolumeId) -> Result<()> {
+    let Some(at) = entries.iter().position(|it| it.volume == volume) else { return Ok(()) };
+    let mut before = entries.clone();
+    let Some((parent, _)) = entries.remove(at).junction else { return Ok(()) };
+    let mut after = entries.clone();
+    admin::resolve_paths(&mut before);
+    admin::resolve_paths(&mut after);
+    before.remove(at);
+    if let Some((displaced, _)) = before.iter().zip(&after).find(|(old, new)| old != new) {
+        // An entry that covers no directory is false, and must be removable.
+        ensure!(
+            cluster.junction(parent.volume, volume)?.is_none(),
+            "it has displaced the volume at {}; empty and remove that first",
+            displaced.path
+        );
+    }
+    Ok(())
 }
 
 /// The trash goes with its volume. But a file that was moved out may be in no backup yet, so an emptied

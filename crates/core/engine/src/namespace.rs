@@ -8,12 +8,16 @@
 //!
 //! Every node is told the path of every volume. It is told of changes to a volume's primary and
 //! copies only if it holds a copy. For other volumes it knows only which nodes to ask first.
+//!
+//! After an accepted loss, a volume of the lost history can return and claim a name that has been
+//! used again. Nodes hear of entries in any order, so that order decides nothing. The volume with the
+//! greater number was made later, and keeps the name. The other appears under a [`displaced_name`].
 
 mod table;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use emberfs_fs::permits;
+use emberfs_fs::{displaced_file, displaced_name, permits};
 use emberfs_types::{
     Ancestor, Answer, Call, Caller, Create, Errno, FileId, Inode, Kind, Name, Op, Placement, Reply,
     Timestamp, VolumeId, X_OK,
@@ -39,9 +43,17 @@ pub(crate) struct Namespace {
     top: Option<(Timestamp, Inode)>,
 }
 
-/// What the attached volumes say of one thing, oldest first, and how many say each. They disagree only
-/// while a restored map has an entry that is out of date, and its claims must go with it.
-struct Claims<T>(SmallVec<[(T, usize); 1]>);
+/// What the attached volumes say of one thing, oldest first. They disagree only after an accepted
+/// loss, or while a restored map has an entry that is out of date, whose claims must go with it.
+struct Claims<T>(SmallVec<[Claim<T>; 1]>);
+
+struct Claim<T> {
+    value: T,
+    /// How many volumes say this.
+    count: usize,
+    /// The latest volume that has said it.
+    latest: VolumeId,
+}
 
 impl<T> Default for Claims<T> {
     fn default() -> Self {
@@ -51,22 +63,21 @@ impl<T> Default for Claims<T> {
 
 impl<T: PartialEq> Claims<T> {
     fn first(&self) -> Option<&T> {
-        self.0.first().map(|(value, _)| value)
+        self.0.first().map(|claim| &claim.value)
     }
 
-    fn add(&mut self, value: T) {
-        let at = self.0.iter().position(|(known, _)| *known == value).unwrap_or_else(|| {
-            self.0.push((value, 0));
-            self.0.len() - 1
-        });
-        self.0[at].1 += 1;
+    fn add(&mut self, value: T, by: VolumeId) {
+        match self.0.iter_mut().find(|claim| claim.value == value) {
+            Some(claim) => (claim.count, claim.latest) = (claim.count + 1, claim.latest.max(by)),
+            None => self.0.push(Claim { value, count: 1, latest: by }),
+        }
     }
 
     /// Withdraws up to `count` claims of a value, and returns whether no claim is left.
     fn withdraw(&mut self, value: &T, count: usize) -> bool {
-        self.0.retain(|(known, claims)| {
-            *claims = claims.saturating_sub(if known == value { count } else { 0 });
-            *claims > 0
+        self.0.retain(|claim| {
+            claim.count = claim.count.saturating_sub(if claim.value == *value { count } else { 0 });
+            claim.count > 0
         });
         self.0.is_empty()
     }
@@ -98,7 +109,7 @@ impl Namespace {
         }
         for volume in doomed {
             self.destroyed.insert(volume);
-            if let Some(placement) = self.placement(volume) {
+            if let Some(placement) = self.volumes.placement(volume) {
                 self.learn(&placement);
             }
         }
@@ -109,7 +120,7 @@ impl Namespace {
         let was_attached = self.is_attached(placement.volume);
         self.volumes.store(placement);
         if was_attached == placement.is_removed() {
-            let stored = self.placement(placement.volume).expect("it has just been stored");
+            let stored = self.volumes.placement(placement.volume).expect("it has just been stored");
             if was_attached { self.detach(&stored) } else { self.attach(&stored) }
         }
     }
@@ -133,13 +144,12 @@ impl Namespace {
 
     fn attach(&mut self, placement: &Placement) {
         for (dir, shown) in fixed_directories(placement) {
-            self.fixed.entry(dir).or_default().add(shown);
+            self.fixed.entry(dir).or_default().add(shown, placement.volume);
         }
         for (dir, name, target) in steps(placement) {
             let claims = self.names.entry(dir).or_default().entry(name).or_default();
-            // A fixed name cannot change before this node has heard why it is free. So an entry that
-            // gives it another target is false, and the first claim stands.
-            claims.add(target);
+            let is_junction = target.volume != dir.volume;
+            claims.add(target, if is_junction { target.volume } else { placement.volume });
         }
     }
 
@@ -151,8 +161,7 @@ impl Namespace {
         }
         // No name may lead to the volume itself, even if the volumes inside it are still attached.
         let root = FileId::root_of(placement.volume);
-        let junction = placement.junction.clone().map(|(dir, name)| (dir, name, root));
-        for (dir, name, target) in steps(placement).chain(junction) {
+        for (dir, name, target) in steps_to_top(placement) {
             let count = if target == root { usize::MAX } else { 1 };
             if let Some(names) = self.names.get_mut(&dir)
                 && names.get_mut(&name).is_some_and(|claims| claims.withdraw(&target, count))
@@ -170,15 +179,33 @@ impl Namespace {
         self.volumes.rows()
     }
 
+    /// A volume's entry, with the path at which it appears.
     pub fn placement(&self, volume: VolumeId) -> Option<Placement> {
-        self.volumes.placement(volume)
+        let mut entry = self.volumes.placement(volume)?;
+        self.displace(&mut entry);
+        Some(entry)
+    }
+
+    /// Replaces the names in a volume's path that later volumes have taken.
+    fn displace(&self, entry: &mut Placement) {
+        let is_taken = |(dir, name, target): &(FileId, Name, FileId)| {
+            self.holder(*dir, name).is_some_and(|holder| holder != *target)
+        };
+        if entry.is_removed() || !steps_to_top(entry).any(|step| is_taken(&step)) {
+            return;
+        }
+        let shown = |step| if is_taken(&step) { displaced_name(step.2) } else { step.1 };
+        let mut names: Vec<Name> = steps_to_top(entry).map(shown).collect();
+        let path = names.iter().flat_map(|name| [b"/", name.as_bytes()].concat());
+        entry.path = String::from_utf8_lossy(&path.collect::<Vec<_>>()).into();
+        entry.junction = entry.junction.take().map(|(dir, _)| dir).zip(names.pop());
     }
 
     /// The volume that holds the file at the end of these names.
     pub fn locate(&self, path: &[Name]) -> Option<Placement> {
         let mut dir = FileId::ROOT;
         for name in path {
-            let Some(next) = self.target(dir, name) else { break };
+            let Some(next) = self.holder(dir, name) else { break };
             dir = next;
         }
         self.placement(dir.volume)
@@ -195,10 +222,36 @@ impl Namespace {
         self.attributes(dir).is_some_and(|shown| permits(caller, &shown, X_OK))
     }
 
-    /// The directory that a name leads to, if the map says so.
+    /// The directory that a name leads to, if the map says so. Where entries disagree about a plain
+    /// directory, one may be false, so the volume that holds the name must be asked.
     pub fn target(&self, dir: FileId, name: &Name) -> Option<FileId> {
-        let junction = self.volumes.volume_at(dir, name).map(FileId::root_of);
-        junction.or_else(|| self.names.get(&dir)?.get(name)?.first().copied())
+        let is_undisputed = |holder| self.claims(dir, name).all(|(_, target)| target == holder);
+        self.holder(dir, name).filter(|&it| it.volume != dir.volume || is_undisputed(it))
+    }
+
+    /// The directory that has a name: that of the latest claim, or one that was displaced to it.
+    fn holder(&self, dir: FileId, name: &Name) -> Option<FileId> {
+        let displaced = || displaced_file(dir, name).filter(|&it| self.is_displaced(dir, it));
+        self.claims(dir, name).max().map(|(_, target)| target).or_else(displaced)
+    }
+
+    /// Each directory that a name is said to lead to, after the latest volume that says so.
+    fn claims(&self, dir: FileId, name: &Name) -> impl Iterator<Item = (VolumeId, FileId)> {
+        let junction = self.volumes.volume_at(dir, name).map(|it| (it, FileId::root_of(it)));
+        let fixed = self.names.get(&dir).and_then(|names| names.get(name));
+        fixed.into_iter().flat_map(|it| &it.0).map(|it| (it.latest, it.value)).chain(junction)
+    }
+
+    /// Whether a later volume has taken the name that a directory had in `dir`.
+    fn is_displaced(&self, dir: FileId, file: FileId) -> bool {
+        let is_taken = |name: &Name| self.claims(dir, name).max().is_some_and(|it| it.1 != file);
+        if file.volume == dir.volume {
+            let mut names = self.names.get(&dir).into_iter().flatten();
+            names.any(|(name, it)| it.0.iter().any(|it| it.value == file) && is_taken(name))
+        } else {
+            let entry = self.volumes.placement(file.volume).filter(|it| !it.is_removed());
+            entry.and_then(|it| it.junction).is_some_and(|(at, name)| at == dir && is_taken(&name))
+        }
     }
 
     /// Whether [`Self::answer`] has anything to say to a call.
@@ -235,6 +288,17 @@ impl Namespace {
     }
 }
 
+/// Gives each entry of a whole map the path at which the nodes show its volume.
+pub fn resolve_paths(entries: &mut [Placement]) {
+    let mut namespace = Namespace::default();
+    for entry in &*entries {
+        namespace.learn(entry);
+    }
+    for entry in entries {
+        namespace.displace(entry);
+    }
+}
+
 fn takes_reserved_name(call: &Call) -> bool {
     let (dir, name) = match &call.op {
         Op::Create(Create { name, .. }) | Op::Link { name, .. } => (call.file, name),
@@ -255,6 +319,12 @@ pub(crate) fn steps(placement: &Placement) -> impl Iterator<Item = (FileId, Name
     let names = placement.path.split('/').flat_map(|name| Name::new(name.as_bytes()));
     let way = placement.way.windows(2).zip(names);
     way.map(|(pair, name)| (pair[0].dir, name, pair[1].dir))
+}
+
+/// As [`steps`], and then the one into the volume.
+fn steps_to_top(placement: &Placement) -> impl Iterator<Item = (FileId, Name, FileId)> {
+    let top = FileId::root_of(placement.volume);
+    steps(placement).chain(placement.junction.clone().map(|(dir, name)| (dir, name, top)))
 }
 
 /// A count of one link tells `find` that the number of subdirectories is not known.

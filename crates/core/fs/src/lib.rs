@@ -45,7 +45,7 @@ pub use access::permits;
 pub use cache::Cache;
 pub use fetches::Miss;
 pub use volume::Volume;
-pub use volume_admin::{WayStep, WayTarget};
+pub use volume_admin::{WayStep, WayTarget, displaced_file, displaced_name};
 
 /// The greatest size of a file.
 pub const FILE_MAX: u64 = i64::MAX as u64;

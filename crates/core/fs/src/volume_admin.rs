@@ -22,6 +22,8 @@ use crate::transaction::{File, Outcome, Transaction, require};
 /// reserved.
 const VOLUMES_MAX: u32 = VolumeId::RESERVED.0;
 
+const DISPLACED: &str = "EMBERFS-DISPLACED-";
+
 /// A name that the map has on the way to a volume.
 #[derive(Debug)]
 pub struct WayStep {
@@ -147,10 +149,8 @@ impl<A: SharedArea> Transaction<'_, A> {
             if step.spares_pins {
                 self.require_movable(occupant)?;
             }
-            let aside = &match occupant.inode.closed_for() {
-                Some(volume) => displaced_mount_point(volume),
-                None => Name::new(format!("EMBERFS-DISPLACED-{}", occupant.id.0).as_bytes())?,
-            };
+            let own = FileId { volume: self.volume.id, inode: occupant.id };
+            let aside = &displaced_name(occupant.inode.closed_for().map_or(own, FileId::root_of));
             require(self.child(dir, aside)?.is_none(), Errno::EEXIST)?;
             self.detach(dir, occupant);
             self.attach(dir, aside, occupant)?;
@@ -185,7 +185,7 @@ impl<A: SharedArea> Transaction<'_, A> {
     pub fn reopen_removed(&mut self, volume: VolumeId, name: &Name) -> Outcome<Reply> {
         let above = self.volume.junctions().get(&volume).and_then(|it| it.above.first().copied());
         let dir = &self.file(above.ok_or(Errno::ENOENT)?)?;
-        for name in [name, &displaced_mount_point(volume)] {
+        for name in [name, &displaced_name(FileId::root_of(volume))] {
             let covered = self.child(dir, name)?;
             if let Some(covered) = covered.filter(|it| it.inode.closed_for() == Some(volume)) {
                 self.advance(volume, JunctionStage::Reopened);
@@ -270,9 +270,23 @@ impl<A: SharedArea> Transaction<'_, A> {
     }
 }
 
-/// The name that a volume's directory gets if a later volume has its place.
-fn displaced_mount_point(volume: VolumeId) -> Name {
-    Name::new(format!("EMBERFS-DISPLACED-volume-{volume}").as_bytes()).expect("it is short")
+/// The name that a file, or a volume's top, gets if one of another history has its place.
+pub fn displaced_name(file: FileId) -> Name {
+    let text = match file.inode {
+        InodeId::ROOT => format!("{DISPLACED}volume-{}", file.volume),
+        InodeId(number) => format!("{DISPLACED}{number}"),
+    };
+    Name::new(text.as_bytes()).expect("it is short")
+}
+
+/// The file in `dir` whose [`displaced_name`] this would be.
+pub fn displaced_file(dir: FileId, name: &Name) -> Option<FileId> {
+    let rest = str::from_utf8(name.as_bytes().strip_prefix(DISPLACED.as_bytes())?).ok()?;
+    let file = match rest.strip_prefix("volume-") {
+        Some(number) => FileId::root_of(VolumeId(number.parse().ok()?)),
+        None => FileId { inode: InodeId(rest.parse().ok()?), ..dir },
+    };
+    (displaced_name(file) == *name).then_some(file)
 }
 
 /// Whether this is a top directory that no record has changed.

@@ -215,3 +215,51 @@ fn a_volume_gets_its_path_back_from_a_predecessor_that_a_restored_map_has_brough
     let remove = Op::Remove { name: name("ada"), directory: true };
     assert_eq!(call(&mut rig, mail, remove), Err(Errno::EBUSY));
 }
+
+fn look_up(rig: &mut Rig, dir: FileId, text: &str) -> Result<FileId, Errno> {
+    match call(rig, dir, Op::Lookup(name(text)))? {
+        Reply::Found(file, _) => Ok(file),
+        other => panic!("{other:?}"),
+    }
+}
+
+#[test]
+fn a_directory_of_a_lost_history_is_displaced_whichever_entry_a_node_hears_first() {
+    for order in [[0, 1], [1, 0]] {
+        let mut rig = Rig::new();
+        let mail = make_dir(&mut rig, FileId::ROOT, "mail");
+        let lost = FileId { inode: InodeId(77), ..mail };
+        let entries =
+            [entry(&rig, lost), Placement { volume: VolumeId(9000), ..entry(&rig, mail) }];
+        for at in order {
+            assert_eq!(look_up(&mut rig, FileId::ROOT, "EMBERFS-DISPLACED-77"), Err(Errno::ENOENT));
+            rig.tell(D, entries[at].clone());
+            rig.run(Duration::from_millis(10));
+        }
+        assert_eq!(look_up(&mut rig, FileId::ROOT, "mail"), Ok(mail));
+        assert_eq!(look_up(&mut rig, FileId::ROOT, "EMBERFS-DISPLACED-77"), Ok(lost));
+        assert_eq!(look_up(&mut rig, FileId::ROOT, "EMBERFS-DISPLACED-077"), Err(Errno::ENOENT));
+    }
+}
+
+#[test]
+fn of_two_volumes_that_claim_a_name_the_later_keeps_it_and_the_earlier_gets_another() {
+    let dir = |inode| FileId { inode: InodeId(inode), ..FileId::ROOT };
+    let below = |inode| entry(&Rig::new(), dir(inode));
+    let mut on_top = Placement { path: "/mail".into(), ..below(7) };
+    on_top.junction = Some((FileId::ROOT, name("mail")));
+    on_top.way.pop();
+    for (earlier, later, displaced) in [
+        (below(7), below(8), "/EMBERFS-DISPLACED-7/ada"),
+        (below(7), below(7), "/mail/EMBERFS-DISPLACED-volume-1"),
+        (below(7), on_top.clone(), "/EMBERFS-DISPLACED-7/ada"),
+        (on_top, below(8), "/EMBERFS-DISPLACED-volume-1"),
+    ] {
+        let later = Placement { volume: VolumeId(9000), ..later };
+        for mut map in [[earlier.clone(), later.clone()], [later.clone(), earlier]] {
+            emberfs_engine::resolve_paths(&mut map);
+            map.sort_by_key(|it| it.volume);
+            assert_eq!(map.map(|it| it.path), [displaced, &later.path]);
+        }
+    }
+}
