@@ -95,7 +95,7 @@ impl Status {
             );
             found.insert((Health::Unavailable, what), Vec::new());
         }
-        for copy in &self.engine.replication.volumes {
+        for copy in self.engine.replication.volumes.iter().filter(|copy| !copy.left_over) {
             let outage = copy.waiting_for.iter().map(|cause| self.outage(copy, cause));
             let lost = copy.unrepairable.iter().map(|_| UNREPAIRABLE.into());
             let outage = outage.chain(lost).map(|what| (Health::Unavailable, what));
@@ -104,11 +104,7 @@ impl Status {
                 found.entry(problem).or_default().push(copy.volume);
             }
         }
-        for entry in self.placements.iter().filter(|it| it.path.contains("/EMBERFS-DISPLACED-")) {
-            let what = "The volume is from before an accepted loss, and a later one has taken its path. \
-                        Move its files to where they belong, and run `emberfs volume remove` on it.";
-            found.entry((Health::Degraded, what.into())).or_default().push(entry.volume);
-        }
+        self.add_remnants(&mut found);
         for &volume in &self.engine.undecodable {
             let what = "This release cannot decode the volume's metadata, so it is not served. Keep its \
                         copies, and install a release that can.";
@@ -162,6 +158,23 @@ impl Status {
             volumes,
         };
         found.into_iter().rev().map(problem).collect()
+    }
+
+    /// Adds the volumes and copies that have returned from a history which the cluster has lost.
+    fn add_remnants(&self, found: &mut BTreeMap<(Health, String), Vec<VolumeId>>) {
+        for entry in self.placements.iter().filter(|it| it.path.contains("/EMBERFS-DISPLACED-")) {
+            let what = "The volume is from before an accepted loss, and a later one has taken its path. \
+                        Move its files to where they belong, and run `emberfs volume remove` on it.";
+            found.entry((Health::Degraded, what.into())).or_default().push(entry.volume);
+        }
+        for copy in self.engine.replication.volumes.iter().filter(|copy| copy.left_over) {
+            let what = format!(
+                "This node keeps an unused copy of volume {}, which was removed while the map lacked \
+                 it. To free its space, drain this node and empty its disk.",
+                copy.volume
+            );
+            found.insert((Health::Degraded, what), Vec::new());
+        }
     }
 
     /// How bad the worst problem is.

@@ -1,8 +1,7 @@
 #!/usr/bin/env python3
 """A volume that was removed while a restored map lacked it came back with a later restore, and hid a confirmed write.
 
-That order has no nonce, so it does not erase the copies that return. The command must be run again, as `status` says.
-With `once` as a third argument there is no second restore, and the command is not run again, so the copies stay.
+With `once` as a third argument there is no second restore, and the command is not run again. The copies that return must still be erased.
 Control: with `control`, the map has the volume when it is removed.
 """
 from rig import *

@@ -201,13 +201,13 @@ impl Create {
             );
         }
         let number = known.number(cluster, dir.volume)?;
-        let volume = self.cover(cluster, dir, number)?;
+        let (volume, nonce) = self.cover(cluster, dir, number)?;
         let (way, ownership) = pinned_way_to(cluster, &inside, dir, volume, volume == number)?;
         let junction = way.last().map(|parent| (parent.dir, name));
         let (path, primary) = (inside, copies[0]);
         let mut placement =
             Placement { volume, path, junction, way, primary, copies, ..Placement::default() };
-        placement.nonce = Some(rand::random());
+        placement.nonce = Some(nonce);
         // This loses only to an attempt at the same volume that seemed to fail.
         if !with_retries(|| cluster.map.create(&placement))? {
             placement = cluster.placement(volume)?;
@@ -217,18 +217,18 @@ impl Create {
         Ok(Some((ownership, placement)))
     }
 
-    /// Closes the directory that a volume is to cover, and returns that volume: `number`, or the one
-    /// whose creation is resumed. Of two who race for one path, only one closes it.
-    fn cover(&self, cluster: &Cluster, dir: FileId, number: VolumeId) -> Result<VolumeId> {
-        let owner = match cluster.administer(dir, AdminOp::Cover(number))? {
-            Ok(Reply::Found(_, closed)) => closed.closed_for().context("it has not been closed")?,
+    /// Closes the directory that a volume is to cover, and returns that volume with its nonce: `number`,
+    /// or the one whose creation is resumed. Of two who race for one path, only one closes it.
+    fn cover(&self, cluster: &Cluster, dir: FileId, number: VolumeId) -> Result<(VolumeId, u64)> {
+        let (owner, nonce) = match cluster.administer(dir, AdminOp::Cover(number))? {
+            Ok(Reply::Found(_, closed)) => covering(&closed).context("it has not been closed")?,
             Err(Errno::ENOTEMPTY) => {
                 bail!("it is not empty; choose a new directory, and copy into it")
             }
             other => bail!("cannot check that it is empty ({other:?}); try again"),
         };
         if owner == number {
-            return Ok(owner);
+            return Ok((owner, nonce));
         }
         let junction = cluster.junction(dir.volume, owner)?;
         if junction.is_some_and(|it| it.stage == JunctionStage::Creating) {
@@ -237,7 +237,7 @@ impl Create {
                 "An earlier command has closed a directory for volume {owner}, so `rmdir` refuses it. \
                  Finishing that volume."
             );
-            return Ok(owner);
+            return Ok((owner, nonce));
         }
         match with_retries(|| cluster.map.read(owner))? {
             Some(found) if found.is_removed() => {
@@ -274,6 +274,14 @@ impl Create {
         );
         Ok(copies)
     }
+}
+
+/// The volume that a directory is closed for, and its nonce. That is the time of closing in nanoseconds,
+/// so that a removal can name it even if the map has lost the volume.
+pub(super) fn covering(dir: &emberfs_types::Inode) -> Option<(VolumeId, u64)> {
+    let Timestamp { seconds, nanos } = dir.ctime;
+    let nonce = seconds.cast_unsigned().wrapping_mul(1_000_000_000).wrapping_add(nanos.into());
+    Some((dir.closed_for()?, nonce))
 }
 
 /// As [`Create::register`], for a volume that is in the map already.

@@ -19,6 +19,7 @@ use emberfs_types::{
 };
 
 use super::batch::Batch;
+use super::create::covering;
 use crate::cluster::{Cluster, wait_for, with_retries};
 use crate::presence::absent;
 use crate::{backup, list, undelete};
@@ -74,6 +75,7 @@ impl Remove {
             ensure!(below.is_none(), "{failure}: it has volumes inside; remove those first");
             let listed = volumes.remove(&inside);
             let unlisted = if listed.is_none() { closed_for(cluster, &inside) } else { None };
+            let unlisted = unlisted.map(|(volume, _)| volume);
             let Some(volume) = listed.or(unlisted).or(removed.get(&inside).copied()) else {
                 bail!("{failure}: it is not the top directory of a volume");
             };
@@ -259,12 +261,12 @@ fn require_minority(copies: &[NodeId], silent: &BTreeSet<NodeId>) -> Result<()> 
     Ok(())
 }
 
-/// The volume for which the directory at this path is closed, if no volume covers it.
-fn closed_for(cluster: &Cluster, inside: &str) -> Option<VolumeId> {
+/// The volume for which the directory at this path is closed, and its nonce, if no volume covers it.
+fn closed_for(cluster: &Cluster, inside: &str) -> Option<(VolumeId, u64)> {
     let dir = FileId::from_number(fs::symlink_metadata(cluster.path(inside)).ok()?.ino());
     // No directory is closed for the root volume, so this only reads.
     match cluster.administer(dir, AdminOp::Reopen(VolumeId::ROOT)) {
-        Ok(Ok(Reply::Found(_, found))) => found.closed_for(),
+        Ok(Ok(Reply::Found(_, found))) => covering(&found),
         _ => None,
     }
 }
@@ -273,8 +275,14 @@ fn closed_for(cluster: &Cluster, inside: &str) -> Option<VolumeId> {
 /// entry gets one, so that a write of its creation that is still on its way cannot succeed.
 fn remove_from_map(cluster: &Cluster, inside: &str, volume: VolumeId) -> Result<()> {
     if with_retries(|| cluster.map.read(volume))?.is_none() {
-        let entry =
-            Placement { volume, path: inside.into(), epoch: Epoch(1), ..Placement::default() };
+        let nonce = closed_for(cluster, inside).filter(|it| it.0 == volume).map(|it| it.1);
+        let entry = Placement {
+            volume,
+            path: inside.into(),
+            epoch: Epoch(1),
+            nonce,
+            ..Placement::default()
+        };
         with_retries(|| cluster.map.create(&entry))?;
     }
     cluster.update(cluster.placement(volume)?, |old| {

@@ -34,6 +34,7 @@ pub(crate) struct Removal {
     /// The epoch of the entry that showed the removal, if the node has had no order.
     seen_in: Option<Epoch>,
     /// Whether the order came while the map lacked the volume, which may therefore have any nonce.
+    /// `nonce` is then the one that its directory gave, and only a copy with that one is erased.
     #[serde(default)]
     is_unlisted: bool,
 }
@@ -127,6 +128,10 @@ impl Removals {
         self.lock().all.get(&volume).filter(|it| it.seen_in.is_none())?.nonce
     }
 
+    pub fn is_unlisted(&self, volume: VolumeId) -> bool {
+        self.lock().all.get(&volume).is_some_and(|it| it.is_unlisted)
+    }
+
     pub fn is_revival(&self, entry: &Placement) -> bool {
         let is_ordered = |it: &Removal| it.seen_in.is_none() && it.replacing(entry).is_some();
         self.lock().all.get(&entry.volume).is_some_and(is_ordered)
@@ -143,9 +148,9 @@ impl Removals {
         };
         if known.is_none_or(is_news) {
             let is_unlisted = path.is_none() && nonce.is_none();
-            let seen =
-                state.all.get(&volume).filter(|_| is_unlisted).and_then(|it| it.path.clone());
-            let path = path.or(seen.filter(|it| !it.is_empty()));
+            let seen = state.all.get(&volume).filter(|_| is_unlisted);
+            let path = path.or_else(|| seen?.path.clone().filter(|it| !it.is_empty()));
+            let nonce = nonce.or_else(|| seen?.nonce);
             self.add(&mut state, Removal { volume, path, nonce, seen_in: None, is_unlisted });
         }
         state.unsaved[state.failed..].iter().all(|it| it.volume != volume)
@@ -168,7 +173,8 @@ impl Removals {
         {
             // The command writes this entry after the order. Its path narrows what the order can match.
             let is_unlisted = entry.junction.is_none() || entry.nonce.is_some();
-            let order = Removal { path: Some(entry.path.clone()), is_unlisted, ..order.clone() };
+            let (path, nonce) = (Some(entry.path.clone()), entry.nonce);
+            let order = Removal { path, nonce, is_unlisted, ..order.clone() };
             self.add(&mut state, order);
         }
     }
@@ -295,6 +301,21 @@ mod tests {
                 |path| removals.is_revival(&Placement { nonce: Some(7), ..live(1, path, 4) });
             assert!(is_revival("/a") && !is_revival("/another"));
             assert_eq!(removals.ordered_nonce(VolumeId(1)), None, "it could erase a later volume");
+        }
+    }
+
+    #[test]
+    fn an_order_for_a_volume_that_the_map_lacks_is_repeated_with_the_nonce_of_its_directory() {
+        for is_order_first in [true, false] {
+            let removals = Removals::default();
+            if is_order_first {
+                removals.keep_order(VolumeId(1), None, None);
+            }
+            let with_nonce = |nonce| Placement { nonce: Some(nonce), ..live(1, "/a", 1) };
+            removals.keep_seen(&Placement { copies: Vec::new(), ..with_nonce(7) });
+            removals.keep_order(VolumeId(1), None, None);
+            assert_eq!(removals.ordered_nonce(VolumeId(1)), Some(7));
+            assert!(removals.is_revival(&with_nonce(8)), "release 0.3 drew nonces at random");
         }
     }
 

@@ -225,6 +225,11 @@ impl Service {
         self.shared.known.removals.ordered_nonce(volume)
     }
 
+    /// Whether this node had the order to remove a volume while the map lacked it.
+    pub fn was_removed_unlisted(&self, volume: VolumeId) -> bool {
+        self.shared.known.removals.is_unlisted(volume)
+    }
+
     /// Whether this node has ever had the order to remove a volume.
     pub fn has_removal_order(&self, volume: VolumeId) -> bool {
         self.shared.known.removals.has_order(volume)

@@ -123,7 +123,9 @@ impl Coordinator {
         let (sent, confirmed) = self.volumes.orders.entry(volume).or_default();
         *sent = now();
         nodes.retain(|node| !confirmed.contains(node));
+        // The nonce that a directory gave may not be the volume's, which must still take the order.
         let nonce = self.volumes.nonces.get(&volume).copied();
+        let nonce = nonce.filter(|_| !self.map.was_removed_unlisted(volume));
         for &node in &nodes {
             self.send(node, Control::Remove(volume, nonce));
         }
@@ -163,7 +165,7 @@ impl Coordinator {
     /// Asks this node's group for the orders behind the removals that only the map shows. A node that was
     /// forgotten has had none, and would otherwise take the entry for forged and revive the volume.
     pub(super) fn ask_for_orders(&self, copies: &[VolumeStatus]) {
-        for copy in copies.iter().filter(|it| it.falsely_removed).take(ASKED_MAX) {
+        for copy in copies.iter().filter(|it| it.falsely_removed || it.left_over).take(ASKED_MAX) {
             for node in self.members.expected_beside(self.about.config.node) {
                 self.send(node, Control::WantsRemoval(copy.volume));
             }
