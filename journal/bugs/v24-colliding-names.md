@@ -45,3 +45,18 @@ on two nodes, with and without the library, and `rm -r` then removed the directo
 A keyed hash would mend only new volumes. Instead, the mount and the library now give the earlier of two colliding names the offset just below
 their cookie (`with_dots`). A listing that goes on from there asks for greater cookies, gets both names, and drops the one that it has passed.
 Nothing stored or sent changes, and case V24b passes. If the later name is removed while a reader stands between the two, the earlier is listed twice.
+
+## An offset that no removal changes
+
+That repetition had one cause: what an offset meant depended on which other names existed. We had judged it incurable, because 63 bits cannot also say whether the other name is still there.
+They need not. Whether a reader has passed a name now depends only on its offset and that name. Within 16,384 below the name's cookie, a second hash of the two decides.
+The node searches that range for an offset which has passed exactly the names so far (`types/src/offsets.rs`). A name without neighbours keeps its cookie.
+
+| option | verdict |
+| --- | --- |
+| Remember the displaced names that each reader was given. | A restart forgets them, and the mount and the library would have to share them. |
+| Put a tag of the name into the offset. | Another name can be chosen to have that offset as its cookie, which would hide a file. |
+| Search for an offset that separates the names. | Chosen. For `k` names with one cookie, one offset in 2^k does. |
+
+Ten or more such names may find none, and then share an offset, as all did at first. Finding ten costs about 2^46 hashes. A primary of 0.3 may end a page just before a near name, which can then be missed.
+A seeded test removes each of six crowded names at each moment of a listing.

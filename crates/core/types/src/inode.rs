@@ -6,7 +6,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use siphasher::sip::SipHasher13;
 
-use crate::{Errno, InodeId, SessionId, Timestamp, VolumeId};
+use crate::{Cookie, Errno, InodeId, SessionId, Timestamp, VolumeId};
 
 /// The type of a file.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -223,31 +223,6 @@ impl fmt::Debug for Name {
     }
 }
 
-/// A place in a directory's listing, which is ordered by cookie and then by name.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct Cookie(pub u64);
-
-impl Cookie {
-    /// Before everything.
-    pub const START: Self = Self(0);
-    /// Kept for `.`.
-    pub const DOT: Self = Self(1);
-    /// Kept for `..`.
-    pub const DOT_DOT: Self = Self(2);
-    /// The most names by which a page exceeds its limit.
-    const EXCESS_MAX: usize = 64;
-
-    /// Whether a page of `limit` names takes one more, which has the cookie that `next` gives. A full page
-    /// takes those at or just after its last cookie, since [offsets](with_dots) depend on them.
-    pub fn fits(page: &[(Name, Entry)], limit: usize, next: impl FnOnce() -> Self) -> bool {
-        page.len() < limit
-            || (page.len() - limit < Self::EXCESS_MAX
-                && page.last().is_some_and(|(last, _)| {
-                    next().0.abs_diff(last.cookie().0) <= Self::EXCESS_MAX as u64
-                }))
-    }
-}
-
 /// What a name in a directory leads to.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Entry {
@@ -255,35 +230,4 @@ pub struct Entry {
     pub inode: InodeId,
     /// Its type, so that a listing need not read the inode.
     pub kind: Kind,
-}
-
-/// A page of a directory as `readdir` shows it: `.` and `..` if they follow `after`, and then `entries`.
-///
-/// Each name has an *offset* of its own, after which a reader can go on. That is its cookie, unless it
-/// shares that with a later name: then it is *displaced* to just before that name's offset. The page ends
-/// before displaced names unless it begins with them, so that most readers take them together.
-pub fn with_dots(
-    dir: InodeId,
-    parent: InodeId,
-    after: Cookie,
-    entries: &[(Name, Entry)],
-) -> impl Iterator<Item = (&[u8], Cookie, Entry)> {
-    let directory = |inode| Entry { inode, kind: Kind::Directory };
-    let dots = [
-        (&b"."[..], Cookie::DOT, directory(dir)),
-        (&b".."[..], Cookie::DOT_DOT, directory(parent)),
-    ];
-    let dots = dots.into_iter().filter(move |&(_, cookie, _)| cookie > after);
-    let (mut names, mut next) = (Vec::with_capacity(entries.len()), u64::MAX);
-    for (name, entry) in entries.iter().rev() {
-        let cookie = name.cookie();
-        next = cookie.0.min(next.saturating_sub(1));
-        names.push(((name.as_bytes(), Cookie(next), *entry), next < cookie.0));
-    }
-    let names = names.into_iter().rev().filter(move |&((_, offset, _), _)| offset > after);
-    let mut has_others = false;
-    dots.map(|dot| (dot, false)).chain(names).map_while(move |(item, is_displaced)| {
-        has_others |= !is_displaced;
-        (!is_displaced || !has_others).then_some(item)
-    })
 }
