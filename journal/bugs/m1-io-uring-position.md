@@ -37,3 +37,12 @@ of its name in `/proc`, and each with `O_NONBLOCK` an inspection.
 ## Attack
 
 A second engineer found that `select` and `poll` still work, and confirmed their cost: beside a paused daemon, a `select` outlasts its timeout. What remains has no expected-failure test, because Linux 7.3 does not have the fault.
+
+## Linked requests
+
+Requiring the right to trace, refusing callers outside the pid namespace and retiring 0.2 left one case: a linked request on a descriptor with `O_NONBLOCK`. Its submitter makes it on the way out of
+some other system call, which the inspection took for an unknown caller and allowed. Such a descriptor's read or write is now refused unless the thread is in a call that reads or writes a file.
+The test is `a_linked_call_of_io_uring_is_refused_in_the_middle_of_another_system_call`. It costs such a call a second look into `/proc`.
+
+If that other call is itself a read or write of a file, `/proc` shows the same before its end as after it, and the request has no field that differs. That is now a limit.
+To refuse every call with `O_NONBLOCK` would stop `tar` and `grep`, which open files so.

@@ -18,7 +18,8 @@ On other kernels:
 | Refuse only from a writable descriptor that another thread, the parent or a child can use. | Chosen. |
 
 The error is `EINVAL`, or `EPERM` on a mount with `mappings`. The library's transfers are not affected, nor is a descriptor that has `O_DIRECT` already.
-A copy in an unrelated process, or under another number, is not seen, since that would take a search of every process.
+At first a copy in an unrelated process was not seen. The gate now searches every process (case M5fb), which only the first transfer from a writable descriptor in a process of one thread needs.
+No search finds a copy that is on its way through a socket. To refuse all writable descriptors would close that too, but would fail every script that sends its own temporary file.
 
 The cost is real: fsx sends from its writable descriptor beside a second thread, and waits for ever if that fails. On the bare mount it now runs without
 `sendfile`, and a seeded test with a descriptor for reading takes over that part.

@@ -1,10 +1,11 @@
 #!/usr/bin/python3 -B
-"""gate-undoes-a-flag.py BINARIES NEW_SCRATCH_DIRECTORY
+"""gate-undoes-a-flag.py BINARIES NEW_SCRATCH_DIRECTORY [unrelated]
 
 On the bare mount, one thread makes the first `sendfile` from a descriptor while another sets `O_APPEND` on it.
 The flag must stay set. So that the two always meet, the second thread traces the invalidator, and sets its flag
-just as the gate is about to set flags of its own."""
-import os, subprocess
+just as the gate is about to set flags of its own. With `unrelated` the sender is a process of one thread, whose parent
+does not have the descriptor."""
+import os, subprocess, sys
 from small_cluster import *
 
 PROGRAM = r'''
@@ -18,9 +19,20 @@ PROGRAM = r'''
 #include <sys/syscall.h>
 #include <sys/wait.h>
 #include <unistd.h>
-int fd; _Atomic int done;
+int fd, is_unrelated; _Atomic int done;
 void *send_it(void *unused) {
-    sendfile(open("/dev/null", O_WRONLY), fd, &(off_t){0}, 6);
+    int sink = open("/dev/null", O_WRONLY), ended[2], closed[2];
+    char byte;
+    if (pipe(ended)) abort();
+    if (!is_unrelated) {
+        sendfile(sink, fd, &(off_t){0}, 6);
+    } else if (!fork()) {
+        if (pipe(closed)) abort();
+        if (fork()) close(fd), close(closed[1]), wait(0);
+        else if (!close(closed[1]) && !read(closed[0], &byte, 1)) sendfile(sink, fd, &(off_t){0}, 6);
+        _exit(0);
+    }
+    if (close(ended[1]) || read(ended[0], &byte, 1)) abort();
     done = 1;
     return 0;
 }
@@ -56,7 +68,7 @@ void *set_flag(void *threads) {
 int main(int count, char **arguments) {
     pthread_t thread;
     void *error;
-    fd = atoi(arguments[1]);
+    fd = atoi(arguments[1]), is_unrelated = count > 3;
     return pthread_create(&thread, 0, set_flag, arguments[2]) || pthread_join(thread, &error) || error;
 }'''
 
@@ -67,7 +79,7 @@ def case():
     subprocess.run(["cc", "-O1", "-pthread", "-xc", "-o", program, "-"], input=PROGRAM.encode(), check=True)
     file = os.open(cluster.mount(2) + "/file", os.O_RDWR | os.O_CREAT)
     os.pwrite(file, b"first\n", 0), os.fsync(file)
-    subprocess.run([program, str(file), f"/proc/{cluster.pids(2)['invalidator']}/task"], pass_fds=[file], check=True)
+    subprocess.run([program, str(file), f"/proc/{cluster.pids(2)['invalidator']}/task", *sys.argv[3:]], pass_fds=[file], check=True)
     os.write(file, b"later\n"), os.fsync(file)
     held = os.pread(file, 100, 0)
     return held != b"first\nlater\n" and f"a write overwrote an fsynced record, and the file holds {held}"

@@ -3,9 +3,10 @@
 #![allow(unsafe_code)]
 
 use std::fs::{self, File};
-use std::io::{self, IoSlice};
+use std::io::{self, IoSlice, Write};
 use std::os::fd::{AsRawFd, FromRawFd};
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::os::unix::net::UnixStream;
 use std::process::Command;
 use std::time::Duration;
 use std::{ptr, thread};
@@ -33,27 +34,53 @@ fn uring(
     (bytes, len): (*const u8, u32),
     offset: u64,
 ) -> io::Result<usize> {
-    let mut layout = [0u32; 30];
+    let entry = [
+        head(file, operation),
+        offset,
+        bytes as u64,
+        u64::from(len) | u64::from(flags.cast_unsigned()) << 32,
+    ];
+    submit_chain(&[entry], || ())
+}
+
+/// The first word of a submission.
+fn head(file: &impl AsRawFd, operation: u8) -> u64 {
+    u64::from(operation) | u64::from(file.as_raw_fd().cast_unsigned()) << 32
+}
+
+/// Submits one or two calls, runs `meanwhile`, and gives the result of the last to complete.
+fn submit_chain(chain: &[[u64; 4]], meanwhile: impl FnOnce()) -> io::Result<usize> {
+    let (mut layout, count) = ([0u32; 30], chain.len());
     // SAFETY: the kernel fills in `layout`, which has the size of `io_uring_params`.
-    let ring = unsafe { libc::syscall(libc::SYS_io_uring_setup, 1, &raw mut layout) };
+    let ring = unsafe { libc::syscall(libc::SYS_io_uring_setup, 2, &raw mut layout) };
     assert!(ring >= 0, "{}", io::Error::last_os_error());
     // SAFETY: the descriptor is new.
     let ring = unsafe { File::from_raw_fd(ring as i32) };
     let map = |offset, len| MmapOptions::new().offset(offset).len(len).map_raw(&ring).unwrap();
-    let (queues, entries) = (map(0, 4096), map(0x1000_0000, 64));
-    let head = u64::from(operation) | u64::from(file.as_raw_fd().cast_unsigned()) << 32;
-    let entry =
-        [head, offset, bytes as u64, u64::from(len) | u64::from(flags.cast_unsigned()) << 32];
+    let (queues, entries) = (map(0, 4096), map(0x1000_0000, 128));
     // SAFETY: the offsets of the tail and of the completions come from the kernel, and the buffer
     // outlives the call, which is waited for.
     let result = unsafe {
-        entries.as_mut_ptr().cast::<[u64; 4]>().write_unaligned(entry);
-        queues.as_mut_ptr().add(layout[11] as usize).write_volatile(1);
-        assert_eq!(
-            libc::syscall(libc::SYS_io_uring_enter, ring.as_raw_fd(), 1, 1, 1, 0usize, 0usize),
-            1
-        );
-        queues.as_ptr().add(layout[25] as usize + 8).cast::<i32>().read_unaligned()
+        for (index, &entry) in chain.iter().enumerate() {
+            entries.as_mut_ptr().add(64 * index).cast::<[u64; 4]>().write_unaligned(entry);
+            queues.as_mut_ptr().add(layout[16] as usize + 4 * index).write(index as u8);
+        }
+        queues.as_mut_ptr().add(layout[11] as usize).write_volatile(count as u8);
+        let enter = |submitted: usize, awaited: usize| {
+            libc::syscall(
+                libc::SYS_io_uring_enter,
+                ring.as_raw_fd(),
+                submitted,
+                awaited,
+                1,
+                0usize,
+                0usize,
+            )
+        };
+        assert_eq!(usize::try_from(enter(count, 0)), Ok(count));
+        meanwhile();
+        assert_eq!(enter(0, count), 0);
+        queues.as_ptr().add(layout[25] as usize + 16 * count - 8).cast::<i32>().read_unaligned()
     };
     usize::try_from(result).map_err(|_| io::Error::from_raw_os_error(-result))
 }
@@ -108,6 +135,32 @@ fn io_uring_is_refused_and_poll_still_finds_a_file_ready() {
             assert_eq!(poll(&mut [PollFd::new(&file, events)], None), Ok(1));
         }
     }
+}
+
+/// The second call is made by the submitter's thread, as that returns from `write` or `send` on a socket.
+#[test]
+fn a_linked_call_of_io_uring_is_refused_in_the_middle_of_another_system_call() {
+    const LINKED: u64 = 4 << 8;
+    let cluster = cluster(3);
+    let mut options = File::options();
+    let options = options.read(true).write(true).custom_flags(libc::O_NONBLOCK);
+    let file = options.open(cluster.mount(1).join("inbox")).unwrap();
+    let (near, far) = UnixStream::pair().unwrap();
+    let wakers: [&dyn Fn() -> usize; 2] =
+        [&|| rustix::io::write(&far, b"!").unwrap(), &|| (&far).write(b"!").unwrap()];
+    for (operation, wake) in
+        [URING_READ, URING_WRITE].into_iter().flat_map(|it| wakers.map(|wake| (it, wake)))
+    {
+        let mut bytes = [b'?'; 100];
+        let address = bytes.as_mut_ptr() as u64;
+        let chain = [
+            [head(&near, URING_READ) | LINKED, POSITION, address, 1],
+            [head(&file, operation), POSITION, address, 100],
+        ];
+        let result = submit_chain(&chain, || assert_eq!(wake(), 1));
+        assert_eq!(result.unwrap_err().raw_os_error(), Some(libc::EOPNOTSUPP));
+    }
+    assert_eq!(read(&file).unwrap(), "saved");
 }
 
 #[test]

@@ -98,7 +98,23 @@ pub fn is_judged_by_kernel(tid: u32, is_lookup: bool) -> bool {
 pub const READS: [libc::c_long; 5] =
     [libc::SYS_read, libc::SYS_pread64, libc::SYS_readv, libc::SYS_preadv, libc::SYS_preadv2];
 
-/// Whether a thread is known to be in one of those.
+/// The same calls of a 32-bit x86 program.
+pub const READS_32: &[libc::c_long] =
+    if cfg!(target_arch = "x86_64") { &[3, 145, 180, 333, 378] } else { &[] };
+
+const RENAMES: &[libc::c_long] = &[
+    libc::SYS_renameat,
+    libc::SYS_renameat2,
+    #[cfg(target_arch = "x86_64")]
+    libc::SYS_rename,
+];
+
+/// Whether a thread is asleep in a rename.
+pub fn is_renaming(tid: u32) -> bool {
+    registers(tid).and_then(|it| it.0).is_some_and(|number| RENAMES.contains(&number))
+}
+
+/// Whether a thread is known to be in one of the [`READS`].
 pub fn is_plain_read(tid: u32) -> bool {
     registers(tid).and_then(|it| it.0).is_some_and(|number| READS.contains(&number))
 }
@@ -133,6 +149,28 @@ pub fn inspect(tid: u32) -> Option<Syscall> {
         (Some(number), _) if SPLICES.contains(&number) => Syscall::Splice,
         _ => Syscall::Unknown,
     })
+}
+
+/// Whether a thread's read or write cannot come from its own system call, if it is in one. `io_uring` makes a
+/// linked call as its submitter next leaves the kernel, and interrupts any wait of that thread to do so.
+pub fn is_interrupted_by_uring(tid: u32) -> bool {
+    /// A 32-bit x86 program's `pwritev2`, transfers and `io_submit`.
+    const OTHERS_32: &[libc::c_long] =
+        if cfg!(target_arch = "x86_64") { &[379, 187, 239, 313, 377, 248] } else { &[] };
+
+    let Some((Some(number), registers)) = registers(tid) else { return false };
+    let is_among = |lists: &[&[libc::c_long]]| lists.iter().any(|it| it.contains(&number));
+    match registers[..] {
+        [.., 0, 0] => false,
+        // Pipes, sockets and their like have no path.
+        [fd, ..] if is_among(&[&READS, &[libc::SYS_write, libc::SYS_writev]]) => {
+            fs::read_link(format!("/proc/{tid}/fd/{fd}")).is_ok_and(|it| it.is_relative())
+        }
+        _ => {
+            let others = &[libc::SYS_pwritev2, libc::SYS_io_submit];
+            !is_among(&[PLAIN, SPLICES, others, PLAIN_32, READS_32, OTHERS_32])
+        }
+    }
 }
 
 fn name_of(tid: u32) -> Vec<u8> {

@@ -13,13 +13,13 @@ use std::sync::{Mutex, mpsc};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
-use emberfs_host::{ancestors, now};
+use emberfs_host::now;
 use emberfs_types::Errno;
 use rustix::fs::{AtFlags, OFlags, Statx, StatxFlags, fcntl_getfl, fcntl_setfl, statx};
 use rustix::process::{PidfdFlags, PidfdGetfdFlags, pidfd_getfd, pidfd_open};
 
 use super::rounds::Rounds;
-use crate::page_cache::inspection::{self, READS};
+use crate::page_cache::inspection::{self, READS, READS_32};
 use crate::sys;
 
 /// How many threads may be looking into one user's processes. The lower limit applies once twice the
@@ -114,7 +114,7 @@ pub(super) fn reading(tid: u32, rounds: &Rounds) -> Option<Reading> {
     Some(match registers[..] {
         // A thread of the kernel has no stack or program, and shows the call that started it.
         [.., 0, 0] => Reading::Other,
-        _ if READS.into_iter().any(|read| is(read, &[3, 145, 180, 333, 378])) => Reading::Plain,
+        _ if READS.contains(&number) || READS_32.contains(&number) => Reading::Plain,
         [_, source, _, len, ..] if is(libc::SYS_sendfile, &[187, 239]) => {
             Reading::Send(source as RawFd, len)
         }
@@ -180,21 +180,23 @@ fn flags_of(tid: u32, source: RawFd) -> Option<i32> {
     i32::from_str_radix(info.lines().find_map(|line| line.strip_prefix("flags:"))?.trim(), 8).ok()
 }
 
-/// Whether a waiting thread's descriptor can be used by another thread, or by its parent or a
-/// child. Nothing but a search of every process would show other copies.
+/// Whether a waiting thread's descriptor can be used by another thread or process. Any process may have
+/// been sent a copy, so all are searched.
 fn is_shared(tid: u32, source: RawFd) -> bool {
     if fs::read_dir(format!("/proc/{tid}/task")).map_or(true, |mut it| it.nth(1).is_some()) {
         return true;
     }
-    let children =
-        fs::read_to_string(format!("/proc/{tid}/task/{tid}/children")).unwrap_or_default();
-    let parent = ancestors(tid).and_then(|all| all.first().copied());
     let own = (tid, source.cast_unsigned());
-    children.split(' ').flat_map(str::parse).chain(parent).any(|relative: u32| {
-        let entries = fs::read_dir(format!("/proc/{relative}/fd")).into_iter().flatten().flatten();
-        let mut numbers = entries.filter_map(|it| it.file_name().to_str()?.parse().ok());
-        numbers.any(|fd| sys::is_same_open_file(own, (relative, fd)).unwrap_or(false))
-    })
+    let has_copy = |pid| {
+        let mut descriptors = numbers_in(&format!("/proc/{pid}/fd")).into_iter().flatten();
+        descriptors.any(|fd| sys::is_same_open_file(own, (pid, fd)).unwrap_or(false))
+    };
+    numbers_in("/proc").is_none_or(|mut all| all.any(|pid| pid != tid && has_copy(pid)))
+}
+
+fn numbers_in(directory: &str) -> Option<impl Iterator<Item = u32> + use<>> {
+    let entries = fs::read_dir(directory).ok()?.map_while(Result::ok);
+    Some(entries.filter_map(|it| it.file_name().to_str()?.parse().ok()))
 }
 
 fn borrow(tid: u32, source: RawFd) -> Option<OwnedFd> {

@@ -55,6 +55,8 @@ pub struct Tracked {
     purpose: Purpose,
     /// Since when the call has been waiting for its caller to be inspected, if it is.
     inspecting: Option<Instant>,
+    /// It reads or writes through a descriptor with `O_NONBLOCK`.
+    is_nonblocking: bool,
     /// The file whose size the kernel will take from the reply, whatever it has heard since.
     resizes: Option<FileId>,
     /// The mode and owner in its answer, if the kernel had yet to keep them.
@@ -139,6 +141,7 @@ impl Tracked {
             only_asks: false,
             purpose,
             inspecting: None,
+            is_nonblocking: false,
             resizes: None,
             awaited_rights: None,
         }
@@ -158,6 +161,7 @@ impl Tracked {
             only_asks: false,
             purpose,
             inspecting: None,
+            is_nonblocking: false,
             resizes: None,
             awaited_rights: None,
         }
@@ -198,7 +202,8 @@ impl PageCache {
             return Err(Errno::EOPNOTSUPP);
         }
         // With this flag io_uring makes its calls in the submitter's thread, without a probe.
-        let mut is_suspect = direct.is_some_and(|io| io.flags & libc::O_NONBLOCK != 0);
+        let is_nonblocking = direct.is_some_and(|io| io.flags & libc::O_NONBLOCK != 0);
+        let mut is_suspect = is_nonblocking;
         let is_lookup_directory =
             |name: &Name| file == FileId::ROOT && name.as_bytes() == LOOKUP_DIRECTORY.as_bytes();
         let (role, purpose) = match (&call.op, io) {
@@ -306,6 +311,7 @@ impl PageCache {
             only_asks: false,
             purpose,
             inspecting,
+            is_nonblocking,
             resizes,
             awaited_rights: None,
         })
@@ -395,6 +401,9 @@ impl PageCache {
             }
             self.tracker.track(file, true);
             return Next::Call(call);
+        }
+        if request.is_nonblocking && inspection::is_interrupted_by_uring(request.tid) {
+            return Next::Reply(Err(Errno::EOPNOTSUPP));
         }
         request.role = PageCacheRole::Uncached;
         match (&request.purpose, &mut call.op, syscall) {
