@@ -89,3 +89,20 @@ Two changes whose cancellations both go unanswered still take 4.6 s and 0.45 s, 
 
 This probably does not explain the audit's renames of 5.3 s, which succeeded. A later run showed another cause. Two renames had waited 3 s for a takeover, and then queued for the lock behind a younger
 one, which had its own deadline for a second fault. They wait in the kernel, where we cannot end their wait. Row Y6 has what remains, with two tests.
+
+## Two renames under two faults (Y6)
+
+A change that has only its least wait now gives its cancellation 50 ms instead of 200, so two lost cancellations end within 4.9 s.
+
+| for the rename behind a younger one | verdict |
+| --- | --- |
+| Give every lookup the deadline of a thread that has vanished after a late reply. | No. Most such threads have simply finished. The younger request may also have come first. |
+| Ask `/proc` whether a thread with a late reply is renaming. At its deadline, abandon the other renames' requests. | Chosen (`fuse/src/rename_queue.rs`). Nothing is inspected while all is well. |
+
+The younger rename then fails early, and the older succeeds. A test on a real mount hung before.
+
+## A write just after a slow one (Y8)
+
+Take a file whose write has just waited 3 s, and a next write that arrives at once and meets a second fault. Either nobody else wants the file, or another thread has slept on its lock for those 3 s and was overtaken.
+The daemon gets the same requests in both cases, since the sleeper has made none. In the second, promise 5 requires the write to fail within 2 s, so it must in the first too.
+Unlike in Y6, there is no thread to inspect: any process may share the open file. This is now a limit.

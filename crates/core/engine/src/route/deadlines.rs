@@ -146,7 +146,8 @@ impl Route {
             }
             Timeout::NotYet => {
                 let may_reply = !is_silent && shared.version >= Version::V3;
-                pending.deadline = if may_reply { now + TIMING.cancel_wait() } else { now };
+                let wait = pending.behind.map_or(TIMING.cancel_wait(), |it| it.cancel_wait(now));
+                pending.deadline = if may_reply { now + wait } else { now };
                 self.cancel(request_id, &mut sent, shared);
             }
             // A primary of version 2 drops a change only with its session.

@@ -514,8 +514,7 @@ fn one_lookup_that_times_out_fails_none_in_another_directory() {
 
 /// The second has its least wait, and then waits for the reply to its cancellation, as the first did.
 #[test]
-#[should_panic(expected = "it took 5.0")]
-fn known_bug_two_queued_renames_whose_cancellations_are_lost_have_five_seconds_together() {
+fn two_queued_renames_whose_cancellations_are_lost_have_five_seconds_together() {
     let mut rig = Rig::new();
     let dirs = directories(&mut rig, 3);
     rig.lose(|_, _, message| message.contains("CallRequest"));
@@ -529,18 +528,12 @@ fn known_bug_two_queued_renames_whose_cancellations_are_lost_have_five_seconds_t
     assert_in_time(&rig, began);
 }
 
-/// The older one waits in the kernel, where no deadline can end its wait.
+/// The kernel does not say whether an older call is queued behind the second write.
 #[test]
-#[should_panic(expected = "it took 7.")]
-fn known_bug_two_queued_renames_have_five_seconds_each_if_the_younger_goes_first() {
+#[should_panic(expected = "the second write has failed")]
+fn known_bug_a_write_just_after_a_slow_one_has_its_own_deadline() {
     let mut rig = Rig::new();
-    let [older, younger] = directories(&mut rig, 2)[..] else { unreachable!() };
-    let began = rig.now();
-    assert_eq!(delayed(&mut rig, older, lookup("mail"), 3000), Err(Errno::ENOENT));
-    rig.call_as(PageCacheRole::Uncached, younger, Op::Sync).unwrap();
-    rig.lose(|_, _, message| message.contains("CallRequest"));
-    assert_eq!(rig.call_as(PageCacheRole::Uncached, younger, lookup("mail")), Err(Errno::EIO));
-    rig.heal();
-    _ = rig.call_as(PageCacheRole::Uncached, older, lookup("other"));
-    assert_in_time(&rig, began);
+    let open = rig.create(D);
+    delayed(&mut rig, open, durable(), 3000).unwrap();
+    delayed(&mut rig, open, durable(), 3000).expect("the second write has failed");
 }

@@ -1,4 +1,4 @@
-//! Many callers queue in the kernel for one inode, behind a call that gets no answer.
+//! Callers queue in the kernel for one lock, behind a call that gets no answer.
 
 use std::fs::{self, File};
 use std::io::{self, Write};
@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::SeqCst};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use emberfs_types::Op;
+use emberfs_types::{Call, LATE, Op};
 
 use crate::machine::{Machine, eventually};
 
@@ -79,4 +79,38 @@ fn a_file_that_is_created_for_an_abandoned_call_is_closed() {
         }
         (open == 0).then_some(())
     });
+}
+
+/// The younger one's request is never answered, and holds the mount's lock for renames.
+#[test]
+fn a_rename_that_has_waited_once_does_not_wait_for_a_younger_one() {
+    let machine = Machine::new();
+    for dir in ["older", "younger"] {
+        fs::create_dir_all(machine.path(&format!("{dir}/cur"))).unwrap();
+        fs::write(machine.path(&format!("{dir}/{dir}.eml")), "").unwrap();
+    }
+    let looks_up = |call: &Call, name: &str| matches!(&call.op, Op::Lookup(it) if it.as_bytes() == name.as_bytes());
+    machine.take_calls();
+    machine.answer_with(move |files, call| {
+        (!looks_up(call, "older") && !looks_up(call, "younger.eml")).then(|| files.execute(call))
+    });
+    let rename = |dir: &str| {
+        let paths = [format!("{dir}/{dir}.eml"), format!("{dir}/cur/mail")];
+        let [from, to] = paths.map(|it| machine.path(&it));
+        thread::spawn(|| fs::rename(from, to))
+    };
+    let older = rename("older");
+    machine.await_call(|call| looks_up(call, "older"));
+    let (began, younger) = (Instant::now(), rename("younger"));
+    machine.await_call(|call| looks_up(call, "younger.eml"));
+    thread::sleep(LATE);
+    machine.answer_with(move |files, call| {
+        (!looks_up(call, "younger.eml")).then(|| files.execute(call))
+    });
+    machine.answer_oldest();
+
+    eventually(|| older.is_finished().then_some(()));
+    assert!(began.elapsed() < Duration::from_secs(5), "it took {:?}", began.elapsed());
+    older.join().unwrap().unwrap();
+    assert_eq!(younger.join().unwrap().unwrap_err().raw_os_error(), Some(libc::EIO));
 }

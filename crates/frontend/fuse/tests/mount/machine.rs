@@ -28,6 +28,7 @@ struct Shared {
     stop: AtomicBool,
     has_fenced: AtomicBool,
     answers_waiting: AtomicBool,
+    answers_oldest: AtomicBool,
 }
 
 impl StallView for &Shared {
@@ -77,6 +78,7 @@ impl Machine {
             stop: false.into(),
             has_fenced: false.into(),
             answers_waiting: false.into(),
+            answers_oldest: false.into(),
         };
         let runtime_dir = TempDir::new().unwrap();
         let mut machine = Self { device, dir, runtime_dir, shared: Arc::new(shared), daemon: None };
@@ -103,6 +105,11 @@ impl Machine {
     /// Makes the calls that are left waiting after all, or stops making them.
     pub fn answer_waiting(&self, answers: bool) {
         self.shared.answers_waiting.store(answers, Ordering::SeqCst);
+    }
+
+    /// Makes only the first of them.
+    pub fn answer_oldest(&self) {
+        self.shared.answers_oldest.store(true, Ordering::SeqCst);
     }
 
     /// The calls made since the last time.
@@ -162,7 +169,8 @@ fn daemon(mut session: Session, shared: &Shared) {
                 continue;
             }
             Ok(_)
-                if shared.answers_waiting.load(Ordering::SeqCst)
+                if (shared.answers_waiting.load(Ordering::SeqCst)
+                    || shared.answers_oldest.swap(false, Ordering::SeqCst))
                     && let Some((id, call)) = waiting.pop_first() =>
             {
                 (id, session.answer(id, shared.files.lock().unwrap().execute(&call)))

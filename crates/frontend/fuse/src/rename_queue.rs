@@ -1,0 +1,145 @@
+//! Keeps a rename that has met one fault from waiting out a younger rename's deadline for a second (R11).
+//!
+//! Renames between directories take one lock of the mount, and no signal or reply ends a wait for it. If a step of a
+//! rename is answered late, a younger rename may have taken that lock meanwhile. So when the older one's time
+//! is up, and it is still in the kernel, the younger ones' requests are [abandoned](crate::crowds).
+//!
+//! A lookup does not say that it belongs to a rename. A thread is inspected only once a request is late.
+
+use std::time::Duration;
+
+use emberfs_types::{CALL_DEADLINE, CallId, FileId, Instant, LATE, ShardId, TIMING};
+use rustc_hash::FxHashMap;
+
+use crate::abi::opcode;
+
+/// How long a request may take while it holds up a rename that has no time left.
+const GRACE: Duration = Duration::from_millis(50);
+
+/// The requests that may hold the lock, each with a `T`, and the renames that may be waiting for it.
+#[derive(Debug)]
+pub struct RenameQueue<T> {
+    unanswered: FxHashMap<CallId, Request<T>>,
+    /// The threads whose rename has had a late reply, and when that request arrived.
+    delayed: FxHashMap<u32, Instant>,
+}
+
+#[derive(Debug)]
+struct Request<T> {
+    tid: u32,
+    file: FileId,
+    arrived: Instant,
+    is_step: bool,
+    holder: T,
+}
+
+impl<T> Default for RenameQueue<T> {
+    fn default() -> Self {
+        Self { unanswered: FxHashMap::default(), delayed: FxHashMap::default() }
+    }
+}
+
+impl<T> RenameQueue<T> {
+    pub fn note_request(
+        &mut self,
+        id: CallId,
+        file: FileId,
+        tid: u32,
+        (opcode, holder): (u32, T),
+        arrived: Instant,
+    ) {
+        let is_step = matches!(opcode, opcode::LOOKUP | opcode::GETATTR);
+        if !is_step {
+            self.delayed.remove(&tid);
+        }
+        if is_step || matches!(opcode, opcode::RENAME | opcode::RENAME2) {
+            self.unanswered.insert(id, Request { tid, file, arrived, is_step, holder });
+        }
+    }
+
+    pub fn note_reply(&mut self, id: CallId, now: Instant, is_renaming: impl FnOnce(u32) -> bool) {
+        if let Some(Request { tid, arrived, is_step: true, .. }) = self.unanswered.remove(&id)
+            && now >= arrived + LATE
+            && is_renaming(tid)
+        {
+            self.delayed.entry(tid).or_insert(arrived);
+        }
+    }
+
+    /// The calls of a shard that must be abandoned now, and when to ask again.
+    pub fn overdue(
+        &mut self,
+        shard: ShardId,
+        now: Instant,
+        is_renaming: impl Fn(u32) -> bool,
+    ) -> (Vec<(CallId, FileId, T)>, Instant) {
+        let Self { unanswered, delayed } = self;
+        delayed.retain(|_, began| now < *began + TIMING.promised_wait());
+        let is_ours = |it: &Request<T>| ShardId::of(it.file.volume) == shard;
+        let Some(first) = unanswered.values().filter(|it| is_ours(it)).map(|it| it.arrived).min()
+        else {
+            return (Vec::new(), Instant::NEVER);
+        };
+        let due = first + if delayed.is_empty() { LATE } else { GRACE };
+        let is_held_up = |(&tid, &began): (&u32, &Instant)| {
+            now >= began + CALL_DEADLINE
+                && unanswered.values().all(|it| it.tid != tid)
+                && is_renaming(tid)
+        };
+        if now < due {
+            return (Vec::new(), due);
+        } else if !delayed.iter().any(is_held_up) {
+            return (Vec::new(), now + GRACE);
+        }
+        let overdue = unanswered
+            .extract_if(|_, it| is_ours(it) && now >= it.arrived + GRACE && is_renaming(it.tid));
+        (overdue.map(|(id, it)| (id, it.file, it.holder)).collect(), now + GRACE)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const OLDER: u32 = 1;
+    const YOUNGER: u32 = 2;
+
+    /// The older thread's lookup takes 3 s. The younger one's comes 1.4 s after it, and gets no answer.
+    /// Gives the older one's age when that is abandoned.
+    fn abandoned_after(renaming: &[u32], olders_next: Option<u32>) -> Option<Duration> {
+        let (mut queue, began) = (RenameQueue::default(), Instant::default());
+        let is_renaming = |tid| renaming.contains(&tid);
+        let at = |millis| began + Duration::from_millis(millis);
+        queue.note_request(CallId(1), FileId::ROOT, OLDER, (opcode::LOOKUP, ()), began);
+        queue.note_request(CallId(2), FileId::ROOT, YOUNGER, (opcode::LOOKUP, ()), at(1400));
+        let mut now = at(3000);
+        queue.note_reply(CallId(1), now, is_renaming);
+        if let Some(opcode) = olders_next {
+            queue.note_request(CallId(3), FileId::ROOT, OLDER, (opcode, ()), now);
+        }
+        while now < at(6000) {
+            let (overdue, due) = queue.overdue(ShardId::FIRST, now, is_renaming);
+            if !overdue.is_empty() {
+                assert_eq!(overdue, [(CallId(2), FileId::ROOT, ())]);
+                return Some(now - began);
+            }
+            now = due;
+        }
+        None
+    }
+
+    #[test]
+    fn two_queued_renames_have_five_seconds_each_if_the_younger_goes_first() {
+        let age = abandoned_after(&[OLDER, YOUNGER], None).unwrap();
+        assert!((CALL_DEADLINE..=CALL_DEADLINE + GRACE).contains(&age), "{age:?}");
+    }
+
+    #[test]
+    fn no_call_is_abandoned_unless_one_rename_holds_up_another() {
+        assert_eq!(abandoned_after(&[OLDER], None), None);
+        assert_eq!(abandoned_after(&[YOUNGER], None), None);
+        for next in [opcode::LOOKUP, opcode::RENAME, opcode::WRITE] {
+            assert_eq!(abandoned_after(&[OLDER, YOUNGER], Some(next)), None);
+        }
+    }
+}
