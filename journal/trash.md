@@ -81,5 +81,12 @@ The disks hold an interval's removed files. Mail that arrives and is removed bet
 
 `new_mail_gets_the_space_of_the_trash_and_the_next_backup_says_so` failed in one full run. The trash had taken nearly all of the disk, space became low
 1.1 s into the backup, and the backup gave way, although it held nothing that had been removed since it began. On the primary, shedding freed 170 MB within 0.1 s.
-A backup that gives way in its first 2.5 s now waits for space and starts once more. No test forces that moment. A long backup on a disk that the trash fills
-can still be stopped (row O18). The cure is to shed earlier while a backup is due, so that it starts with room.
+The snapshot keeps all that is purged after it was taken, so on the backup's own node shedding comes too late.
+
+| option | outcome |
+| --- | --- |
+| Start again if the backup gave way in its first 2.5 s (c2f2c210). | Removed. It also restarted a backup that had rightly given way to a frozen store. That one then failed a minute later, with another error. |
+| Shed before the snapshot is taken. | Chosen. The trash is halved until 5% of the disk can be written before the backup would give way. A small disk asks for at most a quarter of its size. |
+
+`a_backup_starts_with_room_although_the_trash_has_filled_the_disk` leaves 80 MiB beside the trash, and takes 60 of them once the backup has begun.
+A disk that live files have filled costs each backup one second of waiting for space.

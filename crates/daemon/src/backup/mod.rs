@@ -21,6 +21,7 @@ mod state;
 
 use std::sync::Arc;
 use std::sync::mpsc::{self, SyncSender};
+use std::time::{Duration, Instant};
 use std::{io, thread};
 
 use emberfs_admin::backup::{Message, Order, Report, Settings, Stage, Status};
@@ -32,6 +33,7 @@ use state::State;
 
 /// Further messages are dropped.
 const INBOX_MAX: usize = 1024;
+const POLL: Duration = Duration::from_millis(10);
 
 /// What the service's threads share.
 struct Context {
@@ -100,4 +102,16 @@ impl Backups {
     pub fn status(&self, held: impl Iterator<Item = VolumeId>) -> Status {
         self.context.state.status(held)
     }
+}
+
+/// Returns whether the condition came true in time.
+fn wait_for(timeout: Duration, condition: impl Fn() -> bool) -> bool {
+    let began = Instant::now();
+    while !condition() {
+        if began.elapsed() > timeout {
+            return false;
+        }
+        thread::sleep(POLL);
+    }
+    true
 }

@@ -10,7 +10,7 @@ use emberfs_system::EMBERFS;
 use serde_json::Value;
 
 use crate::tree::{describe, paths};
-use crate::{Repo, SmallDisk, builder, expect_failure, healthy, json_of, noise, text};
+use crate::{Repo, SmallDisk, builder, expect_failure, healthy, json_of, noise, number, text};
 
 pub fn shell(dir: &Path, line: &str) -> String {
     let output = Command::new("sh").args(["-ec", line]).current_dir(dir).output().unwrap();
@@ -161,6 +161,40 @@ fn new_mail_gets_the_space_of_the_trash_and_the_next_backup_says_so() {
     }
     assert_eq!(repo.run(&mount)["lacks_removed_files"], true);
     assert_eq!(repo.ok(&[&"list"])[1]["lacks_removed_files"], true);
+}
+
+#[test]
+fn a_backup_starts_with_room_although_the_trash_has_filled_the_disk() {
+    let disk = SmallDisk::new(c"size=1g");
+    let (mut cluster, repo) = (healthy(builder().under(disk.0.path())), Repo::in_directory());
+    repo.configure(&mut cluster, "interval_s = 0\nrate_mb = 16");
+    let (mount, mail) = (cluster.mount(1), noise(1, 8 << 20));
+    // Each node measures the disk only now and then.
+    let measured = |node| number(&cluster.status(node).unwrap()["space"]["available"]);
+    let available = || cluster.nodes().map(measured).max().unwrap();
+    let take = |name, bytes: u64| {
+        let file = fs::File::create(disk.0.path().join(name)).unwrap();
+        rustix::fs::fallocate(file, rustix::fs::FallocateFlags::empty(), 0, bytes.max(1)).unwrap();
+    };
+    repo.run(&mount);
+    let at_first = available();
+    for _ in 0..12 {
+        deliver(&mount.join("inbox"), &mail).unwrap();
+        fs::remove_file(mount.join("inbox")).unwrap();
+    }
+    wait_for_trash(&mount, 12);
+    wait_for("three copies", || (available() + (280 << 20) < at_first).then_some(())).unwrap();
+    // That leaves more than the share of a disk which no trash may take.
+    take("before", available().saturating_sub(80 << 20));
+    wait_for("a short disk", || (available() < 90 << 20).then_some(())).unwrap();
+
+    let objects = repo.objects("data").len();
+    let mut run = repo.command(&[&"run", &mount]).spawn().unwrap();
+    let has_begun = || repo.objects("data").len() > objects;
+    wait_for("an upload", || (has_begun() || run.try_wait().unwrap().is_some()).then_some(()))
+        .unwrap();
+    take("meanwhile", 60 << 20);
+    assert!(run.wait().unwrap().success());
 }
 
 #[test]
