@@ -37,8 +37,12 @@ Old nodes caught up from new ones, and new from old. `fsck` found the copies equ
 
 Not tried: the trash on a full disk beyond its own test, S3 with both releases, and the real programs of release 0.2.
 
-## Left open
+## Fixed later
 
 **Two writers of one catalog (O17).** A writer that stalls between its read and its write can undo any later entry. With blind writes, only an object for each writer prevents that,
 and a reader could find those only by a listing. So a fix needs conditional writes, which a directory and some stores lack. Harm takes that stall, then the writer's death or a wrong listing, and then another wrong listing.
 A restore may then use an older backup. `prune` asks by name for the manifest or the lock of whatever it would delete.
+
+Catalogs are now written conditionally: with `If-Match` in S3, and in a directory by renaming a staged file that any other writer may evict.
+A lock was rejected, since a stalled node would hold it. Numbered catalogs that are only created were too, since deleting old ones lets a stalled writer create one again.
+A trie of empty objects needs no conditional write, but a reader would ask for over a hundred names for each backup.

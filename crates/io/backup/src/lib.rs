@@ -28,6 +28,7 @@
 
 mod backup;
 mod catalog;
+mod conditional_write;
 mod crypto;
 mod error;
 mod index;

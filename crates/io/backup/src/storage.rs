@@ -16,12 +16,15 @@ use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
-use object_store::{BackoffConfig, ClientConfigKey, ObjectStore, ObjectStoreExt, RetryConfig};
+use object_store::{
+    BackoffConfig, ClientConfigKey, ObjectStore, ObjectStoreExt, PutMode, RetryConfig,
+    UpdateVersion,
+};
 use rustix::io::Errno;
 use tokio::runtime::{self, Runtime};
 use walkdir::WalkDir;
 
-use crate::{Error, Result};
+use crate::{Error, Result, conditional_write};
 
 /// The S3 client has shorter timeouts of its own. This one is for a directory that hangs.
 const DEADLINE: Duration = Duration::from_mins(10);
@@ -53,6 +56,12 @@ impl From<object_store::ObjectMeta> for Listed {
     fn from(found: object_store::ObjectMeta) -> Self {
         Self { name: found.location.to_string(), size: found.size, modified: found.last_modified }
     }
+}
+
+/// An object as it was read.
+pub struct Seen {
+    pub bytes: Bytes,
+    version: UpdateVersion,
 }
 
 pub struct Storage {
@@ -122,11 +131,40 @@ impl Storage {
         put.map(drop).map_err(|error| self.failed(&error))
     }
 
+    /// As [`Self::put`], if the object is still as it was seen, or still missing. Returns whether it was stored.
+    pub fn put_if(&self, name: &str, seen: Option<Seen>, bytes: Vec<u8>) -> Result<bool> {
+        use object_store::Error::{AlreadyExists, NotImplemented, Precondition};
+        if !self.url.contains("://") {
+            let (path, seen) =
+                (std::path::Path::new(&self.url).join(name), seen.map(|it| it.bytes));
+            let write = move || conditional_write::replace(&path, seen.as_deref(), &bytes);
+            let written = self.wait(async { tokio::task::spawn_blocking(write).await? })?;
+            return written.map_err(|error| self.failed(&error));
+        }
+        let (path, mode) =
+            (name.into(), seen.map_or(PutMode::Create, |it| PutMode::Update(it.version)));
+        match self.wait(self.store.put_opts(&path, bytes.clone().into(), mode.into()))? {
+            Ok(_) => Ok(true),
+            Err(AlreadyExists { .. } | Precondition { .. }) => Ok(false),
+            // The operator has set `AWS_CONDITIONAL_PUT=disabled`.
+            Err(NotImplemented { .. }) => self.put(name, bytes).map(|()| true),
+            Err(error) => Err(self.failed(&error)),
+        }
+    }
+
     pub fn get(&self, name: &str) -> Result<Bytes> {
-        let read = self.wait(async { self.store.get(&name.into()).await?.bytes().await })?;
-        let bytes = read.map_err(|error| self.read_failed(name, &error))?;
-        self.downloaded.fetch_add(bytes.len() as u64, Relaxed);
-        Ok(bytes)
+        Ok(self.get_for_update(name)?.bytes)
+    }
+
+    pub fn get_for_update(&self, name: &str) -> Result<Seen> {
+        let read = self.wait(async {
+            let found = self.store.get(&name.into()).await?;
+            let version = UpdateVersion { e_tag: found.meta.e_tag.clone(), version: None };
+            Ok(Seen { bytes: found.bytes().await?, version })
+        })?;
+        let seen = read.map_err(|error| self.read_failed(name, &error))?;
+        self.downloaded.fetch_add(seen.bytes.len() as u64, Relaxed);
+        Ok(seen)
     }
 
     /// An object's size, and when it was stored by the store's clock, if it exists.

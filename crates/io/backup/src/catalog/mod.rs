@@ -5,14 +5,16 @@
 //! have fixed names, before it uploads anything. Whatever a catalog has and a listing lacks is then
 //! asked for by name.
 //!
-//! An entry says only that an object may exist, so `prune` need not write here. Not every store has
-//! conditional writes, so of two backups that write one catalog at the same moment, one may undo the
-//! other's entry. Each enters itself again when it commits, along with all that the listings show.
+//! An entry says only that an object may exist, so `prune` need not write here. Every write is
+//! conditional, so no backup undoes another's entry. A backup also enters all that the listings show, which
+//! mends a catalog that was lost.
 
 #[cfg(test)]
 mod tests;
 
 use std::collections::BTreeSet;
+use std::thread;
+use std::time::Duration;
 
 use crate::backup::Lock;
 use crate::manifest::BackupId;
@@ -23,7 +25,9 @@ use crate::{Error, Repository, Result, parallel};
 /// The catalog of the volumes' prefixes.
 pub const VOLUMES: &str = "catalogs/volumes";
 /// How often a backup writes a catalog that others keep replacing.
-const WRITES_MAX: usize = 32;
+const WRITES_MAX: u32 = 32;
+/// The longest pause after the first write that another has beaten.
+const BACKOFF: Duration = Duration::from_millis(10);
 
 /// A catalog is lines of text. They are parts of objects' names, so they need no encryption.
 type Lines = BTreeSet<String>;
@@ -31,23 +35,35 @@ type Lines = BTreeSet<String>;
 fn read(storage: &Storage, name: &str) -> Result<Lines> {
     match storage.get(name) {
         Err(Error::Missing(_)) => Ok(Lines::new()),
-        bytes => Ok(String::from_utf8_lossy(&bytes?).lines().map(Into::into).collect()),
+        bytes => Ok(parse(&bytes?)),
     }
+}
+
+fn parse(bytes: &[u8]) -> Lines {
+    String::from_utf8_lossy(bytes).lines().map(Into::into).collect()
 }
 
 /// Replaces a catalog by what `wanted` makes of it, until it lacks none of that.
 fn update(storage: &Storage, name: &str, wanted: impl Fn(&Lines) -> Result<Lines>) -> Result<()> {
-    for _ in 0..WRITES_MAX {
-        let stored = match read(storage, name) {
+    let text = |lines: Lines| Vec::from_iter(lines).join("\n").into_bytes();
+    for attempt in 1..=WRITES_MAX {
+        let seen = match storage.get_for_update(name) {
+            Err(Error::Missing(_)) => None,
             // A bad sector must not stop the backups.
-            Err(Error::Faulty(_)) => None,
-            stored => Some(stored?),
+            Err(Error::Faulty(_)) => {
+                storage.put(name, text(wanted(&Lines::new())?))?;
+                continue;
+            }
+            seen => Some(seen?),
         };
-        let wanted = wanted(stored.as_ref().unwrap_or(&Lines::new()))?;
-        if stored.is_some_and(|stored| wanted.is_subset(&stored)) {
+        let stored = seen.as_ref().map(|it| parse(&it.bytes)).unwrap_or_default();
+        let wanted = wanted(&stored)?;
+        if wanted.is_subset(&stored) {
             return Ok(());
         }
-        storage.put(name, Vec::from_iter(wanted).join("\n").into())?;
+        if !storage.put_if(name, seen, text(wanted))? {
+            thread::sleep((BACKOFF * attempt * attempt).mul_f64(rand::random()));
+        }
     }
     Err(Error::Refused(format!("the repository does not give back what is written to {name}")))
 }

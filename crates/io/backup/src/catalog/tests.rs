@@ -148,16 +148,19 @@ fn prune_spares_an_unlisted_backup_that_is_in_no_catalog() {
 }
 
 #[test]
-#[should_panic(expected = "an older backup is used")]
-fn known_bug_an_unlisted_backup_is_found_although_a_stalled_node_has_undone_its_entry() {
-    let dir = tempfile::tempdir().unwrap();
-    let [sound, mut spoilt] = open_twice(dir.path());
-    back_up(&sound, 1, 1, || ());
-    let name = sound.volume(b"/1").catalog_name();
-    let outdated = sound.storage.get(&name).unwrap();
-    let newest = back_up(&sound, 1, 2, || ());
-    sound.storage.put(&name, outdated.into()).unwrap();
-    spoil_listings(&mut spoilt, 0);
-    let plan = spoilt.plan_restore(b"/1", None).unwrap();
-    assert!(plan.backups()[0].id == newest, "an older backup is used");
+fn an_unlisted_backup_is_found_although_a_stalled_node_writes_its_catalog_afterwards() {
+    for earlier in 0..2 {
+        let dir = tempfile::tempdir().unwrap();
+        let [sound, mut spoilt] = open_twice(dir.path());
+        (1..=earlier).for_each(|round| _ = back_up(&sound, 1, round, || ()));
+        let (name, newest) = (sound.volume(b"/1").catalog_name(), std::cell::OnceCell::new());
+        let stall = |stored: &super::Lines| {
+            newest.get_or_init(|| back_up(&sound, 1, earlier + 1, || ()));
+            Ok(stored | &["stalled".into()].into())
+        };
+        super::update(&sound.storage, &name, stall).unwrap();
+        spoil_listings(&mut spoilt, 0);
+        let plan = spoilt.plan_restore(b"/1", None).unwrap();
+        assert_eq!(Some(&plan.backups()[0].id), newest.get());
+    }
 }
