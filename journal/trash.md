@@ -72,8 +72,8 @@ The disks hold an interval's removed files. Mail that arrives and is removed bet
 
 ## What remains
 
-- A volume's trash goes with the volume, so `volume remove` takes a last backup if the trash has removals that none holds. Without `[backup]` it knows no repository, and warns.
-  Refusing there would stop every script that has ever given `backup run` and then empties and removes a volume, for files that still exist.
+- A volume's trash goes with the volume, so `volume remove` takes a last backup if the trash has removals that none holds. Without `[backup]` it knows no repository, and refuses (O13).
+  It cannot take the backup itself, since no node keeps the key of a `backup run --repo`. A warning, which it gave at first, came when the trash was already going.
 - If a page of the log is damaged on all three copies, the primary drops the log, and the space of its files is lost.
 - A removed file that is damaged on every copy fails one more backup, and `fsck` until it is purged.
 

@@ -12,7 +12,7 @@ REPO = "--repo repo --key-file key"
 
 def replace_by_link():
     """The mailboxes move to another volume, and a link keeps the old paths working."""
-    must("mkdir m1/new/03; mv m1/mail/03/inbox m1/new/03; emberfs volume remove m1/mail/03; rm -r m1/mail; ln -s new m1/mail")
+    must("mkdir m1/new/03; mv m1/mail/03/inbox m1/new/03; emberfs volume remove --skip-backup m1/mail/03; rm -r m1/mail; ln -s new m1/mail")
     save("m1/mail/03/inbox", b"new")
 
 

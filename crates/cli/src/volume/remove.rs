@@ -22,7 +22,7 @@ use super::batch::Batch;
 use super::create::covering;
 use crate::cluster::{Cluster, wait_for, with_retries};
 use crate::presence::absent;
-use crate::{backup, list, undelete};
+use crate::{backup, list};
 
 /// How long the nodes that take connections have to confirm the order, and how often it is sent.
 const ORDER_TIMEOUT: Duration = Duration::from_secs(5);
@@ -40,6 +40,9 @@ pub struct Remove {
     /// good
     #[arg(long)]
     destroy_files: bool,
+    /// Remove emptied volumes even if no backup has the files that last left them
+    #[arg(long)]
+    skip_backup: bool,
     /// Show what would be removed, and change nothing
     #[arg(long)]
     dry_run: bool,
@@ -109,7 +112,7 @@ impl Remove {
             ensure!(self.destroy_files || copies.is_empty() || is_empty()?, HOLDS_FILES);
             return Ok(format!("Would remove volume {volume} ({inside})."));
         }
-        if !copies.is_empty() && !self.destroy_files {
+        if !copies.is_empty() && !self.destroy_files && !self.skip_backup {
             save_trash(cluster, inside, volume)?;
         }
         if !copies.is_empty() {
@@ -228,24 +231,35 @@ fn withdraw(cluster: &Cluster, entries: &mut Vec<Placement>, volume: VolumeId) -
 }
 
 /// The trash goes with its volume. But a file that was moved out may be in no backup yet, so an emptied
-/// volume gets a last one. That takes a repository in the nodes' settings.
+/// volume needs a last one. Without a repository in the nodes' settings, the operator must take it.
 fn save_trash(cluster: &Cluster, inside: &str, volume: VolumeId) -> Result<()> {
+    let path = cluster.path(inside);
     // An earlier command may have closed the volume, after it had done this.
-    let is_empty = fs::read_dir(cluster.path(inside)).is_ok_and(|mut it| it.next().is_none());
-    let trash = is_empty.then(|| undelete::ask(cluster, volume, TrashOp::Report).ok().flatten());
-    if !trash.flatten().is_some_and(|it| it.mark.is_some() && it.saved_tail < it.tail) {
+    let Ok(mut names) = fs::read_dir(&path) else { return Ok(()) };
+    match names.next() {
+        Some(Ok(_)) => bail!(HOLDS_FILES),
+        Some(Err(_)) => return Ok(()),
+        None => {}
+    }
+    let trash =
+        match cluster.administer(FileId::root_of(volume), AdminOp::Trash(TrashOp::Report))? {
+            Ok(Reply::Trash(trash)) => trash,
+            Err(Errno::EIO) => bail!("cannot read its trash; try again"),
+            // There is no trash before version 3.
+            _ => None,
+        };
+    if !trash.is_some_and(|it| it.mark.is_some() && it.saved_tail < it.tail) {
         return Ok(());
     }
-    if cluster.config.backup.is_none() {
-        eprintln!(
-            "Warning: no backup has the files that were last removed from {inside}. If you have moved \
-             them to other volumes, back those up now."
-        );
-        return Ok(());
-    }
-    backup::back_up_volume(inside, cluster.path(inside)).context(
+    ensure!(
+        cluster.config.backup.is_some(),
+        "files that were moved out of it may be in no backup. Run `emberfs backup run {} --repo REPO \
+         --key-file FILE` first, or give --skip-backup",
+        path.display()
+    );
+    backup::back_up_volume(inside, path).context(
         "files that were moved out of it may be in no backup, and its last one has failed. Try again, \
-         or give --destroy-files",
+         or give --skip-backup",
     )
 }
 

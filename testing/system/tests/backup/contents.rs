@@ -199,7 +199,7 @@ fn one_command_restores_all_volumes_into_a_new_cluster() {
     fs::write(path("mail/notes"), "in the root volume").unwrap();
     repo.ok(&[&"run", &path("gone"), &path("mail/a")]);
     fs::remove_file(path("gone/inbox")).unwrap();
-    old.emberfs(&[&"volume", &"remove", &path("gone")]).unwrap();
+    old.emberfs(&[&"volume", &"remove", &"--skip-backup", &path("gone")]).unwrap();
     repo.run(&path(""));
     let into = repo.path("partial");
     repo.fails(&[&"restore", &"/", &"--into", &into], "has no backup");

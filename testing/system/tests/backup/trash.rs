@@ -237,18 +237,18 @@ fn the_removal_of_an_emptied_volume_takes_a_last_backup_of_the_files_that_left_i
 }
 
 #[test]
-#[should_panic(expected = "the trash has gone with its volume")]
-fn known_bug_a_file_that_left_a_volume_between_its_last_backup_and_its_removal_is_restored() {
+fn without_settings_a_volume_is_not_removed_until_a_backup_has_the_files_that_left_it() {
     let (cluster, repo) = (healthy(builder()), Repo::in_directory());
     let ([from, to], into) = (two_volumes(&cluster), repo.path("into"));
     repo.run(&from);
     shell(&from, "echo mail > message");
     repo.run(&to);
     shell(&from, "mv message ../to");
+    let refusal = cluster.emberfs(&[&"volume", &"remove", &from]).unwrap_err().to_string();
+    assert!(refusal.contains("emberfs backup run"), "{refusal}");
+    repo.run(&from);
     cluster.emberfs(&[&"volume", &"remove", &from]).unwrap();
     repo.run(&cluster.mount(1));
-    let report = repo.ok(&[&"restore", &"/", &"--into", &into]);
-    assert!(report["moves_may_be_missing_since"].is_string(), "{report}");
-    let has_message = paths(&into).iter().any(|path| path.ends_with("message"));
-    assert!(has_message, "the trash has gone with its volume");
+    repo.ok(&[&"restore", &"/", &"--into", &into]);
+    assert!(paths(&into).iter().any(|path| path.ends_with("message")));
 }

@@ -53,7 +53,9 @@ fn a_removed_volumes_last_backup_may_have_one_name_both_in_its_tree_and_in_its_t
     repo.run(&to);
     step(&repo, &from, "mv inbox ../to/1; echo 2 > inbox");
     shell(&from, "mv inbox ../to/2");
-    cluster.emberfs(&[&"volume", &"remove", &from]).unwrap();
+    cluster.emberfs(&[&"volume", &"remove", &"--skip-backup", &from]).unwrap();
     repo.run(&cluster.mount(1));
-    assert_eq!(restore(&repo).1, "1\n2\n");
+    let (report, aside) = restore(&repo);
+    assert_eq!(aside, "1\n2\n");
+    assert!(report["moves_may_be_missing_since"].is_string(), "{report}");
 }
