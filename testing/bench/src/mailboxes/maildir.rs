@@ -103,7 +103,11 @@ impl Mix {
                 messages[chosen].flags = Some(if old.flags == Some("S") { "FS" } else { "S" });
                 fs::rename(maildir.join(old.name()), maildir.join(messages[chosen].name()))?;
             }
-            Action::Expunge => fs::remove_file(maildir.join(messages.swap_remove(chosen).name()))?,
+            Action::Expunge => {
+                // A message that has vanished stays on the list, so that the final check misses it too.
+                fs::remove_file(maildir.join(old.name()))?;
+                messages.swap_remove(chosen);
+            }
         }
         Ok(())
     }
@@ -156,4 +160,25 @@ fn check_listing(maildir: &Path, messages: &[Stored]) -> Result<()> {
         ensure!(len == message.id.mail_len() as u64, "{} has the size {len}", message.name());
     }
     Ok(())
+}
+
+#[test]
+fn the_final_check_reports_a_vanished_message_that_an_expunge_has_failed_on() {
+    let dir = tempfile::tempdir().unwrap();
+    let share = Share {
+        dirs: vec![dir.path().into()],
+        workers: 1,
+        len: 1,
+        popularity: rand_distr::Zipf::new(1.0, 1.0).unwrap(),
+        rng: rand::SeedableRng::seed_from_u64(1),
+        last: Id { run: 1, writer: 0, sequence: 0 },
+    };
+    let mut mix = Mix::populate(share).unwrap();
+    for message in &mix.contents[0] {
+        fs::remove_file(mix.share.path(0).join(message.name())).unwrap();
+    }
+    for _ in 0..INITIAL_MESSAGES {
+        mix.act(Action::Expunge, 0).unwrap_err();
+    }
+    assert!(mix.verify().unwrap().verdict().is_err());
 }

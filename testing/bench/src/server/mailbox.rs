@@ -102,7 +102,9 @@ impl Mailbox {
     }
 
     pub fn expunge(&mut self, index: usize) -> Result<()> {
-        Ok(fs::remove_file(self.path.join(self.messages.swap_remove(index).name()))?)
+        fs::remove_file(self.path.join(self.messages[index].name()))?;
+        self.messages.swap_remove(index);
+        Ok(())
     }
 
     pub fn read_message(&self, path: &Path, index: usize) -> Result<()> {
