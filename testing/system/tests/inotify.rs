@@ -209,27 +209,27 @@ fn a_follower_of_a_busy_file_reads_all_of_it_upon_events_alone() {
 fn a_takeover_a_reload_and_a_dead_notifier_each_give_a_rescan_and_events_go_on() {
     let cluster = cluster();
     let mut watcher = watch_new(&cluster, 2, NAMES);
-    let mut check = |name: &str| {
+    let mut check = |name: &str, extra_rescans: u32| {
         const RESCAN: &str = "MOVED_TO .emberfs-rescanned";
         watcher.until(RESCAN);
-        // A reload can hand the volume over first, so the last subscription may be yet to come.
         let is_named = |round| {
             deliver(&cluster, 3, &format!("{name}-{round}"));
             let heard = watcher.until_any(&[&format!("MOVED_TO {name}-{round}"), RESCAN]);
             heard.last().is_some_and(|it| it.0 != RESCAN)
         };
-        assert!((0..10).any(is_named), "there are only rescans {name}");
+        assert!((0..=extra_rescans).any(is_named), "there are too many rescans {name}");
     };
     cluster.kill(1).unwrap();
     cluster.wait_for_takeover(3, 1).unwrap();
-    check("after-takeover");
+    check("after-takeover", 0);
     cluster.start(1).and_then(|()| cluster.wait_until_healthy()).unwrap();
     cluster.reload(2).and_then(|()| cluster.wait_until_healthy()).unwrap();
-    check("after-reload");
+    // A reload can hand the volume over first, so the last subscription may be yet to come.
+    check("after-reload", 9);
     let first = notifier(&cluster, 2).unwrap();
     send_signal(first, Signal::KILL).unwrap();
     wait_for("a new notifier", || notifier(&cluster, 2).filter(|&it| it != first)).unwrap();
-    check("after-notifier");
+    check("after-notifier", 0);
 }
 
 #[test]
