@@ -32,6 +32,20 @@ come at once, and the others at 200 a second. The slow ones only cover clocks th
 
 In the simulator, each node keeps the listing of every folder from events alone, through all faults, and is compared with the copies at the end.
 
+## Naming a written file
+
+A directory's event needs the file's name, and a write has only the inode. At first the primary remembered the names that it had seen looked up in watched directories.
+It missed files that were opened before the watch, under a lease, or at an earlier primary (V28).
+
+| option | verdict |
+| --- | --- |
+| List each directory when its watch begins. | Not built. After a takeover, 10,000 idle sessions would have every message's name read and kept. |
+| The writer's node sends the name. | Not built. Every open would pay for it, and a reload or a rename elsewhere loses the name. |
+| Recall a directory's leases when its watch begins. | Kept, but it covers only later opens. |
+| The inode holds a *hint*: 22 bits of a hash of its directory, and 8 of its name's cookie. | Kept. It uses spare bits of `parent`, and costs four stored bytes a file. If a watched directory matches, the primary lists a 256th of it, once. |
+
+A hint leads to the latest name only, and older files have none. A write corrects it if the primary knows the name from a lookup. What remains of V28 are those files before such a write.
+
 ## Raising them
 
 The notifier *echoes* a change: it makes the same system call, and the daemon answers without changing anything.

@@ -161,8 +161,7 @@ fn writes_and_attributes_are_reported_to_a_file_and_its_directory_and_the_echo_c
 }
 
 #[test]
-#[should_panic(expected = "a write is not reported")]
-fn known_bug_a_directorys_watch_misses_the_writes_to_a_file_that_stays_open_through_a_handover() {
+fn a_directorys_watch_hears_the_writes_to_a_file_that_stays_open_through_a_handover() {
     let cluster = cluster();
     let mut watcher = watch_new(&cluster, 2, NAMES | Mask::IN_MODIFY);
     let mut log = File::create(new(&cluster, 3).join("log")).unwrap();
@@ -171,9 +170,7 @@ fn known_bug_a_directorys_watch_misses_the_writes_to_a_file_that_stays_open_thro
     cluster.move_volume(&cluster.mount(2), 3).unwrap();
     watcher.until("DELETE .emberfs-rescanned");
     log.write_all(b"line\n").unwrap();
-    deliver(&cluster, 3, "end");
-    let heard = watcher.until("MOVED_TO end");
-    assert!(heard.iter().any(|it| it.0 == "MODIFY log"), "a write is not reported");
+    watcher.until("MODIFY log");
 }
 
 #[test]

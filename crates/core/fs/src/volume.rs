@@ -54,6 +54,7 @@ pub struct Volume {
     pub(crate) trash: Option<Trash>,
     /// As in [`MetaKey::Mended`].
     mended: Option<emberfs_types::Epoch>,
+    pub(crate) stores_name_hints: bool,
 }
 
 impl Volume {
@@ -86,6 +87,7 @@ impl Volume {
             orphans: BTreeMap::new(),
             trash: None,
             mended: None,
+            stores_name_hints: false,
         };
         let mut metadata: BTreeMap<_, _> = metadata.into_iter().collect();
         for (&key, value) in &metadata {
@@ -109,6 +111,11 @@ impl Volume {
             volume.last_junction = volume.applied;
         }
         Ok((volume, metadata))
+    }
+
+    /// Lets later plans store what this cluster version allows.
+    pub fn note_version(&mut self, version: emberfs_types::Version) {
+        self.stores_name_hints = version >= emberfs_types::Version::V3;
     }
 
     /// Notes the epochs that began with an accepted loss, so that no lost file's number is used again.

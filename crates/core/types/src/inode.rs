@@ -61,7 +61,8 @@ pub struct Inode {
     pub mtime: Timestamp,
     /// When anything last changed.
     pub ctime: Timestamp,
-    /// A directory's `..`. For other files, see [`Self::lock_mark`] and [`Self::has_name_in_trash`].
+    /// A directory's `..`. For other files, see [`Self::lock_mark`], [`Self::has_name_in_trash`] and
+    /// [`Self::name_hint`].
     pub parent: InodeId,
     /// The session that last changed the file. A write made under a lease is good only while this
     /// still names the holder, which is how it can be replayed safely after a takeover.
@@ -80,6 +81,8 @@ impl Inode {
     const HIDDEN: u16 = 1 << 15;
     /// A value of `parent` that is no [`LockMark`].
     const NAME_IN_TRASH: InodeId = InodeId(2);
+    /// The bits of `parent` that hold the [`NameHint`], while its upper half is zero.
+    const HINT: u64 = 0xffff_fffc;
 
     /// Root's, with one name in the top directory, and untouched since `time`.
     pub const fn empty(kind: Kind, mode: u16, time: Timestamp) -> Self {
@@ -108,8 +111,30 @@ impl Inode {
 
     /// Which of a regular file's names is a lock, and whose, if the file has been a lock since version 2.
     pub fn lock_mark(&self) -> Option<LockMark> {
-        let has_mark = self.parent.0 != 0 && !self.has_name_in_trash() && !self.is_hidden();
-        (self.kind == Kind::File && has_mark).then_some(LockMark(self.parent.0))
+        let has_mark = self.mark() != 0 && !self.has_name_in_trash() && !self.is_hidden();
+        (self.kind == Kind::File && has_mark).then_some(LockMark(self.mark()))
+    }
+
+    fn has_room_for_hint(&self) -> bool {
+        self.kind == Kind::File && !self.is_hidden() && self.parent.0 >> 32 == 0
+    }
+
+    /// `parent` without the hint.
+    fn mark(&self) -> u64 {
+        if self.has_room_for_hint() { self.parent.0 & !Self::HINT } else { self.parent.0 }
+    }
+
+    /// Where to look for a regular file's name, if it has been given one since version 3. A lock has none.
+    pub fn name_hint(&self) -> Option<NameHint> {
+        let hint = self.parent.0 - self.mark();
+        (hint != 0).then_some(NameHint(hint as u32))
+    }
+
+    /// Sets [`Self::name_hint`], if the file can have one.
+    pub fn note_name(&mut self, dir: InodeId, name: &Name) {
+        if self.has_room_for_hint() {
+            self.parent = InodeId(self.mark() | u64::from(NameHint::new(dir, name).0));
+        }
     }
 
     /// Whether only the [`Trash`](crate::Trash) knows of the file. To a call it does not exist.
@@ -131,13 +156,13 @@ impl Inode {
 
     /// Whether a removal in the trash may refer to this file, which is not a directory.
     pub fn has_name_in_trash(&self) -> bool {
-        self.kind != Kind::Directory && self.parent == Self::NAME_IN_TRASH
+        self.kind != Kind::Directory && self.mark() == Self::NAME_IN_TRASH.0
     }
 
     /// Sets [`Self::has_name_in_trash`].
     pub fn note_name_in_trash(&mut self) {
         if self.kind != Kind::Directory {
-            self.parent = Self::NAME_IN_TRASH;
+            self.parent = InodeId((self.parent.0 - self.mark()) | Self::NAME_IN_TRASH.0);
         }
     }
 
@@ -175,6 +200,39 @@ impl LockMark {
     /// Whether a session may be the holder.
     pub fn is_held_by(self, session: SessionId) -> bool {
         self != Self::RELEASED && self.0 as u32 == session.0 as u32
+    }
+}
+
+/// Leads from a file to its latest name, which may have been removed since.
+///
+/// ```text
+/// bits 31 to 10   a hash of the directory, which is never zero
+/// bits  9 to  2   the top of the name's cookie
+/// ```
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct NameHint(u32);
+
+impl NameHint {
+    const COOKIE_SHIFT: u32 = 55;
+
+    fn new(dir: InodeId, name: &Name) -> Self {
+        Self(Self::hash(dir) << 10 | ((name.cookie().0 >> Self::COOKIE_SHIFT) as u32) << 2)
+    }
+
+    /// What [`Self::dir_hash`] gives for the files in this directory.
+    pub fn hash(dir: InodeId) -> u32 {
+        ((dir.0.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 42) as u32).max(1)
+    }
+
+    /// A hash of the name's directory.
+    pub const fn dir_hash(self) -> u32 {
+        self.0 >> 10
+    }
+
+    /// The part of that directory's listing in which the name lies.
+    pub fn cookies(self) -> std::ops::Range<Cookie> {
+        let top = u64::from(self.0 >> 2 & 0xff);
+        Cookie(top << Self::COOKIE_SHIFT)..Cookie((top + 1) << Self::COOKIE_SHIFT)
     }
 }
 

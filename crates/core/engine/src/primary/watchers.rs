@@ -4,11 +4,13 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
+use emberfs_fs::Miss;
 use emberfs_types::{
-    Answer, Change, Edit, Index, InodeId, Instant, Kind, NodeId, Op, PageCacheRole, Place, Reply,
-    SharedArea, Subject, Timestamp, WatchEvent,
+    Answer, Change, Edit, Index, InodeId, Instant, Journal, Kind, NameHint, NodeId, Op,
+    PageCacheRole, Place, Reply, SharedArea, Subject, Timestamp, WatchEvent,
 };
 
+use super::name_search::NameSearch;
 use super::{Env, Job, Primary};
 use crate::Shared;
 use crate::message::{Attempt, CallRequest, Response};
@@ -21,14 +23,38 @@ const QUEUE_MAX: usize = 4096;
 const BATCH_MAX: usize = 256;
 /// Beyond this many names, those of the oldest files are forgotten.
 const NAMES_MAX: usize = 1 << 14;
+/// Beyond this many searches that wait for the disk, a directory gets a rescan instead.
+const SEARCHES_MAX: usize = 64;
 
 #[derive(Default)]
 pub(super) struct Watchers {
     subscribers: BTreeMap<NodeId, Subscriber>,
     serials: u64,
-    /// The files that have been named or looked up in a watched directory. An inode does not say where its
-    /// names are, so a directory's watchers hear of writes to these files only.
+    /// The files that have been named or looked up in a watched directory. The names of others are
+    /// [searched for](super::name_search) when they change.
     names: BTreeMap<InodeId, Place>,
+    searches: BTreeMap<InodeId, NameSearch>,
+}
+
+/// What a call has changed in a file.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Changed {
+    Contents,
+    Attributes,
+}
+
+impl Changed {
+    fn by(op: &Op) -> Option<Self> {
+        let attributes = matches!(op, Op::SetAttr(_) | Op::SetXattr(_)).then_some(Self::Attributes);
+        op.changes_contents().then_some(Self::Contents).or(attributes)
+    }
+
+    const fn event(self, subject: Subject) -> WatchEvent {
+        match self {
+            Self::Contents => WatchEvent::Written(subject),
+            Self::Attributes => WatchEvent::Attributes(subject),
+        }
+    }
 }
 
 #[derive(Default)]
@@ -37,7 +63,8 @@ struct Subscriber {
     serial: u64,
     expires: Instant,
     updates: u64,
-    inodes: BTreeSet<InodeId>,
+    /// Each after its [`NameHint::hash`].
+    inodes: BTreeSet<(u32, InodeId)>,
     /// Each event with its record.
     queue: VecDeque<(Index, WatchEvent)>,
     /// The inodes whose events have been dropped, each with the last such record.
@@ -49,14 +76,22 @@ struct Subscriber {
     resend_at: Instant,
 }
 
+fn with_hash(inode: InodeId) -> (u32, InodeId) {
+    (NameHint::hash(inode), inode)
+}
+
 impl Subscriber {
+    fn watches(&self, inode: InodeId) -> bool {
+        self.inodes.contains(&with_hash(inode))
+    }
+
     /// The part of an event that it watches.
     fn filter(&self, event: &WatchEvent) -> Option<WatchEvent> {
-        event.inodes().find(|inode| self.inodes.contains(inode))?;
+        event.inodes().find(|&inode| self.watches(inode))?;
         let mut event = event.clone();
         if let WatchEvent::Moved { from, to, .. } = &mut event {
             for end in [from, to] {
-                end.take_if(|it| !self.inodes.contains(&it.dir));
+                end.take_if(|it| !self.watches(it.dir));
             }
         }
         Some(event)
@@ -101,6 +136,7 @@ impl Watchers {
         self.subscribers.retain(|_, it| now < it.expires);
         if self.subscribers.is_empty() {
             self.names.clear();
+            self.searches.clear();
         }
     }
 
@@ -114,12 +150,38 @@ impl Watchers {
     }
 
     fn note_name(&mut self, file: InodeId, place: Place) {
-        if self.subscribers.values().any(|it| it.inodes.contains(&place.dir)) {
+        if self.subscribers.values().any(|it| it.watches(place.dir)) {
             if self.names.len() == NAMES_MAX {
                 self.names.pop_first();
             }
             self.names.insert(file, place);
         }
+    }
+
+    /// Has a write lead the next primary to the name by which its file is known here. The file may have
+    /// several names, or be older than hints.
+    pub fn correct_hint(&self, file: InodeId, edit: &mut Edit) {
+        let Some(place) = self.names.get(&file) else { return };
+        for change in &mut edit.changes {
+            match change {
+                Change::PutInode(id, inode) if *id == file => {
+                    inode.note_name(place.dir, &place.name);
+                }
+                _ => {}
+            }
+        }
+    }
+
+    /// The search for a changed file's name, if its hint leads to a watched directory.
+    fn search(&mut self, file: InodeId, edit: &Edit) -> Option<&mut NameSearch> {
+        let hint = edit.changes.iter().find_map(|change| match change {
+            Change::PutInode(id, inode) if *id == file && inode.links > 0 => inode.name_hint(),
+            _ => None,
+        })?;
+        let range = (hint.dir_hash(), InodeId(0))..=(hint.dir_hash(), InodeId(u64::MAX));
+        let watched = self.subscribers.values().flat_map(|it| it.inodes.range(range.clone()));
+        let search = NameSearch::new(hint, watched.map(|it| it.1).collect())?;
+        Some(self.searches.entry(file).or_insert(search))
     }
 
     /// Must see every edit of a file or a name, with the index that it is about to get.
@@ -128,18 +190,25 @@ impl Watchers {
             return;
         }
         let mut events = self.events_of_names(edit);
-        if let Some(CallRequest { inode, op, .. }) = job.map(|it| &it.request) {
-            let named = self.names.get(inode).cloned().map(Subject::Named);
-            let subjects = [Subject::Itself(*inode)].into_iter().chain(named);
-            if op.changes_contents() {
-                events.extend(subjects.map(WatchEvent::Written));
-            } else if matches!(op, Op::SetAttr(_) | Op::SetXattr(_)) {
-                events.extend(subjects.map(WatchEvent::Attributes));
+        let own_kernel = job.filter(|it| it.request.role != PageCacheRole::Bypassed);
+        let own_kernel = own_kernel.map(|it| it.node);
+        if let Some(&CallRequest { inode, ref op, .. }) = job.map(|it| &it.request)
+            && let Some(changed) = Changed::by(op)
+        {
+            events.push(changed.event(Subject::Itself(inode)));
+            if let Some(place) = self.names.get(&inode) {
+                events.push(changed.event(Subject::Named(place.clone())));
+            } else if let Some(search) = self.search(inode, edit) {
+                search.unreported.insert((changed, own_kernel));
             }
         }
-        let own_kernel = job.filter(|it| it.request.role != PageCacheRole::Bypassed);
+        self.queue(index, &events, own_kernel);
+    }
+
+    /// Queues events for their watchers, except at the node whose kernel has raised them.
+    fn queue(&mut self, index: Index, events: &[WatchEvent], own_kernel: Option<NodeId>) {
         for (&node, subscriber) in &mut self.subscribers {
-            for event in events.iter().filter(|_| own_kernel.is_none_or(|it| it.node != node)) {
+            for event in events.iter().filter(|_| own_kernel != Some(node)) {
                 if let Some(event) = subscriber.filter(event) {
                     subscriber.push(index, event);
                 }
@@ -219,8 +288,8 @@ impl Primary {
         }
         if let Some(update) = update.filter(|it| it.number >= subscriber.updates) {
             subscriber.updates = update.number;
-            subscriber.inodes.extend(&update.add);
-            update.remove.iter().for_each(|inode| _ = subscriber.inodes.remove(inode));
+            subscriber.inodes.extend(update.add.iter().copied().map(with_hash));
+            update.remove.iter().for_each(|&inode| _ = subscriber.inodes.remove(&with_hash(inode)));
             let age = |&id| match self.fs.inode(env.area, id) {
                 Ok(Some(inode)) => Some(between(inode.ctime, env.shared.wall)),
                 Ok(None) => Some(Duration::ZERO),
@@ -230,9 +299,52 @@ impl Primary {
             let last = update.add.iter().map(|&id| self.fs.last_change(id)).max();
             let response = subscriber.wrap(WatchNews::Updated(update.number, ages));
             self.hold(last.unwrap_or_default(), node, response, env.shared);
+            // A file with no useful hint is known only by its lookups, which a lease would hide.
+            update.add.iter().for_each(|&inode| self.leases.recall_readers(inode));
+            self.send_recalls(env.shared);
         } else if subscriber.batch.is_empty() && subscriber.queue.is_empty() {
             let response = subscriber.wrap(WatchNews::UpToDate(sent));
             self.respond(node, response, env.shared);
+        }
+        self.notify_watchers(env.shared);
+    }
+
+    /// Goes on with every search. That must follow each fetch, whose result is kept only for calls.
+    pub(super) fn search_for_names<J: Journal, S: SharedArea>(&mut self, env: &mut Env<'_, J, S>) {
+        for file in self.watchers.searches.keys().copied().collect::<Vec<_>>() {
+            self.search_for_name(file, env);
+        }
+    }
+
+    /// Goes on with the search for a file's name, if there is one, and reports the file's changes at its end.
+    pub(super) fn search_for_name<J: Journal, S: SharedArea>(
+        &mut self,
+        file: InodeId,
+        env: &mut Env<'_, J, S>,
+    ) {
+        let Some(mut search) = self.watchers.searches.remove(&file) else { return };
+        let index = self.commits.last();
+        let found = match self.watchers.names.get(&file) {
+            Some(place) => Ok(Some(place.clone())),
+            None => search.advance(file, &self.fs, env.area),
+        };
+        match found {
+            Ok(None) => {}
+            Ok(Some(place)) => {
+                for (changed, own_kernel) in search.unreported {
+                    let event = changed.event(Subject::Named(place.clone()));
+                    self.watchers.queue(index, &[event], own_kernel);
+                }
+                self.watchers.note_name(file, place);
+            }
+            Err(miss @ Miss::Cold(_)) if self.watchers.searches.len() < SEARCHES_MAX => {
+                self.watchers.searches.insert(file, search);
+                self.handle_miss(miss, env);
+            }
+            Err(_) => {
+                let rescan = |inode| WatchEvent::Rescan { inode, is_urgent: true };
+                self.watchers.queue(index, &search.dirs().map(rescan).collect::<Vec<_>>(), None);
+            }
         }
         self.notify_watchers(env.shared);
     }

@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use emberfs_types::{
-    FileId, InodeId, Name, NodeId, Op, Place, RenameMode, Subject, Version, WatchEvent,
+    Create, FileId, InodeId, Kind, Name, NodeId, Op, Place, RenameMode, Reply, Subject, Version,
+    WatchEvent,
 };
 
 use crate::rig::{A, B, C, D, Open, Rig, create, write};
@@ -33,9 +34,21 @@ fn pass_time(rig: &mut Rig) {
     rig.run(A_WHILE);
 }
 
-fn make(rig: &mut Rig, top: Open, name: &str) {
+fn make(rig: &mut Rig, top: Open, name: &str) -> Open {
     let open = Open { handle: rig.new_handle(), ..top };
-    rig.call(open, create(name)).unwrap();
+    let Ok(Reply::Found(file, _)) = rig.call(open, create(name)) else { panic!("no file") };
+    Open { file, ..open }
+}
+
+fn written(name: &str) -> WatchEvent {
+    WatchEvent::Written(Subject::Named(place(name)))
+}
+
+/// Has another node take over from `A`, and takes the rescan that `D` then gets.
+fn take_over(rig: &mut Rig) {
+    rig.lose(|from, to, _| from == A || to == A);
+    rig.run(3 * A_WHILE);
+    assert!(matches!(heard(rig, D)[..], [WatchEvent::Rescan { .. }]));
 }
 
 fn heard(rig: &mut Rig, node: NodeId) -> Vec<WatchEvent> {
@@ -85,7 +98,7 @@ fn no_writer_waits_for_a_deaf_watcher_which_gets_a_rescan_for_what_overflowed() 
     for number in 0..5000 {
         let open = Open { handle: rig.new_handle(), ..top };
         let id = rig.begin(open, create(&format!("m{number}")));
-        let Ok(emberfs_types::Reply::Found(file, _)) = rig.finish(id) else { panic!("no file") };
+        let Ok(Reply::Found(file, _)) = rig.finish(id) else { panic!("no file") };
         rig.call(Open { file, ..open }, Op::Release).unwrap();
     }
     assert!(rig.now() - began < Duration::from_secs(5));
@@ -123,6 +136,64 @@ fn a_takeover_gives_a_rescan_which_is_urgent_if_an_event_was_lost() {
         make(rig, top, "later");
         assert_eq!(heard(rig, D), [created("later")]);
     }
+}
+
+#[test]
+fn a_directory_hears_of_files_that_were_opened_before_its_watch_and_before_a_takeover() {
+    let rig = &mut Rig::large();
+    let top = Open { file: FileId::ROOT, ..rig.create(D) };
+    // These share a hint, so that a search takes several pages.
+    let names = (0..).map(|it| format!("m{it}")).filter(|it| place(it).name.cookie().0 >> 55 == 7);
+    let files: Vec<_> = names.take(80).map(|name| (make(rig, top, &name), name)).collect();
+    watch_top(rig, D, D);
+    let write_all = |rig: &mut Rig| {
+        for (file, name) in &files {
+            rig.call(*file, write("line")).unwrap();
+            assert_eq!(heard(rig, D), [written(name)]);
+        }
+    };
+    write_all(rig);
+    take_over(rig);
+    write_all(rig);
+}
+
+/// A file that `D` has open as `log` in a directory that it watches, and whose latest name is in another.
+fn log_with_a_stale_hint(rig: &mut Rig) -> Open {
+    let top = Open { file: FileId::ROOT, ..rig.create(D) };
+    let (log, name) = (make(rig, top, "log"), place("copy").name);
+    let Op::Create(file) = create("other") else { unreachable!() };
+    let make_dir = Op::Create(Create { kind: Kind::Directory, ..file });
+    let open = Open { handle: rig.new_handle(), ..top };
+    let Ok(Reply::Found(file, _)) = rig.call(open, make_dir) else { panic!("no directory") };
+    rig.call(Open { file, ..open }, Op::Link { name, target: log.file.inode }).unwrap();
+    pass_time(rig);
+    // The first lookup brings a lease, which must not hide the second.
+    rig.call(top, Op::Lookup(place("log").name)).unwrap();
+    rig.watch(D, FileId::ROOT);
+    rig.run(Duration::from_millis(100));
+    rig.call(top, Op::Lookup(place("log").name)).unwrap();
+    log
+}
+
+#[test]
+fn a_write_tells_the_next_primary_which_name_is_watched() {
+    let rig = &mut Rig::new();
+    let log = log_with_a_stale_hint(rig);
+    rig.call(log, write("line")).unwrap();
+    assert_eq!(heard(rig, D), [written("log")]);
+    take_over(rig);
+    rig.call(log, write("line")).unwrap();
+    assert_eq!(heard(rig, D), [written("log")]);
+}
+
+#[test]
+#[should_panic(expected = "a write is not reported")]
+fn known_bug_a_directorys_watch_misses_a_file_that_is_open_by_an_earlier_link() {
+    let rig = &mut Rig::new();
+    let log = log_with_a_stale_hint(rig);
+    take_over(rig);
+    rig.call(log, write("line")).unwrap();
+    assert_eq!(heard(rig, D), [written("log")], "a write is not reported");
 }
 
 #[test]
