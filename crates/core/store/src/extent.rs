@@ -14,7 +14,7 @@ use smallvec::SmallVec;
 use crate::checksum;
 use crate::chunk::Run;
 use crate::key::{self, Key};
-use crate::{Address, Batch, Owner, View};
+use crate::{Address, Batch, Owner, ShelfError, View};
 
 /// The largest blob.
 pub const EXTENT_MAX: usize = 64 << 10;
@@ -64,14 +64,17 @@ impl<'a> Extent<'a> {
         stamp: Index,
         bytes: &'a Bytes,
     ) -> Self {
+        let owner = Owner { volume, inode, offset, len: bytes.len() as u32 };
+        Self::new(stamp, bytes, || batch.store(bytes.clone(), owner))
+    }
+
+    /// An extent that holds `bytes`. Unless they fit in its row, `place` says where they are.
+    pub fn new(stamp: Index, bytes: &'a [u8], place: impl FnOnce() -> Address) -> Self {
         let len = bytes.len() as u32;
         let blob = if bytes.len() <= INLINE_MAX {
             Blob::Inline(bytes)
         } else {
-            Blob::Stored {
-                address: batch.store(bytes.clone(), Owner { volume, inode, offset, len }),
-                len,
-            }
+            Blob::Stored { address: place(), len }
         };
         Self {
             stamp,
@@ -128,30 +131,35 @@ impl<'a> Extent<'a> {
         }
     }
 
-    /// Copies the window to `into`, which is as long. Returns the parts of it that are damaged.
+    /// Copies the window to `into`, which is as long. Returns the parts of it that are damaged, or
+    /// `None` if it is in a pack that the view cannot reach.
     #[must_use]
-    pub fn copy_to(&self, view: &impl View, into: &mut [u8]) -> Vec<Range<usize>> {
+    pub fn copy_to(&self, view: &impl View, into: &mut [u8]) -> Option<Vec<Range<usize>>> {
         let window = self.skip as usize..self.skip as usize + into.len();
-        let first = window.start / CHECKSUM_SPAN;
-        let checked =
-            first * CHECKSUM_SPAN..window.end.next_multiple_of(CHECKSUM_SPAN).min(self.blob_len());
+        let (first, checked) = (window.start / CHECKSUM_SPAN, self.checked());
         let load = |at: usize, into: &mut [u8]| match self.blob {
             Blob::Inline(blob) => {
                 into.copy_from_slice(&blob[at..at + into.len()]);
-                true
+                Some(true)
             }
             Blob::Stored { address, .. } => {
-                view.load(Address { offset: address.offset + at as u64, ..address }, into)
+                let offset = address.offset + at as u64;
+                match address.pack().map(|pack| view.load_cold(pack, offset, into)) {
+                    None => Some(view.load(Address { offset, ..address }, into)),
+                    Some(Ok(())) => Some(true),
+                    Some(Err(ShelfError::Damaged)) => Some(false),
+                    Some(Err(_)) => None,
+                }
             }
         };
         let mut padded = vec![0; if checked == window { 0 } else { checked.len() }];
         let buffer = if checked == window { &mut *into } else { &mut padded };
-        let is_loaded = load(checked.start, buffer);
+        let is_loaded = load(checked.start, buffer)?;
         let mut damaged = Vec::new();
         for (number, bytes) in (first..).zip(buffer.chunks_mut(CHECKSUM_SPAN)) {
             let at = number * CHECKSUM_SPAN;
             // One unreadable sector fails a whole read, so the parts are then read singly.
-            if !(is_loaded || load(at, bytes)) || checksum::of(bytes) != self.checksums[number] {
+            if !(is_loaded || load(at, bytes)?) || checksum::of(bytes) != self.checksums[number] {
                 let end = window.end.min(at + bytes.len());
                 damaged.push(at.saturating_sub(window.start)..end - window.start);
             }
@@ -159,13 +167,20 @@ impl<'a> Extent<'a> {
         if checked != window {
             into.copy_from_slice(&padded[window.start - checked.start..][..into.len()]);
         }
-        damaged
+        Some(damaged)
     }
 
-    /// The window's bytes, split into sound and damaged runs. It lies at `offset` in its file.
-    pub fn runs(&self, view: &impl View, offset: u64) -> Vec<Run> {
+    /// Where [`Self::copy_to`] reads and how much, if that is in a pack.
+    pub fn cold_read(&self) -> Option<(Address, usize)> {
+        let (blob, checked) = (self.address()?, self.checked());
+        Some((blob.pack()?.at(blob.offset + checked.start as u64), checked.len()))
+    }
+
+    /// The window's bytes, split into sound and damaged runs. It lies at `offset` in its file. `None`
+    /// is as for [`Self::copy_to`].
+    pub fn runs(&self, view: &impl View, offset: u64) -> Option<Vec<Run>> {
         let mut bytes = vec![0; self.len as usize];
-        let damaged = self.copy_to(view, &mut bytes);
+        let damaged = self.copy_to(view, &mut bytes)?;
         let (bytes, mut runs, mut reached) = (Bytes::from(bytes), Vec::new(), 0);
         let mut push = |part: Range<usize>, failed_checksum| {
             let (offset, bytes) = (offset + part.start as u64, bytes.slice(part));
@@ -183,7 +198,7 @@ impl<'a> Extent<'a> {
             push(part, Some(checksum));
         }
         push(reached..bytes.len(), None);
-        runs
+        Some(runs)
     }
 
     /// Returns the same extent with the checksum that its bytes have failed on another copy. It then
@@ -202,6 +217,12 @@ impl<'a> Extent<'a> {
     /// Where the window begins in the medium, unless the blob is inline.
     pub fn window_address(&self) -> Option<Address> {
         self.address().map(|blob| Address { offset: blob.offset + u64::from(self.skip), ..blob })
+    }
+
+    /// The part of the blob that the window's checksums cover.
+    fn checked(&self) -> Range<usize> {
+        let (start, end) = (self.skip as usize, self.skip as usize + self.len as usize);
+        start - start % CHECKSUM_SPAN..end.next_multiple_of(CHECKSUM_SPAN).min(self.blob_len())
     }
 
     fn blob_len(&self) -> usize {

@@ -5,6 +5,7 @@
 //! 'd' volume inode start end          nothing: the key names a block that was damaged
 //! 'f'                                 the format
 //! 'l' volume index                    a row of the change log
+//! 'p' pack                            Pack
 //! 's' volume number                   Staged batch, of an import that is staged
 //! 'v' volume 'd' inode cookie name    Entry
 //! 'v' volume 'i' inode                Versioned inode
@@ -23,7 +24,7 @@ use emberfs_types::{Block, Cookie, Damage, Index, Inode, InodeId, MetaKey, Name,
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::{Batch, Rows, View};
+use crate::{Batch, PackId, Rows, View};
 
 /// The rows of one file or directory share a prefix of this length, and most scans stay within one
 /// such group. A medium can use it for prefix filters.
@@ -37,10 +38,16 @@ pub const SUMMARY_KEYS: u8 = b'o';
 pub const FORMAT: &[u8] = b"f";
 pub const COPIES: Range<&[u8]> = b"c"..b"d";
 pub const SPARE_COPIES: Range<&[u8]> = b"z"..b"{";
+pub const PACKS: Range<&[u8]> = b"p"..b"q";
+/// The staged batches and the volumes.
+pub const WITH_BLOBS: Range<&[u8]> = b"s"..b"w";
 pub const VOLUMES: Range<&[u8]> = b"v"..b"w";
 
 /// How many rows are removed one by one before a range is removed instead.
 pub const POINT_DELETES_MAX: usize = 1024;
+
+/// How many rows [`visit_some`] reads.
+const VISITS_MAX: usize = 4096;
 
 pub type Key = SmallVec<[u8; 32]>;
 
@@ -63,6 +70,10 @@ pub struct Versioned {
 
 pub fn copy(volume: VolumeId) -> Key {
     join(&[b"c", &volume.0.to_be_bytes()])
+}
+
+pub fn pack(pack: PackId) -> Key {
+    join(&[b"p", &pack.bits().to_be_bytes()])
 }
 
 pub fn spare_copy(volume: VolumeId) -> Key {
@@ -242,6 +253,27 @@ pub fn encode(value: &impl Serialize) -> Vec<u8> {
 
 pub fn decode<'a, T: Deserialize<'a>>(value: &'a [u8]) -> Result<T, Damage> {
     postcard::from_bytes(value).map_err(|_| Damage::Store)
+}
+
+/// Calls `visit` on the first few rows in `keys`, and takes them out of the range. That is then empty if
+/// there are no more.
+pub fn visit_some(
+    view: &impl View,
+    keys: &mut Range<Key>,
+    mut visit: impl FnMut(&[u8], &[u8]) -> Result<(), Damage>,
+) -> Result<(), Damage> {
+    let (all, mut count) = (keys.clone(), 0);
+    let mut rows = view.scan(borrow(&all));
+    while let Some((key, value)) = rows.next()? {
+        if count == VISITS_MAX {
+            keys.start = key.into();
+            return Ok(());
+        }
+        visit(key, value)?;
+        count += 1;
+    }
+    keys.start.clone_from(&keys.end);
+    Ok(())
 }
 
 /// Removes a row. A Maildir creates and removes names endlessly, and its listing must not step over

@@ -11,6 +11,7 @@
 //!   data in a segment.
 //! - A [`Scrub`] hashes a copy, to compare it with another.
 //! - A [`VolumeSnapshot`] reads a whole copy, to back it up.
+//! - A [`Repack`] moves old contents of a [`Tiered`] medium to a slow disk, which is a [`Shelf`].
 //!
 //! A [`Worker`] runs these jobs one after another. A real node runs them on separate threads.
 
@@ -20,6 +21,7 @@ mod changed;
 mod changes;
 pub mod checksum;
 mod chunk;
+mod cold;
 mod contents;
 mod digest;
 mod export;
@@ -29,13 +31,11 @@ mod key;
 mod lost;
 mod medium;
 mod memory;
-mod memory_shelf;
 mod patch;
 mod ranges;
 mod reader;
 mod retention;
 mod scrub;
-mod shelf;
 mod snapshot;
 mod stage;
 mod suspects;
@@ -44,19 +44,20 @@ mod worker;
 mod writer;
 
 pub use changed::Changed;
+pub use cold::{
+    BINS, Choice, GENERATIONS_MAX, Lap, MemoryShelf, Pack, PackHash, PackId, PackName, PackWriter,
+    Packs, Priority, Refill, Repack, RepackError, Shelf, ShelfError, ShelfId, ShelfSpace,
+    TRANSFER_MAX, Tiered, TieredSnapshot, rewrites_of,
+};
 pub use export::Exports;
 pub use extent::INLINE_MAX;
 pub use key::{GROUP_PREFIX, MEDIUM_KEYS, SUMMARY_KEYS, keys_of};
 pub use lost::{Gap, blobs_of, record_gaps};
 pub use medium::{Address, Batch, Fault, Medium, NonBlockingRead, Owner, Rows, View};
 pub use memory::MemoryMedium;
-pub use memory_shelf::MemoryShelf;
-pub use patch::read_patch;
+pub use patch::{OwnBytes, read_patch};
 pub use reader::Reader;
 pub use scrub::{Difference, Scrub};
-pub use shelf::{
-    PackId, PackName, PackWriter, Priority, Shelf, ShelfError, ShelfId, ShelfSpace, TRANSFER_MAX,
-};
 pub use snapshot::{DataRange, VolumeSnapshot};
 pub use sweep::{Move, Step, Sweep};
 pub use worker::Worker;

@@ -26,7 +26,8 @@ use crate::extent::Extent;
 use crate::key::{self, Key};
 use crate::ranges::KeyRanges;
 use crate::stage::StagedRows;
-use crate::{Address, Batch, FORMAT, Fault, Medium, Owner, Rows, View};
+use crate::writer::FORMAT_WITH_PACKS;
+use crate::{Address, Batch, FORMAT, Fault, Medium, Owner, PackId, Rows, ShelfError, View, cold};
 
 /// Removals split a copy's lost ranges into no more than this many. Every digest writes them all.
 const RANGES_MAX: usize = 1024;
@@ -182,6 +183,10 @@ impl<V: View> View for Checked<V> {
     fn load(&self, address: Address, into: &mut [u8]) -> bool {
         self.view.load(address, into)
     }
+
+    fn load_cold(&self, pack: PackId, offset: u64, into: &mut [u8]) -> Result<(), ShelfError> {
+        self.view.load_cold(pack, offset, into)
+    }
 }
 
 struct CheckedScan<'a, R> {
@@ -253,8 +258,10 @@ pub fn record_gaps(medium: &impl Medium, gaps: &[Gap]) -> Result<(), Fault> {
         }
         copy.write(&mut batch, volume);
     }
-    if view.get(key::FORMAT, |_| ())?.is_none() {
-        batch.put(key::FORMAT, &key::encode(&FORMAT));
+    let format: Option<u32> = view.get(key::FORMAT, |value| key::decode(value))?.transpose()?;
+    let has_packs = format != Some(FORMAT) && cold::recount(&view, &mut batch)?;
+    if format.is_none() {
+        batch.put(key::FORMAT, &key::encode(&if has_packs { FORMAT_WITH_PACKS } else { FORMAT }));
     }
     batch.commit()
 }

@@ -10,6 +10,8 @@ use bytes::Bytes;
 use emberfs_types::{Damage, InodeId, VolumeId};
 use serde::{Deserialize, Serialize};
 
+use crate::{PackId, ShelfError};
+
 /// Where a medium put a blob.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Address {
@@ -56,6 +58,11 @@ pub trait Medium: Clone {
     /// An immutable view, for long scans. Its reads are not worth caching.
     fn snapshot(&self) -> Self::Snapshot;
 
+    /// The same, for a caller that somebody waits for. Its reads of packs go before those of others.
+    fn urgent_snapshot(&self) -> Self::Snapshot {
+        self.snapshot()
+    }
+
     /// Starts a batch. There is one at a time, and views do not see it until it is committed.
     fn batch(&self) -> impl Batch;
 
@@ -73,6 +80,11 @@ pub trait View {
 
     /// Fills `into` with the bytes of a blob from `address` on, and says whether it could.
     fn load(&self, address: Address, into: &mut [u8]) -> bool;
+
+    /// The same for a blob in a pack. Only a snapshot of a [`Tiered`](crate::Tiered) medium can do that.
+    fn load_cold(&self, _pack: PackId, _offset: u64, _into: &mut [u8]) -> Result<(), ShelfError> {
+        Err(ShelfError::Unavailable)
+    }
 }
 
 impl<V: View> View for &V {
@@ -86,6 +98,10 @@ impl<V: View> View for &V {
 
     fn load(&self, address: Address, into: &mut [u8]) -> bool {
         V::load(self, address, into)
+    }
+
+    fn load_cold(&self, pack: PackId, offset: u64, into: &mut [u8]) -> Result<(), ShelfError> {
+        V::load_cold(self, pack, offset, into)
     }
 }
 
@@ -122,6 +138,13 @@ pub trait Batch {
 
     /// Marks this many more of a blob's bytes as unused. The blob may be deleted once all are.
     fn free(&mut self, address: Address, bytes: u32);
+
+    /// Marks this many more bytes of a pack as in use. Returns false, and does nothing, unless the pack is
+    /// complete, is [held](crate::Writer::hold) and can be reached. No row may then point to it.
+    #[must_use]
+    fn refer(&mut self, _address: Address, _bytes: u32) -> bool {
+        false
+    }
 
     /// Applies the batch.
     fn commit(self) -> Result<(), Fault>;

@@ -106,7 +106,9 @@ impl MemoryMedium {
         for (key, value) in now.rows.iter().filter(|(key, _)| is_lost(key)) {
             batch.delete(key);
             for (address, owner) in blobs_of(key, value)? {
-                batch.free(address, owner.len);
+                if address.pack().is_none() {
+                    batch.free(address, owner.len);
+                }
             }
         }
         batch.commit()?;

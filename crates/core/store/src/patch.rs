@@ -9,17 +9,20 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use bytes::Bytes;
-use emberfs_types::{Block, Damage, DamageReport, ExportId, InodeId, Patch, StoreEvent, VolumeId};
+use emberfs_types::{
+    Block, Chunk, Damage, DamageReport, ExportId, InodeId, Patch, StoreEvent, VolumeId,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::checksum;
 use crate::chunk::{Item, Run};
+use crate::cold::Seeks;
 use crate::contents::Contents;
 use crate::extent::{EXTENT_MAX, Extent};
 use crate::key::{self, Key};
 use crate::lost::{CopyRow, LostRanges};
 use crate::ranges::KeyRanges;
-use crate::{Batch, Rows, View, import};
+use crate::{Address, Batch, PackId, Rows, View, import};
 
 /// The size limit of a patch. Each byte counts as one, and each row as [`ROW_COST`]. A patch is filled
 /// in the order of keys, so it must hold the thousand blocks that a copy works on at a time. Otherwise
@@ -40,7 +43,17 @@ pub struct Body {
     extents: Parts<Vec<(InodeId, Run)>>,
 }
 
+/// What reading a patch has met in packs.
+#[derive(Default)]
+struct ColdReads {
+    seeks: Seeks,
+    is_any_unavailable: bool,
+}
+
 /// The parts of a block that exist, and do not read correctly.
+///
+/// The writer's view cannot read packs, so it takes a suspect part of one for damaged. The patch then
+/// puts that part in a segment, which does no harm if it was sound.
 pub fn damaged_parts(
     view: &impl View,
     volume: VolumeId,
@@ -48,11 +61,30 @@ pub fn damaged_parts(
 ) -> Result<Vec<Block>, Damage> {
     let mut parts = Vec::new();
     each_extent(view, &keys_of(volume, block), |inode, offset, extent| {
-        let runs = extent.runs(view, offset);
-        parts.extend(runs.iter().filter(|run| run.is_damaged()).map(|run| run.block(inode)));
+        match extent.runs(view, offset) {
+            Some(runs) => {
+                parts
+                    .extend(runs.iter().filter(|run| run.is_damaged()).map(|run| run.block(inode)));
+            }
+            None => parts.push(Block { inode, start: offset, end: offset + extent.len() }),
+        }
         true
     })?;
     Ok(parts)
+}
+
+/// The first pack that holds part of a block, if any does.
+pub fn first_pack(
+    view: &impl View,
+    volume: VolumeId,
+    block: &Block,
+) -> Result<Option<PackId>, Damage> {
+    let mut pack = None;
+    each_extent(view, &keys_of(volume, block), |_, _, extent| {
+        pack = extent.address().and_then(Address::pack);
+        pack.is_none()
+    })?;
+    Ok(pack)
 }
 
 /// Reports what a copy lacks: these damaged blocks, and its lost rows.
@@ -110,18 +142,22 @@ fn try_read_patch(
         return Ok(None);
     };
     lost.iter().for_each(|(keys, _)| wanted.remove(keys));
-    let (mut body, mut budget) = (Body::default(), PATCH_BUDGET);
+    let (mut body, mut budget, mut cold) = (Body::default(), PATCH_BUDGET, ColdReads::default());
     for (keys, ()) in wanted.iter() {
         if budget == 0 {
             break;
         } else if key::is_extent(&keys.start) {
-            body.add_extents(snapshot, keys, &mut budget, damage)?;
+            body.add_extents(snapshot, keys, &mut budget, &mut cold, damage)?;
         } else {
             body.add_rows(snapshot, keys, &mut budget)?;
         }
     }
     body.extents.retain(|(keys, _)| !keys.is_empty());
     let is_empty = body.rows.is_empty() && body.extents.is_empty();
+    // An empty patch says that this copy lacks the bytes, after which it may be erased.
+    if is_empty && cold.is_any_unavailable {
+        return Ok(None);
+    }
     Ok(Some(Patch {
         snapshot: stored.digested,
         body: if is_empty { Bytes::new() } else { body.seal() },
@@ -149,12 +185,14 @@ impl Body {
         Ok(())
     }
 
-    /// Adds the sound bytes within `keys`. Damaged ones end one part, and the next begins after them.
+    /// Adds the sound bytes within `keys`. Damaged or unavailable ones end one part, and the next begins
+    /// after them.
     fn add_extents(
         &mut self,
         view: &impl View,
         keys: &Range<Key>,
         budget: &mut usize,
+        cold: &mut ColdReads,
         damage: &mut Vec<Damage>,
     ) -> Result<(), Damage> {
         let volume = key::volume_of(&keys.start)?;
@@ -164,14 +202,24 @@ impl Body {
                 part.end = key::extent(volume, inode, offset);
                 return false;
             }
-            for run in extent.runs(view, offset) {
+            let mut leave_out = |block: Block, runs: &mut Vec<_>| {
+                let Range { start, end } = keys_of(volume, &block);
+                let before = std::mem::replace(&mut part.start, end)..start;
+                self.extents.push((before, std::mem::take(runs)));
+            };
+            let Some(found) = extent.runs(view, offset) else {
+                cold.is_any_unavailable = true;
+                leave_out(Block { inode, start: offset, end: offset + extent.len() }, &mut runs);
+                return true;
+            };
+            extent.cold_read().inspect(|&read| cold.seeks.note(read));
+            for run in found {
                 if run.is_damaged() {
                     damage.push(Damage::Block(volume, run.block(inode)));
-                    let Range { start, end } = keys_of(volume, &run.block(inode));
-                    let before = std::mem::replace(&mut part.start, end)..start;
-                    self.extents.push((before, std::mem::take(&mut runs)));
+                    leave_out(run.block(inode), &mut runs);
                 } else {
-                    *budget = budget.saturating_sub(ROW_COST + run.bytes.len());
+                    let cost = if cold.seeks.fill_a_message() { *budget } else { run.bytes.len() };
+                    *budget = budget.saturating_sub(ROW_COST + cost);
                     runs.push((inode, run));
                 }
             }
@@ -217,17 +265,64 @@ impl Body {
     }
 }
 
+/// The importer's own sound bytes under the damaged runs of a chunk, by file and offset. The writer cannot
+/// read packs, so these are read for it beforehand.
+#[derive(Default)]
+pub struct OwnBytes(BTreeMap<(InodeId, u64), Bytes>);
+
+impl OwnBytes {
+    /// The first pack that has any. If there is none, the writer needs no help.
+    pub fn first_pack(view: &impl View, chunk: &Chunk) -> Option<PackId> {
+        damaged_blocks(chunk).find_map(|(volume, block)| first_pack(view, volume, block).ok()?)
+    }
+
+    /// Reads those that can be reached. It leaves damage to the index for the import to meet.
+    pub fn read(snapshot: &impl View, chunk: &Chunk) -> Self {
+        let mut own = BTreeMap::new();
+        for (volume, block) in damaged_blocks(chunk) {
+            _ = each_extent(snapshot, &keys_of(volume, block), |inode, offset, extent| {
+                let runs = extent.runs(snapshot, offset).into_iter().flatten();
+                own.extend(
+                    runs.filter(|it| !it.is_damaged()).map(|it| ((inode, it.offset), it.bytes)),
+                );
+                true
+            });
+        }
+        Self(own)
+    }
+
+    fn lay_over(&self, &Block { inode, start, end }: &Block, bytes: &mut [u8]) {
+        for (&(_, offset), own) in self.0.range((inode, start)..(inode, end)) {
+            let len = own.len().min((end - offset) as usize);
+            bytes[(offset - start) as usize..][..len].copy_from_slice(&own[..len]);
+        }
+    }
+}
+
+fn damaged_blocks(chunk: &Chunk) -> impl Iterator<Item = (VolumeId, &Block)> {
+    chunk.damaged.iter().filter_map(|damage| match damage {
+        Damage::Block(volume, block) => Some((*volume, block)),
+        _ => None,
+    })
+}
+
 /// Lays the importer's own bytes over each damaged run of a chunk, and keeps the result if it passes
 /// the checksum that the run has failed. A source sends unchanged bytes if its digest merged them
 /// with later ones, so the importer may have all of a run, or only the part before an append.
-pub fn mend(view: &impl View, volume: VolumeId, items: &mut [Item<Run>]) -> Result<(), Damage> {
+pub fn mend(
+    view: &impl View,
+    read: &OwnBytes,
+    volume: VolumeId,
+    items: &mut [Item<Run>],
+) -> Result<(), Damage> {
     for item in items {
         let Item::File { id, extents, .. } = item else { continue };
         for run in extents.iter_mut().filter(|run| run.is_damaged()) {
             let mut own = run.bytes.to_vec();
+            read.lay_over(&run.block(*id), &mut own);
             each_extent(view, &keys_of(volume, &run.block(*id)), |_, offset, extent| {
                 let part = &mut own[(offset - run.offset) as usize..][..extent.len() as usize];
-                extent.copy_to(view, part).is_empty()
+                extent.copy_to(view, part).is_none_or(|damaged| damaged.is_empty())
             })?;
             if run.failed_checksum == Some(checksum::of(&own)) {
                 (run.bytes, run.failed_checksum) = (own.into(), None);

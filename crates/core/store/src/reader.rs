@@ -15,7 +15,7 @@ use serde::de::DeserializeOwned;
 use crate::extent::Extent;
 use crate::key::{self, Table, Versioned};
 use crate::lost::{Checked, LostRows};
-use crate::{Medium, NonBlockingRead, Rows, View};
+use crate::{Medium, NonBlockingRead, PackId, Rows, View, patch};
 
 /// How many rows are preloaded through one view, which keeps old memtables while it lives.
 const PRELOAD_STEP: usize = 4096;
@@ -31,7 +31,7 @@ impl<M: Medium> SharedArea for Reader<M> {
     fn peek(&self, volume: VolumeId, query: &Query) -> Option<Result<Reading, Damage>> {
         let (lost, try_read) = (self.1.get(volume), self.0.try_read());
         let found = VolumeView(Checked::new(&try_read, volume, lost), volume).answer(query);
-        (!try_read.gave_up()).then_some(found)
+        (!try_read.gave_up() && !matches!(found, Err(Damage::Unavailable(_)))).then_some(found)
     }
 }
 
@@ -45,7 +45,13 @@ impl<M: Medium> Reader<M> {
         VolumeView(Checked::new(self.0.view(), volume, lost), volume)
     }
 
-    /// Does a [`StoreJob::Fetch`](emberfs_types::StoreJob::Fetch).
+    fn with_packs(&self, volume: VolumeId) -> VolumeView<impl View> {
+        let lost = self.1.get(volume);
+        VolumeView(Checked::new(self.0.urgent_snapshot(), volume, lost), volume)
+    }
+
+    /// Does a [`StoreJob::Fetch`](emberfs_types::StoreJob::Fetch). [`Damage::Unavailable`] means that it is
+    /// one for [`Self::fetch_cold`].
     pub fn fetch(&self, volume: VolumeId, query: &Query) -> Result<Reading, Damage> {
         let found = self.of(volume).answer(query)?;
         if let Reading::Entry(Some(entry)) = found {
@@ -55,15 +61,30 @@ impl<M: Medium> Reader<M> {
         Ok(found)
     }
 
-    /// Reads what a client would, so that it is cached when one does.
+    /// The same, but reads packs too, and so may wait for a slow disk.
+    pub fn fetch_cold(&self, volume: VolumeId, query: &Query) -> Result<Reading, Damage> {
+        self.with_packs(volume).answer(query)
+    }
+
+    /// Reads what a client would, so that it is cached when one does. Packs are left alone.
     pub fn warm(&self, volume: VolumeId, ranges: &[(InodeId, u64, u32)]) -> Result<(), Damage> {
         for &(inode, offset, len) in ranges {
             self.inode(volume, inode)?;
             if len > 0 {
-                self.of(volume).bytes(inode, offset, IO_MAX.min(len as usize))?;
+                match self.of(volume).bytes(inode, offset, IO_MAX.min(len as usize)) {
+                    Ok(_) | Err(Damage::Unavailable(_)) => {}
+                    Err(damage) => return Err(damage),
+                }
             }
         }
         Ok(())
+    }
+
+    /// The first pack that a query needs, if it needs any.
+    pub fn first_pack(&self, volume: VolumeId, query: &Query) -> Result<Option<PackId>, Damage> {
+        let Query::Bytes { inode, offset, len } = *query else { return Ok(None) };
+        let block = Block { inode, start: offset, end: offset.saturating_add(len.into()) };
+        patch::first_pack(&self.0.view(), volume, &block)
     }
 
     /// Reads a volume's names and inodes into the caches, in steps. `go_on` gets the size of the
@@ -122,7 +143,11 @@ impl<M: Medium> Reader<M> {
         offset: u64,
         into: &mut [u8],
     ) -> Result<(), Damage> {
-        let bytes = self.of(volume).bytes(inode, offset, into.len())?;
+        let hot = self.of(volume).bytes(inode, offset, into.len());
+        let bytes = match hot {
+            Err(Damage::Unavailable(_)) => self.with_packs(volume).bytes(inode, offset, into.len()),
+            hot => hot,
+        }?;
         into[..bytes.len()].copy_from_slice(&bytes);
         Ok(())
     }
@@ -195,6 +220,7 @@ impl<V: View> VolumeView<V> {
                 bytes.resize(at.end, 0);
                 let damaged =
                     extent.narrow(start - span.start, end - start).copy_to(&self.0, &mut bytes[at]);
+                let damaged = damaged.ok_or(Damage::Unavailable(self.1))?;
                 if let Some((first, last)) = damaged.first().zip(damaged.last()) {
                     let (start, end) = (start + first.start as u64, start + last.end as u64);
                     // The scan goes on, so that one repair is enough for the whole read.

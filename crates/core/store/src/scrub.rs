@@ -4,6 +4,9 @@
 //! split into extents. The hashes are summed in buckets, once plainly and once weighted by inode
 //! number. If a single inode of a bucket differs, the ratio of the two differences is its number.
 //! So the inode can be identified without a second pass over the copies.
+//!
+//! Each copy ages other files, so cold bytes must be hashed like any. Sums do not depend on the order,
+//! so files in packs are put off, and then hashed in the order in which they lie on the disk.
 
 use std::hash::Hasher;
 
@@ -14,13 +17,16 @@ use siphasher::sip::SipHasher13;
 use crate::extent::Extent;
 use crate::key::{self, Versioned};
 use crate::lost::Checked;
-use crate::{Rows, View};
+use crate::{Address, Rows, View};
 
 const BUCKETS: u64 = 256;
 /// The sums are taken modulo this prime, so that they can be divided.
 const PRIME: u64 = (1 << 61) - 1;
 /// More damaged blocks than this are counted, but not named.
 const NAMED_MAX: usize = 64;
+
+/// How many cold files are put off at a time. Each takes 24 bytes.
+const PUT_OFF_MAX: usize = 1 << 20;
 
 /// The plain and the weighted sum of a bucket.
 type Sums = (u64, u64);
@@ -69,21 +75,35 @@ impl Scrub {
         let (position, damaged, sums) = (copy.digested, Vec::new(), vec![(0, 0); BUCKETS as usize]);
         let mut scrub = Self { position, inodes: 0, bytes: 0, damaged_blocks: 0, damaged, sums };
         let keys = key::inode(volume, InodeId(0))..key::inode(volume, InodeId(u64::MAX));
-        let mut inodes = snapshot.scan(key::borrow(&keys));
-        while let Some((key, value)) = inodes.next()? {
-            let (id, mut hash) = (key::inode_of(key)?, SipHasher13::new());
-            hash.write(value);
-            let is_whole = if key::decode::<Versioned>(value)?.inode.kind == Kind::Directory {
-                let listing = key::listing(volume, id, None);
-                hash_rows(snapshot.scan(key::borrow(&listing)), &mut hash, &mut go_on)?
-            } else {
-                scrub.hash_contents(snapshot, volume, id, &mut hash, &mut go_on, &on_damage)?
-            };
-            if !(is_whole && go_on(value.len())) {
-                return Ok(None);
+        let has_packs = snapshot.scan(key::PACKS).next()?.is_some();
+        let (mut inodes, mut put_off) = (snapshot.scan(key::borrow(&keys)), Vec::new());
+        loop {
+            let row = inodes.next()?;
+            if let Some((key, value)) = row {
+                let id = key::inode_of(key)?;
+                let goes_on = if has_packs && let Some(place) = cold_place(snapshot, volume, id)? {
+                    put_off.push((place, id));
+                    go_on(0)
+                } else {
+                    scrub.add_inode(snapshot, (volume, id), value, &mut go_on, &on_damage)?
+                };
+                if !goes_on {
+                    return Ok(None);
+                }
             }
-            scrub.inodes += 1;
-            scrub.add(id, hash.finish());
+            if row.is_none() || put_off.len() == PUT_OFF_MAX {
+                put_off.sort_unstable();
+                for (_, id) in put_off.drain(..) {
+                    let value = snapshot.get(&key::inode(volume, id), <[u8]>::to_vec)?;
+                    let value = value.ok_or(Damage::Store)?;
+                    if !scrub.add_inode(snapshot, (volume, id), &value, &mut go_on, &on_damage)? {
+                        return Ok(None);
+                    }
+                }
+            }
+            if row.is_none() {
+                break;
+            }
         }
         let (metadata, mut hash) = (key::meta_range(volume, None), SipHasher13::new());
         let is_whole = hash_rows(snapshot.scan(key::borrow(&metadata)), &mut hash, &mut go_on)?;
@@ -110,6 +130,28 @@ impl Scrub {
         differences
     }
 
+    /// Adds an inode with this row, and all that it holds. Returns false if `go_on` stopped it early.
+    fn add_inode(
+        &mut self,
+        snapshot: &impl View,
+        (volume, id): (VolumeId, InodeId),
+        row: &[u8],
+        go_on: &mut impl FnMut(usize) -> bool,
+        on_damage: &impl Fn(Block),
+    ) -> Result<bool, Damage> {
+        let mut hash = SipHasher13::new();
+        hash.write(row);
+        let is_whole = if key::decode::<Versioned>(row)?.inode.kind == Kind::Directory {
+            let listing = key::listing(volume, id, None);
+            hash_rows(snapshot.scan(key::borrow(&listing)), &mut hash, go_on)?
+        } else {
+            self.hash_contents(snapshot, volume, id, &mut hash, go_on, on_damage)?
+        };
+        self.inodes += 1;
+        self.add(id, hash.finish());
+        Ok(is_whole && go_on(row.len()))
+    }
+
     /// Returns false if `go_on` stopped it early.
     fn hash_contents(
         &mut self,
@@ -127,7 +169,7 @@ impl Scrub {
             if span.start != reached {
                 hash.write(&[reached, span.start].map(u64::to_le_bytes).concat());
             }
-            for run in extent.runs(snapshot, span.start) {
+            for run in extent.runs(snapshot, span.start).ok_or(Damage::Unavailable(volume))? {
                 hash.write(&run.bytes);
                 if run.is_damaged() {
                     on_damage(run.block(id));
@@ -148,6 +190,18 @@ impl Scrub {
         *plain = (*plain + hash % PRIME) % PRIME;
         *weighted = (*weighted + multiply(hash, id.0)) % PRIME;
     }
+}
+
+/// Where a file's first blob is, if that is in a pack.
+fn cold_place(view: &impl View, volume: VolumeId, id: InodeId) -> Result<Option<Address>, Damage> {
+    let keys = Extent::keys(volume, id, &(0..u64::MAX));
+    let mut rows = view.scan(key::borrow(&keys));
+    while let Some((key, value)) = rows.next()? {
+        if let Some(address) = Extent::parse(key, value)?.1.address() {
+            return Ok(address.pack().map(|_| address));
+        }
+    }
+    Ok(None)
 }
 
 /// Returns false if `go_on` stopped it early.

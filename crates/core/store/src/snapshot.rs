@@ -145,6 +145,7 @@ impl<V: View> VolumeSnapshot<V> {
         let start = into.len();
         into.resize(start + (range.span.end - range.span.start) as usize, 0);
         let damaged = extent.copy_to(&self.view, &mut into[start..]);
+        let damaged = damaged.ok_or(Damage::Unavailable(self.volume))?;
         let Some((first, last)) = damaged.first().zip(damaged.last()) else { return Ok(()) };
         let [start, end] = [first.start, last.end].map(|at| range.span.start + at as u64);
         Err(Damage::Block(self.volume, Block { inode: range.inode, start, end }))

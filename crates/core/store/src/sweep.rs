@@ -130,7 +130,11 @@ impl Step {
         extent: &Extent,
     ) -> Result<Option<Bytes>, Damage> {
         let (volume, inode) = (key::volume_of(key)?, key::inode_of(key)?);
-        let mut runs = extent.runs(view, key::end_of(key)? - extent.len());
+        // The lap checks packs, in the order in which they lie on their disks.
+        if extent.cold_read().is_some() {
+            return Ok(None);
+        }
+        let mut runs = extent.runs(view, key::end_of(key)? - extent.len()).unwrap_or_default();
         self.bytes += extent.len() as usize;
         let damaged = runs.iter().filter(|run| run.is_damaged());
         self.damage.extend(damaged.map(|run| Damage::Block(volume, run.block(inode))));

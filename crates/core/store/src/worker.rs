@@ -2,10 +2,10 @@
 
 use std::collections::BTreeMap;
 
-use emberfs_types::{StoreEvent, StoreJob, StoredCopy, VolumeId};
+use emberfs_types::{Damage, StoreEvent, StoreJob, StoredCopy, VolumeId};
 
 use crate::Medium;
-use crate::{Exports, Fault, MemoryMedium, OpenError, Reader, Sweep, Writer, read_patch};
+use crate::{Exports, Fault, MemoryMedium, OpenError, OwnBytes, Reader, Sweep, Writer, read_patch};
 
 /// How much one step of the scrub reads.
 const SCRUB_STEP: usize = 1 << 20;
@@ -55,6 +55,11 @@ impl<M: Medium> Worker<M> {
         self.writer.reader()
     }
 
+    /// The writer, for a [`Repack`](crate::Repack).
+    pub fn writer(&mut self) -> &mut Writer<M> {
+        &mut self.writer
+    }
+
     /// The state of each volume's copy.
     pub fn stored(&self) -> BTreeMap<VolumeId, StoredCopy> {
         self.writer.stored()
@@ -101,7 +106,8 @@ impl<M: Medium> Worker<M> {
                 Vec::new()
             }
             StoreJob::Import(volume, chunk) => {
-                let event = self.writer.import(volume, &chunk)?;
+                let own = OwnBytes::read(&self.medium.urgent_snapshot(), &chunk);
+                let event = self.writer.import_with(volume, &chunk, &own)?;
                 if chunk.last {
                     self.medium.make_durable()?;
                 }
@@ -121,12 +127,18 @@ impl<M: Medium> Worker<M> {
                 vec![StoreEvent::PatchesFlushed(volume)]
             }
             StoreJob::ReadPatch(volume, id, request) => {
-                read_patch(&self.medium.snapshot(), volume, id, &request)
+                read_patch(&self.medium.urgent_snapshot(), volume, id, &request)
             }
-            StoreJob::Fetch(fetch) => {
-                let found = self.reader().fetch(fetch.volume, &fetch.query);
-                vec![StoreEvent::Fetched(fetch, Box::new(found))]
-            }
+            StoreJob::Fetch(fetch) => match self.reader().fetch(fetch.volume, &fetch.query) {
+                Err(Damage::Unavailable(volume)) => {
+                    let found = self.reader().fetch_cold(volume, &fetch.query);
+                    vec![
+                        StoreEvent::Deferred(volume),
+                        StoreEvent::FetchedCold(fetch, Box::new(found)),
+                    ]
+                }
+                found => vec![StoreEvent::Fetched(fetch, Box::new(found))],
+            },
             StoreJob::Warm(volume, ranges) => {
                 self.reader().warm(volume, &ranges)?;
                 Vec::new()

@@ -22,10 +22,13 @@ use crate::lost::{CopyRow, LostRows};
 use crate::retention::Retention;
 use crate::stage::{ITEMS_PER_BATCH, StagedRows};
 use crate::suspects::{self, Inspection};
-use crate::{Batch, Fault, Medium, Move, Reader, View, import, key, patch};
+use crate::{Batch, Fault, Medium, Move, OwnBytes, Reader, View, import, key, patch};
 
 /// The version of the layout of rows, and of chunks.
 pub const FORMAT: u32 = 5;
+
+/// The same, once the store has had a pack. That takes protocol version 3.
+pub const FORMAT_WITH_PACKS: u32 = 6;
 
 /// A step of unstaging costs about as much as a digest, so that other volumes get their turns.
 const BATCHES_PER_STEP: usize = 4;
@@ -35,7 +38,7 @@ const BATCHES_PER_STEP: usize = 4;
 pub enum OpenError {
     /// Another version of emberfs wrote it.
     #[error(
-        "the shared area has format {0}, but this version of emberfs knows only format {FORMAT}"
+        "the shared area has format {0}, but this version of emberfs knows only formats {FORMAT} and {FORMAT_WITH_PACKS}"
     )]
     Format(u32),
     /// It cannot be read.
@@ -82,7 +85,8 @@ impl<M: Medium> Writer<M> {
     pub fn open(medium: M) -> Result<Self, OpenError> {
         let view = medium.view();
         let format = view.get(key::FORMAT, |value| key::decode(value))?.transpose()?;
-        if let Some(format) = format.filter(|&format| format != FORMAT) {
+        if let Some(format) = format.filter(|format| ![FORMAT, FORMAT_WITH_PACKS].contains(format))
+        {
             return Err(OpenError::Format(format));
         }
         let (mut copies, lost) =
@@ -178,6 +182,16 @@ impl<M: Medium> Writer<M> {
 
     /// Stages a chunk. The last must be made durable before its event is passed on.
     pub fn import(&mut self, volume: VolumeId, chunk: &Chunk) -> Result<StoreEvent, Fault> {
+        self.import_with(volume, chunk, &OwnBytes::default())
+    }
+
+    /// The same, for a copy that may have packs.
+    pub fn import_with(
+        &mut self,
+        volume: VolumeId,
+        chunk: &Chunk,
+        own: &OwnBytes,
+    ) -> Result<StoreEvent, Fault> {
         self.unless_broken(|this| {
             let opened = Body::open(chunk).filter(|(body, _)| this.fits(volume, body));
             let Some((mut body, checksum)) = opened else {
@@ -194,7 +208,7 @@ impl<M: Medium> Writer<M> {
                 row.epoch_ends.clone_from(&chunk.epoch_ends);
             }
             let medium = this.medium.clone();
-            patch::mend(&medium.view(), volume, &mut body.items)?;
+            patch::mend(&medium.view(), own, volume, &mut body.items)?;
             body.drop_older_damage();
             let mut batch = medium.batch();
             if last && body.since == Index(0) {
@@ -411,7 +425,16 @@ impl<M: Medium> Writer<M> {
         Ok(())
     }
 
-    fn unless_broken<T>(
+    pub(crate) fn medium(&self) -> &M {
+        &self.medium
+    }
+
+    /// Notes that another batch has written the format row.
+    pub(crate) fn note_labelled(&mut self) {
+        self.labelled = true;
+    }
+
+    pub(crate) fn unless_broken<T>(
         &mut self,
         job: impl FnOnce(&mut Self) -> Result<T, Fault>,
     ) -> Result<T, Fault> {

@@ -19,6 +19,7 @@ use emberfs_types::{
 use crate::changed::Found;
 use crate::changes::{self, Writes};
 use crate::chunk::{Body, Item, Page, Progress, Run, Unread};
+use crate::cold::Seeks;
 use crate::extent::Extent;
 use crate::key::{self, Key, Table, Versioned};
 use crate::lost::{CopyRow, LostRanges};
@@ -92,7 +93,8 @@ impl<S: View> Exports<S> {
     pub fn next(&mut self, id: ExportId, bytes: usize) -> Vec<StoreEvent> {
         let window_keys = self.window_keys / self.open.len().max(1);
         let next = |export: &mut Export<S>| {
-            let chunk = export.next(Budget(bytes.clamp(1, self.budget)), window_keys)?;
+            let chunk =
+                export.next(Budget(bytes.clamp(1, self.budget), Seeks::default()), window_keys)?;
             let is_last = chunk.as_ref().is_some_and(|chunk| chunk.last);
             self.logged += u64::from(is_last && matches!(export.found, Some(Found::Window(_))));
             Ok(chunk)
@@ -106,7 +108,7 @@ impl<S: View> Exports<S> {
                 let damage = chunk.damaged.clone().into_iter().map(StoreEvent::Damaged);
                 damage.chain([StoreEvent::Exported(id, chunk)]).collect()
             }
-            Ok(None) => vec![StoreEvent::ExportFailed(id)],
+            Ok(None) | Err(Damage::Unavailable(_)) => vec![StoreEvent::ExportFailed(id)],
             Err(damage) => vec![StoreEvent::Damaged(damage), StoreEvent::ExportFailed(id)],
         }
     }
@@ -147,7 +149,7 @@ struct Cursor {
     meta: Option<MetaKey>,
 }
 
-struct Budget(usize);
+struct Budget(usize, Seeks);
 
 impl Budget {
     fn spend_on_row(&mut self, bytes: usize) {
@@ -155,7 +157,7 @@ impl Budget {
     }
 
     fn is_spent(&self) -> bool {
-        self.0 == 0
+        self.0 == 0 || self.1.fill_a_message()
     }
 }
 
@@ -340,7 +342,9 @@ impl<S: View> Export<S> {
             place.offset = span.end;
             if extent.stamp > self.known_before(id, span.end) {
                 budget.spend_on_row(extent.len() as usize);
-                extents.extend(extent.runs(&self.snapshot, span.start));
+                extent.cold_read().inspect(|&read| budget.1.note(read));
+                let runs = extent.runs(&self.snapshot, span.start);
+                extents.extend(runs.ok_or(Damage::Unavailable(self.volume))?);
             } else {
                 budget.spend_on_row(0);
             }

@@ -94,7 +94,7 @@ impl History {
         *self = Self { losses: self.losses + 1, ..kept.clone() };
     }
 
-    fn create_as(&mut self, id: InodeId, kind: Kind) -> InodeId {
+    pub fn create_as(&mut self, id: InodeId, kind: Kind) -> InodeId {
         let time = Timestamp { seconds: 1_800_000_000, nanos: 1 << 29 };
         let inode =
             Inode { uid: 1000, gid: 1000, writer: SessionId(1), ..Inode::empty(kind, 0o600, time) };

@@ -5,10 +5,8 @@ use std::collections::BTreeMap;
 use std::fmt;
 use std::sync::{Arc, Mutex, MutexGuard};
 
+use super::Seeks;
 use crate::{PackName, PackWriter, Priority, Shelf, ShelfError, ShelfId, ShelfSpace};
-
-/// A read that begins at most this far beyond the last is no seek. A disk passes over it in 1 ms.
-const SKIP_MAX: u64 = 200 << 10;
 
 /// A slow disk in memory. Its clones are the same disk; see [`Self::fork`].
 #[derive(Clone)]
@@ -23,9 +21,8 @@ struct State {
     capacity: u64,
     is_unavailable: bool,
     fails_syncs: bool,
-    /// Where the last read ended.
-    head: Option<(PackName, u64)>,
-    seeks: u64,
+    seeks: Seeks,
+    bytes_read: u64,
     calls: u64,
 }
 
@@ -81,7 +78,12 @@ impl MemoryShelf {
 
     /// How many reads did not begin at or just beyond the end of the one before.
     pub fn seeks(&self) -> u64 {
-        self.state().seeks
+        self.state().seeks.count() as u64
+    }
+
+    /// How many bytes reads have asked for.
+    pub fn bytes_read(&self) -> u64 {
+        self.state().bytes_read
     }
 
     /// How many calls a real disk could have made wait.
@@ -134,9 +136,8 @@ impl Shelf for MemoryShelf {
         _: Priority,
     ) -> Result<(), ShelfError> {
         let mut state = self.call()?;
-        let head = state.head.replace((pack, offset + into.len() as u64));
-        let is_near = |(last, end)| last == pack && (end..=end + SKIP_MAX).contains(&offset);
-        state.seeks += u64::from(!head.is_some_and(is_near));
+        state.seeks.note((pack.id.at(offset), into.len()));
+        state.bytes_read += into.len() as u64;
         let file = state.files.get(&pack).ok_or(ShelfError::Missing)?;
         let bytes = file.bytes.get(offset as usize..offset as usize + into.len());
         into.copy_from_slice(bytes.ok_or(ShelfError::Damaged)?);

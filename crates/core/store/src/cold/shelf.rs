@@ -15,6 +15,11 @@ use crate::Address;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct ShelfId(pub u64);
 
+impl ShelfId {
+    /// No label has this id.
+    pub const UNKNOWN: Self = Self(0);
+}
+
 /// Names a pack. It is random, and has the top bit set, which no segment's number has.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct PackId(u64);

@@ -1,0 +1,250 @@
+//! What a node knows of its packs and slow disks while it runs.
+//!
+//! The table mirrors the packs' rows as of the last batch. Its lock is never held across a call that
+//! may wait for a disk, since digests take it.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::{Arc, Mutex, MutexGuard, Weak};
+
+use emberfs_types::VolumeId;
+
+use super::read_ahead::ReadAhead;
+use crate::{Pack, PackId, PackName, Priority, Shelf, ShelfError, ShelfId, TRANSFER_MAX};
+
+/// The packs and the slow disks of one store.
+pub struct Packs(Mutex<Table>);
+
+#[derive(Default)]
+struct Table {
+    entries: BTreeMap<PackId, Entry>,
+    shelves: Vec<(Arc<dyn Shelf>, Arc<ReadAhead>)>,
+    /// The serial numbers of the snapshots that are open.
+    snapshots: BTreeSet<u64>,
+    snapshots_made: u64,
+}
+
+struct Entry {
+    pack: Pack,
+    /// The repack that is writing it. A restart ends that, so it is not stored.
+    repack: Weak<()>,
+    /// Its disk has said that it has no such file.
+    is_missing: bool,
+    /// Set once it is durably dead, to the serial number of the first snapshot that cannot reach it.
+    retired: Option<u64>,
+}
+
+impl Entry {
+    /// Nothing brings a dead pack back to life.
+    fn is_dead(&self) -> bool {
+        self.pack.live == 0 && !self.pack.is_held && self.repack.strong_count() == 0
+    }
+}
+
+impl Table {
+    fn available(&self) -> Vec<ShelfId> {
+        let shelves = self.shelves.iter().map(|(disk, _)| disk);
+        shelves.filter(|disk| disk.is_available()).map(|disk| disk.id()).collect()
+    }
+
+    fn on(&self, disk: ShelfId) -> impl Iterator<Item = &Entry> {
+        self.entries.values().filter(move |entry| entry.pack.shelf == disk)
+    }
+}
+
+/// While this lives, no pack that was in use when it was made is deleted.
+pub struct Pin {
+    pub packs: Arc<Packs>,
+    serial: u64,
+}
+
+impl Drop for Pin {
+    fn drop(&mut self) {
+        self.packs.table().snapshots.remove(&self.serial);
+    }
+}
+
+impl Packs {
+    pub(super) fn new(rows: BTreeMap<PackId, Pack>) -> Self {
+        let this = Self(Mutex::default());
+        this.update(rows.into_values(), &Weak::new());
+        this
+    }
+
+    /// Adds a disk. It may learn its id later.
+    pub fn attach(&self, disk: Arc<dyn Shelf>) {
+        self.table().shelves.push((disk, Arc::default()));
+    }
+
+    /// Takes a disk away. Its packs are then unavailable.
+    pub fn detach(&self, id: ShelfId) {
+        let gone: Vec<_> = self.table().shelves.extract_if(.., |(it, _)| it.id() == id).collect();
+        for (disk, _) in gone {
+            disk.interrupt();
+        }
+    }
+
+    /// The disks that are attached.
+    pub fn shelves(&self) -> Vec<Arc<dyn Shelf>> {
+        self.table().shelves.iter().map(|(disk, _)| Arc::clone(disk)).collect()
+    }
+
+    /// One of them, if it is available.
+    pub fn shelf(&self, id: ShelfId) -> Result<Arc<dyn Shelf>, ShelfError> {
+        self.attached(id).map(|(disk, _)| disk)
+    }
+
+    /// Every pack that has a row, those that wait to be deleted included.
+    pub fn all(&self) -> Vec<Pack> {
+        self.table().entries.values().map(|entry| entry.pack).collect()
+    }
+
+    /// One of them.
+    pub fn get(&self, id: PackId) -> Option<Pack> {
+        self.table().entries.get(&id).map(|entry| entry.pack)
+    }
+
+    /// The packs with live bytes that can be read now, as far as is known.
+    pub fn reachable(&self) -> Vec<Pack> {
+        self.live(|entry, is_available| is_available && !entry.is_missing)
+    }
+
+    /// The other packs with live bytes.
+    pub fn unreachable(&self) -> Vec<Pack> {
+        self.live(|entry, is_available| !is_available || entry.is_missing)
+    }
+
+    /// Those of them that an available disk has lost.
+    pub fn missing(&self) -> Vec<Pack> {
+        self.live(|entry, is_available| is_available && entry.is_missing)
+    }
+
+    /// The volumes whose copies have packs that cannot be reached.
+    pub fn bare(&self) -> BTreeSet<VolumeId> {
+        self.unreachable().iter().map(|pack| pack.name.volume).collect()
+    }
+
+    /// Lists a disk, and notes which of its packs are missing. Returns the *strays*, with their
+    /// lengths: the files that the index does not expect there.
+    pub fn survey(&self, disk: ShelfId) -> Result<Vec<(PackName, u64)>, ShelfError> {
+        // A pack may be created or deleted while the disk is being listed.
+        let before: Vec<_> = self.table().on(disk).map(|entry| entry.pack).collect();
+        let mut files = BTreeMap::from_iter(self.shelf(disk)?.list()?);
+        let mut table = self.table();
+        for pack in before {
+            let is_missing = files.remove(&pack.name).is_none() && pack.live > 0;
+            table.entries.entry(pack.name.id).and_modify(|entry| entry.is_missing = is_missing);
+        }
+        for entry in table.on(disk) {
+            files.remove(&entry.pack.name);
+        }
+        Ok(files.into_iter().collect())
+    }
+
+    /// Frees what has been read ahead from each disk that no client has read since the last call.
+    pub fn forget_idle_reads(&self) {
+        let shelves = self.table().shelves.clone();
+        for (_, read_ahead) in shelves {
+            read_ahead.forget_if_idle();
+        }
+    }
+
+    pub(super) fn read(
+        &self,
+        id: PackId,
+        offset: u64,
+        into: &mut [u8],
+        priority: Priority,
+    ) -> Result<(), ShelfError> {
+        let pack = self.get(id).ok_or(ShelfError::Missing)?;
+        let (disk, read_ahead) = self.attached(pack.shelf)?;
+        let read = |offset: u64, into: &mut [u8]| {
+            let mut parts = (offset..).step_by(TRANSFER_MAX).zip(into.chunks_mut(TRANSFER_MAX));
+            parts.try_for_each(|(offset, part)| disk.read(pack.name, offset, part, priority))
+        };
+        let done = match priority {
+            Priority::Client => read_ahead.read(&pack, offset, into, read),
+            Priority::Background => read(offset, into),
+        };
+        if done == Err(ShelfError::Missing) {
+            self.table().entries.entry(id).and_modify(|entry| entry.is_missing = true);
+        }
+        done
+    }
+
+    /// Whether more extents may be pointed to a pack.
+    pub(super) fn is_open_to_extents(&self, id: PackId) -> bool {
+        let table = self.table();
+        let Some(entry) = table.entries.get(&id) else { return false };
+        let is_open = entry.pack.is_held || entry.repack.strong_count() > 0;
+        is_open && !entry.is_missing && table.available().contains(&entry.pack.shelf)
+    }
+
+    /// Notes rows that have been committed. Those that are new belong to `repack`.
+    pub(super) fn update(&self, rows: impl Iterator<Item = Pack>, repack: &Weak<()>) {
+        let mut table = self.table();
+        for pack in rows {
+            let new = || Entry { pack, repack: repack.clone(), is_missing: false, retired: None };
+            table.entries.entry(pack.name.id).or_insert_with(new).pack = pack;
+        }
+    }
+
+    pub(super) fn forget(&self, packs: &[PackName]) {
+        let mut table = self.table();
+        for pack in packs {
+            table.entries.remove(&pack.id);
+        }
+    }
+
+    pub(super) fn pin(self: &Arc<Self>) -> Pin {
+        let mut table = self.table();
+        let serial = table.snapshots_made;
+        table.snapshots_made += 1;
+        table.snapshots.insert(serial);
+        Pin { packs: Arc::clone(self), serial }
+    }
+
+    /// The packs that are dead, but perhaps not durably.
+    pub(super) fn dying(&self) -> Vec<PackId> {
+        let table = self.table();
+        let dying = table.entries.iter().filter(|(_, it)| it.is_dead() && it.retired.is_none());
+        dying.map(|(&id, _)| id).collect()
+    }
+
+    pub(super) fn retire(&self, durably_dead: &[PackId]) {
+        let mut table = self.table();
+        let serial = table.snapshots_made;
+        for id in durably_dead {
+            // Another thread may have deleted it meanwhile, and a seed have brought it again.
+            if let Some(entry) = table.entries.get_mut(id).filter(|entry| entry.is_dead()) {
+                entry.retired.get_or_insert(serial);
+            }
+        }
+    }
+
+    /// The packs of a disk that nothing can ever read again.
+    pub(super) fn deletable(&self, disk: ShelfId) -> Vec<PackName> {
+        let table = self.table();
+        let oldest = table.snapshots.first().copied().unwrap_or(u64::MAX);
+        let is_unpinned = |entry: &&Entry| entry.retired.is_some_and(|serial| serial <= oldest);
+        table.on(disk).filter(is_unpinned).map(|entry| entry.pack.name).collect()
+    }
+
+    fn live(&self, is_wanted: impl Fn(&Entry, bool) -> bool) -> Vec<Pack> {
+        let table = self.table();
+        let available = table.available();
+        let live = table.entries.values().filter(|entry| entry.pack.live > 0);
+        live.filter(|it| is_wanted(it, available.contains(&it.pack.shelf)))
+            .map(|entry| entry.pack)
+            .collect()
+    }
+
+    fn attached(&self, id: ShelfId) -> Result<(Arc<dyn Shelf>, Arc<ReadAhead>), ShelfError> {
+        let table = self.table();
+        let found = table.shelves.iter().find(|(it, _)| it.id() == id && it.is_available());
+        found.cloned().ok_or(ShelfError::Unavailable)
+    }
+
+    fn table(&self) -> MutexGuard<'_, Table> {
+        self.0.lock().expect("nothing panics while it holds the table")
+    }
+}
