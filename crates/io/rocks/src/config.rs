@@ -1,9 +1,10 @@
 //! The shared area's settings, and the sizes that are derived from them.
 
+use std::sync::Arc;
 use std::thread;
 use std::time::Duration;
 
-use emberfs_store::GROUP_PREFIX;
+use emberfs_store::{GROUP_PREFIX, Shelf};
 use rocksdb::{
     BlockBasedIndexType, BlockBasedOptions, Cache, DBCompressionType, Env, LogLevel, Options,
     SliceTransform,
@@ -25,6 +26,12 @@ pub struct Config {
     pub scrub_rest: Duration,
     /// How often the scrub saves its position.
     pub scrub_save_interval: Duration,
+    /// The slow disks for old contents. A copy with packs on any other starts out bare.
+    pub shelves: Vec<Arc<dyn Shelf>>,
+    /// Contents age once there are this many in segments, even if the disk has room for more.
+    pub hot_bytes: u64,
+    /// Every pack is checked and rewritten this often.
+    pub lap: Duration,
 }
 
 impl Default for Config {
@@ -35,6 +42,9 @@ impl Default for Config {
             scrub_bytes_per_second: 2 * MIB,
             scrub_rest: Duration::from_secs(10),
             scrub_save_interval: Duration::from_mins(1),
+            shelves: Vec::new(),
+            hot_bytes: u64::MAX,
+            lap: Duration::from_hours(28 * 24),
         }
     }
 }

@@ -10,10 +10,12 @@
 //!
 //! RocksDB's write-ahead log is off, because the journal serves that purpose. This is the only
 //! crate that uses RocksDB. An engine thread makes only non-blocking reads through a [`Reader`],
-//! and submits other work to a [`Service`], so it never waits for the disk.
+//! and submits other work to a [`Service`], so it never waits for the disk. Old contents may move to
+//! slow disks: see [`Cold`].
 
 mod background_scrub;
 mod cleaner;
+mod cold;
 mod config;
 mod disk;
 mod freeing;
@@ -37,6 +39,7 @@ use std::path::{Path, PathBuf};
 use std::sync::{Mutex, MutexGuard};
 use std::{fs, io};
 
+pub use cold::{Cold, Order, OrderError, Pending, ShelfReport, ShelfState};
 pub use config::Config;
 pub use disk::Disk;
 pub use emberfs_store::{Difference, Scrub};
@@ -47,7 +50,10 @@ pub use snapshots::Snapshots;
 pub use space::Space;
 
 /// Reads the shared area. It keeps the store open for as long as it lives.
-pub type Reader = emberfs_store::Reader<Disk>;
+pub type Reader = emberfs_store::Reader<emberfs_store::Tiered<Disk>>;
+
+/// The shared area as it was at one moment, with its packs.
+type Snapshot = emberfs_store::TieredSnapshot<disk::Snapshot>;
 
 /// Why the shared area did not open.
 #[derive(Debug, thiserror::Error)]

@@ -190,7 +190,9 @@ impl Copier {
             return Ok(());
         }
         self.batch.put(key, value);
-        for (address, owner) in blobs_of(key, value).map_err(emberfs_store::OpenError::from)? {
+        let blobs = blobs_of(key, value).map_err(emberfs_store::OpenError::from)?;
+        // Packs are counted when the gaps are recorded.
+        for (address, owner) in blobs.into_iter().filter(|(address, _)| address.pack().is_none()) {
             let (used, owners) = self.segments.entry(address.segment).or_default();
             *used += u64::from(owner.len);
             owners.push(owner);

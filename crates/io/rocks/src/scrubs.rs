@@ -11,13 +11,12 @@ use std::sync::mpsc::{self, Receiver, Sender, TryRecvError};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use emberfs_store::Scrub;
+use emberfs_store::{Priority, Scrub};
 use emberfs_types::{Damage, Index, Record, StoreEvent, VolumeId};
 use serde::{Deserialize, Serialize};
 
-use crate::disk::Snapshot;
 use crate::service::Shared;
-use crate::{lock, verify};
+use crate::{Disk, Snapshot, lock, verify};
 
 const AT_ONCE: usize = 16;
 const PROGRESS_EVERY: Duration = Duration::from_millis(500);
@@ -53,6 +52,8 @@ pub enum ScrubResult {
     Superseded,
     /// The copy's index is damaged.
     Ruined,
+    /// A slow disk with some of the copy's contents is unavailable. It came with version 3.
+    Bare,
 }
 
 /// The digest thread's part: the orders whose positions have not been reached yet, oldest first.
@@ -93,8 +94,10 @@ impl PendingScrubs {
             if copy.digested.index > order.at || copy.incomplete.is_some() {
                 shared.report_scrub_result(order.id, ScrubResult::Missed);
             } else if copy.digested.index == order.at && copy.is_readable() {
+                let snapshot =
+                    shared.medium.snapshot_with(Priority::Background, Disk::uncached_snapshot);
                 // The queue is closed only if its thread has panicked.
-                drop(self.snapshots.send((order, shared.disk.uncached_snapshot())));
+                drop(self.snapshots.send((order, snapshot)));
             } else {
                 return true;
             }
@@ -131,7 +134,7 @@ fn read_one(shared: &Shared, order: ScrubRequest, snapshot: &Snapshot, cancelled
     let rate = f64::from(order.mb_per_second.max(1)) * f64::from(1 << 20);
     let (started, mut reported) = (Instant::now(), Instant::now());
     let (mut bytes_read, mut cost, mut paid) = (0, 0, 0);
-    let (pin, mut is_in_the_way) = (Arc::downgrade(&snapshot.pin), false);
+    let (pin, mut is_in_the_way) = (Arc::downgrade(&snapshot.hot().pin), false);
     let mut go_on = |bytes: usize| {
         bytes_read += bytes as u64;
         cost += bytes as u64 + ROW_COST;
@@ -167,6 +170,7 @@ fn read_one(shared: &Shared, order: ScrubRequest, snapshot: &Snapshot, cancelled
         Ok(Some(scrub)) => ScrubResult::Done(scrub),
         Ok(None) if is_in_the_way => ScrubResult::Missed,
         Ok(None) => ScrubResult::Superseded,
+        Err(Damage::Unavailable(_)) => ScrubResult::Bare,
         Err(damage) => {
             shared.report(StoreEvent::Damaged(damage));
             ScrubResult::Ruined

@@ -11,7 +11,8 @@
 //!
 //! Jobs whose order matters pass through the digest thread, which at once forwards any slow work to
 //! another thread. The engines bound the queues: records by the journal's size, chunks by how many
-//! they request, and fetches by the calls that they have parked.
+//! they request, and fetches by the calls that they have parked. Work that needs a slow disk goes to
+//! that disk's own threads.
 
 use std::collections::BTreeMap;
 use std::path::Path;
@@ -22,16 +23,17 @@ use std::thread::{self, JoinHandle};
 use std::time::Duration;
 use std::{fs, io};
 
-use emberfs_store::Writer;
-use emberfs_types::{Fetch, SpaceLevel, StoreEvent, StoreJob, StoredCopy, VolumeId};
+use emberfs_store::{Tiered, Writer};
+use emberfs_types::{Damage, Fetch, SpaceLevel, StoreEvent, StoreJob, StoredCopy, VolumeId};
 use serde::{Deserialize, Serialize};
 
+use crate::cold::ColdState;
 use crate::disk::INDEX;
 use crate::scrubs::{self, PendingScrubs, ScrubRequest, ScrubResult};
 use crate::space::SpaceMonitor;
 use crate::workers::DigestJob;
 use crate::{
-    Config, Disk, OpenError, Reader, Space, background_scrub, lock, maintenance, rebuild,
+    Cold, Config, Disk, OpenError, Reader, Space, background_scrub, lock, maintenance, rebuild,
     spare_manifest, workers,
 };
 
@@ -92,7 +94,10 @@ struct Queues {
 /// What the threads have in common.
 pub struct Shared {
     pub disk: Disk,
-    pub writer: Mutex<Writer<Disk>>,
+    /// The same, with the packs.
+    pub medium: Tiered<Disk>,
+    pub cold: ColdState,
+    pub writer: Mutex<Writer<Tiered<Disk>>>,
     pub space_monitor: Mutex<SpaceMonitor>,
     pub counters: Mutex<Counters>,
     /// Bytes a second, or zero for no limit.
@@ -129,9 +134,10 @@ impl Service {
         let sizes = space_monitor.sizes;
         let open = || {
             let disk = Disk::open(dir, INDEX, &config, sizes)?;
-            Ok::<_, OpenError>((Writer::open(disk.clone())?, disk))
+            let medium = Tiered::open(disk.clone()).map_err(emberfs_store::OpenError::from)?;
+            Ok::<_, OpenError>((Writer::open(medium.clone())?, medium, disk))
         };
-        let (mut writer, disk) = match (!rebuild::is_rebuild_requested(dir)).then(open) {
+        let (mut writer, medium, disk) = match (!rebuild::is_rebuild_requested(dir)).then(open) {
             None | Some(Err(OpenError::Damaged(_))) => {
                 // The index is copied, and the disk may be full.
                 space_monitor.release_all();
@@ -151,6 +157,8 @@ impl Service {
             disk.is_read_only().then(|| space_monitor.free() + space_monitor.sizes.ballast / 2);
         let shared = Arc::new(Shared {
             disk,
+            medium,
+            cold: ColdState::new(&config),
             writer: Mutex::new(writer),
             space_monitor: Mutex::new(space_monitor),
             counters: Mutex::default(),
@@ -168,6 +176,7 @@ impl Service {
         shared.refresh_space();
         let (events, findings) = (Mutex::new(received), Mutex::new(findings));
         let mut service = Self { shared, queues: None, events, findings, threads: Vec::new() };
+        service.cold().start(&config.shelves)?;
         service.spawn_all(config, reader.clone())?;
         Ok((reader, service, stored))
     }
@@ -207,12 +216,7 @@ impl Service {
         nice: i32,
         work: impl FnOnce(&Shared) + Send + 'static,
     ) -> io::Result<()> {
-        let guard = PanicGuard(Arc::clone(&self.shared));
-        self.threads.push(thread::Builder::new().name(name.into()).spawn(move || {
-            crate::lower_priority(nice);
-            work(&guard.0);
-            drop(guard);
-        })?);
+        self.threads.push(self.shared.spawn(name, nice, work)?);
         Ok(())
     }
 
@@ -260,6 +264,11 @@ impl Service {
         crate::Snapshots::new(Arc::clone(&self.shared))
     }
 
+    /// A handle on the slow disks.
+    pub fn cold(&self) -> Cold {
+        Cold::new(Arc::clone(&self.shared))
+    }
+
     /// Figures for the operator.
     pub fn counters(&self) -> Counters {
         *lock(&self.shared.counters)
@@ -289,7 +298,7 @@ impl Drop for Service {
         *lock(&self.shared.stopping.0) = true;
         self.shared.stopping.1.notify_all();
         self.shared.disk.segments().writeback.stop();
-        for thread in self.threads.drain(..) {
+        for thread in self.threads.drain(..).chain(self.shared.cold.lanes.close()) {
             // A panic has been reported already.
             drop(thread.join());
         }
@@ -297,9 +306,25 @@ impl Drop for Service {
 }
 
 impl Shared {
+    pub fn spawn(
+        self: &Arc<Self>,
+        name: &str,
+        nice: i32,
+        work: impl FnOnce(&Self) + Send + 'static,
+    ) -> io::Result<JoinHandle<()>> {
+        let guard = PanicGuard(Arc::clone(self));
+        thread::Builder::new().name(name.into()).spawn(move || {
+            crate::lower_priority(nice);
+            work(&guard.0);
+            drop(guard);
+        })
+    }
+
     pub fn report(&self, event: StoreEvent) {
-        if let StoreEvent::Damaged(_) = event {
-            lock(&self.counters).damage_found += 1;
+        match event {
+            StoreEvent::Damaged(Damage::Unavailable(_)) => return,
+            StoreEvent::Damaged(_) => lock(&self.counters).damage_found += 1,
+            _ => {}
         }
         if self.events.send(event).is_ok() {
             (self.wake)();

@@ -5,9 +5,8 @@ use std::sync::Arc;
 use emberfs_store::{Medium, VolumeSnapshot};
 use emberfs_types::{Damage, StoreEvent, VolumeId};
 
-use crate::Space;
-use crate::disk::Snapshot;
 use crate::service::Shared;
+use crate::{Snapshot, Space};
 
 /// Takes snapshots. One never holds up digestion or the journal, but while it lives the space of
 /// files that have been deleted is not given back. So its holder must watch [`Self::space`].
@@ -21,7 +20,7 @@ impl Snapshots {
 
     /// A volume as it has been digested so far, unless the copy is incomplete.
     pub fn take(&self, volume: VolumeId) -> Result<Option<VolumeSnapshot<Snapshot>>, Damage> {
-        VolumeSnapshot::open(self.0.disk.snapshot(), volume)
+        VolumeSnapshot::open(self.0.medium.snapshot(), volume)
     }
 
     /// Has damage repaired that was met in a snapshot.

@@ -128,6 +128,10 @@ impl SpaceMonitor {
         self.pretends_full = is_full;
     }
 
+    pub fn reclaimable(&self) -> u64 {
+        self.reclaimable
+    }
+
     pub fn set_reclaimable(&mut self, bytes: u64) {
         self.reclaimable = bytes;
     }

@@ -10,16 +10,19 @@ use bytes::Bytes;
 use emberfs_store::{Exports, Fault, INLINE_MAX, Medium, read_patch};
 use emberfs_types::{Damage, ExportId, Fetch, Record, StoreEvent, StoreJob, VolumeId, Wanted};
 
-use crate::disk::Snapshot;
+use crate::cold::WaitingImports;
 use crate::scrubs::PendingScrubs;
 use crate::service::Shared;
-use crate::{Reader, ScrubRequest, lock};
+use crate::{Reader, ScrubRequest, Snapshot, lock};
 
 /// How often a job that waits for room is tried again.
 const RETRY: Duration = Duration::from_millis(100);
 
 /// How soon a change to the limit on digestion is noticed.
 const LIMIT_STEP: Duration = Duration::from_millis(20);
+
+/// How soon a chunk is imported once what it waits for has been read.
+const IMPORT_POLL: Duration = Duration::from_millis(5);
 
 pub enum DigestJob {
     Store(StoreJob),
@@ -44,7 +47,11 @@ pub fn digest(
     exports: &Sender<ExportJob>,
     mut scrub: PendingScrubs,
 ) {
-    let run = |job, scrub: &mut PendingScrubs| -> Result<(), Stopped> {
+    let mut cold_exports = BTreeMap::<ExportId, Sender<ExportJob>>::new();
+    let mut run = |job,
+                   scrub: &mut PendingScrubs,
+                   imports: &mut WaitingImports|
+     -> Result<(), Stopped> {
         let behind = match job {
             StoreJob::DigestAhead(.., behind) => Some(behind),
             _ => None,
@@ -74,16 +81,7 @@ pub fn digest(
                 drop(counters);
                 shared.report(event.unwrap_or_else(StoreEvent::Damaged));
             }
-            StoreJob::Import(volume, chunk) => {
-                let bytes = chunk.body.len() as u64;
-                let event =
-                    with_room(shared, bytes, || lock(&shared.writer).import(volume, &chunk))?;
-                lock(&shared.counters).imported_bytes += bytes;
-                match event.unwrap_or_else(StoreEvent::Damaged) {
-                    event @ StoreEvent::Imported(..) if chunk.last => forward(once_durable, event)?,
-                    event => shared.report(event),
-                }
-            }
+            StoreJob::Import(volume, chunk) => imports.push(volume, chunk),
             StoreJob::Unstage(volume) => {
                 let unstage = || lock(&shared.writer).unstage(volume);
                 shared.report(with_room(shared, 0, unstage)?.unwrap_or_else(StoreEvent::Damaged));
@@ -109,28 +107,80 @@ pub fn digest(
                 forward(once_durable, StoreEvent::PatchesFlushed(volume))?;
             }
             StoreJob::ReadPatch(volume, id, request) => {
-                forward(exports, ExportJob::Patch(shared.disk.snapshot(), volume, id, request))?;
+                let snapshot = shared.medium.urgent_snapshot();
+                match shared.cold.lanes.of_copy(shared, volume) {
+                    Some(lane) => lane.read(move |it| patch(it, &snapshot, volume, id, &request)),
+                    None => forward(exports, ExportJob::Patch(snapshot, volume, id, request))?,
+                }
             }
             StoreJob::Checkpoint => {
                 forward(once_durable, StoreEvent::Checkpointed(lock(&shared.writer).digested()))?;
             }
             StoreJob::BeginExport(id, volume, wanted) => {
-                forward(exports, ExportJob::Begin(id, shared.disk.snapshot(), volume, wanted))?;
+                let begin = ExportJob::Begin(id, shared.medium.snapshot(), volume, wanted);
+                let lane = shared.cold.lanes.of_copy(shared, volume);
+                cold_exports.extend(lane.map(|lane| (id, lane.exports)));
+                forward(cold_exports.get(&id).unwrap_or(exports), begin)?;
             }
-            StoreJob::Export(id, bytes) => forward(exports, ExportJob::Next(id, bytes))?,
-            StoreJob::EndExport(id) => forward(exports, ExportJob::End(id))?,
+            StoreJob::Export(id, bytes) => {
+                forward(cold_exports.get(&id).unwrap_or(exports), ExportJob::Next(id, bytes))?;
+            }
+            StoreJob::EndExport(id) => {
+                forward(cold_exports.remove(&id).as_ref().unwrap_or(exports), ExportJob::End(id))?;
+            }
             StoreJob::Fetch(_) | StoreJob::Warm(..) => unreachable!("reads have their own queues"),
         }
         Ok(())
     };
-    let (Ok(()) | Err(Stopped)) = jobs.iter().try_for_each(|job| {
-        match job {
-            DigestJob::Store(job) => run(job, &mut scrub)?,
-            DigestJob::Scrub(order) => scrub.add(shared, order),
+    let mut imports = WaitingImports::default();
+    let mut turn = || {
+        match jobs.recv_timeout(if imports.is_empty() { Duration::MAX } else { IMPORT_POLL }) {
+            Ok(DigestJob::Store(job)) => {
+                import(shared, &mut imports, must_follow_imports(&job), once_durable)?;
+                run(job, &mut scrub, &mut imports)?;
+            }
+            Ok(DigestJob::Scrub(order)) => scrub.add(shared, order),
+            Err(RecvTimeoutError::Timeout) => {}
+            Err(RecvTimeoutError::Disconnected) => return Err(Stopped),
         }
+        import(shared, &mut imports, None, once_durable)?;
         scrub.take_due_snapshots(shared);
         Ok(())
-    });
+    };
+    while turn().is_ok() {}
+}
+
+/// The copy whose waiting chunks this job must not overtake.
+fn must_follow_imports(job: &StoreJob) -> Option<VolumeId> {
+    match *job {
+        StoreJob::Digest(volume, _)
+        | StoreJob::DigestAhead(volume, ..)
+        | StoreJob::Unstage(volume)
+        | StoreJob::Forfeit(volume)
+        | StoreJob::Erase(volume, ..)
+        | StoreJob::Repair(volume, ..) => Some(volume),
+        _ => None,
+    }
+}
+
+/// Imports the chunks that wait for no slow disk, and all those of a `hurried` copy.
+fn import(
+    shared: &Shared,
+    imports: &mut WaitingImports,
+    hurried: Option<VolumeId>,
+    once_durable: &Sender<StoreEvent>,
+) -> Result<(), Stopped> {
+    while let Some((volume, chunk, own)) = imports.pop(shared, hurried) {
+        let bytes = chunk.body.len() as u64;
+        let event =
+            with_room(shared, bytes, || lock(&shared.writer).import_with(volume, &chunk, &own))?;
+        lock(&shared.counters).imported_bytes += bytes;
+        match event.unwrap_or_else(StoreEvent::Damaged) {
+            event @ StoreEvent::Imported(..) if chunk.last => forward(once_durable, event)?,
+            event => shared.report(event),
+        }
+    }
+    Ok(())
 }
 
 /// Passes on events once everything before them is durable. Those that wait share one flush.
@@ -170,7 +220,7 @@ pub fn export(shared: &Shared, jobs: &Receiver<ExportJob>) {
         };
         match job {
             ExportJob::Begin(id, snapshot, volume, wanted) => {
-                pins.insert(id, Arc::downgrade(&snapshot.pin));
+                pins.insert(id, Arc::downgrade(&snapshot.hot().pin));
                 exports.begin(id, snapshot, volume, wanted);
             }
             ExportJob::Next(id, bytes) => {
@@ -183,11 +233,15 @@ pub fn export(shared: &Shared, jobs: &Receiver<ExportJob>) {
             }
             ExportJob::End(id) => exports.end(id),
             ExportJob::Patch(snapshot, volume, id, request) => {
-                for event in read_patch(&snapshot, volume, id, &request) {
-                    shared.report(event);
-                }
+                patch(shared, &snapshot, volume, id, &request);
             }
         }
+    }
+}
+
+fn patch(shared: &Shared, snapshot: &Snapshot, volume: VolumeId, id: ExportId, request: &[u8]) {
+    for event in read_patch(snapshot, volume, id, request) {
+        shared.report(event);
     }
 }
 
@@ -195,9 +249,35 @@ pub fn export(shared: &Shared, jobs: &Receiver<ExportJob>) {
 /// and one at a time waits on it.
 pub fn fetch(shared: &Shared, reader: &Reader, fetches: &Mutex<Receiver<Fetch>>) {
     for fetch in std::iter::from_fn(|| lock(fetches).recv().ok()) {
+        match reader.fetch(fetch.volume, &fetch.query) {
+            Err(Damage::Unavailable(_)) => defer(shared, reader, fetch),
+            found => {
+                lock(&shared.counters).damage_found += u64::from(found.is_err());
+                shared.report(StoreEvent::Fetched(fetch, Box::new(found)));
+            }
+        }
+    }
+}
+
+/// Passes a fetch to the threads of the slow disk that it needs.
+fn defer(shared: &Shared, reader: &Reader, fetch: Fetch) {
+    let end = |shared: &Shared, fetch, found| {
+        let is_damage = !matches!(found, Ok(_) | Err(Damage::Unavailable(_)));
+        lock(&shared.counters).damage_found += u64::from(is_damage);
+        shared.report(StoreEvent::FetchedCold(fetch, Box::new(found)));
+    };
+    shared.report(StoreEvent::Deferred(fetch.volume));
+    let pack = reader.first_pack(fetch.volume, &fetch.query).ok().flatten();
+    if let Some(lane) = pack.and_then(|pack| shared.cold.lanes.of_pack(shared, pack)) {
+        let reader = reader.clone();
+        lane.read(move |shared| {
+            let found = reader.fetch_cold(fetch.volume, &fetch.query);
+            end(shared, fetch, found);
+        });
+    } else {
+        // The disk is unavailable, or the bytes have just been overwritten.
         let found = reader.fetch(fetch.volume, &fetch.query);
-        lock(&shared.counters).damage_found += u64::from(found.is_err());
-        shared.report(StoreEvent::Fetched(fetch, Box::new(found)));
+        end(shared, fetch, found);
     }
 }
 

@@ -155,6 +155,9 @@ impl Coordinator {
                 tick_at - now()
             });
             self.hear_map();
+            if self.common.version.get() >= emberfs_types::Version::V3 {
+                self.common.store.cold().allow_packs();
+            }
             for notice in self.inbox.take().collect::<Vec<_>>() {
                 self.handle(notice);
             }
