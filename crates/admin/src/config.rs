@@ -84,6 +84,10 @@ pub struct Config {
     /// For how many seconds a replica may be unreachable before its copy is rebuilt elsewhere.
     #[serde(default = "default_repair_after_s")]
     pub repair_after_s: u64,
+    /// The MB a second at which a node sends or receives new copies, and fills each slow disk, even if that
+    /// slows mail.
+    #[serde(default = "default_rebuild_floor_mb")]
+    pub rebuild_floor_mb: u32,
     /// Whether directory changes are durable before their calls return.
     ///
     /// With it, a name survives a crash although nobody synced its directory. It is off because
@@ -265,6 +269,10 @@ const fn default_repair_after_s() -> u64 {
     600
 }
 
+const fn default_rebuild_floor_mb() -> u32 {
+    32
+}
+
 const fn yes() -> bool {
     true
 }
@@ -303,6 +311,7 @@ impl Config {
             journal_mb: default_journal_mb(),
             cache_mb: default_cache_mb(),
             repair_after_s: default_repair_after_s(),
+            rebuild_floor_mb: default_rebuild_floor_mb(),
             dirsync: false,
             mappings: false,
             clock_runs_through_pauses: None,
@@ -534,6 +543,10 @@ impl Config {
                 let fix = format!("give a size in MiB from {least} to {SIZE_MB_MAX}");
                 return Err(ConfigError::field(field, format!("is {mb}"), fix));
             }
+        }
+        if self.rebuild_floor_mb == 0 {
+            let fix = "a rebuild might then never end, so give at least 1 MB a second";
+            return Err(ConfigError::field("rebuild_floor_mb", "is 0", fix));
         }
         if self.confirm_within_ms > 1000 {
             let fix = "give at most 1000 milliseconds; more than 10 gains little";

@@ -182,6 +182,8 @@ fn open(
         .map_err(|error| Error::Log("recovery table", error))?;
 
     let engine_cache = config.cache_bytes() / ENGINE_CACHE_SHARE;
+    let node_state = NodeState::new(engine_cache, &recovery_table).resuming(kept);
+    node_state.totals().set_rebuild_floor(u64::from(config.rebuild_floor_mb) * 1_000_000);
     let (area, store, stored) =
         stand_in.map_or_else(|| open_store(config, || mailboxes.store_waker()), Ok)?;
 
@@ -205,7 +207,6 @@ fn open(
     };
     let table_id = dirs::table_id(config, settings.incarnation.0);
     let mut recovered = Recovered { journal: recovery.copies, stored, started, table_id };
-    let node_state = NodeState::new(engine_cache, &recovery_table).resuming(kept);
     // The engines count their timers from one moment, so that those of an idle node share wake-ups.
     let opened = now();
     let start_engine = |shard| {

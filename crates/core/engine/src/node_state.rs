@@ -52,6 +52,11 @@ impl NodeState {
         Self { kept_sessions, ..self }
     }
 
+    /// What the engines' replicators have in common.
+    pub const fn totals(&self) -> &Arc<NodeTotals> {
+        &self.totals
+    }
+
     /// Charges the calls that arrive next for the time since `began`, which they may have spent
     /// waiting for the previous daemon, and then for this one to start (R11).
     pub fn resume_waits(&self, began: Instant, now: Instant) {

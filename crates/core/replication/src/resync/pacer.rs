@@ -1,14 +1,16 @@
-//! Sets the rate at which a node sends and receives the first imports of new copies.
+//! Sets the rate at which a node sends and receives new copies, and writes packs to its slow disks.
 //!
 //! A rebuild shares threads, disks and links with mail. So each node measures how long its commits and
 //! flushes take, with and without a transfer. Once a second it halves the rate if their p99 has risen
 //! too far, and otherwise raises it. A node without mail sets no limit that matters.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use emberfs_types::{Index, Instant, Wanted};
 
-/// The range of the rate, in bytes a second. Even a busy node must finish its rebuilds.
+/// The range of the rate, in bytes a second, unless a setting gives another floor. Even a busy node must
+/// finish its rebuilds.
 const RATE_MIN: f64 = 32e6;
 const RATE_MAX: f64 = 4e9;
 
@@ -39,19 +41,26 @@ pub(crate) fn is_paced(wanted: Wanted) -> bool {
 }
 
 /// Each direction has the whole rate.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Direction {
     Sent,
     Received,
+    /// Into the packs of the slow disk with this number.
+    Packed(usize),
+}
+
+/// When a direction's bytes so far will have been paid for, and how many of them belong to this interval.
+#[derive(Debug, Default)]
+struct Account {
+    paid_at: Instant,
+    bytes: usize,
 }
 
 #[derive(Debug, Default)]
 pub(crate) struct RebuildPacer {
     rate: f64,
-    /// For each direction, when the bytes so far will have been paid for, and how many of them belong to
-    /// this interval.
-    paid_at: [Instant; 2],
-    bytes: [usize; 2],
+    floor: Option<f64>,
+    accounts: BTreeMap<Direction, Account>,
     interval_began: Instant,
     latencies: Vec<Duration>,
     /// The p99 without a transfer.
@@ -60,13 +69,21 @@ pub(crate) struct RebuildPacer {
 }
 
 impl RebuildPacer {
+    pub fn set_floor(&mut self, bytes_per_second: f64) {
+        self.floor = Some(bytes_per_second);
+    }
+
+    fn floor(&self) -> f64 {
+        self.floor.unwrap_or(RATE_MIN)
+    }
+
     /// Takes in the latencies that a shard has measured, and sets the rate if an interval has ended.
     pub fn observe(&mut self, now: Instant, latencies: &[Duration]) {
         self.latencies.extend(latencies.iter().take(SAMPLES_MAX - self.latencies.len()));
         let span = now - self.interval_began;
         if span >= INTERVAL {
-            let [sent, received] = std::mem::take(&mut self.bytes);
-            self.rate = self.next_rate(now, sent.max(received) as f64 / span.as_secs_f64());
+            let most = self.accounts.values_mut().map(|it| std::mem::take(&mut it.bytes)).max();
+            self.rate = self.next_rate(now, most.unwrap_or(0) as f64 / span.as_secs_f64());
             self.latencies.clear();
             self.interval_began = now;
         }
@@ -74,12 +91,12 @@ impl RebuildPacer {
 
     /// Books the transfer of so many bytes, and returns when the next may follow.
     pub fn book(&mut self, now: Instant, direction: Direction, bytes: usize) -> Instant {
-        let cost = Duration::from_secs_f64(bytes as f64 / self.rate.clamp(RATE_MIN, RATE_MAX));
+        let cost = Duration::from_secs_f64(bytes as f64 / self.rate.min(RATE_MAX).max(self.floor()));
         let earliest = Instant(now.0.saturating_sub(BURST.as_nanos() as u64));
-        self.bytes[direction as usize] += bytes;
-        let paid_at = &mut self.paid_at[direction as usize];
-        *paid_at = earliest.max(*paid_at) + cost;
-        *paid_at
+        let account = self.accounts.entry(direction).or_default();
+        account.bytes += bytes;
+        account.paid_at = earliest.max(account.paid_at) + cost;
+        account.paid_at
     }
 
     /// The rate after an interval in which transfers have `reached` that many bytes a second.
@@ -89,19 +106,21 @@ impl RebuildPacer {
             return RATE_MAX;
         }
         let p99 = *self.latencies.select_nth_unstable(count * 99 / 100).1;
-        if reached < RATE_MIN / 4.0 {
+        if reached < self.floor().min(RATE_MIN) / 4.0 {
             self.usual = Some(self.usual.map_or(p99, |usual| (usual + p99) / 2));
             let has_rested = std::mem::take(&mut self.intervals_since_rest) > 0;
-            return if has_rested { self.rate } else { RATE_MIN };
+            return if has_rested { self.rate } else { self.floor() };
         }
         self.intervals_since_rest += 1;
         if self.intervals_since_rest.is_multiple_of(INTERVALS_BETWEEN_RESTS) {
-            self.paid_at = self.paid_at.map(|at| at.max(now + INTERVAL));
+            for account in self.accounts.values_mut() {
+                account.paid_at = account.paid_at.max(now + INTERVAL);
+            }
         }
         match self.usual {
             Some(usual) if p99 <= usual.mul_f64(SLOWDOWN_MAX) => reached * GROWTH,
             // Mail has just begun.
-            _ if self.rate >= RATE_MAX => RATE_MIN,
+            _ if self.rate >= RATE_MAX => self.floor(),
             _ => reached / 2.0,
         }
     }
@@ -180,6 +199,23 @@ mod tests {
         assert!(rate_beside(|_| Some(500)) > 800);
         assert!((200..400).contains(&rate_beside(|rate| Some(500 + rate / 4))));
         assert!((30..34).contains(&rate_beside(|rate| Some(500 + rate * 10))));
+    }
+
+    #[test]
+    fn a_transfer_that_harms_mail_runs_at_the_floor_that_is_set() {
+        for floor in [10, 200] {
+            let (mut node, sensitive) = (Node::default(), |rate| Some(500 + rate * 100));
+            node.pacer.set_floor(floor as f64 * 1e6);
+            node.run(5, 0, sensitive);
+            assert!((floor * 9 / 10..=floor).contains(&node.run(100, 1000, sensitive)));
+        }
+    }
+
+    #[test]
+    fn one_slow_disk_does_not_use_up_the_rate_of_another() {
+        let (mut pacer, now) = (RebuildPacer::default(), Instant(0));
+        let due = [0, 1, 1].map(|disk| pacer.book(now, Direction::Packed(disk), 32_000_000) - now);
+        assert_eq!(due, [1, 1, 2].map(Duration::from_secs));
     }
 
     #[test]
