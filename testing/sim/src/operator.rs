@@ -69,6 +69,7 @@ impl World {
             match order {
                 Order::GiveUp(node) => self.give(life, &Input::GiveUp(node)),
                 Order::Step(volume, step) => self.order_step(life, volume, step),
+                Order::Cancel(volume, joining) => self.give(life, &Input::Cancel(volume, joining)),
             }
         }
     }

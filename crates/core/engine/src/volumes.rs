@@ -171,6 +171,12 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
         begun
     }
 
+    /// Abandons [`Self::replace_copy`], unless it is too late.
+    pub fn cancel_replacement(&mut self, volume: VolumeId, joining: NodeId) {
+        self.replicator.cancel_replacement(volume, joining);
+        self.settle();
+    }
+
     /// Takes the operator's word that a node will never return (R13).
     pub fn give_up_on(&mut self, node: NodeId) {
         self.replicator.give_up_on(self.shared.now, node);

@@ -183,3 +183,36 @@ fn a_volume_without_a_quorum_holds_up_no_other_rebuild() {
         assert_eq!((volume, leaving), (1, 3));
     }
 }
+
+/// Has the planner find that the grace is over, and begins the replacements that it orders.
+fn begin_rebuilds(planner: &mut Planner, fleet: &Fleet, copies: &mut [VolumeStatus]) -> usize {
+    planner.decide(Instant(0), fleet, copies);
+    let orders = planner.decide(Instant(0) + GRACE, fleet, copies);
+    for order in &orders {
+        let Order::Step(volume, Step::Replace { joining, .. }) = order else { panic!("{order:?}") };
+        copies[volume.0 as usize].joining = Some(*joining);
+    }
+    orders.len()
+}
+
+#[test]
+fn a_dead_nodes_copies_are_rebuilt_at_once_up_to_a_bound() {
+    for (volumes, expected) in [(5, 5), (100, 32)] {
+        let (fleet, mut planner) = (Fleet::new(&members(8, 2)), Planner::new(NodeId(1), GRACE));
+        let mut copies: Vec<_> = (0..volumes).map(|volume| led(volume, [-3, 5])).collect();
+        assert_eq!(begin_rebuilds(&mut planner, &fleet, &mut copies), expected);
+        assert_eq!(planner.decide(Instant(0) + GRACE, &fleet, &copies), []);
+    }
+}
+
+#[test]
+fn a_rebuild_is_cancelled_once_the_old_copy_is_back_and_has_caught_up() {
+    let (fleet, mut planner) = (Fleet::new(&members(8, 2)), Planner::new(NodeId(1), GRACE));
+    let (mut copies, now) = ([led(0, [-3, 5])], Instant(0) + GRACE);
+    assert_eq!(begin_rebuilds(&mut planner, &fleet, &mut copies), 1);
+    (copies[0].replicas[0].live, copies[0].replicas[0].degraded) = (true, true);
+    assert_eq!(planner.decide(now, &fleet, &copies), []);
+    copies[0].replicas[0].degraded = false;
+    let cancel = Order::Cancel(VolumeId(0), copies[0].joining.unwrap());
+    assert_eq!(planner.decide(now, &fleet, &copies), [cancel]);
+}

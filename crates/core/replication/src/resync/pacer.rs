@@ -91,7 +91,8 @@ impl RebuildPacer {
 
     /// Books the transfer of so many bytes, and returns when the next may follow.
     pub fn book(&mut self, now: Instant, direction: Direction, bytes: usize) -> Instant {
-        let cost = Duration::from_secs_f64(bytes as f64 / self.rate.min(RATE_MAX).max(self.floor()));
+        let cost =
+            Duration::from_secs_f64(bytes as f64 / self.rate.min(RATE_MAX).max(self.floor()));
         let earliest = Instant(now.0.saturating_sub(BURST.as_nanos() as u64));
         let account = self.accounts.entry(direction).or_default();
         account.bytes += bytes;

@@ -96,6 +96,11 @@ impl Coordinator {
             match order {
                 Order::GiveUp(node) if self.members.has_returned(node) => {}
                 Order::GiveUp(node) => self.give_up_on(node),
+                Order::Cancel(volume, joining) => {
+                    self.common.mailboxes.tell(ShardId::of(volume), move |shard| {
+                        shard.engine().cancel_replacement(volume, joining);
+                    });
+                }
                 // If the step is refused, the planner orders it again.
                 Order::Step(volume, step) => _ = self.take_step(volume, step),
             }

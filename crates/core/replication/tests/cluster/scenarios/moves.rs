@@ -249,3 +249,26 @@ fn a_new_copy_is_made_at_full_speed_while_there_is_no_mail() {
     world.run_until(ms(1500), |world| world.map[&V].copies == [A, B, D]).expect("a new copy");
     assert!(status(&world, D).bytes_imported > 150 << 20);
 }
+
+#[test]
+fn a_cancelled_replacement_leaves_nothing_on_the_newcomer_and_can_be_begun_again() {
+    let mut world = running();
+    world.run(ms(4000));
+    world.node(A).disk.store.padding = 1 << 20;
+    world.node(D).job_time = ms(100);
+    let is_staged = |world: &mut World| {
+        world.node(D).disk.store.now.get(&V).is_some_and(|it| it.stored.staged.is_some())
+    };
+    world.act(A, |core, now| core.replace_copy(now, V, C, D)).unwrap().unwrap();
+    world.run_until(ms(2000), is_staged).unwrap();
+    world.act(A, |core, _| core.cancel_replacement(V, D));
+    world.node(D).job_time = ms(2);
+    assert!(longest_stall(&mut world, ms(30_000)) < ms(15));
+    assert_eq!(world.map[&V].copies, FOUNDERS);
+    assert!(!is_staged(&mut world) && world.node(D).disk.store.now[&V].prints.is_empty());
+
+    world.node(A).disk.store.padding = 0;
+    world.act(A, |core, now| core.replace_copy(now, V, C, D)).unwrap().unwrap();
+    world.run_until(ms(60_000), |world| world.map[&V].copies == [A, B, D]).unwrap();
+    expect_identical_copies(&mut world);
+}
