@@ -29,4 +29,4 @@ pub use protocol::{
     DAEMON_SOCKET, FAULTS_FILE, Fault, Outcome, Request, Response, SUPERVISOR_SOCKET, TIMEOUT,
     Verdict, line,
 };
-pub use status::{PeerStatus, Protections, Protocol, Status};
+pub use status::{PeerStatus, Protections, Protocol, Rebuilds, Status};

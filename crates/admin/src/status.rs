@@ -86,6 +86,45 @@ pub struct Status {
     pub engine: emberfs_engine::Status,
 }
 
+/// The sum of the new copies that a node is filling, as their primary.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Rebuilds {
+    /// How many there are.
+    pub copies: usize,
+    /// What has been sent to them.
+    pub sent_bytes: u64,
+    /// About what is still to be sent.
+    pub bytes_left: u64,
+    /// About how long the slowest will take, once that can be told.
+    pub time_left: Option<Duration>,
+}
+
+impl Rebuilds {
+    /// The sum of both. They run side by side.
+    #[must_use]
+    pub fn plus(self, other: Self) -> Self {
+        Self {
+            copies: self.copies + other.copies,
+            sent_bytes: self.sent_bytes + other.sent_bytes,
+            bytes_left: self.bytes_left + other.bytes_left,
+            time_left: self.time_left.max(other.time_left),
+        }
+    }
+}
+
+impl Status {
+    /// The progress of the rebuilds and moves of the volumes that the node leads.
+    pub fn rebuilds(&self) -> Rebuilds {
+        let each = self.engine.replication.volumes.iter().filter_map(|copy| {
+            let rebuild = copy.rebuild?;
+            let used = self.engine.space.iter().find(|it| it.0 == copy.volume)?.1.used;
+            let (bytes_left, time_left) = (rebuild.bytes_left(used), rebuild.time_left(used));
+            Some(Rebuilds { copies: 1, sent_bytes: rebuild.sent_bytes, bytes_left, time_left })
+        });
+        each.fold(Rebuilds::default(), Rebuilds::plus)
+    }
+}
+
 /// The settings that protect mail software from a failure. Every node should have the same.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Protections {

@@ -7,7 +7,7 @@ use emberfs_types::{NodeId, VolumeId, VolumeSpace};
 use serde::{Deserialize, Serialize};
 
 use crate::health::Problem;
-use crate::status::{Protections, Protocol, Status};
+use crate::status::{Protections, Protocol, Rebuilds, Status};
 
 /// A node's answer to a [query](emberfs_net::Query), which is sent as JSON.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -33,6 +33,8 @@ pub struct Summary {
     pub sound_copies: Vec<(VolumeId, Vec<NodeId>)>,
     /// The other copies of its volumes with which it is in contact, as their primary or their replica.
     pub hears: BTreeSet<NodeId>,
+    /// The new copies that it is filling.
+    pub rebuilds: Rebuilds,
 }
 
 impl From<&Status> for Summary {
@@ -58,6 +60,7 @@ impl From<&Status> for Summary {
             keys: status.keys.clone(),
             protections: status.protections.clone(),
             problems: status.problems(),
+            rebuilds: status.rebuilds(),
             sound_copies: served.clone().map(sound).collect(),
             hears: live.chain(working.filter_map(|copy| copy.primary)).collect(),
             serves: served.map(|copy| (copy.volume, spaces.get(&copy.volume).copied())).collect(),

@@ -6,7 +6,7 @@ use std::fmt::Write;
 
 use anyhow::{Context, Result};
 use emberfs_admin::health::{Health, Problem};
-use emberfs_admin::{Protections, Protocol};
+use emberfs_admin::{Protections, Protocol, Rebuilds};
 use emberfs_types::{Member, MemberState, NodeId, Placement, Version, VolumeId};
 use serde::Serialize;
 
@@ -25,6 +25,7 @@ pub struct Report {
     nodes: Vec<Node>,
     /// The volumes that are worst off come first.
     volumes: Vec<Volume>,
+    rebuilds: Rebuilds,
 }
 
 #[derive(Serialize)]
@@ -100,7 +101,9 @@ impl Report {
             Health::Healthy
         };
         let health = volumes.iter().map(|volume| volume.health).fold(of_nodes, Health::max);
-        Ok(Self { health, cluster: cluster.config.cluster.clone(), nodes, volumes })
+        let rebuilds =
+            survey.answers().fold(Rebuilds::default(), |sum, it| sum.plus(it.1.rebuilds));
+        Ok(Self { health, cluster: cluster.config.cluster.clone(), nodes, volumes, rebuilds })
     }
 
     pub fn screen(&self) -> String {
@@ -122,6 +125,9 @@ impl Report {
             volumes(Health::Degraded),
             volumes(Health::Unavailable),
         );
+        if let Some(rebuilds) = crate::show::rebuilds(self.rebuilds) {
+            let _ = writeln!(text, "rebuild  {rebuilds}");
+        }
         let mut versions = BTreeMap::<_, Vec<_>>::new();
         for node in &self.nodes {
             if let Some(version) = node.version.as_ref().zip(node.protocol) {

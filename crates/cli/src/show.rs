@@ -32,6 +32,15 @@ pub fn size(bytes: u64) -> String {
     }
 }
 
+/// `2 new copies, 1.5 GiB of about 6.0 GiB sent, 0:00:45 left`, if there are any.
+pub fn rebuilds(it: emberfs_admin::Rebuilds) -> Option<String> {
+    let copies = if it.copies == 1 { "copy" } else { "copies" };
+    let (sent, total) = (size(it.sent_bytes), size(it.sent_bytes + it.bytes_left));
+    let left = it.time_left.map(|left| format!(", {} left", uptime(left))).unwrap_or_default();
+    (it.copies > 0)
+        .then(|| format!("{} new {copies}, {sent} of about {total} sent{left}", it.copies))
+}
+
 /// A process's name. Any user can choose one, so it is made safe for a terminal.
 pub fn command(pid: u32) -> String {
     let name = fs::read(format!("/proc/{pid}/comm"));

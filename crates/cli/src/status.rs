@@ -229,6 +229,9 @@ impl Report {
             p99.unwrap_or_default(),
         );
         let _ = writeln!(text, "backup   {}", self.backups());
+        if let Some(rebuilds) = show::rebuilds(self.node.rebuilds()) {
+            let _ = writeln!(text, "rebuild  {rebuilds}");
+        }
         if engine.fenced_processes > 0 {
             let _ = writeln!(
                 text,

@@ -39,6 +39,7 @@ const NODE: &[Family<Status>] = &[
     ("content_bytes", "File contents in the shared area.", |it| it.store.content_bytes as f64),
     ("garbage_bytes", "Space in the shared area that awaits cleaning.", |it| it.store.garbage_bytes as f64),
     ("index_bytes", "The shared area's index, on the disk.", |it| it.store.index_bytes as f64),
+    ("rebuild_remaining_bytes", "About what this node has yet to send to new copies of the volumes that it leads.", |it| it.rebuilds().bytes_left as f64),
     ("fenced_processes", "Live processes that have lost a write or a lock.", |it| it.engine.fenced_processes as f64),
     ("library_processes", "Processes that use the client library.", |it| it.library.processes.len() as f64),
     ("library_channels", "Channels between those processes and the node's shards.", |it| it.library.channels as f64),

@@ -61,7 +61,7 @@ pub use emberfs_types::Ticket;
 pub use integrity::Loss;
 pub use message::Message;
 pub use replicator::Replicator;
-pub use status::{ReplicaStatus, RoleName, Status, VolumeStatus, WaitingFor};
+pub use status::{Rebuild, ReplicaStatus, RoleName, Status, VolumeStatus, WaitingFor};
 pub use totals::NodeTotals;
 
 /// The identity and limits of this node.

@@ -170,6 +170,10 @@ impl VolumeCopy {
             *read_at = cx.totals.pacer().book(cx.now, Direction::Sent, chunk.body.len());
         }
         self.exports.bytes += chunk.body.len() as u64;
+        let replacement = self.term.leading_mut().and_then(|it| it.replacement.as_mut());
+        if let Some(change) = replacement.filter(|it| it.incoming == importer) {
+            change.sent.get_or_insert((cx.now, 0)).1 += chunk.body.len() as u64;
+        }
         let number = export.applied + export.chunks.len() as u32;
         let part = SnapshotChunk { transfer, export: id, epoch: self.term.epoch(), number, chunk };
         cx.send(importer, self.volume, Topic::SnapshotChunk(part.clone()));
