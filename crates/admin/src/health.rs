@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use emberfs_engine::Unfinished;
-use emberfs_replication::{VolumeStatus, WaitingFor};
+use emberfs_replication::{RoleName, VolumeStatus, WaitingFor};
 use emberfs_types::{JunctionStage, NodeId, VolumeId};
 use serde::{Deserialize, Serialize};
 
@@ -25,6 +25,9 @@ const UNFINISHED_MAX: usize = 64;
 const UNREPAIRABLE: &str = "Some blocks are damaged on every copy that can be reached, and give EIO. \
     Bring back any node that is down. If a copy has been replaced, move the volume back to that node. \
     Otherwise see \"Damaged blocks\" in the runbook.";
+
+const BARE_PRIMARY: &str = "Old mail gives EIO, because the primary cannot reach its slow disk, and no \
+    other copy has taken over. Bring back a disk or a node.";
 
 /// From best to worst. The values are exit codes, and those that monitoring systems expect.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -97,8 +100,7 @@ impl Status {
         }
         for copy in self.engine.replication.volumes.iter().filter(|copy| !copy.left_over) {
             let outage = copy.waiting_for.iter().map(|cause| self.outage(copy, cause));
-            let lost = copy.unrepairable.iter().map(|_| UNREPAIRABLE.into());
-            let outage = outage.chain(lost).map(|what| (Health::Unavailable, what));
+            let outage = outage.chain(unreadable(copy)).map(|what| (Health::Unavailable, what));
             let risks = self.risks(copy).into_iter().map(|what| (Health::Degraded, what));
             for problem in outage.chain(risks) {
                 found.entry(problem).or_default().push(copy.volume);
@@ -323,6 +325,13 @@ impl Status {
                 "Damaged blocks are being repaired from a peer. Check this node's disk.".into(),
             );
         }
+        if copy.bare {
+            risks.push(
+                "This node's copy cannot reach its slow disk, so the other copies serve old mail. See \
+                 \"A failed slow disk\" in the runbook."
+                    .into(),
+            );
+        }
         if copy.out_of_space {
             risks.push(
                 "Fewer than two copies have free space, so writes fail. Delete files, or enlarge the disks."
@@ -358,6 +367,11 @@ impl Status {
                      its copies: emberfs node drain {node} {}",
                     self.mount.display()
                 ));
+            } else if replica.bare {
+                risks.push(format!(
+                    "Node {node}'s copy cannot reach its slow disk, so old mail has one copy less. Run \
+                     `emberfs disk list` there."
+                ));
             } else if !replica.is_in_sync() {
                 risks.push(format!(
                     "Node {node} is catching up. Until it has, the volume cannot lose another copy."
@@ -366,6 +380,13 @@ impl Status {
         }
         risks
     }
+}
+
+/// Why some of a volume's files give `EIO`, although it is served.
+fn unreadable(copy: &VolumeStatus) -> impl Iterator<Item = String> {
+    let is_stuck = copy.bare && copy.role == RoleName::Primary && copy.handing_to.is_none();
+    let lost = copy.unrepairable.iter().map(|_| UNREPAIRABLE);
+    lost.chain(is_stuck.then_some(BARE_PRIMARY)).map(String::from)
 }
 
 fn unfinished(Unfinished { volume, stage, path }: &Unfinished) -> String {

@@ -47,7 +47,8 @@ impl From<&Status> for Summary {
         let is_sick = own.stalled || own.slow || own.space_low;
         let sound = |copy: &VolumeStatus| {
             let replicas = copy.replicas.iter().filter(|it| it.live && it.is_in_sync());
-            let nodes = replicas.map(|it| it.node).chain((!is_sick).then_some(status.node));
+            let nodes =
+                replicas.map(|it| it.node).chain((!is_sick && !copy.bare).then_some(status.node));
             (copy.volume, nodes.collect())
         };
         let replicas = own.volumes.iter().flat_map(|copy| &copy.replicas);

@@ -216,3 +216,14 @@ fn a_rebuild_is_cancelled_once_the_old_copy_is_back_and_has_caught_up() {
     let cancel = Order::Cancel(VolumeId(0), copies[0].joining.unwrap());
     assert_eq!(planner.decide(now, &fleet, &copies), [cancel]);
 }
+
+#[test]
+fn a_dead_slow_disk_costs_only_its_own_copies_and_only_after_the_grace() {
+    let (fleet, mut planner) = (Fleet::new(&members(8, 2)), Planner::new(NodeId(1), GRACE));
+    let mut copies = [led(0, [3, 5]), led(1, [3, 5])];
+    (copies[1].replicas[0].bare, copies[1].replicas[0].degraded) = (true, true);
+    assert_eq!(planner.decide(Instant(0), &fleet, &copies), []);
+    assert_eq!(planner.decide(Instant(0) + GRACE / 2, &fleet, &copies), []);
+    let (volume, leaving, _) = replacement(&planner.decide(Instant(0) + GRACE, &fleet, &copies));
+    assert_eq!((volume, leaving), (1, 3));
+}

@@ -63,6 +63,8 @@ pub(crate) struct VolumeCopy {
     /// Every copy has flushed this far.
     pub everywhere: Index,
     pub area: Area,
+    /// See [`Condition::Bare`].
+    pub is_bare: bool,
     pub takeover: Takeover,
     pub ballot: Ballot,
     pub logged: Logged,
@@ -117,6 +119,7 @@ impl VolumeCopy {
             committed: CommitIndex::new(stored.digested.index),
             everywhere: Index(0),
             area: Area::new(stored),
+            is_bare: false,
             takeover: Takeover::default(),
             ballot: Ballot::default(),
             logged: Logged::default(),
@@ -163,6 +166,8 @@ impl VolumeCopy {
     pub fn condition(&self) -> Condition {
         if !self.area.is_readable() {
             Condition::Incomplete
+        } else if self.is_bare {
+            Condition::Bare
         } else if self.repairs.is_needed() {
             Condition::Damaged
         } else {

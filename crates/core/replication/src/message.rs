@@ -197,14 +197,17 @@ pub(crate) struct Mismatch {
     pub hint: Position,
 }
 
-/// The state of a copy in the shared area, from worst to best.
+/// The state of a copy in the shared area. The greater is the better.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub(crate) enum Condition {
     /// The copy cannot be read until a snapshot has been installed (R14).
-    Incomplete,
+    Incomplete = 0,
     /// Some blocks or rows are waiting for repair.
-    Damaged,
-    Sound,
+    Damaged = 2,
+    Sound = 3,
+    /// Some of the copy's packs cannot be reached. Its log and its rows are whole, so it votes and
+    /// acknowledges like any other, but it leads only if no better copy can. It came with version 3, as packs did.
+    Bare = 1,
 }
 
 /// Whether a copy is known to hold everything that it has ever acknowledged (R13).

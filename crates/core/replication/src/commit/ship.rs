@@ -162,7 +162,9 @@ impl Peer {
 
     /// Whether it could take over at once: it is well, it keeps up, and its copy can be read.
     pub fn is_in_sync(&self, cx: &Cx<'_>) -> bool {
-        !self.is_degraded && self.condition != Some(Condition::Incomplete) && self.is_well(cx)
+        !self.is_degraded
+            && !matches!(self.condition, Some(Condition::Incomplete | Condition::Bare))
+            && self.is_well(cx)
     }
 
     /// Whether its node answers, and has a sound disk.

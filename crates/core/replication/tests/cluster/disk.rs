@@ -236,6 +236,8 @@ pub struct FakeStore {
     /// Bytes added to each chunk that it exports, as if files were large.
     pub padding: usize,
     pub are_exports_hung: bool,
+    /// The bare copies, each with the last record whose contents it cannot reach.
+    pub bare: BTreeMap<VolumeId, Index>,
     pub are_patch_flushes_hung: bool,
     /// Each with whether it has made no chunk yet.
     exports: BTreeMap<ExportId, (VolumeId, Contents, Wanted, bool)>,
@@ -279,6 +281,9 @@ impl FakeStore {
                 Vec::new()
             }
             StoreJob::Export(..) | StoreJob::ReadPatch(..) if self.are_exports_hung => Vec::new(),
+            StoreJob::ReadPatch(volume, id, _) if self.bare.contains_key(&volume) => {
+                vec![StoreEvent::PatchRead(volume, id, None)]
+            }
             StoreJob::ReadPatch(volume, id, request) => {
                 let patch = self.now.entry(volume).or_default().read_patch(&request);
                 vec![StoreEvent::PatchRead(volume, id, Some(patch))]
@@ -312,7 +317,10 @@ impl FakeStore {
                 assert!(old.is_none_or(
                     |old| old.stored.digested.index <= held && old.stored.staged.is_none()
                 ));
-                vec![StoreEvent::Erased(volume, (first.0 == 0).then_some(first.next()))]
+                let erased = StoreEvent::Erased(volume, (first.0 == 0).then_some(first.next()));
+                let has_no_packs =
+                    self.bare.remove(&volume).map(|_| StoreEvent::Bare(volume, false));
+                has_no_packs.into_iter().chain([erased]).collect()
             }
             StoreJob::Fetch(_) | StoreJob::Warm(..) => Vec::new(),
         }
@@ -327,6 +335,9 @@ impl FakeStore {
         let is_usable = |it: &ResumePoint| it.is_within(snapshot.stored.digested, &epoch_ends);
         let resumed = wanted.resume.filter(|it| is_first && it.batches > 0 && is_usable(it));
         let start = resumed.map_or(wanted.since.0, |it| it.inode.0) as usize;
+        if self.bare.get(volume).is_some_and(|cold| (start as u64) < cold.0) {
+            return vec![StoreEvent::ExportFailed(id)];
+        }
         let end = snapshot.prints.len().min(start + RECORDS_PER_CHUNK);
         let last = end == snapshot.prints.len();
         let sent =
