@@ -4,14 +4,14 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use emberfs_store::Worker;
-use emberfs_store::{MemoryMedium, Reader};
+use emberfs_store::Reader;
 use emberfs_types::{
     Cookie, Damage, Entry, FileId, Inode, InodeId, MetaKey, Name, NodeId, Removal, Timestamp,
     Trash, Usage, VolumeId, read_meta,
 };
 
 use crate::Failure;
+use crate::machine::Store;
 use crate::world::World;
 
 #[derive(Debug, PartialEq, Eq, PartialOrd, Ord, Clone, Copy)]
@@ -35,8 +35,8 @@ impl World {
             let mut first: Option<(NodeId, BTreeMap<Key, Item>)> = None;
             for &node in placement.copies.iter().filter(|&&node| !self.machine(node).is_gone) {
                 let differs = |how: String| Failure::Copies { volume, node, how };
-                let store = Worker::open(self.machine(node).disks.store.fork());
-                let store = store.map_err(|error| differs(error.to_string()))?;
+                let store = self.machine(node).disks.open_store();
+                let (store, _) = store.map_err(|error| differs(error.to_string()))?;
                 let copy = read(&store.reader(), volume).map_err(|it| differs(it.to_string()))?;
                 check_usage(&copy).map_err(differs)?;
                 let Some((other, expected)) = &first else {
@@ -107,7 +107,7 @@ fn check_usage(copy: &BTreeMap<Key, Item>) -> Result<(), String> {
 }
 
 /// The metadata entries, and every file that a name or a metadata entry leads to.
-fn read(area: &Reader<MemoryMedium>, volume: VolumeId) -> Result<BTreeMap<Key, Item>, Damage> {
+fn read(area: &Reader<Store>, volume: VolumeId) -> Result<BTreeMap<Key, Item>, Damage> {
     let mut items = BTreeMap::new();
     let mut unread = vec![InodeId::ROOT];
     for (key, value) in area.metadata(volume)? {

@@ -80,6 +80,12 @@ pub struct Coverage {
     pub purged_trashes: u64,
     /// Names that watchers knew of from events, in the scenarios that have watchers.
     pub watched_names: u64,
+    /// Bytes written to packs, in the scenarios that have slow disks.
+    pub packed_bytes: u64,
+    /// Fetches that needed one of those.
+    pub cold_fetches: u64,
+    /// Times that a copy could not reach its packs.
+    pub bare_copies: u64,
     /// Daemons that stopped gracefully, in the scenarios that do that.
     pub reloads: u64,
     /// Nodes that were destroyed, and that the operator was allowed to give up.
@@ -95,6 +101,9 @@ impl Default for Coverage {
             killings: 0,
             purged_trashes: 0,
             watched_names: 0,
+            packed_bytes: 0,
+            cold_fetches: 0,
+            bare_copies: 0,
             reloads: 0,
             give_ups: 0,
         }
@@ -125,6 +134,9 @@ impl AddAssign for Coverage {
         self.killings += other.killings;
         self.purged_trashes += other.purged_trashes;
         self.watched_names += other.watched_names;
+        self.packed_bytes += other.packed_bytes;
+        self.cold_fetches += other.cold_fetches;
+        self.bare_copies += other.bare_copies;
         self.reloads += other.reloads;
         self.give_ups += other.give_ups;
     }

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use emberfs_history::FaultKind;
 use emberfs_journal::{Log, RecordPlace, record_places};
-use emberfs_store::{Address, Gap};
+use emberfs_store::{Address, Gap, MemoryMedium, MemoryShelf, PackName};
 use emberfs_types::{Block, NodeId, Position, VolumeId};
 use rand::Rng;
 use rand::seq::{IndexedRandom, IteratorRandom};
@@ -21,6 +21,28 @@ use crate::world::{Event, World};
 
 /// One bad byte makes at most this many bytes unreadable on either side of it.
 const CHECKSUMMED: u64 = 4096;
+
+/// Where a byte of a file is stored.
+pub enum Byte {
+    Hot(MemoryMedium, Address),
+    Cold(MemoryShelf, PackName, u64),
+}
+
+impl Byte {
+    fn new(disks: &Disks, volume: VolumeId, address: Address) -> Self {
+        match address.pack() {
+            None => Self::Hot(disks.store.clone(), address),
+            Some(id) => Self::Cold(disks.slow.clone(), PackName { volume, id }, address.offset),
+        }
+    }
+
+    pub fn flip(&self) {
+        match self {
+            Self::Hot(store, address) => store.flip(*address),
+            Self::Cold(disk, pack, offset) => disk.flip(*pack, *offset),
+        }
+    }
+}
 
 impl World {
     /// Whether no copy is short of data, so that any more damage is the only damage.
@@ -49,6 +71,7 @@ impl World {
             let mut found = Disks::empty(&self.setup);
             if self.rng.random_ratio(1, 4) {
                 found.store = self.machine(node).disks.store.fork();
+                found.slow = self.machine(node).disks.slow.fork();
             }
             let real = std::mem::replace(&mut self.machine_mut(node).disks, found);
             self.missing_disks.push((node, real));
@@ -142,8 +165,10 @@ impl World {
                 Address { offset: address.offset + chosen.start - block.start, ..address };
             self.flip(node, volume, block, address);
             self.note_fault(node, FaultKind::Disk, until);
-            let store = self.machine(node).disks.store.clone();
-            self.queue.at(until, Event::BlockRecovers(store, address));
+            self.queue.at(
+                until,
+                Event::BlockRecovers(Byte::new(&self.machine(node).disks, volume, address)),
+            );
         }
     }
 
@@ -154,7 +179,7 @@ impl World {
         let machine = self.machine_mut(node);
         // Until it is durable, a crash could give the blob's address to another.
         machine.disks.store.sync();
-        machine.disks.store.flip(address);
+        Byte::new(&machine.disks, volume, address).flip();
         machine.damaged.insert(volume);
     }
 

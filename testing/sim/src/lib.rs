@@ -38,6 +38,7 @@ mod map;
 mod network;
 mod operator;
 mod outages;
+mod packs;
 mod phases;
 mod process;
 mod scenario;

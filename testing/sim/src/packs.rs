@@ -1,0 +1,140 @@
+//! Slow disks. Every node packs its contents as fast as it can, a step at a time, so that every other
+//! fault meets a repack at any of its steps. A slow disk can also be away for a while, or be emptied.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use emberfs_history::FaultKind;
+use emberfs_store::{Choice, Medium, MemoryMedium, Refill, Repack, Shelf, Worker, rewrites_of};
+use emberfs_types::{Damage, Event as News, NodeId, StoreEvent, Timestamp, VolumeId};
+use rand::rngs::SmallRng;
+use rand::seq::{IndexedRandom, IteratorRandom};
+use rand::{Rng, SeedableRng};
+
+use crate::daemon::{Input, Life};
+use crate::event_queue::Time;
+use crate::machine::{SLOW_DISK, Store};
+use crate::world::{Event, World};
+use crate::{InjectedFault, Scenario, Trouble, Victim};
+
+/// The mean time between two rounds of steps.
+const TICK: Duration = Duration::from_millis(50);
+
+/// What a daemon's threads for slow disks know.
+pub struct Packer {
+    store: Store,
+    repack: Option<Repack<MemoryMedium>>,
+    bare: BTreeSet<VolumeId>,
+}
+
+impl Packer {
+    pub fn new(store: Store) -> Self {
+        Self { store, repack: None, bare: BTreeSet::new() }
+    }
+
+    /// Reports the copies that have become bare or whole, and the blocks of missing packs.
+    fn watch(&mut self, worker: &mut Worker<Store>) -> Vec<StoreEvent> {
+        let packs = self.store.packs();
+        _ = worker.writer().adopt(SLOW_DISK, &packs.survey(SLOW_DISK).unwrap_or_default());
+        let was_bare = std::mem::replace(&mut self.bare, packs.bare());
+        let changed = self.bare.symmetric_difference(&was_bare);
+        let mut events: Vec<_> =
+            changed.map(|it| StoreEvent::Bare(*it, self.bare.contains(it))).collect();
+        let gone = packs.missing().iter().map(|pack| pack.name.id).collect();
+        for &volume in &self.bare {
+            let blocks = Refill::new(volume).step(&self.store.view(), &gone).unwrap_or_default();
+            events.extend(
+                blocks.into_iter().map(|it| StoreEvent::Damaged(Damage::Block(volume, it))),
+            );
+        }
+        events
+    }
+
+    /// Takes one step, and returns the damage that it has met and the bytes that it has packed.
+    fn step(&mut self, worker: &mut Worker<Store>, rng: &mut SmallRng) -> (Vec<Damage>, u64) {
+        let Some(repack) = &mut self.repack else {
+            // The index is flushed only now and then, so that restarts undo switches.
+            if rng.random_ratio(1, 4) && self.store.retire_dead_packs().is_ok() {
+                _ = self.store.delete_retired_packs(SLOW_DISK, || worker.writer());
+            }
+            let rewrite = rewrites_of(&self.store.packs().reachable()).into_iter().choose(rng);
+            let age = worker.stored().into_keys().choose(rng).map(|it| (it, Choice::EVERYTHING));
+            self.repack =
+                rewrite.filter(|_| rng.random_ratio(1, 3)).or(age).map(|(volume, choice)| {
+                    Repack::new(
+                        &self.store,
+                        volume,
+                        choice,
+                        SLOW_DISK,
+                        Timestamp::default(),
+                        rng.random(),
+                    )
+                });
+            return (Vec::new(), 0);
+        };
+        let (before, goes_on) = (repack.moved(), repack.step(|| worker.writer()));
+        let done = (repack.take_damage(), repack.moved() - before);
+        self.repack.take_if(|_| goes_on != Ok(true));
+        done
+    }
+}
+
+impl World {
+    pub fn pack(&mut self, life: Life) {
+        let rng = &mut SmallRng::seed_from_u64(self.rng.random());
+        let machine = self.machine(life.node);
+        machine.disks.slow.set_available(self.now() >= machine.slow_disk_away_until);
+        let Some(daemon) = self.daemon(life) else { return };
+        let (mut events, mut packed) = (daemon.packer.watch(&mut daemon.worker), 0);
+        for _ in 0..rng.random_range(0..12) {
+            let (damage, bytes) = daemon.packer.step(&mut daemon.worker, rng);
+            events.extend(damage.into_iter().map(StoreEvent::Damaged));
+            packed += bytes;
+        }
+        self.coverage.packed_bytes += packed;
+        for event in events {
+            self.coverage.bare_copies += u64::from(matches!(event, StoreEvent::Bare(_, true)));
+            self.give(life, &Input::News(News::Store(event)));
+        }
+        let pause = self.about(TICK);
+        self.queue.after(pause, Event::Pack(life));
+    }
+
+    pub fn take_slow_disk_away(&mut self, node: NodeId, until: Time) {
+        self.note_fault(node, FaultKind::Disk, until);
+        let machine = self.machine_mut(node);
+        machine.slow_disk_away_until = machine.slow_disk_away_until.max(until);
+        machine.disks.slow.set_available(false);
+    }
+
+    pub fn empty_slow_disk(&mut self, node: NodeId) {
+        let disk = &self.machine(node).disks.slow;
+        for (pack, _) in disk.list().unwrap_or_default() {
+            disk.remove(pack).expect("it has just answered");
+        }
+    }
+}
+
+impl Scenario {
+    /// Gives every node a slow disk, and adds faults of those.
+    #[must_use]
+    pub fn with_packs(mut self) -> Self {
+        let rng = &mut SmallRng::seed_from_u64(self.setup.plan.seed.rotate_left(37));
+        self.setup.has_packs = true;
+        let span =
+            self.faults.iter().map(|fault| fault.at).fold(Duration::from_secs(4), Duration::max);
+        for _ in 0..rng.random_range(0..4) {
+            self.faults.push(InjectedFault {
+                at: Duration::from_secs(2) + span.mul_f64(rng.random()),
+                lasts: Duration::from_millis(rng.random_range(50..8000)),
+                victim: *[Victim::Primary, Victim::Replica].choose(rng).expect("there are two"),
+                trouble: if rng.random() {
+                    Trouble::SlowDiskAway
+                } else {
+                    Trouble::SlowDiskEmptied
+                },
+            });
+        }
+        self
+    }
+}
