@@ -113,9 +113,11 @@ impl Packs {
         self.live(|entry, is_available| !is_available || entry.is_missing)
     }
 
-    /// Those of them that an available disk has lost.
+    /// Those of them that an available disk has lost, or whose disk is not known.
     pub fn missing(&self) -> Vec<Pack> {
-        self.live(|entry, is_available| is_available && entry.is_missing)
+        self.live(|entry, is_available| {
+            is_available && entry.is_missing || entry.pack.shelf == ShelfId::UNKNOWN
+        })
     }
 
     /// The volumes whose copies have packs that cannot be reached.

@@ -94,11 +94,9 @@ impl Progress {
 /// For each copy, the packs that are gone, and their live bytes.
 fn gone(shared: &Shared) -> BTreeMap<VolumeId, (BTreeSet<PackId>, u64)> {
     let (packs, lost) = (shared.medium.packs(), lock(&shared.cold.homes).lost());
-    // A pack whose row was lost, and which no disk has, was on a disk that is lost.
-    let is_lost = |id| lost.contains(&id) || id == ShelfId::UNKNOWN && !lost.is_empty();
     let mut gone = BTreeMap::<_, (BTreeSet<_>, u64)>::new();
     for pack in
-        packs.unreachable().into_iter().filter(|it| is_lost(it.shelf)).chain(packs.missing())
+        packs.unreachable().into_iter().filter(|it| lost.contains(&it.shelf)).chain(packs.missing())
     {
         let (ids, live) = gone.entry(pack.name.volume).or_default();
         if ids.insert(pack.name.id) {
