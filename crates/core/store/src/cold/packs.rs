@@ -27,7 +27,7 @@ struct Entry {
     pack: Pack,
     /// The repack that is writing it. A restart ends that, so it is not stored.
     repack: Weak<()>,
-    /// Its disk has said that it has no such file.
+    /// Its disk has said that it has no such file, or only a part of it.
     is_missing: bool,
     /// Set once it is durably dead, to the serial number of the first snapshot that cannot reach it.
     retired: Option<u64>,
@@ -133,7 +133,8 @@ impl Packs {
         let mut files = BTreeMap::from_iter(self.shelf(disk)?.list()?);
         let mut table = self.table();
         for pack in before {
-            let is_missing = files.remove(&pack.name).is_none() && pack.live > 0;
+            let is_missing =
+                files.remove(&pack.name).is_none_or(|len| len < pack.len) && pack.live > 0;
             table.entries.entry(pack.name.id).and_modify(|entry| entry.is_missing = is_missing);
         }
         for entry in table.on(disk) {

@@ -139,6 +139,21 @@ fn an_unmounted_or_emptied_disk_is_not_damage() {
 }
 
 #[test]
+fn an_old_image_of_a_slow_disk_makes_the_copy_bare() {
+    let ((history, _), mut node) = (folder_of(3), Node::new());
+    node.digest(&history);
+    let mut repack = node.begin(Choice::EVERYTHING, 0);
+    while node.disks[0].list().unwrap().is_empty() {
+        assert!(node.step(&mut repack).unwrap());
+    }
+    let half_written = node.after_power_loss(false).disks;
+    while node.step(&mut repack).unwrap() {}
+    let node = Node::open(node.hot, half_written, node.now);
+    node.medium.packs().survey(node.disks[0].id()).unwrap();
+    assert_eq!(node.medium.packs().missing(), node.packs());
+}
+
+#[test]
 fn an_old_or_empty_index_deletes_no_pack() {
     let ((history, _), mut node) = (folder_of(3), Node::new());
     node.digest(&history);
