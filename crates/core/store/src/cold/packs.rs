@@ -21,6 +21,9 @@ struct Table {
     /// The serial numbers of the snapshots that are open.
     snapshots: BTreeSet<u64>,
     snapshots_made: u64,
+    /// If this is set, no pack is unreachable while these disks are available. It spares a search of
+    /// 100,000 packs several times a second.
+    sufficient: Option<BTreeSet<ShelfId>>,
 }
 
 struct Entry {
@@ -108,8 +111,42 @@ impl Packs {
         self.live(|entry, is_available| is_available && !entry.is_missing)
     }
 
-    /// The other packs with live bytes.
+    /// The same for one disk.
+    pub fn reachable_on(&self, disk: ShelfId) -> Vec<Pack> {
+        self.live(|it, is_available| it.pack.shelf == disk && is_available && !it.is_missing)
+    }
+
+    /// An attached disk with live bytes of a copy, if there is one.
+    pub fn disk_of(&self, volume: VolumeId) -> Option<ShelfId> {
+        let table = self.table();
+        let own =
+            table.entries.values().filter(|it| it.pack.name.volume == volume && it.pack.live > 0);
+        own.map(|it| it.pack.shelf).find(|&id| table.shelves.iter().any(|(it, _)| it.id() == id))
+    }
+
+    /// Whether any of these disks has a pack that is no longer needed.
+    pub fn has_dead_on(&self, disks: &[ShelfId]) -> bool {
+        self.table().entries.values().any(|it| it.is_dead() && disks.contains(&it.pack.shelf))
+    }
+
+    /// How many packs have rows.
+    pub fn count(&self) -> usize {
+        self.table().entries.len()
+    }
+
+    /// The packs with live bytes that cannot be read.
     pub fn unreachable(&self) -> Vec<Pack> {
+        let mut table = self.table();
+        let available = table.available();
+        if table.sufficient.is_none() {
+            let live = table.entries.values().filter(|entry| entry.pack.live > 0);
+            table.sufficient = live.map(|it| (!it.is_missing).then_some(it.pack.shelf)).collect();
+        }
+        table.sufficient.take_if(|disks| !disks.iter().all(|disk| available.contains(disk)));
+        if table.sufficient.is_some() {
+            return Vec::new();
+        }
+        drop(table);
         self.live(|entry, is_available| !is_available || entry.is_missing)
     }
 
@@ -132,6 +169,7 @@ impl Packs {
         let before: Vec<_> = self.table().on(disk).map(|entry| entry.pack).collect();
         let mut files = BTreeMap::from_iter(self.shelf(disk)?.list()?);
         let mut table = self.table();
+        table.sufficient = None;
         for pack in before {
             let is_missing =
                 files.remove(&pack.name).is_none_or(|len| len < pack.len) && pack.live > 0;
@@ -169,7 +207,9 @@ impl Packs {
             Priority::Background => read(offset, into),
         };
         if done == Err(ShelfError::Missing) {
-            self.table().entries.entry(id).and_modify(|entry| entry.is_missing = true);
+            let mut table = self.table();
+            table.entries.entry(id).and_modify(|entry| entry.is_missing = true);
+            table.sufficient = None;
         }
         done
     }
@@ -186,6 +226,7 @@ impl Packs {
     pub(super) fn update(&self, rows: impl Iterator<Item = Pack>, repack: &Weak<()>) {
         let mut table = self.table();
         for pack in rows {
+            table.sufficient.take_if(|disks| pack.live > 0 && !disks.contains(&pack.shelf));
             let new = || Entry { pack, repack: repack.clone(), is_missing: false, retired: None };
             table.entries.entry(pack.name.id).or_insert_with(new).pack = pack;
         }

@@ -57,6 +57,7 @@ impl Lanes {
         if state.is_closed {
             return Err(io::Error::other("the shared area has stopped"));
         }
+        state.threads.retain(|thread| !thread.is_finished());
         let ((reads, to_read), (exports, to_export)) = (mpsc::channel::<Read>(), mpsc::channel());
         let ((tasks, to_do), to_read) = (mpsc::channel(), Arc::new(Mutex::new(to_read)));
         for _ in 0..READERS {
@@ -114,8 +115,7 @@ impl Lanes {
 
     /// The lane of a disk with packs of a copy, available or not.
     pub fn of_copy(&self, shared: &Shared, volume: VolumeId) -> Option<Lane> {
-        let (packs, state) = (shared.medium.packs().all(), lock(&self.0));
-        let mut own = packs.iter().filter(|pack| pack.name.volume == volume && pack.live > 0);
-        own.find_map(|pack| state.lanes.iter().find(|lane| lane.disk.id() == pack.shelf)).cloned()
+        let id = shared.medium.packs().disk_of(volume)?;
+        lock(&self.0).lanes.iter().find(|lane| lane.disk.id() == id).cloned()
     }
 }

@@ -50,8 +50,7 @@ impl Refills {
     /// Drops the rows of dead packs that no disk will ever be asked to delete.
     pub fn forget_emptied_packs(shared: &Shared) {
         let lost = [lock(&shared.cold.homes).lost(), vec![ShelfId::UNKNOWN]].concat();
-        let packs = shared.medium.packs().all();
-        if packs.iter().any(|pack| pack.live == 0 && lost.contains(&pack.shelf)) {
+        if shared.medium.packs().has_dead_on(&lost) {
             let forget = |&id| lock(&shared.writer).forget_dead_packs(id);
             let retired = shared.medium.retire_dead_packs();
             succeeded(shared, retired.and_then(|()| lost.iter().try_for_each(forget)));

@@ -20,7 +20,9 @@ use crate::lock;
 use crate::maintenance::succeeded;
 use crate::service::Shared;
 
+/// How often the packs are searched for work. That takes longer with each of them.
 const TICK: Duration = Duration::from_millis(500);
+const TICK_PER_PACK: Duration = Duration::from_micros(100);
 
 /// How often a disk is listed, to notice packs that have gone.
 const SURVEY_EVERY: Duration = Duration::from_mins(10);
@@ -67,10 +69,14 @@ impl<'a> Repacker<'a> {
             match tasks.recv_timeout(pause) {
                 Ok((task, done)) => drop(done.send(self.perform(task))),
                 Err(RecvTimeoutError::Timeout) if self.rewrite_one() => pause = Duration::ZERO,
-                Err(RecvTimeoutError::Timeout) => pause = TICK,
+                Err(RecvTimeoutError::Timeout) => pause = self.tick(),
                 Err(RecvTimeoutError::Disconnected) => return,
             }
         }
+    }
+
+    fn tick(&self) -> Duration {
+        TICK + TICK_PER_PACK * self.shared.medium.packs().count() as u32
     }
 
     fn perform(&mut self, task: Task) -> Outcome {
@@ -105,10 +111,10 @@ impl<'a> Repacker<'a> {
     /// Does the next rewrite that the lap or a drain calls for, and says whether there was one.
     fn rewrite_one(&mut self) -> bool {
         let (shared, here) = (self.shared, self.disk.id());
-        let mut packs = shared.medium.packs().reachable();
+        let mut packs = shared.medium.packs().reachable_on(here);
         self.tried.retain(|&id, _| shared.medium.packs().get(id).is_some());
         let has_rested = |id| self.tried.get(&id).is_none_or(|(at, rest)| at.elapsed() >= *rest);
-        packs.retain(|pack| pack.shelf == here && has_rested(pack.name.id));
+        packs.retain(|pack| has_rested(pack.name.id));
         let (state, ShelfSpace { total, free }) =
             (lock(&shared.cold.homes).state(here), self.disk.space());
         let lap =
@@ -200,7 +206,7 @@ impl<'a> Repacker<'a> {
     fn tidy(&mut self) {
         if !self.disk.is_available() {
             self.surveyed = None;
-        } else if self.tidied.is_none_or(|at| at.elapsed() >= TICK) {
+        } else if self.tidied.is_none_or(|at| at.elapsed() >= self.tick()) {
             match self.survey().and(self.delete_dead_packs()) {
                 Ok(()) => {}
                 Err(RepackError::Store(fault)) => drop(succeeded(self.shared, Err(fault))),
