@@ -27,6 +27,9 @@ use crate::service::Shared;
 const GARBAGE_SHARE: u64 = 4;
 pub const TIGHT_GARBAGE_SHARE: u64 = 16;
 
+/// While this share of the disk is available, the segments that are ageing are left alone.
+const PATIENT_SHARE: f64 = 0.1;
+
 /// How long a segment is skipped after it could not be emptied, as when it holds a damaged file or
 /// a staged import.
 const RETRY_AFTER: Duration = Duration::from_secs(5);
@@ -56,8 +59,10 @@ impl Cleaner {
         let available = if is_tight { 0.0 } else { space.available as f64 / space.total as f64 };
         // A backup gives up before the available space runs out, so leave that space to the writers.
         let copied_max = if space.available > 0 { space.available.div_ceil(32) } else { room / 2 };
+        let first = if available > PATIENT_SHARE { shared.cold.ageing_before() } else { 0 };
         let is_possible = |(id, usage): &(u64, Usage)| {
             usage.used <= room
+                && *id >= first
                 && !self.postponed.contains_key(id)
                 && (copied < copied_max || !segments.is_in_snapshot(*id))
         };

@@ -13,7 +13,7 @@ mod watch;
 use std::io;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, Weak};
 use std::time::{Duration, Instant};
 
 use emberfs_store::{Choice, Pack, RepackError, Shelf, ShelfId};
@@ -127,14 +127,34 @@ pub struct ColdState {
     pub lanes: Lanes,
     homes: Mutex<Homes>,
     may_pack: AtomicBool,
+    /// The ageings that are queued or under way.
+    ageings: Mutex<Vec<Weak<Choice>>>,
     hot_bytes: u64,
     lap: Duration,
 }
 
 impl ColdState {
     pub fn new(config: &Config) -> Self {
-        let (lanes, homes, may_pack) = Default::default();
-        Self { lanes, homes, may_pack, hot_bytes: config.hot_bytes, lap: config.lap }
+        let (lanes, homes, may_pack, ageings) = Default::default();
+        Self { lanes, homes, may_pack, ageings, hot_bytes: config.hot_bytes, lap: config.lap }
+    }
+
+    /// The segments before this one are being emptied. Cleaning one would only copy its contents to a new
+    /// segment, where they would pass for young.
+    pub fn ageing_before(&self) -> u64 {
+        let before = |choice: Arc<Choice>| match *choice {
+            Choice::Age { before, .. } => before,
+            Choice::Rewrite { .. } => 0,
+        };
+        lock(&self.ageings).iter().filter_map(Weak::upgrade).map(before).max().unwrap_or(0)
+    }
+
+    /// Has an ageing count for [`Self::ageing_before`] while the result lives.
+    fn ageing(&self, choice: Choice) -> Arc<Choice> {
+        let (choice, mut ageings) = (Arc::new(choice), lock(&self.ageings));
+        ageings.retain(|it| it.strong_count() > 0);
+        ageings.push(Arc::downgrade(&choice));
+        choice
     }
 
     fn may_pack(&self) -> bool {
@@ -200,7 +220,8 @@ impl Cold {
         let tasks = match order {
             Order::AgeAll => {
                 let volumes = lock(&self.0.writer).stored().into_keys();
-                let age = |volume| Task::Age(volume, Choice::EVERYTHING);
+                let choice = self.0.cold.ageing(Choice::EVERYTHING);
+                let age = |volume| Task::Age(volume, Arc::clone(&choice));
                 volumes.map(|volume| (homes::choose(&self.0, volume), age(volume))).collect()
             }
             Order::Move(volume, to) => vec![(Some(to), Task::Gather(volume))],

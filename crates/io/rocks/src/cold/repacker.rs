@@ -5,8 +5,8 @@
 
 use std::collections::BTreeMap;
 use std::hash::{BuildHasher, RandomState};
-use std::sync::Mutex;
 use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender};
+use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant, SystemTime};
 
 use emberfs_store::{
@@ -39,7 +39,8 @@ const RETRY_MAX: Duration = Duration::from_hours(6);
 
 /// Work for the disk that is to get the packs.
 pub enum Task {
-    Age(VolumeId, Choice),
+    /// See [`ColdState::ageing`](super::ColdState::ageing).
+    Age(VolumeId, Arc<Choice>),
     /// Moves all of a copy's packs here.
     Gather(VolumeId),
     RemoveStrays,
@@ -82,7 +83,7 @@ impl<'a> Repacker<'a> {
     fn perform(&mut self, task: Task) -> Outcome {
         let (here, packs) = (self.disk.id(), self.shared.medium.packs());
         match task {
-            Task::Age(volume, choice) => self.repack(volume, choice, here),
+            Task::Age(volume, choice) => self.repack(volume, Choice::clone(&choice), here),
             Task::Gather(volume) => {
                 let elsewhere = |mut packs: Vec<Pack>| {
                     packs.retain(|pack| pack.name.volume == volume && pack.shelf != here);

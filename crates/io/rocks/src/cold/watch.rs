@@ -4,6 +4,7 @@
 //! not, since mail servers and migrations set it.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use emberfs_store::Choice;
@@ -22,9 +23,10 @@ const AVAILABLE_PERCENT: u64 = 30;
 /// With less than this, it also takes files that are in use, and waits for no copy's own slow disk.
 const URGENT_PERCENT: u64 = 20;
 
-/// The pause after an ageing, in which its segments are deleted. One that moved nothing would only search
-/// the index in vain again, so it is followed by `FUTILE_FACTOR` times its own duration too.
+/// The pause after an ageing, in which its segments are deleted. One that moved under `FUTILE_RATE` bytes
+/// a second has mostly searched the index in vain, so it also rests for `FUTILE_FACTOR` times as long.
 const REST: Duration = Duration::from_secs(1);
+const FUTILE_RATE: f64 = 100_000.0;
 const FUTILE_FACTOR: u32 = 20;
 const REST_MAX: Duration = Duration::from_mins(10);
 
@@ -77,10 +79,11 @@ impl Watch {
             return;
         }
         let choice = Choice::Age { before, spares_busy_files: !is_urgent(shared) };
+        let choice = shared.cold.ageing(choice);
         let volumes = lock(&shared.writer).stored().into_keys();
         for volume in volumes {
             self.ageing.entry(volume).or_insert_with(|| {
-                let task = (homes::choose(shared, volume), Task::Age(volume, choice.clone()));
+                let task = (homes::choose(shared, volume), Task::Age(volume, Arc::clone(&choice)));
                 Ageing::Since(Instant::now(), Pending::of(shared, vec![task]))
             });
         }
@@ -93,7 +96,9 @@ impl Ageing {
             Self::RestsUntil(end) => return Instant::now() < *end,
             Self::Since(began, pending) => {
                 if let Some(outcome) = pending.wait(Duration::ZERO) {
-                    let factor = if matches!(outcome, Ok(1..)) { 0 } else { FUTILE_FACTOR };
+                    let least = FUTILE_RATE * began.elapsed().as_secs_f64();
+                    let factor =
+                        if outcome.is_ok_and(|it| it as f64 > least) { 0 } else { FUTILE_FACTOR };
                     let rest = REST_MAX.min(REST + began.elapsed() * factor);
                     *self = Self::RestsUntil(Instant::now() + rest);
                 }
