@@ -72,6 +72,7 @@ One page for each decision: the problem, what was tried with its numbers, and wh
 - [The primary's view of a volume](volume-tail.md)
 - [The shared area: where the contents of files live](shared-area.md)
 - [Cleaning segments](cleaning.md)
+- [Packs: old contents on slow disks](packs.md)
 - [Upgrades: the version travels with the data](upgrades.md)
 - [The worst second of a long run](stalls.md)
 - [Figures for takeover, rejoin and a hot file](takeover-figures.md)
