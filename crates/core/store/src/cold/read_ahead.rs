@@ -106,12 +106,11 @@ impl State {
         }
         let sizes = SIZES.into_iter().take(near.clone().count() + 1);
         let size = sizes.filter(|size| self.spent + size <= KEPT_MAX).max().unwrap_or(SIZES[0]);
-        let (start, size) =
-            if near.any(|it| (it.span.end..=it.span.end + SKIP_MAX).contains(&offset)) {
-                (offset, size.min(ONWARD_MAX))
-            } else {
-                (offset - offset % size, size)
-            };
+        let continued = near.find(|it| (it.span.end..=it.span.end + SKIP_MAX).contains(&offset));
+        let (start, size) = match continued {
+            Some(window) => (window.span.end, size.min(ONWARD_MAX)),
+            None => (offset - offset % size, size),
+        };
         let end = pack.len.min(start + size);
         self.spent += (end - start).saturating_sub(SIZES[0]);
         Err(start..end)
