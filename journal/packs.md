@@ -57,15 +57,18 @@ moves what is left of them to new segments. It now skips the segments that are a
 
 **A merge may spare the largest generation.** If that is not the oldest, the merged one has mail from before and after it, and is visited twice. That gave 8 seeks. Now only the oldest is spared.
 
+**Packs are immutable, so what has been read ahead is never stale.** A misread is. In the simulator (`--packs`, seed 748) a block failed on every copy for a while, and went on failing from memory.
+A failed checksum now drops the pack's windows.
+
 ## Seeks
 
 [`seeks.rs`](../crates/core/store/tests/packs/seeks.rs) counts them on a disk in memory. A read that begins within 200 KiB after the last is no seek.
 
 | a folder of 320 messages | in the order of delivery | in random order, worst of 20 |
 | --- | --- | --- |
-| 4 KB each, in one piece | 1 | 3 |
-| 30 KB | 1 | 4 |
-| 133 KB | 1 | 6 |
+| 4 KB each, in one piece | 1 | 4 |
+| 30 KB | 1 | 5 |
+| 133 KB | 1 | 7 |
 | 4 KB, aged 20 times in five days, worst | 7 | not counted |
 
 Without windows, nearly every message in the last column is a seek. Random reads that fall near each other would be given large windows for nothing, so only hits earn credit for those.

@@ -167,6 +167,11 @@ impl<'a> Extent<'a> {
         if checked != window {
             into.copy_from_slice(&padded[window.start - checked.start..][..into.len()]);
         }
+        if !damaged.is_empty()
+            && let Some(pack) = self.address().and_then(Address::pack)
+        {
+            view.evict(pack);
+        }
         Some(damaged)
     }
 

@@ -187,6 +187,10 @@ impl<V: View> View for Checked<V> {
     fn load_cold(&self, pack: PackId, offset: u64, into: &mut [u8]) -> Result<(), ShelfError> {
         self.view.load_cold(pack, offset, into)
     }
+
+    fn evict(&self, pack: PackId) {
+        self.view.evict(pack);
+    }
 }
 
 struct CheckedScan<'a, R> {

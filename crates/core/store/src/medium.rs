@@ -85,6 +85,9 @@ pub trait View {
     fn load_cold(&self, _pack: PackId, _offset: u64, _into: &mut [u8]) -> Result<(), ShelfError> {
         Err(ShelfError::Unavailable)
     }
+
+    /// Drops what is cached of a pack that has failed a checksum, since the error may be a passing one.
+    fn evict(&self, _pack: PackId) {}
 }
 
 impl<V: View> View for &V {
@@ -102,6 +105,10 @@ impl<V: View> View for &V {
 
     fn load_cold(&self, pack: PackId, offset: u64, into: &mut [u8]) -> Result<(), ShelfError> {
         V::load_cold(self, pack, offset, into)
+    }
+
+    fn evict(&self, pack: PackId) {
+        V::evict(self, pack);
     }
 }
 

@@ -189,6 +189,13 @@ impl Packs {
         }
     }
 
+    pub(super) fn evict(&self, pack: PackId) {
+        let shelves = self.table().shelves.clone();
+        for (_, read_ahead) in shelves {
+            read_ahead.evict(pack);
+        }
+    }
+
     pub(super) fn read(
         &self,
         id: PackId,

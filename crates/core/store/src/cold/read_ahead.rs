@@ -81,6 +81,10 @@ impl ReadAhead {
         Ok(())
     }
 
+    pub fn evict(&self, pack: PackId) {
+        self.state().windows.retain(|window| window.pack != pack);
+    }
+
     pub fn forget_if_idle(&self) {
         let mut state = self.state();
         if !std::mem::take(&mut state.is_in_use) {

@@ -118,6 +118,10 @@ impl<S: View> View for TieredSnapshot<S> {
     fn load_cold(&self, pack: PackId, offset: u64, into: &mut [u8]) -> Result<(), ShelfError> {
         self.pin.packs.read(pack, offset, into, self.priority)
     }
+
+    fn evict(&self, pack: PackId) {
+        self.pin.packs.evict(pack);
+    }
 }
 
 /// A batch that keeps the packs' rows up to date.

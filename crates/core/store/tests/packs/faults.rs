@@ -199,6 +199,16 @@ fn a_rotten_block_stays_behind_until_it_is_repaired() {
 }
 
 #[test]
+fn a_passing_error_is_not_remembered_by_reading_ahead() {
+    let (history, files) = folder_of(3);
+    let node = Node::aged(&history);
+    node.disks[0].flip(node.packs()[0].name, 1);
+    assert!(node.read(files[0], 10).is_err());
+    node.disks[0].flip(node.packs()[0].name, 1);
+    node.check(&history);
+}
+
+#[test]
 fn an_import_keeps_a_cold_block_that_its_source_has_lost() {
     let (history, _) = folder_of(3);
     let (mut node, mut source) = (Node::aged(&history), Node::aged(&history));
