@@ -31,3 +31,9 @@ segment and segments that wait to be deleted.
 
 A segment that cannot be emptied, because it holds a damaged file or a staged import, is passed over for
 five seconds. Without that, always taking the emptiest would retry it for ever and clean nothing else.
+
+## Dead bytes that must go
+
+A segment with little garbage is never cleaned, and the index's bottom level is never compacted, so an erased user's mail could stay for good.
+Rewriting both every month would cost every node, whether or not anybody is erased. So a [round](../crates/io/rocks/src/expiry.rs) runs only on request, and requests share rounds.
+The change log is not trimmed for this, although it has names, since a copy that is behind may need it to keep the last sound version of a block.

@@ -69,10 +69,7 @@ impl Cleaner {
         let candidates = candidates(shared.disk.closed_segments(), segment_bytes, available);
         let Some((victim, usage)) = candidates.into_iter().find(is_possible) else { return false };
 
-        match shared.disk.owners(victim) {
-            Err(damage) => shared.report(StoreEvent::Damaged(damage)),
-            Ok(owners) => relocate(shared, victim, owners, is_tight),
-        }
+        empty(shared, victim, is_tight);
         let left = shared.disk.closed_segments().into_iter().find(|&(id, _)| id == victim);
         if left.is_none_or(|(_, left)| left.used == 0) {
             self.copied.insert(victim, usage.used);
@@ -101,6 +98,14 @@ fn candidates(
     closed.retain(|(_, usage)| usage.garbage() as f64 >= usage.len as f64 * share);
     closed.sort_by_key(|(_, usage)| usage.used * 1024 / usage.len);
     closed
+}
+
+/// Moves all that it can out of a segment.
+pub fn empty(shared: &Shared, segment: u64, is_tight: bool) {
+    match shared.disk.owners(segment) {
+        Err(damage) => shared.report(StoreEvent::Damaged(damage)),
+        Ok(owners) => relocate(shared, segment, owners, is_tight),
+    }
 }
 
 /// Moves the owners' extents out of a segment, a step at a time, unless a step fails.

@@ -19,7 +19,10 @@ use emberfs_store::{
 use emberfs_types::Damage;
 use rocksdb::perf::{PerfContext, PerfMetric};
 use rocksdb::properties::{self, PropName};
-use rocksdb::{DB, DBRawIterator, ErrorKind, ReadOptions, WriteBatch, WriteOptions};
+use rocksdb::{
+    BottommostLevelCompaction, CompactOptions, DB, DBRawIterator, ErrorKind, ReadOptions,
+    WriteBatch, WriteOptions,
+};
 
 use crate::config::{Config, Sizes, index_options};
 use crate::freeing::HeldTables;
@@ -63,6 +66,10 @@ struct Table {
 impl Table {
     fn closed(&self) -> impl Iterator<Item = (u64, Usage)> {
         self.usage.range(..self.tail.segment).map(|(&segment, &usage)| (segment, usage))
+    }
+
+    fn close_tail(&mut self) {
+        (self.tail, self.file) = (Address { segment: self.tail.segment + 1, offset: 0 }, None);
     }
 }
 
@@ -166,6 +173,34 @@ impl Disk {
     /// The segments that are no longer appended to.
     pub(crate) fn closed_segments(&self) -> Vec<(u64, Usage)> {
         lock(&self.0.table).closed().collect()
+    }
+
+    /// Has the next blob begin a segment, and returns its number. No batch may be open.
+    pub(crate) fn close_tail(&self) -> u64 {
+        let mut table = lock(&self.0.table);
+        if table.tail.offset > 0 {
+            table.close_tail();
+        }
+        table.tail.segment
+    }
+
+    /// The last key and the size of each table of the index, in order.
+    pub(crate) fn table_ends(&self) -> Vec<(Vec<u8>, u64)> {
+        let tables = self.0.index.live_files().into_iter().flatten();
+        let mut ends: Vec<_> =
+            tables.filter_map(|it| Some((it.end_key?, it.size as u64))).collect();
+        ends.sort_unstable();
+        ends
+    }
+
+    /// Rewrites every table with any of these keys, and says whether that has succeeded.
+    pub(crate) fn compact(&self, keys: Range<&[u8]>) -> bool {
+        let mut options = CompactOptions::default();
+        options.set_exclusive_manual_compaction(false);
+        options.set_bottommost_level_compaction(BottommostLevelCompaction::ForceOptimized);
+        self.0.index.compact_range_opt(Some(keys.start), Some(keys.end), &options);
+        // The call has no result, but RocksDB refuses writes after a compaction has failed.
+        self.0.write(WriteBatch::default()).is_ok()
     }
 
     /// All segments together.
@@ -433,8 +468,7 @@ impl Batch for DiskBatch<'_> {
         table.usage.extend(changed);
         table.tail = self.end;
         if self.end.offset >= self.open.segment_bytes {
-            table.tail = Address { segment: self.end.segment + 1, offset: 0 };
-            table.file = None;
+            table.close_tail();
         }
         Ok(())
     }

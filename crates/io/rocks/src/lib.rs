@@ -18,6 +18,7 @@ mod cleaner;
 mod cold;
 mod config;
 mod disk;
+mod expiry;
 mod freeing;
 mod maintenance;
 mod non_blocking;

@@ -20,7 +20,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::mpsc::{self, Receiver, Sender, SyncSender};
 use std::sync::{Arc, Condvar, Mutex, Weak};
 use std::thread::{self, JoinHandle};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 use std::{fs, io};
 
 use emberfs_store::{Tiered, Writer};
@@ -29,6 +29,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::cold::ColdState;
 use crate::disk::INDEX;
+use crate::expiry::{self, Expiry};
 use crate::scrubs::{self, PendingScrubs, ScrubRequest, ScrubResult};
 use crate::space::SpaceMonitor;
 use crate::workers::DigestJob;
@@ -97,6 +98,7 @@ pub struct Shared {
     /// The same, with the packs.
     pub medium: Tiered<Disk>,
     pub cold: ColdState,
+    pub expiry: Expiry,
     pub writer: Mutex<Writer<Tiered<Disk>>>,
     pub space_monitor: Mutex<SpaceMonitor>,
     pub counters: Mutex<Counters>,
@@ -159,6 +161,7 @@ impl Service {
             disk,
             medium,
             cold: ColdState::new(&config),
+            expiry: Expiry::open(dir),
             writer: Mutex::new(writer),
             space_monitor: Mutex::new(space_monitor),
             counters: Mutex::default(),
@@ -207,6 +210,7 @@ impl Service {
             workers::warm(it, &reader, &warms);
         })?;
         self.spawn("maintenance", 10, maintenance::clean)?;
+        self.spawn("expiry", 10, expiry::run)?;
         self.spawn("scrub", 10, move |it| background_scrub::run(it, &config))
     }
 
@@ -267,6 +271,17 @@ impl Service {
     /// A handle on the slow disks.
     pub fn cold(&self) -> Cold {
         Cold::new(Arc::clone(&self.shared))
+    }
+
+    /// Has the contents whose deletion has been digested removed from the store's files, within 28 days.
+    /// The request is durable when this returns.
+    pub fn expire_deleted(&self) -> io::Result<()> {
+        self.shared.expiry.request()
+    }
+
+    /// No segment, table or pack still has contents whose deletion was digested before this time.
+    pub fn expired_before(&self) -> Option<SystemTime> {
+        expiry::expired_before(&self.shared)
     }
 
     /// Figures for the operator.
