@@ -5,7 +5,7 @@
 
 use emberfs_types::{
     Answer, Arrival, Call, CallId, Journal, Op, PageCacheRole, RecoveryTable, SharedArea, Ticket,
-    VolumeId,
+    Version, VolumeId,
 };
 use emberfs_walk::Shortcut;
 
@@ -35,6 +35,10 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
         let env = &mut Env { shared, replicator, area, handles: writers.handles() };
         let answer = primary.answer_at_once(session, call, env)?;
         if let (Op::Open { .. }, Some(handle), Ok(_)) = (&call.op, call.handle, &answer) {
+            if call.caller.began == Some(Ticket::PROVISIONAL) && !primary.is_sure(None, env) {
+                let position = primary.append_confirmation(env)?;
+                writers.opened_provisionally(call, handle, position)?;
+            }
             writers.opened_by(id, call.caller.process, handle, call.file);
         }
         Some(answer)
@@ -53,6 +57,10 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Shortcut for Engine<J, S, L> {
 
     fn next_ticket(&self) -> Ticket {
         self.replicator.next_ticket()
+    }
+
+    fn opens_provisionally(&self) -> bool {
+        !self.shared.config.trusts_clock && self.shared.version >= Version::V3
     }
 
     fn leads(&self, volume: VolumeId, began: Ticket) -> bool {

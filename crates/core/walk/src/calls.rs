@@ -45,6 +45,16 @@ pub enum PathOp {
     Locate { dir: FileId, volume: String, reserved_name: Vec<u8> },
 }
 
+impl PathOp {
+    /// Whether it opens a file only to append to it, by a path that cannot come back out of a volume.
+    pub(crate) fn may_be_provisional(&self) -> bool {
+        const DECISIVE: i32 = libc::O_ACCMODE | libc::O_APPEND | libc::O_TRUNC | libc::O_EXCL;
+        matches!(self, Self::Open { place: Place(_, path), flags, .. }
+            if flags & DECISIVE == libc::O_WRONLY | libc::O_APPEND
+                && path.split(|&byte| byte == b'/').all(|name| name != b".."))
+    }
+}
+
 impl Walker {
     pub async fn run(&self, op: PathOp) -> Result<Conclusion, Stop> {
         match op {

@@ -25,6 +25,9 @@ pub trait Shortcut {
     /// Marks the present moment, for [`Caller::began`].
     fn next_ticket(&self) -> Ticket;
 
+    /// Whether an open can save a confirmation by being [provisional](Ticket::PROVISIONAL).
+    fn opens_provisionally(&self) -> bool;
+
     /// Whether this node may answer a system call that `began` then from its own state of a volume (R10).
     fn leads(&self, volume: VolumeId, began: Ticket) -> bool;
 
@@ -78,9 +81,17 @@ pub enum Progress {
     Done(Conclusion),
 }
 
+type Steps = Pin<Box<dyn Future<Output = Result<Conclusion, Stop>> + Send>>;
+
+fn start(walker: Arc<Walker>, op: PathOp) -> Steps {
+    Box::pin(async move { walker.run(op).await })
+}
+
 /// A call on a path that is under way.
 pub struct Walk {
-    future: Pin<Box<dyn Future<Output = Result<Conclusion, Stop>> + Send>>,
+    future: Steps,
+    /// The call again, if it may be provisional and has not been tried so.
+    untried: Option<Box<PathOp>>,
     walker: Arc<Walker>,
     steps: Vec<(FileId, Op)>,
     /// The caller's credentials are lent to each call in turn.
@@ -97,9 +108,8 @@ impl Walk {
     ) -> Self {
         let caller = rights.caller.clone();
         let walker = Arc::new(Walker::new(rights, dentries, directories));
-        let runner = walker.clone();
-        let future = Box::pin(async move { runner.run(op).await });
-        Self { future, walker, steps: Vec::new(), caller }
+        let untried = op.may_be_provisional().then(|| op.clone().into());
+        Self { future: start(walker.clone(), op), untried, walker, steps: Vec::new(), caller }
     }
 
     /// The file that the engine has opened for the walk, which must be released or handed over.
@@ -133,6 +143,19 @@ impl Walk {
         if self.caller.began.is_none() {
             self.walker.state().dentries.begin(&self.caller, engine.dentry_generation());
         }
+        if let Some(op) =
+            self.untried.take().filter(|_| !must_queue && engine.opens_provisionally())
+        {
+            self.caller.began = Some(Ticket::PROVISIONAL);
+            if let opened @ Progress::Done(Conclusion::Opened { .. }) =
+                self.advance(None, engine, false)
+            {
+                return opened;
+            }
+            // Nothing has been changed, and any other outcome must be confirmed.
+            (self.future, self.caller.began) = (start(self.walker.clone(), *op), None);
+            self.steps.clear();
+        }
         let began = *self.caller.began.get_or_insert_with(|| engine.next_ticket());
         self.walker.state().dentries.validate(engine, began);
         loop {
@@ -143,7 +166,12 @@ impl Walk {
                 self.walker.state().question.take().expect("a walk yields only to ask");
             self.steps.push((file, op.clone()));
             // A search through a huge directory must not keep the shard from other calls.
-            let may_be_direct = !must_queue && !matches!(op, Op::List { .. });
+            // A symbolic link may lead out of its volume, which the open's record would not confirm.
+            let may_be_direct = match op {
+                Op::List { .. } => false,
+                Op::Read { .. } if began == Ticket::PROVISIONAL => false,
+                _ => !must_queue,
+            };
             let caller = std::mem::take(&mut self.caller);
             let mut call = Call { caller, file, handle, op, arrival: Arrival::Waiting };
             answer = may_be_direct.then(|| engine.answer_directly(&mut call)).flatten();

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use emberfs_types::{
-    Call, Epoch, FileId, Index, InodeId, Op, Position, ProcessId, RecoveryTable, VolumeId,
+    Call, Epoch, FileId, Handle, Index, InodeId, Op, Position, ProcessId, RecoveryTable, VolumeId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -22,7 +22,7 @@ pub(crate) struct Unconfirmed {
 impl Unconfirmed {
     pub fn of(call: &Call) -> Self {
         let inodes = match call.op {
-            Op::Lock { .. } => [None, None],
+            Op::Lock { .. } | Op::Open { .. } => [None, None],
             Op::Rename { to_dir, .. } => [Some(call.file.inode), Some(to_dir)],
             _ => [Some(call.file.inode), None],
         };
@@ -36,6 +36,8 @@ pub(super) struct Changes {
     appended: BTreeMap<VolumeId, VecDeque<(Position, Unconfirmed, Option<Slot>)>>,
     /// The files that those changes have made.
     created: BTreeMap<(VolumeId, Position), InodeId>,
+    /// The handles whose provisional opens are among those changes.
+    provisional: BTreeMap<(VolumeId, Position), Handle>,
     /// In the order written.
     leased: BTreeMap<VolumeId, VecDeque<(Unconfirmed, Slot)>>,
     /// The volumes whose last session took leased writes with it, until there is a new one.
@@ -95,6 +97,30 @@ impl<L: RecoveryTable> Writers<L> {
         self.track_appended(change, position, is_create, Some(slot));
     }
 
+    /// Records an open that is right only if the record at `position` is committed. Fails if the table is full.
+    pub fn opened_provisionally(
+        &mut self,
+        call: &Call,
+        handle: Handle,
+        position: Position,
+    ) -> Option<()> {
+        let (slot, change) = (self.reserve()?, Unconfirmed::of(call));
+        self.put(&slot, &RecoveryEntry::Provisional(change, position, handle));
+        self.track_provisional(change, position, handle, slot);
+        Some(())
+    }
+
+    pub(super) fn track_provisional(
+        &mut self,
+        change: Unconfirmed,
+        position: Position,
+        handle: Handle,
+        slot: Slot,
+    ) {
+        self.changes.provisional.insert((change.volume, position), handle);
+        self.track_appended(change, position, false, Some(slot));
+    }
+
     pub(super) fn track_appended(
         &mut self,
         change: Unconfirmed,
@@ -120,6 +146,7 @@ impl<L: RecoveryTable> Writers<L> {
             self.changes.appended.get_mut(&volume).and_then(|all| all.pop_front_if(is_committed))
         {
             self.changes.created.remove(&(volume, position));
+            self.changes.provisional.remove(&(volume, position));
             self.free(slot);
         }
     }
@@ -153,7 +180,14 @@ impl<L: RecoveryTable> Writers<L> {
                 .windows(2)
                 .any(|pair| pair[0].0 == position.epoch && position.index < pair[1].1);
             let created = self.changes.created.remove(&(volume, position));
+            let opened = self.changes.provisional.remove(&(volume, position));
             if !survived {
+                // The name may have led to another file by then, so no heir may use the handle either.
+                if let Some(handle) = opened
+                    && (self.handles.file(handle).is_some() || self.handles.may_be_incomplete())
+                {
+                    self.fence(Scope::Handle(handle, volume), true);
+                }
                 unmade.extend(created);
                 let (mut change, changes_names) = (change, change.inodes[1].is_some());
                 // Nobody can open a file that was never made, so only its open handles need a fence.

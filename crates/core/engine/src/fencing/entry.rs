@@ -49,6 +49,8 @@ pub(super) enum RecoveryEntry {
     OpenedIn(Handle, FileId, CallId),
     /// The last loss for which descriptors have been marked, unless [`Self::Present`] says it. Since version 3.
     KnowsLosses(VolumeId, LossNumber),
+    /// As [`Self::Appended`], for the record that confirms the provisional open of this handle. Since version 3.
+    Provisional(Unconfirmed, Position, Handle),
 }
 
 impl RecoveryEntry {
@@ -58,9 +60,10 @@ impl RecoveryEntry {
             | Self::OpenedIn(_, file, _)
             | Self::Owed(file, ..)
             | Self::Told(file, _) => file.volume,
-            Self::Appended(change, _) | Self::Created(change, _) | Self::Leased(change) => {
-                change.volume
-            }
+            Self::Appended(change, _)
+            | Self::Created(change, _)
+            | Self::Provisional(change, ..)
+            | Self::Leased(change) => change.volume,
             Self::Lock(volume, _)
             | Self::LostLock(volume, _)
             | Self::Newest(volume, _)
@@ -129,9 +132,11 @@ pub fn end_mount(
                 recovery_table.clear(slot);
                 None
             }
-            Ok(RecoveryEntry::Appended(change, _) | RecoveryEntry::Created(change, _)) => {
-                change.process
-            }
+            Ok(
+                RecoveryEntry::Appended(change, _)
+                | RecoveryEntry::Created(change, _)
+                | RecoveryEntry::Provisional(change, ..),
+            ) => change.process,
             Ok(
                 RecoveryEntry::Lock(_, locker)
                 | RecoveryEntry::OwnLock(_, locker)

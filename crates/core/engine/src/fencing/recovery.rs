@@ -85,6 +85,9 @@ impl<L: RecoveryTable> Writers<L> {
                 RecoveryEntry::Created(change, position) => {
                     this.track_appended(change, position, true, Some(slot));
                 }
+                RecoveryEntry::Provisional(change, position, handle) => {
+                    this.track_provisional(change, position, handle, slot);
+                }
                 RecoveryEntry::Evicted(volume, number, bits) => {
                     this.evicted.merge(volume, number, bits, Some(slot));
                 }

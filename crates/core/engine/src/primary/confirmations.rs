@@ -4,7 +4,7 @@
 //! Invariant: no answer leaves until a heartbeat has been answered that was sent after its system call
 //! began. That covers reads, errors, locks and unstable changes. The steps of a walk share one
 //! confirmation. A write that has already returned reveals nothing, and nor does an unlock that nobody
-//! waits for.
+//! waits for. A [provisional](Ticket::PROVISIONAL) open returns first, as an unstable change does.
 //!
 //! Most calls wait before they are executed. A local write or fsync is executed at once and its *reply*
 //! waits, so that the confirmation overlaps the flush. The reply to a renewal waits too, because it extends
@@ -16,8 +16,8 @@ use std::time::Duration;
 use emberfs_replication::Replicator;
 use emberfs_types::planted::{Bug, is_planted};
 use emberfs_types::{
-    EioCause, Errno, Instant, Journal, LEASE_TERM, Lock, LockMode, NodeId, Op, SessionId,
-    SharedArea, TIMING, Ticket, VolumeId,
+    Edit, EioCause, Errno, Instant, Journal, LEASE_TERM, Lock, LockMode, NodeId, Op, Position,
+    SessionId, SharedArea, TIMING, Ticket, VolumeId,
 };
 
 use super::{Env, Job, Primary};
@@ -96,11 +96,7 @@ impl Unconfirmed {
 
 impl Primary {
     /// Whether a local read or change needs no further confirmation, given when its system call `began`.
-    pub(super) fn is_sure<J: Journal, S>(
-        &self,
-        began: Option<Ticket>,
-        env: &mut Env<'_, J, S>,
-    ) -> bool {
+    pub fn is_sure<J: Journal, S>(&self, began: Option<Ticket>, env: &mut Env<'_, J, S>) -> bool {
         let (now, config) = (env.shared.now, &env.shared.config);
         let until = trusted_until(self.volume, config, env.replicator);
         // A busy volume is confirmed again before anybody has to wait.
@@ -108,6 +104,16 @@ impl Primary {
             env.replicator.take_ticket(self.volume);
         }
         now < until || began.is_some_and(|it| env.replicator.is_confirmed(self.volume, it))
+    }
+
+    /// Appends an empty record, if that needs no wait. It is lost if this primary has a successor.
+    pub fn append_confirmation<J: Journal, S>(
+        &mut self,
+        env: &mut Env<'_, J, S>,
+    ) -> Option<Position> {
+        (self.is_staying() && self.has_unwanted_room(0, env)).then_some(())?;
+        let index = self.append(Edit::default(), None, env);
+        Some(self.position(index))
     }
 
     /// Takes a call that has just arrived. It is answered only once this node is known to have been the

@@ -3,14 +3,15 @@
 use std::time::Duration;
 
 use emberfs_types::{Errno, Lock, LockMode, LockOwner, Op, Reply};
-use emberfs_walk::Conclusion;
+use emberfs_walk::{Conclusion, PathOp};
 
 use crate::rig::{A, B, Open, Rig, append, create, write};
-use crate::walks::{Process, maildir, rename, stat};
+use crate::walks::{Process, at, maildir, rename, stat};
 
 const SECOND: Duration = Duration::from_secs(1);
 const ROUND_TRIP: Duration = Duration::from_millis(2);
 const READ: Op = Op::Read { offset: 0, len: 100 };
+const APPENDING: i32 = libc::O_WRONLY | libc::O_APPEND;
 const PATH: &str = "mail/ada/tmp/1";
 
 fn flock(open: Open, mode: LockMode) -> Lock {
@@ -96,6 +97,69 @@ fn a_deposed_guests_open_syncs_no_mail_into_a_replaced_file() {
     rig.heal();
     assert!(matches!(owner.wait(&mut rig, 4 * SECOND), Some(Conclusion::Opened { .. })));
     assert_ne!(owner.last_opened().file, old.file);
+}
+
+fn open_provisionally(rig: &mut Rig, opener: &mut Process) -> Open {
+    let op = opener.opening(rig, PATH, APPENDING);
+    assert!(matches!(opener.try_for(rig, op, Duration::ZERO), Some(Conclusion::Opened { .. })));
+    opener.last_opened()
+}
+
+#[test]
+fn a_provisional_open_syncs_no_mail_into_a_replaced_file() {
+    for restarts in [false, true] {
+        let (mut rig, _, old) = guests();
+        replace_during_pause(&mut rig);
+        let open = open_provisionally(&mut rig, &mut Process::on(A, 2000));
+        assert_eq!(open.file, old.file);
+        if restarts {
+            rig.crash(A);
+        }
+        rig.heal();
+        rig.run(4 * SECOND);
+        for user in [Open { pid: 2001, ..open }, open] {
+            assert_eq!(rig.call(user, append("mail")), Err(Errno::EIO));
+            assert_eq!(rig.call(user, Op::Sync), Err(Errno::EIO));
+        }
+        let new = Process::on(A, 2002).open(&mut rig, PATH, APPENDING);
+        assert_eq!(rig.call(new, append("mail")), Ok(Reply::Written { end: 7 }));
+    }
+}
+
+#[test]
+fn a_provisional_open_outlasts_a_handover_and_a_later_takeover() {
+    for is_handover in [true, false] {
+        let (mut rig, mut owner, _) = guests();
+        rig.deaf_to_map.clear();
+        let open = open_provisionally(&mut rig, &mut owner);
+        if is_handover {
+            rig.hand_over(A, B);
+        } else {
+            rig.run(SECOND / 10);
+            assert!(rig.is_settled(A));
+            rig.paused = vec![A];
+            rig.run(8 * SECOND);
+            rig.paused.clear();
+        }
+        rig.run(SECOND);
+        rig.call(open, append("mail")).and_then(|_| rig.call(open, Op::Sync)).unwrap();
+    }
+}
+
+#[test]
+fn an_open_that_fails_or_may_leave_its_volume_is_never_provisional() {
+    let (mut rig, mut owner, open) = guests();
+    let link = PathOp::Symlink { place: at("mail/link"), target: "ada/tmp/1".into() };
+    assert_eq!(owner.call(&mut rig, link), Conclusion::Done);
+    rig.call(open, write("old")).and_then(|_| rig.call(open, Op::Sync)).unwrap();
+    replace_during_pause(&mut rig);
+    for (pid, path) in
+        (2000..).zip(["mail/none", "mail/ada", "mail/link", "mail/../mail/ada/tmp/1"])
+    {
+        let mut process = Process::on(A, pid);
+        let op = process.opening(&rig, path, APPENDING);
+        assert_eq!(process.try_for(&mut rig, op, SECOND / 100), None, "{path}");
+    }
 }
 
 #[test]

@@ -19,6 +19,10 @@ impl Shortcut for Counted<'_> {
         self.0.next_ticket()
     }
 
+    fn opens_provisionally(&self) -> bool {
+        self.0.opens_provisionally()
+    }
+
     fn leads(&self, volume: VolumeId, began: Ticket) -> bool {
         self.0.leads(volume, began)
     }
