@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use emberfs_replication as replication;
 use emberfs_types::{
-    Epoch, FileId, Instant, Journal, Junction, LATE, LEASE_TERM, LockOwner, Name, NodeId,
+    Call, Epoch, FileId, Instant, Journal, Junction, LATE, LEASE_TERM, LockOwner, Name, NodeId, Op,
     Placement, ProcessId, RecoveryTable, SharedArea, VolumeId, VolumeSpace,
 };
 
@@ -57,6 +57,12 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
     pub fn space(&self, volume: VolumeId) -> VolumeSpace {
         let at_primary = self.primaries.get(&volume).map(Primary::space);
         at_primary.or_else(|| self.routes.get(&volume).map(Route::space)).unwrap_or_default()
+    }
+
+    /// Whether a call looks up a name on the way to a volume, which only that volume's removal can change.
+    pub fn finds_fixed_name(&self, call: &Call) -> bool {
+        matches!(&call.op, Op::Lookup(name) if self.namespace.target(call.file, name).is_some())
+            || (call.op == Op::GetAttr && self.namespace.attributes(call.file).is_some())
     }
 
     /// See [`Config::trusts_clock`](crate::Config::trusts_clock).
