@@ -276,6 +276,10 @@ impl Namespace {
                 (call.file, call.op) = (target, Op::GetAttr);
                 return self.answer(call);
             }
+            // A kernel that still has the junction's name then looks it up again.
+            Op::GetAttr if dir == FileId::root_of(dir.volume) && self.is_destroyed(dir.volume) => {
+                return Some(Err(Errno::ESTALE));
+            }
             Op::GetAttr => return Some(Ok(Reply::Found(dir, self.attributes(dir)?))),
             Op::SetAttr(change) => change.changes(&self.attributes(dir)?),
             Op::Remove { name, .. } => is_fixed(dir.inode, name),

@@ -62,7 +62,6 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
     /// Whether a call looks up a name on the way to a volume, which only that volume's removal can change.
     pub fn finds_fixed_name(&self, call: &Call) -> bool {
         matches!(&call.op, Op::Lookup(name) if self.namespace.target(call.file, name).is_some())
-            || (call.op == Op::GetAttr && self.namespace.attributes(call.file).is_some())
     }
 
     /// See [`Config::trusts_clock`](crate::Config::trusts_clock).

@@ -14,8 +14,6 @@ pub enum ReplyKind {
     Entry,
     /// An entry whose name the kernel may cache.
     FixedEntry,
-    /// Attributes that the kernel may cache.
-    FixedAttributes,
     /// An entry with this node id in place of its own.
     Substitute(u64),
     Attributes,
@@ -64,10 +62,6 @@ pub fn encode<'a>(reply_kind: ReplyKind, reply: &'a Reply, out: &'a mut Vec<u8>)
         (ReplyKind::FixedEntry, Reply::Found(file, inode)) => {
             let entry_valid_nanos = FIXED_NAME_TIMEOUT.subsec_nanos();
             put(out, &abi::EntryOut { entry_valid_nanos, ..entry(*file, inode) });
-        }
-        (ReplyKind::FixedAttributes, Reply::Found(file, inode)) => {
-            let (attr, valid_nanos) = (attributes(*file, inode), FIXED_NAME_TIMEOUT.subsec_nanos());
-            put(out, &abi::AttrOut { valid_nanos, attr, ..Default::default() });
         }
         (ReplyKind::Substitute(node), Reply::Found(file, inode)) => {
             put(out, &abi::EntryOut { node, ..entry(*file, inode) });
