@@ -9,6 +9,7 @@ use emberfs_types::{
 };
 
 use crate::primary::Primary;
+use crate::primary::confirmations::trusted_until;
 use crate::route::Route;
 use crate::{Engine, Status};
 
@@ -33,16 +34,21 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
     /// The daemon shows this to them before it next calls [`Self::set_time`], and then hands in all
     /// that they logged before any message. A permit that has been taken back is then out of use.
     ///
-    /// A node whose clock may stop gives none, since it cannot tell whether the writer still has its locks.
-    /// Nor does a permit outlast a lock that the writer could have inherited in another volume. The writer
+    /// A node whose clock may stop cannot tell whether the writer still has its locks. So its permit lasts only
+    /// while it [may rely](crate::Config::confirm_within) on this volume, and on each in which it has a lock.
+    /// Nor does any permit outlast a lock that the writer could have inherited in another volume. The writer
     /// may have closed that lock's descriptor by the time that it is inspected.
     pub fn permit(&self, volume: VolumeId) -> Option<(Epoch, Instant)> {
         let epoch = self.routes.get(&volume)?.permit()?;
-        let open = self.trusts_clock()
+        let open = (self.trusts_clock() || !self.shared.config.confirm_within.is_zero())
             && self.primaries.get(&volume)?.allows_logging()
             && !self.replicator.space_low(volume)
             && !self.replicator.is_nearly_full();
-        let lease = open.then(|| self.replicator.lease(volume))?;
+        let mut lease = open.then(|| self.replicator.lease(volume))?;
+        if !self.trusts_clock() {
+            let own = trusted_until(volume, &self.shared.config, &self.replicator);
+            lease = lease.min(own).min(self.writers.lock_holders.others_trusted_until(volume));
+        }
         Some((epoch, self.writers.lock_holders.give_permit(volume, lease, self.shared.now)?))
     }
 

@@ -52,6 +52,8 @@ struct Table {
     renewed: BTreeMap<VolumeId, Instant>,
     promised: BTreeMap<VolumeId, Instant>,
     promised_earlier: Instant,
+    /// Under `confirm_within`: until when this node relies on being each volume's primary.
+    trusted: BTreeMap<VolumeId, Instant>,
     /// The locks that other processes than their takers may share.
     shareable: BTreeMap<VolumeId, Shareables>,
     inspected: BTreeMap<(ProcessId, VolumeId), Inspected>,
@@ -286,6 +288,7 @@ impl LockHolders {
         table.sessions.remove(&volume);
         table.tags.remove(&volume);
         table.renewed.remove(&volume);
+        table.trusted.remove(&volume);
     }
 
     /// Whether a volume's last session may be replaced, which passes its locks on at once.

@@ -177,7 +177,12 @@ impl Primary {
 
     /// Calls go first, since a route resends those that a later renewal has overtaken.
     pub fn handle_confirmed<J: Journal, S: SharedArea>(&mut self, env: &mut Env<'_, J, S>) {
-        let volume = self.volume;
+        let (volume, config) = (self.volume, &env.shared.config);
+        if !config.confirm_within.is_zero() {
+            env.shared
+                .lock_holders
+                .note_trusted(volume, trusted_until(volume, config, env.replicator));
+        }
         while let Some(Ahead { reply, .. }) =
             self.unconfirmed.ahead.pop_front_if(|it| env.replicator.is_confirmed(volume, it.ticket))
         {

@@ -238,3 +238,34 @@ fn staleness_ends_with_confirm_within() {
     assert_eq!(rig.answer(sync), None, "an fsync is always confirmed");
     assert_eq!(rig.call(open, READ), Err(Errno::EIO));
 }
+
+#[test]
+fn logging_ends_with_confirm_within_of_its_own_volume_and_of_any_with_a_lock() {
+    let within = Duration::from_millis(10);
+    let mut locks = Rig::confirming_within(within);
+    let mut data = locks.second_shard();
+    let (holder, writer) = (locks.create(A), data.create(A));
+    locks.call(holder, set(holder, LockMode::Exclusive, false)).unwrap();
+    let use_both = |locks: &mut Rig, data: &mut Rig| {
+        let until = locks.now().max(data.now()) + 2 * within;
+        for (rig, open) in [(locks, holder), (data, writer)] {
+            while rig.now() < until {
+                rig.begin(open, READ);
+                rig.run(Duration::from_millis(1));
+            }
+        }
+    };
+    use_both(&mut locks, &mut data);
+    assert!((Duration::from_millis(1)..=within).contains(&data.permit_left(A)));
+    data.log(writer, write("mail"));
+
+    locks.delay(|_, to, _| to == A);
+    use_both(&mut locks, &mut data);
+    assert_eq!(data.permit_left(A), Duration::ZERO);
+    locks.heal();
+    use_both(&mut locks, &mut data);
+    assert_ne!(data.permit_left(A), Duration::ZERO);
+    data.delay(|_, to, _| to == A);
+    use_both(&mut locks, &mut data);
+    assert_eq!(data.permit_left(A), Duration::ZERO);
+}

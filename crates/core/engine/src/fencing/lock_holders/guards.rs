@@ -125,6 +125,19 @@ impl LockHolders {
         self.lock().held_until(guard)
     }
 
+    /// Notes until when a guest relies on its last confirmation of a volume that it leads.
+    pub fn note_trusted(&self, volume: VolumeId, until: Instant) {
+        self.lock().trusted.insert(volume, until);
+    }
+
+    /// The earliest such time of the other volumes in which any process has a lock.
+    pub fn others_trusted_until(&self, volume: VolumeId) -> Instant {
+        let table = self.lock();
+        let locked = table.held.keys().map(|it| it.1).chain(table.shareable.keys().copied());
+        let until = |other| table.trusted.get(&other).copied().unwrap_or_default();
+        locked.filter(|&it| it != volume).map(until).min().unwrap_or(Instant::NEVER)
+    }
+
     /// Whether the guard's process has lost a lock since the guard was made.
     pub fn has_lost(&self, guard: &Guard) -> bool {
         self.lock().has_lost(guard)
