@@ -10,3 +10,16 @@ The script that was kept gave 0.74, 1.00, 1.03 and 0.92, in four alternating pai
 | Also run the script in the `auth` process, without a worker. | Not built. It would save most of what remains, but `/locate` can wait for etcd, and every login would wait with it. |
 
 The servers' addresses were in Dovecot's environment, so adding one restarted them all. They are now in a file, which is read when a connection is passed on.
+
+## What the rest costs
+
+Four clients delivered to tmpfs on eight cores, with a real node answering. Each figure is from two alternating runs.
+
+| | deliveries a second | median, µs |
+| --- | --- | --- |
+| no routing | 2,723, 2,751 | 1,417, 1,411 |
+| the script in a worker, as shipped | 1,999, 1,988 | 1,903, 1,883 |
+| the script in the `auth` process | 2,287, 2,449 | 1,634, 1,556 |
+
+So routing adds 0.48 ms. Of that, 0.18 is the lookup that `lmtp_proxy` makes, with the script, and 0.3 is Dovecot's hop to its worker. We kept the worker.
+Without it every login's question would block the one `auth` process, for a read of etcd if the volume has no copy here, and for a second beside a frozen daemon.
