@@ -1,0 +1,149 @@
+//! Takes the operator's orders: handovers, replacements, removals and accepted losses.
+
+use emberfs_types::{Instant, Journal, NodeId, Placement, Position, Version, VolumeId};
+
+use super::Replicator;
+use crate::Refusal;
+use crate::commit::primary::Leading;
+use crate::commit::ship::Peer;
+use crate::copy::VolumeCopy;
+use crate::election::handover::is_fit;
+use crate::message::{Body, Condition};
+use crate::term::Role;
+
+impl<J: Journal> Replicator<J> {
+    /// Takes the operator's order to remove a volume. Any copy here is erased, and tells the other
+    /// copies and the map. Returns whether a restart can no longer undo that.
+    pub fn remove_volume(&mut self, now: Instant, volume: VolumeId) -> bool {
+        self.cx.set_time(now);
+        if self.has_on_disk(volume) {
+            let metadata = self.journaled.get(&volume).and_then(|it| it.metadata.as_ref());
+            let unknown = Placement { volume, ..Placement::default() };
+            self.add_copy(metadata.map_or(unknown, |it| it.placement.clone()));
+        }
+        !self.is_absent
+            && self.copies.mark_dirty(volume).is_none_or(|copy| {
+                copy.remove(&mut self.cx);
+                copy.log.is_metadata_flushed()
+            })
+    }
+
+    /// Whether what this node holds under that number is known not to be the volume with this nonce.
+    pub fn holds_another(&self, volume: VolumeId, nonce: u64) -> bool {
+        if let Some(copy) = self.copies.all.get(&volume) {
+            return !copy.members.current().is_removed() && copy.entry().nonce != Some(nonce);
+        }
+        let metadata = self.journaled.get(&volume).and_then(|it| it.metadata.as_ref());
+        metadata.is_some_and(|it| it.placement.nonce != Some(nonce))
+    }
+
+    /// Begins to hand the volume to `to`. No file lease may be outstanding from now until the
+    /// handover ends (R8): with [`Deposed`](crate::Notice::Deposed), or, if `to` does not catch up
+    /// within a few seconds, with [`Self::is_handing_over`] turning false.
+    ///
+    /// If `to` holds no copy it first gets one, in place of the replica that would be missed least.
+    /// That takes as long as the volume takes to copy.
+    pub fn hand_over(&mut self, now: Instant, volume: VolumeId, to: NodeId) -> Result<(), Refusal> {
+        self.cx.set_time(now);
+        let copy = self.copies.mark_dirty(volume).filter(|copy| copy.serving().is_some());
+        copy.ok_or(Refusal::NotPrimary)?.begin_handover(&mut self.cx, to)
+    }
+
+    /// Notes that this node is about to stop, and tells its peers. Returns the best successor for each volume that
+    /// it leads, and that has a replica in sync. Failing that, it takes one that only lacks room, or is only slow.
+    pub fn begin_stopping(&mut self, now: Instant) -> Vec<(VolumeId, NodeId)> {
+        self.cx.set_time(now);
+        self.cx.is_stopping = true;
+        if self.cx.version >= Version::V3 {
+            for node in self.cx.links.keys().copied().collect::<Vec<_>>() {
+                self.cx.send_body(node, Body::Stopping);
+            }
+        }
+        let successor = |copy: &VolumeCopy| {
+            let Role::Leading(leading) = copy.term.role() else { return None };
+            let keeps_up =
+                |it: &Peer| it.is_in_sync(&self.cx) || leading.only_lacks_room(&self.cx, it);
+            let is_only_slow = |it: &Peer| {
+                is_fit(&self.cx, it, Condition::Bare)
+                    && it.is_close(&copy.log)
+                    && !leading.is_learner(it.node)
+                    && !leading.is_suspended(&self.cx, it)
+            };
+            let fit = leading.peers.iter().filter(|it| {
+                it.is_trusted
+                    && !self.cx.is_leaving(it.node)
+                    && (keeps_up(it) || is_only_slow(it))
+                    && Some(it.node) != leading.consultant()
+            });
+            let best = fit.max_by_key(|it| {
+                (
+                    it.is_in_sync(&self.cx),
+                    it.condition != Some(Condition::Bare),
+                    keeps_up(it),
+                    !leading.is_learner(it.node),
+                    it.condition,
+                    it.flushed,
+                )
+            })?;
+            Some((copy.volume, best.node))
+        };
+        self.copies.all.values().filter_map(successor).collect()
+    }
+
+    /// Whether a handover has been begun, and has neither happened nor been abandoned.
+    pub fn is_handing_over(&self, volume: VolumeId) -> bool {
+        let serving = self.copies.all.get(&volume).and_then(VolumeCopy::serving);
+        serving.is_some_and(Leading::is_handing_over)
+    }
+
+    /// Starts to give `joining` a copy of the volume in place of the replica `leaving`, which may
+    /// be dead. The replacement has succeeded when the map shows it, and is abandoned if `joining`
+    /// becomes unreachable.
+    pub fn replace_copy(
+        &mut self,
+        now: Instant,
+        volume: VolumeId,
+        leaving: NodeId,
+        joining: NodeId,
+    ) -> Result<(), Refusal> {
+        self.cx.set_time(now);
+        let copy = self.copies.mark_dirty(volume).filter(|copy| copy.serving().is_some());
+        copy.ok_or(Refusal::NotPrimary)?.begin_replacement(&mut self.cx, leaving, joining, false)
+    }
+
+    /// Abandons [`Self::replace_copy`], unless `joining` counts toward a quorum already.
+    pub fn cancel_replacement(&mut self, volume: VolumeId, joining: NodeId) {
+        let leading = self.copies.mark_dirty(volume).and_then(|copy| copy.term.leading_mut());
+        if let Some(leading) = leading.filter(|it| it.is_learner(joining) && !it.is_handing_over())
+        {
+            tracing::info!(
+                volume = volume.0,
+                "membership: unchanged, as the old copy has recovered"
+            );
+            leading.drop_learner();
+        }
+    }
+
+    /// Notes the operator's statement that `node` will never return, so that an election may
+    /// proceed without it (R13). Telling one surviving copy is enough. The statement is void if the
+    /// node is heard from.
+    pub fn give_up_on(&mut self, now: Instant, node: NodeId) {
+        self.cx.set_time(now);
+        if self.cx.links.get(&node).is_some_and(|link| !link.is_heard(now)) {
+            self.cx.given_up.insert(node);
+            self.advance_all();
+        }
+    }
+
+    /// The operator lets a volume go on without any write after `best` (R17). Returns false, and
+    /// does nothing, unless that is the [`Loss`](crate::Loss) which the volume now waits for.
+    pub fn accept_loss(&mut self, now: Instant, volume: VolumeId, best: Position) -> bool {
+        self.cx.set_time(now);
+        let Some(copy) = self.copies.mark_dirty(volume) else { return false };
+        let is_expected = copy.loss(&self.cx).is_some_and(|loss| loss.best == best);
+        if is_expected {
+            copy.takeover.accepted_loss = Some(best);
+        }
+        is_expected
+    }
+}

@@ -1,0 +1,274 @@
+//! Takes the messages of other nodes, and keeps in touch with them: heartbeats, promises and confirmations.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use emberfs_types::{Instant, Journal, MapRequest, NodeId, SpaceLevel, Version, VolumeId};
+
+use super::Replicator;
+use crate::commit::primary::Leading;
+use crate::copy::VolumeCopy;
+use crate::election::confirmation::{QUEUE_MAX, STEP};
+use crate::election::heartbeat::{HEARTBEAT_INTERVAL, Link};
+use crate::message::{Body, Heartbeat, Promises, Topic};
+use crate::term::Role;
+use crate::{Message, Notice, Ticket};
+
+impl<J: Journal> Replicator<J> {
+    /// Takes a message from another node.
+    pub fn handle_message(&mut self, now: Instant, from: NodeId, message: Message) {
+        self.cx.set_time(now);
+        if self.is_absent {
+            return;
+        }
+        let link = self.cx.links.entry(from).or_default();
+        let is_for_me = message.to == Some(self.cx.config.incarnation);
+        if link.incarnation != Some(message.from) {
+            // Incarnations have no order, so a late heartbeat can bring back a dead one. That costs
+            // one round trip, because the live incarnation answers the heartbeat that is sent now.
+            if link.incarnation.is_some() && !message.is_heartbeat() {
+                return;
+            }
+            let (incarnation, met) = (Some(message.from), self.cx.now);
+            *link = Link { incarnation, met, is_urgent: true, ..Link::default() };
+            for copy in self.copies.all.values_mut() {
+                copy.handle_restart(&mut self.cx, from);
+            }
+            self.advance_all();
+        }
+        match message.body {
+            Body::Heartbeat(heartbeat) => {
+                let promises = self.handle_heartbeat(from, heartbeat, is_for_me);
+                self.cx.send_body(from, Body::PromisesAt(promises, self.cx.now));
+            }
+            Body::Confirm(heartbeat) => {
+                let promises = self.handle_heartbeat(from, heartbeat, is_for_me);
+                self.cx.send_body(from, Body::Confirmed(promises, self.cx.now));
+            }
+            _ if !is_for_me => {}
+            Body::Promises(promises) => self.handle_promises(from, promises),
+            Body::PromisesAt(promises, answered) | Body::Confirmed(promises, answered) => {
+                self.compare_clocks(from, promises.asked, answered);
+                self.handle_promises(from, promises);
+            }
+            Body::Stopping => {
+                if !std::mem::replace(&mut self.cx.links.entry(from).or_default().is_stopping, true)
+                {
+                    self.advance_all();
+                }
+            }
+            Body::About(volume, topic) => match (self.copies.mark_dirty(volume), topic) {
+                (Some(copy), topic) => copy.handle_topic(&mut self.cx, from, topic),
+                (None, Topic::Fetch(fetch)) => {
+                    self.cx.send(from, volume, Topic::NoExport(fetch.transfer));
+                }
+                // This node's disk has lost the copy, and its cached map does not list it as a
+                // member.
+                (None, Topic::PreVote(..)) => self.look_up(volume),
+                (None, _) => {}
+            },
+        }
+    }
+
+    fn handle_heartbeat(
+        &mut self,
+        from: NodeId,
+        mut heartbeat: Heartbeat,
+        is_for_me: bool,
+    ) -> Promises {
+        let link = self.cx.links.entry(from).or_default();
+        link.is_urgent |= link.echo.is_none();
+        link.echo = link.echo.max(Some(heartbeat.sent));
+        if link.health.space == SpaceLevel::Ample && heartbeat.health.space >= SpaceLevel::Low {
+            link.ran_short = Some(self.cx.now);
+        }
+        (link.heard, link.health) = (Some(self.cx.now), heartbeat.health);
+        for (volume, _) in &heartbeat.leads {
+            // A request to renew a lease implies that this node should hold a copy.
+            if is_for_me && !self.copies.all.contains_key(volume) {
+                self.look_up(*volume);
+            }
+        }
+        heartbeat.leads.retain(|&(volume, epoch)| {
+            is_for_me
+                && self.copies.mark_dirty(volume).is_some_and(|copy| {
+                    copy.renew_promise(&mut self.cx, from, epoch, heartbeat.echo)
+                })
+        });
+        Promises { asked: heartbeat.sent, given: heartbeat.leads }
+    }
+
+    /// Notes what a peer's clock read between `asked` and now. If it has gained on this node's clock by
+    /// more than the messages' delays can explain, this node's clock has stood still.
+    fn compare_clocks(&mut self, peer: NodeId, asked: Instant, answered: Instant) {
+        let cx = &mut self.cx;
+        let Some(link) = cx.links.get_mut(&peer).filter(|_| !cx.trusts_clock) else { return };
+        let lead = |ours: Instant| i128::from(answered.0) - i128::from(ours.0);
+        let missed = link.lead_max.map_or(0, |most| lead(cx.now + cx.skipped) - most);
+        cx.skipped += Duration::from_nanos(u64::try_from(missed).unwrap_or(0));
+        let most = lead(asked + cx.skipped);
+        link.lead_max = Some(link.lead_max.map_or(most, |earlier| earlier.min(most)));
+    }
+
+    /// How much time this node's clock has skipped in pauses, as far as its peers' clocks show. It
+    /// includes any pause before a [ticket](Self::take_ticket) that has been confirmed.
+    pub const fn skipped_time(&self) -> Duration {
+        self.cx.skipped
+    }
+
+    fn look_up(&mut self, volume: VolumeId) {
+        self.invited.insert(volume);
+        self.cx.ask_map(MapRequest::Read(volume));
+    }
+
+    fn handle_promises(&mut self, from: NodeId, promises: Promises) {
+        let link = self.cx.links.entry(from).or_default();
+        (link.answered, link.may_confirm) = (Some(self.cx.now), true);
+        self.cx.given_up.remove(&from);
+        for (volume, epoch) in promises.given {
+            let Some(copy) = self.copies.all.get_mut(&volume) else { continue };
+            copy.handle_promise(from, epoch, promises.asked);
+            if self.confirmations.wanted.contains_key(&volume) {
+                self.cx.notify(Notice::Confirmed { volume });
+            }
+            if matches!(copy.term.role(), Role::Leading(leading) if leading.has_unadmitted_replicas())
+            {
+                self.copies.mark_dirty(volume);
+            }
+        }
+    }
+
+    pub(super) fn send_heartbeats(&mut self) {
+        let now = self.cx.now;
+        let is_due = self.heartbeat_at <= now;
+        if !is_due && !self.cx.links.values().any(|link| link.is_urgent) {
+            return;
+        }
+        self.cx.sample_disk();
+        let health = self.cx.health();
+        if is_due {
+            // All of a node's shards beat at the same instants, so that their heartbeats share packets.
+            let interval = HEARTBEAT_INTERVAL.as_nanos() as u64;
+            self.heartbeat_at = Instant((now.0 + 1).next_multiple_of(interval));
+            if health.is_sick() {
+                // A sick disk may give no input, so nothing else would prompt a handover.
+                self.advance_all();
+            }
+        }
+        let links = self.cx.links.iter_mut();
+        let due: Vec<_> = links
+            .filter_map(|(&node, link)| {
+                (std::mem::take(&mut link.is_urgent) || is_due).then_some((node, link.echo))
+            })
+            .collect();
+        for (node, echo) in due {
+            if !self.copies.all.values().any(|copy| copy.is_concerned_with(&self.cx, node)) {
+                continue;
+            }
+            if is_due {
+                self.probe_if_idle(node);
+            }
+            let renews = |it: &Leading| it.renews_with(&self.cx, node) && !health.stalled;
+            let leads = (self.copies.all.values()).filter(
+                |copy| matches!(copy.term.role(), Role::Leading(leading) if renews(leading)),
+            );
+            let leads = leads.map(|copy| (copy.volume, copy.term.epoch())).collect();
+            let sent = self.confirmations.stamp(now);
+            self.cx.send_body(node, Body::Heartbeat(Heartbeat { sent, echo, leads, health }));
+        }
+    }
+
+    fn probe_if_idle(&mut self, node: NodeId) {
+        let (now, link) = (self.cx.now, self.cx.links.entry(node).or_default());
+        if let Some(volume) = link.volume_to_probe(self.copies.all.values(), node, now)
+            && let Some(copy) = self.copies.all.get_mut(&volume)
+            && let Some(peer) = copy.term.leading_mut().and_then(|it| it.peer_mut(node))
+        {
+            peer.probe_now(now);
+            copy.advance(&mut self.cx);
+            self.deadline = self.deadline.min(copy.deadline);
+        }
+    }
+
+    /// Sends an extra heartbeat to each replica that has yet to be asked about some ticket.
+    pub(super) fn ask_for_confirmations(&mut self) {
+        let may_follow_records = self.cx.version >= Version::V3
+            && self.confirmations.wanted.keys().all(|&it| self.uncommitted(it) <= QUEUE_MAX);
+        let Self { copies, confirmations, cx, .. } = self;
+        confirmations.wanted.retain(|&volume, &mut ticket| {
+            let Some(leading) = copies.all.get(&volume).and_then(VolumeCopy::serving) else {
+                return false;
+            };
+            // The admission of a replica, or a change of the voters, can confirm a ticket too.
+            let is_confirmed = leading.is_confirmed(ticket);
+            if is_confirmed {
+                cx.notify(Notice::Confirmed { volume });
+            }
+            !is_confirmed
+        });
+        if confirmations.wanted.is_empty() || cx.is_stalled() {
+            return;
+        }
+        let sent = confirmations.stamp(cx.now);
+        let mut due = BTreeMap::<NodeId, Vec<_>>::new();
+        for (&volume, ticket) in &confirmations.wanted {
+            let copy = copies.all.get_mut(&volume).expect("it is served");
+            let epoch = copy.term.epoch();
+            let Some(leading) = copy.term.leading_mut() else { continue };
+            for at in 0..leading.peers.len() {
+                let node = leading.peers[at].node;
+                if leading.peers[at].asked < ticket.0
+                    && cx.links.get(&node).is_some_and(|link| link.may_confirm)
+                    && !leading.is_learner(node)
+                    && leading.renews_with(cx, node)
+                {
+                    leading.peers[at].asked = sent;
+                    due.entry(node).or_default().push((volume, epoch));
+                }
+            }
+        }
+        for (node, leads) in due {
+            // A replica promises only for a new echo, which shows that the primary can receive (R7).
+            // Its answer to the last heartbeat has just shown that.
+            let link = cx.links.entry(node).or_default();
+            (link.may_confirm, link.echo) = (false, link.echo.map(|echo| echo + STEP));
+            let (echo, health) = (link.echo, cx.health());
+            let body = if may_follow_records { Body::Confirm } else { Body::Heartbeat };
+            cx.send_body(node, body(Heartbeat { sent, echo, leads, health }));
+        }
+    }
+
+    /// Begins to confirm that this node is still the volume's primary, whatever its clock has done.
+    /// The next turn asks the replicas, and [`Notice::Confirmed`] follows.
+    pub fn take_ticket(&mut self, volume: VolumeId) -> Ticket {
+        self.confirmations.take_ticket(volume)
+    }
+
+    /// The ticket that [`Self::take_ticket`] would give, for which nobody is asked yet.
+    pub fn next_ticket(&self) -> Ticket {
+        self.confirmations.next_ticket()
+    }
+
+    /// The last time, by this node's clock, at which it is known to have had no successor.
+    pub fn confirmed_at(&self, volume: VolumeId) -> Instant {
+        let serving = self.copies.all.get(&volume).and_then(VolumeCopy::serving);
+        serving.map(Leading::confirmed_at).unwrap_or_default()
+    }
+
+    /// Whether this node serves the volume, and had no successor when the ticket was taken. None can
+    /// then be elected until a lease term after that.
+    pub fn is_confirmed(&self, volume: VolumeId, ticket: Ticket) -> bool {
+        let serving = self.copies.all.get(&volume).and_then(VolumeCopy::serving);
+        serving.is_some_and(|leading| leading.is_confirmed(ticket))
+    }
+
+    /// Whether that node's heartbeats, or its answers to ours, have lately arrived.
+    pub fn hears(&self, now: Instant, node: NodeId) -> bool {
+        self.cx.links.get(&node).is_some_and(|link| link.is_heard(now))
+    }
+
+    /// Whether any other node answers this one's heartbeats.
+    pub fn hears_a_peer(&self) -> bool {
+        self.cx.links.values().any(|link| link.is_live(self.cx.now))
+    }
+}
