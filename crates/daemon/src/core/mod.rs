@@ -20,6 +20,7 @@ mod flusher;
 mod mailbox;
 mod mount;
 mod polling;
+mod readiness;
 mod shard;
 mod shard_pool;
 mod watches;
@@ -54,6 +55,7 @@ use dispatcher::Dispatcher;
 use flusher::Flusher;
 pub use mailbox::{Inboxes, Mailboxes};
 use mount::Mount;
+use readiness::PollSet;
 use shard::Shard;
 use shard_pool::ShardPool;
 use worker::{Order, Resident, Worker};
@@ -152,10 +154,11 @@ impl Core {
             is_store_damaged: AtomicBool::new(false),
             absence: parts.absence,
         });
-        let mut shards = Vec::new();
+        let (mut shards, unadopted) = (Vec::new(), PollSet::new()?);
         for ((id, engine), inbox) in ShardId::all().zip(parts.engines).zip(inboxes.shards) {
-            let shard = Shard::new(id, config, &common, inbox, engine, parts.tls.clone())?;
-            common.mailboxes.worker(0).post(Order::Adopt(Resident::new(&shard)));
+            let shard =
+                Shard::new(id, config, &common, inbox, engine, parts.tls.clone(), &unadopted)?;
+            common.mailboxes.worker(0).post(Order::Adopt(Resident::new(id)));
             shards.push(shard);
         }
         let pool = Arc::new(ShardPool::new(shards, config.engine_threads()));
@@ -165,7 +168,7 @@ impl Core {
             .map(|(balancer, inbox)| {
                 Worker::new(&common, &pool, inbox, balancer, dispatcher.take())
             })
-            .collect();
+            .collect::<Result<_, _>>()?;
         let about = About { config: config.clone(), file, started, http: parts.http };
         let (map, move_feed, inbox) = (parts.map, parts.move_feed, inboxes.coordinator);
         let coordinator =

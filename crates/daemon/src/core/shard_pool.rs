@@ -54,9 +54,14 @@ impl<S> ShardPool<S> {
         self.slots[id.index()].shard.try_lock().ok()
     }
 
+    /// Locks a shard once its turn has ended.
+    pub fn lock(&self, id: ShardId) -> MutexGuard<'_, Option<S>> {
+        emberfs_spin::lock(&self.slots[id.index()].shard)
+    }
+
     /// Waits for a shard's turn to end, and lets it have no other.
     pub fn remove(&self, id: ShardId) -> Option<S> {
-        emberfs_spin::lock(&self.slots[id.index()].shard).take()
+        self.lock(id).take()
     }
 
     pub fn add_spent(&self, id: ShardId, spent: Duration) {

@@ -4,15 +4,12 @@
 //! A shard runs on one thread at a time, so nothing inside it needs a lock. It changes its home
 //! thread when the [`Balancer`] says so, and may get single turns from others ([`ShardPool`]).
 
-use std::os::fd::{AsFd, OwnedFd};
 use std::sync::Arc;
 use std::time::Duration;
 
 use emberfs_admin::Polling;
 use emberfs_shm::{now, thread_cpu_time};
 use emberfs_types::{Instant, ShardId};
-use rustix::event::{PollFd, PollFlags, poll};
-use rustix::io::Errno;
 
 use super::Common;
 use super::balance::{self, Balancer, Load, Move};
@@ -20,6 +17,7 @@ use super::dispatcher::Dispatcher;
 use super::flusher::Flusher;
 use super::mailbox::Inbox;
 use super::polling::{self, Poller};
+use super::readiness::{PollSet, Ready};
 use super::shard::Shard;
 use super::shard_pool::ShardPool;
 use crate::Error;
@@ -31,6 +29,13 @@ const SLEEP_MAX: Duration = Duration::from_secs(1);
 /// a thread wakes often take its processor, and every other caller waits. The first thread keeps the
 /// normal priority, because at normal load it mostly polls.
 const BURST_NICE: i32 = -10;
+
+/// The thread's own tokens in its set.
+mod token {
+    pub const ORDERS: u64 = 0;
+    pub const DISPATCHER: u64 = 1;
+    pub const JOURNAL: u64 = 2;
+}
 
 /// What other threads post to an engine thread.
 pub enum Order {
@@ -44,14 +49,14 @@ pub enum Order {
 /// What a thread keeps of a shard whose home it is.
 pub struct Resident {
     id: ShardId,
-    /// Readable when the shard has sockets to serve, or has been woken.
-    epoll: Arc<OwnedFd>,
+    /// When the shard must run at the latest, if it has asked to be woken and has not run since.
+    sleeps_until: Option<Instant>,
     load: Load,
 }
 
 impl Resident {
-    pub fn new(shard: &Shard) -> Self {
-        Self { id: shard.id(), epoll: shard.epoll(), load: Load::default() }
+    pub fn new(id: ShardId) -> Self {
+        Self { id, sleeps_until: None, load: Load::default() }
     }
 }
 
@@ -59,6 +64,7 @@ pub struct Worker {
     common: Arc<Common>,
     pool: Arc<ShardPool<Shard>>,
     inbox: Inbox<Order>,
+    set: PollSet,
     balancer: Balancer,
     dispatcher: Option<Dispatcher>,
     shards: Vec<Resident>,
@@ -76,20 +82,26 @@ impl Worker {
         inbox: Inbox<Order>,
         balancer: Balancer,
         dispatcher: Option<Dispatcher>,
-    ) -> Self {
+    ) -> Result<Self, Error> {
+        let set = PollSet::new()?;
+        set.add(&inbox, token::ORDERS)?;
+        if let Some(dispatcher) = &dispatcher {
+            set.add(dispatcher, token::DISPATCHER)?;
+        }
         let (shards, dispatching, period_began) = (Vec::new(), Duration::ZERO, now());
         let common = common.clone();
-        Self {
+        Ok(Self {
             common,
             pool: pool.clone(),
             inbox,
+            set,
             balancer,
             dispatcher,
             shards,
             dispatching,
             period_began,
             cpu_time: Duration::ZERO,
-        }
+        })
     }
 
     /// Serves until it is told to stop, or until the daemon cannot go on.
@@ -110,10 +122,19 @@ impl Worker {
     }
 
     fn serve(&mut self, poller: &mut Poller) -> Result<(), Error> {
+        if let Some(journal) = poller.journal() {
+            self.set.add(journal.completion_fd(), token::JOURNAL)?;
+        }
+        let mut ready = Ready::default();
         loop {
             for order in self.inbox.take() {
                 match order {
-                    Order::Adopt(shard) => self.shards.push(shard),
+                    Order::Adopt(resident) => {
+                        if let Some(shard) = self.pool.lock(resident.id).as_mut() {
+                            shard.move_to(&self.set)?;
+                        }
+                        self.shards.push(resident);
+                    }
                     Order::Fail(error) => return Err(error),
                     Order::Stop => {
                         let shards = self.shards.iter().filter_map(|it| self.pool.remove(it.id));
@@ -123,20 +144,18 @@ impl Worker {
                     }
                 }
             }
-            let ready = self.wait(poller)?;
+            self.wait(&mut ready, poller)?;
             let (mut clock, mut was_busy) = (now(), false);
-            if let Some(dispatcher) = self.dispatcher.as_mut().filter(|_| ready[self.shards.len()])
+            if let Some(dispatcher) =
+                self.dispatcher.as_mut().filter(|_| ready.has(token::DISPATCHER))
             {
                 dispatcher.dispatch()?;
                 self.dispatching += lap(&mut clock);
                 was_busy = true;
             }
-            for (resident, is_ready) in self.shards.iter().zip(ready) {
-                was_busy |=
-                    self.give_turn(resident.id, &mut clock, |it, at| it.run(is_ready, at, poller))?;
-            }
+            was_busy |= self.run_shards(&mut clock, &ready, poller)?;
             if !was_busy && poller.is_polling() {
-                was_busy = self.cover(&mut clock, poller)?;
+                was_busy = self.cover(&mut clock, &mut ready, poller)?;
             }
             // The next batch starts only now, so that the answers for the last one have gone first.
             if let Some(journal) = poller.journal() {
@@ -149,6 +168,27 @@ impl Worker {
                 self.end_period(clock, poller.has_spare_core(clock));
             }
         }
+    }
+
+    /// Gives a turn to each of the thread's shards that wants one, and returns whether any did.
+    fn run_shards(
+        &mut self,
+        clock: &mut Instant,
+        ready: &Ready,
+        poller: &mut Poller,
+    ) -> Result<bool, Error> {
+        // A thread that will sleep again leaves those asleep that nothing has woken. What the
+        // dispatcher has just posted is not in `ready` yet.
+        let wakes_all = poller.is_polling() || ready.has(token::DISPATCHER);
+        let mut was_busy = false;
+        for at in 0..self.shards.len() {
+            let Resident { id, sleeps_until, .. } = self.shards[at];
+            if wakes_all || sleeps_until <= Some(*clock) || ready.of(id).next().is_some() {
+                self.shards[at].sleeps_until = None;
+                was_busy |= self.give_turn(id, clock, |it, at| it.run(ready, at, poller))?;
+            }
+        }
+        Ok(was_busy)
     }
 
     /// Lets `run` give a shard a turn, unless it is having one elsewhere. Returns whether it took one.
@@ -169,17 +209,30 @@ impl Worker {
     }
 
     /// Gives one turn to a shard whose home is held up, if any wants one.
-    fn cover(&self, clock: &mut Instant, poller: &mut Poller) -> Result<bool, Error> {
+    fn cover(
+        &self,
+        clock: &mut Instant,
+        ready: &mut Ready,
+        poller: &mut Poller,
+    ) -> Result<bool, Error> {
+        let mut asked = None;
         for id in self.pool.neglected(self.balancer.thread(), *clock) {
-            if self.give_turn(id, clock, |shard, at| shard.run_away_from_home(at, poller))? {
+            let run = |shard: &mut Shard, at| {
+                let Some(home) = shard.coverable() else { return Ok(false) };
+                if asked.as_ref() != Some(home) {
+                    ready.wait(asked.insert(home.clone()), Duration::ZERO)?;
+                }
+                shard.run(ready, at, poller)
+            };
+            if self.give_turn(id, clock, run)? {
                 return Ok(true);
             }
         }
         Ok(false)
     }
 
-    /// Returns whose descriptors are readable: each shard's, and then the dispatcher's.
-    fn wait(&mut self, poller: &mut Poller) -> Result<[bool; ShardId::COUNT + 1], Error> {
+    /// Finds which descriptors are ready. Unless the thread polls, it sleeps until there is work.
+    fn wait(&mut self, ready: &mut Ready, poller: &mut Poller) -> Result<(), Error> {
         let now = now();
         let is_wanted = !self.shards.is_empty() || self.dispatcher.is_some();
         let may_sleep =
@@ -189,36 +242,22 @@ impl Worker {
         let mut deadline = now + if is_borrowing { balance::PERIOD } else { SLEEP_MAX };
         let awake = self.shards.iter().map(|it| it.id).filter(|_| !may_sleep);
         self.pool.begin_pass(self.balancer.thread(), awake, now);
-        for resident in self.shards.iter().filter(|_| may_sleep) {
-            let mut slot = self.pool.try_lock(resident.id);
-            let shard = slot.as_deref_mut().and_then(Option::as_mut);
-            deadline = deadline.min(shard.map_or(now, Shard::prepare_to_sleep));
+        for resident in self.shards.iter_mut().filter(|_| may_sleep) {
+            let prepare = || self.pool.try_lock(resident.id)?.as_mut().map(Shard::prepare_to_sleep);
+            resident.sleeps_until = resident.sleeps_until.or_else(prepare);
+            deadline = deadline.min(resident.sleeps_until.unwrap_or(now));
         }
-        let timeout = if may_sleep { deadline - now } else { Duration::ZERO };
-
-        let shards = self.shards.iter().map(|it| it.epoll.as_fd());
-        let sources = shards.chain(self.dispatcher.as_ref().map(Dispatcher::as_fd));
-        let (journal, journal_at) = (poller.journal(), self.shards.len() + 1);
-        let sources = sources.chain(journal.as_ref().map(|journal| journal.completion_fd()));
-        let sources = sources.chain(may_sleep.then(|| self.inbox.as_fd()));
-        let mut sources: Vec<_> =
-            sources.map(|fd| PollFd::from_borrowed_fd(fd, PollFlags::IN)).collect();
-        match poll(&mut sources, Some(&timeout.try_into().expect("a second is a valid timeout"))) {
-            Ok(_) | Err(Errno::INTR) => {}
-            Err(error) => return Err(error.into()),
-        }
-        let is_ready = |at| sources.get(at).is_some_and(|it: &PollFd| !it.revents().is_empty());
+        ready.wait(&self.set, if may_sleep { deadline - now } else { Duration::ZERO })?;
         if may_sleep {
             self.inbox.woke();
-            if is_ready(sources.len() - 1) {
-                self.inbox.reset();
-            }
         }
-        let (ready, has_result) = (std::array::from_fn(is_ready), is_ready(journal_at));
-        if let Some(journal) = journal.filter(|_| has_result) {
+        if ready.has(token::ORDERS) {
+            self.inbox.reset();
+        }
+        if let Some(journal) = poller.journal().filter(|_| ready.has(token::JOURNAL)) {
             journal.collect();
         }
-        Ok(ready)
+        Ok(())
     }
 
     fn end_period(&mut self, now: Instant, has_spare_core: bool) {

@@ -264,7 +264,7 @@ impl FileJournal {
             && self.shared.failure.load(SeqCst) == 0
     }
 
-    /// The eventfd that a sleeping shard waits on. It is never reset, so wait for its edges.
+    /// The eventfd that a sleeping shard waits on. Reading it resets it.
     pub fn wake_fd(&self) -> BorrowedFd<'_> {
         self.waker.eventfd.as_fd()
     }

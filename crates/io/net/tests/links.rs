@@ -109,6 +109,21 @@ fn is_closed(socket: &mut TcpStream) -> bool {
 }
 
 #[test]
+fn a_large_message_arrives_while_both_ends_keep_changing_their_epoll_sets() {
+    let (mut one, mut two) = pair(true);
+    let message = Bytes::from(vec![7; FRAME_MAX - 4]);
+    two.net.send(ONE, Lane::Data, message.clone());
+    run(&mut one, &mut two, |one, two| {
+        for end in [&mut *one, two] {
+            end.epoll = Arc::new(epoll::create(epoll::CreateFlags::CLOEXEC).unwrap());
+            end.net.move_to(end.epoll.clone()).unwrap();
+        }
+        !one.inbox.is_empty()
+    });
+    assert!(one.inbox == [(TWO, message)]);
+}
+
+#[test]
 fn messages_of_every_size_arrive_in_order_when_both_ends_dial_at_once() {
     for tls in [false, true] {
         let (mut one, mut two) = pair(tls);

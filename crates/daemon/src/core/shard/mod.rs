@@ -18,8 +18,7 @@ mod syncs;
 mod volume_admin;
 mod walks;
 
-use std::mem::MaybeUninit;
-use std::os::fd::{AsFd, OwnedFd};
+use std::os::fd::{AsFd, BorrowedFd};
 use std::sync::Arc;
 
 use emberfs_admin::{Config, ConfigError};
@@ -32,14 +31,13 @@ use emberfs_types::{
     Call, CallId, Event, Instant, Invalidation, JournalMark, NodeId, PageCacheRole, ProcessId,
     ShardId, StoreJob, Timestamp,
 };
-use rustix::event::epoll::{self, EventData, EventFlags};
-use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::time::{ClockId, clock_gettime};
 
 use super::completion::Replies;
 use super::coordinator::Notice;
 use super::mailbox::Inbox;
 use super::polling::{self, Poller};
+use super::readiness::{PollSet, Ready, first_token};
 use super::wire::{Control, Wire};
 use super::{Common, Engine};
 use crate::Error;
@@ -48,15 +46,14 @@ use inspector::Inspector;
 pub use syncs::NodeSync;
 use volume_admin::VolumeAdmin;
 
-/// What a shard's epoll set reports. The network has all tokens from [`token::NET`] up.
+/// A shard's tokens, counted from its first. The network has all from [`token::NET`] up.
 mod token {
-    /// Another thread has posted input. The turn checks every source, so one token is enough.
-    pub const WAKE: u64 = 0;
-    pub const LIBRARY: u64 = 1;
-    pub const NET: u64 = 2;
+    pub const INBOX: u64 = 0;
+    pub const JOURNAL: u64 = 1;
+    pub const LIBRARY: u64 = 2;
+    pub const NET: u64 = 3;
 }
 
-const SOURCES_PER_TURN: usize = 64;
 const INPUTS_PER_TURN: usize = 256;
 
 /// What other threads post to a shard.
@@ -90,7 +87,8 @@ pub enum Input {
 pub struct Shard {
     id: ShardId,
     common: Arc<Common>,
-    epoll: Arc<OwnedFd>,
+    /// The set of the thread that is its home.
+    home: PollSet,
     inbox: Inbox<Input>,
     engine: Engine,
     admission: Admission,
@@ -133,8 +131,8 @@ impl Shard {
         inbox: Inbox<Input>,
         mut engine: Engine,
         tls: Option<Tls>,
+        home: &PollSet,
     ) -> Result<Self, Error> {
-        let epoll = Arc::new(epoll::create(epoll::CreateFlags::CLOEXEC)?);
         let spin = polling::waiters_poll_for(config.polling);
         let runtime_dir = config.runtime_dir();
         let mut library = Server::start(
@@ -150,11 +148,6 @@ impl Shard {
             library
                 .allow_busy_polling(polling::busy_poll_limit(engine.journal_mut().is_volatile()));
         }
-        epoll::add(&epoll, &library, EventData::new_u64(token::LIBRARY), EventFlags::IN)?;
-        for waker in [inbox.as_fd(), engine.journal_mut().wake_fd()] {
-            let on_each_write = EventFlags::IN | EventFlags::ET;
-            epoll::add(&epoll, waker, EventData::new_u64(token::WAKE), on_each_write)?;
-        }
 
         let cluster = config.qualified_name();
         let Config { node, listen, peers, .. } = config.clone();
@@ -162,7 +155,7 @@ impl Shard {
         let version = common.version.clone();
         let settings =
             Settings { cluster, node, shard: id, listen, peers, tls, send_workers, version };
-        let mut net = Net::new(settings, epoll.clone(), token::NET).map_err(|error| {
+        let mut net = Net::new(settings, home.epoll(), first_token(id) + token::NET).map_err(|error| {
             let fix = "stop the process that uses the port, or give a free port on an address of this machine";
             ConfigError::field("listen", format!("({listen}) cannot be used: {error}"), fix)
         })?;
@@ -175,10 +168,10 @@ impl Shard {
         let remembered = engine.processes().into_iter().chain(library.processes());
         let exited = remembered.filter(|&process| !common.mount.processes().watch(process));
         let inputs = exited.map(Input::Exit).collect();
-        Ok(Self {
+        let mut shard = Self {
             id,
             common: common.clone(),
-            epoll,
+            home: home.clone(),
             inbox,
             engine,
             admission: Admission::default(),
@@ -201,31 +194,36 @@ impl Shard {
             is_asleep: false,
             is_stopping: false,
             withdrawn: std::collections::BTreeSet::new(),
-        })
-    }
-
-    pub(super) const fn id(&self) -> ShardId {
-        self.id
-    }
-
-    /// A descriptor that is readable when [`Self::run`] has sockets to serve, or has been woken.
-    pub(super) fn epoll(&self) -> Arc<OwnedFd> {
-        self.epoll.clone()
-    }
-
-    /// As [`Self::run`], for a thread that does not poll the shard's descriptor. It does nothing if
-    /// the thread that does is about to sleep.
-    pub(super) fn run_away_from_home(
-        &mut self,
-        lately: Instant,
-        poller: &mut Poller,
-    ) -> Result<bool, Error> {
-        if self.is_asleep {
-            return Ok(false);
+        };
+        for (source, token) in shard.wakers() {
+            home.add(source, first_token(id) + token)?;
         }
-        let mut epoll = [PollFd::new(&self.epoll, PollFlags::IN)];
-        let is_ready = poll(&mut epoll, Some(&Timespec::default())) == Ok(1);
-        self.run(is_ready, lately, poller)
+        Ok(shard)
+    }
+
+    /// The descriptors by which threads and processes wake the shard, with their tokens.
+    fn wakers(&mut self) -> [(BorrowedFd<'_>, u64); 3] {
+        [
+            (self.inbox.as_fd(), token::INBOX),
+            (self.engine.journal_mut().wake_fd(), token::JOURNAL),
+            (self.library.as_fd(), token::LIBRARY),
+        ]
+    }
+
+    /// Takes the shard's descriptors to the set of its new home.
+    pub(super) fn move_to(&mut self, home: &PollSet) -> Result<(), Error> {
+        let (old, first) = (std::mem::replace(&mut self.home, home.clone()), first_token(self.id));
+        for (source, token) in self.wakers() {
+            old.remove(source)?;
+            home.add(source, first + token)?;
+        }
+        Ok(self.net.move_to(home.epoll())?)
+    }
+
+    /// The set that another thread must ask before it gives the shard a turn. There is none while
+    /// the shard has asked to be woken.
+    pub(super) fn coverable(&self) -> Option<&PollSet> {
+        (!self.is_asleep).then_some(&self.home)
     }
 
     /// Asks processes and other threads to wake the shard. Returns when it must run at the latest.
@@ -236,11 +234,11 @@ impl Shard {
         if is_idle && self.messages.is_empty() { self.deadline } else { Instant::default() }
     }
 
-    /// Takes a turn if there is anything to do, and returns whether there was. `is_ready` says
-    /// whether the shard's descriptor is readable, and `lately` is a recent reading of the clock.
+    /// Takes a turn if there is anything to do, and returns whether there was. `ready` is from
+    /// its home's set, and `lately` is a recent reading of the clock.
     pub(super) fn run(
         &mut self,
-        is_ready: bool,
+        ready: &Ready,
         lately: Instant,
         poller: &mut Poller,
     ) -> Result<bool, Error> {
@@ -248,9 +246,7 @@ impl Shard {
         if std::mem::take(&mut self.is_asleep) {
             self.inbox.woke();
         }
-        if is_ready {
-            self.read_sockets()?;
-        }
+        let is_ready = self.read_sockets(ready);
         self.inputs.extend(self.inbox.take().take(INPUTS_PER_TURN));
         let is_due = self.advance_journal()?
             || is_ready
@@ -270,16 +266,21 @@ impl Shard {
         Ok(is_due)
     }
 
-    fn read_sockets(&mut self) -> Result<(), Error> {
-        let mut ready = [MaybeUninit::uninit(); SOURCES_PER_TURN];
-        for event in epoll::wait(&self.epoll, &mut ready, Some(&Timespec::default()))?.0 {
-            match event.data.u64() {
-                token::WAKE => {}
+    /// Returns whether any of the shard's descriptors was ready.
+    fn read_sockets(&mut self, ready: &Ready) -> bool {
+        let mut is_ready = false;
+        for (token, flags) in ready.of(self.id) {
+            is_ready = true;
+            match token - first_token(self.id) {
+                token::INBOX => self.inbox.reset(),
+                token::JOURNAL => {
+                    _ = rustix::io::read(self.engine.journal_mut().wake_fd(), &mut [0; 8]);
+                }
                 token::LIBRARY => self.library.handle_sockets(),
-                token => self.net.ready(token, event.flags, now(), &mut self.messages),
+                _ => self.net.ready(token, flags, now(), &mut self.messages),
             }
         }
-        Ok(())
+        is_ready
     }
 
     fn hand_in(&mut self, poller: &mut Poller) -> Result<(), Error> {

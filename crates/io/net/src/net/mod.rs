@@ -6,7 +6,7 @@ mod lifecycle;
 use std::collections::{BTreeMap, BTreeSet};
 use std::marker::PhantomData;
 use std::net::{SocketAddr, TcpListener};
-use std::os::fd::OwnedFd;
+use std::os::fd::{AsFd, OwnedFd};
 use std::sync::Arc;
 use std::time::Duration;
 use std::{io, mem};
@@ -118,6 +118,21 @@ impl<M: Serialize + DeserializeOwned + Send + 'static> Net<M> {
             scratch: vec![0; READ_MAX].into(),
             message: PhantomData,
         })
+    }
+
+    /// Takes every socket to another epoll set, under the same tokens.
+    pub fn move_to(&mut self, epoll: Arc<OwnedFd>) -> io::Result<()> {
+        let old = mem::replace(&mut self.epoll, epoll);
+        let listener =
+            self.listener.iter().map(|it| (it.as_fd(), self.listener_token, EventFlags::IN));
+        let connections = self.connections.iter();
+        let connections =
+            connections.map(|(&token, it)| (it.stream.socket.as_fd(), token, it.interest));
+        for (socket, token, interest) in listener.chain(connections) {
+            epoll::delete(&old, socket)?;
+            epoll::add(&self.epoll, socket, EventData::new_u64(token), interest)?;
+        }
+        Ok(())
     }
 
     /// Where the node listens.
