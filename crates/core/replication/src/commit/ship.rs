@@ -3,7 +3,7 @@
 //! Records are pipelined, and never resent on a timer, which would only pile more data on a frozen
 //! replica. When the stream goes quiet while something is unacknowledged, the primary sends a
 //! probe. The replica answers with its flushed index, or with the position where the logs diverge.
-//! The probe also carries the commit index, so a busy volume needs no probes.
+//! The commit index rides the next record, and gets a probe of its own only if none follows.
 
 use std::time::Duration;
 
@@ -30,6 +30,10 @@ pub(crate) const BATCH: u64 = 512 << 10;
 /// wait.
 const PROBE_MIN: Duration = Duration::from_millis(10);
 const PROBE_MAX: Duration = Duration::from_millis(160);
+
+/// A replica that lacks only the commit index is probed this much later. It needs that index to digest,
+/// and records wait 50 ms for that anyway.
+const COMMIT_INDEX_WAIT: Duration = Duration::from_millis(40);
 
 /// A replica this far behind is degraded, and writers are no longer slowed for it.
 pub(crate) const LAG_MAX: Duration = Duration::from_millis(500);
@@ -257,10 +261,14 @@ impl Peer {
             && self.condition == Some(Condition::Sound)
             && !self.owes_reply
             && !self.needs_membership(stream)
-            && self.flushed == last
-            && self.committed >= stream.committed;
-        if is_settled {
+            && self.flushed == last;
+        if is_settled && self.committed >= stream.committed {
             return Instant::NEVER;
+        }
+        // A journal that is filling gets room back only for the records that it knows are committed.
+        let has_room = || cx.health_of(self.node).fill.share() < FILL_EASY;
+        if is_settled && cx.now < self.probe_at + COMMIT_INDEX_WAIT && has_room() {
+            return self.probe_at + COMMIT_INDEX_WAIT;
         }
         if self.probe_at <= cx.now {
             self.send(cx, stream, SmallVec::new());

@@ -14,12 +14,33 @@ fn a_commit_costs_one_message_each_way_for_each_replica() {
     let mut world = running();
     world.write_interval = None;
     world.run(ms(500));
+    // This ends the probes of an idle link, of which one could be under way.
+    world.append(A, V);
+    world.run(ms(4));
     world.messages = 0;
     for _ in 0..100 {
         world.append(A, V);
         world.run(ms(4));
     }
     assert_eq!(world.messages, 400);
+}
+
+#[test]
+fn a_quiet_volumes_commit_index_rides_its_next_record_or_follows_soon() {
+    let mut world = running();
+    world.write_interval = None;
+    world.run(ms(500));
+    // This ends the probes of an idle link, of which one could be under way.
+    world.append(A, V);
+    world.run(ms(4));
+    world.messages = 0;
+    for _ in 0..100 {
+        world.append(A, V);
+        world.run(ms(40));
+    }
+    assert_eq!(world.messages, 400);
+    world.run(ms(20));
+    assert_eq!([B, C].map(|it| status(&world, it).committed), [status(&world, A).last.index; 2]);
 }
 
 #[test]
