@@ -13,9 +13,10 @@ use crate::context::Cx;
 use crate::copy::VolumeCopy;
 use crate::{NodeTotals, Notice};
 
-/// Records are digested when they weigh this much, or the oldest has waited this long.
+/// Records are digested when they weigh this much, or else at the clock's next multiple of the interval.
+/// So all of a node's quiet volumes share one wake-up of the digest thread.
 const DIGEST_WEIGHT: u64 = 4 << 20;
-const DIGEST_DELAY: Duration = Duration::from_millis(50);
+const DIGEST_INTERVAL: Duration = Duration::from_millis(50);
 
 /// A node that has digested nothing for this long takes a checkpoint, to shorten its next start.
 const IDLE: Duration = Duration::from_secs(3);
@@ -39,6 +40,8 @@ pub(crate) struct Area {
     pub resume: Option<ResumePoint>,
     /// This copy's share of the history that the node keeps in memory.
     pub history: u64,
+    /// When the committed records that have not been offered are to be digested.
+    due: Option<Instant>,
 }
 
 impl Area {
@@ -53,6 +56,7 @@ impl Area {
             staged,
             resume,
             history: 0,
+            due: None,
         }
     }
 
@@ -88,8 +92,10 @@ impl VolumeCopy {
                 end
             } else if through > after {
                 let arrived = self.log.arrival(after.next()).expect("undigested records are held");
-                if cx.now < arrived + DIGEST_DELAY && weight < enough && limit.is_none() {
-                    return arrived + DIGEST_DELAY;
+                let next = Instant(cx.now.0.next_multiple_of(DIGEST_INTERVAL.as_nanos() as u64));
+                let due = *self.area.due.get_or_insert(next.min(arrived + 2 * DIGEST_INTERVAL));
+                if cx.now < due && weight < enough && limit.is_none() {
+                    return due;
                 }
                 let through = self.log.boundary_at_or_before(through);
                 if through <= after {
@@ -101,7 +107,7 @@ impl VolumeCopy {
                 return Instant::NEVER;
             };
         let records = self.log.batch(after, self.area.offered, u64::MAX).collect();
-        self.area.resume = None;
+        (self.area.resume, self.area.due) = (None, None);
         cx.checkpoints.jobs.begin(cx.now);
         cx.store(match self.change_log_start(cx) {
             Some(behind) => StoreJob::DigestAhead(self.volume, records, behind),

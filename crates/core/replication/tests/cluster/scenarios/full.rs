@@ -110,10 +110,14 @@ fn a_crash_at_any_moment_of_unjamming_loses_nothing() {
 #[test]
 fn a_volume_that_cannot_commit_takes_only_a_quarter_of_its_primarys_journal() {
     let mut world = super::running();
+    // Digested records can take another quarter, until an idle node's checkpoint frees them.
+    let interval = world.write_interval.take();
+    world.run(ms(4000));
+    world.write_interval = interval;
     world.isolate(A);
     world.run(ms(2000));
     let fill = world.act(A, |core, _| core.journal_mut().fill()).unwrap();
-    assert!((0.2..0.4).contains(&fill), "{fill}");
+    assert!((0.2..0.3).contains(&fill), "{fill}");
 }
 
 #[test]
