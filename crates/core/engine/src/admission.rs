@@ -43,6 +43,9 @@ const ENTRY_PER_BYTE: Duration = Duration::from_nanos(2);
 /// writes. A process is a *heavy* writer while it is more than half a share ahead of that rate.
 const LIGHT_PER_BYTE: Duration = Duration::from_nanos(500);
 
+/// A write's record is sent within this time, even if no `fsync` follows.
+const SENT_WITHIN: Duration = Duration::from_micros(500);
+
 /// What is to be handed to the engine next.
 #[derive(Debug)]
 pub enum Admitted {
@@ -80,6 +83,9 @@ pub struct Admission {
     throttle_ends: Instant,
     /// When the last share stops delaying the next one, even if it has not committed.
     share_ends: Instant,
+    /// When the records of the last small write, and of the last share, will have been sent.
+    light_sent: Instant,
+    share_sent: Instant,
 }
 
 impl Default for Admission {
@@ -92,7 +98,18 @@ impl Admission {
     /// Uses another share size, so that tests can treat small writes as large ones.
     pub fn with_share(share: usize) -> Self {
         let (paid, held, admitted, pause_ends, throttle_ends, share_ends) = Default::default();
-        Self { share, paid, held, admitted, pause_ends, throttle_ends, share_ends }
+        let (light_sent, share_sent) = Default::default();
+        Self {
+            share,
+            paid,
+            held,
+            admitted,
+            pause_ends,
+            throttle_ends,
+            share_ends,
+            light_sent,
+            share_sent,
+        }
     }
 
     /// Takes a call, which comes out of [`Self::pop`] now or after [`Self::admit_share`].
@@ -107,7 +124,7 @@ impl Admission {
             let owed = *paid - now + LIGHT_PER_BYTE * write.data.len() as u32;
             *paid = now + owed.min(4 * allowance);
             if owed < allowance {
-                self.throttle_ends = now + THROTTLE_FOR;
+                (self.throttle_ends, self.light_sent) = (now + THROTTLE_FOR, now + SENT_WITHIN);
                 if self.held.is_empty() || self.pause_ends.is_none() {
                     self.pause_ends = Some(now + PAUSE);
                 }
@@ -173,10 +190,15 @@ impl Admission {
                 self.held.push_front(held);
             }
         }
-        self.pause_ends = None;
+        (self.pause_ends, self.share_sent) = (None, now + SENT_WITHIN);
         if now < self.throttle_ends {
             self.share_ends = now + ENTRY_PER_BYTE * bytes as u32;
         }
+    }
+
+    /// Whether the writes that are about to be sent are all those of heavy writers.
+    pub fn is_bulk_only(&self, now: Instant) -> bool {
+        self.light_sent < now && now < self.share_sent
     }
 
     /// What the engine is to have next.

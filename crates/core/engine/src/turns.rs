@@ -50,6 +50,11 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
         self.settle();
     }
 
+    /// Takes [`Admission::is_bulk_only`](crate::Admission::is_bulk_only), for the turns that follow.
+    pub const fn set_bulk_only(&mut self, is_bulk_only: bool) {
+        self.replicator.set_bulk_only(is_bulk_only);
+    }
+
     /// Runs timers and ships what the last inputs appended. Returns when it must next be called.
     pub fn turn(&mut self) -> Instant {
         self.offer_room();

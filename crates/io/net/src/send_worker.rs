@@ -22,9 +22,10 @@ use crate::tls::Session;
 
 /// A batch of this size takes longer to send than a send worker takes to wake.
 pub const BULK: usize = 32 << 10;
-/// A lower threshold, which applies while the send worker is already awake. It is just over one
-/// mail message.
-pub const BULK_CONTINUED: usize = 9 << 10;
+/// A lower threshold, just over one mail message, for a batch that closely follows another. Rarer
+/// batches of that size would keep a thread polling for little work.
+const BULK_CONTINUED: usize = 9 << 10;
+const CONTINUED_WITHIN: Duration = Duration::from_micros(150);
 /// With this many bytes queued, a send worker accepts no more, and the rest waits in the outbox.
 const LOAD_MAX: usize = 4 << 20;
 /// How much is encrypted at a time. The caller's thread needs the session too, to read.
@@ -33,6 +34,11 @@ const PIECE: usize = 64 << 10;
 const SPIN: Duration = Duration::from_micros(500);
 /// How many emptied outboxes are kept for use again.
 const SPARES: usize = 4;
+
+/// Whether a batch is worth a send worker, if the last such batch was `gap` ago.
+pub fn is_bulk(len: usize, gap: impl FnOnce() -> Duration) -> bool {
+    len >= BULK || (len >= BULK_CONTINUED && gap() < CONTINUED_WITHIN)
+}
 
 pub struct SendWorker {
     socket: Arc<TcpStream>,
@@ -56,9 +62,7 @@ impl SendWorker {
     /// Whether a batch of this size should go to the send worker. While the worker is busy, only it
     /// may write the socket.
     pub fn wants(&self, len: usize) -> bool {
-        self.load.load(Acquire) > 0
-            || len >= BULK
-            || (len >= BULK_CONTINUED && self.last_batch.elapsed() < SPIN)
+        self.load.load(Acquire) > 0 || is_bulk(len, || self.last_batch.elapsed())
     }
 
     /// Takes all that is in the outbox, unless it has too much already.

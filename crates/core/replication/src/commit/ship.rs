@@ -26,6 +26,11 @@ pub const WINDOW: u64 = 4 << 20;
 /// A message ends with the record that takes it past this size.
 pub(crate) const BATCH: u64 = 512 << 10;
 
+/// In a burst, a replica that no commit is waiting for gets its records once they weigh this much, or
+/// the oldest has waited this long. A send costs about the same for one mail message as for five.
+const TRAILING_WEIGHT: u64 = 22 << 10;
+const TRAILING_DELAY: Duration = Duration::from_millis(2);
+
 /// The first probe is sent this long after the last message. Each unanswered probe doubles the
 /// wait.
 const PROBE_MIN: Duration = Duration::from_millis(10);
@@ -52,6 +57,8 @@ pub(crate) struct Stream<'a> {
     pub decisive: Index,
     /// Whether the replica at hand is sent only probes, because its disk is full.
     pub is_suspended: bool,
+    /// Whether the replica at hand may trail the others, and be sent its records in batches.
+    pub may_trail: bool,
     pub is_serving: bool,
     pub everywhere: Index,
     pub membership: &'a Membership,
@@ -182,6 +189,11 @@ impl Peer {
         log.arrival(oldest).map_or(Duration::ZERO, |arrived| now - arrived)
     }
 
+    /// Whether it has been sent less than another replica, or as much and has flushed less.
+    pub fn is_behind(&self, other: &Self) -> bool {
+        (self.sent, self.flushed) < (other.sent, other.flushed)
+    }
+
     /// Whether everything that the replica lacks fits in the window.
     pub fn is_close(&self, log: &Log) -> bool {
         self.flushed >= log.base().index && log.weight(self.flushed, log.last().index) <= WINDOW
@@ -248,12 +260,16 @@ impl Peer {
         // The window must not slide on when this log forgets records that the replica has not taken.
         let start = self.window_start.filter(|_| taken < log.base().index);
         let start = *self.window_start.insert(start.unwrap_or_else(|| log.total(taken)));
-        let may_send = self.is_streaming && !stream.is_suspended;
+        let batch_due = self.batch_due(stream).filter(|&due| cx.now < due);
+        let may_send = self.is_streaming && !stream.is_suspended && batch_due.is_none();
         while may_send && self.sent < last && log.total(self.sent) < start + WINDOW {
             self.send(cx, stream, log.batch(self.sent, last, BATCH).collect());
         }
 
         self.assess(cx, log);
+        if let Some(due) = batch_due {
+            return due;
+        }
 
         // A replica reports only once that it has been repaired, and that message may be lost, so
         // keep probing it.
@@ -275,6 +291,14 @@ impl Peer {
             self.probe_wait = (2 * self.probe_wait).min(PROBE_MAX);
         }
         self.probe_at
+    }
+
+    /// Until when the records that the replica lacks may wait for more, if they may.
+    fn batch_due(&self, stream: &Stream<'_>) -> Option<Instant> {
+        let Stream { log, may_trail, .. } = *stream;
+        let is_small = || log.weight(self.sent, log.last().index) < TRAILING_WEIGHT;
+        (may_trail && self.is_streaming && is_small()).then_some(())?;
+        Some(log.arrival(self.sent.next())? + TRAILING_DELAY)
     }
 
     /// Decides whether the replica is degraded. Writers are slowed for a replica that is not, so

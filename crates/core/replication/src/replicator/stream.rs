@@ -49,6 +49,12 @@ impl<J: Journal> Replicator<J> {
         }
     }
 
+    /// Says whether only heavy writers are waiting for commits. One replica of each volume then gets
+    /// its records in batches, where otherwise both race to acknowledge each.
+    pub const fn set_bulk_only(&mut self, is_bulk_only: bool) {
+        self.cx.is_bulk_only = is_bulk_only;
+    }
+
     fn add_record(&mut self, volume: VolumeId, body: Bytes, may_defer: bool) -> Position {
         assert!(body.len() <= RECORD_MAX, "a record of {} bytes", body.len());
         let copy = self.copies.mark_dirty(volume).filter(|copy| copy.serving().is_some());

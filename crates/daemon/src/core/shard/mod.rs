@@ -365,6 +365,7 @@ impl Shard {
     fn carry_out(&mut self, poller: &mut Poller) -> Result<(), Error> {
         let mut again = true;
         while again {
+            self.engine.set_bulk_only(self.admission.is_bulk_only(self.now));
             self.deadline = self.engine.turn();
             again = self.take_outputs(poller)?;
             self.deadline = self.deadline.min(self.net.flush(self.now));

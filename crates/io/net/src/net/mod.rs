@@ -20,7 +20,7 @@ use serde::de::DeserializeOwned;
 use crate::connection::{Closed, Connection, Phase};
 use crate::hello::Identity;
 use crate::link::{Address, Peer};
-use crate::send_worker::{BULK, BULK_CONTINUED};
+use crate::send_worker::is_bulk;
 use crate::{ClusterVersion, Lane, Query, Tls, Traffic};
 
 /// The most that is read from one connection at a time, so that none starves the others.
@@ -294,8 +294,7 @@ impl<M: Serialize + DeserializeOwned + Send + 'static> Net<M> {
             let inbox = (!self.awaits_revocations).then_some(&mut *inbox);
             Ok(decoder.feed(bytes, deliver(*from, traffic, inbox))?)
         })?;
-        let bulk = if now < *bulk_until { BULK_CONTINUED } else { BULK };
-        if traffic.received_bytes - before >= bulk as u64 {
+        if is_bulk((traffic.received_bytes - before) as usize, || now + BULK_LASTS - *bulk_until) {
             *bulk_until = now + BULK_LASTS;
         }
         Ok(())

@@ -44,6 +44,40 @@ fn a_quiet_volumes_commit_index_rides_its_next_record_or_follows_soon() {
 }
 
 #[test]
+fn in_a_burst_one_replica_gets_its_records_in_batches() {
+    let mut world = running_with(Setup { log_bytes: 1 << 20, ..Setup::default() });
+    world.write_interval = None;
+    world.run(ms(500));
+    let mut messages = |is_bulk_only| {
+        world.act(A, |core, _| core.set_bulk_only(is_bulk_only));
+        world.messages = 0;
+        for _ in 0..200 {
+            world.append(A, V);
+            world.run(Duration::from_micros(400));
+        }
+        world.run(ms(5));
+        assert_eq!([B, C].map(|it| status(&world, it).last), [status(&world, A).last; 2]);
+        world.messages
+    };
+    let (raced, batched) = (messages(false), messages(true));
+    assert!(batched < raced * 3 / 4, "{batched} messages, against {raced}");
+}
+
+#[test]
+fn a_burst_goes_on_within_milliseconds_whichever_replica_freezes() {
+    for replica in [B, C] {
+        let mut world = running();
+        world.act(A, |core, _| core.set_bulk_only(true));
+        world.run(ms(100));
+        world.pause(replica);
+        assert!(longest_stall(&mut world, ms(1000)) < ms(15));
+        world.resume(replica);
+        world.run(ms(1000));
+        expect_identical_copies(&mut world);
+    }
+}
+
+#[test]
 fn an_idle_replica_is_probed_five_times_a_second_however_many_volumes_it_holds() {
     for volumes in [1, 30] {
         let setup = crate::world::Setup { volumes, log_bytes: 1 << 20, ..Default::default() };
