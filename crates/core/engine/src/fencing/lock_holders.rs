@@ -16,6 +16,8 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
+use crossbeam_utils::CachePadded;
+use crossbeam_utils::sync::{ShardedLock, ShardedLockReadGuard, ShardedLockWriteGuard};
 use emberfs_types::{
     FileId, Handle, InodeId, Instant, LockOwner, NodeId, ProcessId, ShardId, VolumeId,
 };
@@ -33,7 +35,8 @@ const PROBES_MAX: usize = 4096;
 /// Clones share the table.
 #[derive(Clone, Default)]
 pub(crate) struct LockHolders {
-    table: Arc<Mutex<Table>>,
+    /// Every call and every turn reads it, so readers on different threads must share no cache line.
+    table: Arc<ShardedLock<Table>>,
     /// The greatest handle of any shard.
     newest: Arc<AtomicU64>,
 }
@@ -58,12 +61,15 @@ struct Table {
     shareable: BTreeMap<VolumeId, Shareables>,
     inspected: BTreeMap<(ProcessId, VolumeId), Inspected>,
     losers: BTreeMap<ProcessId, Loser>,
-    /// When each volume's permit to log ends, for as long as processes may see it, and whether it has been
-    /// given again since its shard last published its permits.
-    permits: BTreeMap<VolumeId, (Instant, bool)>,
+    /// Each shard's, so that giving one needs the table only for reading.
+    permits: [CachePadded<Mutex<Permits>>; ShardId::COUNT],
     /// The searches for deadlocks that have reached each owner, and when.
     probes: BTreeMap<(LockOwner, WaitId), (Instant, Probe)>,
 }
+
+/// When each volume's permit to log ends, for as long as processes may see it, and whether it has been
+/// given again since its shard last published its permits.
+type Permits = BTreeMap<VolumeId, (Instant, bool)>;
 
 #[derive(Default)]
 struct Shareables {
@@ -121,6 +127,10 @@ impl Table {
         self.serial
     }
 
+    fn permits(&self, shard: ShardId) -> MutexGuard<'_, Permits> {
+        self.permits[shard.index()].lock().expect("a panic ends the daemon")
+    }
+
     fn session(&self, volume: VolumeId) -> (u64, Instant) {
         self.sessions.get(&volume).copied().unwrap_or_default()
     }
@@ -164,8 +174,12 @@ impl Table {
 }
 
 impl LockHolders {
-    fn lock(&self) -> MutexGuard<'_, Table> {
-        self.table.lock().expect("a panic ends the daemon")
+    fn lock(&self) -> ShardedLockWriteGuard<'_, Table> {
+        self.table.write().expect("a panic ends the daemon")
+    }
+
+    fn read(&self) -> ShardedLockReadGuard<'_, Table> {
+        self.table.read().expect("a panic ends the daemon")
     }
 
     pub fn note_handle(&self, handle: Handle) {
@@ -193,24 +207,24 @@ impl LockHolders {
 
     /// Whether a process has taken a lock or a lock file in any volume, or has been found to share one.
     pub fn holds_any(&self, process: ProcessId) -> bool {
-        let has_taken = self.lock().held.range(all_of(process)).next().is_some();
+        let has_taken = self.read().held.range(all_of(process)).next().is_some();
         has_taken || self.shares_any(process)
     }
 
     /// Whether an inspection has found that a process shares a lock which is still held.
     pub fn shares_any(&self, process: ProcessId) -> bool {
-        let table = self.lock();
+        let table = self.read();
         table.inspected.range(all_of(process)).any(|(key, _)| table.shares(process, key.1))
     }
 
     /// A volume with a lock up to the number `last_lock` for which a process has yet to be inspected.
     pub fn first_unchecked(&self, process: ProcessId, last_lock: u64) -> Option<VolumeId> {
-        let table = self.lock();
+        let table = self.read();
         table.shareable.keys().copied().find(|&it| table.has_unchecked(process, it, last_lock))
     }
 
     pub fn holds_outside(&self, process: ProcessId, volume: VolumeId) -> bool {
-        self.lock().held.range(all_of(process)).any(|(&(_, other), _)| other != volume)
+        self.read().held.range(all_of(process)).any(|(&(_, other), _)| other != volume)
     }
 
     /// Keeps the probes that have reached an owner, for the routes in which it waits.
@@ -224,7 +238,7 @@ impl LockHolders {
 
     /// The probes that have reached an owner at `since` or later. A local primary passes one on within the turn.
     pub fn probes(&self, owner: LockOwner, since: Instant) -> Vec<Probe> {
-        let table = self.lock();
+        let table = self.read();
         let own = table
             .probes
             .range((owner, (NodeId(0), VolumeId(0), 0))..)
@@ -270,7 +284,7 @@ impl LockHolders {
 
     /// A number that no earlier lock exceeds.
     pub fn serial(&self) -> u64 {
-        self.lock().serial
+        self.read().serial
     }
 
     pub fn renew_session(&self, volume: VolumeId, until: Instant) {
@@ -293,10 +307,13 @@ impl LockHolders {
 
     /// Whether a volume's last session may be replaced, which passes its locks on at once.
     pub fn may_replace_session(&self, volume: VolumeId, now: Instant) -> bool {
-        let table = self.lock();
+        let table = self.read();
+        let has_permit = |shard| {
+            table.permits(shard).iter().any(|(&it, &(until, _))| it != volume && now < until)
+        };
         // An heir could log a write, and close its descriptor before it is inspected.
         let heir_may_log = table.shareable.get(&volume).is_some_and(|it| it.lost > 0)
-            && table.permits.iter().any(|(&other, &(until, _))| other != volume && now < until);
+            && ShardId::all().any(has_permit);
         let promised = table.promised.get(&volume).copied().unwrap_or_default();
         !heir_may_log && now >= promised.max(table.promised_earlier)
     }
@@ -307,7 +324,7 @@ impl LockHolders {
     }
 
     pub fn standing(&self, process: ProcessId, volume: VolumeId, now: Instant) -> Standing {
-        let table = self.lock();
+        let table = self.read();
         let lapse = |other| Some(table.session(other).1).filter(|&it| other != volume && now >= it);
         if let Some(since) = table.held.range(all_of(process)).find_map(|(&(_, it), _)| lapse(it)) {
             return Standing::Unsure(since);
@@ -328,7 +345,7 @@ impl LockHolders {
     /// Gives a permit to log, which ends with the volume's `lease` or sooner. Until then, every lock of
     /// another volume that a process could have inherited is sure to be held.
     pub fn give_permit(&self, volume: VolumeId, lease: Instant, now: Instant) -> Option<Instant> {
-        let mut table = self.lock();
+        let table = self.read();
         let others = table.shareable.iter().filter(|&(&other, _)| other != volume);
         let until = |(&other, all): (&VolumeId, &Shareables)| {
             if all.lost > 0 { Instant::default() } else { table.session(other).1 }
@@ -336,16 +353,15 @@ impl LockHolders {
         let held_until = others.map(until).min().unwrap_or(Instant::NEVER);
         (now < held_until).then_some(())?;
         let until = lease.min(held_until);
-        let recorded = table.permits.entry(volume).or_default();
+        let mut permits = table.permits(ShardId::of(volume));
+        let recorded = permits.entry(volume).or_default();
         *recorded = (until.max(recorded.0), true);
         Some(until)
     }
 
     /// Forgets a shard's permits, except those that it has given since it last called this.
     pub fn note_permits_published(&self, shard: ShardId) {
-        self.lock().permits.retain(|&volume, (_, is_current)| {
-            ShardId::of(volume) != shard || std::mem::take(is_current)
-        });
+        self.read().permits(shard).retain(|_, (_, is_current)| std::mem::take(is_current));
     }
 
     /// The inspection of a process for a volume's locks, unless one is under way.
@@ -396,7 +412,7 @@ impl LockHolders {
 
     /// A process's loss of a lock, unless that has fenced it in `volume` from the start.
     pub(super) fn loss(&self, process: ProcessId, volume: VolumeId) -> Option<Loser> {
-        self.lock().losers.get(&process).copied().filter(|it| it.fenced_in != Some(volume))
+        self.read().losers.get(&process).copied().filter(|it| it.fenced_in != Some(volume))
     }
 
     /// Notes that a process has had a change refused.

@@ -92,7 +92,7 @@ impl LockHolders {
         is_change: bool,
         last_lock: &mut Option<u64>,
     ) -> Option<Guard> {
-        let table = self.lock();
+        let table = self.read();
         let last_lock = *last_lock.get_or_insert(table.serial);
         let held = table.held.range(all_of(process)).map(|(&(_, it), _)| it);
         let shared = table.shareable.keys().copied().filter(|&it| {
@@ -111,7 +111,7 @@ impl LockHolders {
 
     /// The guard's volumes in which its process is not known to have a lock. An inspection may clear it.
     pub fn suspected(&self, guard: &Guard) -> Vec<VolumeId> {
-        let (table, process) = (self.lock(), guard.process);
+        let (table, process) = (self.read(), guard.process);
         let volumes = guard.sessions.iter().map(|it| it.0);
         volumes
             .filter(|&it| {
@@ -122,7 +122,7 @@ impl LockHolders {
 
     /// Until when the guard's locks are sure to be held, by this node's clock.
     pub fn held_until(&self, guard: &Guard) -> Instant {
-        self.lock().held_until(guard)
+        self.read().held_until(guard)
     }
 
     /// Notes until when a guest relies on its last confirmation of a volume that it leads.
@@ -140,7 +140,7 @@ impl LockHolders {
 
     /// Whether the guard's process has lost a lock since the guard was made.
     pub fn has_lost(&self, guard: &Guard) -> bool {
-        self.lock().has_lost(guard)
+        self.read().has_lost(guard)
     }
 
     /// Notes that a lock has been granted ahead of its commit, which the tags known so far do not cover.
@@ -223,7 +223,7 @@ impl LockHolders {
     }
 
     pub fn is_doubted(&self, tag: Tag) -> bool {
-        self.lock().tags.get(&tag.volume).is_some_and(|it| it.doubted.contains(&tag.note))
+        self.read().tags.get(&tag.volume).is_some_and(|it| it.doubted.contains(&tag.note))
     }
 
     pub fn note_withdrawn(&self, tag: Tag) {
