@@ -97,6 +97,12 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
         }
     }
 
+    /// Uses an idle moment to free a few digested changes, which would otherwise lengthen a turn.
+    /// Returns whether more are left.
+    pub fn tidy(&mut self) -> bool {
+        self.primaries.values_mut().any(Primary::tidy)
+    }
+
     fn offer_room(&mut self) {
         let mut queue: Vec<_> = self.shared.shortages.iter().map(|(&id, &it)| (it, id)).collect();
         queue.sort_unstable();

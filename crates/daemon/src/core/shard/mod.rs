@@ -84,6 +84,7 @@ pub enum Input {
 }
 
 /// One ninth of a node's volumes, and all that serves them.
+#[expect(clippy::struct_excessive_bools, reason = "they vary independently")]
 pub struct Shard {
     id: ShardId,
     common: Arc<Common>,
@@ -117,6 +118,8 @@ pub struct Shard {
     tend_at: Instant,
     /// Whether the thread was polling when this turn began.
     is_polling: bool,
+    /// Whether the engine may have work for idle moments.
+    is_untidy: bool,
     is_asleep: bool,
     is_stopping: bool,
     /// The waits for locks that have been interrupted only because the daemon is stopping.
@@ -191,6 +194,7 @@ impl Shard {
             deadline: Instant::default(),
             tend_at: Instant::default(),
             is_polling: false,
+            is_untidy: false,
             is_asleep: false,
             is_stopping: false,
             withdrawn: std::collections::BTreeSet::new(),
@@ -262,6 +266,8 @@ impl Shard {
             self.is_polling = poller.is_polling();
             self.hand_in(poller)?;
             self.carry_out(poller)?;
+        } else if self.is_untidy {
+            self.is_untidy = self.engine.tidy();
         }
         Ok(is_due)
     }
@@ -344,7 +350,10 @@ impl Shard {
                 self.hand_in_admitted();
                 self.engine.handle_exit(process);
             }
-            Input::Event(event) => self.engine.handle_event(event),
+            Input::Event(event) => {
+                self.is_untidy = true;
+                self.engine.handle_event(event);
+            }
             Input::Invalidated(invalidation) => self.engine.handle_invalidated(&invalidation),
             Input::Raised(id) => self.library.handle_raised(id),
             Input::Task(task) => task(self),
