@@ -117,8 +117,11 @@ impl<J: Journal> Replicator<J> {
         while let Some(volume) = self.copies.dirty.pop() {
             let copy = self.copies.all.get_mut(&volume).expect("copies are never removed");
             copy.is_dirty = false;
+            let was_first = copy.deadline <= self.deadline;
             copy.advance(&mut self.cx);
-            self.deadline = self.deadline.min(copy.deadline);
+            // Each commit puts off two timers. Left as they were, they would cost a turn each.
+            let is_put_off = was_first && copy.deadline > self.deadline;
+            self.deadline = self.deadline.min(if is_put_off { now } else { copy.deadline });
         }
         if self.deadline <= now {
             self.deadline = Instant::NEVER;

@@ -78,6 +78,21 @@ fn a_burst_goes_on_within_milliseconds_whichever_replica_freezes() {
 }
 
 #[test]
+fn a_record_that_is_expedited_leaves_no_timer_of_its_group_commit() {
+    let mut world = running();
+    world.write_interval = None;
+    world.run(ms(550));
+    let wait = world.act(A, |core, now| {
+        core.turn(now);
+        let index = core.append_deferred(V, emberfs_types::Edit::default().encode()).index;
+        let deferred = core.turn(now);
+        core.expedite(V, index);
+        (deferred - now, core.turn(now) - now >= ms(10))
+    });
+    assert_eq!(wait, Some((Duration::from_micros(500), true)));
+}
+
+#[test]
 fn an_idle_replica_is_probed_five_times_a_second_however_many_volumes_it_holds() {
     for volumes in [1, 30] {
         let setup = crate::world::Setup { volumes, log_bytes: 1 << 20, ..Default::default() };
