@@ -60,6 +60,9 @@ moves what is left of them to new segments. It now skips the segments that are a
 **Packs are immutable, so what has been read ahead is never stale.** A misread is. In the simulator (`--packs`, seed 748) a block failed on every copy for a while, and went on failing from memory.
 A failed checksum now drops the pack's windows.
 
+**Bytes that are gone can stay unavailable until they are repaired.** If no copy has them, every export then fails for ever. With two copies lost and a pack missing from the third, the volume stayed down
+even after `accept-loss`, with all its other mail (4 of 800 seeds of `--packs --harsh`). What is known to be gone, and has been asked for in vain, now reads as damaged.
+
 ## Seeks
 
 [`seeks.rs`](../crates/core/store/tests/packs/seeks.rs) counts them on a disk in memory. A read that begins within 200 KiB after the last is no seek.

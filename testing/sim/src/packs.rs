@@ -5,8 +5,8 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use emberfs_history::FaultKind;
-use emberfs_store::{Choice, Medium, MemoryMedium, Refill, Repack, Shelf, Worker, rewrites_of};
-use emberfs_types::{Damage, Event as News, NodeId, StoreEvent, Timestamp, VolumeId};
+use emberfs_store::{Choice, MemoryMedium, Refills, Repack, Shelf, Worker, rewrites_of};
+use emberfs_types::{Damage, Event as News, Instant, NodeId, StoreEvent, Timestamp, VolumeId};
 use rand::rngs::SmallRng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{Rng, SeedableRng};
@@ -25,28 +25,24 @@ pub struct Packer {
     store: Store,
     repack: Option<Repack<MemoryMedium>>,
     bare: BTreeSet<VolumeId>,
+    refills: Refills,
 }
 
 impl Packer {
     pub fn new(store: Store) -> Self {
-        Self { store, repack: None, bare: BTreeSet::new() }
+        Self { store, repack: None, bare: BTreeSet::new(), refills: Refills::default() }
     }
 
     /// Reports the copies that have become bare or whole, and the blocks of missing packs.
-    fn watch(&mut self, worker: &mut Worker<Store>) -> Vec<StoreEvent> {
+    fn watch(&mut self, worker: &mut Worker<Store>, now: Time) -> Vec<StoreEvent> {
         let packs = self.store.packs();
         _ = worker.writer().adopt(SLOW_DISK, &packs.survey(SLOW_DISK).unwrap_or_default());
         let was_bare = std::mem::replace(&mut self.bare, packs.bare());
         let changed = self.bare.symmetric_difference(&was_bare);
         let mut events: Vec<_> =
             changed.map(|it| StoreEvent::Bare(*it, self.bare.contains(it))).collect();
-        let gone = packs.missing().iter().map(|pack| pack.name.id).collect();
-        for &volume in &self.bare {
-            let blocks = Refill::new(volume).step(&self.store.view(), &gone).unwrap_or_default();
-            events.extend(
-                blocks.into_iter().map(|it| StoreEvent::Damaged(Damage::Block(volume, it))),
-            );
-        }
+        let gone = self.refills.tick(&self.store, &[], Instant(0) + now);
+        events.extend(gone.into_iter().map(StoreEvent::Damaged));
         events
     }
 
@@ -82,10 +78,10 @@ impl Packer {
 impl World {
     pub fn pack(&mut self, life: Life) {
         let rng = &mut SmallRng::seed_from_u64(self.rng.random());
-        let machine = self.machine(life.node);
-        machine.disks.slow.set_available(self.now() >= machine.slow_disk_away_until);
+        let (machine, now) = (self.machine(life.node), self.now());
+        machine.disks.slow.set_available(now >= machine.slow_disk_away_until);
         let Some(daemon) = self.daemon(life) else { return };
-        let (mut events, mut packed) = (daemon.packer.watch(&mut daemon.worker), 0);
+        let (mut events, mut packed) = (daemon.packer.watch(&mut daemon.worker, now), 0);
         for _ in 0..rng.random_range(0..12) {
             let (damage, bytes) = daemon.packer.step(&mut daemon.worker, rng);
             events.extend(damage.into_iter().map(StoreEvent::Damaged));

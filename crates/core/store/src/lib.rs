@@ -46,7 +46,7 @@ mod writer;
 pub use changed::Changed;
 pub use cold::{
     BINS, Choice, GENERATIONS_MAX, Lap, MemoryShelf, Pack, PackHash, PackId, PackName, PackWriter,
-    Packs, Priority, Refill, Repack, RepackError, Shelf, ShelfError, ShelfId, ShelfSpace,
+    Packs, Priority, Refills, Repack, RepackError, Shelf, ShelfError, ShelfId, ShelfSpace,
     TRANSFER_MAX, Tiered, TieredSnapshot, rewrites_of,
 };
 pub use export::Exports;

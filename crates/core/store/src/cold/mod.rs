@@ -9,7 +9,8 @@
 //!    snapshot has been dropped.
 //! 4. Only a snapshot reads packs. The writer and the engines have views, so no commit, digest or
 //!    checkpoint can wait for a slow disk.
-//! 5. Bytes that cannot be reached are *unavailable*, and never count as damaged.
+//! 5. Bytes that cannot be reached are *unavailable*, and count as damaged only if they are known
+//!    to be gone, and the other copies have been [asked](refill) for them.
 
 mod choice;
 mod lap;
@@ -29,7 +30,7 @@ pub use choice::Choice;
 pub use lap::{BINS, GENERATIONS_MAX, Lap, rewrites_of};
 pub use memory_shelf::MemoryShelf;
 pub use packs::Packs;
-pub use refill::Refill;
+pub use refill::Refills;
 pub use repack::{Repack, RepackError};
 pub(crate) use row::recount;
 pub use row::{Pack, PackHash};

@@ -21,6 +21,8 @@ struct Table {
     /// The serial numbers of the snapshots that are open.
     snapshots: BTreeSet<u64>,
     snapshots_made: u64,
+    /// The packs that read as damaged if they cannot be reached.
+    given_up: BTreeSet<PackId>,
     /// If this is set, no pack is unreachable while these disks are available. It spares a search of
     /// 100,000 packs several times a second.
     sufficient: Option<BTreeSet<ShelfId>>,
@@ -150,11 +152,14 @@ impl Packs {
         self.live(|entry, is_available| !is_available || entry.is_missing)
     }
 
-    /// Those of them that an available disk has lost, or whose disk is not known.
-    pub fn missing(&self) -> Vec<Pack> {
-        self.live(|entry, is_available| {
-            is_available && entry.is_missing || entry.pack.shelf == ShelfId::UNKNOWN
-        })
+    /// Those of them that will not return: their disk has lost them, is itself `lost`, or is not known.
+    pub fn gone(&self, lost: &[ShelfId]) -> Vec<Pack> {
+        let (mut packs, table) = (self.unreachable(), self.table());
+        packs.retain(|pack| {
+            let is_missing = table.entries.get(&pack.name.id).is_some_and(|it| it.is_missing);
+            is_missing || pack.shelf == ShelfId::UNKNOWN || lost.contains(&pack.shelf)
+        });
+        packs
     }
 
     /// The volumes whose copies have packs that cannot be reached.
@@ -194,6 +199,14 @@ impl Packs {
         for (_, read_ahead) in shelves {
             read_ahead.evict(pack);
         }
+    }
+
+    pub(super) fn set_given_up(&self, packs: BTreeSet<PackId>) {
+        self.table().given_up = packs;
+    }
+
+    pub(super) fn is_given_up(&self, pack: PackId) -> bool {
+        self.table().given_up.contains(&pack)
     }
 
     pub(super) fn read(

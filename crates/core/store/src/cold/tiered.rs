@@ -116,7 +116,9 @@ impl<S: View> View for TieredSnapshot<S> {
     }
 
     fn load_cold(&self, pack: PackId, offset: u64, into: &mut [u8]) -> Result<(), ShelfError> {
-        self.pin.packs.read(pack, offset, into, self.priority)
+        let packs = &self.pin.packs;
+        let read = packs.read(pack, offset, into, self.priority);
+        read.map_err(|error| if packs.is_given_up(pack) { ShelfError::Damaged } else { error })
     }
 
     fn evict(&self, pack: PackId) {

@@ -1,12 +1,12 @@
 //! One fault at a time.
 
 use emberfs_store::{
-    Batch, Choice, Medium, MemoryMedium, MemoryShelf, Pack, RepackError, Scrub, Shelf, ShelfError,
-    View, VolumeSnapshot,
+    Batch, Choice, Medium, MemoryMedium, MemoryShelf, Pack, Refills, RepackError, Scrub, Shelf,
+    ShelfError, View, VolumeSnapshot,
 };
 use emberfs_types::{
-    Block, Damage, DamageReport, Epoch, ExportId, Fetch, Index, InodeId, Kind, Patch, Query,
-    SharedArea, StoreEvent, StoreJob, Wanted,
+    Block, Damage, DamageReport, Epoch, ExportId, Fetch, Index, InodeId, Instant, Kind, Patch,
+    Query, SharedArea, StoreEvent, StoreJob, Wanted,
 };
 
 use crate::node::{Node, folder_of};
@@ -150,7 +150,35 @@ fn an_old_image_of_a_slow_disk_makes_the_copy_bare() {
     while node.step(&mut repack).unwrap() {}
     let node = Node::open(node.hot, half_written, node.now);
     node.medium.packs().survey(node.disks[0].id()).unwrap();
-    assert_eq!(node.medium.packs().missing(), node.packs());
+    assert_eq!(node.medium.packs().gone(&[]), node.packs());
+}
+
+#[test]
+fn the_last_copy_exports_what_it_has_once_nobody_has_repaired_its_lost_disk() {
+    let (mut history, files) = folder_of(2);
+    let (mut node, mut refills) = (Node::aged(&history), Refills::default());
+    history.write(files[1], 0, 10_000);
+    node.digest(&history);
+    node.disks[0].set_available(false);
+    let (lost, block) = ([node.disks[0].id()], Block { inode: files[0], start: 0, end: 10_000 });
+    let (damage, unavailable) = (Damage::Block(VOLUME, block), Damage::Unavailable(VOLUME));
+    let mut tick = |lost, minutes: u64| {
+        let reported = refills.tick(&node.medium, lost, Instant(minutes * 60_000_000_000));
+        (reported, node.read(files[0], 10_000).unwrap_err())
+    };
+    assert_eq!([0, 1].map(|at| tick(&[], at)), [(vec![], unavailable), (vec![], unavailable)]);
+    assert_eq!(tick(&lost, 2), (vec![damage], unavailable));
+    assert_eq!(tick(&lost, 3), (vec![damage], damage));
+
+    let mut new = Node::new();
+    for chunk in export(&mut node.worker, Wanted::default()) {
+        new.worker.run(StoreJob::Import(VOLUME, chunk));
+    }
+    while unstage(&mut new.worker) {}
+    assert_eq!(new.read(files[0], 10_000), Err(damage));
+    assert_eq!(new.read(files[1], 10_000).unwrap(), node.read(files[1], 10_000).unwrap());
+    node.disks[0].set_available(true);
+    node.check(&history);
 }
 
 #[test]

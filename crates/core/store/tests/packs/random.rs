@@ -170,7 +170,7 @@ fn packs_outlive_any_gap_in_the_index() {
         node = node.after_power_loss(true);
         let lost = node.packs().iter().filter(|pack| pack.shelf == ShelfId::UNKNOWN).count();
         assert_eq!(node.medium.packs().bare().is_empty(), lost == 0);
-        assert_eq!(node.medium.packs().missing().len(), lost);
+        assert_eq!(node.medium.packs().gone(&[]).len(), lost);
         let disk = node.disks[0].clone();
         let strays = node.medium.packs().survey(disk.id()).unwrap();
         node.worker.writer().adopt(disk.id(), &strays).unwrap();

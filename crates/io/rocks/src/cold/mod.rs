@@ -6,7 +6,6 @@
 mod homes;
 mod imports;
 mod lanes;
-mod refills;
 mod repacker;
 mod watch;
 

@@ -7,13 +7,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use emberfs_store::Choice;
+use emberfs_store::{Choice, Refills, ShelfId};
 use emberfs_types::{StoreEvent, VolumeId};
 
-use super::refills::Refills;
 use super::repacker::Task;
 use super::{Pending, homes};
 use crate::lock;
+use crate::maintenance::succeeded;
 use crate::service::Shared;
 
 const TICK: Duration = Duration::from_millis(100);
@@ -51,13 +51,18 @@ impl Watch {
     }
 
     pub fn run(mut self, shared: &Shared) {
+        let started = Instant::now();
         for tick in (0..10).cycle().take_while(|_| shared.sleep(TICK)) {
             self.report_bare_copies(shared);
-            self.refills.tick(shared, !self.bare.is_empty());
+            let lost = lock(&shared.cold.homes).lost();
+            let now = emberfs_types::Instant(0) + started.elapsed();
+            for damage in self.refills.tick(&shared.medium, &lost, now) {
+                shared.report(StoreEvent::Damaged(damage));
+            }
             self.age(shared);
             if tick == 0 {
                 shared.medium.packs().forget_idle_reads();
-                Refills::forget_emptied_packs(shared);
+                forget_dead_packs(shared, &[lost, vec![ShelfId::UNKNOWN]].concat());
             }
         }
     }
@@ -105,6 +110,15 @@ impl Ageing {
             }
         }
         true
+    }
+}
+
+/// Drops the rows of dead packs that no disk will ever be asked to delete.
+fn forget_dead_packs(shared: &Shared, lost: &[ShelfId]) {
+    if shared.medium.packs().has_dead_on(lost) {
+        let forget = |&id| lock(&shared.writer).forget_dead_packs(id);
+        let retired = shared.medium.retire_dead_packs();
+        succeeded(shared, retired.and_then(|()| lost.iter().try_for_each(forget)));
     }
 }
 
