@@ -119,12 +119,14 @@ impl Scenario {
         self.setup.has_packs = true;
         let span =
             self.faults.iter().map(|fault| fault.at).fold(Duration::from_secs(4), Duration::max);
+        // Beside a lost majority, an emptied disk could be the third copy, and then no call can succeed.
+        let may_empty = self.faults.iter().all(|fault| fault.trouble != Trouble::LostMajority);
         for _ in 0..rng.random_range(0..4) {
             self.faults.push(InjectedFault {
                 at: Duration::from_secs(2) + span.mul_f64(rng.random()),
                 lasts: Duration::from_millis(rng.random_range(50..8000)),
                 victim: *[Victim::Primary, Victim::Replica].choose(rng).expect("there are two"),
-                trouble: if rng.random() {
+                trouble: if rng.random() || !may_empty {
                     Trouble::SlowDiskAway
                 } else {
                     Trouble::SlowDiskEmptied
