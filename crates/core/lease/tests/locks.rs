@@ -9,6 +9,7 @@ use emberfs_types::{
     Change, Errno, Handle, InodeId, Lock, LockMode, LockOwner, MetaKey, ProcessId, SessionId,
 };
 use proptest::prelude::*;
+use proptest::test_runner::RngSeed;
 
 const FILE: InodeId = InodeId(5);
 const OTHER_FILE: InodeId = InodeId(6);
@@ -96,7 +97,7 @@ fn any_lock() -> impl Strategy<Value = Lock> {
 }
 
 proptest! {
-    #![proptest_config(ProptestConfig { cases: 2000, failure_persistence: None, ..ProptestConfig::default() })]
+    #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), failure_persistence: None, ..ProptestConfig::with_cases(2000) })]
 
     #[test]
     fn ranges_split_and_merge_as_bytes_would_and_survive_in_a_metadata_entry(

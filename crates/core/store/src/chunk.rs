@@ -229,6 +229,7 @@ impl Body {
 mod tests {
     use emberfs_types::{Epoch, Inode, Kind, SessionId, StoreEvent, Timestamp};
     use proptest::prelude::*;
+    use proptest::test_runner::RngSeed;
 
     use super::*;
     use crate::{MemoryMedium, Writer};
@@ -292,7 +293,7 @@ mod tests {
     }
 
     proptest! {
-        #![proptest_config(ProptestConfig::with_cases(20_000))]
+        #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), ..ProptestConfig::with_cases(20_000) })]
 
         #[test]
         fn nonsense_under_a_good_checksum_never_panics(

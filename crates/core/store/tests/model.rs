@@ -6,6 +6,7 @@ use emberfs_store::Medium;
 use emberfs_store::{MemoryMedium, Move, Step, Worker, Writer};
 use emberfs_types::{Index, Staged, StoreEvent, StoreJob, StoredCopy, Wanted};
 use proptest::prelude::*;
+use proptest::test_runner::RngSeed;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use support::{History, VOLUME, export, unstage};
@@ -70,7 +71,7 @@ impl Copy {
 }
 
 proptest! {
-    #![proptest_config(ProptestConfig::with_cases(96))]
+    #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), ..ProptestConfig::with_cases(96) })]
 
     #[test]
     fn a_copy_always_equals_the_records_it_has_digested(seed: u64) {
