@@ -731,9 +731,11 @@ fn processes_that_wreck_their_logs_harm_only_themselves() {
         assert!(raw_contents(&cluster.mount(2).join("victim")) == mail);
         scene.assert_untouched();
         let logs = scene.socket.with_file_name("process-logs");
-        // The key, and this process's own.
+        // This process has a file there only while it changes things through its log.
+        let own = format!("{}-", std::process::id());
         wait_for("the logs to be removed", || {
-            (fs::read_dir(&logs).ok()?.count() == 2).then_some(())
+            let mut names = fs::read_dir(&logs).unwrap().map(|it| it.unwrap().file_name());
+            names.all(|it| it == "key" || it.to_string_lossy().starts_with(&own)).then_some(())
         })
         .unwrap();
     });
