@@ -106,6 +106,8 @@ fn every_eio_is_counted_by_its_cause_and_a_flood_of_them_is_logged_once_a_second
     let lines = log().matches(r#"cause="no_primary""#).count() as u64;
     assert!((1..=started.elapsed().as_secs() + 1).contains(&lines), "{lines} lines");
 
+    // For 750 ms, a call on this file counts as queued behind the one that timed out, and may share its cause.
+    std::thread::sleep(std::time::Duration::from_millis(750));
     cluster.heal(3).unwrap();
     wait_for("the node to rejoin", || fs::metadata(cluster.mount(3).join("inbox")).ok()).unwrap();
     assert_eq!(count("fenced"), 1, "the first stat after the loss of the lock fails");
