@@ -337,6 +337,18 @@ pub fn with_retries<T>(call: impl Fn() -> Result<T, emberfs_map::Error>) -> Resu
     }
 }
 
+/// Gives etcd's answer, or its refusal. Unlike [`with_retries`], this repeats a call only while etcd
+/// is slow or has no leader, which says nothing about an address or a certificate.
+pub fn until_decided<T>(
+    call: impl Fn() -> Result<T, emberfs_map::Error>,
+) -> Result<Result<T, emberfs_map::Error>> {
+    let is_slow = |why: &str| ["timed out", "leader"].iter().any(|it| why.contains(it));
+    with_retries(|| match call() {
+        Err(error) if is_slow(&error.to_string()) => Err(error),
+        decided => Ok(decided),
+    })
+}
+
 fn describe(target: &Target) -> String {
     format!("led by node {} with replicas on {}", target.copies[0], list(&target.copies[1..]))
 }

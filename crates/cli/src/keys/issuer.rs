@@ -18,7 +18,7 @@ use emberfs_net::{Authority, Credentials, Revocations, Serial, Tls, etcd_user};
 use emberfs_types::NodeId;
 use serde::{Deserialize, Serialize};
 
-use crate::cluster::with_retries;
+use crate::cluster::{until_decided, with_retries};
 use crate::cluster_spec::ClusterSpec;
 use crate::files::{self, PUBLIC, SECRET};
 
@@ -138,7 +138,8 @@ impl Issuer {
     /// First checks that etcd knows the certificate, and gives it no rights without a user.
     /// Otherwise the node could not start, or its certificate could never be shut out.
     fn add_etcd_user(&self, etcd: &EtcdSettings, user: &str, keys: &Credentials) -> Result<()> {
-        let has_rights = self.ask_etcd_as(etcd, keys, Etcd::may_read)?.with_context(|| {
+        let read = |etcd: &Etcd| until_decided(|| etcd.may_read());
+        let has_rights = self.ask_etcd_as(etcd, keys, read)??.with_context(|| {
             format!(
                 "etcd does not accept a node's certificate. Run each member with --client-cert-auth, \
                  add {} to its --trusted-ca-file, and restart it",
@@ -150,7 +151,8 @@ impl Issuer {
             "etcd lets any certificate use the map, so a stolen one could not be revoked. Turn on its \
              authentication with `etcdctl auth enable`: see \"Prepare etcd\" in deploy.md"
         );
-        if matches!(self.ask_etcd_as(etcd, keys, Etcd::may_write_nested)?, Ok(true)) {
+        let write = |etcd: &Etcd| until_decided(|| etcd.may_write_nested());
+        if matches!(self.ask_etcd_as(etcd, keys, write)?, Ok(Ok(true))) {
             eprintln!(
                 "Warning: this etcd lets a certificate without a user write in a nested transaction. So \
                  each revocation will need its members restarted with --client-crl-file: see SECURITY.md."
@@ -206,9 +208,8 @@ impl Issuer {
             other => return Ok(other.is_ok()),
         }
         for &serial in &self.revocations.serials {
-            let tried = self.ask_etcd_as(member, &probe(Some(serial))?, Etcd::may_write_nested)?;
-            let is_slow = |error: &str| ["timed out", "leader"].iter().any(|it| error.contains(it));
-            if !tried.is_err_and(|error| !is_slow(&error.to_string())) {
+            let write = |etcd: &Etcd| until_decided(|| etcd.may_write_nested());
+            if !matches!(self.ask_etcd_as(member, &probe(Some(serial))?, write)?, Ok(Err(_))) {
                 return Ok(false);
             }
         }

@@ -47,6 +47,21 @@ fn init_refuses_what_enroll_would_and_a_renewal_keeps_every_setting() {
 }
 
 #[test]
+fn init_outlasts_a_stall_of_etcd() {
+    let (etcd, dir) = (EtcdCluster::start(&[]).unwrap(), tempfile::tempdir().unwrap());
+    let mut init = Command::new(*EMBERFS);
+    init.args(["init", "--dir=c", "--etcd", &etcd.endpoints().join(",")]);
+    init.args(["127.0.0.1:1", "127.0.0.1:2", "127.0.0.1:3"]);
+    (0..EtcdCluster::MEMBERS).for_each(|member| etcd.pause(member).unwrap());
+    std::thread::scope(|scope| {
+        scope.spawn(|| expect(init.current_dir(&dir), 0, &["Founded"]));
+        // One call to etcd times out after a second.
+        std::thread::sleep(Duration::from_secs(2));
+        (0..EtcdCluster::MEMBERS).for_each(|member| etcd.resume(member).unwrap());
+    });
+}
+
+#[test]
 fn doctor_status_and_the_metrics_tell_of_a_certificate_before_and_after_it_expires() {
     let cluster = healthy_cluster();
     let file = cluster.node_dir(3).join("config.toml");

@@ -376,7 +376,7 @@ fn a_thief_who_can_still_write_the_map_cannot_undo_a_revocation() {
     let forged =
         Authority::generate(name).unwrap().sign_revocations(name, u64::MAX, &[].into()).unwrap();
     let wait_for_repair = || {
-        wait_for("the list to return", || (map.revocations().unwrap() == latest).then_some(()))
+        wait_for("the list to return", || (map.revocations().ok()? == latest).then_some(()))
             .unwrap();
     };
     for list in [&old[..], forged.as_bytes(), &latest[..latest.len() / 2], b"\xff"] {
