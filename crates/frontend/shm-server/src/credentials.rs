@@ -11,6 +11,7 @@
 //!
 //! A [plain](Identity::is_plain) process cannot change its groups or capabilities while it stays in
 //! our user namespace. So its reading is renewed by a look at that namespace, its root and its mounts.
+//! That is so even after a hint, which Dovecot gives in each delivery by a `setuid` that changes nothing.
 //!
 //! A channel must also not *gain* a privilege through `exec`. So a full reading counts only for the
 //! channels whose [`ExecCookie`] the process still has.
@@ -123,7 +124,7 @@ pub struct Credentials {
 struct Probed {
     identity: Identity,
     umask: u16,
-    /// The [`Hints::version`] when `/proc` was last read, and when that reading expires.
+    /// The [`Hints::version`] of the last call, and when the reading expires.
     version: u32,
     until: Instant,
     /// When the umask expires, which only a full reading renews.
@@ -266,6 +267,10 @@ impl Authenticator {
         if ids.is_some_and(|ids| ids[FS_UID] != 0) {
             return false;
         }
+        let is_current = |it: &&Probed| Some(it.identity.ids) == ids && now < it.until;
+        if let Some(probed) = self.probed.first().filter(is_current) {
+            return probed.identity.effective.contains(CapabilitySet::FSETID);
+        }
         if !self.keeps_set_id.is_some_and(|(known, _, until)| Some(known) == ids && now < until) {
             let status = self.with_files(&host.node, |_, files| files.read_status()).flatten();
             self.keeps_set_id = status.map(|(Identity { ids, effective, .. }, _)| {
@@ -287,11 +292,14 @@ impl Authenticator {
         let ids = sys::ids(self.pidfd.as_fd()).ok();
         let needs_umask = hints.umask.is_none() && takes_umask(call);
         let applies = |it: &Probed| {
-            it.version == hints.version
-                && it.channels.contains(&channel.0)
-                && (!needs_umask || now < it.umask_until)
+            it.channels.contains(&channel.0) && (!needs_umask || now < it.umask_until)
         };
         let latest = self.probed.iter().position(|probed| Some(probed.identity.ids) == ids);
+        if let Some(probed) = latest.map(|index| &mut self.probed[index])
+            && std::mem::replace(&mut probed.version, hints.version) != hints.version
+        {
+            (probed.until, probed.umask_until) = Default::default();
+        }
         let index = match latest.filter(|&index| applies(&self.probed[index])) {
             Some(index) if now < self.probed[index].until || self.renew(index, now, host) => index,
             _ => {
