@@ -112,6 +112,7 @@ impl Worker {
             tracing::debug!(%error, "cannot raise an engine thread's priority");
         }
         polling::shorten_time_slice(0);
+        emberfs_alloc::keep_freed_blocks();
         let mut poller = Poller::new(polling, flusher);
         let outcome = self.serve(&mut poller);
         if outcome.is_err() {
