@@ -8,7 +8,9 @@ use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::{Entry, Epoch, Inode, InodeId, Name, NodeId, Position, Undecodable, VolumeId};
+use crate::{
+    Entry, Epoch, Inode, InodeId, Name, NodeId, Position, Undecodable, VolumeId, append_encoded,
+};
 
 /// The most bytes that one call reads or writes.
 pub const IO_MAX: usize = 1 << 20;
@@ -46,8 +48,12 @@ impl Record {
     /// therefore use the reserved space. That is true of an epoch's no-op record, and of the empty
     /// edit that drops [`Fragments`].
     pub fn makes_room(&self) -> bool {
-        self.body.len() <= NO_OP_MAX
-            && (*self == Self::no_op(self.position) || self.body == Edit::default().encode())
+        // The number of changes, and the variant and key of the first.
+        let start = || postcard::from_bytes::<(usize, u32, MetaKey)>(&self.body);
+        *self.body == [0]
+            || (self.body.len() <= NO_OP_MAX
+                && matches!(start(), Ok((1, _, MetaKey::EpochStart(_))))
+                && *self == Self::no_op(self.position))
     }
 }
 
@@ -74,8 +80,8 @@ impl Edit {
 
     /// The body of a record.
     pub fn encode(&self) -> Bytes {
-        let body = Vec::with_capacity(self.data.len() + 96 * self.changes.len());
-        let mut body = postcard::to_extend(&self.changes, body).expect("a vector grows");
+        let mut body = Vec::with_capacity(self.data.len() + 96 * self.changes.len());
+        append_encoded(&self.changes, &mut body);
         body.extend_from_slice(&self.data);
         body.into()
     }
@@ -124,7 +130,9 @@ pub enum Change {
 impl Change {
     /// A [`Change::PutMeta`] of an encoded value.
     pub fn put_meta(key: MetaKey, value: &impl Serialize) -> Self {
-        Self::PutMeta(key, postcard::to_stdvec(value).expect("a vector grows").into())
+        let mut bytes = Vec::with_capacity(48);
+        append_encoded(value, &mut bytes);
+        Self::PutMeta(key, bytes.into())
     }
 }
 
