@@ -13,6 +13,7 @@ use crate::{Dentries, Directories, Place, Rights};
 const LINKS_MAX: u32 = 40;
 /// A longer walk is left to the kernel, whose requests do not keep others waiting.
 const STEPS_MAX: u32 = 128;
+const USUAL_DEPTH: usize = 8;
 const STICKY: u16 = 0o1000;
 
 /// Why a walk ends early.
@@ -79,6 +80,13 @@ pub struct State {
     steps: u32,
 }
 
+impl State {
+    const fn count_step(&mut self) -> Result<(), Stop> {
+        self.steps += 1;
+        decline_unless(self.steps <= STEPS_MAX)
+    }
+}
+
 impl Walker {
     pub fn new(rights: Rights, dentries: Dentries, directories: Arc<Directories>) -> Self {
         Self { rights, directories, state: State { dentries, ..State::default() }.into() }
@@ -90,8 +98,7 @@ impl Walker {
 
     /// Makes one call to the engine.
     pub async fn ask(&self, file: FileId, op: Op) -> Result<Reply, Stop> {
-        self.state().steps += 1;
-        decline_unless(self.state().steps <= STEPS_MAX)?;
+        self.state().count_step()?;
         Ok(self.call(file, None, op).await?)
     }
 
@@ -154,16 +161,16 @@ impl Walker {
     pub async fn resolve(
         &self,
         mut at: Reached,
-        mut rest: Bytes,
+        mut path: Bytes,
         follow: bool,
     ) -> Result<Reached, Stop> {
-        let (mut above, mut links) = (Vec::new(), 0);
-        while !rest.is_empty() {
+        let (mut above, mut links, mut walked) = (Vec::with_capacity(USUAL_DEPTH), 0, 0);
+        while walked < path.len() {
+            let rest = &path[walked..];
             let len = rest.iter().position(|&byte| byte == b'/').unwrap_or(rest.len());
-            let component = rest.split_to(len);
-            let slash = !rest.is_empty();
-            rest = rest.slice(usize::from(slash)..);
-            match &*component {
+            let slash = len < rest.len();
+            walked += len + usize::from(slash);
+            match &rest[..len] {
                 b"" => {}
                 b"." => drop(self.search(at).await?),
                 b".." => {
@@ -180,7 +187,7 @@ impl Walker {
                         continue;
                     }
                     let (file, inode) =
-                        self.lookup(at, &Name::try_from(component.clone())?).await?;
+                        self.lookup(at, &Name::try_from(path.slice_ref(name))?).await?;
                     if inode.kind == Kind::Directory {
                         self.state().dentries.extend(above.len(), at.file, name, file);
                         self.directories.note_name(file, name);
@@ -195,7 +202,7 @@ impl Walker {
                             at = Reached::start(FileId::ROOT);
                             above.clear();
                         }
-                        rest = [target, if slash { b"/" } else { b"" }, &rest].concat().into();
+                        (path, walked) = ([target, &rest[len..]].concat().into(), 0);
                     } else if slash && inode.kind != Kind::Directory {
                         return Err(Stop::Fail(Errno::ENOTDIR));
                     } else {
