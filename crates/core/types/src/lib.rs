@@ -23,6 +23,7 @@ mod storage;
 mod time;
 mod timing;
 mod trash;
+pub mod trial;
 mod version;
 mod watch;
 mod xattrs;
