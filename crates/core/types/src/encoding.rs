@@ -24,7 +24,7 @@ impl Flavor for Appender<'_> {
 
     #[inline]
     fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
-        if bytes.len() <= VARINT_MAX && crate::trial::on(2) {
+        if bytes.len() <= VARINT_MAX {
             for &byte in bytes {
                 self.0.push(byte);
             }

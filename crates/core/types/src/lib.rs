@@ -23,7 +23,6 @@ mod storage;
 mod time;
 mod timing;
 mod trash;
-pub mod trial;
 mod version;
 mod watch;
 mod xattrs;

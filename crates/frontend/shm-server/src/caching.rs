@@ -25,19 +25,9 @@ const REPLIES_PER_MISS: u32 = 128;
 #[derive(Default)]
 pub struct Demand {
     replies_since_miss: u32,
-    is_faked: bool,
-    names_until: Option<emberfs_types::Instant>,
 }
 
 impl Demand {
-    /// Unsafe: bounds what locks under a lease could gain, by granting them with no call.
-    pub fn fakes_lock(&mut self, mode: emberfs_types::LockMode) -> bool {
-        if mode != emberfs_types::LockMode::Unlocked {
-            self.is_faked = emberfs_types::trial::on(8);
-        }
-        self.is_faked
-    }
-
     /// Counts a reply, and returns whether it should carry entries. A miss is a call that the cache
     /// could have answered.
     const fn note_reply(&mut self, is_miss: bool) -> bool {
@@ -75,11 +65,7 @@ impl Server {
         let loggers = &self.open_files.loggers;
         let mut batch = Batch::new(source, loggers, walk.caller(), *identity, READ_MAX);
         // Such a call has missed the process's cache, perhaps at a name that the node did not look up.
-        let until = identity.map(|it| it.until);
-        if only_looks
-            && (std::mem::replace(&mut channel.demand.names_until, until) != until
-                || !emberfs_types::trial::on(6))
-        {
+        if only_looks {
             for (dir, name) in channel.dentries.names() {
                 batch.add_name(dir, name);
             }
@@ -109,10 +95,7 @@ impl Server {
         let channel = self.channels.get_mut(&id).expect("a channel outlives its calls");
         let is_miss =
             matches!(call, FileCall::Stat | FileCall::Read { .. } | FileCall::List { .. });
-        if !channel.demand.note_reply(is_miss)
-            || (emberfs_types::trial::on(4)
-                && matches!(call, FileCall::Lock { .. } | FileCall::Sync | FileCall::SyncAndRenew))
-        {
+        if !channel.demand.note_reply(is_miss) {
             return;
         }
         let caller = checked(channel.process);

@@ -289,9 +289,7 @@ impl Authenticator {
         now: Instant,
         host: &mut Host,
     ) -> Result<Credentials, Outcome> {
-        let plain =
-            self.probed.first().filter(|it| emberfs_types::trial::on(7) && it.identity.is_plain());
-        let ids = plain.map(|it| it.identity.ids).or_else(|| sys::ids(self.pidfd.as_fd()).ok());
+        let ids = sys::ids(self.pidfd.as_fd()).ok();
         let needs_umask = hints.umask.is_none() && takes_umask(call);
         let applies = |it: &Probed| {
             it.channels.contains(&channel.0) && (!needs_umask || now < it.umask_until)
@@ -300,12 +298,7 @@ impl Authenticator {
         if let Some(probed) = latest.map(|index| &mut self.probed[index])
             && std::mem::replace(&mut probed.version, hints.version) != hints.version
         {
-            if !emberfs_types::trial::on(9) {
-                (probed.until, probed.umask_until) = Default::default();
-            }
-            if !emberfs_types::trial::on(1) {
-                probed.channels.clear();
-            }
+            (probed.until, probed.umask_until) = Default::default();
         }
         let index = match latest.filter(|&index| applies(&self.probed[index])) {
             Some(index) if now < self.probed[index].until || self.renew(index, now, host) => index,
