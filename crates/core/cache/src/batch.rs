@@ -4,9 +4,7 @@
 //! only the answers to earlier questions would seldom be hit. The reply to a change therefore brings
 //! the new names and attributes, and the reply to an open brings a small file's contents.
 
-use emberfs_types::{
-    Caller, Create, FileId, Inode, Kind, Name, Op, R_OK, Reply, W_OK, append_encoded,
-};
+use emberfs_types::{Caller, Create, FileId, Inode, Kind, Name, Op, R_OK, Reply, W_OK};
 
 use crate::entry::{Entry, Key, Value};
 use crate::{Identity, Loggers, Sequence, StatAhead, Target, Validity};
@@ -67,8 +65,8 @@ impl<'a> Batch<'a> {
         identity: Option<Identity>,
         limit: usize,
     ) -> Self {
-        let mut encoded = Vec::with_capacity(USUAL_BYTES);
-        append_encoded(&identity, &mut encoded);
+        let encoded = postcard::to_extend(&identity, Vec::with_capacity(USUAL_BYTES));
+        let encoded = encoded.expect("a vector grows");
         Self { source, loggers, caller, identity, encoded, limit, last: None }
     }
 

@@ -7,7 +7,7 @@
 //! └──────────┴──────────────────┴─────────────────────────────────────┘
 //! ```
 
-use emberfs_types::{Cookie, FileId, Inode, Instant, Kind, append_encoded};
+use emberfs_types::{Cookie, FileId, Inode, Instant, Kind};
 use serde::{Deserialize, Serialize};
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
@@ -92,7 +92,7 @@ impl Entry<'_> {
             return;
         }
         batch.extend([0; LENGTH_BYTES]);
-        append_encoded(self, batch);
+        *batch = postcard::to_extend(self, std::mem::take(batch)).expect("a vector grows");
         let end = batch.len() + data.len();
         let Some(len) = u16::try_from(end - start - LENGTH_BYTES).ok().filter(|_| end <= limit)
         else {

@@ -8,7 +8,6 @@
 mod call;
 mod capabilities;
 mod eio;
-mod encoding;
 mod errno;
 mod id;
 mod inode;
@@ -30,7 +29,6 @@ mod xattrs;
 pub use call::*;
 pub use capabilities::{Capability, IdRange};
 pub use eio::EioCause;
-pub use encoding::*;
 pub use errno::*;
 pub use id::*;
 pub use inode::*;

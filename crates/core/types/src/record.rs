@@ -8,9 +8,7 @@ use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::{
-    Entry, Epoch, Inode, InodeId, Name, NodeId, Position, Undecodable, VolumeId, append_encoded,
-};
+use crate::{Entry, Epoch, Inode, InodeId, Name, NodeId, Position, Undecodable, VolumeId};
 
 /// The most bytes that one call reads or writes.
 pub const IO_MAX: usize = 1 << 20;
@@ -80,8 +78,8 @@ impl Edit {
 
     /// The body of a record.
     pub fn encode(&self) -> Bytes {
-        let mut body = Vec::with_capacity(self.data.len() + 96 * self.changes.len());
-        append_encoded(&self.changes, &mut body);
+        let body = Vec::with_capacity(self.data.len() + 96 * self.changes.len());
+        let mut body = postcard::to_extend(&self.changes, body).expect("a vector grows");
         body.extend_from_slice(&self.data);
         body.into()
     }
@@ -130,9 +128,7 @@ pub enum Change {
 impl Change {
     /// A [`Change::PutMeta`] of an encoded value.
     pub fn put_meta(key: MetaKey, value: &impl Serialize) -> Self {
-        let mut bytes = Vec::with_capacity(48);
-        append_encoded(value, &mut bytes);
-        Self::PutMeta(key, bytes.into())
+        Self::PutMeta(key, postcard::to_stdvec(value).expect("a vector grows").into())
     }
 }
 
@@ -248,4 +244,13 @@ pub enum MetaKey {
     /// Stands in for what the next release will add, in the build that `make next` makes.
     #[cfg(feature = "next-version")]
     NextVersion,
+}
+
+#[test]
+fn only_a_no_op_or_an_empty_edit_may_use_the_reserve() {
+    let at = |index| Position { epoch: Epoch(300), index: crate::Index(index) };
+    let record = |edit: Edit| Record { position: at(7), body: edit.encode() };
+    assert!(Record::no_op(at(7)).makes_room() && record(Edit::default()).makes_room());
+    assert!(!Record { position: at(8), ..Record::no_op(at(7)) }.makes_room());
+    assert!(!record(Edit::of([Change::RemoveMeta(MetaKey::Locks(InodeId(2)))])).makes_room());
 }
