@@ -18,6 +18,7 @@ use bytes::Bytes;
 use emberfs_types::{Entry, Inode, InodeId, Name};
 use quick_cache::{Equivalent, Weighter, unsync};
 use rustc_hash::FxBuildHasher;
+use smallvec::SmallVec;
 
 /// What an item costs beyond its key and value: links, a table slot, and room for both to grow.
 const OVERHEAD: usize = 64;
@@ -39,7 +40,7 @@ pub struct Cache(Arc<Tables>);
 struct Tables {
     sections: AtomicU64,
     inodes: Table<(u64, InodeId), Option<Inode>>,
-    entries: Table<Named<Box<[u8]>>, Option<Entry>>,
+    entries: Table<Named<OwnedName>, Option<Entry>>,
     ranges: Table<(u64, InodeId), CachedRange>,
 }
 
@@ -81,8 +82,11 @@ impl CachedRange {
 #[derive(Debug, PartialEq, Eq, Hash)]
 struct Named<N>(u64, InodeId, N);
 
-impl Equivalent<Named<Box<[u8]>>> for Named<&[u8]> {
-    fn equivalent(&self, Named(section, dir, name): &Named<Box<[u8]>>) -> bool {
+/// A short name lies in its item, which spares each lookup a miss of the processor's cache.
+type OwnedName = SmallVec<[u8; 24]>;
+
+impl Equivalent<Named<OwnedName>> for Named<&[u8]> {
+    fn equivalent(&self, Named(section, dir, name): &Named<OwnedName>) -> bool {
         *self == Named(*section, *dir, &**name)
     }
 }
@@ -124,7 +128,7 @@ impl Section {
     }
 
     pub fn put_entry(&self, dir: InodeId, name: &Name, entry: Option<Entry>) {
-        self.tables.entries.put(Named(self.id, dir, name.as_bytes().into()), entry);
+        self.tables.entries.put(Named(self.id, dir, OwnedName::from_slice(name.as_bytes())), entry);
     }
 
     /// The cached bytes at the start of `range`, which may be fewer than all of it.
@@ -222,9 +226,10 @@ impl Weighter<(u64, InodeId), Option<Inode>> for Size {
     }
 }
 
-impl Weighter<Named<Box<[u8]>>, Option<Entry>> for Size {
-    fn weight(&self, key: &Named<Box<[u8]>>, entry: &Option<Entry>) -> u64 {
-        (size_of_val(key) + size_of_val(entry) + OVERHEAD + key.2.len()) as u64
+impl Weighter<Named<OwnedName>, Option<Entry>> for Size {
+    fn weight(&self, key: &Named<OwnedName>, entry: &Option<Entry>) -> u64 {
+        let on_heap = if key.2.spilled() { key.2.len() } else { 0 };
+        (size_of_val(key) + size_of_val(entry) + OVERHEAD + on_heap) as u64
     }
 }
 
