@@ -81,14 +81,16 @@ impl<'a> Batch<'a> {
     /// Adds a directory on the way to a name that the process has missed, unless it has that entry.
     pub fn ensure_name(&mut self, dir: FileId, name: &Name) {
         let Some(Identity { number: identity, .. }) = self.identity else { return };
-        if !self.was_given(Key::Name { identity, dir, name: name.as_bytes() }) {
+        if !emberfs_types::trial::on(1)
+            || !self.was_given(Key::Name { identity, dir, name: name.as_bytes() })
+        {
             self.add_name(dir, name);
         }
     }
 
     /// Adds an open file's attributes, unless the process has them.
     pub fn ensure_attributes(&mut self, file: FileId) {
-        if !self.was_given(Key::Attributes(file)) {
+        if !emberfs_types::trial::on(0) || !self.was_given(Key::Attributes(file)) {
             self.add_attributes(file);
         }
     }
@@ -112,18 +114,25 @@ impl<'a> Batch<'a> {
             Op::Release | Op::Read { .. } | Op::List { .. } | Op::Admin(_) => {}
             Op::Open { access } => {
                 let inode = self.add_attributes(file);
-                if access & R_OK != 0 && inode.is_some_and(|it| is_small_file(&it)) {
+                if access & R_OK != 0
+                    && !emberfs_types::trial::on(9)
+                    && inode.is_some_and(|it| is_small_file(&it))
+                {
                     self.add_contents(file);
                 }
             }
             Op::Create(Create { name, .. }) | Op::Link { name, .. } | Op::Remove { name, .. } => {
                 self.add_name_and_attributes(file, name);
-                self.add_attributes(file);
+                if !emberfs_types::trial::on(4) {
+                    self.add_attributes(file);
+                }
             }
             Op::Rename { to_dir, to_name, .. } => {
                 let to_dir = FileId { inode: *to_dir, ..file };
                 self.add_name_and_attributes(to_dir, to_name);
-                self.add_attributes(to_dir);
+                if !emberfs_types::trial::on(4) {
+                    self.add_attributes(to_dir);
+                }
             }
             _ => _ = self.add_attributes(file),
         }

@@ -190,7 +190,9 @@ impl Walker {
                         self.lookup(at, &Name::try_from(path.slice_ref(name))?).await?;
                     if inode.kind == Kind::Directory {
                         self.state().dentries.extend(above.len(), at.file, name, file);
-                        self.directories.note_name(file, name);
+                        if !emberfs_types::trial::on(7) {
+                            self.directories.note_name(file, name);
+                        }
                     }
                     if inode.kind == Kind::Symlink && (slash || follow) {
                         links += 1;
