@@ -81,16 +81,14 @@ impl<'a> Batch<'a> {
     /// Adds a directory on the way to a name that the process has missed, unless it has that entry.
     pub fn ensure_name(&mut self, dir: FileId, name: &Name) {
         let Some(Identity { number: identity, .. }) = self.identity else { return };
-        if !emberfs_types::trial::on(1)
-            || !self.was_given(Key::Name { identity, dir, name: name.as_bytes() })
-        {
+        if !self.was_given(Key::Name { identity, dir, name: name.as_bytes() }) {
             self.add_name(dir, name);
         }
     }
 
     /// Adds an open file's attributes, unless the process has them.
     pub fn ensure_attributes(&mut self, file: FileId) {
-        if !emberfs_types::trial::on(0) || !self.was_given(Key::Attributes(file)) {
+        if !self.was_given(Key::Attributes(file)) {
             self.add_attributes(file);
         }
     }
@@ -114,25 +112,18 @@ impl<'a> Batch<'a> {
             Op::Release | Op::Read { .. } | Op::List { .. } | Op::Admin(_) => {}
             Op::Open { access } => {
                 let inode = self.add_attributes(file);
-                if access & R_OK != 0
-                    && !emberfs_types::trial::on(9)
-                    && inode.is_some_and(|it| is_small_file(&it))
-                {
+                if access & R_OK != 0 && inode.is_some_and(|it| is_small_file(&it)) {
                     self.add_contents(file);
                 }
             }
             Op::Create(Create { name, .. }) | Op::Link { name, .. } | Op::Remove { name, .. } => {
                 self.add_name_and_attributes(file, name);
-                if !emberfs_types::trial::on(4) {
-                    self.add_attributes(file);
-                }
+                self.add_attributes(file);
             }
             Op::Rename { to_dir, to_name, .. } => {
                 let to_dir = FileId { inode: *to_dir, ..file };
                 self.add_name_and_attributes(to_dir, to_name);
-                if !emberfs_types::trial::on(4) {
-                    self.add_attributes(to_dir);
-                }
+                self.add_attributes(to_dir);
             }
             _ => _ = self.add_attributes(file),
         }

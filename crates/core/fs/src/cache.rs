@@ -163,14 +163,6 @@ impl Section {
     ) {
         let key = (self.id, id);
         for (range, data) in extents {
-            if emberfs_types::trial::on(5) {
-                let mut stripe = self.tables.ranges.stripe(&key);
-                let Some(mut cached) = stripe.peek_mut(&key) else { return };
-                if range.end <= cached.start + cached.bytes.capacity() as u64 {
-                    cached.update(range, data.as_deref());
-                    continue;
-                }
-            }
             // A range that grew in place would not make its stripe evict anything.
             if let Some(mut cached) = self.tables.ranges.take(&key) {
                 cached.update(range, data.as_deref());

@@ -218,11 +218,7 @@ impl Volume {
         }
         // Drop old changes faster than new ones arrive, so that the tail is bounded even if `tidy`
         // is never called.
-        if !emberfs_types::trial::on(2) {
-            self.tail.retire(2 * edit.changes.len(), &self.cache);
-        } else if index.0.is_multiple_of(16) {
-            self.tail.retire(96, &self.cache);
-        }
+        self.tail.retire(2 * edit.changes.len(), &self.cache);
         Ok(changes_directory)
     }
 

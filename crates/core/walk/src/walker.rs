@@ -190,9 +190,7 @@ impl Walker {
                         self.lookup(at, &Name::try_from(path.slice_ref(name))?).await?;
                     if inode.kind == Kind::Directory {
                         self.state().dentries.extend(above.len(), at.file, name, file);
-                        if !emberfs_types::trial::on(7) {
-                            self.directories.note_name(file, name);
-                        }
+                        self.directories.note_name(file, name);
                     }
                     if inode.kind == Kind::Symlink && (slash || follow) {
                         links += 1;

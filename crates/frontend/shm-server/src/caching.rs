@@ -77,10 +77,7 @@ impl Server {
         }
         for (at, (file, op)) in steps.iter().enumerate() {
             // What a lookup found is out of date if the next step gave the name a file.
-            if !matches!(steps.get(at + 1), Some((_, Op::Create(_))))
-                && !(emberfs_types::trial::on(4)
-                    && matches!((op, steps.get(at + 1)), (Op::Lookup(it), Some((_, Op::Rename { name, .. }))) if it == name))
-            {
+            if !matches!(steps.get(at + 1), Some((_, Op::Create(_)))) {
                 batch.add_after(*file, op);
             }
         }

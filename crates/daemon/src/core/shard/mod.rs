@@ -265,11 +265,7 @@ impl Shard {
             self.activity.set_time(self.now);
             self.is_polling = poller.is_polling();
             self.hand_in(poller)?;
-            if emberfs_types::trial::on(3) {
-                self.take_outputs(poller)?;
-            }
             self.carry_out(poller)?;
-            emberfs_types::trial::turn(self.now.0, now().0);
         } else if self.is_untidy {
             self.is_untidy = self.engine.tidy();
         }
@@ -381,14 +377,7 @@ impl Shard {
             self.engine.set_bulk_only(self.admission.is_bulk_only(self.now));
             self.deadline = self.engine.turn();
             again = self.take_outputs(poller)?;
-            if emberfs_types::trial::on(6)
-                && self.library.has_records()
-                && !self.now.0.is_multiple_of(3)
-            {
-                self.deadline = self.now;
-            } else {
-                self.deadline = self.deadline.min(self.net.flush(self.now));
-            }
+            self.deadline = self.deadline.min(self.net.flush(self.now));
             // On tmpfs the flush completes at once, so a replica acknowledges in this same turn.
             self.engine.journal_mut().start_flush();
             again |= self.report_flush()?;
