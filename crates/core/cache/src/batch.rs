@@ -4,10 +4,10 @@
 //! only the answers to earlier questions would seldom be hit. The reply to a change therefore brings
 //! the new names and attributes, and the reply to an open brings a small file's contents.
 
-use emberfs_types::{Caller, Create, FileId, Inode, Instant, Kind, Name, Op, R_OK, Reply, W_OK};
+use emberfs_types::{Caller, Create, FileId, Inode, Kind, Name, Op, R_OK, Reply, W_OK};
 
 use crate::entry::{Entry, Key, Value};
-use crate::{Generations, Given, Identity, Loggers, Sequence, StatAhead, Target, Validity};
+use crate::{Identity, Loggers, Sequence, StatAhead, Target, Validity};
 
 /// A file of up to this size is sent whole when it is opened for reading. Most messages are.
 const SMALL_FILE: u64 = 16 << 10;
@@ -53,7 +53,6 @@ pub struct Batch<'a> {
     limit: usize,
     /// The last attributes that were added. The steps of one call often reach the same file.
     last: Option<(FileId, Inode)>,
-    given: Option<(&'a mut Given, &'a Generations)>,
 }
 
 impl<'a> Batch<'a> {
@@ -68,33 +67,7 @@ impl<'a> Batch<'a> {
     ) -> Self {
         let encoded = postcard::to_extend(&identity, Vec::with_capacity(USUAL_BYTES));
         let encoded = encoded.expect("a vector grows");
-        Self { source, loggers, caller, identity, encoded, limit, last: None, given: None }
-    }
-
-    /// Lets the batch know what the process has just been given.
-    #[must_use]
-    pub fn after(self, given: &'a mut Given, generations: &'a Generations, now: Instant) -> Self {
-        given.expire(now);
-        Self { given: Some((given, generations)), ..self }
-    }
-
-    /// Adds a directory on the way to a name that the process has missed, unless it has that entry.
-    pub fn ensure_name(&mut self, dir: FileId, name: &Name) {
-        let Some(Identity { number: identity, .. }) = self.identity else { return };
-        if !self.was_given(Key::Name { identity, dir, name: name.as_bytes() }) {
-            self.add_name(dir, name);
-        }
-    }
-
-    /// Adds an open file's attributes, unless the process has them.
-    pub fn ensure_attributes(&mut self, file: FileId) {
-        if !self.was_given(Key::Attributes(file)) {
-            self.add_attributes(file);
-        }
-    }
-
-    fn was_given(&self, key: Key<'_>) -> bool {
-        self.given.as_ref().is_some_and(|(given, generations)| given.holds(key, generations))
+        Self { source, loggers, caller, identity, encoded, limit, last: None }
     }
 
     /// The encoded batch, for [`Cache::insert`](crate::Cache::insert).
@@ -231,14 +204,7 @@ impl<'a> Batch<'a> {
     }
 
     fn push(&mut self, entry: Entry<'_>, data: &[u8]) {
-        let start = self.encoded.len();
         entry.append_to(&mut self.encoded, data, self.limit);
-        if let Some((given, _)) = self.given.as_mut().filter(|_| self.encoded.len() > start) {
-            given.count_entry();
-            if let Value::Target(Some((_, Kind::Directory))) | Value::Attributes(..) = entry.value {
-                given.insert(entry.key, entry.validity);
-            }
-        }
     }
 }
 

@@ -28,7 +28,6 @@
 mod batch;
 mod entry;
 mod generations;
-mod given;
 mod logged;
 mod process;
 mod stat_ahead;
@@ -37,7 +36,6 @@ mod table;
 pub use batch::{Batch, Source};
 pub use entry::{Credentials, Identity, Target};
 pub use generations::{COUNTERS, Generations, Sequence, Topic, Validity};
-pub use given::Given;
 pub use logged::{Loggers, OwnWrites, WriteCount};
 pub use process::{Cache, Validator};
 pub use stat_ahead::StatAhead;

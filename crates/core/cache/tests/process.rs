@@ -1,8 +1,8 @@
 //! What a process may answer from its cache, over a source that knows one small tree.
 
 use emberfs_cache::{
-    Batch, Cache, Credentials, Generations, Given, Identity, Loggers, OwnWrites, Sequence, Source,
-    Target, Topic, Validator, Validity,
+    Batch, Cache, Credentials, Generations, Identity, Loggers, OwnWrites, Sequence, Source, Target,
+    Topic, Validator, Validity,
 };
 use emberfs_types::{
     Caller, Errno, FileId, Inode, Instant, Kind, Name, Op, ProcessId, Reply, Timestamp,
@@ -223,55 +223,4 @@ fn names_and_permissions_belong_to_one_identity() {
     assert_eq!(Cache::boxed().identity(Instant(0)), None);
     assert_eq!(rig.cache.identity(Instant(9)), Some(OWNER));
     assert_eq!(rig.cache.identity(OWNER.until), None);
-}
-
-#[test]
-fn an_entry_is_given_again_only_if_the_process_may_lack_it() {
-    /// The tree under a lease that does not end.
-    struct Lasting(Tree);
-    impl Source for Lasting {
-        fn resolve(&mut self, by: &Caller, dir: FileId, name: &Name) -> Option<(Target, Validity)> {
-            let validity = self.0.0.validity(&[Topic::Search(dir)], Instant::NEVER);
-            Some((self.0.resolve(by, dir, name)?.0, validity))
-        }
-
-        fn peek(&mut self, by: &Caller, file: FileId, op: &Op) -> Option<(Reply, Validity)> {
-            let validity = self.0.0.validity(&[Topic::File(file)], Instant::NEVER);
-            Some((self.0.peek(by, file, op)?.0, validity))
-        }
-
-        fn confirm(
-            &mut self,
-            _: &Caller,
-            _: FileId,
-            _: (&Op, &Reply),
-            _: Sequence,
-        ) -> Option<Validity> {
-            None
-        }
-
-        fn permits(&self, _: &Caller, _: &Inode, _: u8) -> bool {
-            true
-        }
-    }
-
-    let Rig { tree, loggers, .. } = Rig::new();
-    let (generations, caller) = (tree.0.clone(), Caller::default());
-    let (mut tree, mut given) = (Lasting(tree), Given::default());
-    let mut batch_len = |identity, millis: u64, others: usize| {
-        let batch = Batch::new(&mut tree, &loggers, &caller, Some(identity), 1 << 16);
-        let mut batch = batch.after(&mut given, &generations, Instant(millis * 1_000_000));
-        batch.ensure_name(FileId::ROOT, &name("dir"));
-        batch.ensure_attributes(FILE);
-        (0..others).for_each(|it| _ = batch.add_name(DIR, &name(&it.to_string())));
-        batch.finish().len()
-    };
-    let (both, neither) = (batch_len(OWNER, 0, 0), batch_len(OWNER, 9, 0));
-    generations.revoke(Topic::File(FILE));
-    let attributes = batch_len(OWNER, 9, 0) - neither;
-    let dir = batch_len(Identity { number: 8, ..OWNER }, 9, 0) - neither;
-    assert!(dir > 0 && attributes > 0 && both == neither + dir + attributes);
-    assert_eq!(batch_len(OWNER, 10, 0), both, "a batch may have been dropped");
-    batch_len(OWNER, 10, 200);
-    assert_eq!(batch_len(OWNER, 10, 0), both, "the entries may have been evicted");
 }

@@ -5,7 +5,7 @@
 
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 
-use emberfs_cache::{Batch, Given, Identity, Source};
+use emberfs_cache::{Batch, Identity, Source};
 use emberfs_shm::{FileCall, READ_MAX, Slot};
 use emberfs_types::{Caller, Op, Reply};
 
@@ -25,7 +25,6 @@ const REPLIES_PER_MISS: u32 = 128;
 #[derive(Default)]
 pub struct Demand {
     replies_since_miss: u32,
-    given: Given,
 }
 
 impl Demand {
@@ -64,15 +63,11 @@ impl Server {
             return;
         }
         let loggers = &self.open_files.loggers;
-        let mut batch = Batch::new(source, loggers, walk.caller(), *identity, READ_MAX).after(
-            &mut channel.demand.given,
-            &self.generations,
-            self.now,
-        );
+        let mut batch = Batch::new(source, loggers, walk.caller(), *identity, READ_MAX);
         // Such a call has missed the process's cache, perhaps at a name that the node did not look up.
         if only_looks {
             for (dir, name) in channel.dentries.names() {
-                batch.ensure_name(dir, name);
+                batch.add_name(dir, name);
             }
         }
         for (at, (file, op)) in steps.iter().enumerate() {
@@ -106,11 +101,7 @@ impl Server {
         let caller = checked(channel.process);
         let taken = if let Reply::Data(data) = reply { data.len() } else { page.0.len() };
         let room = READ_MAX.saturating_sub(taken);
-        let mut batch = Batch::new(source, &self.open_files.loggers, &caller, None, room).after(
-            &mut channel.demand.given,
-            &self.generations,
-            self.now,
-        );
+        let mut batch = Batch::new(source, &self.open_files.loggers, &caller, None, room);
         match (call, reply) {
             (FileCall::Read { offset, len }, _) => {
                 batch.add_read(file, (&Op::Read { offset, len }, reply), since);
@@ -121,8 +112,7 @@ impl Server {
                     channel.stat_ahead.note_listing(file, first.cookie());
                 }
             }
-            _ if is_miss => batch.add_after(file, &Op::GetAttr),
-            _ => batch.ensure_attributes(file),
+            _ => batch.add_after(file, &Op::GetAttr),
         }
         channel.log.receiver.attach(slot, &batch.finish());
     }
