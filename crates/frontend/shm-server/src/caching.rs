@@ -7,7 +7,7 @@ use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 
 use emberfs_cache::{Batch, Identity, Source};
 use emberfs_shm::{FileCall, READ_MAX, Slot};
-use emberfs_types::{Caller, Op, Reply};
+use emberfs_types::{Caller, LockMode, Op, Reply};
 
 use crate::Server;
 use crate::channel::ChannelId;
@@ -71,8 +71,12 @@ impl Server {
             }
         }
         for (at, (file, op)) in steps.iter().enumerate() {
-            // What a lookup found is out of date if the next step gave the name a file.
-            if !matches!(steps.get(at + 1), Some((_, Op::Create(_)))) {
+            // What a lookup found is out of date if the next step gave the name a file, or moved it.
+            let is_outdated = match (op, steps.get(at + 1)) {
+                (Op::Lookup(found), Some((_, Op::Rename { name, .. }))) => found == name,
+                (_, next) => matches!(next, Some((_, Op::Create(_)))),
+            };
+            if !is_outdated {
                 batch.add_after(*file, op);
             }
         }
@@ -95,7 +99,9 @@ impl Server {
         let channel = self.channels.get_mut(&id).expect("a channel outlives its calls");
         let is_miss =
             matches!(call, FileCall::Stat | FileCall::Read { .. } | FileCall::List { .. });
-        if !channel.demand.note_reply(is_miss) {
+        // A process looks at a file after it has locked it, and not after it has unlocked it.
+        let is_unlock = matches!(call, FileCall::Lock { mode, .. } | FileCall::Flock { mode, .. } if mode == LockMode::Unlocked);
+        if !channel.demand.note_reply(is_miss) || is_unlock {
             return;
         }
         let caller = checked(channel.process);
