@@ -163,11 +163,19 @@ impl Section {
     ) {
         let key = (self.id, id);
         for (range, data) in extents {
-            // A range that grew in place would not make its stripe evict anything.
-            if let Some(mut cached) = self.tables.ranges.take(&key) {
-                cached.update(range, data.as_deref());
-                self.tables.ranges.put(key, cached);
+            let mut stripe = self.tables.ranges.stripe(&key);
+            match stripe.peek_mut(&key) {
+                None => continue,
+                Some(mut cached) if range.end <= cached.start + cached.bytes.capacity() as u64 => {
+                    cached.update(range, data.as_deref());
+                    continue;
+                }
+                Some(_) => {}
             }
+            // A range that grew in place would not make its stripe evict anything.
+            let (_, mut cached) = stripe.remove(&key).expect("it was just found");
+            cached.update(range, data.as_deref());
+            stripe.insert(key, cached);
         }
     }
 
