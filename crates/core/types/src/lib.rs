@@ -22,6 +22,7 @@ mod storage;
 mod time;
 mod timing;
 mod trash;
+pub mod trial;
 mod version;
 mod watch;
 mod xattrs;
