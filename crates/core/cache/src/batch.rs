@@ -91,9 +91,6 @@ impl<'a> Batch<'a> {
             }
             Op::Create(Create { name, .. }) | Op::Link { name, .. } | Op::Remove { name, .. } => {
                 self.add_name_and_attributes(file, name);
-                if !emberfs_types::trial::on(3) {
-                    self.add_attributes(file);
-                }
             }
             Op::Rename { to_dir, to_name, .. } => {
                 let to_dir = FileId { inode: *to_dir, ..file };

@@ -22,7 +22,6 @@ mod storage;
 mod time;
 mod timing;
 mod trash;
-pub mod trial;
 mod version;
 mod watch;
 mod xattrs;

@@ -194,19 +194,7 @@ pub fn lock(fd: BorrowedFd, mode: LockMode, (start, end): (u64, u64), wait: bool
         if !unlocks && matches!(open.backing, Backing::Lazy(lazy) if !lazy.is_directory()) {
             open.connection.guard_exit(open.process)?;
         }
-        // Unsafe: the lease is taken for granted, and never recalled.
-        static KNOWS_OWNER: AtomicBool = AtomicBool::new(false);
-        let outcome = match open.backing {
-            Backing::Lazy(lazy)
-                if KNOWS_OWNER.swap(true, SeqCst)
-                    && emberfs_types::trial::on_at(emberfs_shm::now().0, 5) =>
-            {
-                let request =
-                    Request::LeasedLock { file: open.file, open: lazy.open(), mode, start, end };
-                open.connection.tell(&request).map(|()| Outcome::Done)
-            }
-            _ => open.ask_for_lock(FileCall::Lock { mode, start, end, wait }),
-        };
+        let outcome = open.ask_for_lock(FileCall::Lock { mode, start, end, wait });
         if !unlocks {
             locked.insert(open.file, device);
         }

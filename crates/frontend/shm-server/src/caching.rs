@@ -73,9 +73,7 @@ impl Server {
         for (at, (file, op)) in steps.iter().enumerate() {
             // What a lookup found is out of date if the next step gave the name a file, or moved it.
             let is_outdated = match (op, steps.get(at + 1)) {
-                (Op::Lookup(found), Some((_, Op::Rename { name, .. }))) => {
-                    found == name && emberfs_types::trial::on(3)
-                }
+                (Op::Lookup(found), Some((_, Op::Rename { name, .. }))) => found == name,
                 (_, next) => matches!(next, Some((_, Op::Create(_)))),
             };
             if !is_outdated {
@@ -103,7 +101,7 @@ impl Server {
             matches!(call, FileCall::Stat | FileCall::Read { .. } | FileCall::List { .. });
         // A process looks at a file after it has locked it, and not after it has unlocked it.
         let is_unlock = matches!(call, FileCall::Lock { mode, .. } | FileCall::Flock { mode, .. } if mode == LockMode::Unlocked);
-        if !channel.demand.note_reply(is_miss) || (is_unlock && emberfs_types::trial::on(3)) {
+        if !channel.demand.note_reply(is_miss) || is_unlock {
             return;
         }
         let caller = checked(channel.process);

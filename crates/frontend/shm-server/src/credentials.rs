@@ -267,9 +267,7 @@ impl Authenticator {
         if ids.is_some_and(|ids| ids[FS_UID] != 0) {
             return false;
         }
-        let is_current = |it: &&Probed| {
-            Some(it.identity.ids) == ids && now < it.until && emberfs_types::trial::on(2)
-        };
+        let is_current = |it: &&Probed| Some(it.identity.ids) == ids && now < it.until;
         if let Some(probed) = self.probed.first().filter(is_current) {
             return probed.identity.effective.contains(CapabilitySet::FSETID);
         }
@@ -301,9 +299,6 @@ impl Authenticator {
             && std::mem::replace(&mut probed.version, hints.version) != hints.version
         {
             (probed.until, probed.umask_until) = Default::default();
-            if !emberfs_types::trial::on(2) {
-                probed.channels.clear();
-            }
         }
         let index = match latest.filter(|&index| applies(&self.probed[index])) {
             Some(index) if now < self.probed[index].until || self.renew(index, now, host) => index,

@@ -51,8 +51,6 @@ pub enum Request {
     Close { open: OpenId },
     /// Interrupts the wait for a lock in this slot. Only that wait gets a reply.
     Cancel { slot: Slot },
-    /// A lock or an unlock that the process has decided by itself, as under a lease. It has no reply.
-    LeasedLock { file: FileId, open: OpenId, mode: LockMode, start: u64, end: u64 },
 }
 
 /// What the calling thread reports about itself. None of it can give the caller any permission.
@@ -186,7 +184,7 @@ impl Request {
     pub const fn mutates(&self) -> bool {
         match *self {
             Self::Logged { .. } => true,
-            Self::Close { .. } | Self::Cancel { .. } | Self::LeasedLock { .. } => false,
+            Self::Close { .. } | Self::Cancel { .. } => false,
             Self::File { call, .. } => matches!(
                 call,
                 FileCall::Write { .. } | FileCall::Truncate { .. } | FileCall::Allocate { .. }

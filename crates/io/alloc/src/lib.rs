@@ -24,11 +24,6 @@ pub fn keep_freed_blocks() {
     FREED.with(|freed| freed.limit.set(KEPT));
 }
 
-/// Switches the calling thread's cache on or off.
-pub fn set_keeping(on: bool) {
-    FREED.with(|freed| freed.limit.set(if on { KEPT } else { 0 }));
-}
-
 /// An allocator with a cache for each thread that has called [`keep_freed_blocks`].
 pub struct ThreadCached<A>(A);
 

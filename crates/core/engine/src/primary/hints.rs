@@ -37,7 +37,7 @@ impl Hints {
             && self.unsorted.last() != Some(&(inode, offset, len))
         {
             self.unsorted.push((inode, offset, len));
-            if self.unsorted.len() == UNSORTED_MAX || !emberfs_types::trial::on(1) {
+            if self.unsorted.len() == UNSORTED_MAX {
                 self.keep_unreported();
             }
         }

@@ -399,10 +399,6 @@ impl Primary {
         env: &mut Env<'_, J, S>,
     ) {
         let inode = job.request.inode;
-        // Unsafe: a handover would forget the lock.
-        if emberfs_types::trial::on(6) && job.node == env.shared.config.node {
-            return self.conclude(job, Outcome::plain(Ok(Reply::Done), Index(0)), env);
-        }
         let mut edit = self.record_locks(inode, env);
         let mut grant = self.lease_with_lock(job, env);
         edit.changes.extend(grant.iter().map(|it| Change::PutInode(it.inode, it.attributes)));

@@ -266,8 +266,6 @@ impl Shard {
             self.is_polling = poller.is_polling();
             self.hand_in(poller)?;
             self.carry_out(poller)?;
-            emberfs_types::trial::turn(self.now.0, now().0);
-            emberfs_alloc::set_keeping(emberfs_types::trial::on(0));
         } else if self.is_untidy {
             self.is_untidy = self.engine.tidy();
         }
