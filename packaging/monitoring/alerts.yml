@@ -79,6 +79,20 @@ groups:
         annotations:
           summary: "The disk of {{ $labels.instance }} has hung, is very slow, or has given back damaged data."
           action: "Damage is repaired from a peer. Check the disk, and drain the node if it is failing."
+      - alert: EmberfsColdDiskDown
+        expr: emberfs_cold_disk_up == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "The slow disk {{ $labels.disk }} of {{ $labels.instance }} is dead, hung or not mounted."
+          action: "Runbook: A failed slow disk."
+      - alert: EmberfsColdDisksFilling
+        expr: sum without (disk) (emberfs_cold_disk_available_bytes) / sum without (disk) (emberfs_cold_disk_size_bytes) < 0.1
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "The slow disks of {{ $labels.instance }} are nearly full."
+          action: "Add a disk with `emberfs disk add`, or move volumes to other nodes."
       - alert: EmberfsBackupOverdue
         expr: min by (volume, path) (emberfs_volume_backup_overdue unless emberfs_volume_backup_scheduled == 0) == 1
         for: 10m

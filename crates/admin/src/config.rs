@@ -64,6 +64,12 @@ pub struct Config {
     pub mount: PathBuf,
     /// The shared area, and the journal unless `log_dir` is set.
     pub data_dir: PathBuf,
+    /// One directory on each slow disk. Old contents move there as the disk of `data_dir` fills.
+    ///
+    /// It lets a server hold far more mail than its SSD does, and gains no speed. It is empty because only
+    /// the operator knows the disks. Add them with `emberfs disk add` (`journal/slow-disks.md`).
+    #[serde(default)]
+    pub cold_dirs: Vec<PathBuf>,
     /// The journal. On tmpfs it stands in for persistent memory, and a reboot is a lost copy.
     ///
     /// On tmpfs, write + fsync through the mount had a median of 160 to 173 µs, against 455 to 507
@@ -305,6 +311,7 @@ impl Config {
             http: default_http(),
             mount,
             data_dir,
+            cold_dirs: Vec::new(),
             log_dir: None,
             runtime_dir: None,
             pid_file: None,
@@ -468,6 +475,11 @@ impl Config {
         ClusterId::qualify(&self.cluster, self.cluster_id.filter(|_| !self.migrated))
     }
 
+    /// What the labels of the node's slow disks call it.
+    pub fn disk_owner(&self) -> emberfs_shelf::Owner {
+        emberfs_shelf::Owner { cluster: self.name_in_backups(), node: self.node }
+    }
+
     /// Prepares to use the cluster's map.
     pub fn open_map(&self) -> Result<std::sync::Arc<dyn emberfs_map::Map>, emberfs_map::Error> {
         self.map.open_for(self.cluster_id)
@@ -511,6 +523,9 @@ impl Config {
         let optional = [self.log_dir.as_mut(), self.runtime_dir.as_mut(), self.pid_file.as_mut()];
         for path in required.into_iter().chain(optional.into_iter().chain(map).flatten()) {
             *path = resolve(base, path);
+        }
+        for dir in &mut self.cold_dirs {
+            *dir = resolve(base, dir);
         }
         if let Some(backup) = &mut self.backup {
             backup.anchor(|path| resolve(base, path));
@@ -601,7 +616,8 @@ impl Config {
             ("log_dir", self.log_dir.as_ref()),
             ("runtime_dir", Some(&runtime)),
         ];
-        for (field, dir) in dirs {
+        let cold = self.cold_dirs.iter().map(|dir| ("cold_dirs", Some(dir)));
+        for (field, dir) in dirs.into_iter().chain(cold) {
             if dir.is_some_and(|dir| dir.starts_with(&self.mount)) {
                 let fix = "the node would deadlock on its own mount, so choose a directory outside `mount`";
                 return Err(ConfigError::field(field, "is inside the mount", fix));

@@ -250,6 +250,7 @@ impl Status {
         .into_iter()
         .filter(|&(is_so, ..)| is_so)
         .map(|(_, health, what)| (health, what.into()))
+        .chain(self.slow_disks.problems().map(|what| (Health::Degraded, what)))
         .chain(self.engine.replication.forks.iter().map(|&volume| {
             let what = format!(
                 "This node keeps a fork of volume {volume} ({}), which may have confirmed writes that the \

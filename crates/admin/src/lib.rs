@@ -8,6 +8,7 @@ pub mod certificate;
 mod client;
 mod config;
 mod config_error;
+pub mod disks;
 mod dovecot;
 pub mod health;
 mod hypervisor;

@@ -90,6 +90,8 @@ pub enum Request {
     /// Orders these nodes to remove a volume, and to erase their copies. The messages may be lost,
     /// so the client repeats the request. Gives [`Response::Unconfirmed`].
     RemoveVolume(VolumeId, Vec<NodeId>),
+    /// Begins something with the slow disks. The status shows how it goes.
+    Disk(crate::disks::DiskOrder),
 }
 
 /// A fault to inject.

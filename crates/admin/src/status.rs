@@ -66,6 +66,9 @@ pub struct Status {
     pub keys: Option<emberfs_net::KeyStatus>,
     /// The disk under the shared area.
     pub space: emberfs_rocks::Space,
+    /// The disks of `cold_dirs`.
+    #[serde(default)]
+    pub slow_disks: crate::disks::SlowDisks,
     /// How long this machine's fsyncs have waited in the node.
     pub fsyncs: Histogram,
     /// How many of them gave an error.

@@ -11,6 +11,7 @@ mod cluster;
 pub mod cluster_spec;
 mod cluster_status;
 mod containers;
+mod disk;
 mod doctor;
 mod dovecot;
 mod events;
@@ -85,6 +86,8 @@ enum Command {
     /// Create, list, move, configure and remove volumes
     #[command(subcommand)]
     Volume(volume::Command),
+    /// List, add, drain and replace this server's slow disks, which hold old mail
+    Disk(disk::Arguments),
     /// Back up volumes to S3 or a directory, and restore a mailbox or a whole cluster
     Backup(backup::Arguments),
     /// Bring removed files back from their volume's trash
@@ -204,6 +207,7 @@ fn run(command: Command) -> Result<ExitCode> {
         Command::Fsck(arguments) => return Ok(fsck::run(&arguments)),
         Command::Backup(arguments) => backup::run(arguments)?,
         Command::Undelete(arguments) => undelete::run(&arguments)?,
+        Command::Disk(arguments) => disk::run(&arguments)?,
         Command::Top(arguments) => top::run(&arguments)?,
         Command::Completions { shell } => manual::print_completions(shell),
         Command::Manual { dir } => manual::write_pages(Arguments::command(), &dir)?,

@@ -229,6 +229,9 @@ impl Report {
             p99.unwrap_or_default(),
         );
         let _ = writeln!(text, "backup   {}", self.backups());
+        if let Some(disks) = crate::disk::summary(&self.node.slow_disks) {
+            let _ = writeln!(text, "cold     {disks}");
+        }
         if let Some(rebuilds) = show::rebuilds(self.node.rebuilds()) {
             let _ = writeln!(text, "rebuild  {rebuilds}");
         }

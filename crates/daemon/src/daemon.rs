@@ -25,7 +25,7 @@ use crate::absence::{self, Absence};
 use crate::core::{Core, Mailboxes, Parts};
 use crate::moves::Moves;
 use crate::process::{StopSignals, start_logging};
-use crate::{Error, dirs, http, identity, migration, restart};
+use crate::{Error, dirs, http, identity, migration, restart, slow_disks};
 
 /// Holds the supervisor's pid, in the environment of a daemon. Its standard input is `/dev/fuse`.
 pub const SUPERVISOR_VARIABLE: &str = "EMBERFS_SUPERVISOR";
@@ -163,6 +163,13 @@ fn open(
     tls.iter().try_for_each(|it| identity::check_authority(config, it))?;
     let (mailboxes, inboxes) = Mailboxes::new(config.engine_threads())?;
 
+    let recovery_table = MappedRecoveryTable::open(&config.runtime_dir())
+        .map_err(|error| Error::Log("recovery table", error))?;
+    let engine_cache = config.cache_bytes() / ENGINE_CACHE_SHARE;
+    let node_state = NodeState::new(engine_cache, &recovery_table).resuming(kept);
+    node_state.totals().set_rebuild_floor(u64::from(config.rebuild_floor_mb) * 1_000_000);
+    let drives = slow_disks::spin_up(config, node_state.totals())?;
+
     absence::remove_stand_ins(config);
     let absence = if failed_disk.is_some() { failed_disk } else { Absence::for_rebuild(config)? };
     let ((journal, recovery), stand_in) = match &absence {
@@ -178,14 +185,9 @@ fn open(
     memory.lacks_journal = absence.is_some();
     let wake = mailboxes.map_waker();
     let map = emberfs_map::Service::start(config.open_map()?, config.node, memory, wake)?;
-    let recovery_table = MappedRecoveryTable::open(&config.runtime_dir())
-        .map_err(|error| Error::Log("recovery table", error))?;
-
-    let engine_cache = config.cache_bytes() / ENGINE_CACHE_SHARE;
-    let node_state = NodeState::new(engine_cache, &recovery_table).resuming(kept);
-    node_state.totals().set_rebuild_floor(u64::from(config.rebuild_floor_mb) * 1_000_000);
     let (area, store, stored) =
         stand_in.map_or_else(|| open_store(config, || mailboxes.store_waker()), Ok)?;
+    let slow_disks = slow_disks::SlowDisks::new(config, drives, &store, started);
 
     if !config.trusts_clock() {
         info!("the clock may stop in a pause, so a replica confirms calls: see `emberfs doctor`");
@@ -227,6 +229,7 @@ fn open(
         journal,
         node_state,
         store,
+        slow_disks,
         map,
         move_feed,
         http,

@@ -32,6 +32,7 @@ pub mod mount_point;
 mod moves;
 mod process;
 mod restart;
+mod slow_disks;
 mod supervisor;
 
 use std::path::Path;
@@ -46,7 +47,7 @@ pub use migration::MigratingDirs;
 /// Runs a node until SIGINT or SIGTERM.
 ///
 /// The supervisor starts the daemon, the invalidator and the gate's holder by running this same
-/// program, and the daemon starts its probers and its notifier so. Those processes must also call this function. In the
+/// program, and the daemon starts its probers, its notifier and its slow disks' processes so. Those processes must also call this function. In the
 /// daemon it does not return.
 pub fn run(config: &Path) -> Result<(), Error> {
     if let Ok(order) = std::env::var(emberfs_fuse::PROBER_VARIABLE) {
@@ -57,6 +58,9 @@ pub fn run(config: &Path) -> Result<(), Error> {
     }
     if let Ok(pids) = std::env::var(emberfs_fuse::HOLDER_VARIABLE) {
         return Ok(emberfs_fuse::run_holder(&pids)?);
+    }
+    if std::env::var_os(emberfs_shelf::SERVER_VARIABLE).is_some() {
+        return Ok(emberfs_shelf::serve()?);
     }
     match daemon::supervisor() {
         Some(supervisor) => daemon::main(config, supervisor),

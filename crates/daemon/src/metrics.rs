@@ -7,6 +7,7 @@ use std::fmt;
 
 use emberfs_admin::activity::Histogram;
 use emberfs_admin::backup::VolumeBackup;
+use emberfs_admin::disks::SlowDisk;
 use emberfs_admin::{PeerStatus, Status};
 use emberfs_replication::{ReplicaStatus, RoleName, VolumeStatus};
 use emberfs_types::VolumeSpace;
@@ -105,6 +106,15 @@ const REPLICA: &[Family<ReplicaStatus>] = &[
 ];
 
 #[rustfmt::skip]
+const SLOW_DISK: &[Family<SlowDisk>] = &[
+    ("cold_disk_up", "Whether a slow disk can be read.", |it| it.works().into()),
+    ("cold_disk_size_bytes", "The size of a slow disk.", |it| it.space.total as f64),
+    ("cold_disk_available_bytes", "What may still be written to a slow disk.", |it| if it.is_active() { it.space.free as f64 } else { 0.0 }),
+    ("cold_disk_content_bytes", "File contents on a slow disk.", |it| it.content_bytes as f64),
+    ("cold_disk_garbage_bytes", "Space on a slow disk that awaits cleaning.", |it| it.garbage_bytes as f64),
+];
+
+#[rustfmt::skip]
 const PEER: &[Family<PeerStatus>] = &[
     ("peer_connected", "Whether a connection to a peer stands.", |it| it.connected.into()),
     ("peer_sent_bytes_total", "Messages sent to a peer.", |it| it.sent_bytes as f64),
@@ -164,6 +174,8 @@ impl Collector for Metrics {
         encode(&mut page, BACKUP, &backups)?;
         let schedules = backups.into_iter().map(|(labels, _)| (labels, &status.backup));
         encode(&mut page, BACKUP_SCHEDULE, &schedules.collect::<Vec<_>>())?;
+        let disks = status.slow_disks.disks.iter().map(|it| (vec![("disk", it.name())], it));
+        encode(&mut page, SLOW_DISK, &disks.collect::<Vec<_>>())?;
         let peers = status.peers.iter().map(|it| (vec![("peer", it.node.to_string())], it));
         encode(&mut page, PEER, &peers.collect::<Vec<_>>())
     }

@@ -36,6 +36,7 @@ use crate::backup::Backups;
 use crate::daemon::{self, MAP_CACHE_VARIABLE};
 use crate::moves::MoveFeed;
 use crate::process::StopSignals;
+use crate::slow_disks::SlowDisks;
 use admin::Lookups;
 use fleet::Members;
 use helpers::{Resolver, Responder};
@@ -100,6 +101,7 @@ pub struct Coordinator {
     scrubs: Scrubs,
     volumes: Volumes,
     backups: Backups,
+    slow_disks: SlowDisks,
     stop_order: Option<StopOrder>,
     stopping: Option<Stopping>,
 }
@@ -109,8 +111,8 @@ impl Coordinator {
         about: About,
         common: &Arc<Common>,
         inbox: Inbox<Notice>,
-        map: emberfs_map::Service,
-        move_feed: MoveFeed,
+        (map, move_feed): (emberfs_map::Service, MoveFeed),
+        slow_disks: SlowDisks,
         signals: StopSignals,
         tls: Option<Tls>,
     ) -> Result<Self, Error> {
@@ -137,6 +139,7 @@ impl Coordinator {
             scrubs: Scrubs::default(),
             volumes: Volumes::default(),
             backups: Backups::start(&about.config, common.store.snapshots())?,
+            slow_disks,
             stop_order: None,
             stopping: None,
             about,
@@ -185,6 +188,7 @@ impl Coordinator {
                 self.ask_for_version();
                 self.ask_for_map_checks();
                 self.announce_revocations(now);
+                self.slow_disks.update();
                 self.plan(now);
                 self.finish_junctions(now);
             }
