@@ -151,3 +151,32 @@ fn a_drained_disk_is_not_missed_and_the_last_one_cannot_be_drained() {
     assert_sound(&cluster, 2);
     assert_eq!(disks(&cluster, 2).len(), 2);
 }
+
+#[test]
+fn a_dead_disks_copy_is_rebuilt_on_another_node_from_whole_packs() {
+    let cluster = cluster_with_old_mail(4);
+    for node in [1, 2] {
+        let file = cluster.node_dir(node).join("config.toml");
+        fs::write(&file, format!("repair_after_s = 2\n{}", fs::read_to_string(&file).unwrap()))
+            .unwrap();
+        cluster.reload(node).unwrap();
+        cluster.wait_until_healthy().unwrap();
+    }
+    let dir = home(&cluster, 3);
+    fault(&cluster, "kill", 3, &dir);
+    let has_left = || status(&cluster, 3).engine.replication.volumes.is_empty().then_some(());
+    wait_for("the copy to be replaced", has_left).unwrap();
+    assert!(has_all_mail(&cluster, 4));
+    let packs = |dir: &Path| {
+        let mut names: Vec<_> =
+            fs::read_dir(dir.join("0")).unwrap().flatten().map(|it| it.file_name()).collect();
+        names.sort();
+        names
+    };
+    let seeded = packs(&home(&cluster, 4));
+    assert!([1, 2].iter().any(|&source| packs(&home(&cluster, source)) == seeded));
+
+    fault(&cluster, "start", 3, &dir);
+    assert_sound(&cluster, 4);
+    wait_for("the old copy to be erased", || packs(&dir).is_empty().then_some(())).unwrap();
+}
