@@ -70,6 +70,11 @@ pub struct Config {
     /// the operator knows the disks. Add them with `emberfs disk add` (`journal/slow-disks.md`).
     #[serde(default)]
     pub cold_dirs: Vec<PathBuf>,
+    /// Contents also age once `data_dir` has this many MiB of them.
+    ///
+    /// It leaves room on a disk that other programs share, and lets a test age all the time. It gains no
+    /// speed, and is off because mail is read faster from the main disk (`journal/slow-disks.md`).
+    pub hot_mb: Option<u32>,
     /// The journal. On tmpfs it stands in for persistent memory, and a reboot is a lost copy.
     ///
     /// On tmpfs, write + fsync through the mount had a median of 160 to 173 µs, against 455 to 507
@@ -312,6 +317,7 @@ impl Config {
             mount,
             data_dir,
             cold_dirs: Vec::new(),
+            hot_mb: None,
             log_dir: None,
             runtime_dir: None,
             pid_file: None,

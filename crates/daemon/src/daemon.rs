@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use std::hash::{BuildHasher, RandomState};
 use std::os::fd::{AsFd, OwnedFd};
 use std::path::Path;
+use std::sync::Arc;
 use std::{env, fs, io, panic};
 
 use emberfs_admin::certificate::load_tls;
@@ -15,6 +16,7 @@ use emberfs_engine::{Engine, NodeState, Recovered};
 use emberfs_fuse::{DeviceError, Features, InvalidatorLink, Session};
 use emberfs_journal::{FileJournal, MappedRecoveryTable};
 use emberfs_shm::now;
+use emberfs_store::Shelf;
 use emberfs_types::planted::{self, Bug};
 use emberfs_types::{Incarnation, Instant, ShardId, StoredCopy, VolumeId};
 use rustix::process::{Pid, Signal, getppid, set_parent_process_death_signal};
@@ -185,9 +187,11 @@ fn open(
     memory.lacks_journal = absence.is_some();
     let wake = mailboxes.map_waker();
     let map = emberfs_map::Service::start(config.open_map()?, config.node, memory, wake)?;
+    let shelves =
+        if stand_in.is_none() { slow_disks::first_shelves(&drives, started) } else { Vec::new() };
     let (area, store, stored) =
-        stand_in.map_or_else(|| open_store(config, || mailboxes.store_waker()), Ok)?;
-    let slow_disks = slow_disks::SlowDisks::new(config, drives, &store, started);
+        stand_in.map_or_else(|| open_store(config, &shelves, || mailboxes.store_waker()), Ok)?;
+    let slow_disks = slow_disks::SlowDisks::new(config, drives, &store, shelves);
 
     if !config.trusts_clock() {
         info!("the clock may stop in a pause, so a replica confirms calls: see `emberfs doctor`");
@@ -246,7 +250,11 @@ fn open(
 /// An open shared area, and the copies that it holds.
 pub type Store = (emberfs_rocks::Reader, emberfs_rocks::Service, BTreeMap<VolumeId, StoredCopy>);
 
-pub fn open_store<W>(config: &Config, waker: impl Fn() -> W) -> Result<Store, Error>
+pub fn open_store<W>(
+    config: &Config,
+    shelves: &[Arc<dyn Shelf>],
+    waker: impl Fn() -> W,
+) -> Result<Store, Error>
 where
     W: Fn() + Send + Sync + 'static,
 {
@@ -255,6 +263,8 @@ where
         let settings = emberfs_rocks::Config {
             cache_bytes: config.cache_bytes() - config.cache_bytes() / ENGINE_CACHE_SHARE,
             log_bytes: config.journal_bytes(),
+            shelves: shelves.into(),
+            hot_bytes: config.hot_mb.map_or(u64::MAX, |mb| u64::from(mb) << 20),
             ..emberfs_rocks::Config::default()
         };
         emberfs_rocks::Service::start(&dir, settings, waker())

@@ -40,6 +40,12 @@ pub fn spin_up(config: &Config, totals: &Arc<NodeTotals>) -> io::Result<Drives> 
     drives.set_dirs(&config.cold_dirs).map(|()| drives)
 }
 
+/// The disks with which to open the shared area of a daemon that `started` then.
+pub fn first_shelves(drives: &Drives, started: Instant) -> Vec<Arc<dyn Shelf>> {
+    drives.wait_for_labels((started + LABEL_WAIT) - now());
+    drives.shelves()
+}
+
 pub struct SlowDisks {
     drives: Drives,
     cold: Cold,
@@ -52,13 +58,17 @@ pub struct SlowDisks {
 }
 
 impl SlowDisks {
-    pub fn new(config: &Config, drives: Drives, store: &Service, started: Instant) -> Self {
-        drives.wait_for_labels((started + LABEL_WAIT) - now());
+    pub fn new(
+        config: &Config,
+        drives: Drives,
+        store: &Service,
+        attached: Vec<Arc<dyn Shelf>>,
+    ) -> Self {
         let marks = config.data_dir.join(REFILLING);
         let names = fs::read_dir(&marks).into_iter().flatten().flatten();
         let ids = names.filter_map(|it| u64::from_str_radix(it.file_name().to_str()?, 16).ok());
         let (cold, refilling) = (store.cold(), ids.map(ShelfId).collect());
-        let (attached, running, error) = Default::default();
+        let (running, error) = Default::default();
         let mut this = Self { drives, cold, attached, refilling, marks, running, error };
         this.update();
         this

@@ -65,6 +65,9 @@ struct Options {
     /// Give each node this many slow disks, which are directories in DIR/node/K/cold [default: none]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..=64))]
     slow_disks: Option<u32>,
+    /// Move contents to the slow disks whenever a node's main disk has this many MiB of them
+    #[arg(long, value_name = "MB")]
+    hot_mb: Option<u32>,
     /// Make each seek on a slow disk take this many milliseconds [default: 0]
     #[arg(long, value_name = "MS", value_parser = clap::value_parser!(u64).range(..=1000))]
     seek_ms: Option<u64>,

@@ -12,6 +12,7 @@ use super::Options;
 
 /// Makes the disks that the node in `home` lacks, and ends the failures of an earlier run.
 pub fn prepare(home: &Path, config: &mut Config, options: &Options) -> Result<()> {
+    config.hot_mb = options.hot_mb.or(config.hot_mb);
     for dir in (1..=options.slow_disks.unwrap_or(0)).map(|it| PathBuf::from(format!("cold/{it}"))) {
         if !home.join(&dir).exists() {
             files::make_dir(&home.join(&dir))?;

@@ -14,7 +14,8 @@ const MESSAGE_BYTES: usize = 100_000;
 /// The disks are in memory, where no other test can make a sync take seconds.
 fn cluster_with_old_mail(nodes: u32) -> Cluster {
     let cluster = small_cluster().nodes(nodes).under("/dev/shm");
-    let cluster = cluster.options(["--slow-disks=2", "--seek-ms=2"]).start().unwrap();
+    let cluster =
+        cluster.options(["--slow-disks=2", "--seek-ms=2", "--repair-after=5"]).start().unwrap();
     for number in 0..MESSAGES {
         let path = cluster.mount(1).join(name(number));
         fs::create_dir_all(path.parent().unwrap()).unwrap();
@@ -111,6 +112,8 @@ fn a_replaced_disk_is_refilled_from_the_only_other_disk_that_works() {
     let cluster = cluster_with_old_mail(3);
     let [dead, other] = [2, 3].map(|node| home(&cluster, node));
     fault(&cluster, "kill", 3, &other);
+    // A checkpoint, without which the mail would be back on the main disk after a crash.
+    cluster.reload(2).unwrap();
     cluster.kill(2).unwrap();
     fs::remove_dir_all(&dead).unwrap();
     fs::create_dir(&dead).unwrap();
@@ -155,13 +158,6 @@ fn a_drained_disk_is_not_missed_and_the_last_one_cannot_be_drained() {
 #[test]
 fn a_dead_disks_copy_is_rebuilt_on_another_node_from_whole_packs() {
     let cluster = cluster_with_old_mail(4);
-    for node in [1, 2] {
-        let file = cluster.node_dir(node).join("config.toml");
-        fs::write(&file, format!("repair_after_s = 2\n{}", fs::read_to_string(&file).unwrap()))
-            .unwrap();
-        cluster.reload(node).unwrap();
-        cluster.wait_until_healthy().unwrap();
-    }
     let dir = home(&cluster, 3);
     fault(&cluster, "kill", 3, &dir);
     let has_left = || status(&cluster, 3).engine.replication.volumes.is_empty().then_some(());
