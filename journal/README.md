@@ -73,6 +73,7 @@ One page for each decision: the problem, what was tried with its numbers, and wh
 - [The shared area: where the contents of files live](shared-area.md)
 - [Cleaning segments](cleaning.md)
 - [Packs: old contents on slow disks](packs.md)
+- [Slow disks: failing alone, and rebuilding from whole packs](slow-disks.md)
 - [Upgrades: the version travels with the data](upgrades.md)
 - [The worst second of a long run](stalls.md)
 - [Figures for takeover, rejoin and a hot file](takeover-figures.md)
