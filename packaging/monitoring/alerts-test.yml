@@ -108,21 +108,21 @@ tests:
             exp_annotations:
               summary: "Programs on a keep falling back to the mount (channels)."
               action: "Run `emberfs status` there, which says why and what to do."
-  - name: a dead slow disk is named, and one full one among others wakes nobody
+  - name: slow disks fail and fill up, but a node without any wakes nobody
     interval: 1m
     input_series:
-      - {series: 'emberfs_cold_disk_up{instance="a", disk="/1"}', values: 1 0x20}
-      - {series: 'emberfs_cold_disk_size_bytes{instance="a", disk="/1"}', values: 100x60}
-      - {series: 'emberfs_cold_disk_size_bytes{instance="a", disk="/2"}', values: 100x60}
-      - {series: 'emberfs_cold_disk_available_bytes{instance="a", disk="/1"}', values: 0x60}
-      - {series: 'emberfs_cold_disk_available_bytes{instance="a", disk="/2"}', values: 50x20 10x40}
+      - {series: 'emberfs_cold_disks_down{instance="a"}', values: 0 1x20}
+      - {series: 'emberfs_cold_size_bytes{instance="a"}', values: 100x60}
+      - {series: 'emberfs_cold_size_bytes{instance="b"}', values: 0x60}
+      - {series: 'emberfs_cold_available_bytes{instance="a"}', values: 50x20 5x40}
+      - {series: 'emberfs_cold_available_bytes{instance="b"}', values: 0x60}
     alert_rule_test:
       - alertname: EmberfsColdDiskDown
         eval_time: 3m
         exp_alerts:
-          - exp_labels: {severity: warning, instance: a, disk: /1}
+          - exp_labels: {severity: warning, instance: a}
             exp_annotations:
-              summary: "The slow disk /1 of a is dead, hung or not mounted."
+              summary: "A slow disk of a is dead, hung or not mounted."
               action: "Runbook: A failed slow disk."
       - {alertname: EmberfsColdDisksFilling, eval_time: 20m}
       - alertname: EmberfsColdDisksFilling

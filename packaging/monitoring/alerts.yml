@@ -80,14 +80,14 @@ groups:
           summary: "The disk of {{ $labels.instance }} has hung, is very slow, or has given back damaged data."
           action: "Damage is repaired from a peer. Check the disk, and drain the node if it is failing."
       - alert: EmberfsColdDiskDown
-        expr: emberfs_cold_disk_up == 0
+        expr: emberfs_cold_disks_down > 0
         for: 1m
         labels: {severity: warning}
         annotations:
-          summary: "The slow disk {{ $labels.disk }} of {{ $labels.instance }} is dead, hung or not mounted."
+          summary: "A slow disk of {{ $labels.instance }} is dead, hung or not mounted."
           action: "Runbook: A failed slow disk."
       - alert: EmberfsColdDisksFilling
-        expr: sum without (disk) (emberfs_cold_disk_available_bytes) / sum without (disk) (emberfs_cold_disk_size_bytes) < 0.1
+        expr: emberfs_cold_available_bytes / emberfs_cold_size_bytes < 0.1
         for: 15m
         labels: {severity: warning}
         annotations:
