@@ -4,9 +4,9 @@
 //! A seeded export first sends its snapshot's packs, in pieces. The importer writes them to a slow disk and
 //! *holds* them. The export then goes on as usual, but sends only the row of each extent in those packs.
 //!
-//! Both ends check a pack's hash. The extents of a pack that fails it at the source are sent as bytes, like
-//! those of any pack that cannot be seeded, so damage travels only as what it is. A row that names a pack
-//! which is not held, whole and reachable fails its import.
+//! Both ends check a pack's hash, the importer by reading it back. The extents of a pack that fails at the
+//! source are sent as bytes, like those of any pack that cannot be seeded, so damage arrives marked as such.
+//! A row that names a pack which is not held, whole and reachable fails its import.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -18,8 +18,8 @@ use crate::chunk::Body;
 use crate::extent::Extent;
 use crate::stage::Stored;
 use crate::{
-    Batch, Fault, Medium, Pack, PackHash, PackId, PackWriter, RepackError, ShelfError, ShelfId,
-    TRANSFER_MAX, Tiered, View, Writer, key,
+    Batch, Fault, Medium, Pack, PackHash, PackId, PackWriter, Priority, RepackError, Shelf,
+    ShelfError, ShelfId, TRANSFER_MAX, Tiered, View, Writer, key,
 };
 
 /// What a chunk of a seeded export has besides.
@@ -137,9 +137,8 @@ pub struct Seedbed(Option<Draft>);
 struct Draft {
     pack: Pack,
     file: Box<dyn PackWriter>,
-    /// How many bytes have arrived, their hash, and those that have yet to be written.
+    /// How many bytes have arrived, and those that have yet to be written.
     len: u64,
-    hash: PackHash,
     unwritten: Vec<u8>,
 }
 
@@ -174,8 +173,7 @@ impl Seedbed {
             medium.make_durable()?;
             let disk = packs.shelf(pack.shelf)?;
             disk.remove(pack.name)?;
-            let (len, hash, unwritten) = Default::default();
-            Draft { pack, file: disk.create(pack.name)?, len, hash, unwritten }
+            Draft { pack, file: disk.create(pack.name)?, len: 0, unwritten: Vec::new() }
         } else {
             draft
                 .filter(|it| (it.pack.name, it.len) == (pack.name, offset))
@@ -185,11 +183,10 @@ impl Seedbed {
         if draft.len < pack.len {
             self.0 = Some(draft);
             return Ok(());
-        } else if (draft.len, Some(draft.hash.value())) != (draft.pack.len, draft.pack.hash) {
-            return Err(ShelfError::Damaged.into());
         }
         draft.file.append(&draft.unwritten)?;
         draft.file.finish()?;
+        read_back(&*packs.shelf(draft.pack.shelf)?, &draft.pack)?;
         hold(draft.pack)
     }
 }
@@ -203,10 +200,20 @@ impl Draft {
             }
             self.unwritten.extend_from_slice(part);
         }
-        self.hash.update(bytes);
         self.len += bytes.len() as u64;
         Ok(())
     }
+}
+
+/// The copy that this one replaces will be erased on the strength of the pack.
+fn read_back(disk: &dyn Shelf, pack: &Pack) -> Result<(), ShelfError> {
+    let (mut hash, mut bytes) = (PackHash::default(), Vec::new());
+    for offset in (0..pack.len).step_by(TRANSFER_MAX) {
+        bytes.resize(TRANSFER_MAX.min((pack.len - offset) as usize), 0);
+        disk.read(pack.name, offset, &mut bytes, Priority::Background)?;
+        hash.update(&bytes);
+    }
+    (pack.hash == Some(hash.value())).then_some(()).ok_or(ShelfError::Damaged)
 }
 
 /// Keeps a copy on one disk, which has room for all of it, and gives concurrent seeds different disks.
@@ -216,7 +223,7 @@ fn choose<M: Medium>(
     pack: &Pack,
     later: u64,
 ) -> Result<ShelfId, ShelfError> {
-    let held = medium.packs().all().into_iter().filter(|it| it.is_held);
+    let held = medium.packs().matching(|it| it.is_held).into_iter();
     let seeds: BTreeSet<_> = held.map(|it| (it.shelf, it.name.volume)).collect();
     let rank = |&id: &ShelfId| {
         let spare = medium.packs().shelf(id).ok()?.space().free.checked_sub(pack.len)?;
@@ -231,14 +238,12 @@ impl<M: Medium> Writer<Tiered<M>> {
     pub fn known_packs(&self) -> BTreeMap<VolumeId, Vec<u64>> {
         let (packs, stored) = (self.medium().packs(), self.stored());
         let mut known = BTreeMap::<_, Vec<_>>::new();
-        for pack in packs.all() {
+        let is_new = |volume| stored.get(&volume).is_none_or(|it| it.digested.index == Index(0));
+        for pack in packs.matching(|it| is_new(it.name.volume)) {
             let crate::PackName { volume, id } = pack.name;
-            if stored.get(&volume).is_none_or(|it| it.digested.index == Index(0)) {
-                let whole =
-                    fingerprint(&pack).filter(|_| pack.is_held && packs.is_open_to_extents(id));
-                let in_the_way = (!pack.is_held || pack.live > 0).then_some(id.bits());
-                known.entry(volume).or_default().extend(whole.or(in_the_way));
-            }
+            let whole = fingerprint(&pack).filter(|_| pack.is_held && packs.is_open_to_extents(id));
+            let in_the_way = (!pack.is_held || pack.live > 0).then_some(id.bits());
+            known.entry(volume).or_default().extend(whole.or(in_the_way));
         }
         known
     }
@@ -250,7 +255,7 @@ impl<M: Medium> Writer<Tiered<M>> {
         is_abandoned: impl Fn(VolumeId) -> bool,
     ) -> Result<BTreeSet<VolumeId>, Fault> {
         let (stored, mut holding) = (self.stored(), BTreeSet::new());
-        for pack in self.medium().packs().all().into_iter().filter(|pack| pack.is_held) {
+        for pack in self.medium().packs().matching(|pack| pack.is_held) {
             let copy = stored.get(&pack.name.volume).copied().unwrap_or_default();
             if copy.digested.index > Index(0)
                 || copy.staged.is_none() && is_abandoned(pack.name.volume)

@@ -187,6 +187,15 @@ fn no_row_names_a_pack_that_could_not_be_written() {
 }
 
 #[test]
+fn a_pack_that_the_importers_disk_garbles_is_not_used() {
+    let (mut source, mut importer) = (Node::aged(&folder_of(300).0), Node::new());
+    let (chunks, mut bed) = (chunks(&mut source, &mut importer), Seedbed::default());
+    assert!(chunks[..50].iter().all(|chunk| import(&mut importer, &mut bed, chunk)));
+    importer.disks.iter().for_each(|disk| disk.flip(source.packs()[0].name, 7));
+    assert!(!chunks[50..].iter().all(|chunk| import(&mut importer, &mut bed, chunk)));
+}
+
+#[test]
 fn a_source_that_loses_its_disk_ends_the_seed_and_the_importer_gets_its_room_back() {
     let (mut source, mut importer) = (Node::aged(&folder_of(300).0), Node::new());
     begin(&mut source, &mut importer);
