@@ -42,10 +42,30 @@ One case is left. If a site is lost, and the only sound copy is so far behind th
 The first design sent packs over a connection of their own before the replacement began, and paused the source's lap. We send them as the first chunks of the ordinary export. Its snapshot keeps them, so
 no pause is needed, and flow control, resending, pacing and the progress in `status` all apply as they are. The price is that the bytes pass through an engine thread, and that the snapshot lives for hours.
 
-A seeded pack is not read back, which would halve the disk's rate. Both ends check its hash, two other copies exist, and the lap reads it within 28 days.
+We first checked only the hash of the bytes that arrived, to spare the disk. But the old copy is erased on the strength of the new one, so a seeded pack is now read back like any other.
+
+Packs that have arrived are kept for two hours, across restarts. That helps only if the next import has the same source, since each copy writes packs of its own. So a change of primary starts a seed afresh.
 
 Rebuilding all copies at once made cancelling necessary. Otherwise a server that was away for eleven minutes would have had all of its 100 TB moved.
 
 ## Results
 
-RESULTS
+These are single runs of the quick build, with four nodes on tmpfs and on eight cores of a busy machine. The time is from `node drain` until it returns. The seeds were not yet read back.
+
+| the copy | MB/s |
+| --- | --- |
+| 1 GB in files of 4 MB, without slow disks | 771 |
+| 2 GB in files of 133 KB, without slow disks | 234; 720 |
+| the same in packs, with seeks of 10 ms, seeded | 304; 362 |
+| 0.7 GB of those, file by file, for 20 s | 11 |
+
+We do not know why one run gave 234.
+
+Beside 1,667 deliveries a second on the same nodes, the pacer stayed near its floor:
+
+| the copy | MB/s | mail's p99 in ms: before, during, after |
+| --- | --- | --- |
+| without slow disks | 77 | 2.7, 2.2, 1.4 |
+| seeded | 34 | 1.4, 3.2, 1.0 |
+
+So mail's p99 was not held within 1.2 times its usual, and that usual varied by more than this. The disks' processes have since been given a lower priority.
