@@ -24,10 +24,11 @@ use rustix::io::Errno as Raw;
 use rustix::net::{AddressFamily, SendFlags, SocketAddrUnix, SocketFlags, SocketType};
 use rustix::net::{connect, send, socket_with};
 use rustix::process::{Signal, geteuid, kill_process};
-use rustix::thread::{NanosleepRelativeResult, nanosleep};
+use rustix::thread::nanosleep;
 
 use crate::Served;
 use crate::cache::ProcessCache;
+use crate::crowd::HISTORY;
 use crate::hidden::{Hidden, LOCK_OWNERS, SOCKETS};
 use crate::mounts::{MOUNTS_MAX, MountId};
 use crate::process::Process;
@@ -37,6 +38,8 @@ use crate::sys;
 const NODE_TIMEOUT: Duration = WAIT_MAX;
 /// How often a sleeping waiter makes sure that its node is still there.
 const CHECK_EVERY: Duration = Duration::from_millis(50);
+/// The same for a poll in a crowd. After a stall, the checks of thousands would take the node's cores.
+const CHECK_IN_CROWD_EVERY: Duration = NODE_TIMEOUT.checked_div(5).expect("it is not zero");
 /// How often a wait for a lock looks for signals.
 const SIGNALS_EVERY: Duration = Duration::from_millis(20);
 /// A waiter never yields its core, because it might not get it back for milliseconds, whereas a sleeper
@@ -184,6 +187,16 @@ impl Process {
         act(guard.as_ref().filter(|it| it.key == key && is_trusted(it.owner))?)
     }
 
+    /// Looks at the connection that the process has, even if that is closed.
+    pub fn with_old_connection<T>(
+        &self,
+        key: ChannelKey,
+        look: impl FnOnce(&Connection) -> Option<T>,
+    ) -> Option<T> {
+        let guard = self.channels[key.index()].connection.try_read().ok()?;
+        look(guard.as_ref().filter(|it| it.key == key)?)
+    }
+
     /// Makes one of the program's calls over a connection, and counts it.
     pub fn serve<T>(
         &self,
@@ -272,6 +285,7 @@ impl Connection {
             None
         };
         let cache = ProcessCache::new()?;
+        HISTORY.forget();
         Some(Self {
             sender: Sender::map(log.as_fd()).ok()?,
             control,
@@ -359,12 +373,8 @@ impl Connection {
         {
             return None;
         }
-        let step = Timespec::try_from(CHECK_EVERY).ok()?;
         for _ in 0..NODE_TIMEOUT.as_millis() / CHECK_EVERY.as_millis() {
-            let mut left = step;
-            while let NanosleepRelativeResult::Interrupted(rest) = nanosleep(&left) {
-                left = rest;
-            }
+            sys::sleep(CHECK_EVERY);
             self.is_frozen().then_some(())?;
         }
         let waiter = Retry::Briefly.publish(|| self.sender.unpublished())?;
@@ -385,6 +395,7 @@ impl Connection {
             matches!(request, Request::File { call: FileCall::Sync | FileCall::SyncAndRenew, .. });
         let was_slow = &self.was_slow[if waits_for_lock { 2 } else { usize::from(is_sync) }];
         let began = now();
+        HISTORY.note(request, began);
         let polled = if was_slow.load(Relaxed) { None } else { self.poll(waiter, began) };
         polled.unwrap_or_else(|| {
             let outcome = if waits_for_lock {
@@ -505,8 +516,9 @@ impl Connection {
     fn sleep(&self, waiter: &Waiter, request: &Request) -> Outcome {
         // The timeout counts checks, not clock time, so that it excludes any time that this process
         // spends frozen.
-        let (mut heartbeat, mut stalled_for, mut check_at) =
-            (None, Duration::ZERO, now() + CHECK_EVERY);
+        let gives_way = HISTORY.is_poller() && request.is_poll() && self.is_in_crowd();
+        let step = if gives_way { CHECK_IN_CROWD_EVERY } else { CHECK_EVERY };
+        let (mut heartbeat, mut stalled_for, mut check_at) = (None, Duration::ZERO, now() + step);
         loop {
             waiter.sleep(check_at - now());
             if let Some(outcome) = waiter.outcome() {
@@ -515,7 +527,7 @@ impl Connection {
             if now() < check_at {
                 continue;
             }
-            check_at = now() + CHECK_EVERY;
+            check_at = now() + step;
             if !self.wake_node() {
                 let in_doubt = waiter.was_taken() && request.mutates();
                 let verdict =
@@ -523,7 +535,7 @@ impl Connection {
                 return waiter.outcome().unwrap_or(verdict);
             }
             let last = heartbeat.replace(self.control.heartbeat());
-            stalled_for = if last == heartbeat { stalled_for + CHECK_EVERY } else { CHECK_EVERY };
+            stalled_for = if last == heartbeat { stalled_for + step } else { step };
             if stalled_for >= NODE_TIMEOUT {
                 self.frozen_at.store(heartbeat.unwrap_or_default().0, Relaxed);
                 return self.give_up(waiter, request);

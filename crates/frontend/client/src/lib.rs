@@ -26,6 +26,7 @@
 
 mod cache;
 mod connection;
+mod crowd;
 mod descriptors;
 mod directory;
 mod file;

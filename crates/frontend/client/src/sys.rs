@@ -243,3 +243,12 @@ impl Drop for PrivateMemory {
         let _ = unsafe { munmap(memory.as_mut_ptr().cast(), memory.len()) };
     }
 }
+
+/// Sleeps for the whole of a pause, whatever signals are handled meanwhile.
+pub fn sleep(pause: std::time::Duration) {
+    use rustix::thread::{NanosleepRelativeResult, nanosleep};
+    let mut left = pause.try_into().expect("a pause is short");
+    while let NanosleepRelativeResult::Interrupted(rest) = nanosleep(&left) {
+        left = rest;
+    }
+}
