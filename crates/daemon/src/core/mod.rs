@@ -185,6 +185,7 @@ impl Core {
         // Otherwise the flusher polls on a processor of its own, or nothing polls, or it has no work.
         let shares_processor = config.polling == Polling::Auto && !parts.journal.is_volatile();
         let flusher = shares_processor.then(|| Flusher::new(parts.journal));
+        emberfs_shm_server::give_turns(&common.runtime_dir)?;
         Ok(Self { common, polling: config.polling, flusher, workers, coordinator })
     }
 

@@ -235,15 +235,16 @@ impl Process {
         if connection.take().is_some() || slot.retry_at.load(Relaxed) != 0 {
             // The device's number may have passed to another mount. The caller may have found this
             // one by its old path, so the present call must not go to the other mount's node.
-            let before = self.mounts.socket(key.mount, key.shard);
+            let before = self.mounts.socket(key.mount, key.shard.suffix());
             self.mounts.scan();
-            let after = self.mounts.socket(key.mount, key.shard);
+            let after = self.mounts.socket(key.mount, key.shard.suffix());
             if before.zip(after).is_some_and(|(old, new)| old.as_bytes() != new.as_bytes()) {
                 return None;
             }
         }
         key.socket().close();
-        let node = self.mounts.socket(key.mount, key.shard).zip(self.mounts.owner(key.mount));
+        let node =
+            self.mounts.socket(key.mount, key.shard.suffix()).zip(self.mounts.owner(key.mount));
         *connection =
             node.and_then(|(path, owner)| Connection::connect(key, path.as_bytes(), owner));
         if connection.is_none() {

@@ -2,25 +2,32 @@
 //!
 //! A restart of the daemon closes every channel. If a whole crowd then queued on the mount, or asked for
 //! new channels at once, mail would wait behind it for seconds. So the next poll of a process that has
-//! lately done nothing else waits for its *turn*, and the turns are spread evenly over a period that
-//! grows with the crowd (`journal/reload-in-a-crowd.md`). No other call waits, and no answer changes.
+//! lately done nothing else waits for its *turn*, which the new daemon gives to a few at a time
+//! (`journal/reload-in-a-crowd.md`). No other call waits, and no answer changes.
 
+use std::os::fd::AsFd;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
 
-use emberfs_shm::{Request, now};
+use emberfs_shm::{Request, TURNS_SUFFIX, now};
 use emberfs_types::{CALL_DEADLINE, Instant};
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::io::{Errno, retry_on_intr};
+use rustix::net::{AddressFamily, RecvFlags, SocketAddrUnix, SocketFlags, SocketType};
+use rustix::net::{connect, recv, socket_with};
 
 use crate::connection::{ChannelKey, Connection};
+use crate::hidden::TURN;
 use crate::process::Process;
 use crate::sys;
 
 /// Fewer channels than this are no crowd.
 const CROWD_MIN: u32 = 512;
-/// The time between two processes' turns, and the longest that it takes until all have had one.
-const TURN: Duration = Duration::from_micros(200);
-const PERIOD_MAX: Duration = Duration::from_secs(2);
+/// The pause before asking for a turn again, while there is no daemon or its queue is full.
+const RETRY_AFTER: Duration = Duration::from_secs(1);
+/// How long to wait for a daemon that runs. Any user could keep its queue full.
+const QUEUED_MAX: Duration = Duration::from_secs(15);
 /// A process is a poller once its calls have been polls for this long.
 const POLLER_AFTER: Duration = Duration::from_millis(400);
 
@@ -58,39 +65,81 @@ impl History {
     }
 }
 
-/// The pauses before a channel's turns. It has one in each period, until a call would have timed out.
-fn turns(channel: u32, period: Duration) -> impl Iterator<Item = Duration> {
-    // Fibonacci hashing spreads a node's consecutive ids evenly.
-    let first = period * (channel.wrapping_mul(0x9e37_79b9) >> 16) / (1 << 16);
-    let further = CALL_DEADLINE.saturating_sub(first).as_micros() / period.as_micros();
-    [first].into_iter().chain((0..further).map(move |_| period))
-}
-
 impl Connection {
     pub fn is_in_crowd(&self) -> bool {
         self.control.channels() >= CROWD_MIN
     }
+}
 
-    /// The turns of this channel, if a crowd has just lost its daemon.
-    fn turns(&self) -> Option<impl Iterator<Item = Duration> + use<>> {
-        let control = &self.control;
-        ((control.is_stopping() || control.is_dead()) && self.is_in_crowd()).then_some(())?;
-        let period = (TURN * control.channels()).min(PERIOD_MAX);
-        (now() - control.heartbeat() < PERIOD_MAX).then(|| turns(self.channel, period))
+/// The process's place in the queue, and then its turn. Dropping it lets the next process go.
+pub struct Turn(());
+
+impl Drop for Turn {
+    fn drop(&mut self) {
+        TURN.close();
+    }
+}
+
+impl Turn {
+    /// Fails with `EAGAIN` if the queue is full.
+    fn wait(address: &SocketAddrUnix, until: Instant) -> Result<Self, Errno> {
+        let blocked = sys::BlockedSignals::new();
+        let flags = SocketFlags::CLOEXEC | SocketFlags::NONBLOCK;
+        let socket = socket_with(AddressFamily::UNIX, SocketType::STREAM, flags, None)?;
+        let turn = TURN.keep({ socket }.as_fd()).map(Self).ok_or(Errno::MFILE)?;
+        TURN.with(|socket| connect(socket, address)).ok_or(Errno::BADF)??;
+        drop(blocked);
+        let socket = sys::borrow(TURN.number().ok_or(Errno::BADF)?);
+        let left = || Timespec::try_from(until - now()).unwrap_or_default();
+        retry_on_intr(|| poll(&mut [PollFd::new(&socket, PollFlags::IN)], Some(&left())))?;
+        // This fails if the socket was that of a daemon which has ended since.
+        TURN.with(|socket| recv(socket, &mut [0], RecvFlags::DONTWAIT)).ok_or(Errno::BADF)??;
+        Ok(turn)
     }
 }
 
 impl Process {
-    /// Comes before a poll. If the process must wait for its turn to reconnect, it does both.
-    pub fn give_way(&self, key: ChannelKey) {
-        if HISTORY.is_poller()
-            && let Some(mut turns) = self.with_old_connection(key, Connection::turns)
-        {
-            turns.any(|pause| {
-                sys::sleep(pause);
-                self.retry_now(key);
-                self.with_connection(key, |it| Some(!it.sender.is_closed())) == Some(true)
-            });
+    /// Comes before a poll. If that had to wait for its turn, the turn must last until its answer.
+    pub fn give_way(&self, key: ChannelKey) -> Option<Turn> {
+        let is_restarting = |it: &Connection| {
+            ((it.control.is_stopping() || it.control.is_dead()) && it.is_in_crowd()).then_some(())
+        };
+        HISTORY.is_poller().then(|| self.with_old_connection(key, is_restarting))??;
+        // Only one thread waits, since a process has one place in the queue.
+        HISTORY.is_poller.swap(false, Relaxed).then(|| self.reconnect_in_turn(key))?
+    }
+
+    #[cold]
+    #[inline(never)]
+    fn reconnect_in_turn(&self, key: ChannelKey) -> Option<Turn> {
+        let turn = self.wait_for_turn(key)?;
+        let is_connected = self.with_connection(key, |_| Some(())).is_some();
+        // The turn may have taken a descriptor that the channel needs.
+        self.retry_now(key);
+        is_connected.then_some(turn)
+    }
+
+    fn wait_for_turn(&self, key: ChannelKey) -> Option<Turn> {
+        let (_guard, began) = (sys::NoCancellation::new(), now());
+        let path = self.mounts.socket(key.mount, TURNS_SUFFIX)?;
+        let address = SocketAddrUnix::new(path.as_bytes()).ok()?;
+        loop {
+            let last_daemon = |it: &Connection| {
+                let control = &it.control;
+                (control.is_stopping() || control.is_dead())
+                    .then(|| (control.is_dead(), control.heartbeat()))
+            };
+            let (has_ended, last_ran) = self.with_old_connection(key, last_daemon)?;
+            let until = match has_ended.then(|| Turn::wait(&address, began + QUEUED_MAX)) {
+                Some(Ok(turn)) => return Some(turn),
+                Some(Err(Errno::AGAIN)) => began + QUEUED_MAX,
+                // By then the supervisor fails the calls on the mount, as it must fail this one (R11).
+                None | Some(Err(Errno::CONNREFUSED | Errno::CONNRESET | Errno::NOENT)) => {
+                    began.min(last_ran) + CALL_DEADLINE
+                }
+                Some(Err(_)) => return None,
+            };
+            (now() + RETRY_AFTER <= until).then(|| sys::sleep(RETRY_AFTER))?;
         }
     }
 }
@@ -118,18 +167,5 @@ mod tests {
         assert!(is_poller(&[(0, Sync), (1, Stat), (1000, Stat)]));
         assert!(!is_poller(&[(0, Sync), (60_000, Stat), (60_001, Stat)]));
         assert!(!is_poller(&[(0, Stat), (1000, Stat), (1001, Sync), (1002, Stat)]));
-    }
-
-    #[test]
-    fn the_turns_of_a_crowd_are_spread_evenly_and_end_before_a_call_times_out() {
-        for step in 1..=9 {
-            let mut by_tenth = [0; 20];
-            for channel in (0..10_000).map(|it: u32| (it * step).wrapping_sub(5000)) {
-                let pauses: Vec<_> = turns(channel, PERIOD_MAX).collect();
-                by_tenth[pauses[0].as_millis() as usize / 100] += 1;
-                assert!(pauses.len() >= 2 && pauses.iter().sum::<Duration>() <= CALL_DEADLINE);
-            }
-            assert!(by_tenth.iter().all(|it| (450..550).contains(it)), "{by_tenth:?}");
-        }
     }
 }

@@ -34,7 +34,7 @@ mod truncation;
 pub use control_page::{ControlPage, ControlView};
 pub use doorbell::{Bell, Doorbell, Ringer};
 pub use exec_cookie::ExecCookie;
-pub use handshake::{ChannelFiles, Handshake, SOCKET};
+pub use handshake::{ChannelFiles, Handshake, SOCKET, TURNS_SUFFIX};
 pub use intents::Intents;
 pub use layout::{Counter, Generation, LOG_BYTES, READ_MAX, SLOTS, Slot, WRITE_MAX};
 pub use leftover::Leftover;
