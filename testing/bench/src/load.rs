@@ -22,6 +22,9 @@ use crate::worker::{self, Job, Worker};
 
 /// From announcing the start until the start, so that every worker has received it.
 const START_DELAY: Duration = Duration::from_millis(100);
+const START_DELAY_EACH: Duration = Duration::from_micros(300);
+/// How many workers prepare themselves at once. Thousands would overload the machine.
+const STARTING_MAX: usize = 64;
 /// How long after the end a worker that is behind goes on. What is left then is reported as missed.
 const GRACE: Duration = Duration::from_secs(5);
 const REPORT_EVERY: Duration = Duration::from_millis(500);
@@ -192,16 +195,20 @@ pub struct Measured {
 
 /// Runs groups of workers at the same time, and sums each group up apart.
 pub fn measure<const N: usize>(groups: &[Vec<Job>; N], common: Common) -> Result<[Measured; N]> {
-    // Each worker takes two pipes.
+    // Each worker takes a socket.
     emberfs_host::raise_descriptor_limit()?;
-    let mut workers = Vec::new();
+    let (mut workers, mut ready) = (Vec::new(), 0);
     for (group, jobs) in groups.iter().enumerate() {
         for job in jobs {
             workers.push((group, Worker::spawn(job)?));
+            if workers.len() - ready == STARTING_MAX {
+                workers[ready].1.receive::<()>()?;
+                ready += 1;
+            }
         }
     }
-    workers.iter_mut().try_for_each(|(_, worker)| worker.receive::<()>())?;
-    let start = now() + START_DELAY;
+    workers[ready..].iter_mut().try_for_each(|(_, worker)| worker.receive::<()>())?;
+    let start = now() + START_DELAY + START_DELAY_EACH * workers.len() as u32;
     workers.iter_mut().try_for_each(|(_, worker)| worker.send(&start))?;
 
     let tallies = [(); N].map(|()| Mutex::new(vec![Tally::new(common)]));
