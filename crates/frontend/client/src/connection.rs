@@ -349,10 +349,10 @@ impl Connection {
         if self.is_frozen() && (self.sender.is_closed() || !request.mutates()) {
             return self.wait_for_thaw(request);
         }
-        let writes = self.cache.own_writes.count();
+        let before = self.before(request);
         let waiter = retry.publish(|| self.sender.ask(request, payload))?;
         let outcome = self.wait(&waiter, request);
-        self.cache.insert(&waiter, writes);
+        self.cache.insert(&waiter, before);
         Some(Reply { outcome, waiter })
     }
 
@@ -517,7 +517,7 @@ impl Connection {
     fn sleep(&self, waiter: &Waiter, request: &Request) -> Outcome {
         // The timeout counts checks, not clock time, so that it excludes any time that this process
         // spends frozen.
-        let gives_way = HISTORY.is_poller() && request.is_poll() && self.is_in_crowd();
+        let gives_way = request.is_poll() && self.polls_in_crowd();
         let step = if gives_way { CHECK_IN_CROWD_EVERY } else { CHECK_EVERY };
         let (mut heartbeat, mut stalled_for, mut check_at) = (None, Duration::ZERO, now() + step);
         loop {

@@ -54,7 +54,7 @@ impl History {
         }
     }
 
-    pub fn is_poller(&self) -> bool {
+    fn is_poller(&self) -> bool {
         self.is_poller.load(Relaxed)
     }
 
@@ -66,7 +66,11 @@ impl History {
 }
 
 impl Connection {
-    pub fn is_in_crowd(&self) -> bool {
+    pub fn polls_in_crowd(&self) -> bool {
+        HISTORY.is_poller() && self.is_in_crowd()
+    }
+
+    fn is_in_crowd(&self) -> bool {
         self.control.channels() >= CROWD_MIN
     }
 }

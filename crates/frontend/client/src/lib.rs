@@ -46,6 +46,7 @@ mod process;
 mod settings;
 mod shard_hints;
 mod streams;
+mod surroundings;
 mod syncing;
 mod sys;
 mod table;

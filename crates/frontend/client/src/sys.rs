@@ -252,3 +252,14 @@ pub fn sleep(pause: std::time::Duration) {
         left = rest;
     }
 }
+
+/// The calling thread's user and group, if its real, effective and saved ones are the same.
+pub fn sole_ids() -> Option<(u32, u32)> {
+    let sole = |read: unsafe extern "C" fn(*mut u32, *mut u32, *mut u32) -> i32| {
+        let (mut real, mut effective, mut saved) = (0, 1, 2);
+        // SAFETY: either call writes one integer through each pointer.
+        unsafe { read(&raw mut real, &raw mut effective, &raw mut saved) };
+        (real == effective && real == saved).then_some(real)
+    };
+    sole(libc::getresuid).zip(sole(libc::getresgid))
+}

@@ -49,6 +49,9 @@ use std::time::Duration;
 pub use emberfs_host::now;
 use rustix::time::{ClockId, clock_gettime};
 
+/// The longest that a change of credentials or mounts can go unnoticed, if it bypasses the C library (R16).
+pub const RECHECK_AFTER: Duration = Duration::from_millis(10);
+
 /// The processor time that the calling thread has used.
 pub fn thread_cpu_time() -> Duration {
     clock_gettime(ClockId::ThreadCPUTime).try_into().expect("time that was used is not negative")
