@@ -131,6 +131,12 @@ pub struct Config {
     /// if their mapped files never change (`journal/refusing-mappings.md`).
     #[serde(default)]
     pub mappings: bool,
+    /// Whether the mount can be bound with an id mapping. A change takes a restart.
+    ///
+    /// It gains no speed. It is off because the kernel then names no user in most requests, and the node
+    /// must read `/proc` for each. Turn it on for containers with a user namespace (`journal/containers.md`).
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub idmapped_mounts: bool,
     /// A setting of 0.2, which is refused unless it is false.
     ///
     /// It allowed shared mappings, which Cyrus needs, and no gain in speed was measured. It can
@@ -327,6 +333,7 @@ impl Config {
             rebuild_floor_mb: default_rebuild_floor_mb(),
             dirsync: false,
             mappings: false,
+            idmapped_mounts: false,
             clock_runs_through_pauses: None,
             confirm_within_ms: 0,
             shared_mappings: false,
