@@ -110,7 +110,8 @@ fn live(config: Result<Config, ConfigError>, path: &Path) -> Result<(), (Exit, E
     let _span = tracing::info_span!("daemon", node = config.node.0).entered();
     inherited(PROOF_VARIABLE).map_err(cannot_start)?;
     let since = restart::waiting_since(&config.runtime_dir());
-    start(&config, path, since).map_err(cannot_start)?.run(since).map_err(|error| match error {
+    let (core, since) = start(&config, path, since).map_err(cannot_start)?;
+    core.run(since).map_err(|error| match error {
         Error::Device(DeviceError::Unmounted) => (Exit::Unmounted, error),
         Error::StoreHasRoom | Error::CopiesAreBack => (Exit::StartAgain, error),
         Error::StoreDamaged => match emberfs_rocks::request_rebuild(&config.store_dir()) {
@@ -121,7 +122,8 @@ fn live(config: Result<Config, ConfigError>, path: &Path) -> Result<(), (Exit, E
     })
 }
 
-fn start(config: &Config, path: &Path, since: Instant) -> Result<Core, Error> {
+/// Also returns since when calls may have been waiting, which is later than `since` if none is.
+fn start(config: &Config, path: &Path, since: Instant) -> Result<(Core, Instant), Error> {
     if env::var_os(GATE_VARIABLE).is_none_or(|it| it != "1") {
         return Err(Error::MountLacksGate);
     }
@@ -139,12 +141,14 @@ fn start(config: &Config, path: &Path, since: Instant) -> Result<Core, Error> {
     }
     let mut session =
         Session::resume(device, Features::inherited())?.with_fail_stop(config.fail_stop());
+    // Once it is attached, the invalidator makes a request of its own, which would count as a call.
+    let since = if restart::has_waiting_calls(session.as_fd()) { since } else { now() };
     // Nothing may be served without it (R10). The supervisor stops the node once it has died.
     session.page_cache().attach(link.map_err(Error::Invalidator)?);
     let started = parts.started;
     let core = Core::new(config, fs::canonicalize(path)?, session, parts)?;
     info!(listen = %config.listen, took = ?(now() - started), "running");
-    Ok(core)
+    Ok((core, since))
 }
 
 fn open(
