@@ -11,7 +11,7 @@ A reconnection costs about 1.5 ms of processor time in all, so the crowd cannot 
 | option | mail's longest wait | verdict |
 | --- | --- | --- |
 | Channels outlive the daemon | | Not built. It changes what R6 rests on, needs a new supervisor, and leaves 10,000 probes and cold lookups ahead of mail. |
-| Pollers wait for turns that are spread over 2 s | 5.3 s | The node could not take 5,000 a second, so the queue formed again. A safe period must guess the machine's speed. |
+| Pollers wait for turns that are spread over 2 s (7a0500b2) | 5.3 s | The node could not take 5,000 a second, so the queue formed again. A safe period must guess the machine's speed. |
 | **Pollers queue on a socket, and a few at a time have a turn** | 1.2 to 1.7 s | Chosen. A turn ends with the first answer, so the node sets the pace. Mail flows as soon as the daemon runs. |
 
 A process is a poller once it has made only `stat` and `access` for 400 ms. The time since its last change would not do, since a delivery worker can be idle for an hour.
@@ -39,7 +39,7 @@ make 200,000 wake-ups and datagrams a second. A poller in a crowd now checks eve
 | A few polls from an idle log do not count as traffic, so the threads sleep | 1.1 | 30 to 53 |
 | the same with one engine thread | 0.8 to 0.9 | 5 to 211 |
 | The library renews its own cached names | 0.57; 0.94 | 0.9 |
-| the same with three engine threads | 0.68 | 1.3 |
+| the same with three engine threads | 0.68; 0.59 | 1.3; 2.5 |
 
 A poll that reaches the node runs cold. About 10 µs go on waking the caller for each answer, and 17 µs on its credentials. Most entries in its cache were still valid, but their names needed a
 check of under 10 ms. Now two polls in three stay in the process. The third finds its entries expired with their lease. Entries that followed the lease's renewals would remove that too, and were not built.
