@@ -17,6 +17,7 @@ pub mod moves;
 mod protocol;
 mod status;
 pub mod summary;
+mod units;
 
 pub use certificate::load_tls;
 pub use client::{Error, ask, ask_async, ask_at, connect, locate, tell_at};
@@ -30,4 +31,5 @@ pub use protocol::{
     DAEMON_SOCKET, FAULTS_FILE, Fault, Outcome, Request, Response, SUPERVISOR_SOCKET, TIMEOUT,
     Verdict, line,
 };
-pub use status::{PeerStatus, Protections, Protocol, Rebuilds, Status};
+pub use status::{PeerStatus, Protections, Protocol, Rebuilds, Status, Unapplied};
+pub use units::parse_size;

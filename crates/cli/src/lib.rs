@@ -30,6 +30,7 @@ mod paths;
 mod presence;
 mod remote;
 mod restore;
+mod settings_checks;
 mod setup;
 mod show;
 mod status;

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::{env, fs, io, panic};
 
 use emberfs_admin::certificate::load_tls;
-use emberfs_admin::{Config, ConfigError, Polling};
+use emberfs_admin::{Config, Polling};
 use emberfs_engine::{Engine, NodeState, Recovered};
 use emberfs_fuse::{DeviceError, Features, InvalidatorLink, Session};
 use emberfs_journal::{FileJournal, MappedRecoveryTable};
@@ -90,7 +90,7 @@ pub fn main(path: &Path, supervisor: Pid) -> ! {
     {
         exit(Exit::Failed as i32);
     }
-    let config = Config::load_supervised(path);
+    let config = crate::settings::choose(path);
     let log = start_logging(config.as_ref().map(|config| config.log_format).unwrap_or_default());
     let outcome = live(config, path);
     if let Err((_, error)) = &outcome {
@@ -101,8 +101,8 @@ pub fn main(path: &Path, supervisor: Pid) -> ! {
     exit(outcome.map_or_else(|(code, _)| code, |()| Exit::Stopped) as i32)
 }
 
-fn live(config: Result<Config, ConfigError>, path: &Path) -> Result<(), (Exit, Error)> {
-    let config = config.map_err(|error| (Exit::CannotStart, error.into()))?;
+fn live(config: Result<Config, Error>, path: &Path) -> Result<(), (Exit, Error)> {
+    let config = config.map_err(|error| (Exit::CannotStart, error))?;
     let cannot_start = |error: Error| {
         let is_full = error.is_lack_of_runtime_room(&config);
         (if is_full { Exit::NoRuntimeRoom } else { Exit::CannotStart }, error)
@@ -147,6 +147,7 @@ fn start(config: &Config, path: &Path, since: Instant) -> Result<(Core, Instant)
     session.page_cache().attach(link.map_err(Error::Invalidator)?);
     let started = parts.started;
     let core = Core::new(config, fs::canonicalize(path)?, session, parts)?;
+    crate::settings::record_for_daemon(config);
     info!(listen = %config.listen, took = ?(now() - started), "running");
     Ok((core, since))
 }

@@ -32,6 +32,7 @@ pub mod mount_point;
 mod moves;
 mod process;
 mod restart;
+pub mod settings;
 mod slow_disks;
 mod supervisor;
 
@@ -65,7 +66,7 @@ pub fn run(config: &Path) -> Result<(), Error> {
     match daemon::supervisor() {
         Some(supervisor) => daemon::main(config, supervisor),
         None if std::env::var_os(supervisor::INVALIDATOR_VARIABLE).is_some() => {
-            supervisor::invalidator(&Config::load_supervised(config)?)
+            supervisor::invalidator(&Config::load(config)?.pinned())
         }
         None => supervisor::main(config),
     }

@@ -189,6 +189,7 @@ impl Coordinator {
                 .is_ok_and(|it| !it),
             absence: self.common.absence.as_ref().map(|it| it.reason.clone()),
             http_error: self.about.http.error(),
+            unapplied: crate::settings::unapplied(),
             shared_racks: self.members.shared_racks(self.about.config.node, &placements),
             protections: Some(self.about.config.protections()),
             certificate_seconds_left: tls.map(|tls| seconds_until(tls.expiry())),
