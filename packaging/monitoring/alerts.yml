@@ -73,6 +73,15 @@ groups:
         annotations:
           summary: "The disk of {{ $labels.instance }} is nearly full, or will be within a day."
           action: "Runbook: A full disk."
+      - alert: EmberfsQuotaFilling
+        expr: >-
+          max by (volume, path) (emberfs_volume_used_bytes / emberfs_volume_quota_bytes) > 0.9
+          or max by (volume, path) (emberfs_volume_used_files / emberfs_volume_quota_files) > 0.9
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "The volume {{ $labels.path }} has used over 90% of its quota."
+          action: "Run `emberfs du` on it. Runbook: Finding what takes the space."
       - alert: EmberfsDiskFailing
         expr: increase(emberfs_damage_found_total[1h]) > 0 or max_over_time(emberfs_disk_stalled[1h]) == 1 or min_over_time(emberfs_disk_slow[1m]) == 1
         labels: {severity: warning}

@@ -18,6 +18,7 @@ mod protocol;
 mod status;
 pub mod summary;
 mod units;
+pub mod usage;
 
 pub use certificate::load_tls;
 pub use client::{Error, ask, ask_async, ask_at, connect, locate, tell_at};

@@ -14,6 +14,7 @@ mod containers;
 mod disk;
 mod doctor;
 mod dovecot;
+mod du;
 mod events;
 mod exec;
 pub mod files;
@@ -77,6 +78,11 @@ enum Command {
     Doctor(doctor::Arguments),
     /// Read every copy of a volume at the same position, and compare them
     Fsck(fsck::Arguments),
+    /// List the largest directories, from the nodes' own indexes
+    ///
+    /// Holes take no space, and a file with several names counts once. A directory's line leaves out
+    /// the volumes below it, which have their own. The total includes them.
+    Du(du::Arguments),
     /// Show which volume holds a path, and which nodes hold its copies
     Locate(volume::Locate),
     /// Print each volume's location, and then each move, as lines of JSON
@@ -209,6 +215,7 @@ fn run(command: Command) -> Result<ExitCode> {
         Command::Backup(arguments) => backup::run(arguments)?,
         Command::Undelete(arguments) => undelete::run(&arguments)?,
         Command::Disk(arguments) => disk::run(&arguments)?,
+        Command::Du(arguments) => du::run(&arguments)?,
         Command::Top(arguments) => top::run(&arguments)?,
         Command::Completions { shell } => manual::print_completions(shell),
         Command::Manual { dir } => manual::write_pages(Arguments::command(), &dir)?,

@@ -35,6 +35,7 @@ mod restart;
 pub mod settings;
 mod slow_disks;
 mod supervisor;
+mod usage;
 
 use std::path::Path;
 

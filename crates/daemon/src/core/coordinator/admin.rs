@@ -112,6 +112,13 @@ impl Coordinator {
                 self.send(to, Control::Backup(message));
                 Ok(Response::Done)
             }
+            Request::Usage(to, _) if to != self.about.config.node && version < Version::V3 => {
+                Err(NOT_FINALIZED.into())
+            }
+            Request::Usage(to, query) => {
+                self.send(to, Control::WantsUsage(query));
+                Ok(self.usage_scans.take_reply(query.id).map_or(Response::Done, Response::Usage))
+            }
             Request::BackupReport(id) => {
                 Ok(Response::BackupReport(self.backups.report(id).map(Box::new)))
             }

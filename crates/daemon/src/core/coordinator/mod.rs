@@ -37,6 +37,7 @@ use crate::daemon::{self, MAP_CACHE_VARIABLE};
 use crate::moves::MoveFeed;
 use crate::process::StopSignals;
 use crate::slow_disks::SlowDisks;
+use crate::usage::UsageScans;
 use admin::Lookups;
 use fleet::Members;
 use helpers::{Resolver, Responder};
@@ -102,6 +103,7 @@ pub struct Coordinator {
     volumes: Volumes,
     backups: Backups,
     slow_disks: SlowDisks,
+    usage_scans: UsageScans,
     stop_order: Option<StopOrder>,
     stopping: Option<Stopping>,
 }
@@ -138,6 +140,7 @@ impl Coordinator {
             map_checks: MapChecks::default(),
             scrubs: Scrubs::default(),
             volumes: Volumes::default(),
+            usage_scans: UsageScans::new(common.store.snapshots(), about.config.runtime_dir()),
             backups: Backups::start(&about.config, common.store.snapshots())?,
             slow_disks,
             stop_order: None,
@@ -278,6 +281,11 @@ impl Coordinator {
             Control::TakeScrub(order, asker) => self.scrubs.note_taken(order.id, asker),
             Control::Backup(message) => self.backups.receive(*message),
             Control::Found(id, finding) => self.scrubs.note_finding(id, from, finding),
+            Control::WantsUsage(query) => {
+                let progress = self.usage_scans.handle_query(query);
+                self.send(from, Control::Usage(query.id, progress));
+            }
+            Control::Usage(id, progress) => self.usage_scans.handle_reply(id, progress),
             Control::Finalized => {}
             Control::CheckMap => self.answer_map_check(from),
             Control::CheckedMap => self.settle_map_check(from),
