@@ -96,6 +96,11 @@ impl Site {
         Postfix::start(&self.new_dir(), &self.homes(node), self.preload(way)?.as_deref())
     }
 
+    /// Starts an Exim or an OpenSMTPD that delivers to Maildirs through a node's mount.
+    pub fn mta(&self, kind: crate::MtaKind, node: u32) -> Result<crate::Mta> {
+        crate::Mta::start(kind, &self.new_dir(), &self.homes(node))
+    }
+
     /// Starts a Cyrus under the library, whose store is shared with those of the other nodes.
     pub fn cyrus(&self, node: u32) -> Result<Cyrus> {
         Cyrus::start(&self.new_dir(), &self.homes(node), &self.cluster.preload()?)

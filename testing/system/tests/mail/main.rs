@@ -2,6 +2,7 @@
 
 mod cyrus;
 mod failover;
+mod mta;
 mod routing;
 mod steady;
 
