@@ -75,6 +75,7 @@ pub struct Config {
     ///
     /// It leaves room on a disk that other programs share, and lets a test age all the time. It gains no
     /// speed, and is off because mail is read faster from the main disk (`journal/slow-disks.md`).
+    #[serde(default, deserialize_with = "units::some_mebibytes")]
     pub hot_mb: Option<u32>,
     /// The journal. On tmpfs it stands in for persistent memory, and a reboot is a lost copy.
     ///

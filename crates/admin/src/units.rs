@@ -21,6 +21,10 @@ pub(crate) fn mebibytes<'de, D: Deserializer<'de>, T: TryFrom<u128>>(
     quantity(from, bytes, 1 << 20, "a number of MiB, or a size such as \"1.5G\"")
 }
 
+pub(crate) fn some_mebibytes<'de, D: Deserializer<'de>>(from: D) -> Result<Option<u32>, D::Error> {
+    mebibytes(from).map(Some)
+}
+
 pub(crate) fn seconds<'de, D: Deserializer<'de>, T: TryFrom<u128>>(from: D) -> Result<T, D::Error> {
     let unit = Duration::from_secs(1).as_nanos();
     quantity(from, nanoseconds, unit, "a number of seconds, or a duration such as \"10 min\"")
