@@ -17,6 +17,7 @@ One page for each decision: the problem, what was tried with its numbers, and wh
 - [Polling on a machine whose cores are all busy](polling-when-busy.md)
 - [What the fixes cost, and what the first speed work gained](scorecards.md)
 - [The build](build.md)
+- [Tests that failed by chance](flaky-tests.md)
 - [The baseline](baseline.md)
 - [The core loop: one thread, and how it waits](core-loop.md)
 - [Shards: one node on many cores](shards.md)
