@@ -50,13 +50,14 @@ Rebuilding all copies at once made cancelling necessary. Otherwise a server that
 
 ## Results
 
-These are single runs of the quick build, with four nodes on tmpfs and on eight cores of a busy machine. The time is from `node drain` until it returns. The seeds were not yet read back.
+These are single runs of the quick build, with four nodes on tmpfs and on eight cores of a busy machine. The time is from `node drain` until it returns.
 
 | the copy | MB/s |
 | --- | --- |
 | 1 GB in files of 4 MB, without slow disks | 771 |
 | 2 GB in files of 133 KB, without slow disks | 234; 720 |
-| the same in packs, with seeks of 10 ms, seeded | 304; 362 |
+| the same in packs, with seeks of 10 ms, seeded without reading back | 304; 362 |
+| the same with reading back | 265 |
 | 0.7 GB of those, file by file, for 20 s | 11 |
 
 We do not know why one run gave 234.
@@ -67,5 +68,8 @@ Beside 1,667 deliveries a second on the same nodes, the pacer stayed near its fl
 | --- | --- | --- |
 | without slow disks | 77 | 2.7, 2.2, 1.4 |
 | seeded | 34 | 1.4, 3.2, 1.0 |
+| seeded and read back, with the disks' processes at nice 5 | 64; 60 | 0.64, 0.94, 0.83; 2.1, 1.4, 0.85 |
 
-So mail's p99 was not held within 1.2 times its usual, and that usual varied by more than this. The disks' processes have since been given a lower priority.
+That does not show mail's p99 within 1.2 times its usual, since the usual varied by more. We expect that the same noise kept the pacer low: it halves the rate in any second that looks bad.
+
+The simulator's `--packs` passed 1,500 seeds with bare copies and seeding. One run of `emberfs check` kept every promise over 182,000 calls, while contents aged and slow disks were killed or hung.
