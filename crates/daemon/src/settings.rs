@@ -39,6 +39,7 @@ pub fn awaiting_restart(runtime_dir: &Path, file: &Config) -> Vec<String> {
         ("runtime_dir", old.runtime_dir != file.runtime_dir),
         ("pid_file", old.pid_file != file.pid_file),
         ("mappings", old.mappings != file.mappings),
+        ("idmapped_mounts", old.idmapped_mounts != file.idmapped_mounts),
         ("fail_stop", old.fail_stop != file.fail_stop),
         ("protect_dovecot", old.protect_dovecot != file.protect_dovecot),
         ("restart", old.restart != file.restart),
