@@ -42,3 +42,6 @@ The target of 20,000 was not reached. One call that creates a whole file would s
 
 A second attempt keeps a file whose size, mode, owner and time are right. Comparing change times with the marker's was rejected, since replacing one link
 changes another's. The marker instead names the backups, and does so only if no file was in the way at first.
+
+Killing the daemon under a restore showed that the second attempt then failed too: its `syncfs` was told of the first one's lost changes.
+A restore now takes that report before it writes, and passes it on as a note. That was checked by hand, and has no test.

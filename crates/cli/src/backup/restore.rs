@@ -160,6 +160,9 @@ impl Restore {
                 since.format("%FT%TZ")
             );
         }
+        if restored.follows_a_loss {
+            eprintln!("Note: this mount had lost unsynced changes before the restore began.");
+        }
         if !rustix::process::geteuid().is_root() {
             eprintln!("Note: the files belong to you. Only root can restore their owners.");
         }
