@@ -13,4 +13,4 @@ two is the next thing to try. The time of an edit has not been measured on an id
 Tests start in the order of their names, so `untrusted_clock`'s check of 195 s began among the last, and ran alone for most of that time. Both such checks now start before the other
 cluster tests, but after the simulator's, which keep every core busy. That should save about 2.5 minutes, and has not been measured.
 The cluster tests add up to about 6,700 s, so reserving two cores for each would save four more. We have not done that, because a slow start or
-delivery caused most of [the failures by chance](flaky-tests.md).
+delivery caused several of [the failures by chance](flaky-tests.md).

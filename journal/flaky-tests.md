@@ -6,7 +6,7 @@ Four full runs of about 2,370 tests had four failures between them, each in a di
 
 We ran the cluster tests in random order, ten to twenty at a time, on a machine with a load of about 100, and kept each failure's output. In an hour that gave
 about 2,500 runs, or three passes, and 1,000 runs of the crates' own tests. The audit, pjdfstest, fsx and the other long tests were mostly left out.
-Three passes find a test that fails one time in three, and miss most that fail one time in a hundred. So this list is not complete.
+Three passes usually find a test that fails one time in three, and miss most that fail one time in a hundred. So this list is not complete.
 
 ## Faults of the product
 
@@ -28,6 +28,8 @@ and the test would then end after about the 10.6 s that it took. A new test forc
 | `a_client_in_idle_hears_of_mail_…`, and the test that runs them again | Dovecot 2.3.19 acts on an inotify event after half a second, and drops it if the session hibernates meanwhile. The tests hibernated after a second. On ext4 without the library, it missed all five deliveries between 0.5 and 1 s, and none of the other eleven. |
 | `processes_that_wreck_their_logs_harm_only_themselves` | It counted on its own intent file, which is removed after ten idle seconds. |
 | `every_eio_is_counted_by_its_cause_…` | If the node rejoined within 300 ms of the timeout, the next `fsync` failed as one of its queue, and not as fenced. |
+| case V7 | The rig's relay stopped accepting for good if one node dialled another before that listened. |
+| `mail_survives_the_faults_of_the_takeover_benchmark_…` | The benchmark slows all three disks. The primary noticed first and handed over, so the benchmark killed a replica. It now moves the volume back. |
 
 Four property tests drew a new seed for each run. They now have a fixed one, and `PROPTEST_RNG_SEED` picks another.
 
