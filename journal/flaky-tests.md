@@ -5,7 +5,7 @@
 Four full runs of about 2,370 tests had four failures between them, each in a different test. We wanted their causes, and no retries.
 
 We ran the cluster tests in random order, ten to twenty at a time, on a machine with a load of about 100, and kept each failure's output. In an hour that gave
-about 2,500 runs, or three passes, and 1,000 runs of the crates' own tests. The audit, pjdfstest, fsx and the other long tests were mostly left out.
+about 2,800 runs, or nearly three passes, and 900 runs of the crates' own tests. The audit, pjdfstest, fsx and the other long tests were mostly left out.
 Three passes usually find a test that fails one time in three, and miss most that fail one time in a hundred. So this list is not complete.
 
 ## Faults of the product
