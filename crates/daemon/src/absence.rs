@@ -18,7 +18,7 @@ use emberfs_types::Version;
 use rustix::io::Errno;
 use tracing::{Span, error, warn};
 
-use crate::{Error, daemon, dirs, identity};
+use crate::{Error, dirs, identity, shared_area};
 
 /// A small index is rebuilt in this time, which spares the node a second restart.
 const REBUILD_WAIT: Duration = Duration::from_millis(500);
@@ -44,7 +44,7 @@ impl Absence {
         }
         let reason = format!("its disk has failed ({error}). Repair or replace the disk");
         let config = config.clone();
-        Self::until(reason, move || dirs::claim_data(&config).is_ok())
+        Self::until(reason, move || identity::claim_data(&config).is_ok())
     }
 
     /// Rebuilds the index if that has been requested, and returns soon even if the rebuild does not.
@@ -54,7 +54,7 @@ impl Absence {
         }
         let config = config.clone();
         let rebuild = move || {
-            let opened = daemon::open_store(&config, &[], || || ());
+            let opened = shared_area::open(&config, &[], || || ());
             opened.inspect_err(|error| error!("cannot rebuild the index: {error}")).is_ok()
         };
         let reason = "its index is being rebuilt. If this lasts, see its log";
@@ -85,7 +85,7 @@ impl Absence {
         &self,
         config: &Config,
         wake: impl Fn() + Send + Sync + 'static,
-    ) -> Result<((FileJournal, Recovery), daemon::Store), Error> {
+    ) -> Result<((FileJournal, Recovery), shared_area::Store), Error> {
         warn!("serving the mount without this node's copies, because {}", self.reason);
         let open = || {
             let dir = stand_ins(config);

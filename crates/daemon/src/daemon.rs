@@ -3,11 +3,9 @@
 //! On a fatal error, the thread that finds it ends the whole process at once. The journal and the
 //! replicas make that safe, whereas a half-working node could hold its leases for ever.
 
-use std::collections::BTreeMap;
 use std::hash::{BuildHasher, RandomState};
-use std::os::fd::{AsFd, OwnedFd};
+use std::os::fd::AsFd;
 use std::path::Path;
-use std::sync::Arc;
 use std::{env, fs, io, panic};
 
 use emberfs_admin::certificate::load_tls;
@@ -16,69 +14,26 @@ use emberfs_engine::{Engine, NodeState, Recovered};
 use emberfs_fuse::{DeviceError, Features, InvalidatorLink, Session};
 use emberfs_journal::{FileJournal, MappedRecoveryTable};
 use emberfs_shm::now;
-use emberfs_store::Shelf;
 use emberfs_types::planted::{self, Bug};
-use emberfs_types::{Incarnation, Instant, ShardId, StoredCopy, VolumeId};
+use emberfs_types::{Incarnation, Instant, ShardId};
 use rustix::process::{Pid, Signal, getppid, set_parent_process_death_signal};
 use signal_hook::low_level::exit;
 use tracing::{error, info, warn};
 
 use crate::absence::{self, Absence};
 use crate::core::{Core, Mailboxes, Parts};
+use crate::error::Exit;
+use crate::inheritance::{GATE_VARIABLE, PROOF_VARIABLE, inherited};
 use crate::moves::Moves;
 use crate::process::{StopSignals, start_logging};
+use crate::shared_area::{self, ENGINE_CACHE_SHARE};
 use crate::{Error, dirs, http, identity, migration, restart, slow_disks};
 
-/// Holds the supervisor's pid, in the environment of a daemon. Its standard input is `/dev/fuse`.
-pub const SUPERVISOR_VARIABLE: &str = "EMBERFS_SUPERVISOR";
-/// Tells a daemon of release 0.3, after a rollback, that its standard output is the [`log_keeper`].
-pub const KEEPER_VARIABLE: &str = "EMBERFS_LOG_KEEPER";
-/// Is 1 in the environment of a daemon whose mount has a gate.
-pub const GATE_VARIABLE: &str = "EMBERFS_GATE";
-
-/// Holds the number of an inherited descriptor: the supervisor's memory for the
-/// [`RestartProof`](emberfs_journal::RestartProof).
-pub const PROOF_VARIABLE: &str = "EMBERFS_RESTART_PROOF";
-/// The same for the memory in which the daemon keeps what it has heard of the map.
-pub const MAP_CACHE_VARIABLE: &str = "EMBERFS_MAP_CACHE";
 /// Names a [`Bug`] to plant, in a build that can have them.
 ///
 /// It shows that `emberfs check` can fail, and gains no speed. It is off because each bug breaks a
 /// promise. Set it only to test the checker (`journal/check.md`).
 const PLANT_VARIABLE: &str = "EMBERFS_PLANT";
-/// The engine's part of the caches is one in this many. The shared area has the rest.
-const ENGINE_CACHE_SHARE: usize = 4;
-
-/// How a daemon tells its supervisor why it ended.
-#[derive(Clone, Copy)]
-pub enum Exit {
-    Stopped = 0,
-    Failed = 1,
-    Unmounted = 69,
-    /// It cannot start, because the runtime directory is full.
-    NoRuntimeRoom = 73,
-    /// It must open its shared area afresh, and is fit to run again.
-    StartAgain = 75,
-    CannotStart = 78,
-}
-
-/// The supervisor, if this process is its daemon.
-pub fn supervisor() -> Option<Pid> {
-    Pid::from_raw(env::var(SUPERVISOR_VARIABLE).ok()?.parse().ok()?)
-}
-
-/// The socket to the supervisor's keeper of process logs, which is the standard output.
-pub fn log_keeper() -> io::Result<OwnedFd> {
-    io::stdout().as_fd().try_clone_to_owned()
-}
-
-/// Opens the supervisor's memory that `variable` names. A daemon that ran without
-/// keeping it would leave it stale, so a failure is fatal.
-pub fn inherited(variable: &str) -> Result<fs::File, Error> {
-    let descriptor = env::var_os(variable).ok_or(Error::OldSupervisor)?;
-    let path = Path::new("/proc/self/fd").join(descriptor);
-    fs::File::options().read(true).write(true).open(&path).map_err(Error::file(&path))
-}
 
 pub fn main(path: &Path, supervisor: Pid) -> ! {
     let report = panic::take_hook();
@@ -129,7 +84,7 @@ fn start(config: &Config, path: &Path, since: Instant) -> Result<(Core, Instant)
     }
     // The next daemon assumes that this one is gone once it gets the lock, so only our exit may
     // release it.
-    let claimed = dirs::claim_data(config).map(std::mem::forget);
+    let claimed = identity::claim_data(config).map(std::mem::forget);
     let failed_disk = claimed.err().map(|error| Absence::of_disk(config, error)).transpose()?;
     let device = io::stdin().as_fd().try_clone_to_owned()?;
     let (kept_until, kept) = restart::take_sessions(&config.runtime_dir())?;
@@ -194,8 +149,8 @@ fn open(
     let map = emberfs_map::Service::start(config.open_map()?, config.node, memory, wake)?;
     let shelves =
         if stand_in.is_none() { slow_disks::first_shelves(&drives, started) } else { Vec::new() };
-    let (area, store, stored) =
-        stand_in.map_or_else(|| open_store(config, &shelves, || mailboxes.store_waker()), Ok)?;
+    let (area, store, stored) = stand_in
+        .map_or_else(|| shared_area::open(config, &shelves, || mailboxes.store_waker()), Ok)?;
     let slow_disks = slow_disks::SlowDisks::new(config, drives, &store, shelves);
 
     if !config.trusts_clock() {
@@ -250,40 +205,6 @@ fn open(
         started,
         absence,
     })
-}
-
-/// An open shared area, and the copies that it holds.
-pub type Store = (emberfs_rocks::Reader, emberfs_rocks::Service, BTreeMap<VolumeId, StoredCopy>);
-
-pub fn open_store<W>(
-    config: &Config,
-    shelves: &[Arc<dyn Shelf>],
-    waker: impl Fn() -> W,
-) -> Result<Store, Error>
-where
-    W: Fn() + Send + Sync + 'static,
-{
-    let dir = config.store_dir();
-    let start = || {
-        let settings = emberfs_rocks::Config {
-            cache_bytes: config.cache_bytes() - config.cache_bytes() / ENGINE_CACHE_SHARE,
-            log_bytes: config.journal_bytes(),
-            shelves: shelves.into(),
-            hot_bytes: config.hot_mb.map_or(u64::MAX, |mb| u64::from(mb) << 20),
-            ..emberfs_rocks::Config::default()
-        };
-        emberfs_rocks::Service::start(&dir, settings, waker())
-    };
-    let store = match start() {
-        Err(error) if error.is_damage() => {
-            error!("{error}; setting the shared area aside, to fill a new one from the peers");
-            emberfs_rocks::set_aside(&dir).map_err(Error::file(&dir))?;
-            start()?
-        }
-        store => store?,
-    };
-    // This keeps the mail private even if somebody opens `data_dir` up while the node runs.
-    dirs::make_private(&dir, "data_dir").map(|()| store)
 }
 
 fn open_journal(config: &Config) -> Result<(FileJournal, emberfs_journal::Recovery), Error> {

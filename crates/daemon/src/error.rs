@@ -7,7 +7,18 @@ use std::process::ExitStatus;
 use emberfs_admin::{Config, ConfigError};
 use emberfs_types::NodeId;
 
-use crate::daemon::Exit;
+/// How a daemon tells its supervisor why it ended.
+#[derive(Clone, Copy)]
+pub enum Exit {
+    Stopped = 0,
+    Failed = 1,
+    Unmounted = 69,
+    /// It cannot start, because the runtime directory is full.
+    NoRuntimeRoom = 73,
+    /// It must open its shared area afresh, and is fit to run again.
+    StartAgain = 75,
+    CannotStart = 78,
+}
 
 /// The errors that keep a node from starting, or make it stop.
 #[derive(Debug, thiserror::Error)]

@@ -131,8 +131,15 @@ fn overwrite(path: &Path, text: &str) -> io::Result<()> {
     file.sync_all()
 }
 
+/// Locks the data directory, and checks that it and the journal's directory belong to this node. An
+/// empty directory is marked as this node's.
+pub fn claim_data(config: &Config) -> Result<dirs::Claim, Error> {
+    let claim = dirs::lock_data(config)?;
+    identify(config).map(|()| claim)
+}
+
 /// Marks new directories as this node's, and restores a damaged mark from its spare copy.
-pub fn identify(config: &Config) -> Result<(), Error> {
+fn identify(config: &Config) -> Result<(), Error> {
     // A new directory must not be marked while the other one is refused.
     stored_version(config)?;
     disks(config).try_for_each(|dir| identify_one(dir, config))
@@ -241,7 +248,7 @@ pub mod tests {
     }
 
     fn start(config: &Config) -> Result<ClusterVersion, Error> {
-        dirs::claim_data(config).and_then(|_claim| cluster_version(config))
+        claim_data(config).and_then(|_claim| cluster_version(config))
     }
 
     #[test]

@@ -26,6 +26,7 @@ mod eio_log;
 mod error;
 mod http;
 mod identity;
+mod inheritance;
 mod metrics;
 mod migration;
 pub mod mount_point;
@@ -33,6 +34,7 @@ mod moves;
 mod process;
 mod restart;
 pub mod settings;
+mod shared_area;
 mod slow_disks;
 mod supervisor;
 mod usage;
@@ -64,7 +66,7 @@ pub fn run(config: &Path) -> Result<(), Error> {
     if std::env::var_os(emberfs_shelf::SERVER_VARIABLE).is_some() {
         return Ok(emberfs_shelf::serve()?);
     }
-    match daemon::supervisor() {
+    match inheritance::supervisor() {
         Some(supervisor) => daemon::main(config, supervisor),
         None if std::env::var_os(supervisor::INVALIDATOR_VARIABLE).is_some() => {
             supervisor::invalidator(&Config::load(config)?.pinned())

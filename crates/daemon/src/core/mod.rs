@@ -47,7 +47,7 @@ use tracing::{Span, info};
 use crate::absence::Absence;
 use crate::moves::MoveFeed;
 use crate::process::StopSignals;
-use crate::{Error, daemon, restart};
+use crate::{Error, inheritance, restart};
 use balance::Balancer;
 use completion::Completions;
 use coordinator::{About, Coordinator};
@@ -135,7 +135,7 @@ impl Core {
         let (watches, notifier) = watches::start(&session, &config.mount, &mailboxes)?;
         let mount = Mount::new(session, &config.runtime_dir())?;
         let completions = Completions::start(polling::completion_threads(config.polling))?;
-        let (keeper, version) = (Some(daemon::log_keeper()?), parts.version.clone());
+        let (keeper, version) = (Some(inheritance::log_keeper()?), parts.version.clone());
         let library =
             emberfs_shm_server::NodeWide::new(keeper, mount.shared_processes(), move || {
                 version.get()

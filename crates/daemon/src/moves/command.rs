@@ -13,7 +13,7 @@ use emberfs_types::Placement;
 use tracing::warn;
 
 use super::Moves;
-use crate::daemon::SUPERVISOR_VARIABLE;
+use crate::inheritance::SUPERVISOR_VARIABLE;
 
 /// A command that takes longer is killed, so that the next can run.
 const COMMAND_TIMEOUT: Duration = Duration::from_secs(30);

@@ -33,7 +33,7 @@ use super::shard::{Input, Shard};
 use super::wire::{Control, Wire};
 use crate::Error;
 use crate::backup::Backups;
-use crate::daemon::{self, MAP_CACHE_VARIABLE};
+use crate::inheritance::{self, MAP_CACHE_VARIABLE};
 use crate::moves::MoveFeed;
 use crate::process::StopSignals;
 use crate::slow_disks::SlowDisks;
@@ -126,7 +126,7 @@ impl Coordinator {
             signals,
             map,
             map_cache: MapCache::open(
-                daemon::inherited(MAP_CACHE_VARIABLE)?,
+                inheritance::inherited(MAP_CACHE_VARIABLE)?,
                 &about.config.qualified_name(),
             ),
             move_feed,
