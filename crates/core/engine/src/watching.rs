@@ -12,14 +12,10 @@
 
 use std::time::Duration;
 
-use emberfs_types::{
-    FileId, InodeId, Instant, Journal, RecoveryTable, SharedArea, WatchEvent, WatchStart,
-};
+use emberfs_types::{InodeId, Instant, WatchEvent};
 use serde::{Deserialize, Serialize};
 
-use crate::Engine;
 use crate::message::Attempt;
-use crate::route::Route;
 
 /// How long a message waits for its acknowledgement before it is sent again.
 pub(crate) const RESEND: Duration = Duration::from_millis(200);
@@ -61,27 +57,4 @@ pub(crate) enum WatchNews {
     Events(u64, Vec<WatchEvent>),
     /// The node has had every event from before it sent this request.
     UpToDate(Instant),
-}
-
-impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
-    /// Has the changes to a file or directory reported as [`Output::Watched`](crate::Output::Watched), from
-    /// cluster version 3 on.
-    pub fn watch(&mut self, file: FileId, start: WatchStart) {
-        let route = self.routes.entry(file.volume).or_insert_with(|| {
-            let mut route = Route::new(file.volume, self.shared.now, self.first_request_id);
-            if let Some(row) = self.namespace.row(file.volume) {
-                route.follow(row.primary, row.epoch, &mut self.shared);
-            }
-            route
-        });
-        route.watch(file.inode, start, &mut self.shared);
-        self.deliver_loopback();
-    }
-
-    /// Undoes [`Self::watch`].
-    pub fn unwatch(&mut self, file: FileId) {
-        if let Some(route) = self.routes.get_mut(&file.volume) {
-            route.unwatch(file.inode);
-        }
-    }
 }

@@ -3,12 +3,15 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use emberfs_types::{Epoch, InodeId, Instant, NodeId, Version, WatchEvent, WatchStart};
+use emberfs_types::{
+    Epoch, FileId, InodeId, Instant, Journal, NodeId, RecoveryTable, SharedArea, Version,
+    WatchEvent, WatchStart,
+};
 
 use super::Route;
 use crate::message::{Attempt, Request};
 use crate::watching::{RESEND, WatchNews, WatchRequest, WatchResponse, WatchUpdate};
-use crate::{Output, Shared};
+use crate::{Engine, Output, Shared};
 
 const KEEPALIVE: Duration = Duration::from_millis(500);
 
@@ -70,8 +73,31 @@ fn rescan(
     Some(WatchEvent::Rescan { inode, is_urgent })
 }
 
+impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
+    /// Has the changes to a file or directory reported as [`Output::Watched`], from
+    /// cluster version 3 on.
+    pub fn watch(&mut self, file: FileId, start: WatchStart) {
+        let route = self.routes.entry(file.volume).or_insert_with(|| {
+            let mut route = Route::new(file.volume, self.shared.now, self.first_request_id);
+            if let Some(row) = self.namespace.row(file.volume) {
+                route.follow(row.primary, row.epoch, &mut self.shared);
+            }
+            route
+        });
+        route.watch(file.inode, start, &mut self.shared);
+        self.deliver_loopback();
+    }
+
+    /// Undoes [`Self::watch`].
+    pub fn unwatch(&mut self, file: FileId) {
+        if let Some(route) = self.routes.get_mut(&file.volume) {
+            route.unwatch(file.inode);
+        }
+    }
+}
+
 impl Route {
-    pub fn watch(&mut self, inode: InodeId, start: WatchStart, shared: &mut Shared) {
+    fn watch(&mut self, inode: InodeId, start: WatchStart, shared: &mut Shared) {
         let watches = &mut self.watches;
         if watches.inodes.insert(inode) {
             watches.unsent.insert(inode, Some(start));
@@ -82,7 +108,7 @@ impl Route {
         }
     }
 
-    pub fn unwatch(&mut self, inode: InodeId) {
+    fn unwatch(&mut self, inode: InodeId) {
         if self.watches.inodes.remove(&inode) {
             self.watches.unsent.insert(inode, None);
         }
