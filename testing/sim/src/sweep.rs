@@ -66,6 +66,8 @@ pub fn sweep(
 ) -> Sweep {
     let (next, sweep) = (AtomicU64::new(seeds.start), Mutex::new(Sweep::default()));
     let work = || {
+        // Virtual time can wait, and the tests beside this one that use a real clock cannot.
+        _ = rustix::process::nice(19);
         let draw =
             || Some(next.fetch_add(1, Ordering::Relaxed)).filter(|seed| seeds.contains(seed));
         while let Some(seed) = draw() {
