@@ -84,11 +84,11 @@ impl Mta {
         self.server.log()
     }
 
-    /// How many messages it has delivered, and how many deliveries it has put off.
-    pub fn delivered_and_deferred(&self) -> [usize; 2] {
+    /// How many messages it has delivered, and how many deliveries it has put off and given up.
+    pub fn delivered_deferred_and_bounced(&self) -> [usize; 3] {
         let (log, signs) = match self.kind {
-            MtaKind::Exim => (self.log(), [" => ", " == "]),
-            MtaKind::OpenSmtpd => (self.log(), ["result=Ok", "result=TempFail"]),
+            MtaKind::Exim => (self.log(), [" => ", " == ", " ** "]),
+            MtaKind::OpenSmtpd => (self.log(), ["result=Ok", "result=TempFail", "result=PermFail"]),
         };
         signs.map(|sign| log.matches(sign).count())
     }

@@ -10,10 +10,14 @@ fn send(mta: &Mta, numbers: std::ops::Range<u64>) {
     numbers.for_each(|number| sender.deliver("ada", Message(number)).unwrap());
 }
 
+/// A message is put off again at each retry, so those are not counted.
 #[track_caller]
-fn await_counts(mta: &Mta, counts: [usize; 2]) {
-    wait_for("the deliveries", || (mta.delivered_and_deferred() == counts).then_some(()))
-        .unwrap_or_else(|_| panic!("not {counts:?}: {}", mta.log()));
+fn await_outcome(mta: &Mta, count: usize, has_deferred: bool) {
+    let is_reached = || {
+        let [delivered, deferred, bounced] = mta.delivered_deferred_and_bounced();
+        ((delivered, deferred > 0, bounced) == (count, has_deferred, 0)).then_some(())
+    };
+    wait_for("the deliveries", is_reached).unwrap_or_else(|error| panic!("{error}: {}", mta.log()));
 }
 
 fn check(kind: MtaKind) {
@@ -22,17 +26,17 @@ fn check(kind: MtaKind) {
     let [first, second] = [1, 2].map(|node| site.mta(kind, node).unwrap());
     // Two deliveries that both make the Maildir can put each other off, on any file system.
     send(&second, 0..1);
-    await_counts(&second, [1, 0]);
+    await_outcome(&second, 1, false);
     send(&first, 1..11);
-    await_counts(&first, [10, 0]);
+    await_outcome(&first, 10, false);
 
     site.cluster.kill(1).unwrap();
     send(&first, 99..100);
     site.cluster.wait_for_takeover(2, 1).unwrap();
     send(&second, 11..21);
-    await_counts(&second, [11, 0]);
+    await_outcome(&second, 11, false);
     // The dead node's message stays in its queue, and is not bounced.
-    await_counts(&first, [10, 1]);
+    await_outcome(&first, 10, true);
 
     let mut found = inbox(&site, 2, "ada");
     found.sort();
