@@ -20,8 +20,9 @@ pub struct Site {
     ports: [Port; 2],
     /// Counts the servers that have been started, to give each a directory.
     started: AtomicU32,
-    /// Whether the Dovecots that are started hibernate a session after a second in IDLE, and not 30.
-    /// On any file system, Dovecot 2.3 misses mail that comes in the half second before that.
+    /// Whether the Dovecots that are started hibernate a session after 5 s in IDLE, and not 30.
+    /// On any file system, Dovecot 2.3 misses mail that comes in the half second before that. So the time
+    /// must outlast a delivery, whose first step may wake the session.
     pub hibernates_soon: bool,
     /// What it runs on.
     pub cluster: Cluster,
@@ -77,7 +78,7 @@ impl Site {
                 // Until one worker has ended well, the master takes deaths for a broken set-up and
                 // backs off for up to a minute. On a real site one has; here the first visit ends one.
                 overrides: if self.hibernates_soon {
-                    "service lmtp {\n  service_count = 1\n}\nimap_hibernate_timeout = 1s"
+                    "service lmtp {\n  service_count = 1\n}\nimap_hibernate_timeout = 5s"
                 } else {
                     "service lmtp {\n  service_count = 1\n}"
                 },
