@@ -1115,3 +1115,35 @@ The verdicts are from reading.
 | The simulator's file mode, and its warm area | As strict. The mode lets walks open the files. The area is warm only while a direct answer is checked. |
 | The test of a note that 0.2's supervisor left | Gone with that code. |
 | The tests' Dovecots, which hibernate and no longer poll; `common_tools_need_no_mapping`; `the_library_s_numbers_look_free`; `guides.sh` | Stricter. |
+
+## Verdicts on the changes since a0bc3571
+
+Another tester, who wrote none of them, read every hunk that removes or changes a line of a test, a rig or a checker. Those that are not named here are additions, moves or new signatures.
+
+| change | verdict |
+| --- | --- |
+| `a_directorys_watch_hears_the_writes…` | Stricter than the expected failure, since the event must now come. It no longer demands the event before that of a later delivery, which is not promised. |
+| `a_takeover_a_reload_and_a_dead_notifier…` | Stricter. Only the reload may give further rescans. |
+| `a_client_in_idle_hears_of_mail…` | As strict. Their sessions hibernated only by chance, and now never do. So hibernation is tested only with a Maildir and lazy descriptors. |
+| `two_queued_renames…if_the_younger_goes_first` | As strict, as a pair. The unit test keeps the lookup of 3 s, and the test on a real mount keeps the limit of 5 s. Neither runs the engine. |
+| `two_queued_renames_whose_cancellations_are_lost…`, cases V1i and W7b | Stricter. They must now pass, and V1i checks every node. |
+| `an_unlisted_backup_is_found…` | Stricter. It stalls the real writer, also of the first catalog. A blind write would still undo an entry, but no node of this release makes one. |
+| `without_settings_a_volume_is_not_removed…` | Stricter. It demands the refusal, and then the file. Three other tests give `--skip-backup` to reach their old state, and one has taken over the check of the warning. |
+| `processes_that_wreck_their_logs…` | Stricter. The key and one hostile file used to pass. |
+| `every_eio_is_counted…`, `a_thief_who_can_still_write…`, the relay of case V7 | As strict. Each waits longer before the same demand. |
+| The takeover benchmark's move back to its primary | As strict. No limit has changed, and the fault now meets a primary. |
+| `a_volume_that_cannot_commit…` | Stricter: under 0.3 of the journal, where it was 0.4. |
+| `a_commit_costs_one_message_each_way…` | As strict. The count is still exact. |
+| Replication's `expect_two_copies` | As strict. A forged removal names no copies, so any commit then failed. It now demands two of the three founders. |
+| The simulator's walks, packs and `is_sound` | As strict. No rule of the checker has changed, and a bare copy counts as damaged only where there are packs. |
+| The four property tests with a fixed seed | As strict in one run. Repeated runs no longer try new cases. |
+| The tests of `polling.rs`, the helper for io_uring, case M5f | As strict. |
+| The benchmarks' expunge | Stricter. A message that has vanished now fails the final check. |
+
+That tester then changed these, so **they need another's verdict**:
+
+| change | reason |
+| --- | --- |
+| `hibernated_clients_hear_of_mail…` hibernates after 5 s, not 1 | A delivery's first step wakes the session. If its last came 0.5 to 1 s later, Dovecot dropped that event. Each delivery still waits until both sessions have hibernated. |
+| The tests of Exim and OpenSMTPD wait for any number of deferrals, not exactly one | A retry adds one. They now also demand that nothing is bounced. |
+| `a_few_polls_keep_no_thread_awake…` holds its clock still | A pause of 2 ms could start the count again. |
