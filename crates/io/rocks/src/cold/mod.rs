@@ -18,7 +18,6 @@ use std::time::{Duration, Instant};
 
 use emberfs_store::{Choice, Pack, RepackError, Shelf, ShelfId};
 use emberfs_types::VolumeId;
-use serde::{Deserialize, Serialize};
 
 use self::homes::Homes;
 pub use self::imports::WaitingImports;
@@ -28,8 +27,7 @@ use crate::service::Shared;
 use crate::{Config, lock};
 
 /// What the operator has decided about a slow disk.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum ShelfState {
     /// It takes packs.
     #[default]
