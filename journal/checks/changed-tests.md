@@ -1146,4 +1146,3 @@ That tester then changed these, so **they need another's verdict**:
 | --- | --- |
 | `hibernated_clients_hear_of_mail…` hibernates after 5 s, not 1 | A delivery's first step wakes the session. If its last came 0.5 to 1 s later, Dovecot dropped that event. Each delivery still waits until both sessions have hibernated. |
 | The tests of Exim and OpenSMTPD wait for any number of deferrals, not exactly one | A retry adds one. They now also demand that nothing is bounced. |
-| `a_few_polls_keep_no_thread_awake…` holds its clock still | A pause of 2 ms could start the count again. |

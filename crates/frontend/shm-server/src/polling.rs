@@ -253,12 +253,10 @@ mod tests {
         let (mut server, _, sender) = connect(dir.path());
         let tree = Tree { path_of: &|_| None, may_hold_lock: &|_, _| false };
         let poll = Request::File { file: FileId::ROOT, open: OpenId(1), call: FileCall::Stat };
-        // Time stands still, since a pause would let the log go idle, and start the count again.
-        let began = now();
         let is_busy = |_| {
             let waiter = sender.ask(&poll, &[]).unwrap();
             server.answer_bell(Bell::new(0));
-            let is_busy = server.gather(began, &mut Handles::default(), tree);
+            let is_busy = server.gather(now(), &mut Handles::default(), tree);
             assert!(waiter.outcome().is_some());
             is_busy
         };
