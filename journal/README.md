@@ -7,6 +7,7 @@ One page for each decision: the problem, what was tried with its numbers, and wh
 - [What the benchmarks time](benchmarks.md)
 - [A benchmark of a server's whole load](server-load.md)
 - [Where the tail of a server's load comes from](server-tail.md)
+- [The tail of a commit on disk](disk-tail.md)
 - [Spreading shards early, and short time slices](spreading-early.md)
 - [Covering for an engine thread](covering-for-a-thread.md)
 - [What many volumes cost, and what limits a burst](many-volumes-cost.md)

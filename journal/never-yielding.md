@@ -1,5 +1,7 @@
 # Callers never yield
 
+This now holds only on a busy machine: see [the tail on disk](disk-tail.md).
+
 ## The problem
 
 With a loop of the lowest priority on each of eight cores, a delivery on tmpfs had a p99 of 12 ms in five runs of five. A caller that had used up its

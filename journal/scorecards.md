@@ -42,3 +42,20 @@ That run also found [the collapse beside busy cores](polling-when-busy.md).
 - Beside busy cores the median is 0.22-0.26 against 0.56-0.75, but the p99 of 5 to 66 is worse than in the shorter trial.
 - Appends at full speed in one volume ran at 14,973, 17,789 and 14,632 a second, against 16,388, 15,306 and 15,143.
 - The hot file gave 61,121 appends a second in the one run that finished within my limit of 50 s for three loads, against 62,292 and 63,294 in two of 0.3.
+
+## The published table of 0551d09f
+
+| | release 0.3 | 0551d09f | ext4 beside 0551d09f | target |
+| --- | --- | --- | --- | --- |
+| write + fsync, p99 in ms: journals on disk | 3.2, 4.0, 3.5 | **3.0, 4.1, 3.1** | 1.5, 1.6, 1.4 | 0.7 of ext4 |
+| journals on tmpfs | 1.9, 1.3, 1.6 | **0.92, 0.86, 0.78** | | 0.5 |
+| on tmpfs, beside 9,000 processes that poll each second | | **1.2, 1.1, 2.0** | | 1.2 times the row above |
+| on tmpfs, beside a loop at nice 19 on every core | 48, 15, 83 | **15, 66, 5.0** | | 1 |
+| on disk, with an untrusted clock | 5.4, 4.1, 4.8 | 5.2, 3.6, 16 | | |
+| the floor's p99 in ms: on disk; on tmpfs | | 0.82, 1.09, 1.08; 0.07, 0.07, 0.06 | | |
+| the primary's cores, on disk | 3.2, 3.4, 3.4 | 4.4, 4.4, 4.3 | | |
+| Dovecot's deliveries a second: journals on disk | 1,480, 1,279, 1,260 | **1,254, 1,294, 1,451** | 1,634, 1,739, 1,740 | 1.0 of ext4 |
+| journals on tmpfs | 1,725, 1,625, 1,684 | **1,768, 1,561, 1,914** | | 1.5 of ext4 |
+| on disk, with an untrusted clock | 255, 293, 293 | **451**, 732, 670 | | 0.35 of ext4 |
+| 1,667 appends a second on the bare mount, p99 in ms | 4.6, 5.3, 4.9 | 5.6, 5.9, 5.4 | 1.1, 0.9, 1.1 | |
+| 1,667 writes + fsyncs a second in one volume, p99 in ms (`scripts/compare --seconds 4 write`) | 1.12, 0.82, 0.90 | **1.58, 1.32, 1.38** | | the floor's: 0.93, 0.74, 0.84 |
