@@ -15,7 +15,7 @@ use std::time::Duration;
 use std::{fs, io, thread};
 
 use emberfs_host::now;
-use emberfs_types::{FileId, Instant, VolumeId, WatchStart};
+use emberfs_types::{CALL_DEADLINE, FileId, Instant, VolumeId, WatchStart};
 use rustc_hash::{FxHashMap, FxHashSet};
 use rustix::fs::{AtFlags, CWD, Dir, Mode, OFlags, StatxFlags, readlinkat_raw, statx};
 
@@ -38,6 +38,8 @@ const WATCHES_MAX: usize = 1 << 20;
 pub struct Suspects {
     threads: Mutex<FxHashMap<u32, Suspect>>,
     has_any: Condvar,
+    /// The suspects that have been taken have no unknown watch from before this time.
+    taken_since: Mutex<Option<Instant>>,
 }
 
 #[derive(Debug)]
@@ -82,13 +84,24 @@ impl Suspects {
         drop(self.has_any.wait_while(self.threads(), |it| it.is_empty()));
     }
 
-    /// Takes the suspected processes, each with the time of its first request.
-    fn take(&self) -> FxHashMap<u32, Instant> {
-        let (threads, mut processes) = (std::mem::take(&mut *self.threads()), FxHashMap::default());
-        for Suspect { pid, since, .. } in threads.into_values().filter(|it| it.checks > 0) {
-            processes.entry(pid).and_modify(|it| *it = since.min(*it)).or_insert(since);
-        }
-        processes
+    fn taken_since(&self) -> MutexGuard<'_, Option<Instant>> {
+        self.taken_since.lock().expect("no thread panics")
+    }
+
+    /// Takes the suspected processes.
+    fn take(&self) -> Vec<u32> {
+        let mut since = self.taken_since();
+        let mut threads = std::mem::take(&mut *self.threads());
+        threads.retain(|_, it| it.checks > 0);
+        *since = threads.values().map(|it| it.since).chain(*since).min();
+        threads.into_values().map(|it| it.pid).collect()
+    }
+
+    /// The earliest time, up to `at`, at which a watch that is still unknown may have begun.
+    fn earliest_start(&self, at: Instant) -> Instant {
+        let (taken, threads) = (self.taken_since(), self.threads());
+        let waiting = threads.values().filter(|it| it.checks > 0).map(|it| it.since);
+        waiting.chain(*taken).fold(at, Instant::min)
     }
 }
 
@@ -100,6 +113,7 @@ pub struct Watches {
     /// When each was last seen to be watched.
     seen: Mutex<FxHashMap<FileId, Instant>>,
     listener: Listener,
+    suspects: Arc<Suspects>,
     /// Whether there has been a suspect since the last sweep.
     had_suspects: AtomicBool,
 }
@@ -111,14 +125,11 @@ impl Watches {
         suspects: Arc<Suspects>,
         listener: impl Fn(FileId, Option<WatchStart>) + Send + Sync + 'static,
     ) -> io::Result<Arc<Self>> {
-        let top = statx(CWD, mount, AtFlags::STATX_DONT_SYNC, StatxFlags::INO)?;
-        let device = u64::from(top.stx_dev_major) << 20 | u64::from(top.stx_dev_minor);
+        let device = device_of(mount)?;
         let (seen, had_suspects) = Default::default();
-        let this = Arc::new(Self { seen, listener: Box::new(listener), had_suspects });
+        let this = Arc::new(Self { seen, listener: Box::new(listener), suspects, had_suspects });
         let (looker, sweeper) = (this.clone(), this.clone());
-        thread::Builder::new()
-            .name("watches".into())
-            .spawn(move || looker.look(&suspects, device))?;
+        thread::Builder::new().name("watches".into()).spawn(move || looker.look(device))?;
         thread::Builder::new().name("watches".into()).spawn(move || sweeper.sweep(device))?;
         Ok(this)
     }
@@ -127,7 +138,7 @@ impl Watches {
         self.seen.lock().expect("no thread panics")
     }
 
-    /// Notes that an inode is watched.
+    /// Notes that an inode is watched. A suspect may have watched it first, and will get no rescan of its own.
     pub fn add(&self, file: FileId, start: WatchStart) {
         let mut seen = self.seen();
         let has_room = seen.len() < WATCHES_MAX && file.volume != VolumeId::RESERVED;
@@ -135,6 +146,10 @@ impl Watches {
             Entry::Occupied(mut known) => _ = known.insert(now()),
             Entry::Vacant(new) if has_room => {
                 new.insert(now());
+                let start = match start {
+                    WatchStart::Added(at) => WatchStart::Added(self.suspects.earliest_start(at)),
+                    WatchStart::Resumed(_) => start,
+                };
                 (self.listener)(file, Some(start));
             }
             Entry::Vacant(_) => {}
@@ -146,23 +161,31 @@ impl Watches {
         self.seen().keys().copied().collect()
     }
 
-    fn look(&self, suspects: &Suspects, device: u64) {
-        let (mut pause, mut earlier) = (LOOK_PAUSE[0], FxHashMap::default());
+    fn look(&self, device: u64) {
+        let (mut pause, mut taken) = (LOOK_PAUSE[0], FxHashMap::default());
         loop {
-            if earlier.is_empty() {
-                suspects.wait();
+            if taken.is_empty() {
+                self.suspects.wait();
             }
             thread::sleep(pause);
-            // Each is looked at twice, since its system call may not have ended the first time.
-            let (began, mut processes) = (now(), suspects.take());
-            let again = std::mem::replace(&mut earlier, processes.clone());
-            processes.extend(again);
-            self.had_suspects.fetch_or(!processes.is_empty(), Relaxed);
-            for (pid, since) in processes {
-                watched_by(pid, device).for_each(|file| self.add(file, WatchStart::Added(since)));
-            }
+            let began = now();
+            self.look_once(&mut taken, device, began);
             pause = ((now() - began) * LOOK_RATIO).clamp(LOOK_PAUSE[0], LOOK_PAUSE[1]);
         }
+    }
+
+    /// A suspect with an inotify descriptor stays in `taken` until its system call must have ended.
+    fn look_once(&self, taken: &mut FxHashMap<u32, Instant>, device: u64, began: Instant) {
+        taken.extend(self.suspects.take().into_iter().map(|pid| (pid, began + CALL_DEADLINE)));
+        self.had_suspects.fetch_or(!taken.is_empty(), Relaxed);
+        taken.retain(|&pid, until| {
+            let Some(files) = watched_by(pid, device) else { return false };
+            for file in files {
+                self.add(file, WatchStart::Added(began));
+            }
+            began < *until
+        });
+        *self.suspects.taken_since() = (!taken.is_empty()).then_some(began);
     }
 
     fn sweep(&self, device: u64) {
@@ -173,7 +196,9 @@ impl Watches {
             let pids = names.filter_map(|it| it.file_name().to_str()?.parse().ok());
             // This process has thousands of descriptors, whose entries in `/proc` would slow its exit.
             for pid in pids.filter(|&it| it != std::process::id()) {
-                watched_by(pid, device).for_each(|file| self.add(file, WatchStart::Resumed(last)));
+                for file in watched_by(pid, device).unwrap_or_default() {
+                    self.add(file, WatchStart::Resumed(last));
+                }
             }
             // One sweep can miss a descriptor that is passing from process to process.
             for (file, _) in self.seen().extract_if(|_, seen| *seen < last) {
@@ -189,14 +214,20 @@ impl Watches {
     }
 }
 
-/// The inodes on a device that a process watches. A process that has ended watches none.
-fn watched_by(pid: u32, device: u64) -> impl Iterator<Item = FileId> {
+/// A path's device, as `/proc` numbers it in a watch.
+fn device_of(path: &Path) -> io::Result<u64> {
+    let found = statx(CWD, path, AtFlags::STATX_DONT_SYNC, StatxFlags::INO)?;
+    Ok(u64::from(found.stx_dev_major) << 20 | u64::from(found.stx_dev_minor))
+}
+
+/// The inodes on a device that a process watches, if it has an inotify descriptor.
+fn watched_by(pid: u32, device: u64) -> Option<FxHashSet<FileId>> {
     let mut files = FxHashSet::default();
-    for fd in inotify_descriptors(pid).unwrap_or_default() {
+    for fd in inotify_descriptors(pid).ok().filter(|it| !it.is_empty())? {
         let info = fs::read_to_string(format!("/proc/{pid}/fdinfo/{fd}")).unwrap_or_default();
         files.extend(info.lines().filter_map(|line| parse_watch(line, device)));
     }
-    files.into_iter()
+    Some(files)
 }
 
 fn inotify_descriptors(pid: u32) -> io::Result<Vec<String>> {
@@ -220,4 +251,50 @@ fn parse_watch(line: &str, device: u64) -> Option<FileId> {
         u64::from_str_radix(digits, 16).ok()
     };
     (field("sdev:")? == device).then_some(FileId::from_number(field("ino:")?))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::mpsc::{self, Receiver};
+
+    use rustix::fs::inotify::{self, CreateFlags, WatchFlags};
+
+    use super::*;
+
+    /// The watches of a mount on which this process has just become a suspect, and their starts.
+    fn suspecting_this_process() -> (Watches, Receiver<Option<WatchStart>>) {
+        let ((seen, suspects, had_suspects), (tell, starts)) =
+            (Default::default(), mpsc::channel());
+        let listener = Box::new(move |_, start| tell.send(start).unwrap());
+        let watches = Watches { seen, listener, suspects, had_suspects };
+        watches.suspects.note_check(1, std::process::id());
+        (watches, starts)
+    }
+
+    #[test]
+    fn a_watch_that_is_reported_first_starts_early_enough_for_that_of_a_suspect() {
+        for is_taken in [false, true] {
+            let ((watches, starts), added) = (suspecting_this_process(), now());
+            if is_taken {
+                watches.suspects.take();
+            }
+            watches.add(FileId::ROOT, WatchStart::Added(added + LOOK_PAUSE[1]));
+            assert!(matches!(starts.try_recv(), Ok(Some(WatchStart::Added(at))) if at <= added));
+        }
+    }
+
+    #[test]
+    fn a_watch_is_found_although_its_system_call_outlasts_several_looks() {
+        let fd = inotify::init(CreateFlags::CLOEXEC).unwrap();
+        let (device, mut taken) = (device_of("/proc".as_ref()).unwrap(), FxHashMap::default());
+        let ((watches, starts), began) = (suspecting_this_process(), now());
+        for look in 0..4 {
+            watches.look_once(&mut taken, device, began + LOOK_PAUSE[1] * look);
+        }
+        inotify::add_watch(&fd, "/proc", WatchFlags::CREATE).unwrap();
+        watches.look_once(&mut taken, device, began + CALL_DEADLINE);
+        let last_look = began + LOOK_PAUSE[1] * 3;
+        assert!(matches!(starts.try_recv(), Ok(Some(WatchStart::Added(at))) if at == last_look));
+        assert!(taken.is_empty() && watches.suspects.taken_since().is_none());
+    }
 }
