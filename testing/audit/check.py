@@ -102,6 +102,7 @@ class Volume:
         self.issued, self.returned, self.failed, self.takeovers = {}, collections.defaultdict(list), collections.defaultdict(list), []
         self.lost_appends, self.covering = collections.defaultdict(list), collections.defaultdict(list)  # by log
         self.lease_uses, self.failed_fsyncs = collections.defaultdict(list), {}  # the first by log; the second gives a call's log and its opening
+        self.watchers, self.arrivals = [], {}  # The second gives the link or rename that made a name, and whether it survived.
         if not self.load_scans(run):
             return
         for path in tapes(run, number):
@@ -110,7 +111,7 @@ class Volume:
             self.breach("prefix", f"the scan has data of {writer}, which has no tape")
         for path, reads in self.reads.items():
             (self.log_reads if path in self.logs else self.private_reads)(path, reads)
-        self.exclusion(), self.far_exclusion(), self.availability(), self.coverage()
+        self.exclusion(), self.far_exclusion(), self.availability(), self.coverage(), self.events()
 
     def breach(self, rule, text):
         self.found.append((rule, text[:600]))
@@ -157,6 +158,11 @@ class Volume:
         changes, synced, held, target, sure = [], [], None, None, calls[0].began if calls else 0
         self.last_call = max([self.last_call] + [call.began for call in calls[-1:]])
         opened = {}
+        if head[2] == "watcher" and calls:
+            self.watchers.append((node, who, calls))
+            calls = [call for call in calls if call.verb != "heard"]
+        if head[2] in ("browser", "poller"):
+            self.count[f"reads by {head[2]}s"] += len(calls)
         for index, call in enumerate(calls):
             self.count[f"calls through the {head[3]}"] += 1
             self.count[call.verb if call.outcome == "ok" else f"error {call.outcome}"] += 1
@@ -213,7 +219,7 @@ class Volume:
                 held = call
             elif call.verb == "append" and held:
                 self.holds[call.args[0]].append((held.ended, call.began, me, len(changes)))
-        if head[2] in ("reader", "sender", "claimer", "lister", "tenant", "intruder", "hoarder"):
+        if head[2] in ("reader", "sender", "browser", "poller", "watcher", "claimer", "lister", "tenant", "intruder", "hoarder"):
             return
         if head[2] == "spanner":
             self.after_error(me, node, who, changes)
@@ -221,6 +227,7 @@ class Volume:
         needed = synced[-1][1] if synced else 0
         survived = (self.appends if head[2] in ("appender", "locker", "ranger", "crowder", "dotter", "drifter", "straddler") else self.replay)(me, who, changes, synced)
         self.survived[me] = survived
+        self.arrivals.update((change.args[1], (change, k <= survived)) for k, change in enumerate(changes, 1) if change.verb in ("link", "rename") and "/new/" in change.args[1])
         # What must be seen without an fsync: every change through the mount, and names and attributes through the library.
         for k, change in enumerate(changes[:survived], 1):
             if change.outcome == "ok" and (head[3] == "mount" or change.verb not in ("put", "append", "punch", "zero", "grow", "truncate")):
@@ -285,6 +292,26 @@ class Volume:
             for opened, who, fsync in self.covering[path]:
                 for writer, append in [it for it in appends if opened < it[1].began and it[1].ended < fsync.began][:1]:
                     self.breach("covered", f"+{(fsync.began - self.machines.start) / 1e6:06.2f} {who}: {fsync.line} passed over the lost write of {writer}: {append.line}")
+
+    def events(self) -> None:
+        """A watcher hears of each delivery, or gets a rescan, within 10 s in which its calls may not fail. It hears of none that is lost."""
+        for node, who, calls in self.watchers:
+            watched = {call.args[0]: call.ended for call in calls if (call.verb, call.outcome) == ("watch", "ok")}
+            sound = [step * STEP for step in range(calls[0].began // STEP, calls[-1].began // STEP) if step not in self.down and step not in self.own[str(node)]]
+            heard = collections.defaultdict(list)
+            for call in calls:
+                heard[call.args[0]].append(call.began)
+            for path, (change, survived) in self.arrivals.items():
+                box, last = os.path.dirname(path), bisect.bisect(sound, change.ended) + 2 * DEADLINE // STEP
+                when = f"+{(change.began - self.machines.start) / 1e6:06.2f}"
+                if not survived and path in heard:
+                    self.breach("phantom", f"{when} {who} heard of what was lost: {change.line}")
+                elif survived and watched.get(box, NEVER) < change.began and last < len(sound):
+                    named, rescan = (any(change.began < t < sound[last] for t in heard.get(name, [])) for name in (path, box + "/.emberfs-rescan"))
+                    if named or rescan:
+                        self.count["deliveries heard by name" if named else "deliveries heard by a rescan"] += 1
+                    else:
+                        self.breach("unheard", f"{when} beside {self.machines.faults.during(change.began, sound[last])}, {who} missed {change.line}")
 
     def far_fault(self, node, a, b):
         self.far_outages = self.far_outages or self.machines.faults.outages(self.far_name, self.machines.start, self.machines.end)
@@ -539,11 +566,11 @@ def check(run):
         results = pool.starmap(judge, [(run, n, machines) for n in sorted(numbers)])
     found = [("crash", line.strip()[:600]) for line in machines.faults.crashes]
     for _, who, verb, *args in machines.faults.notes:
-        if verb == "verified" and args[1] != "0" or verb == "ended" and args != ["healthy=True"]:
+        if verb == "verified" and args[1] != "0" or verb == "ended" and args != ["healthy=True"] or verb == "said" and args[0] == "disk" and args[3] != "0:":
             found.append(("heals", f"{who} {verb} {' '.join(args)}"))
         if verb == "sought" and args[1] != "0":
             found.append(("hidden", f"node {who} cannot read {args[0]}, which was fsynced"))
-        if verb == "said" and args[:2] == ["volume", "set"] and args[3] != "0:":
+        if verb == "said" and args[:2] == ["volume", "set"] and args[3] != "0:" or (verb, args) == ("packs", ["0"]):
             found.append(("unproven", f"{who} {verb} {' '.join(args)}"))
         if verb == "doctor" and args != ["0"] or verb == "said" and args[0] == "finalize" and args[3] != "0:":
             found.append(("upgrade", f"{who} {verb} {' '.join(args)}"))

@@ -6,8 +6,13 @@ set -u
 WORK=/mnt/work DISK=/mnt/disk MOUNT=/mnt/emberfs
 TAPES=$WORK/tapes STATE=$DISK/emberfs HOME=$WORK/$NODE CONFIG=$WORK/cluster/node/$NODE/config.toml
 mkdir -p "$HOME"
-e2fsck -p "$DEVICE" >&2 || [ $? = 1 ] || e2fsck -fy "$DEVICE" >&2
-mount -t tmpfs tmpfs /dev/shm && mount -o discard "$DEVICE" $DISK || exit 2
+attach() {  # the letter of a slow disk, or none for the main one
+    local device=DEVICE$1
+    e2fsck -p "${!device}" >&2 || [ $? = 1 ] || e2fsck -fy "${!device}" >&2
+    mount -o discard "${!device}" "$DISK$1"
+}
+mount -t tmpfs tmpfs /dev/shm || exit 2
+for letter in "" ${DEVICEa:+a b}; do attach "$letter" || exit 2; done
 ulimit -n "$(ulimit -Hn)"
 hostname "machine$NODE"  # Dovecot tells its own locks from other machines' by this name.
 if [ -n "$OLD" ]; then  # Each machine has programs of its own, which `install` replaces.
@@ -68,6 +73,7 @@ load() {
     ROLES=${!mine:-},$ROLES
     (until grep -q " $MOUNT " /proc/mounts; do sleep 0.02; done
         exec recorder run $MOUNT "$VOLUMES" $TAPES /mnt/bin/libemberfs_preload.so "$(cat $WORK/until)" "$RATE" "$NODE" $HOSTS) >>"$HOME/recorder.log" 2>&1 &
+    [ -z "$SLOW_DISKS" ] || keep_ageing >>"$HOME/ageing.log" 2>&1 &
     [ -z "$MAIL" ] || serve_mail >>"$HOME/dovecot.log" 2>&1 &
 }
 serve_mail() {  # with the example settings, and under the library on all machines but the last
@@ -122,6 +128,21 @@ install() {  # old or new
     note "$NODE doctor $?"
 }
 finalize() { admin finalize $MOUNT; }
+
+# ---- Slow disks, as in docs/runbook.md
+add_disks() { timeout 60 emberfs disk add --mount $MOUNT "${DISK}a" "${DISK}b"; }
+keep_ageing() {  # and drops the packs from the kernel's cache, so that reads need the disks
+    while sleep 3; [ "$EPOCHSECONDS" -lt "$(cat $WORK/until)" ]; do
+        timeout 10 emberfs disk age --mount $MOUNT
+        timeout 5 python3 -c 'import glob, os; [os.posix_fadvise(os.open(pack, 0), 0, 0, os.POSIX_FADV_DONTNEED) for pack in glob.glob("/mnt/disk[ab]/*/*")]'
+    done
+    note "$NODE packs $(find "$DISK"[ab] -mindepth 2 -type f | wc -l)"
+}
+detach() { for _ in $(seq 50); do umount "$DISK$1" && return; sleep 0.1; done; false; }
+renew() {  # an empty disk in place of one that is detached
+    local device=DEVICE$1
+    mkfs.ext4 -qF -m0 "${!device}" && attach "$1" && admin disk replace --mount $MOUNT "$DISK$1"
+}
 
 # ---- Faults that a machine does to itself. `wipe`, `keep` and `rewind` are for while it is down.
 wipe() { note "$NODE wipe"; rm -rf $STATE; sync -f $DISK; }

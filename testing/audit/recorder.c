@@ -18,6 +18,7 @@
 #include <stdlib.h>
 #include <string.h>
 #include <sys/file.h>
+#include <sys/inotify.h>
 #include <sys/mman.h>
 #include <sys/sendfile.h>
 #include <sys/stat.h>
@@ -598,6 +599,47 @@ static void reader(void) {
 
 static void sender(void) { sending = 1, reader(); }
 
+static void browser(void) {  // reads any part of a mailbox, and so what has aged
+    Path path;
+    char text[4096];
+    for (struct stat st; now() < until; usleep(pick(40000))) {
+        sprintf(path, "v%d/log/%d", volume, pick(pick(2) ? 4 : LOGS)), begin("read %s 0 0", path);
+        long n = -1, offset = 0, fd = CALL(open, full(path), O_RDONLY);
+        if (fd >= 0 && !CALL(fstat, fd, &st)) offset = pick(st.st_size / SECTOR + 1) * SECTOR, n = CALL(pread, fd, seen, WINDOW, offset);
+        if (n < 0) end(errno, "");
+        else {
+            FILE *out = fmemopen(text, sizeof text, "w");
+            fprintf(out, "%ld %ld ", n == WINDOW ? -1 : st.st_size, offset + n), describe(out, seen, n, offset, n == WINDOW), fclose(out);
+            end(0, text);
+        }
+        if (fd >= 0) close(fd);
+    }
+}
+static void poller(void) {  // only asks for a mailbox's size, as an idle IMAP process does. That is taped as an empty read at its end.
+    Path path;
+    char text[80];
+    sprintf(path, "v%d/log/%d", volume, pick(LOGS));
+    for (struct stat st; now() < until; usleep(pick(1000000))) {
+        begin("read %s 0 0", path);
+        if (CALL(stat, full(path), &st)) end(errno, "");
+        else sprintf(text, "%1$ld %1$ld %1$ld empty", st.st_size), end(0, text);
+    }
+}
+static void watcher(void) {  // tapes the names that inotify reports in the Maildirs
+    Path boxes[BOXES];
+    char events[4096] __attribute__((aligned(8)));
+    int fd = inotify_init1(IN_NONBLOCK);
+    for (int b = 0; b < BOXES; b++)
+        sprintf(boxes[b], "v%d/box%d/new", volume, b), begin("watch %s", boxes[b]), done(CALL(inotify_add_watch, fd, full(boxes[b]), IN_CREATE | IN_MOVED_TO));
+    while (now() < until) {
+        poll(&(struct pollfd){fd, POLLIN, 0}, 1, 500);
+        long size = read(fd, events, sizeof events);
+        if (size <= 0) begin("heard nothing"), end(0, "");
+        for (struct inotify_event *e = (void *)events; (char *)e < events + size; e = (void *)(e + 1) + e->len)
+            if (e->len) begin("heard %s/%s", boxes[e->wd - 1], e->name), end(0, "");
+    }
+}
+
 // `everywhere`: one on each volume. Otherwise two in three use the volume with this machine's number.
 // $ROLES, such as "crowder=40,sender=0", changes the counts.
 static struct { const char *name; void (*run)(void); int count, everywhere; } roles[] = {
@@ -607,7 +649,7 @@ static struct { const char *name; void (*run)(void); int count, everywhere; } ro
     {"ranger", ranger, 1, 1},      {"lister", lister, 3, 0},         {"bulky", bulky, 1, 0},         {"crowder", crowder, 0, 0},
     {"dotter", dotlocker, 3, 0},   {"burster", burster, 0, 0},       {"drifter", drifter, 0, 0},     {"straddler", straddler, 0, 1},
     {"spanner", spanner, 0, 0},    {"tenant", tenant, 0, 1},         {"intruder", intruder, 0, 0},   {"hoarder", hoarder, 0, 0},
-    {"postman", postman, 3, 0},
+    {"postman", postman, 3, 0},    {"browser", browser, 0, 1},       {"poller", poller, 0, 0},       {"watcher", watcher, 0, 0},
 };
 enum { ROLES = sizeof roles / sizeof *roles, PACED = 40 };
 
@@ -723,7 +765,7 @@ int main(int argc, char **argv) {
         srandom(me), udp = socket(AF_INET, SOCK_DGRAM, 0), open_tape("tape");
         say("%d %d %s %s\n", node, volume, roles[role].name, getenv("LD_PRELOAD") ? "library" : "mount");
         void (*run)(void) = roles[role].run;
-        int is_user = run == tenant || run == intruder || run == hoarder, reads = run == reader || run == sender || run == lister;
+        int is_user = run == tenant || run == intruder || run == hoarder, reads = run == reader || run == sender || run == lister || run == browser || run == poller || run == watcher;
         if (!is_user && run != spanner && setting("USERS")) become(ORDINARY + pick(setting("USERS")));
         if (!is_user && !reads && setting("KILLS") && (run == drifter || pick(100) < setting("KILLS")))
             mortal = !timer_create(CLOCK_MONOTONIC, &(struct sigevent){.sigev_notify = SIGEV_SIGNAL, .sigev_signo = SIGKILL}, &killer);

@@ -66,6 +66,17 @@ def cut_short(run: str) -> None:  # One long sendfile gives parts of two writes,
     open(run + "/1.tape", "w").write(f"1 1 sender mount\n{machines.start} read {path} {me} 0 sendfile | {machines.end} ok - {answer}\n")
 
 
+def deaf(run: str) -> None:  # A watcher hears nothing throughout.
+    machines = check.Machines(run)
+    open(run + "/1.tape", "w").write(f"2 1 watcher mount\n{machines.start} watch v1/box0/new | {machines.start} ok - \n{machines.end} heard nothing | {machines.end} ok - \n")
+
+
+def heard_too_soon(run: str) -> None:  # A watcher hears of the rename that `unpublished` loses.
+    unpublished(run)
+    t = check.Machines(run).start + 5_000_001
+    open(run + "/2.tape", "w").write(f"2 1 watcher mount\n{t} heard v1/box0/new/1.0 | {t} ok - \n")
+
+
 RECORD = r"\d+\.\d+\*\d+"
 STALE_CELL = r"read (\S+/cell/\S+) \d+ \d+ \|.* ok - (0 (?:4096|8192) 0 \d+\.[1-9]\d?\*8.*)\n(?:.*\n){200,}?\d+ read \1 .* ok - (0 32768.*)"
 STALE_LOG = r"read (\S+/log/\S+) \d+ \d+ \|.* ok - (.*)\n(?:.*\n){300,}?\d+ read \1 .* ok - (?!\2)(.*)"
@@ -76,6 +87,8 @@ MUTATIONS = [
     ("durable", "a mailbox loses its end", scans(rf"^(v1/log/range1 0 {RECORD})\S*", r"\1")),
     ("covered", "an fsync passes over another's lost write", passed_over),
     ("published", "the rename of a synced file is lost", unpublished),
+    ("unheard", "a watcher misses deliveries", deaf),
+    ("phantom", "a watcher hears of a name that is lost", heard_too_soon),
     ("prefix", "a hole in a mailbox", scans(rf"^(v1/log/dot 0 ){RECORD},", r"\1")),
     ("once", "an append made twice", scans(rf"^(v1/log/range0 0 )({RECORD})(\S*)", r"\1\2\3,\2")),
     ("prefix", "appends out of order", scans(rf"^(v1/log/flock 0 )({RECORD}),(\S*)", r"\1\3,\2")),
