@@ -65,9 +65,14 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
         at_primary.or_else(|| self.routes.get(&volume).map(Route::space)).unwrap_or_default()
     }
 
-    /// Whether a call looks up a name on the way to a volume, which only that volume's removal can change.
+    /// Whether a call looks up a directory above a volume, whose name and owner only that volume's removal
+    /// can change. The kernel judges `chmod` by the owner that a lookup gave it.
     pub fn finds_fixed_name(&self, call: &Call) -> bool {
-        matches!(&call.op, Op::Lookup(name) if self.namespace.target(call.file, name).is_some())
+        let Op::Lookup(name) = &call.op else { return false };
+        self.namespace
+            .target(call.file, name)
+            .and_then(|it| self.namespace.attributes(it))
+            .is_some()
     }
 
     /// See [`Config::trusts_clock`](crate::Config::trusts_clock).
