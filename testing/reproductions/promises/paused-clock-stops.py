@@ -1,5 +1,5 @@
 #!/usr/bin/python3 -B
-"""paused-clock-stops.py BINARIES NEW_SCRATCH_DIRECTORY [control | copy]
+"""paused-clock-stops.py BINARIES NEW_SCRATCH_DIRECTORY [control | copy | reopen]
 
 A hypervisor pauses a machine, and its clock skips the pause. Meanwhile another node replaces a file's contents and a folder,
 and takes the machine's lock. The machine resumes before it can hear of that from a peer or the map.
@@ -8,7 +8,8 @@ copy, and then the primary.
 
 A preloaded library stands in for the hypervisor. It redirects its own process's `clock_gettime`, and subtracts the pause
 from CLOCK_BOOTTIME. With `control`, the nodes are falsely told that the clock runs through a pause, and the case must fail.
-With `copy`, the only call is a `copy_file_range` from where the file used to end, and the machine can reach its peers again."""
+With `copy`, the only call is a `copy_file_range` from where the file used to end, and the machine can reach its peers again.
+With `reopen`, a shell opens a replaced mailbox for appending, and its child delivers to `/dev/fd/3`."""
 import errno, fcntl, os, signal, struct, subprocess, sys, threading, time
 import small_cluster
 from small_cluster import *
@@ -158,11 +159,43 @@ def copy_after_pause(cluster, node):
         assert error.errno in (errno.EIO, errno.EPERM), error
 
 
+def reopen_after_pause(cluster: Cluster) -> str | None:
+    guest, skipped = make_guest(cluster, 1)
+    assert wait_for(lambda: not cluster.emberfs("volume", "move", cluster.mount(2), "--to", 1).returncode, 30)
+    here, there = cluster.mount(1) + "/inbox", cluster.mount(2) + "/inbox"
+    save(here, "")
+    script = ": >>$0; echo; read; exec 3>>$0; echo; read; dd of=/dev/fd/3 conv=fsync <<<mail"
+    shell = subprocess.Popen([cluster.binary, "exec", "bash", "-c", script, here], env=guest, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
+    assert shell.stdout and shell.stdout.readline()
+    pids = cluster.pids(1).values()
+    cluster.dev("cut", 1)
+    for pid in pids:
+        os.kill(pid, signal.SIGSTOP)
+    time.sleep(0.05)
+    began = time.monotonic_ns()
+    time.sleep(4.5)
+    assert wait_for(lambda: os.path.exists(there), 30), "no node took over"
+    os.rename(there, there + ".old")
+    save(there, "")
+    open(skipped, "r+b", buffering=0).write(struct.pack("q", time.monotonic_ns() - began))
+    os.rename(cluster.dir + "/map", cluster.dir + "/map.away")
+    for pid in pids:
+        os.kill(pid, signal.SIGCONT)
+    ask(shell, "open").readline()
+    os.rename(cluster.dir + "/map.away", cluster.dir + "/map")
+    cluster.dev("heal", 1)
+    assert wait_for(lambda: os.path.exists(here + ".old"), 30), "the node did not rejoin"
+    shell.communicate("deliver\n", 60)
+    return "mail was synced into the replaced file" if os.path.getsize(there + ".old") else None
+
+
 def case():
     subprocess.run(["cc", "-shared", "-fPIC", "-xc", "-", "-o", small_cluster.SCRATCH + "/hypervisor.so"], input=HYPERVISOR, text=True, check=True)
     cluster = Cluster("--nodes", "4")
     if "copy" in sys.argv[3:]:
         return copy_after_pause(cluster, 4)
+    if "reopen" in sys.argv[3:]:
+        return reopen_after_pause(cluster)
     stale = pause(cluster, 4) + pause(cluster, 1)
     return stale and "old answers after the pause, on " + "; ".join(stale)
 

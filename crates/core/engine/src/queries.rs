@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use emberfs_replication as replication;
 use emberfs_types::{
-    Call, Epoch, FileId, Instant, Journal, Junction, LATE, LEASE_TERM, LockOwner, Name, NodeId, Op,
-    Placement, ProcessId, RecoveryTable, SharedArea, VolumeId, VolumeSpace,
+    Call, Epoch, FileId, Handle, Instant, Journal, Junction, LATE, LEASE_TERM, LockOwner, Name,
+    NodeId, Op, Placement, ProcessId, RecoveryTable, SharedArea, VolumeId, VolumeSpace,
 };
 
 use crate::primary::Primary;
@@ -73,6 +73,11 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
             .target(call.file, name)
             .and_then(|it| self.namespace.attributes(it))
             .is_some()
+    }
+
+    /// Whether a handle's provisional open was lost, so that it may be of a file that had been replaced.
+    pub fn has_lost_open(&self, handle: Handle, volume: VolumeId) -> bool {
+        self.writers.has_lost_open(handle, volume)
     }
 
     /// See [`Config::trusts_clock`](crate::Config::trusts_clock).

@@ -186,7 +186,7 @@ impl<L: RecoveryTable> Writers<L> {
                 if let Some(handle) = opened
                     && (self.handles.file(handle).is_some() || self.handles.may_be_incomplete())
                 {
-                    self.fence(Scope::Handle(handle, volume), true);
+                    self.fence(Scope::Handle(handle, volume), false);
                 }
                 unmade.extend(created);
                 let (mut change, changes_names) = (change, change.inodes[1].is_some());

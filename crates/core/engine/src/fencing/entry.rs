@@ -127,6 +127,7 @@ pub fn end_mount(
                 | RecoveryEntry::Told(..)
                 | RecoveryEntry::Present(..)
                 | RecoveryEntry::KnowsLosses(..)
+                | RecoveryEntry::Fence(Scope::Handle(..), _)
                 | RecoveryEntry::Fence(_, Fence { is_reported: true, .. }),
             ) => {
                 recovery_table.clear(slot);

@@ -21,7 +21,8 @@ pub(super) enum Scope {
     Process(ProcessId, VolumeId),
     /// Anyone's fsync of a file that lost a write.
     File(FileId),
-    /// All use of a handle that lost its lock, also by those who inherited it.
+    /// All use of a handle that lost its lock or its provisional open, also by those who inherited it.
+    /// The loss of an open never counts as reported.
     Handle(Handle, VolumeId),
     /// A process's next write to a file in which it lost a change, or its next fsync of that file.
     /// The error of [`Self::Process`] may have gone to a call on another file.
@@ -368,6 +369,10 @@ impl<L: RecoveryTable> Writers<L> {
             .chain(self.fences.by_scope.range(writes(0)..=writes(u64::MAX)))
             .chain(self.fences.by_scope.range(locks(0)..=locks(u32::MAX)))
             .map(|(&scope, _)| scope)
+    }
+
+    pub fn has_lost_open(&self, handle: Handle, volume: VolumeId) -> bool {
+        self.fences.by_scope.get(&Scope::Handle(handle, volume)).is_some_and(|it| !it.0.is_reported)
     }
 
     pub fn is_fenced(&self, process: ProcessId) -> bool {

@@ -45,6 +45,11 @@ impl Shard {
         match self.library.intercept(id, &mut call, origin) {
             Intercepted::Answered(answer) => _ = self.answer_mount(id, answer),
             Intercepted::Held => _ = self.admit_library_calls(),
+            // Through `/dev/fd`, a real descriptor would lead past the fence to the wrong file. The upgrade's
+            // lookup has waited for the primary, so any such loss is known by now.
+            Intercepted::Upgrade(handle) if self.engine.has_lost_open(handle, call.file.volume) => {
+                self.answer(id, Err(EioCause::Fenced.report(call.file, call.caller.process.pid)));
+            }
             Intercepted::Upgrade(handle) => {
                 self.common.mount.session().adopt(id, call.file, handle);
                 self.admit(id, call);
