@@ -1,16 +1,22 @@
 #!/usr/bin/python3 -B
-"""overlay-copy-up-is-refused.py BINARIES NEW_SCRATCH_DIRECTORY [anothers]
+"""overlay-copy-up-is-refused.py BINARIES NEW_SCRATCH_DIRECTORY [anothers | idmapped]
 
 A directory of the mount is the lower layer of an overlay. Root without capabilities, as in a container that drops them all,
 changes the mode of its own file of mode 000. That must succeed, as it does with a lower layer on tmpfs.
-With `anothers`, it opens for writing a file of mode 622 that another user owns."""
+With `anothers`, it opens for writing a file of mode 622 that another user owns.
+With `idmapped`, an ordinary user does that, on nodes with `idmapped_mounts`."""
 import struct
 from small_cluster import *
 
-IS_ANOTHERS = sys.argv[3:] == ["anothers"]
+IS_IDMAPPED = sys.argv[3:] == ["idmapped"]
+IS_ANOTHERS = sys.argv[3:] == ["anothers"] or IS_IDMAPPED
 
 
 def change_mode(path):
+    if IS_IDMAPPED:
+        os.chdir(os.path.dirname(path))
+        os.setuid(1002)
+        path = "file"
     version_3 = 0x20080522
     assert not ctypes.CDLL(None).capset(struct.pack("II", version_3, 0), bytes(24))
     os.close(os.open(path, os.O_WRONLY)) if IS_ANOTHERS else os.chmod(path, 0o600)
@@ -30,7 +36,7 @@ def errno_with(lower, top):
 
 
 def case():
-    cluster = Cluster()
+    cluster = Cluster("--idmapped-mounts") if IS_IDMAPPED else Cluster()
     local = cluster.dir + "/local"
     os.mkdir(local)
     subprocess.run(["mount", "-t", "tmpfs", "tmpfs", local], check=True)
