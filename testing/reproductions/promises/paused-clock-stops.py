@@ -164,7 +164,7 @@ def reopen_after_pause(cluster: Cluster) -> str | None:
     assert wait_for(lambda: not cluster.emberfs("volume", "move", cluster.mount(2), "--to", 1).returncode, 30)
     here, there = cluster.mount(1) + "/inbox", cluster.mount(2) + "/inbox"
     save(here, "")
-    script = ": >>$0; echo; read; exec 3>>$0; echo; read; dd of=/dev/fd/3 conv=fsync <<<mail"
+    script = ": >>$0; sleep 1; echo; read; exec 3>>$0; echo; read; dd of=/dev/fd/3 conv=fsync <<<mail"
     shell = subprocess.Popen([cluster.binary, "exec", "bash", "-c", script, here], env=guest, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
     assert shell.stdout and shell.stdout.readline()
     pids = cluster.pids(1).values()
