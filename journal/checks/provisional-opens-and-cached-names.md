@@ -39,7 +39,7 @@ All but the child above got `EIO`. With a falsely trusted clock, six of the ten 
 **Idle descriptors** stayed good through a reload, five handovers, a pause of either replica, two cuts, a frozen primary and a killed one. No call took over 53 ms beside the paused replica.
 A process that kept opening its file, and wrote nothing, was fenced by the long cut and by one of two kills. That is [the known price](../confirming-once.md#three-further-changes), and `O_RDWR` did not pay it.
 
-**Logged writes under `confirm_within_ms`.** Twelve writers met a stopped clock and a takeover, half of them with a lock in the same volume or in another. Each got `EIO`. No synced line was lost, and none came after the next holder's.
+**Logged writes under `confirm_within_ms`.** Twelve writers met a stopped clock and a takeover, half of them with a lock in the same volume or in another. Each got `EIO`. No synced line was lost, and none came after the next holder's. `emberfs check --seed=7` passed with that setting.
 
 **The gate.** Twenty-one uses of `cp`, `cat`, `tar`, `dd`, Python and others passed, with and without the library. Some read a writable descriptor that their shell shared.
 
@@ -51,6 +51,6 @@ through libc or not. That held on the primary and on a replica.
 **Hints of names.** Backups from before and after `finalize` were restored whole by release 0.3, and the later one by this release too. A write was reported to its directory's watch after a restore, an `undelete`, and a handover to an imported copy.
 A file from before `finalize` was missed, as V28 says. Thirty listings of 3,000 names beside creations and removals had each name once. No names were chosen to collide.
 
-**Renames.** Forty processes renamed between directories in two volumes, through six short pauses and a takeover. None failed, and the slowest took 3.5 s. No run had two takeovers.
+**Renames.** Forty processes renamed between directories in two volumes, through six short pauses and a takeover. None failed, and the slowest took 3.5 s. With two takeovers 1.5 s apart, one run had 13 failures and took at most 4.99 s. The earlier build had 8, and took 5.05 s.
 
 **`idmapped_mounts`.** 2,400 random calls by three users gave the same errors, modes and owners as on tmpfs. That held on the host, and in a user namespace with a mapped or a plain bind.
