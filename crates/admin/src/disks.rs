@@ -7,9 +7,6 @@ use emberfs_shelf::{ShelfId, ShelfSpace, Trouble};
 use emberfs_types::VolumeId;
 use serde::{Deserialize, Serialize};
 
-/// The disks need attention once less than one part in this many is free.
-const FREE_SHARE_MIN: u64 = 20;
-
 /// An order about a node's slow disks. Each only begins its work.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -22,6 +19,10 @@ pub enum DiskOrder {
     Age,
     /// Removes the packs on a disk that the node's index does not know.
     Clean(ShelfId),
+    /// Moves a disk's contents to the other disks. While it does not work, they are fetched from other copies.
+    Drain(ShelfId),
+    /// Ends a drain.
+    Undrain(ShelfId),
 }
 
 /// A node's slow disks.
@@ -46,6 +47,8 @@ pub struct SlowDisk {
     pub trouble: Option<Trouble>,
     /// Whether its packs are being moved to the other disks.
     pub is_draining: bool,
+    /// Whether its file system refuses all changes.
+    pub is_read_only: bool,
     /// Whether its contents are being fetched from other nodes.
     pub is_refilling: bool,
     /// Its size when that was last measured.
@@ -70,7 +73,7 @@ impl SlowDisk {
 
     /// Whether it is given new packs.
     pub const fn is_active(&self) -> bool {
-        self.works() && !self.is_draining
+        self.works() && !self.is_draining && !self.is_read_only
     }
 
     /// What `emberfs disk` calls it: its directory, or else its id.
@@ -83,6 +86,11 @@ impl SlowDisk {
         let trouble = self.trouble.as_ref().map_or("is missing".into(), ToString::to_string);
         let (name, runbook) = (self.name(), "\"A failed slow disk\" in the runbook");
         let advice = match self.trouble {
+            _ if self.works() && self.is_read_only => {
+                return Some(format!(
+                    "The slow disk {name} is read-only. Repair it, or run `emberfs disk drain {name}`."
+                ));
+            }
             _ if self.works() => return None,
             _ if self.is_refilling => "Its contents are being fetched from other nodes.".into(),
             Some(Trouble::Unlabelled) => format!(
@@ -106,11 +114,16 @@ impl SlowDisks {
         }
     }
 
+    /// How many more bytes of contents those take.
+    pub fn room(&self) -> u64 {
+        self.disks.iter().filter(|it| it.is_active()).map(|it| it.space.room()).sum()
+    }
+
     pub(crate) fn problems(&self) -> impl Iterator<Item = String> {
-        let ShelfSpace { total, free } = self.active_space();
+        let space = self.active_space();
         let full = "This node's slow disks are nearly full, after which old mail stays on its main disk. \
                     Add one with `emberfs disk add`, or move volumes away.";
-        let full = (free < total / FREE_SHARE_MIN).then(|| full.into());
+        let full = (space.total > 0 && space.room() == 0).then(|| full.into());
         self.disks.iter().filter_map(SlowDisk::problem).chain(full)
     }
 }

@@ -40,7 +40,7 @@ const NODE: &[Family<Status>] = &[
     ("content_bytes", "File contents in the shared area.", |it| it.store.content_bytes as f64),
     ("garbage_bytes", "Space in the shared area that awaits cleaning.", |it| it.store.garbage_bytes as f64),
     ("index_bytes", "The shared area's index, on the disk.", |it| it.store.index_bytes as f64),
-    ("cold_disks_down", "Slow disks that are dead, hung, not mounted or missing.", |it| it.slow_disks.disks.iter().filter(|disk| !disk.works()).count() as f64),
+    ("cold_disks_down", "Slow disks that are dead, hung, read-only, not mounted or missing.", |it| it.slow_disks.disks.iter().filter(|disk| !disk.works() || disk.is_read_only).count() as f64),
     ("cold_size_bytes", "The size of the slow disks that take new contents.", |it| it.slow_disks.active_space().total as f64),
     ("cold_available_bytes", "What may still be written to those.", |it| it.slow_disks.active_space().free as f64),
     ("rebuild_remaining_bytes", "About what this node has yet to send to new copies of the volumes that it leads.", |it| it.rebuilds().bytes_left as f64),

@@ -23,8 +23,36 @@ use emberfs_types::Instant;
 /// bare for a moment. But calls wait too, and a disk may hang.
 const LABEL_WAIT: Duration = Duration::from_millis(200);
 
-/// A directory in `data_dir`, with an empty file for each disk that is being refilled.
-const REFILLING: &str = "refilling";
+/// A set of disks that outlasts the daemon, as empty files in a directory. It is kept in `data_dir`, since a
+/// disk that is to be emptied may be too full or too sick to write to.
+struct Marks {
+    dir: PathBuf,
+    ids: BTreeSet<ShelfId>,
+}
+
+impl Marks {
+    fn load(dir: PathBuf) -> Self {
+        let names = fs::read_dir(&dir).into_iter().flatten().flatten();
+        let ids = names.filter_map(|it| u64::from_str_radix(it.file_name().to_str()?, 16).ok());
+        Self { dir, ids: ids.map(ShelfId).collect() }
+    }
+
+    fn insert(&mut self, id: ShelfId) -> Result<(), String> {
+        let mark = self.dir.join(id.to_string());
+        let made = fs::create_dir_all(&self.dir).and_then(|()| fs::write(&mark, ""));
+        made.map_err(|error| format!("cannot write {}: {error}", mark.display()))?;
+        self.ids.insert(id);
+        Ok(())
+    }
+
+    fn remove(&mut self, id: ShelfId) -> Result<(), String> {
+        if !self.ids.remove(&id) {
+            return Ok(());
+        }
+        let mark = self.dir.join(id.to_string());
+        fs::remove_file(&mark).map_err(|error| format!("cannot remove {}: {error}", mark.display()))
+    }
+}
 
 /// Starts the disks' processes.
 pub fn spin_up(config: &Config, totals: &Arc<NodeTotals>) -> io::Result<Drives> {
@@ -50,8 +78,8 @@ pub struct SlowDisks {
     drives: Drives,
     cold: Cold,
     attached: Vec<Arc<dyn Shelf>>,
-    refilling: BTreeSet<ShelfId>,
-    marks: PathBuf,
+    draining: Marks,
+    refilling: Marks,
     /// The order that is being carried out, and why the last one failed.
     running: Option<Pending>,
     error: Option<String>,
@@ -64,12 +92,10 @@ impl SlowDisks {
         store: &Service,
         attached: Vec<Arc<dyn Shelf>>,
     ) -> Self {
-        let marks = config.data_dir.join(REFILLING);
-        let names = fs::read_dir(&marks).into_iter().flatten().flatten();
-        let ids = names.filter_map(|it| u64::from_str_radix(it.file_name().to_str()?, 16).ok());
-        let (cold, refilling) = (store.cold(), ids.map(ShelfId).collect());
-        let (running, error) = Default::default();
-        let mut this = Self { drives, cold, attached, refilling, marks, running, error };
+        let [draining, refilling] =
+            ["draining", "refilling"].map(|name| Marks::load(config.data_dir.join(name)));
+        let (cold, (running, error)) = (store.cold(), Default::default());
+        let mut this = Self { drives, cold, attached, draining, refilling, running, error };
         this.update();
         this
     }
@@ -81,16 +107,16 @@ impl SlowDisks {
         for gone in self.attached.iter().filter(|it| !is_among(&found, it)) {
             self.cold.detach(gone.id());
         }
-        for drive in self.drives.status().into_iter().filter(|it| it.trouble.is_none()) {
-            let Some(id) = drive.disk else { continue };
-            let state = if drive.is_draining { ShelfState::Draining } else { ShelfState::Active };
+        let working = self.drives.status().into_iter().filter(|it| it.trouble.is_none());
+        let working: BTreeSet<_> = working.filter_map(|it| it.disk).collect();
+        for &id in &working {
+            let is_draining = self.draining.ids.contains(&id);
+            let state = if is_draining { ShelfState::Draining } else { ShelfState::Active };
             self.cold.set_state(id, state);
-            if self.refilling.remove(&id) {
-                // A mark that stays is dropped again by the next daemon.
-                _ = fs::remove_file(self.marks.join(id.to_string()));
-            }
+            // A mark that stays is dropped again by the next daemon.
+            _ = self.refilling.remove(id);
         }
-        for &id in &self.refilling {
+        for &id in self.unwanted().difference(&working) {
             self.cold.set_state(id, ShelfState::Lost);
         }
         for new in found.iter().filter(|it| !is_among(&self.attached, it)) {
@@ -102,6 +128,11 @@ impl SlowDisks {
         }
     }
 
+    /// The disks whose contents are fetched from other nodes for as long as they do not work.
+    fn unwanted(&self) -> BTreeSet<ShelfId> {
+        &self.draining.ids | &self.refilling.ids
+    }
+
     /// `file` is the node's configuration.
     pub fn obey(&mut self, order: DiskOrder, file: &Path) -> Result<(), String> {
         self.update();
@@ -110,13 +141,9 @@ impl SlowDisks {
                 let config = Config::load(file).map_err(|error| error.to_string())?;
                 return self.drives.set_dirs(&config.cold_dirs).map_err(|error| error.to_string());
             }
-            DiskOrder::Refill(id) => {
-                let mark = self.marks.join(id.to_string());
-                let made = fs::create_dir_all(&self.marks).and_then(|()| fs::write(&mark, ""));
-                made.map_err(|error| format!("cannot write {}: {error}", mark.display()))?;
-                self.refilling.insert(id);
-                return Ok(());
-            }
+            DiskOrder::Refill(id) => return self.refilling.insert(id),
+            DiskOrder::Drain(id) => return self.draining.insert(id),
+            DiskOrder::Undrain(id) => return self.draining.remove(id),
             _ if self.running.is_some() => return Err("it is still ageing or cleaning".into()),
             DiskOrder::Age => Order::AgeAll,
             DiskOrder::Clean(id) => Order::RemoveStrays(id),
@@ -126,9 +153,9 @@ impl SlowDisks {
     }
 
     pub fn status(&self) -> disks::SlowDisks {
-        let drives = self.drives.status();
+        let (drives, unwanted) = (self.drives.status(), self.unwanted());
         let describe = |drive: &DriveStatus| {
-            let DriveStatus { dir, disk, trouble, space, is_draining } = drive.clone();
+            let DriveStatus { dir, disk, trouble, space, is_read_only } = drive.clone();
             let has_moved = drives.iter().any(|it| it.disk == disk && it.trouble.is_none());
             let id = disk.filter(|_| trouble.is_none() || !has_moved);
             let report = id.and_then(|id| self.cold.report(id)).unwrap_or_default();
@@ -138,7 +165,8 @@ impl SlowDisks {
                 dir: Some(dir),
                 id,
                 trouble,
-                is_draining,
+                is_draining: id.is_some_and(|id| self.draining.ids.contains(&id)),
+                is_read_only,
                 space,
                 stray_bytes,
                 error,
@@ -154,7 +182,7 @@ impl SlowDisks {
             });
             let (disk, used) = (&mut disks[at], if pack.is_held { pack.len } else { pack.live });
             disk.volumes.extend((used > 0).then_some(pack.name.volume));
-            disk.is_refilling |= used > 0 && self.refilling.contains(&pack.shelf);
+            disk.is_refilling |= used > 0 && !disk.works() && unwanted.contains(&pack.shelf);
             disk.content_bytes += used;
             disk.garbage_bytes += pack.len.saturating_sub(used);
         }

@@ -1,6 +1,6 @@
 //! `emberfs disk`: the slow disks of this server.
 //!
-//! The command writes labels and `cold_dirs`, and the daemon follows those. So a drain or a refill goes on
+//! The command writes labels and `cold_dirs`, and the daemon does the rest. So a drain or a refill goes on
 //! if the command is interrupted, and running the command again waits for it again.
 
 mod setting;
@@ -88,7 +88,7 @@ pub fn run(Arguments { command, mount }: &Arguments) -> Result<()> {
         Command::List { json: true, .. } => print(&serde_json::to_string(&node.disks()?.disks)?),
         Command::List { .. } => print(&table(&node.disks()?.disks)),
         Command::Add { dirs, force } => dirs.iter().try_for_each(|dir| node.add(dir, *force))?,
-        Command::Drain { disk, undo: true } => node.set_draining(&node.find(disk)?, false)?,
+        Command::Drain { disk, undo: true } => node.undrain(&node.find(disk)?)?,
         Command::Drain { disk, .. } => node.drain(&node.find(disk)?)?,
         Command::Replace { dir, force } => node.replace(dir, *force)?,
         Command::Age { .. } => {
@@ -170,8 +170,7 @@ impl Node {
         self.wait(|all| {
             let disk = all.disks.into_iter().find(|it| it.dir.as_deref() == Some(dir));
             let disk = disk.context("`cold_dirs` has been changed meanwhile")?;
-            let is_seen = disk.works()
-                && (disk.id, disk.is_draining) == (Some(label.disk), label.is_draining);
+            let is_seen = disk.works() && disk.id == Some(label.disk);
             let trouble = disk.trouble.unwrap_or(Trouble::Silent);
             ensure!(is_seen || began.elapsed() < DAEMON_TIMEOUT, "{} {trouble}", dir.display());
             Ok((!is_seen).then(|| format!("waiting for the node to read {}", dir.display())))
@@ -192,11 +191,13 @@ impl Node {
         );
         let dir = known.dir.unwrap_or(real);
         let label = match Label::read(&dir, &config.disk_owner()) {
-            Ok(label) => Label { is_draining: false, ..label },
+            Ok(label) => label,
             Err(Trouble::Unlabelled) => {
                 claim(&dir, &config, force)
                     .with_context(|| format!("cannot use {}", dir.display()))?;
-                Label::new(config.disk_owner())
+                let label = Label::new(config.disk_owner());
+                label.write(&dir).with_context(|| format!("cannot label {}", dir.display()))?;
+                label
             }
             Err(trouble) => bail!("{} {trouble}, and is left as it is", dir.display()),
         };
@@ -204,7 +205,7 @@ impl Node {
         if let Some(twin) = self.disks()?.disks.iter().find(|it| it.works() && is_twin(it)) {
             bail!("{} has the same label as {}", dir.display(), twin.name());
         }
-        label.write(&dir).with_context(|| format!("cannot label {}", dir.display()))?;
+        self.order(DiskOrder::Undrain(label.disk))?;
         if !config.cold_dirs.contains(&dir) {
             config.cold_dirs.push(dir.clone());
             setting::write(&file, &config.cold_dirs)?;
@@ -213,30 +214,31 @@ impl Node {
         self.wait_for_label(&dir, &label)
     }
 
-    fn set_draining(&self, disk: &SlowDisk, is_draining: bool) -> Result<()> {
-        let dir = disk.dir.as_ref().filter(|_| disk.works()).context("that disk does not work")?;
-        let label = Label { is_draining, ..Label::read(dir, &self.config()?.0.disk_owner())? };
-        label.write(dir).with_context(|| format!("cannot label {}", dir.display()))?;
-        self.wait_for_label(dir, &label)
+    fn undrain(&self, disk: &SlowDisk) -> Result<()> {
+        let id = disk.id.filter(|_| disk.works()).context("that disk does not work")?;
+        self.order(DiskOrder::Undrain(id))
     }
 
     fn drain(&self, disk: &SlowDisk) -> Result<()> {
+        // A daemon that has never seen the disk cannot tell which of the missing ones it is.
+        let is_meant = |it: &mut SlowDisk| match disk.id {
+            Some(_) => it.id == disk.id,
+            None => it.dir.is_none(),
+        };
         let mut others = self.disks()?;
-        others.disks.retain(|it| it.dir != disk.dir);
-        let (needed, free) = (disk.content_bytes, others.active_space().free);
+        let meant: Vec<_> = others.disks.extract_if(.., is_meant).collect();
+        let needed = meant.iter().map(|it| it.content_bytes).sum();
         ensure!(
-            needed <= free,
+            needed <= others.room(),
             "{} holds {}, and the other slow disks have room for {}. Add a disk, or move volumes to other nodes",
             disk.name(),
             show::size(needed),
-            show::size(free)
+            show::size(others.room())
         );
-        match disk.id {
-            Some(_) if disk.works() => self.set_draining(disk, true)?,
-            Some(id) => self.order(DiskOrder::Refill(id))?,
-            None => {}
-        }
-        self.wait_until_empty(disk.id.as_slice())?;
+        let ids: Vec<_> = meant.iter().filter_map(|it| it.id).collect();
+        let order = if disk.id.is_some() { DiskOrder::Drain } else { DiskOrder::Refill };
+        ids.iter().try_for_each(|&id| self.order(order(id)))?;
+        self.wait_until_empty(&ids)?;
         let (mut config, file) = self.config()?;
         config.cold_dirs.retain(|dir| Some(dir) != disk.dir.as_ref());
         setting::write(&file, &config.cold_dirs)?;
@@ -256,9 +258,10 @@ impl Node {
         self.wait(|all| {
             let mut left = 0;
             for disk in all.disks.iter().filter(|it| it.id.is_some_and(|id| ids.contains(&id))) {
-                ensure!(!disk.is_active(), "{} is in use again", disk.name());
+                ensure!(disk.is_draining || !disk.works(), "{} is in use again", disk.name());
                 // A pack is deleted only once no crash and no snapshot can need it.
-                left += disk.content_bytes + if disk.works() { disk.garbage_bytes } else { 0 };
+                let deletes = disk.works() && !disk.is_read_only;
+                left += disk.content_bytes + if deletes { disk.garbage_bytes } else { 0 };
             }
             Ok((left > 0).then(|| format!("{} to go", show::size(left))))
         })
@@ -332,6 +335,7 @@ fn table(disks: &[SlowDisk]) -> String {
             SlowDisk { dir: None, .. } => "missing",
             SlowDisk { trouble: Some(_), .. } => "down",
             SlowDisk { is_draining: true, .. } => "draining",
+            SlowDisk { is_read_only: true, .. } => "read-only",
             _ => "up",
         };
         let [contents, garbage, free, size] =

@@ -67,9 +67,10 @@ impl Directory {
             return Err(Trouble::Failed("another disk has taken its place".into()));
         }
         let stat = fstatvfs(&self.top).map_err(io::Error::from)?;
-        let is_writable = !stat.f_flag.contains(StatVfsMountFlags::RDONLY);
-        let free = if is_writable { stat.f_bavail * stat.f_frsize } else { 0 };
-        Ok(Vitals { label, space: ShelfSpace { total: stat.f_blocks * stat.f_frsize, free } })
+        let is_read_only = stat.f_flag.contains(StatVfsMountFlags::RDONLY);
+        let free = if is_read_only { 0 } else { stat.f_bavail * stat.f_frsize };
+        let space = ShelfSpace { total: stat.f_blocks * stat.f_frsize, free };
+        Ok(Vitals { label, space, is_read_only })
     }
 
     /// An error says something about a pack only if the disk still works.

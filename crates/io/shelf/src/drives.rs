@@ -48,8 +48,8 @@ pub struct DriveStatus {
     pub trouble: Option<Trouble>,
     /// Its size when that was last measured.
     pub space: ShelfSpace,
-    /// As in its label.
-    pub is_draining: bool,
+    /// Whether its file system refuses all changes, as ext4 does after an error.
+    pub is_read_only: bool,
 }
 
 /// A node's slow disks. Dropping it ends their processes, without waiting for them.
@@ -104,7 +104,7 @@ impl Drives {
                 disk: None,
                 trouble: Some(Trouble::Silent),
                 space: ShelfSpace::default(),
-                is_draining: false,
+                is_read_only: false,
             };
             table.drives.insert(number, Drive { status, link: None, session: None });
             table.next_number += 1;
@@ -203,7 +203,7 @@ impl Shared {
         }
         let Drive { status, session, .. } = table.drives.get_mut(&number).ok_or(Trouble::Silent)?;
         (status.disk, status.trouble) = (Some(disk), None);
-        (status.space, status.is_draining) = (vitals.space, vitals.label.is_draining);
+        (status.space, status.is_read_only) = (vitals.space, vitals.is_read_only);
         if let Some(session) = session {
             *lock(&session.vitals) = vitals;
         } else {

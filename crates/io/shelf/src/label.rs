@@ -31,9 +31,6 @@ pub struct Label {
     pub owner: Owner,
     /// What the node's index calls the disk.
     pub disk: ShelfId,
-    /// Whether the operator has asked for the disk to be emptied.
-    #[serde(default)]
-    pub is_draining: bool,
 }
 
 /// Why a directory cannot be used as a slow disk now.
@@ -69,7 +66,7 @@ impl From<io::Error> for Trouble {
 impl Label {
     /// The label of a new disk.
     pub fn new(owner: Owner) -> Self {
-        Self { disk: ShelfId(RandomState::new().hash_one(owner.node)), owner, is_draining: false }
+        Self { disk: ShelfId(RandomState::new().hash_one(owner.node)), owner }
     }
 
     /// Reads a directory's label from the disk itself, and not from the cache.

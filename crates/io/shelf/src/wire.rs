@@ -33,6 +33,7 @@ pub struct Order {
 pub struct Vitals {
     pub label: Label,
     pub space: ShelfSpace,
+    pub is_read_only: bool,
 }
 
 /// A call. A lane writes one pack at a time.

@@ -1,10 +1,14 @@
 //! Real nodes with old mail on slow disks, which die, hang, and are added, drained and replaced.
 
-use std::fs;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
+use std::{fs, thread};
 
 use emberfs_admin::disks::SlowDisk;
 use emberfs_harness::{Cluster, wait_for};
+use emberfs_shelf::{Failure, Faults};
+use rustix::fs::FallocateFlags;
+use rustix::mount::{MountFlags, UnmountFlags, mount, mount_remount, unmount};
 
 use crate::{assert_everywhere, config, deliver, mail, small_cluster, status};
 
@@ -153,6 +157,117 @@ fn a_drained_disk_is_not_missed_and_the_last_one_cannot_be_drained() {
     cluster.reload(2).unwrap();
     assert_sound(&cluster, 2);
     assert_eq!(disks(&cluster, 2).len(), 2);
+}
+
+#[test]
+fn a_drain_fetches_the_contents_of_a_disk_that_dies_during_it_or_before_a_reload() {
+    let cluster = cluster_with_old_mail(3);
+    let [early, late] = [2, 3].map(|node| home(&cluster, node));
+    fault(&cluster, "kill", 2, &early);
+    cluster.reload(2).unwrap();
+    wait_for("the other disk", || disks(&cluster, 2).into_iter().find(SlowDisk::works)).unwrap();
+    disk(&cluster, 2, &format!("drain {}", early.display())).unwrap();
+    assert_sound(&cluster, 2);
+
+    // The drain then takes several seconds.
+    Faults::change(&late, |faults| faults.seek = Duration::from_secs(1)).unwrap();
+    thread::scope(|scope| {
+        let drain = scope.spawn(|| disk(&cluster, 3, &format!("drain {}", late.display())));
+        let has_begun =
+            || drain.is_finished() || disks(&cluster, 3).iter().any(|it| it.is_draining);
+        wait_for("the drain", || has_begun().then_some(())).unwrap();
+        Faults::change(&late, |faults| faults.failure = Some(Failure::Dead)).unwrap();
+        drain.join().unwrap().unwrap();
+    });
+    assert_sound(&cluster, 3);
+}
+
+/// A file system in memory. It must be dropped before the cluster.
+struct Mounted(PathBuf);
+
+impl Mounted {
+    fn at(dir: PathBuf) -> Self {
+        fs::create_dir(&dir).unwrap();
+        mount("slow", &dir, "tmpfs", MountFlags::empty(), c"size=100m,mode=700").unwrap();
+        Self(dir)
+    }
+
+    fn leave_free(&self, bytes: u64) {
+        let stat = rustix::fs::statvfs(&self.0).unwrap();
+        let (file, free) = (fs::File::create(self.0.join("junk")), stat.f_bavail * stat.f_frsize);
+        rustix::fs::fallocate(file.unwrap(), FallocateFlags::empty(), 0, free - bytes).unwrap();
+    }
+}
+
+impl Drop for Mounted {
+    fn drop(&mut self) {
+        _ = unmount(&self.0, UnmountFlags::DETACH);
+    }
+}
+
+#[test]
+fn a_full_or_read_only_disk_can_be_drained_but_not_drained_into() {
+    let cluster = cluster_with_old_mail(3);
+    let run = |verb: &str, dir: &Path| disk(&cluster, 2, &format!("{verb} {}", dir.display()));
+    let wait_until = |what, is_so: fn(&SlowDisk) -> bool| {
+        wait_for(what, || disks(&cluster, 2).into_iter().find(is_so)).unwrap();
+    };
+    let old: Vec<_> = disks(&cluster, 2).into_iter().filter_map(|it| it.dir).collect();
+    let [full, read_only] = ["full", "read-only"].map(|it| Mounted::at(cluster.dir().join(it)));
+    run("add", &full.0).unwrap();
+    for dir in &old {
+        run("drain", dir).unwrap();
+    }
+
+    // That would hold the mail, but is kept for the lap.
+    run("add", &read_only.0).unwrap();
+    read_only.leave_free(4 << 20);
+    wait_until("a nearly full disk", |it| it.space.free == 4 << 20);
+    assert!(run("drain", &full.0).unwrap_err().contains("Add a disk"));
+    fs::remove_file(read_only.0.join("junk")).unwrap();
+    wait_until("an empty disk", |it| it.content_bytes == 0 && it.space.room() > 90 << 20);
+
+    full.leave_free(0);
+    run("drain", &full.0).unwrap();
+    let remount = || mount_remount(&read_only.0, MountFlags::RDONLY, "").ok();
+    wait_for("the last pack to be closed", remount).unwrap();
+    wait_until("a read-only disk", |it| it.is_read_only);
+    assert!(status(&cluster, 2).problems().iter().any(|it| it.what.contains("is read-only")));
+    run("add", &old[0]).unwrap();
+    run("drain", &read_only.0).unwrap();
+    assert!(has_all_mail(&cluster, 2));
+    assert_sound(&cluster, 2);
+}
+
+#[test]
+fn the_packs_of_a_lost_index_are_cleaned_only_on_a_healthy_node() {
+    let cluster = cluster_with_old_mail(3);
+    let packs = |dir: &Path| fs::read_dir(dir.join("0")).unwrap().map(|it| it.unwrap().path());
+    let (dir, other) = (home(&cluster, 2), home(&cluster, 2).with_file_name("3"));
+    let (old, notes): (Vec<_>, _) = (packs(&dir).collect(), dir.join("0/notes"));
+    fs::write(&notes, "not a pack").unwrap();
+    cluster.kill(2).unwrap();
+    cluster.wipe_disk(2).unwrap();
+    cluster.start(2).unwrap();
+    cluster.wait_until_healthy().unwrap();
+    let age = || disk(&cluster, 2, "age").ok().filter(|_| has_all_mail(&cluster, 2));
+    wait_for("the mail to be packed again", age).unwrap();
+    let is_told = || disk(&cluster, 2, "list").ok().filter(|it| it.contains("are unknown"));
+    wait_for("the unknown packs", is_told).unwrap();
+
+    let new = home(&cluster, 2);
+    let idle = new.with_file_name(if new.ends_with("1") { "2" } else { "1" });
+    fs::rename(&idle, &other).unwrap();
+    wait_for("a missing disk", || disks(&cluster, 2).into_iter().find(|it| !it.works())).unwrap();
+    assert!(disk(&cluster, 2, "clean").unwrap_err().contains("until this node is healthy"));
+    fs::rename(&other, &idle).unwrap();
+    assert!(old.iter().all(|pack| pack.exists()));
+
+    cluster.wait_until_healthy().unwrap();
+    wait_for("the node to clean", || disk(&cluster, 2, "clean").ok()).unwrap();
+    assert!(notes.exists() && !old.iter().any(|pack| pack.exists()));
+    assert_sound(&cluster, 2);
+    assert!(has_all_mail(&cluster, 2));
 }
 
 #[test]

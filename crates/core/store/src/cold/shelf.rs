@@ -106,6 +106,13 @@ pub struct ShelfSpace {
     pub free: u64,
 }
 
+impl ShelfSpace {
+    /// What new contents may take. They leave a twentieth free, since the lap must write before it can delete.
+    pub const fn room(self) -> u64 {
+        self.free.saturating_sub(self.total / 20)
+    }
+}
+
 /// One slow disk. Several threads call it at once.
 pub trait Shelf: fmt::Debug + Send + Sync {
     /// Which disk this is. Never waits.

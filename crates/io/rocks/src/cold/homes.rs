@@ -6,15 +6,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
-use emberfs_store::{Shelf, ShelfId, ShelfSpace};
+use emberfs_store::{Shelf, ShelfId};
 use emberfs_types::VolumeId;
 
 use super::{ShelfState, watch};
 use crate::lock;
 use crate::service::Shared;
-
-/// New contents leave `1 / RESERVED_SHARE` of a disk free, since the lap must write before it can delete.
-const RESERVED_SHARE: u64 = 20;
 
 /// How long a disk is avoided after it has failed to write a pack.
 const AVOID_FOR: Duration = Duration::from_mins(10);
@@ -46,10 +43,9 @@ impl Homes {
 
     /// Whether a disk may be given contents that it does not have already.
     pub fn takes_more(&self, disk: &dyn Shelf) -> bool {
-        let ShelfSpace { total, free } = disk.space();
         disk.is_available()
             && self.state(disk.id()) == ShelfState::Active
-            && free > total / RESERVED_SHARE
+            && disk.space().room() > 0
     }
 }
 
