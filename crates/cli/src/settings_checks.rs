@@ -9,6 +9,7 @@ use std::{env, thread};
 use anyhow::{Context, Result, ensure};
 use emberfs_admin::Config;
 use emberfs_admin::backup::Settings;
+use emberfs_admin::disks::SlowDisk;
 use emberfs_backup::Repository;
 
 use crate::list;
@@ -30,6 +31,19 @@ pub fn backup(settings: &Settings) -> Result<String> {
     let opened = opened.recv_timeout(REPOSITORY_TIMEOUT);
     opened.with_context(|| format!("{} does not answer", settings.repo))??;
     Ok(format!("the key opens {}", settings.repo))
+}
+
+/// Fails if the settings would take a disk that has contents away from the running node.
+pub fn cold_dirs(config: &Config, in_use: &[SlowDisk]) -> Result<String> {
+    let needed = in_use.iter().filter(|it| it.works() && it.content_bytes > 0);
+    for dir in needed.filter_map(|it| it.dir.as_ref()) {
+        ensure!(
+            config.cold_dirs.contains(dir),
+            "{0} holds old mail. Put it back in `cold_dirs`, or run `emberfs disk drain {0}`",
+            dir.display()
+        );
+    }
+    Ok("no disk with old mail is left out".into())
 }
 
 pub fn on_move(program: &str) -> Result<String> {

@@ -4,6 +4,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 use std::{fs, thread};
 
+use emberfs_admin::Config;
 use emberfs_admin::disks::SlowDisk;
 use emberfs_harness::{Cluster, wait_for};
 use emberfs_shelf::{Failure, Faults};
@@ -268,6 +269,19 @@ fn the_packs_of_a_lost_index_are_cleaned_only_on_a_healthy_node() {
     assert!(notes.exists() && !old.iter().any(|pack| pack.exists()));
     assert_sound(&cluster, 2);
     assert!(has_all_mail(&cluster, 2));
+}
+
+#[test]
+fn the_doctor_refuses_settings_that_leave_out_a_disk_with_old_mail() {
+    let cluster = cluster_with_old_mail(3);
+    let (dir, file) = (home(&cluster, 1), cluster.node_dir(1).join("edited.toml"));
+    for cold_dirs in [vec![], vec![dir]] {
+        let is_wrong = cold_dirs.is_empty();
+        fs::write(&file, Config { cold_dirs, ..config(&cluster, 1) }.to_toml()).unwrap();
+        let output = cluster.command().args(["doctor", "--config"]).arg(&file).output().unwrap();
+        let text = String::from_utf8(output.stdout).unwrap();
+        assert_eq!(text.contains("holds old mail") && !output.status.success(), is_wrong, "{text}");
+    }
 }
 
 #[test]
