@@ -26,7 +26,11 @@ struct SlowDisk {
     memory: MemoryShelf,
     hangs: AtomicBool,
     waiting: AtomicUsize,
+    is_removing: AtomicBool,
 }
+
+/// It is listed first, and its removal lasts until the test clears `is_removing`.
+const STUBBORN: PackName = PackName { volume: VOLUME, id: PackId::new(0) };
 
 impl SlowDisk {
     fn new(id: u64) -> Arc<Self> {
@@ -34,6 +38,7 @@ impl SlowDisk {
             memory: MemoryShelf::new(ShelfId(id)),
             hangs: false.into(),
             waiting: 0.into(),
+            is_removing: false.into(),
         })
     }
 
@@ -74,6 +79,10 @@ impl Shelf for SlowDisk {
     }
 
     fn remove(&self, pack: PackName) -> Result<(), ShelfError> {
+        if pack == STUBBORN {
+            self.is_removing.store(true, SeqCst);
+            eventually(|| !self.is_removing.load(SeqCst));
+        }
         self.memory.remove(pack)
     }
 
@@ -350,4 +359,37 @@ fn a_stray_pack_is_deleted_only_on_an_order() {
     assert_eq!(slow.bytes(), 10_700);
     assert_eq!(order(&store, Order::RemoveStrays(slow.id())), Ok(700));
     assert_eq!(slow.bytes(), 10_000);
+}
+
+#[test]
+fn a_stray_that_is_seeded_again_during_a_cleaning_is_kept() {
+    let ([fast, other], [slow, theirs]) =
+        ([(); 2].map(|()| fast_disk()), [1, 2].map(SlowDisk::new));
+    let history = messages(4);
+    let mut source = aged(&other.path(), config(&[&theirs]), &history);
+    for stray in [STUBBORN, source.service.cold().packs()[0].name] {
+        slow.create(stray).unwrap().append(&[1; 700]).unwrap();
+    }
+    let mut store = start(&fast.path(), config(&[&slow]));
+    store.wait(|event| matches!(event, StoreEvent::TakesPacks(Some(_))));
+    let mut cleaning = store.service.cold().order(Order::RemoveStrays(slow.id()));
+    eventually(|| slow.is_removing.load(SeqCst));
+
+    source.service.submit(StoreJob::BeginExport(ExportId(1), VOLUME, Wanted::default()));
+    source.service.submit(StoreJob::SeedExport(ExportId(1), Vec::new()));
+    let mut has_ended = false;
+    while !has_ended {
+        source.service.submit(StoreJob::Export(ExportId(1), MIB));
+        let event = source.wait(|event| matches!(event, StoreEvent::Exported(..)));
+        let StoreEvent::Exported(_, chunk) = event else { unreachable!() };
+        has_ended = chunk.last;
+        store.service.submit(StoreJob::Import(VOLUME, chunk));
+        store.wait(|event| matches!(event, StoreEvent::Imported(..)));
+    }
+    store.unstage();
+
+    slow.is_removing.store(false, SeqCst);
+    assert_eq!(cleaning.wait(Duration::from_secs(90)), Some(Ok(700)));
+    assert_eq!(slow.bytes(), 40_000);
+    history.check(&store.reader, history.records.len());
 }

@@ -106,6 +106,9 @@ impl<'a> Repacker<'a> {
         let packs = self.shared.medium.packs();
         let (strays, bare) = (packs.survey(self.disk.id())?, packs.bare());
         let unwanted = strays.into_iter().filter(|(pack, _)| !bare.contains(&pack.volume));
+        // Removals may go on for an hour, in which a seed can bring the same pack again.
+        let is_known = |id| packs.get(id).is_some_and(|it| it.shelf == self.disk.id());
+        let unwanted = unwanted.filter(|(pack, _)| !is_known(pack.id));
         unwanted.map(|(pack, len)| self.disk.remove(pack).map(|()| len)).sum()
     }
 
