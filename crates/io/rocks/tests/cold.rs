@@ -331,6 +331,21 @@ fn a_lost_disk_or_a_missing_pack_is_refilled_from_another_copy() {
 }
 
 #[test]
+fn one_missing_pack_has_the_disk_searched_for_others() {
+    let (fast, slow, mut history) = (fast_disk(), SlowDisk::new(1), messages(1));
+    let mut store = aged(&fast.path(), config(&[&slow]), &history);
+    let file = history.create(Kind::File);
+    history.append(file, 10_000);
+    store.digest(&history);
+    order(&store, Order::AgeAll).unwrap();
+    for (pack, _) in slow.list().unwrap() {
+        slow.remove(pack).unwrap();
+    }
+    store.service.submit(fetch(VOLUME, 1));
+    eventually(|| store.service.cold().unreachable_packs().len() == 2);
+}
+
+#[test]
 fn the_lap_finds_rot_and_drops_dead_bytes() {
     let ([fast, other], slow, mut history) =
         ([(); 2].map(|()| fast_disk()), SlowDisk::new(1), messages(4));

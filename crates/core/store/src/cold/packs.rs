@@ -23,6 +23,8 @@ struct Table {
     snapshots_made: u64,
     /// The packs that read as damaged if they cannot be reached.
     given_up: BTreeSet<PackId>,
+    /// The disks on which a read has missed a pack since they were last listed.
+    suspects: BTreeSet<ShelfId>,
     /// If this is set, no pack is unreachable while these disks are available. It spares a search of
     /// 100,000 packs several times a second.
     sufficient: Option<BTreeSet<ShelfId>>,
@@ -172,6 +174,11 @@ impl Packs {
         self.unreachable().iter().map(|pack| pack.name.volume).collect()
     }
 
+    /// Whether a read has missed a pack on a disk since the last call. Others may then be gone too.
+    pub fn take_suspicion(&self, disk: ShelfId) -> bool {
+        self.table().suspects.remove(&disk)
+    }
+
     /// Lists a disk, and notes which of its packs are missing. Returns the *strays*, with their
     /// lengths: the files that the index does not expect there.
     pub fn survey(&self, disk: ShelfId) -> Result<Vec<(PackName, u64)>, ShelfError> {
@@ -233,7 +240,10 @@ impl Packs {
         };
         if done == Err(ShelfError::Missing) {
             let mut table = self.table();
-            table.entries.entry(id).and_modify(|entry| entry.is_missing = true);
+            let entry = table.entries.get_mut(&id);
+            if entry.is_some_and(|it| !std::mem::replace(&mut it.is_missing, true)) {
+                table.suspects.insert(pack.shelf);
+            }
             table.sufficient = None;
         }
         done

@@ -208,7 +208,7 @@ impl<'a> Repacker<'a> {
 
     /// Lists the disk and deletes its dead packs, if either is due.
     fn tidy(&mut self) {
-        if !self.disk.is_available() {
+        if !self.disk.is_available() || self.shared.medium.packs().take_suspicion(self.disk.id()) {
             self.surveyed = None;
         } else if self.tidied.is_none_or(|at| at.elapsed() >= self.tick()) {
             match self.survey().and(self.delete_dead_packs()) {
