@@ -74,15 +74,27 @@ enum Command {
     },
     /// Move all contents to the slow disks now, without waiting for the main disk to fill
     Age {
+        /// The node's mount [default: this server's mount]
+        #[arg(value_name = "MOUNT")]
+        node: Option<PathBuf>,
         #[arg(long, hide = true)]
         all: bool,
     },
     /// Delete the packs that the node's index does not know, as after the loss of its main disk
-    Clean,
+    Clean {
+        /// The node's mount [default: this server's mount]
+        #[arg(value_name = "MOUNT")]
+        node: Option<PathBuf>,
+    },
 }
 
 pub fn run(Arguments { command, mount }: &Arguments) -> Result<()> {
-    let listed = if let Command::List { node, .. } = command { node.as_deref() } else { None };
+    let listed = match command {
+        Command::List { node, .. } | Command::Age { node, .. } | Command::Clean { node } => {
+            node.as_deref()
+        }
+        _ => None,
+    };
     let node = Node(status::or_only_mount(listed.or(mount.as_deref()))?);
     match command {
         Command::List { json: true, .. } => print(&serde_json::to_string(&node.disks()?.disks)?),
@@ -97,7 +109,7 @@ pub fn run(Arguments { command, mount }: &Arguments) -> Result<()> {
             node.wait_for_digests()?;
             node.carry_out(DiskOrder::Age)?;
         }
-        Command::Clean => {
+        Command::Clean { .. } => {
             let disks = node.disks()?.disks;
             disks
                 .iter()
@@ -301,8 +313,11 @@ fn claim(dir: &Path, config: &Config, force: bool) -> Result<()> {
     let is_empty = fs::read_dir(dir)?.flatten().all(|it| it.file_name() == "lost+found");
     ensure!(mounts::is_trusted(found.uid()), "it belongs to uid {}; give it to root", found.uid());
     ensure!(
-        force || !(shares_disk("/".as_ref()) || shares_disk(&config.data_dir)),
-        "it is on the same file system as / or `data_dir`. Mount its disk, or give --force"
+        force
+            || !(shares_disk("/".as_ref())
+                || shares_disk(&dir.join(".."))
+                || shares_disk(&config.data_dir)),
+        "it is on the same file system as /, its parent or `data_dir`. Mount its disk, or give --force"
     );
     ensure!(force || is_empty, "it is not empty. Empty it, or give --force");
     if is_empty {

@@ -215,6 +215,10 @@ fn a_full_or_read_only_disk_can_be_drained_but_not_drained_into() {
     };
     let old: Vec<_> = disks(&cluster, 2).into_iter().filter_map(|it| it.dir).collect();
     let [full, read_only] = ["full", "read-only"].map(|it| Mounted::at(cluster.dir().join(it)));
+    let unmounted = full.0.join("7");
+    fs::create_dir(&unmounted).unwrap();
+    assert!(run("add", &unmounted).unwrap_err().contains("Mount its disk"));
+    fs::remove_dir(&unmounted).unwrap();
     run("add", &full.0).unwrap();
     for dir in &old {
         run("drain", dir).unwrap();
@@ -265,7 +269,8 @@ fn the_packs_of_a_lost_index_are_cleaned_only_on_a_healthy_node() {
     assert!(old.iter().all(|pack| pack.exists()));
 
     cluster.wait_until_healthy().unwrap();
-    wait_for("the node to clean", || disk(&cluster, 2, "clean").ok()).unwrap();
+    let clean = || cluster.emberfs(&[&"disk", &"clean", &cluster.mount(2)]).ok();
+    wait_for("the node to clean", clean).unwrap();
     assert!(notes.exists() && !old.iter().any(|pack| pack.exists()));
     assert_sound(&cluster, 2);
     assert!(has_all_mail(&cluster, 2));
