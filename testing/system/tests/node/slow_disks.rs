@@ -310,3 +310,29 @@ fn a_dead_disks_copy_is_rebuilt_on_another_node_from_whole_packs() {
     assert_sound(&cluster, 4);
     wait_for("the old copy to be erased", || packs(&dir).is_empty().then_some(())).unwrap();
 }
+
+/// With seeks of 10 ms it takes hundreds of readers.
+#[test]
+#[should_panic(expected = "old mail gave an error")]
+fn known_bug_reads_that_queue_for_a_slow_disk_do_not_fail() {
+    let cluster = small_cluster().under("/dev/shm").options(["--slow-disks=1"]).start().unwrap();
+    // Each folder is likely to be in another pack.
+    let paths: Vec<_> = (0..100).map(|it| cluster.mount(1).join(format!("{it}/1"))).collect();
+    for path in &paths {
+        fs::create_dir(path.parent().unwrap()).unwrap();
+        deliver(path, &mail(0, 10_000)).unwrap();
+    }
+    for node in cluster.nodes() {
+        let is_packed = |_: &String| disks(&cluster, node)[0].content_bytes == 1_000_000;
+        wait_for("the packs", || disk(&cluster, node, "age").ok().filter(is_packed)).unwrap();
+        Faults::change(&home(&cluster, node), |it| it.seek = Duration::from_secs(1)).unwrap();
+    }
+    cluster.wait_until_healthy().unwrap();
+    cluster.move_volume(&cluster.mount(2), 2).unwrap();
+    let read = |it| fs::read(cluster.mount(2).join(format!("{it}/1"))).is_ok();
+    let succeeded: Vec<_> = thread::scope(|scope| {
+        let readers: Vec<_> = (0..paths.len()).map(|it| scope.spawn(move || read(it))).collect();
+        readers.into_iter().map(|reader| reader.join().unwrap()).collect()
+    });
+    assert!(!succeeded.contains(&false), "old mail gave an error");
+}
