@@ -138,6 +138,7 @@ test and its cost. An id is the letter of the review's area and a number. [The k
 - [An attack on guests, watches, mappings and sites](checks/guests-watches-and-sites.md)
 - [A check of provisional opens, cached names and polls](checks/provisional-opens-and-cached-names.md)
 - [An attack on channels, and on the upgrade from 0.3's library](checks/channels.md)
+- [A check of slow disks](checks/slow-disks.md)
 - [What the fixes cost in speed](cost-of-the-fixes.md)
 - [C1. While one server is dead, a restart of a second stops the volume](bugs/c1-restart-beside-dead-node.md)
 - [C2. A reload during a rebuild did not hand over](bugs/c2-reload-during-rebuild.md)
