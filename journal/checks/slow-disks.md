@@ -17,7 +17,7 @@ No data was lost, no read gave wrong bytes, and no fsync failed.
 | All packs are removed from a working disk. | The node repaired each pack that a read missed, and said "healthy" in between. The disk is listed only every ten minutes. Seen on a primary and on a replica. | | A missed pack has the disk listed at once. |
 | `cold_dirs` is left out of the configuration. | The doctor passed it, and the reload made the copies bare. | With the line back, the node was healthy. | The doctor fails, which refuses the reload. |
 | `disk add /srv/cold/*`, where `/srv` is a file system and one disk is not mounted | By reading: old mail would have filled `/srv`. | | Only a mount point is taken without `--force`. |
-| 250 readers of old mail, while the primary's slow disk hangs | About a quarter of 500 reads gave `EIO`. Seen once. | With no hang, none failed. | Open, as S11. |
+| 250 readers of old mail, while the primary's slow disk hangs | About a quarter of 500 reads gave `EIO`, in both runs. | With no hang, none failed. | Open, as S11. |
 
 ## What held
 
@@ -39,7 +39,7 @@ These are single runs.
 
 - A replica whose primary is bare too says that all mail can be read. Only the primary knows better.
 - A seed that moves to another disk leaves its unfinished pack behind, for `disk clean`.
-- A node that starts empty took 3 MB less from its seeded packs than they held. We think that its import begins before it knows that it takes packs.
+- A node that starts empty took 3 MB less from its seeded packs than they held. We think that its import begins before it knows that it takes packs. Once all had aged, the three copies counted the same live bytes.
 - By reading: a daemon that falls back on its previous settings forgets the disks that were added since the last reload.
 
 Nothing here ran on a disk that hangs in the kernel, or lost power.
