@@ -4,6 +4,9 @@
 //! new channels at once, mail would wait behind it for seconds. So the next poll of a process that has
 //! lately done nothing else waits for its *turn*, which the new daemon gives to a few at a time
 //! (`journal/reload-in-a-crowd.md`). No other call waits, and no answer changes.
+//!
+//! The whole crowd needs longer to return than a call may take (R11). So a poll whose turn does not come
+//! soon goes through the mount, and the next one queues again. The wait limits the rate of those polls.
 
 use std::os::fd::AsFd;
 use std::sync::atomic::Ordering::Relaxed;
@@ -11,7 +14,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
 
 use emberfs_shm::{Request, TURNS_SUFFIX, now};
-use emberfs_types::{CALL_DEADLINE, Instant};
+use emberfs_types::{Instant, TIMING};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::{Errno, retry_on_intr};
 use rustix::net::{AddressFamily, RecvFlags, SocketAddrUnix, SocketFlags, SocketType};
@@ -24,10 +27,12 @@ use crate::sys;
 
 /// Fewer channels than this are no crowd.
 const CROWD_MIN: u32 = 512;
-/// The pause before asking for a turn again, while there is no daemon or its queue is full.
-const RETRY_AFTER: Duration = Duration::from_secs(1);
-/// How long to wait for a daemon that runs. Any user could keep its queue full.
-const QUEUED_MAX: Duration = Duration::from_secs(15);
+/// How long a poll waits for a turn. A call may have waited this long unseen by its node, and still ends in
+/// time if its volume is down.
+const TURN_WAIT: Duration = Duration::from_millis(700);
+const _: () = assert!(
+    TURN_WAIT.saturating_add(TIMING.silence_max()).as_nanos() < TIMING.promised_wait().as_nanos()
+);
 /// A process is a poller once its calls have been polls for this long.
 const POLLER_AFTER: Duration = Duration::from_millis(400);
 
@@ -85,7 +90,7 @@ impl Drop for Turn {
 }
 
 impl Turn {
-    /// Fails with `EAGAIN` if the queue is full.
+    /// Fails with `EAGAIN` if the queue is full, or the turn has not come in time.
     fn wait(address: &SocketAddrUnix, until: Instant) -> Result<Self, Errno> {
         let blocked = sys::BlockedSignals::new();
         let flags = SocketFlags::CLOEXEC | SocketFlags::NONBLOCK;
@@ -102,49 +107,68 @@ impl Turn {
     }
 }
 
+/// A poll has waited in vain, and is left to the kernel.
+pub struct NoTurn;
+
 impl Process {
     /// Comes before a poll. If that had to wait for its turn, the turn must last until its answer.
-    pub fn give_way(&self, key: ChannelKey) -> Option<Turn> {
-        let is_restarting = |it: &Connection| {
-            ((it.control.is_stopping() || it.control.is_dead()) && it.is_in_crowd()).then_some(())
-        };
-        HISTORY.is_poller().then(|| self.with_old_connection(key, is_restarting))??;
+    pub fn give_way(&self, key: ChannelKey) -> Result<Option<Turn>, NoTurn> {
+        let must_wait = HISTORY.is_poller() && self.last_daemon(key).is_some();
         // Only one thread waits, since a process has one place in the queue.
-        HISTORY.is_poller.swap(false, Relaxed).then(|| self.reconnect_in_turn(key))?
+        if must_wait && HISTORY.is_poller.swap(false, Relaxed) {
+            self.reconnect_in_turn(key)
+        } else {
+            Ok(None)
+        }
+    }
+
+    /// If a restart has left a crowd without channels: whether the old daemon has ended, and when it last ran.
+    fn last_daemon(&self, key: ChannelKey) -> Option<(bool, Instant)> {
+        self.with_old_connection(key, |it| {
+            ((it.control.is_stopping() || it.control.is_dead()) && it.is_in_crowd())
+                .then(|| (it.control.is_dead(), it.control.heartbeat()))
+        })
     }
 
     #[cold]
     #[inline(never)]
-    fn reconnect_in_turn(&self, key: ChannelKey) -> Option<Turn> {
-        let turn = self.wait_for_turn(key)?;
-        let is_connected = self.with_connection(key, |_| Some(())).is_some();
-        // The turn may have taken a descriptor that the channel needs.
-        self.retry_now(key);
-        is_connected.then_some(turn)
+    fn reconnect_in_turn(&self, key: ChannelKey) -> Result<Option<Turn>, NoTurn> {
+        let turn = self.wait_for_turn(key).inspect_err(|NoTurn| {
+            HISTORY.is_poller.store(HISTORY.polling_since.load(Relaxed) != 0, Relaxed);
+        })?;
+        Ok(turn.filter(|_| {
+            let is_connected = self.with_connection(key, |_| Some(())).is_some();
+            // The turn may have taken a descriptor that the channel needs.
+            self.retry_now(key);
+            is_connected
+        }))
     }
 
-    fn wait_for_turn(&self, key: ChannelKey) -> Option<Turn> {
+    /// `None` if there is no queue to join.
+    fn wait_for_turn(&self, key: ChannelKey) -> Result<Option<Turn>, NoTurn> {
         let (_guard, began) = (sys::NoCancellation::new(), now());
-        let path = self.mounts.socket(key.mount, TURNS_SUFFIX)?;
-        let address = SocketAddrUnix::new(path.as_bytes()).ok()?;
-        loop {
-            let last_daemon = |it: &Connection| {
-                let control = &it.control;
-                (control.is_stopping() || control.is_dead())
-                    .then(|| (control.is_dead(), control.heartbeat()))
-            };
-            let (has_ended, last_ran) = self.with_old_connection(key, last_daemon)?;
-            let until = match has_ended.then(|| Turn::wait(&address, began + QUEUED_MAX)) {
-                Some(Ok(turn)) => return Some(turn),
-                Some(Err(Errno::AGAIN)) => began + QUEUED_MAX,
-                // By then the supervisor fails the calls on the mount, as it must fail this one (R11).
-                None | Some(Err(Errno::CONNREFUSED | Errno::CONNRESET | Errno::NOENT)) => {
-                    began.min(last_ran) + CALL_DEADLINE
+        let path = self.mounts.socket(key.mount, TURNS_SUFFIX);
+        let address = path.and_then(|it| SocketAddrUnix::new(it.as_bytes()).ok());
+        while let Some((address, (has_ended, last_ran))) =
+            address.as_ref().zip(self.last_daemon(key))
+        {
+            let until = began + TURN_WAIT;
+            match has_ended.then(|| Turn::wait(address, until)) {
+                Some(Ok(turn)) => return Ok(Some(turn)),
+                Some(Err(Errno::AGAIN)) => {
+                    sys::sleep(until - now());
+                    return Err(NoTurn);
                 }
-                Some(Err(_)) => return None,
-            };
-            (now() + RETRY_AFTER <= until).then(|| sys::sleep(RETRY_AFTER))?;
+                // After the grace the supervisor fails the calls on the mount, as it must fail this one.
+                None | Some(Err(Errno::CONNREFUSED | Errno::CONNRESET | Errno::NOENT))
+                    if now() + TURN_WAIT <= began.min(last_ran) + TIMING.restart_grace() =>
+                {
+                    sys::sleep(TURN_WAIT);
+                }
+                _ => break,
+            }
         }
+        Ok(None)
     }
 }
 
