@@ -290,11 +290,11 @@ fn a_poller_in_a_crowd_answers_itself_and_still_sees_new_mail_and_new_mounts() {
 
 /// Has pollers queue for the test in place of node 1.
 fn take_over_turns(cluster: &Cluster) -> UnixListener {
-        let path = runtime_dir(cluster).join([SOCKET, TURNS_SUFFIX].concat());
-        let turns = fs::remove_file(&path).and_then(|()| UnixListener::bind(&path)).unwrap();
-        chmod(&path, 0o666);
-        turns.set_nonblocking(true).unwrap();
-turns
+    let path = runtime_dir(cluster).join([SOCKET, TURNS_SUFFIX].concat());
+    let turns = fs::remove_file(&path).and_then(|()| UnixListener::bind(&path)).unwrap();
+    chmod(&path, 0o666);
+    turns.set_nonblocking(true).unwrap();
+    turns
 }
 
 #[test]
@@ -335,6 +335,8 @@ fn a_poller_whose_turn_never_comes_is_answered_in_time_through_the_mount() {
         deliver(&log, b"mail").unwrap();
         let mut poller = poller(|| {
             let file = lazy.get_or_init(|| File::open(&log).unwrap());
+            // Only a call that reaches the node counts as a poll.
+            thread::sleep(RECHECK_AFTER);
             let polls: [&dyn Fn() -> _; 2] = [&|| fs::metadata(&log), &|| file.metadata()];
             for poll in polls {
                 let began = Instant::now();
