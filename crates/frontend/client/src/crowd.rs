@@ -8,13 +8,16 @@
 //! The whole crowd needs longer to return than a call may take (R11). So a poll whose turn does not come
 //! soon goes through the mount, and the next one queues again. The wait limits the rate of those polls.
 
+use std::hash::BuildHasher;
+use std::ops::Range;
 use std::os::fd::AsFd;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
 
 use emberfs_shm::{Request, TURNS_SUFFIX, now};
-use emberfs_types::{Instant, TIMING};
+use emberfs_types::{CALL_DEADLINE, Instant};
+use rustc_hash::FxBuildHasher;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::{Errno, retry_on_intr};
 use rustix::net::{AddressFamily, RecvFlags, SocketAddrUnix, SocketFlags, SocketType};
@@ -27,12 +30,10 @@ use crate::sys;
 
 /// Fewer channels than this are no crowd.
 const CROWD_MIN: u32 = 512;
-/// How long a poll waits for a turn. A call may have waited this long unseen by its node, and still ends in
-/// time if its volume is down.
-const TURN_WAIT: Duration = Duration::from_millis(700);
-const _: () = assert!(
-    TURN_WAIT.saturating_add(TIMING.silence_max()).as_nanos() < TIMING.promised_wait().as_nanos()
-);
+/// The pause before asking for a turn again, while there is no daemon or its queue is full.
+const RETRY_AFTER: Duration = Duration::from_secs(1);
+/// How long a poll waits for a turn. The crowd would swamp the mount if it gave up sooner, or all at once.
+const TURN_WAIT: Range<Duration> = Duration::from_millis(1500)..Duration::from_millis(3500);
 /// A process is a poller once its calls have been polls for this long.
 const POLLER_AFTER: Duration = Duration::from_millis(400);
 
@@ -147,25 +148,25 @@ impl Process {
     /// `None` if there is no queue to join.
     fn wait_for_turn(&self, key: ChannelKey) -> Result<Option<Turn>, NoTurn> {
         let (_guard, began) = (sys::NoCancellation::new(), now());
+        let draw = u32::from(FxBuildHasher.hash_one(began.0) as u8);
+        let until =
+            began + TURN_WAIT.start + TURN_WAIT.end.saturating_sub(TURN_WAIT.start) * draw / 256;
         let path = self.mounts.socket(key.mount, TURNS_SUFFIX);
         let address = path.and_then(|it| SocketAddrUnix::new(it.as_bytes()).ok());
         while let Some((address, (has_ended, last_ran))) =
             address.as_ref().zip(self.last_daemon(key))
         {
-            let until = began + TURN_WAIT;
             match has_ended.then(|| Turn::wait(address, until)) {
                 Some(Ok(turn)) => return Ok(Some(turn)),
-                Some(Err(Errno::AGAIN)) => {
-                    sys::sleep(until - now());
-                    return Err(NoTurn);
-                }
-                // After the grace the supervisor fails the calls on the mount, as it must fail this one.
+                Some(Err(Errno::AGAIN)) => {}
+                // By then the supervisor fails the calls on the mount, as it must fail this one (R11).
                 None | Some(Err(Errno::CONNREFUSED | Errno::CONNRESET | Errno::NOENT))
-                    if now() + TURN_WAIT <= began.min(last_ran) + TIMING.restart_grace() =>
-                {
-                    sys::sleep(TURN_WAIT);
-                }
+                    if now() + RETRY_AFTER <= last_ran + CALL_DEADLINE => {}
                 _ => break,
+            }
+            sys::sleep(RETRY_AFTER.min(until - now()));
+            if now() >= until {
+                return Err(NoTurn);
             }
         }
         Ok(None)
