@@ -411,7 +411,7 @@ impl Connection {
 
     /// Whether the log is open. Closes it if the daemon is dead, or if the socket is needed and the
     /// program has closed it, or to get retired slots back once the daemon has thawed.
-    pub fn is_usable(&self) -> bool {
+    fn is_usable(&self) -> bool {
         let has_thawed = self.frozen_at.load(Relaxed) != u64::MAX && !self.is_frozen();
         let needs_socket = self.control.is_asleep() || self.ringer.is_none();
         if self.control.is_dead()

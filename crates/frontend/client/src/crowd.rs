@@ -4,12 +4,7 @@
 //! new channels at once, mail would wait behind it for seconds. So the next poll of a process that has
 //! lately done nothing else waits for its *turn*, which the new daemon gives to a few at a time
 //! (`journal/reload-in-a-crowd.md`). No other call waits, and no answer changes.
-//!
-//! The whole crowd needs longer to return than a call may take (R11). So a poll whose turn does not come
-//! soon goes through the mount, and the next one queues again. The wait limits the rate of those polls.
 
-use std::hash::BuildHasher;
-use std::ops::Range;
 use std::os::fd::AsFd;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
@@ -17,7 +12,6 @@ use std::time::Duration;
 
 use emberfs_shm::{Request, TURNS_SUFFIX, now};
 use emberfs_types::{CALL_DEADLINE, Instant};
-use rustc_hash::FxBuildHasher;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::{Errno, retry_on_intr};
 use rustix::net::{AddressFamily, RecvFlags, SocketAddrUnix, SocketFlags, SocketType};
@@ -32,8 +26,8 @@ use crate::sys;
 const CROWD_MIN: u32 = 512;
 /// The pause before asking for a turn again, while there is no daemon or its queue is full.
 const RETRY_AFTER: Duration = Duration::from_secs(1);
-/// How long a poll waits for a turn. The crowd would swamp the mount if it gave up sooner, or all at once.
-const TURN_WAIT: Range<Duration> = Duration::from_millis(1500)..Duration::from_millis(3500);
+/// How long to wait for a daemon that runs. Any user could keep its queue full.
+const QUEUED_MAX: Duration = Duration::from_secs(15);
 /// A process is a poller once its calls have been polls for this long.
 const POLLER_AFTER: Duration = Duration::from_millis(400);
 
@@ -91,7 +85,7 @@ impl Drop for Turn {
 }
 
 impl Turn {
-    /// Fails with `EAGAIN` if the queue is full, or the turn has not come in time.
+    /// Fails with `EAGAIN` if the queue is full.
     fn wait(address: &SocketAddrUnix, until: Instant) -> Result<Self, Errno> {
         let blocked = sys::BlockedSignals::new();
         let flags = SocketFlags::CLOEXEC | SocketFlags::NONBLOCK;
@@ -108,68 +102,49 @@ impl Turn {
     }
 }
 
-/// A poll has waited in vain, and is left to the kernel.
-pub struct NoTurn;
-
 impl Process {
     /// Comes before a poll. If that had to wait for its turn, the turn must last until its answer.
-    pub fn give_way(&self, key: ChannelKey) -> Result<Option<Turn>, NoTurn> {
-        let must_wait = HISTORY.is_poller() && self.last_daemon(key).is_some();
+    pub fn give_way(&self, key: ChannelKey) -> Option<Turn> {
+        let is_restarting = |it: &Connection| {
+            ((it.control.is_stopping() || it.control.is_dead()) && it.is_in_crowd()).then_some(())
+        };
+        HISTORY.is_poller().then(|| self.with_old_connection(key, is_restarting))??;
         // Only one thread waits, since a process has one place in the queue.
-        if must_wait && HISTORY.is_poller.swap(false, Relaxed) {
-            self.reconnect_in_turn(key)
-        } else {
-            Ok(None)
-        }
-    }
-
-    /// If a restart has left a crowd without channels: whether the old daemon has ended, and when it last ran.
-    fn last_daemon(&self, key: ChannelKey) -> Option<(bool, Instant)> {
-        self.with_old_connection(key, |it| {
-            ((it.control.is_stopping() || it.control.is_dead()) && it.is_in_crowd())
-                .then(|| (it.control.is_dead(), it.control.heartbeat()))
-        })
+        HISTORY.is_poller.swap(false, Relaxed).then(|| self.reconnect_in_turn(key))?
     }
 
     #[cold]
     #[inline(never)]
-    fn reconnect_in_turn(&self, key: ChannelKey) -> Result<Option<Turn>, NoTurn> {
-        let turn = self.wait_for_turn(key).inspect_err(|NoTurn| {
-            HISTORY.is_poller.store(HISTORY.polling_since.load(Relaxed) != 0, Relaxed);
-        })?;
-        Ok(turn.filter(|_| {
-            let is_connected = self.with_connection(key, |_| Some(())).is_some();
-            // The turn may have taken a descriptor that the channel needs.
-            self.retry_now(key);
-            is_connected
-        }))
+    fn reconnect_in_turn(&self, key: ChannelKey) -> Option<Turn> {
+        let turn = self.wait_for_turn(key)?;
+        let is_connected = self.with_connection(key, |_| Some(())).is_some();
+        // The turn may have taken a descriptor that the channel needs.
+        self.retry_now(key);
+        is_connected.then_some(turn)
     }
 
-    /// `None` if there is no queue to join.
-    fn wait_for_turn(&self, key: ChannelKey) -> Result<Option<Turn>, NoTurn> {
+    fn wait_for_turn(&self, key: ChannelKey) -> Option<Turn> {
         let (_guard, began) = (sys::NoCancellation::new(), now());
-        let draw = u32::from(FxBuildHasher.hash_one(began.0) as u8);
-        let until =
-            began + TURN_WAIT.start + TURN_WAIT.end.saturating_sub(TURN_WAIT.start) * draw / 256;
-        let path = self.mounts.socket(key.mount, TURNS_SUFFIX);
-        let address = path.and_then(|it| SocketAddrUnix::new(it.as_bytes()).ok());
-        while let Some((address, (has_ended, last_ran))) =
-            address.as_ref().zip(self.last_daemon(key))
-        {
-            match has_ended.then(|| Turn::wait(address, until)) {
-                Some(Ok(turn)) => return Ok(Some(turn)),
-                Some(Err(Errno::AGAIN)) => {}
+        let path = self.mounts.socket(key.mount, TURNS_SUFFIX)?;
+        let address = SocketAddrUnix::new(path.as_bytes()).ok()?;
+        loop {
+            let last_daemon = |it: &Connection| {
+                let control = &it.control;
+                (control.is_stopping() || control.is_dead())
+                    .then(|| (control.is_dead(), control.heartbeat()))
+            };
+            let (has_ended, last_ran) = self.with_old_connection(key, last_daemon)?;
+            let until = match has_ended.then(|| Turn::wait(&address, began + QUEUED_MAX)) {
+                Some(Ok(turn)) => return Some(turn),
+                Some(Err(Errno::AGAIN)) => began + QUEUED_MAX,
                 // By then the supervisor fails the calls on the mount, as it must fail this one (R11).
-                None | Some(Err(Errno::CONNREFUSED | Errno::CONNRESET | Errno::NOENT))
-                    if now() + RETRY_AFTER <= last_ran + CALL_DEADLINE => {}
-                _ => break,
-            }
-            sys::sleep(RETRY_AFTER.min(until - now()));
-            if now() >= until {
-                return Err(NoTurn);
-            }
+                None | Some(Err(Errno::CONNREFUSED | Errno::CONNRESET | Errno::NOENT)) => {
+                    began.min(last_ran) + CALL_DEADLINE
+                }
+                Some(Err(_)) => return None,
+            };
+            (now() + RETRY_AFTER <= until).then(|| sys::sleep(RETRY_AFTER))?;
         }
-        Ok(None)
     }
 }
 

@@ -411,7 +411,7 @@ pub fn sync(fd: BorrowedFd) -> Served<()> {
 /// `fstat`.
 pub fn fstat(fd: BorrowedFd) -> Served<Stat> {
     with_descriptor(fd, |descriptor| {
-        let _turn = descriptor.process.give_way(descriptor.key).ok()?;
+        let _turn = descriptor.process.give_way(descriptor.key);
         #[expect(
             clippy::redundant_closure_for_method_calls,
             reason = "the lifetime must be general"

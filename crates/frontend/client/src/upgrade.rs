@@ -167,9 +167,7 @@ fn failure(error: Raw) -> Errno {
 pub fn open_real_file(process: &Process, lazy: &LazyFile) -> Result<OwnedFd, Errno> {
     let (mount, flags) = (lazy.key().mount, status_flags(lazy) | OFlags::CLOEXEC);
     let probe = Probe::Upgrade { file: lazy.file(), open: lazy.open() };
-    // This makes no new channel, for which the process may have to wait its turn.
-    let connection =
-        || process.with_old_connection(lazy.key(), |it| it.is_usable().then_some(it.serial));
+    let connection = || process.with_connection(lazy.key(), |it| Some(it.serial));
     let open = |flags| process.mounts.open_probe(mount, &[probe], flags);
     let before = connection();
     let by_name = find_by_kept_path(lazy).and_then(|named| {

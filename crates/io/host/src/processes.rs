@@ -172,9 +172,8 @@ pub fn raise_descriptor_limit() -> io::Result<usize> {
 /// Makes room for a crowd's descriptors in the kernel's table. Do this before starting any thread. After
 /// that, each doubling of the table waits for an RCU grace period, and so does whoever else needs the room.
 pub fn grow_descriptor_table() -> io::Result<()> {
-    const DESCRIPTORS: usize = 1 << 15;
-    let last = raise_descriptor_limit()?.min(DESCRIPTORS) - 1;
-    Ok(rustix::io::fcntl_dupfd_cloexec(io::stdin(), last as i32).map(drop)?)
+    let last = i16::try_from(raise_descriptor_limit()? - 1).unwrap_or(i16::MAX);
+    Ok(rustix::io::fcntl_dupfd_cloexec(io::stdin(), last.into()).map(drop)?)
 }
 
 /// Whether the process behind a pidfd has yet to exit.
