@@ -26,6 +26,38 @@ What is left is the daemon's absence, which is 0.48 s without a crowd.
 
 **The pollers pay.** The last of them waited for 8 to 16 s here. That time is not counted against a call's deadline, so a poll that then finds its volume down waits the usual time again.
 
+## Attempts to end the pollers' wait
+
+That wait breaks promise 5, and is bug L-crowd. Nothing here cured it. The load was the same, on eight cores of a machine whose load average was 100 to 170.
+The first row is of a release build and the others of a debug build with optimization, and they did not alternate. Mail is offered about 1,600 times a second.
+
+| option | reloads | longest `stat`, in s | reconnections a second | deliveries a second meanwhile | failed calls |
+| --- | --- | --- | --- | --- | --- |
+| **4 turns at once** | 2 | 14.5, 15.5 | 400 to 1,400 | about 1,500 | 0 |
+| 16 turns | 3 | 9.4 to 11.4 | 700 to 1,550 | about 1,050 | 0 |
+| 4 turns, and a poll goes through the mount after 0.7 s | 1 | 5.8 | 80 | 400 to 1,300, after a stall of 4.7 s | 49 |
+| 8 or 16 turns, and the mount after 2.5 s | 1 each | 4.9, 4.5 | 400, 900 | 700 to 1,500 | 0 |
+| 16 turns, and the mount after 1.5 to 3.5 s, at random | 2 | 10.8, 7.5 | mostly 320 | 650 to 1,400 | 17, 0 |
+
+**The mount is no way out.** In the bad runs the rate was exactly the number of turns divided by a turn's limit of 50 ms, so every turn timed out. We infer the loop: a reconnection
+needs a probe through the mount, polls there delay the probe, and so the crowd stays on the mount. We guessed that random waits would keep it below the mount's capacity, and they did not.
+The two runs under 5 s put the same mean load on the mount, so they show no margin. The code is in "Serve a poll through the mount when its turn to reconnect is slow to come" and
+"Spread the pollers' waits, and give more turns at once".
+
+**More turns take their time from mail.** Its longest call in a second rose from about 50 ms to about 110.
+
+**A reconnection has no one large cost.** It makes one connection, since the process keeps its hints of shards. In a profile of a reload with 16 turns, the three nodes' engine threads and their other unnamed threads
+had 45% of the samples, the crowd 25% and the registrars 4.5%. So parallel registrars would gain little.
+
+Two changes aimed at mail's own stall. With both it was 1.0 to 1.5 s, against 1.2 and 1.3, which shows no gain. They were removed, and deserve a run on an idle machine.
+
+| commit | phase | without | with |
+| --- | --- | --- | --- |
+| "Grow the daemon's descriptor table before it has threads" | starting | 0.51 to 0.56 s in 3 runs | 0.25 to 0.74 in 8, with a median of 0.34 |
+| "Close a crowd's logs on several threads, since every call waits for that" | from the daemon's exit to the next start | 0.11 to 0.15 s in 3 runs | 0.03 to 0.09 in 8 |
+
+What remains is to let channels outlive the daemon, or to reconnect without a probe, so that polls on the mount cannot delay the turns.
+
 ## A stall that never ended
 
 In one run the node stopped for a moment, perhaps for the profiler, and then stayed seconds behind, until 4,017 calls had failed. A waiter checks its node every 50 ms, so 10,000 of them
