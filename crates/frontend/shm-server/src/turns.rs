@@ -16,14 +16,15 @@ use rustix::net::{SendFlags, send};
 
 use crate::registrar::{SHORTAGE_PAUSE, protect};
 
-/// A turn mostly waits for round trips, so fewer would leave cores idle. More would be ahead of mail.
-const AT_ONCE: usize = 16;
+/// Each turn keeps about one core busy. With more than this, calls would queue for the engine threads.
+const AT_ONCE_MAX: usize = 8;
 /// A turn ends after this long, in case its process is frozen or its volume is down.
 const TURN_MAX: Timespec = Timespec { tv_sec: 0, tv_nsec: 50_000_000 };
 
 /// Gives out turns until this process ends.
 pub fn give_turns(runtime_dir: &Path) -> io::Result<()> {
-    start(&runtime_dir.join([SOCKET, TURNS_SUFFIX].concat()), AT_ONCE, TURN_MAX)
+    let at_once = (thread::available_parallelism()?.get() / 2).clamp(2, AT_ONCE_MAX);
+    start(&runtime_dir.join([SOCKET, TURNS_SUFFIX].concat()), at_once, TURN_MAX)
 }
 
 fn start(path: &Path, at_once: usize, turn_max: Timespec) -> io::Result<()> {
