@@ -335,6 +335,6 @@ fn known_bug_a_poll_whose_turn_is_late_ends_in_five_seconds() {
         });
         poller.dismiss();
         sleepers.dismiss();
-        assert!(has_ended, "the poll is still waiting");
+        in_child(|| assert!(has_ended, "the poll is still waiting"));
     });
 }
