@@ -41,8 +41,8 @@ The first row is of a release build and the others of a debug build with optimiz
 
 **The mount is no way out.** In the bad runs the rate was exactly the number of turns divided by a turn's limit of 50 ms, so every turn timed out. We infer the loop: a reconnection
 needs a probe through the mount, polls there delay the probe, and so the crowd stays on the mount. We guessed that random waits would keep it below the mount's capacity, and they did not.
-The two runs under 5 s put the same mean load on the mount, so they show no margin. The code is in "Serve a poll through the mount when its turn to reconnect is slow to come" and
-"Spread the pollers' waits, and give more turns at once".
+The two runs under 5 s put the same mean load on the mount, so they show no margin. The code is in f45fabb5 and
+c67f006d.
 
 **More turns take their time from mail.** Its longest call in a second rose from about 50 ms to about 110.
 
@@ -53,8 +53,8 @@ Two changes aimed at mail's own stall. With both it was 1.0 to 1.5 s, against 1.
 
 | commit | phase | without | with |
 | --- | --- | --- | --- |
-| "Grow the daemon's descriptor table before it has threads" | starting | 0.51 to 0.56 s in 3 runs | 0.25 to 0.74 in 8, with a median of 0.34 |
-| "Close a crowd's logs on several threads, since every call waits for that" | from the daemon's exit to the next start | 0.11 to 0.15 s in 3 runs | 0.03 to 0.09 in 8 |
+| Grow the daemon's descriptor table before it has threads (8ac9b301) | starting | 0.51 to 0.56 s in 3 runs | 0.25 to 0.74 in 8, with a median of 0.34 |
+| Close a crowd's logs on several threads (4fd0a01c) | from the daemon's exit to the next start | 0.11 to 0.15 s in 3 runs | 0.03 to 0.09 in 8 |
 
 What remains is to let channels outlive the daemon, or to reconnect without a probe, so that polls on the mount cannot delay the turns.
 
