@@ -565,12 +565,14 @@ def check(run):
     with Pool() as pool:
         results = pool.starmap(judge, [(run, n, machines) for n in sorted(numbers)])
     found = [("crash", line.strip()[:600]) for line in machines.faults.crashes]
-    for _, who, verb, *args in machines.faults.notes:
+    for t, who, verb, *args in machines.faults.notes:
+        if (verb, args) == ("packs", ["0"]) and any(who in machines.faults.placed(f"v{n}", t)[1] for n in numbers):
+            found.append(("unproven", f"node {who} has a copy, but nothing has aged"))
         if verb == "verified" and args[1] != "0" or verb == "ended" and args != ["healthy=True"] or verb == "said" and args[0] == "disk" and args[3] != "0:":
             found.append(("heals", f"{who} {verb} {' '.join(args)}"))
         if verb == "sought" and args[1] != "0":
             found.append(("hidden", f"node {who} cannot read {args[0]}, which was fsynced"))
-        if verb == "said" and args[:2] == ["volume", "set"] and args[3] != "0:" or (verb, args) == ("packs", ["0"]):
+        if verb == "said" and args[:2] == ["volume", "set"] and args[3] != "0:":
             found.append(("unproven", f"{who} {verb} {' '.join(args)}"))
         if verb == "doctor" and args != ["0"] or verb == "said" and args[0] == "finalize" and args[3] != "0:":
             found.append(("upgrade", f"{who} {verb} {' '.join(args)}"))
