@@ -21,6 +21,9 @@ FUSE offers no help. It does not say what is watched, and none of its notificati
 A watch on the bare mount is thus found late. The primary answers a subscription with the age of the inode's last change, and the node
 raises a *rescan* if that could be after the watch began. No history of changes is kept, since the main job would pay for it.
 
+An inode has one subscription, which at first began with whichever watch was *found* first. An older watch then [missed a change](checks/promise-check-7.md#findings).
+It now begins with the earliest request of any suspect. Two looks at a suspect, 5 ms apart, could also both precede the end of its call, so one with an inotify descriptor now stays a suspect for 5 s.
+
 ## Carrying the events
 
 Subscriptions are soft state at the primary, outside the stream and the session. Cache callbacks were not reused, because writers wait for them.
