@@ -27,7 +27,7 @@ pub use config_error::ConfigError;
 pub use dovecot::{DOVECOT, DovecotSettings};
 pub use emberfs_engine::resolve_paths;
 pub use emberfs_journal::FlushMethod;
-pub use emberfs_rocks::{Difference, Scrub, ScrubResult};
+pub use emberfs_rocks::{Difference, ERASURE_DAYS, Scrub, ScrubResult};
 pub use protocol::{
     DAEMON_SOCKET, FAULTS_FILE, Fault, Outcome, Request, Response, SUPERVISOR_SOCKET, TIMEOUT,
     Verdict, line,

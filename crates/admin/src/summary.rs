@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use emberfs_replication::{RoleName, VolumeStatus};
-use emberfs_types::{NodeId, VolumeId, VolumeSpace};
+use emberfs_types::{NodeId, Timestamp, VolumeId, VolumeSpace};
 use serde::{Deserialize, Serialize};
 
 use crate::health::Problem;
@@ -35,6 +35,8 @@ pub struct Summary {
     pub hears: BTreeSet<NodeId>,
     /// The new copies that it is filling.
     pub rebuilds: Rebuilds,
+    /// For each copy, the time of the last erasure whose contents have left the node's store. A status lacks it.
+    pub erased_through: Vec<(VolumeId, Timestamp)>,
 }
 
 impl From<&Status> for Summary {
@@ -62,6 +64,7 @@ impl From<&Status> for Summary {
             protections: status.protections.clone(),
             problems: status.problems(),
             rebuilds: status.rebuilds(),
+            erased_through: Vec::new(),
             sound_copies: served.clone().map(sound).collect(),
             hears: live.chain(working.filter_map(|copy| copy.primary)).collect(),
             serves: served.map(|copy| (copy.volume, spaces.get(&copy.volume).copied())).collect(),

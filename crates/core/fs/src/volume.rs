@@ -52,6 +52,8 @@ pub struct Volume {
     /// Each with the offset of the removal for which the trash is to keep it.
     pub(crate) orphans: BTreeMap<InodeId, Option<u64>>,
     pub(crate) trash: Option<Trash>,
+    /// As in [`MetaKey::Erasure`].
+    pub(crate) erasures: BTreeMap<u64, Timestamp>,
     /// As in [`MetaKey::Mended`].
     mended: Option<emberfs_types::Epoch>,
     pub(crate) stores_name_hints: bool,
@@ -86,6 +88,7 @@ impl Volume {
             fetches: Fetches::default(),
             orphans: BTreeMap::new(),
             trash: None,
+            erasures: BTreeMap::new(),
             mended: None,
             stores_name_hints: false,
         };
@@ -212,6 +215,7 @@ impl Volume {
                 Change::RemoveInode { inode, .. } => _ = self.pinned.remove(inode),
                 Change::PutMeta(key, value) => self.put_meta(*key, value)?,
                 Change::RemoveMeta(MetaKey::Orphan(inode)) => _ = self.orphans.remove(inode),
+                Change::RemoveMeta(MetaKey::Erasure(tag)) => _ = self.erasures.remove(tag),
                 Change::RemoveMeta(MetaKey::Junction(volume)) => self.junctions.remove(*volume),
                 _ => {}
             }
@@ -235,6 +239,7 @@ impl Volume {
                 self.orphans.insert(inode, kept_at);
             }
             MetaKey::Trash => self.trash = Some(read_meta(value)?),
+            MetaKey::Erasure(tag) => _ = self.erasures.insert(tag, read_meta(value)?),
             MetaKey::Junction(volume) => {
                 if !self.junctions().contains_key(&volume) {
                     self.last_junction = self.applied;

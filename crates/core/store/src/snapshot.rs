@@ -4,7 +4,8 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use emberfs_types::{
-    Block, Damage, Entry, Index, Inode, InodeId, Kind, MetaKey, Name, Position, Trash, VolumeId,
+    Block, Damage, Entry, Index, Inode, InodeId, Kind, MetaKey, Name, Position, Timestamp, Trash,
+    VolumeId,
 };
 
 use crate::changed::{self, Changed};
@@ -102,6 +103,12 @@ impl<V: View> VolumeSnapshot<V> {
     /// The state of the volume's trash, if it has one.
     pub fn trash(&self) -> Result<Option<Trash>, Damage> {
         self.view.get(&key::meta(self.volume, MetaKey::Trash), |it| key::decode(it))?.transpose()
+    }
+
+    /// The time of the volume's last erasure. The snapshot has none of the files that were erased.
+    pub fn last_erasure(&self) -> Result<Option<Timestamp>, Damage> {
+        let key = key::meta(self.volume, MetaKey::LastErasure);
+        self.view.get(&key, |it| key::decode(it))?.transpose()
     }
 
     /// The next inodes from `first` on, each with the index of the last record that changed it or

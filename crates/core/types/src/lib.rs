@@ -41,7 +41,7 @@ pub use record::*;
 pub use storage::*;
 pub use time::*;
 pub use timing::*;
-pub use trash::{Removal, Trash, TrashMark, TrashOp};
+pub use trash::{Removal, Trash, TrashMark, TrashOp, erasure_tag};
 pub use version::{Undecodable, Version};
 pub use watch::{Place, Subject, WatchEvent, WatchStart};
 pub use xattrs::*;

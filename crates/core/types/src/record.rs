@@ -241,6 +241,10 @@ pub enum MetaKey {
     Losses,
     /// The volume's [`Trash`](crate::Trash), since version 3.
     Trash,
+    /// When the path with this [tag](crate::erasure_tag) was erased. Since version 3.
+    Erasure(u64),
+    /// The latest of those times.
+    LastErasure,
     /// Stands in for what the next release will add, in the build that `make next` makes.
     #[cfg(feature = "next-version")]
     NextVersion,

@@ -4,14 +4,19 @@
 //! may be never. A *round* rewrites every segment that has garbage, and then every table, since small
 //! writes are kept in the index. It is paced to take a week at most, and outlasts restarts. A request that
 //! comes during a round starts another afterwards. Packs need no round, since the lap rewrites them all.
+//!
+//! A round starts by itself when a copy has an [erasure](emberfs_types::MetaKey::LastErasure) that no round
+//! has followed. So a node that was away, or that gets the copy later, needs no message.
 
+use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::sync::Mutex;
 use std::time::{Duration, SystemTime};
 
-use emberfs_store::{Medium, checksum};
+use emberfs_store::{Medium, VolumeSnapshot, checksum};
+use emberfs_types::{Position, Timestamp, VolumeId};
 use serde::{Deserialize, Serialize};
 
 use crate::maintenance::{TICK, succeeded};
@@ -25,6 +30,10 @@ const ROUND_TIME: Duration = Duration::from_hours(7 * 24);
 /// Bytes a second, unless the store is too large for that.
 const RATE_MIN: u64 = 16 << 20;
 
+/// Within so many days a sound store with room has confirmed an erasure. It may wait a week for a round to
+/// end. The next takes another, while the packs take a lap of 28 days, and a day for the last turn.
+pub const ERASURE_DAYS: u64 = 36;
+
 /// The pause before work that has failed is tried again.
 const RETRY: Duration = Duration::from_secs(5);
 
@@ -34,7 +43,27 @@ struct State {
     round: Option<Round>,
     /// When the last round that has ended began, in nanoseconds since 1970.
     expired_before: Option<u64>,
+    /// For each copy, the erasures that rounds have begun for, from the last that is complete on.
+    erasures: Vec<Erasure>,
 }
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Erasure {
+    volume: VolumeId,
+    /// By the primary's clock.
+    time: Timestamp,
+    /// When the first round after it began, by this node's.
+    began: u64,
+}
+
+impl Erasure {
+    fn is_complete(&self, expired_before: Option<SystemTime>) -> bool {
+        Some(SystemTime::UNIX_EPOCH + Duration::from_nanos(self.began)) <= expired_before
+    }
+}
+
+/// The position at which each copy was last found to have no new erasure.
+type Checked = BTreeMap<VolumeId, Position>;
 
 #[derive(Clone, Serialize, Deserialize)]
 struct Round {
@@ -97,13 +126,23 @@ pub fn expired_before(shared: &Shared) -> Option<SystemTime> {
     Some(SystemTime::UNIX_EPOCH + written.fold(hot, Duration::min))
 }
 
-/// Runs the rounds that are asked for, until the service stops.
-pub fn run(shared: &Shared) {
-    while shared.sleep(Duration::from_secs(1)) && advance(shared).is_ok() {}
+/// See [`Snapshots::erased_through`](crate::Snapshots::erased_through).
+pub fn erased_through(shared: &Shared) -> BTreeMap<VolumeId, Timestamp> {
+    let (expired, mut erasures) = (expired_before(shared), BTreeMap::new());
+    for erasure in lock(&shared.expiry.state).erasures.iter().filter(|it| it.is_complete(expired)) {
+        erasures.insert(erasure.volume, erasure.time);
+    }
+    erasures
 }
 
-fn advance(shared: &Shared) -> Result<(), Stopped> {
-    let State { is_requested, round, .. } = lock(&shared.expiry.state).clone();
+/// Runs the rounds that are asked for, until the service stops.
+pub fn run(shared: &Shared) {
+    let mut checked = Checked::new();
+    while shared.sleep(Duration::from_secs(1)) && advance(shared, &mut checked).is_ok() {}
+}
+
+fn advance(shared: &Shared, checked: &mut Checked) -> Result<(), Stopped> {
+    let State { is_requested, round, mut erasures, .. } = lock(&shared.expiry.state).clone();
     if let Some(round) = round {
         // An older snapshot would keep the dead rows through the compactions.
         outlast_snapshots(shared)?;
@@ -111,18 +150,50 @@ fn advance(shared: &Shared) -> Result<(), Stopped> {
         compact_index(shared, round.next_key)?;
         outlast_snapshots(shared)?;
         shared.disk.refresh_spares();
-        save(shared, |state| (state.round, state.expired_before) = (None, Some(round.began)))
-    } else if is_requested {
-        save(shared, |state| {
-            let began = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos() as u64;
-            let _no_batch = lock(&shared.writer);
-            let round =
-                Round { began, first_young: shared.disk.close_tail(), next_key: Vec::new() };
-            (state.is_requested, state.round) = (false, Some(round));
-        })
-    } else {
-        Ok(())
+        return save(shared, |it| (it.round, it.expired_before) = (None, Some(round.began)));
     }
+    let copies = Checked::from_iter(lock(&shared.writer).digested());
+    let new = new_erasures(shared, &copies, &erasures, checked);
+    if new.is_empty() && !is_requested {
+        return Ok(());
+    }
+    // Otherwise a crash would have the journal write the deleted contents again, behind the round.
+    until(shared, RETRY, || succeeded(shared, shared.disk.make_durable()))?;
+    let complete = erased_through(shared);
+    erasures
+        .retain(|it| copies.contains_key(&it.volume) && Some(&it.time) >= complete.get(&it.volume));
+    save(shared, |state| {
+        let began = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos() as u64;
+        let _no_batch = lock(&shared.writer);
+        let round = Round { began, first_young: shared.disk.close_tail(), next_key: Vec::new() };
+        let new = new.iter().map(|&(volume, time)| Erasure { volume, time, began });
+        state.erasures = erasures.iter().copied().chain(new).collect();
+        (state.is_requested, state.round) = (false, Some(round));
+    })
+}
+
+/// A copy that is incomplete or damaged is looked at again the next time.
+fn new_erasures(
+    shared: &Shared,
+    copies: &Checked,
+    known: &[Erasure],
+    checked: &mut Checked,
+) -> Vec<(VolumeId, Timestamp)> {
+    checked.retain(|volume, position| copies.get(volume) == Some(position));
+    let mut new = Vec::new();
+    for (&volume, &position) in copies {
+        if !checked.contains_key(&volume)
+            && let Ok(Some(snapshot)) = VolumeSnapshot::open(shared.medium.snapshot(), volume)
+            && let Ok(last) = snapshot.last_erasure()
+        {
+            match last.filter(|&time| known.iter().all(|it| (it.volume, it.time) != (volume, time)))
+            {
+                Some(time) => new.push((volume, time)),
+                None => _ = checked.insert(volume, position),
+            }
+        }
+    }
+    new
 }
 
 fn clean_segments(shared: &Shared, first_young: u64) -> Result<(), Stopped> {

@@ -142,3 +142,39 @@ fn a_file_that_is_removed_again_is_not_purged_with_its_first_removal() {
     let trash = report(rig, root).unwrap();
     assert_eq!((trash.head, trash.held), (tail, MESSAGE));
 }
+
+#[test]
+fn only_a_closed_file_without_a_name_is_discarded_and_its_removal_is_then_purged_harmlessly() {
+    let rig = &mut Rig::with_cache(0);
+    let (root, message) = expunge_after(rig, TrashOp::Retain(3600));
+    let (inode, named) = (message.file.inode, rig.create(A).file.inode);
+    let log = report(rig, root).unwrap().log;
+    for (file, errno) in [(inode, Errno::EBUSY), (named, Errno::EMLINK), (log, Errno::EINVAL)] {
+        assert_eq!(tell(rig, root, TrashOp::Discard(file)), Err(errno));
+    }
+    rig.call(message, Op::Release).unwrap();
+    assert_eq!(report(rig, root).unwrap().held, MESSAGE);
+    for _ in 0..2 {
+        assert_eq!(tell(rig, root, TrashOp::Discard(inode)), Ok(Reply::Done));
+        assert_eq!(report(rig, root).unwrap().held, Usage::default());
+    }
+    assert_eq!(tell(rig, root, TrashOp::Undelete { offset: 0, inode }), Err(Errno::ESTALE));
+    tell(rig, root, TrashOp::Retain(0)).unwrap();
+    let trash = report(rig, root).unwrap();
+    assert_eq!((trash.head, trash.held, usage(rig, root).files), (trash.tail, Usage::default(), 1));
+}
+
+#[test]
+fn a_volume_remembers_its_latest_erasures_in_order_although_the_clock_stands_still() {
+    let rig = &mut Rig::new();
+    let root = Open { file: FileId::ROOT, ..rig.create(A) };
+    let time_of = |rig: &mut Rig, op| match tell(rig, root, op) {
+        Ok(Reply::Erased(time)) => time,
+        other => panic!("{other:?}"),
+    };
+    let times: Vec<_> = (0..1025).map(|tag| time_of(rig, TrashOp::RecordErasure(tag))).collect();
+    assert!(times.is_sorted_by(|earlier, later| earlier < later));
+    rig.hand_over(A, B);
+    let found = [0, 1, 1024].map(|tag| time_of(rig, TrashOp::FindErasure(tag)));
+    assert_eq!(found, [None, times[1], times[1024]]);
+}

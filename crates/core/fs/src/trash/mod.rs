@@ -5,6 +5,7 @@
 //! make a difference: the file is hidden, and not removed. No call reaches a hidden file, so a process
 //! cannot tell whether its volume has a trash.
 
+mod erasure;
 mod purge;
 
 use bytes::Bytes;
@@ -59,6 +60,11 @@ impl<A: SharedArea> Transaction<'_, A> {
         let after = match op {
             TrashOp::Read(offset) => return self.log_page(offset).map(Reply::Data),
             TrashOp::Undelete { offset, inode } => return self.undelete(dir, offset, inode),
+            TrashOp::Discard(inode) => return self.discard(inode),
+            TrashOp::RecordErasure(tag) => return Ok(self.record_erasure(tag)),
+            TrashOp::FindErasure(tag) => {
+                return Ok(Reply::Erased(self.volume.erasures.get(&tag).copied()));
+            }
             TrashOp::Report => before,
             TrashOp::Retain(0) => before.map(|trash| Trash { retention_s: 0, ..trash }),
             TrashOp::Retain(retention_s) => Some(Trash { retention_s, ..self.turn_trash_on()? }),

@@ -40,6 +40,7 @@ pub fn seen(answer: Answer) -> Result<Seen, Errno> {
         | Reply::Numbered(_)
         | Reply::Space(_)
         | Reply::Junction(_)
+        | Reply::Erased(_)
         | Reply::Trash(_) => {
             unreachable!("no such call is made")
         }

@@ -11,6 +11,7 @@ use std::{io, thread};
 use emberfs_admin::summary::Summary;
 use emberfs_admin::{self as admin, Request, Response};
 use emberfs_net::Query;
+use emberfs_rocks::Snapshots;
 use emberfs_types::NodeId;
 use rustix::event::{Timespec, poll};
 
@@ -57,14 +58,16 @@ impl Resolver {
 pub struct Responder(SyncSender<Query>);
 
 impl Responder {
-    pub fn start(coordinator: Mailbox<Notice>) -> io::Result<Self> {
+    pub fn start(coordinator: Mailbox<Notice>, store: Snapshots) -> io::Result<Self> {
         let (queries, waiting) = mpsc::sync_channel::<Query>(QUERIES_MAX);
         thread::Builder::new().name("queries".into()).spawn(move || {
             for query in waiting {
                 let (reply, outcome) = mpsc::sync_channel(1);
                 coordinator.post(Notice::Admin(Request::Status, reply));
                 if let Ok(Ok(Response::Status(status))) = outcome.recv()
-                    && let Ok(summary) = serde_json::to_vec(&Summary::from(&*status))
+                    && let erased_through = Vec::from_iter(store.erased_through())
+                    && let summary = (Summary { erased_through, ..Summary::from(&*status) })
+                    && let Ok(summary) = serde_json::to_vec(&summary)
                 {
                     _ = query.answer(&summary);
                 }

@@ -131,7 +131,7 @@ impl Coordinator {
             ),
             move_feed,
             resolver: Resolver::start(mailbox.clone())?,
-            responder: Responder::start(mailbox.clone())?,
+            responder: Responder::start(mailbox.clone(), common.store.snapshots())?,
             keys: tls.map(Keys::new),
             lookups: Lookups::default(),
             members: Members::new(&about.config),
