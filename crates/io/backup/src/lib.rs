@@ -9,6 +9,7 @@
 //! data/VOLUME/BACKUP_N         a pack of file contents, or a sorted table of the index
 //! locks/VOLUME/BACKUP_PARENT   a backup that is running
 //! damaged/VOLUME/BACKUP_N      an object that has been found damaged
+//! erasures/VOLUME/PATH/TIME_…  a path that no restore may take from earlier backups
 //! catalogs/VOLUME              names the backups and locks, in case a listing lacks one
 //! catalogs/volumes             names the volumes, likewise
 //! ```
@@ -30,6 +31,7 @@ mod backup;
 mod catalog;
 mod conditional_write;
 mod crypto;
+mod erasures;
 mod error;
 mod index;
 mod manifest;
@@ -42,6 +44,7 @@ mod verify;
 
 pub use backup::{BackupOptions, Progress};
 pub use crypto::Secret;
+pub use erasures::{Erasure, Remains};
 pub use error::{Error, Result};
 pub use manifest::{Addenda, BackupId, Member, Origin, Summary, date, in_run};
 pub use prune::{Pruned, Retention};

@@ -5,7 +5,7 @@ use std::fmt;
 use std::ops::Range;
 use std::str::FromStr;
 
-use chrono::{DateTime, NaiveDateTime, Utc};
+use chrono::{DateTime, NaiveDateTime, TimeDelta, Utc};
 use emberfs_types::{Ancestor, InodeId, NodeId, Position, Timestamp, TrashMark, TrashOp, VolumeId};
 use serde::{Deserialize, Serialize};
 
@@ -158,6 +158,36 @@ pub struct Addenda {
     pub(crate) trash: Option<SavedTrash>,
     /// The last of the older objects that was read in its turn.
     pub(crate) scrubbed: Option<ObjectId>,
+    pub(crate) chain: Chain,
+}
+
+/// A backup shares objects only with those of its *chain*, which begins with a full backup. The objects
+/// keep the bytes of files that have been removed since, so an erasure must end the chain.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Chain {
+    /// The full backup, unless release 0.3 has taken part.
+    pub start: Option<BackupId>,
+    /// The volume's last erasure before that.
+    pub erased_through: Option<Timestamp>,
+    /// Its last erasure before this backup.
+    pub last_erasure: Option<Timestamp>,
+}
+
+impl Chain {
+    /// Erasures cost a volume at most one full backup in this time, however many there are.
+    pub const AGE_MAX: TimeDelta = TimeDelta::days(28);
+
+    pub const fn new(start: BackupId, last_erasure: Option<Timestamp>) -> Self {
+        Self { start: Some(start), erased_through: last_erasure, last_erasure }
+    }
+
+    /// The chain with one more backup, unless that must be a full one.
+    pub fn extended(self, by: BackupId, last_erasure: Option<Timestamp>) -> Option<Self> {
+        // A restored cluster knows nothing of its predecessor's erasures.
+        let last_erasure = last_erasure.max(self.last_erasure);
+        let is_young = self.start.is_some_and(|start| by.time() - start.time() < Self::AGE_MAX);
+        (is_young || last_erasure == self.erased_through).then_some(Self { last_erasure, ..self })
+    }
 }
 
 /// A volume in a set of backups.

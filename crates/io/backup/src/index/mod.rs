@@ -6,6 +6,7 @@
 mod row;
 mod writer;
 
+use std::collections::BTreeSet;
 use std::iter::Peekable;
 use std::ops::Range;
 use std::sync::Arc;
@@ -64,6 +65,8 @@ pub struct Index<'a> {
     volume: VolumeStore<'a>,
     runs: Vec<Run>,
     cache: TableCache,
+    /// The keys of the rows that reads pass over.
+    hidden: BTreeSet<Key>,
 }
 
 enum TableCache {
@@ -75,12 +78,17 @@ enum TableCache {
 
 impl<'a> Index<'a> {
     pub fn for_scans(volume: VolumeStore<'a>, runs: Vec<Run>) -> Self {
-        Self { volume, runs, cache: TableCache::Tables(Cache::new(TABLES_CACHED)) }
+        let cache = TableCache::Tables(Cache::new(TABLES_CACHED));
+        Self { volume, runs, cache, hidden: BTreeSet::new() }
     }
 
     pub fn for_lookups(volume: VolumeStore<'a>, runs: Vec<Run>) -> Self {
         let (footers, rows) = (Cache::new(FOOTERS_CACHED), Cache::new(BLOCKS_CACHED));
-        Self { volume, runs, cache: TableCache::Blocks { footers, rows } }
+        Self { volume, runs, cache: TableCache::Blocks { footers, rows }, hidden: BTreeSet::new() }
+    }
+
+    pub fn without(self, hidden: BTreeSet<Key>) -> Self {
+        Self { hidden, ..self }
     }
 
     pub fn volume(&self) -> &VolumeStore<'a> {
@@ -128,7 +136,9 @@ impl<'a> Index<'a> {
                 overlapping(&footer, |(first, _)| first, &keys).flat_map(move |at| {
                     flatten(self.block(table, footer[at].1).map(|rows| {
                         let before = |bound: &Key| rows.partition_point(|(key, _)| key < bound);
-                        (before(&keys.start)..before(&keys.end)).map(move |at| Ok(rows[at].clone()))
+                        let wanted = before(&keys.start)..before(&keys.end);
+                        let rows = wanted.map(move |at| rows[at].clone());
+                        rows.filter(move |(key, _)| !self.hidden.contains(key)).map(Ok)
                     }))
                 })
             }))

@@ -163,7 +163,12 @@ impl Search<'_> {
             let (target, progress) = (self.target, self.progress);
             let into = &self.directory.join(backup.id.to_string());
             let restored = self.plan.repository.index(backup).and_then(|index| {
-                let found = removals::find(&index, trash, &inside, |it| cutoff.precedes(it))?;
+                let mut found = removals::find(&index, trash, &inside, |it| cutoff.precedes(it))?;
+                let erased = self.plan.repository.erased_from(backup)?;
+                let above = Path::new(&backup.origin.path).join(&inside);
+                found.retain(|(path, it)| {
+                    !erased.covers_removal(above.join(path).as_os_str().as_bytes(), it.time)
+                });
                 if found.is_empty() {
                     return Ok(());
                 }

@@ -1,0 +1,235 @@
+//! Records which paths have been erased, so that no restore brings them back from older backups.
+//!
+//! A record is an empty object, `erasures/VOLUME/PATH/TIME_ORIGIN`, whose name holds only pseudonyms.
+//! It hides the path in that volume's backups from before the erasure. Whatever has been put at the
+//! same path since is restored as usual.
+
+use std::collections::BTreeSet;
+
+use emberfs_types::{InodeId, Name, Timestamp, VolumeId};
+
+use crate::index::{Index, Key, Part, Value};
+use crate::manifest::{BackupId, Summary, date};
+use crate::repository::VolumeStore;
+use crate::{Error, Repository, Result, parallel};
+
+/// An erasure, as its volume has recorded it.
+#[derive(Clone, Copy, Debug)]
+pub struct Erasure<'a> {
+    /// What was erased, from the top of the file system.
+    pub path: &'a str,
+    /// When.
+    pub time: Timestamp,
+    /// The cluster's name in backups.
+    pub cluster: &'a str,
+    /// The volume that held the path.
+    pub volume: VolumeId,
+    /// That volume's top directory.
+    pub top: &'a str,
+}
+
+/// What a repository may still have of an erased path.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Remains {
+    /// Whether the repository lacks the record, so that a restore would bring the path back.
+    pub is_restorable: bool,
+    /// The backups whose objects may hold the erased bytes, oldest first.
+    pub backups: Vec<BackupId>,
+    /// How many older objects no backup needs, but `prune` has yet to delete.
+    pub unpruned_objects: usize,
+}
+
+struct Record {
+    /// The path's pseudonyms, each after a `/`. They are all of one length.
+    prefix: String,
+    time: Timestamp,
+    /// The pseudonym of the cluster and the volume.
+    origin: String,
+}
+
+impl Record {
+    fn name(&self) -> String {
+        let Self { prefix, time: Timestamp { seconds, nanos }, origin } = self;
+        format!("{prefix}/{seconds}.{nanos:09}_{origin}")
+    }
+
+    fn parse(name: &str) -> Option<Self> {
+        let (prefix, name) = name.rsplit_once('/')?;
+        let (time, origin) = name.split_once('_')?;
+        let (seconds, nanos) = time.split_once('.')?;
+        let time = Timestamp { seconds: seconds.parse().ok()?, nanos: nanos.parse().ok()? };
+        (!prefix.is_empty()).then(|| Self { prefix: prefix.into(), time, origin: origin.into() })
+    }
+
+    /// Whether the erasure came after a backup's snapshot. Only between volumes are clocks compared.
+    fn follows(&self, repository: &Repository, backup: &Summary) -> bool {
+        if self.origin == repository.origin(&backup.origin.cluster, backup.origin.volume) {
+            backup.addenda.chain.last_erasure < Some(self.time)
+        } else {
+            backup.id.time() <= date(self.time)
+        }
+    }
+}
+
+/// What a restore must leave out of one backup.
+pub struct Erased<'a> {
+    repository: &'a Repository,
+    /// The prefixes of the paths that were erased after the backup.
+    later: BTreeSet<String>,
+    /// The other erasures. The backup may still have the log of their removals.
+    earlier: Vec<Record>,
+}
+
+impl Erased<'_> {
+    /// Whether the backup's `path`, or a directory above it, has been erased.
+    pub fn covers(&self, path: &[u8]) -> bool {
+        let prefix = self.repository.prefix(path);
+        let mut ends = prefix.match_indices('/').map(|(at, _)| at).chain([prefix.len()]);
+        ends.any(|end| self.later.contains(&prefix[..end]))
+    }
+
+    /// Whether anything at or below `path` has.
+    pub fn reaches_into(&self, path: &[u8]) -> bool {
+        self.has_any_below(&self.repository.prefix(path))
+    }
+
+    /// Whether a file that lost this path at that time was erased with it.
+    pub fn covers_removal(&self, path: &[u8], time: Timestamp) -> bool {
+        let mut since = self.earlier.iter().filter(|record| time <= record.time);
+        since.any(|record| self.repository.prefix(path).starts_with(&record.prefix))
+            || (!self.later.is_empty() && self.covers(path))
+    }
+
+    /// The entries that lead to erased paths, in the index of the volume at `top`.
+    pub fn entries(&self, index: &Index<'_>, top: &str) -> Result<BTreeSet<Key>> {
+        let mut found = BTreeSet::new();
+        let mut waiting = vec![(InodeId::ROOT, self.repository.prefix(top.as_bytes()))];
+        let is_all_erased = self.covers(top.as_bytes());
+        waiting.retain(|(_, prefix)| is_all_erased || self.has_any_below(prefix));
+        while let Some((dir, above)) = waiting.pop() {
+            let mut rows = index.inode(dir);
+            while let Some((key, value)) = rows.next()? {
+                let (Part::Entry(name), Value::Entry { inode, .. }) = (&key.part, value) else {
+                    continue;
+                };
+                let name = Name::from(name.clone());
+                let prefix = above.clone() + &self.repository.prefix(name.as_bytes());
+                if is_all_erased || self.later.contains(&prefix) {
+                    found.insert(key);
+                } else if self.has_any_below(&prefix) {
+                    waiting.push((inode, prefix));
+                }
+            }
+        }
+        Ok(found)
+    }
+
+    fn has_any_below(&self, prefix: &str) -> bool {
+        self.later.range(prefix.to_owned()..).next().is_some_and(|it| it.starts_with(prefix))
+    }
+}
+
+impl Repository {
+    /// Keeps every later restore from bringing back what was erased.
+    pub fn record_erasure(&self, erasure: Erasure<'_>) -> Result<()> {
+        let name = self.record_of(erasure).name();
+        for volume in self.holders(erasure)? {
+            let kind = volume.erasures_kind();
+            self.storage.put_permanent(&kind, &format!("{kind}{name}"))?;
+        }
+        Ok(())
+    }
+
+    /// Finds what may still hold the bytes of an erased path.
+    pub fn remains_of(&self, erasure: Erasure<'_>) -> Result<Remains> {
+        let (record, mut remains) = (self.record_of(erasure), Remains::default());
+        for volume in self.holders(erasure)? {
+            let summaries = parallel::map(volume.backups()?, |id| match volume.manifest(id) {
+                Err(error) if !error.is_damage() => Err(error),
+                manifest => Ok((id, manifest.ok().map(|it| it.summary))),
+            })?;
+            let is_recorded = volume.erasures()?.iter().any(|it| it.name() == record.name());
+            let mut starts = BTreeSet::new();
+            for (id, summary) in summaries {
+                let is_older = summary.as_ref().is_none_or(|it| record.follows(self, it));
+                let chain = summary.map(|it| it.addenda.chain).unwrap_or_default();
+                let time = Some(record.time);
+                if is_older || (chain.erased_through < time && time <= chain.last_erasure) {
+                    remains.backups.push(id);
+                }
+                remains.is_restorable |= is_older && !is_recorded;
+                starts.insert(chain.start);
+            }
+            let is_unneeded = |id: BackupId| starts.first().is_none_or(|&first| Some(id) < first);
+            remains.unpruned_objects +=
+                volume.objects()?.keys().filter(|object| is_unneeded(object.backup)).count();
+        }
+        remains.backups.sort_unstable();
+        Ok(remains)
+    }
+
+    pub(crate) fn erased_from(&self, backup: &Summary) -> Result<Erased<'_>> {
+        let records = self.volume(backup.origin.path.as_bytes()).erasures()?;
+        let (later, earlier): (Vec<_>, _) =
+            records.into_iter().partition(|record| record.follows(self, backup));
+        let later = later.into_iter().map(|record| record.prefix).collect();
+        Ok(Erased { repository: self, later, earlier })
+    }
+
+    /// Drops the backups whose whole part of `path` has been erased, and fails if that leaves none.
+    /// Returns whether a restore from the others leaves anything out.
+    pub(crate) fn drop_erased(&self, backups: &mut Vec<Summary>, path: &[u8]) -> Result<bool> {
+        let found = parallel::map(backups.drain(..), |it| Ok((self.erased_from(&it)?, it)))?;
+        let mut omits = false;
+        for (erased, backup) in found {
+            let is_gone = erased.covers(path) || erased.covers(backup.origin.path.as_bytes());
+            omits |= is_gone || erased.reaches_into(path);
+            backups.extend((!is_gone).then_some(backup));
+        }
+        if omits && backups.is_empty() {
+            let path = path.escape_ascii();
+            return Err(Error::Refused(format!("{path} has been erased since that backup")));
+        }
+        Ok(omits)
+    }
+
+    /// The erasure's own volume, those that were once at or below its path, and any above that held it.
+    fn holders(&self, erasure: Erasure<'_>) -> Result<Vec<VolumeStore<'_>>> {
+        let (path, own) = (erasure.path.as_bytes(), self.volume(erasure.top.as_bytes()));
+        let mut others = self.volumes_below(path)?;
+        for above in self.volumes_above(path)? {
+            if above.0.prefix != own.prefix && Self::has_ever_held(&above.0, &above.1, path)? {
+                others.push(above);
+            }
+        }
+        Ok(others.into_iter().map(|(volume, _)| volume).chain([own]).collect())
+    }
+
+    fn has_ever_held(volume: &VolumeStore<'_>, backups: &[BackupId], path: &[u8]) -> Result<bool> {
+        let held = parallel::map(backups, |&id| Self::has_held(&(volume.clone(), vec![id]), path))?;
+        Ok(held.contains(&true))
+    }
+
+    fn record_of(&self, Erasure { path, time, cluster, volume, .. }: Erasure<'_>) -> Record {
+        Record { prefix: self.prefix(path.as_bytes()), time, origin: self.origin(cluster, volume) }
+    }
+
+    fn origin(&self, cluster: &str, volume: VolumeId) -> String {
+        self.key.pseudonym(format!("{cluster}/{}", volume.0).as_bytes())
+    }
+}
+
+impl VolumeStore<'_> {
+    fn erasures_kind(&self) -> String {
+        format!("erasures{}", self.prefix)
+    }
+
+    fn erasures(&self) -> Result<Vec<Record>> {
+        let kind = self.erasures_kind();
+        let names = self.storage().permanent(&kind)?;
+        Ok(names.iter().filter_map(|name| Record::parse(name.strip_prefix(&kind)?)).collect())
+    }
+}
+
+#[cfg(test)]
+mod tests;
