@@ -38,6 +38,17 @@ pub fn all() -> io::Result<Vec<Mount>> {
     Ok(parse(&fs::read(TABLE)?).map(|(_, mount)| mount).collect())
 }
 
+/// Where anything is mounted, of any type.
+pub fn points() -> io::Result<Vec<PathBuf>> {
+    let table = fs::read(TABLE)?;
+    let lines = table.split(|&byte| byte == b'\n').filter_map(mount_table::parse);
+    Ok(lines.map(|line| unescaped(line.point)).collect())
+}
+
+fn unescaped(field: Escaped) -> PathBuf {
+    OsString::from_vec(field.bytes().collect()).into()
+}
+
 /// Whether `point` leads to the top of a node's mount, which has been neither detached, moved nor covered.
 pub fn leads_to(point: &Path, runtime_dir: &Path) -> io::Result<bool> {
     // With this flag the kernel makes no request.
@@ -51,10 +62,10 @@ pub fn leads_to(point: &Path, runtime_dir: &Path) -> io::Result<bool> {
 
 /// The trusted mounts of emberfs in a table, each with its id.
 fn parse(table: &[u8]) -> impl Iterator<Item = (u64, Mount)> {
-    let path = |field: Escaped| PathBuf::from(OsString::from_vec(field.bytes().collect()));
     table.split(|&byte| byte == b'\n').filter_map(mount_table::parse).filter_map(move |line| {
-        let runtime_dir = path(line.node.filter(|_| line.owner.is_some_and(is_trusted))?);
-        Some((line.id, Mount { point: path(line.point), root: path(line.root), runtime_dir }))
+        let runtime_dir = unescaped(line.node.filter(|_| line.owner.is_some_and(is_trusted))?);
+        let (point, root) = (unescaped(line.point), unescaped(line.root));
+        Some((line.id, Mount { point, root, runtime_dir }))
     })
 }
 

@@ -15,6 +15,7 @@ mod disk;
 mod doctor;
 mod dovecot;
 mod du;
+mod erase;
 mod events;
 mod exec;
 pub mod files;
@@ -103,6 +104,12 @@ enum Command {
     /// a file that still has another name below PATH is left as it is. An empty file may have been a
     /// lock, so it comes back only with its directory, or if PATH names it.
     Undelete(undelete::Arguments),
+    /// Destroy a user's files for good, in the trash and the backups too
+    ///
+    /// The files are gone when the command returns, and neither `undelete` nor a restore brings them
+    /// back. Their bytes leave the disks and the repository later. The command says by when, and what it
+    /// does not cover. A file that has a hard link outside PATH stays there.
+    Erase(erase::Arguments),
     /// Run a program with the client library, which makes its file system calls much faster
     Exec(exec::Arguments),
     /// Measure the speed of any file system, or the cost of faults in emberfs
@@ -214,6 +221,7 @@ fn run(command: Command) -> Result<ExitCode> {
         Command::Fsck(arguments) => return Ok(fsck::run(&arguments)),
         Command::Backup(arguments) => backup::run(arguments)?,
         Command::Undelete(arguments) => undelete::run(&arguments)?,
+        Command::Erase(arguments) => erase::run(&arguments)?,
         Command::Disk(arguments) => disk::run(&arguments)?,
         Command::Du(arguments) => du::run(&arguments)?,
         Command::Top(arguments) => top::run(&arguments)?,

@@ -111,7 +111,7 @@ pub fn describe(Trash { held, retention_s, .. }: &Trash) -> String {
 }
 
 /// The removals up to the end of `trash`, oldest first.
-fn read_log(cluster: &Cluster, volume: VolumeId, trash: &Trash) -> Result<Vec<Removal>> {
+pub fn read_log(cluster: &Cluster, volume: VolumeId, trash: &Trash) -> Result<Vec<Removal>> {
     let (mut all, mut offset) = (Vec::new(), trash.head);
     while offset < trash.tail {
         let read = AdminOp::Trash(TrashOp::Read(offset));

@@ -37,7 +37,7 @@ pub struct Arguments {
 }
 
 #[derive(Args)]
-struct Location {
+pub struct Location {
     /// A directory, or `s3://BUCKET/PREFIX` with the usual `AWS_*` variables [default: the node's]
     #[arg(long, global = true)]
     repo: Option<String>,
@@ -108,8 +108,13 @@ fn init(location: &Location, json: bool) -> Result<()> {
 }
 
 impl Location {
+    /// Whether any of the options is given.
+    pub const fn is_explicit(&self) -> bool {
+        self.repo.is_some() || self.key_file.is_some() || self.config.is_some()
+    }
+
     /// The repository and its key. `near` is a path in the mount of the node that gives the defaults.
-    fn access(&self, near: Option<&Path>) -> Result<Access> {
+    pub fn access(&self, near: Option<&Path>) -> Result<Access> {
         let (url, key_file) = self.resolve(near)?;
         Ok(Access::from_env(url, Secret::read(&key_file)?))
     }

@@ -53,6 +53,9 @@ impl Restore {
                 time(backup.id)
             );
         }
+        if plan.omits_erased() {
+            eprintln!("Note: what `emberfs erase` has erased since these backups is left out.");
+        }
         for backup in plan.backups().iter().filter(|_| !json) {
             let (path, cluster, time) =
                 (&backup.origin.path, &backup.origin.cluster, time(backup.id));

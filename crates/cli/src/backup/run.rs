@@ -56,8 +56,7 @@ struct Task {
 
 impl Options {
     pub fn run(&self, location: &Location, json: bool) -> Result<()> {
-        let is_explicit =
-            location.repo.is_some() || location.key_file.is_some() || location.config.is_some();
+        let is_explicit = location.is_explicit();
         // Otherwise each node uses its own settings and credentials, and no secret is sent.
         let access = is_explicit.then(|| location.access(Some(&self.paths[0]))).transpose()?;
         access.iter().try_for_each(Access::expect_self_contained)?;

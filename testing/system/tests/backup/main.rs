@@ -2,6 +2,7 @@
 
 mod bad_input;
 mod contents;
+mod erase;
 mod moved_links;
 mod orders;
 mod races;

@@ -1,0 +1,106 @@
+//! Finds what the trash has of an erased path, and has the volume let go of it.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ffi::OsStr;
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::MetadataExt;
+use std::time::{Duration, Instant};
+use std::{fs, thread};
+
+use anyhow::{Result, bail};
+use emberfs_types::{AdminOp, Answer, Errno, FileId, InodeId, Removal, TrashOp};
+
+use super::target::{Files, Target, safe};
+use crate::{show, undelete};
+
+/// Each call waits for a commit.
+const CALLS_AT_ONCE: usize = 16;
+const POLL: Duration = Duration::from_millis(200);
+/// A volume finds out well within this time that nobody has a removed file open.
+const FIRST_REMINDER: Duration = Duration::from_secs(2);
+const REMIND_EVERY: Duration = Duration::from_secs(30);
+
+/// The files that the trash's log names.
+#[derive(Default)]
+pub struct Found {
+    /// Those that lost a name at or below the path.
+    pub own: Files,
+    /// Those that lost one elsewhere, where somebody may want it back.
+    pub others: BTreeSet<InodeId>,
+}
+
+/// `live` is what has a name at or below the path, or had one a moment ago.
+pub fn in_trash(target: &Target, live: &Files) -> Result<Found> {
+    let (cluster, volume) = (&target.cluster, target.placement.volume);
+    let Some(trash) = undelete::ask(cluster, volume, TrashOp::Report)? else {
+        return Ok(Found::default());
+    };
+    let mut by_directory = BTreeMap::<_, Vec<Removal>>::new();
+    for removal in undelete::read_log(cluster, volume, &trash)? {
+        by_directory.entry(removal.dir).or_default().push(removal);
+    }
+    // Any directory on the way may have been removed and made again.
+    let (mut path, mut level) = (cluster.path(&target.placement.path), vec![InodeId::ROOT]);
+    for name in target.within_volume()? {
+        path.push(name);
+        let present = fs::symlink_metadata(&path).map(|it| FileId::from_number(it.ino()));
+        let present = present.ok().filter(|it| it.volume == volume).map(|it| it.inode);
+        for dir in std::mem::replace(&mut level, Vec::from_iter(present)) {
+            let removals = by_directory.entry(dir).or_default();
+            let former = removals.extract_if(.., |it| it.name.as_bytes() == name.as_bytes());
+            level.extend(former.map(|removal| removal.inode));
+        }
+    }
+    let mut own: Files = level.into_iter().map(|inode| (inode, target.path.clone())).collect();
+    let mut waiting: Vec<_> = own.clone().into_iter().chain(live.clone()).collect();
+    while let Some((dir, path)) = waiting.pop() {
+        for Removal { inode, name, .. } in by_directory.remove(&dir).unwrap_or_default() {
+            let path = path.join(OsStr::from_bytes(name.as_bytes()));
+            own.insert(inode, path.clone());
+            waiting.push((inode, path));
+        }
+    }
+    own.retain(|inode, _| !live.contains_key(inode));
+    Ok(Found { own, others: by_directory.into_values().flatten().map(|it| it.inode).collect() })
+}
+
+/// Waits until each of these files is gone, or is known to have another name. Returns how many have one.
+pub fn all(target: &Target, mut files: Files) -> Result<usize> {
+    let (mut linked, mut remind_at) = (0, Instant::now() + FIRST_REMINDER);
+    loop {
+        let inodes: Vec<_> = files.keys().copied().collect();
+        for inodes in inodes.chunks(CALLS_AT_ONCE) {
+            show::progress(&format!("{} files to go", files.len()));
+            for (inode, answer) in inodes.iter().zip(discard(target, inodes)?) {
+                match answer {
+                    Err(Errno::EBUSY) => continue,
+                    Err(Errno::EMLINK) => linked += 1,
+                    Err(errno) => bail!("{}: {errno}", safe(&files[inode])),
+                    Ok(_) => {}
+                }
+                files.remove(inode);
+            }
+        }
+        show::progress("");
+        let Some(example) = files.values().next_back() else { return Ok(linked) };
+        if files.len() == inodes.len() && Instant::now() >= remind_at {
+            remind_at = Instant::now() + REMIND_EVERY;
+            eprintln!(
+                "Waiting for {} files that are still open, such as {}. End the user's processes on \
+                 every server.",
+                files.len(),
+                safe(example)
+            );
+        }
+        thread::sleep(POLL);
+    }
+}
+
+fn discard(target: &Target, inodes: &[InodeId]) -> Result<Vec<Answer>> {
+    let top = FileId::root_of(target.placement.volume);
+    let call = |inode| target.cluster.administer(top, AdminOp::Trash(TrashOp::Discard(inode)));
+    thread::scope(|scope| {
+        let calls: Vec<_> = inodes.iter().map(|&inode| scope.spawn(move || call(inode))).collect();
+        calls.into_iter().map(|call| call.join().expect("a call does not panic")).collect()
+    })
+}

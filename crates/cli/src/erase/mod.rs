@@ -1,0 +1,128 @@
+//! `emberfs erase`: destroys a user's files, and has the nodes and the backups drop their bytes.
+//!
+//! It removes the tree, discards its files from the trash, and only then records the erasure, first in
+//! the volume and then in the repository. Each step is idempotent, so an interrupted command can be run again.
+
+mod discard;
+mod report;
+mod target;
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+use std::{fs, io};
+
+use anyhow::{Context, Result, ensure};
+use clap::Args;
+use emberfs_backup::Repository;
+use emberfs_types::TrashOp;
+
+use crate::backup::Location;
+use crate::undelete;
+use target::Target;
+
+#[derive(Args)]
+#[expect(clippy::struct_excessive_bools, reason = "they are independent options")]
+pub struct Arguments {
+    /// The user's directory or file, in a mount. It must lie within one volume, below its top
+    path: PathBuf,
+    /// Change nothing, and say what remains of an earlier erasure. The exit code is 0 if nothing does
+    #[arg(long, conflicts_with_all = ["yes", "already_removed"])]
+    status: bool,
+    /// Do not ask for confirmation
+    #[arg(long, short)]
+    yes: bool,
+    /// Go on although neither the mount nor the trash has PATH. The disks and the backups still may
+    #[arg(long)]
+    already_removed: bool,
+    /// Leave the backups alone. A restore can then bring PATH back
+    #[arg(long, conflicts_with_all = ["repo", "key_file", "config"])]
+    skip_backup: bool,
+    #[command(flatten)]
+    location: Location,
+    /// Print JSON
+    #[arg(long)]
+    json: bool,
+}
+
+pub fn run(arguments: &Arguments) -> Result<()> {
+    let target = Target::find(&arguments.path)?;
+    let repository = arguments.open_repository(&target)?;
+    let (url, repository) = repository.unzip();
+    if arguments.status {
+        return report::status(&target, repository.as_ref(), arguments.json);
+    }
+    let live = target.list()?;
+    let removed = discard::in_trash(&target, &live)?.own.len();
+    ensure!(
+        live.len() + removed > 0 || arguments.already_removed || target.erased_at()?.is_some(),
+        "{target} does not exist, and the trash has nothing of it. If the path is right, give \
+         --already-removed"
+    );
+    if !arguments.yes {
+        confirm(&target, live.len(), removed)?;
+    }
+    let (time, spared) = erase(&target, repository.as_ref())
+        .context("the erasure is NOT complete; run the command again with --already-removed")?;
+    report::erased(&target, time, spared, url.as_deref(), arguments.json);
+    Ok(())
+}
+
+/// Returns the erasure's time, and how many files stay because they are shared with other paths.
+fn erase(
+    target: &Target,
+    repository: Option<&Repository>,
+) -> Result<(emberfs_types::Timestamp, usize)> {
+    // The operator may have taken long to answer.
+    let mut files: BTreeMap<_, _> = target.list()?;
+    if !files.is_empty() {
+        let path = &target.path;
+        let removed = if path.is_dir() { fs::remove_dir_all(path) } else { fs::remove_file(path) };
+        removed.with_context(|| format!("cannot remove {target}"))?;
+    }
+    let found = discard::in_trash(target, &files)?;
+    files.extend(found.own);
+    let count = files.len();
+    files.retain(|inode, _| !found.others.contains(inode));
+    let spared = count - files.len() + discard::all(target, files)?;
+    ensure!(
+        target.list()?.is_empty(),
+        "{target} has been made again, so stop the user's logins and deliveries"
+    );
+    let time = target.record_erasure()?;
+    if let Some(repository) = repository {
+        repository.record_erasure(target.erasure(time))?;
+    }
+    Ok((time, spared))
+}
+
+impl Arguments {
+    /// The repository and its URL, if the volume has one.
+    fn open_repository(&self, target: &Target) -> Result<Option<(String, Repository)>> {
+        // This also fails if the cluster is too old to record an erasure.
+        let trash = undelete::ask(&target.cluster, target.placement.volume, TrashOp::Report)?;
+        let has_backups = self.location.is_explicit()
+            || target.cluster.config.backup.is_some()
+            || trash.is_some_and(|trash| trash.mark.is_some());
+        if self.skip_backup || !has_backups {
+            return Ok(None);
+        }
+        let open = || {
+            let access = self.location.access(Some(&target.path))?;
+            anyhow::Ok(Some((access.url.clone(), Repository::open(&access)?)))
+        };
+        open().context("the volume's backups cannot be opened (--skip-backup leaves them alone)")
+    }
+}
+
+fn confirm(target: &Target, live: usize, removed: usize) -> Result<()> {
+    let name = target.path.file_name().unwrap_or_default().to_string_lossy();
+    eprint!(
+        "This destroys {target}: {live} files and directories, and {removed} more in the trash. \
+         Neither `undelete` nor a restore will bring them back.\nType \"{}\" to go on: ",
+        name.escape_debug()
+    );
+    let mut answer = String::new();
+    io::stdin().read_line(&mut answer)?;
+    ensure!(answer.trim() == name, "not confirmed, so nothing was erased. A script can give --yes");
+    Ok(())
+}

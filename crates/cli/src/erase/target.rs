@@ -1,0 +1,129 @@
+//! The path that is to be erased, and the checks that keep a mistake from reaching anything else.
+
+use std::collections::BTreeMap;
+use std::io::ErrorKind;
+use std::os::unix::fs::{DirEntryExt, MetadataExt};
+use std::path::{self, Component, Path, PathBuf};
+use std::{fmt, fs};
+
+use anyhow::{Context, Result, bail, ensure};
+use emberfs_admin::{self as admin, mounts};
+use emberfs_backup::Erasure;
+use emberfs_types::{AdminOp, FileId, InodeId, Placement, Reply, Timestamp, TrashOp, erasure_tag};
+
+use crate::cluster::Cluster;
+
+/// Files of one volume, each with one of its paths.
+pub type Files = BTreeMap<InodeId, PathBuf>;
+
+pub struct Target {
+    pub cluster: Cluster,
+    /// On this machine, without symbolic links. It need not exist.
+    pub path: PathBuf,
+    /// The volume that holds it.
+    pub placement: Placement,
+    /// The path as the cluster names it.
+    inside: String,
+    name_in_backups: String,
+}
+
+impl Target {
+    pub fn find(given: &Path) -> Result<Self> {
+        let (absolute, shown) = (path::absolute(given)?, given.display());
+        ensure!(
+            absolute.components().all(|name| name != Component::ParentDir),
+            "{shown} has `..`; give the path without it"
+        );
+        // A `/` at the end would hide a link.
+        let absolute: PathBuf = absolute.components().collect();
+        let outside = || format!("{shown} is not in an emberfs mount");
+        let (mount, inside) =
+            mounts::containing(&absolute).with_context(outside)?.with_context(outside)?;
+        let below = inside.strip_prefix(&mount.root)?.components();
+        let path: PathBuf = mount.point.components().chain(below).collect();
+        // This fails if the node is frozen, when a call on its mount would hang.
+        let cluster = Cluster::for_reading(&path)?;
+        let device = fs::metadata(&mount.point)?.dev();
+        let way = path.ancestors().take_while(|step| step.starts_with(&mount.point));
+        for step in way.clone().chain([&*absolute]) {
+            let step_shown = step.display();
+            ensure!(!step.is_symlink(), "{step_shown} is a symbolic link; give the real path");
+        }
+        let mut found = way.filter_map(|step| fs::symlink_metadata(step).ok());
+        ensure!(found.all(|it| it.dev() == device), outside());
+        let (placement, inside) = (admin::locate(&path)?, cluster.inside(&path)?);
+        ensure!(
+            placement.path != inside,
+            "{shown} is the top of a volume. Erase the users in it, or see `emberfs volume remove`"
+        );
+        let name_in_backups = cluster.config.name_in_backups();
+        Ok(Self { cluster, path, placement, inside, name_in_backups })
+    }
+
+    /// Everything at and below the path. Fails if any of that belongs to another volume or mount.
+    pub fn list(&self) -> Result<Files> {
+        for Placement { path, .. } in self.cluster.shown_volumes()? {
+            ensure!(!Path::new(&path).starts_with(&self.inside), "{self} holds the volume {path}");
+        }
+        for point in mounts::points()? {
+            let shown = point.display();
+            ensure!(!point.starts_with(&self.path), "{shown} is a mount point; unmount it first");
+        }
+        let top = match fs::symlink_metadata(&self.path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Files::new()),
+            found => found.with_context(|| self.to_string())?,
+        };
+        let mut files = Files::new();
+        let mut waiting = vec![(self.path.clone(), top.ino(), top.is_dir())];
+        while let Some((path, number, is_directory)) = waiting.pop() {
+            let file = FileId::from_number(number);
+            ensure!(file.volume == self.placement.volume, "{} is in another volume", safe(&path));
+            if is_directory {
+                for entry in fs::read_dir(&path).with_context(|| safe(&path))? {
+                    let entry = entry?;
+                    waiting.push((entry.path(), entry.ino(), entry.file_type()?.is_dir()));
+                }
+            }
+            files.insert(file.inode, path);
+        }
+        Ok(files)
+    }
+
+    /// The way to the path from the top of its volume.
+    pub fn within_volume(&self) -> Result<&Path> {
+        Ok(Path::new(&self.inside).strip_prefix(&self.placement.path)?)
+    }
+
+    /// When the path was last erased, if its volume remembers that.
+    pub fn erased_at(&self) -> Result<Option<Timestamp>> {
+        self.ask(TrashOp::FindErasure)
+    }
+
+    pub fn record_erasure(&self) -> Result<Timestamp> {
+        self.ask(TrashOp::RecordErasure)?.context("the volume has not recorded it")
+    }
+
+    pub fn erasure(&self, time: Timestamp) -> Erasure<'_> {
+        let Placement { volume, path: ref top, .. } = self.placement;
+        Erasure { path: &self.inside, time, cluster: &self.name_in_backups, volume, top }
+    }
+
+    fn ask(&self, op: fn(u64) -> TrashOp) -> Result<Option<Timestamp>> {
+        let op = AdminOp::Trash(op(erasure_tag(&self.inside)));
+        match self.cluster.administer(FileId::root_of(self.placement.volume), op)? {
+            Ok(Reply::Erased(time)) => Ok(time),
+            other => bail!("the volume's primary answered {other:?}. See `emberfs status`"),
+        }
+    }
+}
+
+impl fmt::Display for Target {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&safe(&self.path))
+    }
+}
+
+/// Any user can choose a name, so control characters must not reach the operator's terminal.
+pub fn safe(path: &Path) -> String {
+    path.to_string_lossy().replace(char::is_control, "?")
+}
