@@ -173,6 +173,7 @@ impl Core {
         let (map, move_feed, inbox) = (parts.map, parts.move_feed, inboxes.coordinator);
         let coordinator =
             Coordinator::new(about, &common, inbox, map, move_feed, parts.signals, parts.tls)?;
+        emberfs_spin::trial::start();
         polling::shorten_time_slice(parts.journal.flusher_id().as_raw_nonzero().get());
         // Otherwise the flusher polls on a processor of its own, or nothing polls, or it has no work.
         let shares_processor = config.polling == Polling::Auto && !parts.journal.is_volatile();

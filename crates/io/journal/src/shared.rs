@@ -83,6 +83,8 @@ struct State {
     submitted: Option<(Flush, u64)>,
     /// How long to pretend that the disk is slow.
     delay: Duration,
+    asked: Option<Instant>,
+    begun: Instant,
 }
 
 /// Wakes a shard after a flush. The flusher makes the system call only if the shard has said that
@@ -128,7 +130,7 @@ impl FileJournal {
                 flushed_marker,
                 proof: None,
                 submitted: None,
-                delay: Duration::ZERO,
+                delay: Duration::ZERO, asked: None, begun: Instant::now(),
             }
             .into(),
         });
@@ -226,6 +228,7 @@ impl FileJournal {
             return;
         }
         let mut state = self.shared.lock();
+        if state.log.has_work() { state.asked.get_or_insert_with(Instant::now); }
         if self.is_flushing() {
             return;
         }
@@ -325,6 +328,9 @@ impl Shared {
 
     fn confirm(&self, state: &mut State, flush: &Flush) {
         state.log.confirm(flush);
+        emberfs_spin::trial::FLUSHING.store(false, Relaxed);
+        if !self.is_volatile { emberfs_spin::trial::note(1, state.begun.elapsed()); }
+        state.asked = state.asked.map(|_| Instant::now());
         if self.is_volatile {
             state.log.mark_flushed();
         }
@@ -416,6 +422,7 @@ impl Shared {
         }
         let flush = self.is_flusher_busy.load(Relaxed).then(|| state.log.begin_flush()).flatten();
         self.is_flusher_busy.store(flush.is_some(), Relaxed);
+        if flush.is_some() { emberfs_spin::trial::FLUSHING.store(true, Relaxed); state.begun = Instant::now(); if let Some(it) = state.asked.take() { emberfs_spin::trial::note(0, it.elapsed()); } }
         Some((flush?, state.delay))
     }
 

@@ -40,3 +40,35 @@ pub fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     (attempt().or_else(|| poll(LOCK_SPIN, pause, attempt)))
         .unwrap_or_else(|| mutex.lock().expect("a panic ends the daemon"))
 }
+
+/// Switches for a trial.
+#[allow(missing_docs)]
+pub mod trial {
+    use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+    static WORD: AtomicU64 = AtomicU64::new(0);
+    pub static FLUSHING: AtomicBool = AtomicBool::new(false);
+    static TIMES: std::sync::Mutex<[Vec<u32>; 2]> = std::sync::Mutex::new([Vec::new(), Vec::new()]);
+    pub fn on(letter: char) -> bool {
+        WORD.load(Relaxed) & (1 << (letter as u8 - 64)) != 0
+    }
+    pub fn note(kind: usize, time: std::time::Duration) {
+        TIMES.lock().unwrap()[kind].push(time.as_micros() as u32);
+    }
+    pub fn start() {
+        let Ok(path) = std::env::var("EMBERFS_TRIAL") else { return };
+        std::thread::spawn(move || loop {
+            let text = std::fs::read(&path).unwrap_or_default();
+            let word = text.iter().filter(|it| it.is_ascii_alphabetic()).fold(0, |w, it| w | 1 << (it - 64));
+            if WORD.swap(word, Relaxed) != word {
+                let times = std::mem::take(&mut *TIMES.lock().unwrap());
+                let text = times.map(|mut it| {
+                    it.push(0);
+                    it.sort_unstable();
+                    format!("{}/{}", it[it.len() / 2], it[it.len() * 99 / 100])
+                });
+                _ = std::fs::write(format!("{path}.{}", std::process::id()), text.join(" "));
+            }
+            std::thread::sleep(std::time::Duration::from_millis(50));
+        });
+    }
+}

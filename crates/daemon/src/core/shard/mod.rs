@@ -264,6 +264,8 @@ impl Shard {
             self.engine.set_version(self.common.version.get());
             self.activity.set_time(self.now);
             self.is_polling = poller.is_polling();
+            let long = self.engine.journal_mut().is_volatile() || emberfs_spin::trial::on('c');
+            self.library.allow_busy_polling(polling::busy_poll_limit(long));
             self.hand_in(poller)?;
             self.carry_out(poller)?;
         } else if self.is_untidy {
