@@ -385,7 +385,8 @@ impl Connection {
             matches!(request, Request::File { call: FileCall::Sync | FileCall::SyncAndRenew, .. });
         let was_slow = &self.was_slow[if waits_for_lock { 2 } else { usize::from(is_sync) }];
         let began = now();
-        let polled = if was_slow.load(Relaxed) { None } else { self.poll(waiter, began) };
+        let flags = self.control.busy_poll().subsec_nanos() % 8;
+        let polled = if was_slow.load(Relaxed) || flags & 4 != 0 || (is_sync && flags & 1 != 0) { None } else { self.poll(waiter, began) };
         polled.unwrap_or_else(|| {
             let outcome = if waits_for_lock {
                 self.sleep_for_lock(waiter, request)
@@ -453,6 +454,7 @@ impl Connection {
         loop {
             let spent = now() - began;
             match waiter.outcome() {
+                None if spent < limit && self.control.busy_poll().subsec_nanos() & 2 != 0 && spent > Duration::from_micros(20) => { std::thread::yield_now(); }
                 None if spent < limit && self.control.runs_elsewhere() => std::hint::spin_loop(),
                 outcome => {
                     let left = unused.saturating_sub(BUSY_POLL_SHARE * spent);

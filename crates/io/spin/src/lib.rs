@@ -16,7 +16,7 @@ const LOCK_SPIN: Duration = Duration::from_micros(50);
 /// The jobs of a queue, until it is closed and empty. Each is polled for during `budget`, with a
 /// call of `idle` between attempts.
 pub fn jobs<T>(queue: &Receiver<T>, budget: Duration, idle: fn()) -> impl Iterator<Item = T> {
-    let next = move || poll(budget, idle, || queue.try_recv().ok());
+    let next = move || poll(if trial::on('o') { Duration::from_micros(50) } else { budget }, idle, || queue.try_recv().ok());
     std::iter::from_fn(move || next().or_else(|| queue.recv().ok()))
 }
 
