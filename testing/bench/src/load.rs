@@ -131,6 +131,7 @@ pub fn drive(mut operation: impl Operation, pace: Pace, common: Common) -> Resul
     let mut arrivals = pace.arrivals().take_while(|&at| at < common.length());
     let (mut outcome, mut samples) = (Outcome::default(), Vec::new());
     let mut reported = start;
+    let (mut trace, epoch) = (String::new(), std::time::UNIX_EPOCH.elapsed()? - now());
     while let Some(arrival) = arrivals.next() {
         let (sequence, due) = (outcome.attempted, start + arrival);
         if now() >= deadline {
@@ -142,6 +143,7 @@ pub fn drive(mut operation: impl Operation, pace: Pace, common: Common) -> Resul
         let timed = operation.prepare(sequence).and_then(|bytes| {
             let began = wait_until(due, pace.spin);
             operation.perform()?;
+            if kind == 0 { trace += &format!("{} {} {} {bytes}\n", (epoch + due).as_micros(), (epoch + began).as_micros(), (epoch + now()).as_micros()); }
             let due = if closed_loop { began } else { due };
             Ok((Sample::new(due.saturating_sub(start), due, began, now(), bytes), began))
         });
@@ -163,6 +165,7 @@ pub fn drive(mut operation: impl Operation, pace: Pace, common: Common) -> Resul
     }
     worker::send(&Report::Samples(samples))?;
     thread::sleep((start + common.length()).saturating_sub(now()));
+    if let Ok(path) = std::env::var("EMBERFS_TRIAL") { thread::sleep(Duration::from_millis(50)); std::fs::write(format!("{path}.p{}", std::process::id()), trace)?; }
     outcome.checked.add(operation.verify());
     worker::send(&Report::Done(outcome))?;
     // Exiting costs time and frees locks, so it waits until nobody is being measured.

@@ -386,7 +386,7 @@ impl Connection {
         let was_slow = &self.was_slow[if waits_for_lock { 2 } else { usize::from(is_sync) }];
         let began = now();
         let flags = self.control.busy_poll().subsec_nanos() % 8;
-        let polled = if was_slow.load(Relaxed) || flags & 4 != 0 || (is_sync && flags & 1 != 0) { None } else { self.poll(waiter, began) };
+        let polled = if (was_slow.load(Relaxed) && flags & 4 == 0) || (is_sync && flags & 1 != 0) { None } else { self.poll(waiter, began) };
         polled.unwrap_or_else(|| {
             let outcome = if waits_for_lock {
                 self.sleep_for_lock(waiter, request)
@@ -450,11 +450,11 @@ impl Connection {
     fn poll(&self, waiter: &Waiter, began: Instant) -> Option<Outcome> {
         let unused =
             (began - Instant(BUSY_POLL_USED.load(Relaxed))).min(BUSY_POLL_SHARE * BUSY_POLL_MAX);
-        let limit = self.poll_limit(unused / BUSY_POLL_SHARE);
+        let limit = if self.control.busy_poll().subsec_nanos() & 4 != 0 { self.control.spin() } else { self.poll_limit(unused / BUSY_POLL_SHARE) };
         loop {
             let spent = now() - began;
             match waiter.outcome() {
-                None if spent < limit && self.control.busy_poll().subsec_nanos() & 2 != 0 && spent > Duration::from_micros(20) => { std::thread::yield_now(); }
+                None if spent < limit && self.control.busy_poll().subsec_nanos() & 2 != 0 && spent > Duration::from_micros(0) => { std::thread::yield_now(); }
                 None if spent < limit && self.control.runs_elsewhere() => std::hint::spin_loop(),
                 outcome => {
                     let left = unused.saturating_sub(BUSY_POLL_SHARE * spent);

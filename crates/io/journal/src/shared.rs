@@ -83,8 +83,6 @@ struct State {
     submitted: Option<(Flush, u64)>,
     /// How long to pretend that the disk is slow.
     delay: Duration,
-    asked: Option<Instant>,
-    begun: Instant,
 }
 
 /// Wakes a shard after a flush. The flusher makes the system call only if the shard has said that
@@ -130,7 +128,7 @@ impl FileJournal {
                 flushed_marker,
                 proof: None,
                 submitted: None,
-                delay: Duration::ZERO, asked: None, begun: Instant::now(),
+                delay: Duration::ZERO,
             }
             .into(),
         });
@@ -228,7 +226,6 @@ impl FileJournal {
             return;
         }
         let mut state = self.shared.lock();
-        if state.log.has_work() { state.asked.get_or_insert_with(Instant::now); }
         if self.is_flushing() {
             return;
         }
@@ -288,6 +285,7 @@ impl Journal for FileJournal {
         // Even an entry that does not fit is a reason to see whether space can be reclaimed.
         self.has_changes = true;
         self.appended = state.log.append(volume, entry)?;
+        if let JournalEntry::Record(it) = entry { emberfs_spin::trial::note(0, [self.appended.0, volume.0.into(), it.position.index.0, it.body.len() as u64]); }
         self.shared.publish_fill(&state.log);
         Ok(self.appended)
     }
@@ -329,8 +327,7 @@ impl Shared {
     fn confirm(&self, state: &mut State, flush: &Flush) {
         state.log.confirm(flush);
         emberfs_spin::trial::FLUSHING.store(false, Relaxed);
-        if !self.is_volatile { emberfs_spin::trial::note(1, state.begun.elapsed()); }
-        state.asked = state.asked.map(|_| Instant::now());
+        emberfs_spin::trial::note(2, [flush.mark.0, flush.pages().map(|it| it.end - it.start).sum(), flush.pages().count() as u64, 0]);
         if self.is_volatile {
             state.log.mark_flushed();
         }
@@ -422,7 +419,7 @@ impl Shared {
         }
         let flush = self.is_flusher_busy.load(Relaxed).then(|| state.log.begin_flush()).flatten();
         self.is_flusher_busy.store(flush.is_some(), Relaxed);
-        if flush.is_some() { emberfs_spin::trial::FLUSHING.store(true, Relaxed); state.begun = Instant::now(); if let Some(it) = state.asked.take() { emberfs_spin::trial::note(0, it.elapsed()); } }
+        if let Some(it) = &flush { emberfs_spin::trial::FLUSHING.store(true, Relaxed); emberfs_spin::trial::note(1, [it.mark.0, 0, 0, 0]); }
         Some((flush?, state.delay))
     }
 

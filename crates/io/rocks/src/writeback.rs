@@ -83,14 +83,9 @@ impl Writeback {
                 // this thread took half of a saturated disk, writers would wait twice as long.
                 drop(lock(&self.syncing));
                 or_stop(sys::write_back(&file, &step));
-                if emberfs_spin::trial::on('g') { std::thread::sleep(std::time::Duration::from_millis(3)); }
                 state = lock(&self.state);
             } else {
                 state = self.changed.wait(state).expect("a panic has stopped the node");
-                drop(state);
-                if emberfs_spin::trial::on('w') { std::thread::sleep(std::time::Duration::from_millis(200)); }
-                while emberfs_spin::trial::on('W') { std::thread::sleep(std::time::Duration::from_millis(20)); }
-                state = lock(&self.state);
             }
         }
     }

@@ -47,28 +47,33 @@ pub mod trial {
     use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
     static WORD: AtomicU64 = AtomicU64::new(0);
     pub static FLUSHING: AtomicBool = AtomicBool::new(false);
-    static TIMES: std::sync::Mutex<[Vec<u32>; 2]> = std::sync::Mutex::new([Vec::new(), Vec::new()]);
+    static EVENTS: std::sync::Mutex<Vec<[u64; 6]>> = std::sync::Mutex::new(Vec::new());
     pub fn on(letter: char) -> bool {
         WORD.load(Relaxed) & (1 << (letter as u8 - 64)) != 0
     }
-    pub fn note(kind: usize, time: std::time::Duration) {
-        TIMES.lock().unwrap()[kind].push(time.as_micros() as u32);
+    fn now() -> u64 {
+        std::time::UNIX_EPOCH.elapsed().unwrap().as_micros() as u64
+    }
+    pub fn note(kind: u64, [a, b, c, d]: [u64; 4]) {
+        if WORD.load(Relaxed) != 0 {
+            let event = [kind, now(), a, b, c, d];
+            super::lock(&EVENTS).push(event);
+        }
     }
     pub fn start() {
         let Ok(path) = std::env::var("EMBERFS_TRIAL") else { return };
+        *EVENTS.lock().unwrap() = vec![[1; 6]; 3_000_000];
+        EVENTS.lock().unwrap().clear();
         std::thread::spawn(move || loop {
-            let text = std::fs::read(&path).unwrap_or_default();
-            let word = text.iter().filter(|it| it.is_ascii_alphabetic()).fold(0, |w, it| w | 1 << (it - 64));
-            if WORD.swap(word, Relaxed) != word {
-                let times = std::mem::take(&mut *TIMES.lock().unwrap());
-                let text = times.map(|mut it| {
-                    it.push(0);
-                    it.sort_unstable();
-                    format!("{}/{}", it[it.len() / 2], it[it.len() * 99 / 100])
-                });
-                _ = std::fs::write(format!("{path}.{}", std::process::id()), text.join(" "));
+            let text = std::fs::read_to_string(&path).unwrap_or_default();
+            let all: Vec<_> = text.split(' ').collect();
+            let text = all[(now() / 70_000) as usize % all.len()];
+            let word = text.bytes().fold(0, |w, it| w | 1 << (it - 64));
+            if WORD.swap(word, Relaxed) != 0 && word == 0 {
+                let bytes: Vec<u8> = EVENTS.lock().unwrap().drain(..).flatten().flat_map(u64::to_le_bytes).collect();
+                _ = std::fs::write(format!("{path}.{}", std::process::id()), bytes);
             }
-            std::thread::sleep(std::time::Duration::from_millis(50));
+            std::thread::sleep(std::time::Duration::from_micros(70_000 - now() % 70_000));
         });
     }
 }

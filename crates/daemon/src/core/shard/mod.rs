@@ -265,7 +265,7 @@ impl Shard {
             self.activity.set_time(self.now);
             self.is_polling = poller.is_polling();
             let long = self.engine.journal_mut().is_volatile() || emberfs_spin::trial::on('c');
-            self.library.allow_busy_polling(polling::busy_poll_limit(long) + std::time::Duration::from_nanos(['s', 'k', 'z'].iter().enumerate().map(|(at, it)| u64::from(emberfs_spin::trial::on(*it)) << at).sum()));
+            self.library.allow_busy_polling(polling::busy_poll_limit(long) + std::time::Duration::from_nanos(['s', 'k', 'K'].iter().enumerate().map(|(at, it)| u64::from(emberfs_spin::trial::on(*it)) << at).sum()));
             self.hand_in(poller)?;
             self.carry_out(poller)?;
         } else if self.is_untidy {
