@@ -72,7 +72,12 @@ struct Held {
 
 /// Where heavy writes wait.
 pub struct Admission {
-    share: usize,
+    /// Trial.
+    pub share: usize,
+    /// Trial.
+    pub flight: usize,
+    /// Trial.
+    pub slower: u32,
     /// For each process that has written, the time at which its token bucket will be full again.
     paid: FxHashMap<ProcessId, Instant>,
     /// Bounded by the threads that wait in the kernel and in the library.
@@ -100,7 +105,7 @@ impl Admission {
         let (paid, held, admitted, pause_ends, throttle_ends, share_ends) = Default::default();
         let (light_sent, share_sent) = Default::default();
         Self {
-            share,
+            share, flight: SHARES_IN_FLIGHT * share, slower: 1,
             paid,
             held,
             admitted,
@@ -119,7 +124,7 @@ impl Admission {
             held.caller.process == caller.process || (handle.is_some() && held.handle == *handle)
         });
         if let Op::Write(write) = &call.op {
-            let allowance = LIGHT_PER_BYTE * (self.share / 2) as u32;
+            let allowance = LIGHT_PER_BYTE * (SHARE / 2) as u32;
             let paid = self.paid.entry(caller.process).or_default();
             let owed = *paid - now + LIGHT_PER_BYTE * write.data.len() as u32;
             *paid = now + owed.min(4 * allowance);
@@ -156,7 +161,7 @@ impl Admission {
     /// Makes the next share due now, if few enough bytes are uncommitted. `uncommitted` is called
     /// only if a write is held.
     pub fn look_ahead(&mut self, uncommitted: impl FnOnce() -> usize) {
-        if !self.held.is_empty() && uncommitted() < SHARES_IN_FLIGHT * self.share {
+        if !self.held.is_empty() && uncommitted() < self.flight {
             self.share_ends = Instant::default();
         }
     }
@@ -192,7 +197,7 @@ impl Admission {
         }
         (self.pause_ends, self.share_sent) = (None, now + SENT_WITHIN);
         if now < self.throttle_ends {
-            self.share_ends = now + ENTRY_PER_BYTE * bytes as u32;
+            self.share_ends = now + ENTRY_PER_BYTE * self.slower * bytes as u32;
         }
     }
 

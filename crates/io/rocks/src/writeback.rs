@@ -82,7 +82,12 @@ impl Writeback {
                 // A sync in progress has older data, and frees journal space only when it ends. If
                 // this thread took half of a saturated disk, writers would wait twice as long.
                 drop(lock(&self.syncing));
-                or_stop(sys::write_back(&file, &step));
+                let on = emberfs_spin::trial::on;
+                let gap = |it| std::thread::sleep(std::time::Duration::from_micros(it));
+                if on('v') {
+                    for at in step.clone().step_by(64 << 10) { or_stop(sys::write_back(&file, &(at..step.end.min(at + (64 << 10))))); gap(1200); }
+                } else if !on('W') { or_stop(sys::write_back(&file, &step)); }
+                if on('g') { gap(5000); }
                 state = lock(&self.state);
             } else {
                 state = self.changed.wait(state).expect("a panic has stopped the node");
