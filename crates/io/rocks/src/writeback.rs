@@ -78,6 +78,7 @@ impl Writeback {
         while !state.stopped {
             let next = |dirty: &mut Dirty| Some((dirty.take_step()?, Arc::clone(&dirty.file)));
             if let Some((step, file)) = state.dirty.values_mut().find_map(next) {
+                let left: u64 = state.dirty.values().map(|it| (it.unsent.end - it.unsent.start) / STEP).sum();
                 drop(state);
                 // A sync in progress has older data, and frees journal space only when it ends. If
                 // this thread took half of a saturated disk, writers would wait twice as long.
@@ -85,9 +86,9 @@ impl Writeback {
                 let on = emberfs_spin::trial::on;
                 let gap = |it| std::thread::sleep(std::time::Duration::from_micros(it));
                 if on('v') {
-                    for at in step.clone().step_by(64 << 10) { or_stop(sys::write_back(&file, &(at..step.end.min(at + (64 << 10))))); gap(1200); }
+                    for at in step.clone().step_by(64 << 10) { or_stop(sys::write_back(&file, &(at..step.end.min(at + (64 << 10))))); gap(25_000 / left.max(10)); }
                 } else if !on('W') { or_stop(sys::write_back(&file, &step)); }
-                if on('g') { gap(5000); }
+                if on('g') { gap(100_000 / left.max(10)); }
                 state = lock(&self.state);
             } else {
                 state = self.changed.wait(state).expect("a panic has stopped the node");
