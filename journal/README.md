@@ -11,16 +11,19 @@ One page for each decision: the problem, what was tried with its numbers, and wh
 - [Covering for an engine thread](covering-for-a-thread.md)
 - [What many volumes cost, and what limits a burst](many-volumes-cost.md)
 - [Idle processes](idle-processes.md)
+- [A reload in a crowd, and what polls cost](reload-in-a-crowd.md)
 - [Renewing credentials](renewing-credentials.md)
 - [Callers never yield](never-yielding.md)
 - [Polling on a machine whose cores are all busy](polling-when-busy.md)
 - [What the fixes cost, and what the first speed work gained](scorecards.md)
 - [The build](build.md)
+- [Tests that failed by chance](flaky-tests.md)
 - [The baseline](baseline.md)
 - [The core loop: one thread, and how it waits](core-loop.md)
 - [Shards: one node on many cores](shards.md)
 - [Where the engine's time goes under Dovecot and under a burst](engine-time.md)
 - [A walk in a pure crate, answered without a queue](direct-answers.md)
+- [An account of the engine thread's time](engine-accounts.md)
 - [A guest confirms once for each system call](confirming-once.md)
 - [Who gets the processor while a caller waits](waiting.md)
 - [Flushing the journal: `msync` or direct writes](flushing.md)
@@ -73,6 +76,7 @@ One page for each decision: the problem, what was tried with its numbers, and wh
 - [The shared area: where the contents of files live](shared-area.md)
 - [Cleaning segments](cleaning.md)
 - [Packs: old contents on slow disks](packs.md)
+- [Slow disks: failing alone, and rebuilding from whole packs](slow-disks.md)
 - [Upgrades: the version travels with the data](upgrades.md)
 - [The worst second of a long run](stalls.md)
 - [Figures for takeover, rejoin and a hot file](takeover-figures.md)
@@ -99,6 +103,7 @@ One page for each decision: the problem, what was tried with its numbers, and wh
 - [What a local user could do, and what the kernel lets us refuse](local-users.md)
 - [Noticing a restore of etcd without asking etcd (V8)](watermarks.md)
 - [The trash, and sets of backups](trash.md)
+- [Settings, `du`, and the speed of a restore](operators-day.md)
 - [Experiments at scale, before release 0.3](scale-experiments.md)
 
 ## How we know

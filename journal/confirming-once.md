@@ -2,7 +2,7 @@
 
 > - **Problem.** A node that does not trust its clock confirmed every step of every path, and kept no directories. Dovecot ran at 0.13 of ext4.
 > - **Options.** Confirm before a walk, or execute it at once and hold its reply. Let an open for writing return unconfirmed. Rely on a confirmation for a while.
-> - **Decision.** A walk is confirmed at its first step. Only writes and fsyncs are executed ahead of their confirmation. `confirm_within_ms` is off by default.
+> - **Decision.** A walk is confirmed at its first step. Writes and fsyncs are executed ahead of their confirmation, and an open for appending returns ahead of it. `confirm_within_ms` is off by default.
 
 All timings are from a machine with a load average of 50 to 100, and from builds without link-time optimization. They show directions, and no more.
 
@@ -25,10 +25,10 @@ Remembered directories are followed only once the walk is confirmed.
 | | **At once, and its reply waits** | The record also holds the reply, as a stable change's does, so a resend after a handover is not applied twice. |
 | An unlock? | Never | Its waiter would get the lock from a deposed primary. |
 | | **Not if it is of the whole file, and nobody waits** | |
-| An open for writing? | Provisionally, with a fence if the epoch ends first | Not built. It would save one of the two round trips that open, append and fsync still show, and few of Dovecot's. The cheapest form is an unstable change with an empty record, for which fences, restarts and handovers already work. |
+| An open for writing? | Provisionally, with a fence if the epoch ends first | [Built later](#three-further-changes). |
 | Which connection? | The heartbeats', through the first shard | It takes two posts between shards on each node. It remains at version 2, and behind 64 KiB of uncommitted records. |
 | | **The records'** | The confirmation shares their packet. |
-| Which replicas are asked? | One, and the other after a timeout | Not built. Under load the first is always busy with an earlier ticket, and when idle the second message delays nobody. |
+| Which replicas are asked? | One, and the other after a timeout | We expected no gain, and [were wrong](#three-further-changes). |
 
 ## What each change gained
 
@@ -54,8 +54,33 @@ The targets were 0.35 of ext4, 0.85 of a trusted clock, and 1.15 times its time 
 The node then trusts its lease for that long after the last answered heartbeat was *sent*, and asks again when half of that has passed. Processes' cache entries end with that time.
 Fsyncs, calls under a lock in another volume, other nodes' calls and renewals are still confirmed exactly.
 
-Two things stay off, unlike on bare metal. **No write is logged**, because a logged write has no tag, and would be judged by the stopped clock until its lock's next renewal, which is
+Two things were left off at first, unlike on bare metal. **No write was logged**, because a logged write has no tag, and would be judged by the stopped clock until its lock's next renewal, which is
 far beyond 10 ms. **No file lease is kept**, because sessions are renewed too rarely for one to be of use. We did not publish each volume's deadline to the processes, since cached names end after 10 ms anyway.
+
+## Three further changes
+
+**A provisional open.** The library's `open` with `O_WRONLY` and `O_APPEND` is first tried with a ticket that counts as confirmed. If every step is answered directly and the file opens, the primary appends
+an empty record, and the call returns. That record shares the write's flush. If it is lost, the opener is fenced, and so is the handle, which a child may have inherited. After any other outcome the walk starts again in the usual way.
+A path with a symbolic link or `..` is never provisional, since the record confirms only one volume. Nor is an open without `O_APPEND`, which may be meant as a test for the file.
+The price is a fence if the primary dies within a flush of such an open, although nothing was written yet.
+
+**Logged writes under `confirm_within_ms`.** A permit now ends with the last confirmation of its own volume, and of each other volume in which the node has a lock. That bounds the time without tags.
+A lock in an idle volume, or in one that another node leads, therefore stops all logging on the node. We rejected stopping it when peers' clocks reveal a pause, since they may have stopped too.
+
+**One replica is asked.** A question costs the engine thread a write and a read, and callers in different shards share none. The replica that last answered first is asked, and the other after 200 µs.
+
+These runs had 32 volumes, journals on tmpfs and eight cores of a busy machine. They lasted 1 s each, and alternated. The counts are steady, but the times are not.
+
+| three runs | Dovecot, 4 clients: deliveries a second | the daemon's writes for each | open, append and fsync: median µs | its writes |
+| --- | --- | --- | --- | --- |
+| a guest that asks both | 347, 272, 301 | 176, 177, 171 | 407, 288, 227 | 5.9, 5.5, 5.9 |
+| a guest that asks one | 450, 285, 359 | 105, 120, 112 | 352, 286, 288 | 4.5, 4.3, 4.2 |
+| `confirm_within_ms = 10`, asking both, with no logging | 779, 818, 871 | 23, 22, 21 | 238, 236, 156 | 4.6, 4.3, 4.6 |
+| the same, asking one and logging | 794, 708, 875 | 18, 19, 18 | 258, 266, 166 | 3.6, 3.4, 3.7 |
+| a trusted clock | 916, 879, 730 | 14, 15, 15 | 277, 223, 235 | 2.7, 2.5, 2.6 |
+
+Every row has the provisional open. Before it, one run gave an append 1.82 times a trusting node's median. With it alone that was 1.62, 1.47, 1.29 and 0.97, and with one replica too, 1.27, 1.28 and 1.23.
+These runs show no gain from logging. Journals on a disk were not measured.
 
 ## What we got wrong
 
@@ -65,4 +90,4 @@ far beyond 10 ms. **No file lease is kept**, because sessions are renewed too ra
 ## Tests
 
 The engine's `directed/guests.rs` pauses a primary with its clock stopped, and tries every kind of call. The simulator's `--virtualized --walking` runs catch a reply or a direct answer that skips its confirmation.
-No directed test follows a link from one volume into another of the same shard.
+Half of the simulator's walks that open a file do so for appending. `a_link_into_another_volume_confirms_both` runs on real nodes.

@@ -109,3 +109,22 @@ The start time in `/proc/PID/stat` was to tell apart the holders of a pid. We fe
 there: `execve` closes files, which waits for us, under a lock that reading the file needs. On this
 kernel the read did not block. FUSE daemons have hung on `/proc` during `execve` on others (libfuse
 issue 206), so we use the pidfd's inode number, which needs no `/proc` at all.
+
+## Caching the fixed directories
+
+Opening `mail/07/box`, appending, syncing and closing waited for 11 requests. Four concerned directories that the map fixes.
+
+| the kernel caches | requests | verdict |
+| --- | --- | --- |
+| nothing | 11.0 | |
+| their names, for 20 ms | 9.1 | Kept. |
+| their attributes too (4b030446) | about 7, by counting | Removed. Its median was 10 to 17% lower again, but `inotify_add_watch` on such a directory then makes no request, so the watch would go unnoticed for 30 s. `lookups.rs` and `directories.rs` also rely on a request for attributes before each lookup. |
+
+The machine was too busy to show what the names alone gain in time. Nothing revokes them, since `INVAL_ENTRY` waits for the parent's lock. Instead `volume remove` waits out the timeout,
+and a removed volume's top directory gives `ESTALE`, upon which the kernel walks the path again. A caller that gets no processor just after its lookup starts the timeout late, and so can prolong a name above the volume.
+
+## Why a node uses several cores
+
+They poll. On eight cores, 1,667 appends a second through the mount took 2.09 cores, against 1.43 in release 0.3. The load spread the shards over two engine threads, and neither ever slept.
+In a profile, `ppoll` had five times the samples of the replies to the kernel, which were the largest piece of real work. With more cores, further engine threads and a completion thread poll too.
+[Spreading early](spreading-early.md) explains that trade.

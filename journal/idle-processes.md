@@ -60,7 +60,7 @@ A new process's first call in a volume took 2.7 to 2.8 ms, against 3.1 to 3.4 be
 
 **A reload still stalls mail**, for 3 to 4 s beside 10,000 polling processes, at a load average of 220. The daemon was away for 0.9 s. Then all processes
 reconnected within a second, which took about 5 s of processor time, and mail's own reconnection queued among them. Halving that cost would not be enough. The remedy
-is for channels to outlive the daemon, as their logs already do in the supervisor.
+is for channels to outlive the daemon, as their logs already do in the supervisor. [Another was chosen](reload-in-a-crowd.md).
 
 Starting 650 processes a second reached the limit on channels, because each kept its channel to the root's shard for 10 s. A crowded node now closes those at once.
 

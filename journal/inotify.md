@@ -79,6 +79,9 @@ No event was missed. With those 29,700 watches and no mail, the daemon used 1.2%
 They used 4.5 s during the 43 s in which the watches were added, since a caller in the middle of a path is a suspect too. After the takeover, the slow rescans kept the engine thread polling,
 at a whole core. At 200 a second they take 150 s for so many watches.
 
+They now come 40 together, five times a second, and the daemon uses 0.27 of a core meanwhile. That run had 800 hibernated sessions and watches on 9,200 more mailboxes. Over 200 deliveries,
+`EXISTS` came after 13 ms at the median, 30 at p99 and 31 at worst. Just after a takeover it came after 11, 44 and 482.
+
 ## Wrong guesses
 
 - A watch was expected to keep its directory's dentry. It keeps only the inode, and `open_by_handle_at` cannot open a directory without a dentry. The notifier then looks the
@@ -87,3 +90,4 @@ at a whole core. At 200 a second they take 150 s for so many watches.
 - A test of hibernation failed at times because an `imap` process lingered. Dovecot 2.3.19 does that on a local disk without the library too, for one client in 23, if the client hangs up
   while its session is being resumed. The window lies between the lines `RECENT` and `FETCH`, where Dovecot locks and writes its index log. That takes longer on emberfs,
   where such a client often meets it. One that ends its IDLE first does not.
+  With a client that hangs up as soon as it reads `EXISTS`, on idle cores, a process lingered for 21 of 40 sessions on ext4, 14 on tmpfs, 36 under the library and 40 on the bare mount.

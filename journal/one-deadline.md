@@ -99,7 +99,7 @@ A change that has only its least wait now gives its cancellation 50 ms instead o
 | Give every lookup the deadline of a thread that has vanished after a late reply. | No. Most such threads have simply finished. The younger request may also have come first. |
 | Ask `/proc` whether a thread with a late reply is renaming. At its deadline, abandon the other renames' requests. | Chosen (`fuse/src/rename_queue.rs`). Nothing is inspected while all is well. |
 
-The younger rename then fails early, and the older succeeds. A test on a real mount hung before.
+The younger rename then fails early, and the older succeeds. The first request to be abandoned must have waited 500 ms, so that a busy machine fails none.
 
 ## A write just after a slow one (Y8)
 

@@ -77,6 +77,20 @@ even after `accept-loss`, with all its other mail (4 of 800 seeds of `--packs --
 Without windows, nearly every message in the last column is a seek. Random reads that fall near each other would be given large windows for nothing, so only hits earn credit for those.
 2,000 random reads of 60 KB within one pack then took 1,890 seeks and read 690 MB, which costs 9% more of a disk's time than reading exactly.
 
+## On real nodes
+
+These are single runs of three nodes on a very busy machine, with a build at `opt-level` 2 and all disks on tmpfs. 32 folders of 320 messages, 323 MiB in all, were written in turn through the mount.
+
+| | |
+| --- | --- |
+| Seeks for a folder of 4, 30 or 133 KB messages, through the mount, after a restart | 1 in the order of delivery; 1 to 6 in the order of `readdir`. They were counted by their delay, with `--seek-ms 200`. |
+| `disk age`, with no seek time | 2.0 s |
+| `fsck`; `disk drain`, with seeks of 10 ms | 3.5 s; 4.5 s |
+| `disk replace`, likewise | 13.7 s, or 25 MB/s. A terabyte would take half a day, or more with a seek for each message. |
+| p99 of write and fsync at 1,667 a second, in four alternating runs of 2 s: quiet; while all three nodes age | 0.83, 0.59, 1.18, 2.89 ms; 0.58, 1.82, 2.19, 2.39 ms. The noise is larger than the target's 20%, so this decides nothing. |
+
+`emberfs check` found every promise kept over 392,000 calls and one of each of its faults, while each node was told to age everything once a second.
+
 ## Limits
 
 - A folder takes more than eight seeks if it is read in random order and is either in several large generations or larger than about 64 MB.

@@ -72,6 +72,33 @@ tests:
             exp_annotations:
               summary: "The cluster has scheduled backups, but no node with a copy of /w takes any."
               action: "Give its nodes the [backup] section of the others. Runbook: A backup is overdue or damaged."
+  - name: a volume that nears either of its quotas gives a warning
+    interval: 1m
+    input_series:
+      - series: emberfs_volume_used_bytes{volume="1", path="/1"}
+        values: 91x20
+      - series: emberfs_volume_quota_bytes{volume="1", path="/1"}
+        values: 100x20
+      - series: emberfs_volume_used_files{volume="2", path="/2"}
+        values: 95x20
+      - series: emberfs_volume_quota_files{volume="2", path="/2"}
+        values: 100x20
+      - series: emberfs_volume_used_bytes{volume="3", path="/3"}
+        values: 89x20
+      - series: emberfs_volume_quota_bytes{volume="3", path="/3"}
+        values: 100x20
+    alert_rule_test:
+      - alertname: EmberfsQuotaFilling
+        eval_time: 16m
+        exp_alerts:
+          - exp_labels: {severity: warning, volume: "1", path: /1}
+            exp_annotations:
+              summary: "The volume /1 has used over 90% of its quota."
+              action: "Run `emberfs du` on it. Runbook: Finding what takes the space."
+          - exp_labels: {severity: warning, volume: "2", path: /2}
+            exp_annotations:
+              summary: "The volume /2 has used over 90% of its quota."
+              action: "Run `emberfs du` on it. Runbook: Finding what takes the space."
   - name: a certificate gives a warning a month ahead, and wakes somebody once it has expired
     interval: 1m
     input_series:
@@ -108,3 +135,27 @@ tests:
             exp_annotations:
               summary: "Programs on a keep falling back to the mount (channels)."
               action: "Run `emberfs status` there, which says why and what to do."
+  - name: slow disks fail and fill up, but a node without any wakes nobody
+    interval: 1m
+    input_series:
+      - {series: 'emberfs_cold_disks_down{instance="a"}', values: 0 1x20}
+      - {series: 'emberfs_cold_size_bytes{instance="a"}', values: 100x60}
+      - {series: 'emberfs_cold_size_bytes{instance="b"}', values: 0x60}
+      - {series: 'emberfs_cold_available_bytes{instance="a"}', values: 50x20 5x40}
+      - {series: 'emberfs_cold_available_bytes{instance="b"}', values: 0x60}
+    alert_rule_test:
+      - alertname: EmberfsColdDiskDown
+        eval_time: 3m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a}
+            exp_annotations:
+              summary: "A slow disk of a is dead, hung or not mounted."
+              action: "Runbook: A failed slow disk."
+      - {alertname: EmberfsColdDisksFilling, eval_time: 20m}
+      - alertname: EmberfsColdDisksFilling
+        eval_time: 40m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a}
+            exp_annotations:
+              summary: "The slow disks of a are nearly full."
+              action: "Add a disk with `emberfs disk add`, or move volumes to other nodes."

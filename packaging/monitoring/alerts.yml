@@ -73,12 +73,35 @@ groups:
         annotations:
           summary: "The disk of {{ $labels.instance }} is nearly full, or will be within a day."
           action: "Runbook: A full disk."
+      - alert: EmberfsQuotaFilling
+        expr: >-
+          max by (volume, path) (emberfs_volume_used_bytes / emberfs_volume_quota_bytes) > 0.9
+          or max by (volume, path) (emberfs_volume_used_files / emberfs_volume_quota_files) > 0.9
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "The volume {{ $labels.path }} has used over 90% of its quota."
+          action: "Run `emberfs du` on it. Runbook: Finding what takes the space."
       - alert: EmberfsDiskFailing
         expr: increase(emberfs_damage_found_total[1h]) > 0 or max_over_time(emberfs_disk_stalled[1h]) == 1 or min_over_time(emberfs_disk_slow[1m]) == 1
         labels: {severity: warning}
         annotations:
           summary: "The disk of {{ $labels.instance }} has hung, is very slow, or has given back damaged data."
           action: "Damage is repaired from a peer. Check the disk, and drain the node if it is failing."
+      - alert: EmberfsColdDiskDown
+        expr: emberfs_cold_disks_down > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "A slow disk of {{ $labels.instance }} is dead, hung or not mounted."
+          action: "Runbook: A failed slow disk."
+      - alert: EmberfsColdDisksFilling
+        expr: emberfs_cold_available_bytes / emberfs_cold_size_bytes < 0.1
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "The slow disks of {{ $labels.instance }} are nearly full."
+          action: "Add a disk with `emberfs disk add`, or move volumes to other nodes."
       - alert: EmberfsBackupOverdue
         expr: min by (volume, path) (emberfs_volume_backup_overdue unless emberfs_volume_backup_scheduled == 0) == 1
         for: 10m

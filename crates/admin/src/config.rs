@@ -19,7 +19,7 @@ use siphasher::sip::SipHasher13;
 use crate::config_error::ConfigError;
 use crate::dovecot::DOVECOT;
 use crate::status::Protections;
-use crate::{backup, hypervisor};
+use crate::{backup, hypervisor, units};
 
 const MB: usize = 1 << 20;
 /// Room for several of the largest records, and for those that are copied forward.
@@ -56,14 +56,27 @@ pub struct Config {
     /// This node.
     pub node: NodeId,
     /// Where it listens for its peers.
+    #[serde(deserialize_with = "units::address")]
     pub listen: SocketAddr,
     /// Where it serves HTTP, to anyone who can connect. The default is on loopback.
-    #[serde(default = "default_http")]
+    #[serde(default = "default_http", deserialize_with = "units::address")]
     pub http: SocketAddr,
     /// Where the file system appears.
     pub mount: PathBuf,
     /// The shared area, and the journal unless `log_dir` is set.
     pub data_dir: PathBuf,
+    /// One directory on each slow disk. Old contents move there as the disk of `data_dir` fills.
+    ///
+    /// It lets a server hold far more mail than its SSD does, and gains no speed. It is empty because only
+    /// the operator knows the disks. Add them with `emberfs disk add` (`journal/slow-disks.md`).
+    #[serde(default)]
+    pub cold_dirs: Vec<PathBuf>,
+    /// Contents also age once `data_dir` has this many MiB of them.
+    ///
+    /// It leaves room on a disk that other programs share, and lets a test age all the time. It gains no
+    /// speed, and is off because mail is read faster from the main disk (`journal/slow-disks.md`).
+    #[serde(default, deserialize_with = "units::some_mebibytes")]
+    pub hot_mb: Option<u32>,
     /// The journal. On tmpfs it stands in for persistent memory, and a reboot is a lost copy.
     ///
     /// On tmpfs, write + fsync through the mount had a median of 160 to 173 µs, against 455 to 507
@@ -76,17 +89,17 @@ pub struct Config {
     /// Holds the daemon's pid while it runs.
     pub pid_file: Option<PathBuf>,
     /// The size of the journal, in MiB.
-    #[serde(default = "default_journal_mb")]
+    #[serde(default = "default_journal_mb", deserialize_with = "units::mebibytes")]
     pub journal_mb: usize,
     /// The size of all caches together, in MiB.
-    #[serde(default = "default_cache_mb")]
+    #[serde(default = "default_cache_mb", deserialize_with = "units::mebibytes")]
     pub cache_mb: usize,
     /// For how many seconds a replica may be unreachable before its copy is rebuilt elsewhere.
-    #[serde(default = "default_repair_after_s")]
+    #[serde(default = "default_repair_after_s", deserialize_with = "units::seconds")]
     pub repair_after_s: u64,
     /// The MB a second at which a node sends or receives new copies, and fills each slow disk, even if that
     /// slows mail.
-    #[serde(default = "default_rebuild_floor_mb")]
+    #[serde(default = "default_rebuild_floor_mb", deserialize_with = "units::mebibytes")]
     pub rebuild_floor_mb: u32,
     /// Whether directory changes are durable before their calls return.
     ///
@@ -111,7 +124,7 @@ pub struct Config {
     /// With 10, most calls need none, and processes may cache answers. It is 0 because after a pause that
     /// stops the clock, and a takeover, the node then gives stale answers for that long. Set it if the
     /// hypervisor may stop the clock, and speed matters more than that (`journal/confirming-once.md`).
-    #[serde(default, alias = "confirm_within")]
+    #[serde(default, alias = "confirm_within", deserialize_with = "units::milliseconds")]
     pub confirm_within_ms: u64,
     /// Whether files can be mapped privately, and programs run from the mount. A change takes a restart.
     ///
@@ -120,6 +133,12 @@ pub struct Config {
     /// if their mapped files never change (`journal/refusing-mappings.md`).
     #[serde(default)]
     pub mappings: bool,
+    /// Whether the mount can be bound with an id mapping. A change takes a restart.
+    ///
+    /// It gains no speed. It is off because the kernel then names no user in most requests, and the node
+    /// must read `/proc` for each. Turn it on for containers with a user namespace (`journal/containers.md`).
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub idmapped_mounts: bool,
     /// A setting of 0.2, which is refused unless it is false.
     ///
     /// It allowed shared mappings, which Cyrus needs, and no gain in speed was measured. It can
@@ -285,6 +304,20 @@ fn resolve(mut base: &Path, mut path: &Path) -> PathBuf {
     base.join(path).components().collect()
 }
 
+/// Finds a general setting that was appended to the file, and so has landed in its last section.
+fn misplaced(text: &str) -> Option<ConfigError> {
+    let is_general = |name: &&str| {
+        let error = toml::from_str::<Config>(&format!("{name} = 0")).err();
+        name.bytes().all(|it| it.is_ascii_lowercase() || it == b'_')
+            && !name.is_empty()
+            && error.is_some_and(|it| !it.message().starts_with("unknown field"))
+    };
+    let in_sections = text.lines().skip_while(|line| !line.trim_start().starts_with('['));
+    let name =
+        in_sections.filter_map(|line| Some(line.split_once('=')?.0.trim())).find(is_general)?;
+    Some(ConfigError::Misplaced(name.into()))
+}
+
 impl Config {
     /// A configuration with these required fields, no peers, and the defaults.
     pub fn new(
@@ -305,6 +338,8 @@ impl Config {
             http: default_http(),
             mount,
             data_dir,
+            cold_dirs: Vec::new(),
+            hot_mb: None,
             log_dir: None,
             runtime_dir: None,
             pid_file: None,
@@ -314,6 +349,7 @@ impl Config {
             rebuild_floor_mb: default_rebuild_floor_mb(),
             dirsync: false,
             mappings: false,
+            idmapped_mounts: false,
             clock_runs_through_pauses: None,
             confirm_within_ms: 0,
             shared_mappings: false,
@@ -339,8 +375,10 @@ impl Config {
     pub fn load(path: &Path) -> Result<Self, ConfigError> {
         let unreadable = |error| ConfigError::Read { path: path.into(), error };
         let text = fs::read_to_string(path).map_err(unreadable)?;
-        let mut config: Self = toml::from_str(&text)
-            .map_err(|error| ConfigError::Syntax { path: path.into(), error: error.into() })?;
+        let mut config: Self = toml::from_str(&text).map_err(|error| {
+            misplaced(&text)
+                .unwrap_or_else(|| ConfigError::Syntax { path: path.into(), error: error.into() })
+        })?;
         let file = fs::canonicalize(path).map_err(unreadable)?;
         config.anchor(file.parent().expect("a file is in a directory"));
         config.check()?;
@@ -354,17 +392,23 @@ impl Config {
         PINNED_VARIABLES.into_iter().zip(paths)
     }
 
-    /// As [`Self::load`], for a child of the supervisor. The file may have been edited for the next
+    /// The settings for a child of the supervisor. The file may have been edited for the next
     /// restart, but the locks, fences and records of this run are in the old directories.
-    pub fn load_supervised(path: &Path) -> Result<Self, ConfigError> {
-        let config = Self::load(path)?;
+    #[must_use]
+    pub fn pinned(self) -> Self {
         let [Some(mount), Some(data_dir), Some(log_dir), runtime_dir @ Some(_)] =
             PINNED_VARIABLES.map(|name| std::env::var_os(name).map(PathBuf::from))
         else {
-            return Ok(config);
+            return self;
         };
         let log_dir = Some(log_dir).filter(|dir| !dir.as_os_str().is_empty());
-        Ok(Self { mount, data_dir, log_dir, runtime_dir, ..config })
+        Self { mount, data_dir, log_dir, runtime_dir, ..self }
+    }
+
+    /// The runtime directory of the supervisor whose child this process is.
+    pub fn pinned_runtime_dir() -> Option<PathBuf> {
+        let [.., variable] = PINNED_VARIABLES;
+        std::env::var_os(variable).map(PathBuf::from)
     }
 
     /// The mount point that a file names, even if its other lines are wrong.
@@ -468,6 +512,11 @@ impl Config {
         ClusterId::qualify(&self.cluster, self.cluster_id.filter(|_| !self.migrated))
     }
 
+    /// What the labels of the node's slow disks call it.
+    pub fn disk_owner(&self) -> emberfs_shelf::Owner {
+        emberfs_shelf::Owner { cluster: self.name_in_backups(), node: self.node }
+    }
+
     /// Prepares to use the cluster's map.
     pub fn open_map(&self) -> Result<std::sync::Arc<dyn emberfs_map::Map>, emberfs_map::Error> {
         self.map.open_for(self.cluster_id)
@@ -511,6 +560,9 @@ impl Config {
         let optional = [self.log_dir.as_mut(), self.runtime_dir.as_mut(), self.pid_file.as_mut()];
         for path in required.into_iter().chain(optional.into_iter().chain(map).flatten()) {
             *path = resolve(base, path);
+        }
+        for dir in &mut self.cold_dirs {
+            *dir = resolve(base, dir);
         }
         if let Some(backup) = &mut self.backup {
             backup.anchor(|path| resolve(base, path));
@@ -601,7 +653,8 @@ impl Config {
             ("log_dir", self.log_dir.as_ref()),
             ("runtime_dir", Some(&runtime)),
         ];
-        for (field, dir) in dirs {
+        let cold = self.cold_dirs.iter().map(|dir| ("cold_dirs", Some(dir)));
+        for (field, dir) in dirs.into_iter().chain(cold) {
             if dir.is_some_and(|dir| dir.starts_with(&self.mount)) {
                 let fix = "the node would deadlock on its own mount, so choose a directory outside `mount`";
                 return Err(ConfigError::field(field, "is inside the mount", fix));
@@ -672,6 +725,16 @@ mod tests {
     }
 
     #[test]
+    fn sizes_durations_and_addresses_are_read_as_people_write_them() {
+        let lines = "cache_mb = '1GB'\njournal_mb = '1.5G'\nrepair_after_s = '1 hour'\n\
+                     confirm_within_ms = '10'\nhttp = 'localhost:99'";
+        let config = load(&format!("{lines}{MINIMAL}")).unwrap();
+        assert_eq!((config.cache_mb, config.journal_mb), (1024, 1536));
+        assert_eq!((config.repair_after_s, config.confirm_within_ms), (3600, 10));
+        assert_eq!(config.http.to_string(), "127.0.0.1:99");
+    }
+
+    #[test]
     fn what_is_written_loads_unchanged() {
         let config = load(MINIMAL).unwrap();
         assert_eq!(load(&config.to_toml()).unwrap(), config);
@@ -690,6 +753,10 @@ mod tests {
             ("node = 1", "node = 1\nlock_files = [\"*\"]", "`lock_files`", "only lock files"),
             ("node = 1", "node = 1\nfail_stop = ['']", "`fail_stop`", "every program"),
             ("\"mail\"", "\"Mail\"", "`cluster`", "lower-case"),
+            ("node = 1", "node = 1\ncache_mb = '1,5G'", "cache_mb", "\"1.5G\""),
+            ("node = 1", "node = 1\nrepair_after_s = '5ms'", "repair_after_s", "of seconds"),
+            ("127.0.0.1:7400", "mail1:7400", "listen", "IP address"),
+            ("peers.2 =", "[peers]\ncache_mb = 99\n2 =", "`cache_mb`", "above the first"),
             ("mail2:7400", "mail2", "`peers`", "host:port"),
             (
                 "embedded = \"map\"",

@@ -23,6 +23,11 @@ pub enum ConfigError {
         /// Where, and what was expected.
         error: Box<toml::de::Error>,
     },
+    /// A general setting stands in a section.
+    #[error(
+        "the configuration's `{0}` is inside a section: move it above the first line with a `[`"
+    )]
+    Misplaced(String),
     /// A field has a value that cannot work.
     #[error("the configuration's `{field}` {problem}: {fix}")]
     Field {

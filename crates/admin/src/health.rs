@@ -56,6 +56,18 @@ pub struct Problem {
 }
 
 impl Status {
+    fn setting_problems(&self) -> impl Iterator<Item = String> {
+        let kept = "This node has kept its previous settings, because its configuration file cannot be \
+                    used. Run `emberfs doctor`, correct the file, and reload.";
+        let no_http = self.http_error.iter().map(|error| {
+            format!(
+                "This node serves no HTTP, which routing and monitoring need ({error}). Free that \
+                 address, or correct `http` and reload."
+            )
+        });
+        no_http.chain(self.unapplied.is_file_refused.then(|| kept.into()))
+    }
+
     /// Everything that is wrong, worst first.
     pub fn problems(&self) -> Vec<Problem> {
         // One lost node causes the same problem for many volumes, so report it once.
@@ -72,13 +84,7 @@ impl Status {
             let what = format!("This node serves its mount without its copies, because {reason}.");
             found.insert((Health::Degraded, what), Vec::new());
         }
-        if let Some(error) = &self.http_error {
-            let what = format!(
-                "This node serves no HTTP, which routing and monitoring need ({error}). Free that \
-                 address, or correct `http` and reload."
-            );
-            found.insert((Health::Degraded, what), Vec::new());
-        }
+        found.extend(self.setting_problems().map(|what| ((Health::Degraded, what), Vec::new())));
         for (reason, count) in &self.library.fallbacks {
             if reason.is_shortage() && count.seconds_ago < SHORTAGE_SECONDS {
                 let what =
@@ -250,6 +256,7 @@ impl Status {
         .into_iter()
         .filter(|&(is_so, ..)| is_so)
         .map(|(_, health, what)| (health, what.into()))
+        .chain(self.slow_disks.problems().map(|what| (Health::Degraded, what)))
         .chain(self.engine.replication.forks.iter().map(|&volume| {
             let what = format!(
                 "This node keeps a fork of volume {volume} ({}), which may have confirmed writes that the \

@@ -8,6 +8,7 @@ pub mod certificate;
 mod client;
 mod config;
 mod config_error;
+pub mod disks;
 mod dovecot;
 pub mod health;
 mod hypervisor;
@@ -16,6 +17,8 @@ pub mod moves;
 mod protocol;
 mod status;
 pub mod summary;
+mod units;
+pub mod usage;
 
 pub use certificate::load_tls;
 pub use client::{Error, ask, ask_async, ask_at, connect, locate, tell_at};
@@ -29,4 +32,5 @@ pub use protocol::{
     DAEMON_SOCKET, FAULTS_FILE, Fault, Outcome, Request, Response, SUPERVISOR_SOCKET, TIMEOUT,
     Verdict, line,
 };
-pub use status::{PeerStatus, Protections, Protocol, Rebuilds, Status};
+pub use status::{PeerStatus, Protections, Protocol, Rebuilds, Status, Unapplied};
+pub use units::parse_size;

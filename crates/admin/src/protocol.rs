@@ -15,8 +15,8 @@ use emberfs_types::{AdminOp, Answer, FileId, NodeId, Placement, Version, VolumeI
 use serde::{Deserialize, Serialize};
 
 use crate::activity::Busiest;
-use crate::backup;
 use crate::status::Status;
+use crate::{backup, usage};
 
 /// The daemon's admin socket, in the runtime directory.
 pub const DAEMON_SOCKET: &str = "admin.sock";
@@ -90,6 +90,11 @@ pub enum Request {
     /// Orders these nodes to remove a volume, and to erase their copies. The messages may be lost,
     /// so the client repeats the request. Gives [`Response::Unconfirmed`].
     RemoveVolume(VolumeId, Vec<NodeId>),
+    /// Begins something with the slow disks. The status shows how it goes.
+    Disk(crate::disks::DiskOrder),
+    /// Passes a query to a node that has a copy of its volume. Gives [`Response::Usage`] if that node has
+    /// replied since the client last asked, and otherwise [`Response::Done`].
+    Usage(NodeId, usage::Query),
 }
 
 /// A fault to inject.
@@ -131,6 +136,8 @@ pub enum Response {
     BackupReport(Option<Box<backup::Report>>),
     /// The nodes that have not confirmed an order yet.
     Unconfirmed(Vec<NodeId>),
+    /// How far a scan for `emberfs du` has come.
+    Usage(usage::Progress),
 }
 
 /// A response, or the reason why the node will not give one.

@@ -52,6 +52,9 @@ pub struct Status {
     /// Why the node serves no HTTP, if it does not.
     #[serde(default)]
     pub http_error: Option<String>,
+    /// What the daemon did not take from its configuration file when it started.
+    #[serde(default)]
+    pub unapplied: Unapplied,
     /// The volumes of which it holds a copy, and which have two copies in one rack or site.
     #[serde(default)]
     pub shared_racks: Vec<VolumeId>,
@@ -66,6 +69,9 @@ pub struct Status {
     pub keys: Option<emberfs_net::KeyStatus>,
     /// The disk under the shared area.
     pub space: emberfs_rocks::Space,
+    /// The disks of `cold_dirs`.
+    #[serde(default)]
+    pub slow_disks: crate::disks::SlowDisks,
     /// How long this machine's fsyncs have waited in the node.
     pub fsyncs: Histogram,
     /// How many of them gave an error.
@@ -123,6 +129,15 @@ impl Status {
         });
         each.fold(Rebuilds::default(), Rebuilds::plus)
     }
+}
+
+/// How a node's settings differ from its configuration file.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Unapplied {
+    /// Whether the node has kept its previous settings. Any user can read this, so it does not quote the file.
+    pub is_file_refused: bool,
+    /// The changed settings that take a restart.
+    pub needs_restart: Vec<String>,
 }
 
 /// The settings that protect mail software from a failure. Every node should have the same.

@@ -11,8 +11,10 @@ mod cluster;
 pub mod cluster_spec;
 mod cluster_status;
 mod containers;
+mod disk;
 mod doctor;
 mod dovecot;
+mod du;
 mod events;
 mod exec;
 pub mod files;
@@ -29,6 +31,7 @@ mod paths;
 mod presence;
 mod remote;
 mod restore;
+mod settings_checks;
 mod setup;
 mod show;
 mod status;
@@ -75,6 +78,11 @@ enum Command {
     Doctor(doctor::Arguments),
     /// Read every copy of a volume at the same position, and compare them
     Fsck(fsck::Arguments),
+    /// List the largest directories, from the nodes' own indexes
+    ///
+    /// Holes take no space, and a file with several names counts once. A directory's line leaves out
+    /// the volumes below it, which have their own. The total includes them.
+    Du(du::Arguments),
     /// Show which volume holds a path, and which nodes hold its copies
     Locate(volume::Locate),
     /// Print each volume's location, and then each move, as lines of JSON
@@ -85,6 +93,8 @@ enum Command {
     /// Create, list, move, configure and remove volumes
     #[command(subcommand)]
     Volume(volume::Command),
+    /// List, add, drain and replace this server's slow disks, which hold old mail
+    Disk(disk::Arguments),
     /// Back up volumes to S3 or a directory, and restore a mailbox or a whole cluster
     Backup(backup::Arguments),
     /// Bring removed files back from their volume's trash
@@ -204,6 +214,8 @@ fn run(command: Command) -> Result<ExitCode> {
         Command::Fsck(arguments) => return Ok(fsck::run(&arguments)),
         Command::Backup(arguments) => backup::run(arguments)?,
         Command::Undelete(arguments) => undelete::run(&arguments)?,
+        Command::Disk(arguments) => disk::run(&arguments)?,
+        Command::Du(arguments) => du::run(&arguments)?,
         Command::Top(arguments) => top::run(&arguments)?,
         Command::Completions { shell } => manual::print_completions(shell),
         Command::Manual { dir } => manual::write_pages(Arguments::command(), &dir)?,

@@ -47,9 +47,25 @@ pub fn command(pid: u32) -> String {
     name.map_or_else(|_| "(gone)".into(), |name| name.trim_ascii_end().escape_ascii().to_string())
 }
 
+/// `[#####---------------]  25%, 0:03:00 left: `, for the start of a line of progress.
+pub fn bar(done: u64, total: u64, elapsed: Duration) -> String {
+    let percent = (done.min(total) * 100 / total.max(1)) as usize;
+    let left = elapsed.as_secs_f64() * total.saturating_sub(done) as f64 / done as f64;
+    let left = Duration::try_from_secs_f64(left).map(|left| format!(", {} left", uptime(left)));
+    format!("[{:-<20}] {percent:>3}%{}: ", "#".repeat(percent / 5), left.unwrap_or_default())
+}
+
 /// Replaces the last line on the terminal, if there is one.
 pub fn progress(line: &str) {
     if io::stderr().is_terminal() {
         eprint!("\x1b[2K{line}\r");
     }
+}
+
+#[test]
+fn a_bar_estimates_the_rest_once_something_is_done() {
+    let bar = |done| bar(done, 8, Duration::from_mins(1));
+    assert_eq!(bar(0), "[--------------------]   0%: ");
+    assert_eq!(bar(2), "[#####---------------]  25%, 0:03:00 left: ");
+    assert_eq!(bar(9), "[####################] 100%, 0:00:00 left: ");
 }

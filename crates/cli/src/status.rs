@@ -207,6 +207,10 @@ impl Report {
         if !self.node.confirm_within.is_zero() {
             let _ = writeln!(text, "Leases {}.", reliance(self.node.confirm_within));
         }
+        if !self.node.unapplied.needs_restart.is_empty() {
+            let names = self.node.unapplied.needs_restart.join(", ");
+            let _ = writeln!(text, "These changed settings take a restart of the node: {names}.");
+        }
         text + &self.vitals() + &self.copies() + &self.fallbacks() + &self.library()
     }
 
@@ -229,6 +233,9 @@ impl Report {
             p99.unwrap_or_default(),
         );
         let _ = writeln!(text, "backup   {}", self.backups());
+        if let Some(disks) = crate::disk::summary(&self.node.slow_disks) {
+            let _ = writeln!(text, "cold     {disks}");
+        }
         if let Some(rebuilds) = show::rebuilds(self.node.rebuilds()) {
             let _ = writeln!(text, "rebuild  {rebuilds}");
         }

@@ -54,7 +54,7 @@ impl Absence {
         }
         let config = config.clone();
         let rebuild = move || {
-            let opened = daemon::open_store(&config, || || ());
+            let opened = daemon::open_store(&config, &[], || || ());
             opened.inspect_err(|error| error!("cannot rebuild the index: {error}")).is_ok()
         };
         let reason = "its index is being rebuilt. If this lasts, see its log";

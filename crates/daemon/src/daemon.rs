@@ -7,14 +7,16 @@ use std::collections::BTreeMap;
 use std::hash::{BuildHasher, RandomState};
 use std::os::fd::{AsFd, OwnedFd};
 use std::path::Path;
+use std::sync::Arc;
 use std::{env, fs, io, panic};
 
 use emberfs_admin::certificate::load_tls;
-use emberfs_admin::{Config, ConfigError, Polling};
+use emberfs_admin::{Config, Polling};
 use emberfs_engine::{Engine, NodeState, Recovered};
 use emberfs_fuse::{DeviceError, Features, InvalidatorLink, Session};
 use emberfs_journal::{FileJournal, MappedRecoveryTable};
 use emberfs_shm::now;
+use emberfs_store::Shelf;
 use emberfs_types::planted::{self, Bug};
 use emberfs_types::{Incarnation, Instant, ShardId, StoredCopy, VolumeId};
 use rustix::process::{Pid, Signal, getppid, set_parent_process_death_signal};
@@ -25,7 +27,7 @@ use crate::absence::{self, Absence};
 use crate::core::{Core, Mailboxes, Parts};
 use crate::moves::Moves;
 use crate::process::{StopSignals, start_logging};
-use crate::{Error, dirs, http, identity, migration, restart};
+use crate::{Error, dirs, http, identity, migration, restart, slow_disks};
 
 /// Holds the supervisor's pid, in the environment of a daemon. Its standard input is `/dev/fuse`.
 pub const SUPERVISOR_VARIABLE: &str = "EMBERFS_SUPERVISOR";
@@ -88,7 +90,7 @@ pub fn main(path: &Path, supervisor: Pid) -> ! {
     {
         exit(Exit::Failed as i32);
     }
-    let config = Config::load_supervised(path);
+    let config = crate::settings::choose(path);
     let log = start_logging(config.as_ref().map(|config| config.log_format).unwrap_or_default());
     let outcome = live(config, path);
     if let Err((_, error)) = &outcome {
@@ -99,8 +101,8 @@ pub fn main(path: &Path, supervisor: Pid) -> ! {
     exit(outcome.map_or_else(|(code, _)| code, |()| Exit::Stopped) as i32)
 }
 
-fn live(config: Result<Config, ConfigError>, path: &Path) -> Result<(), (Exit, Error)> {
-    let config = config.map_err(|error| (Exit::CannotStart, error.into()))?;
+fn live(config: Result<Config, Error>, path: &Path) -> Result<(), (Exit, Error)> {
+    let config = config.map_err(|error| (Exit::CannotStart, error))?;
     let cannot_start = |error: Error| {
         let is_full = error.is_lack_of_runtime_room(&config);
         (if is_full { Exit::NoRuntimeRoom } else { Exit::CannotStart }, error)
@@ -108,7 +110,8 @@ fn live(config: Result<Config, ConfigError>, path: &Path) -> Result<(), (Exit, E
     let _span = tracing::info_span!("daemon", node = config.node.0).entered();
     inherited(PROOF_VARIABLE).map_err(cannot_start)?;
     let since = restart::waiting_since(&config.runtime_dir());
-    start(&config, path, since).map_err(cannot_start)?.run(since).map_err(|error| match error {
+    let (core, since) = start(&config, path, since).map_err(cannot_start)?;
+    core.run(since).map_err(|error| match error {
         Error::Device(DeviceError::Unmounted) => (Exit::Unmounted, error),
         Error::StoreHasRoom | Error::CopiesAreBack => (Exit::StartAgain, error),
         Error::StoreDamaged => match emberfs_rocks::request_rebuild(&config.store_dir()) {
@@ -119,7 +122,8 @@ fn live(config: Result<Config, ConfigError>, path: &Path) -> Result<(), (Exit, E
     })
 }
 
-fn start(config: &Config, path: &Path, since: Instant) -> Result<Core, Error> {
+/// Also returns since when calls may have been waiting, which is later than `since` if none is.
+fn start(config: &Config, path: &Path, since: Instant) -> Result<(Core, Instant), Error> {
     if env::var_os(GATE_VARIABLE).is_none_or(|it| it != "1") {
         return Err(Error::MountLacksGate);
     }
@@ -137,12 +141,15 @@ fn start(config: &Config, path: &Path, since: Instant) -> Result<Core, Error> {
     }
     let mut session =
         Session::resume(device, Features::inherited())?.with_fail_stop(config.fail_stop());
+    // Once it is attached, the invalidator makes a request of its own, which would count as a call.
+    let since = if restart::has_waiting_calls(session.as_fd()) { since } else { now() };
     // Nothing may be served without it (R10). The supervisor stops the node once it has died.
     session.page_cache().attach(link.map_err(Error::Invalidator)?);
     let started = parts.started;
     let core = Core::new(config, fs::canonicalize(path)?, session, parts)?;
+    crate::settings::record_for_daemon(config);
     info!(listen = %config.listen, took = ?(now() - started), "running");
-    Ok(core)
+    Ok((core, since))
 }
 
 fn open(
@@ -163,6 +170,13 @@ fn open(
     tls.iter().try_for_each(|it| identity::check_authority(config, it))?;
     let (mailboxes, inboxes) = Mailboxes::new(config.engine_threads())?;
 
+    let recovery_table = MappedRecoveryTable::open(&config.runtime_dir())
+        .map_err(|error| Error::Log("recovery table", error))?;
+    let engine_cache = config.cache_bytes() / ENGINE_CACHE_SHARE;
+    let node_state = NodeState::new(engine_cache, &recovery_table).resuming(kept);
+    node_state.totals().set_rebuild_floor(u64::from(config.rebuild_floor_mb) * 1_000_000);
+    let drives = slow_disks::spin_up(config, node_state.totals())?;
+
     absence::remove_stand_ins(config);
     let absence = if failed_disk.is_some() { failed_disk } else { Absence::for_rebuild(config)? };
     let ((journal, recovery), stand_in) = match &absence {
@@ -178,14 +192,11 @@ fn open(
     memory.lacks_journal = absence.is_some();
     let wake = mailboxes.map_waker();
     let map = emberfs_map::Service::start(config.open_map()?, config.node, memory, wake)?;
-    let recovery_table = MappedRecoveryTable::open(&config.runtime_dir())
-        .map_err(|error| Error::Log("recovery table", error))?;
-
-    let engine_cache = config.cache_bytes() / ENGINE_CACHE_SHARE;
-    let node_state = NodeState::new(engine_cache, &recovery_table).resuming(kept);
-    node_state.totals().set_rebuild_floor(u64::from(config.rebuild_floor_mb) * 1_000_000);
+    let shelves =
+        if stand_in.is_none() { slow_disks::first_shelves(&drives, started) } else { Vec::new() };
     let (area, store, stored) =
-        stand_in.map_or_else(|| open_store(config, || mailboxes.store_waker()), Ok)?;
+        stand_in.map_or_else(|| open_store(config, &shelves, || mailboxes.store_waker()), Ok)?;
+    let slow_disks = slow_disks::SlowDisks::new(config, drives, &store, shelves);
 
     if !config.trusts_clock() {
         info!("the clock may stop in a pause, so a replica confirms calls: see `emberfs doctor`");
@@ -227,6 +238,7 @@ fn open(
         journal,
         node_state,
         store,
+        slow_disks,
         map,
         move_feed,
         http,
@@ -243,7 +255,11 @@ fn open(
 /// An open shared area, and the copies that it holds.
 pub type Store = (emberfs_rocks::Reader, emberfs_rocks::Service, BTreeMap<VolumeId, StoredCopy>);
 
-pub fn open_store<W>(config: &Config, waker: impl Fn() -> W) -> Result<Store, Error>
+pub fn open_store<W>(
+    config: &Config,
+    shelves: &[Arc<dyn Shelf>],
+    waker: impl Fn() -> W,
+) -> Result<Store, Error>
 where
     W: Fn() + Send + Sync + 'static,
 {
@@ -252,6 +268,8 @@ where
         let settings = emberfs_rocks::Config {
             cache_bytes: config.cache_bytes() - config.cache_bytes() / ENGINE_CACHE_SHARE,
             log_bytes: config.journal_bytes(),
+            shelves: shelves.into(),
+            hot_bytes: config.hot_mb.map_or(u64::MAX, |mb| u64::from(mb) << 20),
             ..emberfs_rocks::Config::default()
         };
         emberfs_rocks::Service::start(&dir, settings, waker())

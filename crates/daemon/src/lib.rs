@@ -32,7 +32,10 @@ pub mod mount_point;
 mod moves;
 mod process;
 mod restart;
+pub mod settings;
+mod slow_disks;
 mod supervisor;
+mod usage;
 
 use std::path::Path;
 
@@ -46,7 +49,7 @@ pub use migration::MigratingDirs;
 /// Runs a node until SIGINT or SIGTERM.
 ///
 /// The supervisor starts the daemon, the invalidator and the gate's holder by running this same
-/// program, and the daemon starts its probers and its notifier so. Those processes must also call this function. In the
+/// program, and the daemon starts its probers, its notifier and its slow disks' processes so. Those processes must also call this function. In the
 /// daemon it does not return.
 pub fn run(config: &Path) -> Result<(), Error> {
     if let Ok(order) = std::env::var(emberfs_fuse::PROBER_VARIABLE) {
@@ -58,10 +61,13 @@ pub fn run(config: &Path) -> Result<(), Error> {
     if let Ok(pids) = std::env::var(emberfs_fuse::HOLDER_VARIABLE) {
         return Ok(emberfs_fuse::run_holder(&pids)?);
     }
+    if std::env::var_os(emberfs_shelf::SERVER_VARIABLE).is_some() {
+        return Ok(emberfs_shelf::serve()?);
+    }
     match daemon::supervisor() {
         Some(supervisor) => daemon::main(config, supervisor),
         None if std::env::var_os(supervisor::INVALIDATOR_VARIABLE).is_some() => {
-            supervisor::invalidator(&Config::load_supervised(config)?)
+            supervisor::invalidator(&Config::load(config)?.pinned())
         }
         None => supervisor::main(config),
     }

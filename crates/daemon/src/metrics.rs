@@ -7,6 +7,7 @@ use std::fmt;
 
 use emberfs_admin::activity::Histogram;
 use emberfs_admin::backup::VolumeBackup;
+use emberfs_admin::disks::SlowDisk;
 use emberfs_admin::{PeerStatus, Status};
 use emberfs_replication::{ReplicaStatus, RoleName, VolumeStatus};
 use emberfs_types::VolumeSpace;
@@ -39,6 +40,9 @@ const NODE: &[Family<Status>] = &[
     ("content_bytes", "File contents in the shared area.", |it| it.store.content_bytes as f64),
     ("garbage_bytes", "Space in the shared area that awaits cleaning.", |it| it.store.garbage_bytes as f64),
     ("index_bytes", "The shared area's index, on the disk.", |it| it.store.index_bytes as f64),
+    ("cold_disks_down", "Slow disks that are dead, hung, not mounted or missing.", |it| it.slow_disks.disks.iter().filter(|disk| !disk.works()).count() as f64),
+    ("cold_size_bytes", "The size of the slow disks that take new contents.", |it| it.slow_disks.active_space().total as f64),
+    ("cold_available_bytes", "What may still be written to those.", |it| it.slow_disks.active_space().free as f64),
     ("rebuild_remaining_bytes", "About what this node has yet to send to new copies of the volumes that it leads.", |it| it.rebuilds().bytes_left as f64),
     ("fenced_processes", "Live processes that have lost a write or a lock.", |it| it.engine.fenced_processes as f64),
     ("library_processes", "Processes that use the client library.", |it| it.library.processes.len() as f64),
@@ -105,6 +109,15 @@ const REPLICA: &[Family<ReplicaStatus>] = &[
 ];
 
 #[rustfmt::skip]
+const SLOW_DISK: &[Family<SlowDisk>] = &[
+    ("cold_disk_up", "Whether a slow disk can be read.", |it| it.works().into()),
+    ("cold_disk_size_bytes", "The size of a slow disk.", |it| it.space.total as f64),
+    ("cold_disk_available_bytes", "What may still be written to a slow disk.", |it| if it.is_active() { it.space.free as f64 } else { 0.0 }),
+    ("cold_disk_content_bytes", "File contents on a slow disk.", |it| it.content_bytes as f64),
+    ("cold_disk_garbage_bytes", "Space on a slow disk that awaits cleaning.", |it| it.garbage_bytes as f64),
+];
+
+#[rustfmt::skip]
 const PEER: &[Family<PeerStatus>] = &[
     ("peer_connected", "Whether a connection to a peer stands.", |it| it.connected.into()),
     ("peer_sent_bytes_total", "Messages sent to a peer.", |it| it.sent_bytes as f64),
@@ -164,6 +177,8 @@ impl Collector for Metrics {
         encode(&mut page, BACKUP, &backups)?;
         let schedules = backups.into_iter().map(|(labels, _)| (labels, &status.backup));
         encode(&mut page, BACKUP_SCHEDULE, &schedules.collect::<Vec<_>>())?;
+        let disks = status.slow_disks.disks.iter().map(|it| (vec![("disk", it.name())], it));
+        encode(&mut page, SLOW_DISK, &disks.collect::<Vec<_>>())?;
         let peers = status.peers.iter().map(|it| (vec![("peer", it.node.to_string())], it));
         encode(&mut page, PEER, &peers.collect::<Vec<_>>())
     }

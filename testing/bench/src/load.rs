@@ -22,6 +22,9 @@ use crate::worker::{self, Job, Worker};
 
 /// From announcing the start until the start, so that every worker has received it.
 const START_DELAY: Duration = Duration::from_millis(100);
+const START_DELAY_EACH: Duration = Duration::from_micros(300);
+/// How many workers prepare themselves at once. Thousands would overload the machine.
+const STARTING_MAX: usize = 64;
 /// How long after the end a worker that is behind goes on. What is left then is reported as missed.
 const GRACE: Duration = Duration::from_secs(5);
 const REPORT_EVERY: Duration = Duration::from_millis(500);
@@ -131,7 +134,6 @@ pub fn drive(mut operation: impl Operation, pace: Pace, common: Common) -> Resul
     let mut arrivals = pace.arrivals().take_while(|&at| at < common.length());
     let (mut outcome, mut samples) = (Outcome::default(), Vec::new());
     let mut reported = start;
-    let (mut trace, epoch) = (String::new(), std::time::UNIX_EPOCH.elapsed()? - now());
     while let Some(arrival) = arrivals.next() {
         let (sequence, due) = (outcome.attempted, start + arrival);
         if now() >= deadline {
@@ -143,7 +145,6 @@ pub fn drive(mut operation: impl Operation, pace: Pace, common: Common) -> Resul
         let timed = operation.prepare(sequence).and_then(|bytes| {
             let began = wait_until(due, pace.spin);
             operation.perform()?;
-            if kind == 0 { trace += &format!("{} {} {} {bytes}\n", (epoch + due).as_micros(), (epoch + began).as_micros(), (epoch + now()).as_micros()); }
             let due = if closed_loop { began } else { due };
             Ok((Sample::new(due.saturating_sub(start), due, began, now(), bytes), began))
         });
@@ -165,7 +166,6 @@ pub fn drive(mut operation: impl Operation, pace: Pace, common: Common) -> Resul
     }
     worker::send(&Report::Samples(samples))?;
     thread::sleep((start + common.length()).saturating_sub(now()));
-    if let Ok(path) = std::env::var("EMBERFS_TRIAL") { thread::sleep(Duration::from_millis(50)); std::fs::write(format!("{path}.p{}", std::process::id()), trace)?; }
     outcome.checked.add(operation.verify());
     worker::send(&Report::Done(outcome))?;
     // Exiting costs time and frees locks, so it waits until nobody is being measured.
@@ -195,16 +195,20 @@ pub struct Measured {
 
 /// Runs groups of workers at the same time, and sums each group up apart.
 pub fn measure<const N: usize>(groups: &[Vec<Job>; N], common: Common) -> Result<[Measured; N]> {
-    // Each worker takes two pipes.
+    // Each worker takes a socket.
     emberfs_host::raise_descriptor_limit()?;
-    let mut workers = Vec::new();
+    let (mut workers, mut ready) = (Vec::new(), 0);
     for (group, jobs) in groups.iter().enumerate() {
         for job in jobs {
             workers.push((group, Worker::spawn(job)?));
+            if workers.len() - ready == STARTING_MAX {
+                workers[ready].1.receive::<()>()?;
+                ready += 1;
+            }
         }
     }
-    workers.iter_mut().try_for_each(|(_, worker)| worker.receive::<()>())?;
-    let start = now() + START_DELAY;
+    workers[ready..].iter_mut().try_for_each(|(_, worker)| worker.receive::<()>())?;
+    let start = now() + START_DELAY + START_DELAY_EACH * workers.len() as u32;
     workers.iter_mut().try_for_each(|(_, worker)| worker.send(&start))?;
 
     let tallies = [(); N].map(|()| Mutex::new(vec![Tally::new(common)]));

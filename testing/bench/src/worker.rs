@@ -1,7 +1,9 @@
-//! Worker processes, and the pipes over which they are told what to do. None outlives its parent.
+//! Worker processes, and the sockets over which they are told what to do. None outlives its parent.
 
 use std::io::{self, Read, Write};
-use std::process::{Child, Command, Stdio};
+use std::os::fd::OwnedFd;
+use std::os::unix::net::UnixStream;
+use std::process::{Child, Command};
 
 use anyhow::{Context, Result};
 use nix::unistd::{Uid, setgid, setgroups, setuid};
@@ -55,23 +57,25 @@ pub fn send(message: &impl Serialize) -> Result<()> {
 }
 
 /// The parent's end of a worker. Dropping it ends the process.
-pub struct Worker(Child);
+pub struct Worker(Child, UnixStream);
 
 impl Worker {
     pub fn spawn(job: &Job) -> Result<Self> {
         let mut command = Command::new(std::env::current_exe()?);
-        command.args(["bench", "worker"]).stdin(Stdio::piped()).stdout(Stdio::piped());
-        let mut worker = Self(command.spawn().context("cannot start a worker")?);
+        let (ours, theirs) = UnixStream::pair().context("cannot start a worker")?;
+        let theirs = OwnedFd::from(theirs);
+        command.args(["bench", "worker"]).stdin(theirs.try_clone()?).stdout(theirs);
+        let mut worker = Self({ command }.spawn().context("cannot start a worker")?, ours);
         worker.send(job)?;
         Ok(worker)
     }
 
     pub fn send(&mut self, message: &impl Serialize) -> Result<()> {
-        write_frame(self.0.stdin.as_mut().expect("piped"), message).context("a worker has died")
+        write_frame(&mut self.1, message).context("a worker has died")
     }
 
     pub fn receive<T: DeserializeOwned>(&mut self) -> Result<T> {
-        read_frame(self.0.stdout.as_mut().expect("piped")).context("a worker has died")
+        read_frame(&mut self.1).context("a worker has died")
     }
 }
 

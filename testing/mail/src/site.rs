@@ -20,6 +20,9 @@ pub struct Site {
     ports: [Port; 2],
     /// Counts the servers that have been started, to give each a directory.
     started: AtomicU32,
+    /// Whether the Dovecots that are started hibernate a session after a second in IDLE, and not 30.
+    /// On any file system, Dovecot 2.3 misses mail that comes in the half second before that.
+    pub hibernates_soon: bool,
     /// What it runs on.
     pub cluster: Cluster,
 }
@@ -28,7 +31,13 @@ impl Site {
     /// Makes the volume. No Dovecot runs yet.
     pub fn on(cluster: Cluster) -> Result<Self> {
         let ports = [Port::reserve()?, Port::reserve()?];
-        let site = Self { dovecots: Vec::new(), ports, started: AtomicU32::new(0), cluster };
+        let site = Self {
+            dovecots: Vec::new(),
+            ports,
+            started: AtomicU32::new(0),
+            hibernates_soon: false,
+            cluster,
+        };
         make_homes(&site.homes(1))?;
         site.cluster.emberfs(&[&"volume", &"create", &site.homes(1)])?;
         site.cluster.wait_until_healthy()?;
@@ -67,7 +76,11 @@ impl Site {
                 switches_user: !routed,
                 // Until one worker has ended well, the master takes deaths for a broken set-up and
                 // backs off for up to a minute. On a real site one has; here the first visit ends one.
-                overrides: "service lmtp {\n  service_count = 1\n}\nimap_hibernate_timeout = 1s",
+                overrides: if self.hibernates_soon {
+                    "service lmtp {\n  service_count = 1\n}\nimap_hibernate_timeout = 1s"
+                } else {
+                    "service lmtp {\n  service_count = 1\n}"
+                },
             })?);
         }
         Ok(())
@@ -81,6 +94,11 @@ impl Site {
     /// Starts a Postfix that delivers to Maildirs through a node.
     pub fn postfix(&self, node: u32, way: Way) -> Result<Postfix> {
         Postfix::start(&self.new_dir(), &self.homes(node), self.preload(way)?.as_deref())
+    }
+
+    /// Starts an Exim or an OpenSMTPD that delivers to Maildirs through a node's mount.
+    pub fn mta(&self, kind: crate::MtaKind, node: u32) -> Result<crate::Mta> {
+        crate::Mta::start(kind, &self.new_dir(), &self.homes(node))
     }
 
     /// Starts a Cyrus under the library, whose store is shared with those of the other nodes.

@@ -86,6 +86,8 @@ pub struct Coverage {
     pub cold_fetches: u64,
     /// Times that a copy could not reach its packs.
     pub bare_copies: u64,
+    /// Packs that new copies have been sent whole.
+    pub seeded_packs: u64,
     /// Daemons that stopped gracefully, in the scenarios that do that.
     pub reloads: u64,
     /// Nodes that were destroyed, and that the operator was allowed to give up.
@@ -104,6 +106,7 @@ impl Default for Coverage {
             packed_bytes: 0,
             cold_fetches: 0,
             bare_copies: 0,
+            seeded_packs: 0,
             reloads: 0,
             give_ups: 0,
         }
@@ -137,6 +140,7 @@ impl AddAssign for Coverage {
         self.packed_bytes += other.packed_bytes;
         self.cold_fetches += other.cold_fetches;
         self.bare_copies += other.bare_copies;
+        self.seeded_packs += other.seeded_packs;
         self.reloads += other.reloads;
         self.give_ups += other.give_ups;
     }

@@ -1,12 +1,14 @@
 //! Slow disks. Every node packs its contents as fast as it can, a step at a time, so that every other
 //! fault meets a repack at any of its steps. A slow disk can also be away for a while, or be emptied.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use emberfs_history::FaultKind;
-use emberfs_store::{Choice, MemoryMedium, Refills, Repack, Shelf, Worker, rewrites_of};
-use emberfs_types::{Damage, Event as News, Instant, NodeId, StoreEvent, Timestamp, VolumeId};
+use emberfs_store::{Choice, MemoryMedium, Refills, Repack, Seedbed, Shelf, Worker, rewrites_of};
+use emberfs_types::{
+    Damage, Event as News, Instant, NodeId, StoreEvent, StoreJob, Timestamp, VolumeId,
+};
 use rand::rngs::SmallRng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{Rng, SeedableRng};
@@ -26,14 +28,40 @@ pub struct Packer {
     repack: Option<Repack<MemoryMedium>>,
     bare: BTreeSet<VolumeId>,
     refills: Refills,
+    seeds: BTreeMap<VolumeId, Seedbed>,
+    known: Option<BTreeMap<VolumeId, Vec<u64>>>,
 }
 
 impl Packer {
     pub fn new(store: Store) -> Self {
-        Self { store, repack: None, bare: BTreeSet::new(), refills: Refills::default() }
+        let (repack, bare, refills, seeds, known) = Default::default();
+        Self { store, repack, bare, refills, seeds, known }
     }
 
-    /// Reports the copies that have become bare or whole, and the blocks of missing packs.
+    /// Writes the piece of a pack that a job has, if any. Returns how many packs that has completed.
+    pub fn seed(&mut self, worker: &mut Worker<Store>, job: &mut StoreJob) -> u64 {
+        let mut completed = 0;
+        if let StoreJob::Import(volume, chunk) = job
+            && Seedbed::wants(chunk)
+        {
+            let hold = |pack: emberfs_store::Pack| {
+                completed += u64::from(pack.hash.is_some());
+                worker.writer().hold(pack)
+            };
+            if self
+                .seeds
+                .entry(*volume)
+                .or_default()
+                .take(&self.store, chunk, &[SLOW_DISK], hold)
+                .is_err()
+            {
+                chunk.body.clear();
+            }
+        }
+        completed
+    }
+
+    /// Reports the copies that have become bare or whole, the blocks of missing packs, and what seeds need.
     fn watch(&mut self, worker: &mut Worker<Store>, now: Time) -> Vec<StoreEvent> {
         let packs = self.store.packs();
         _ = worker.writer().adopt(SLOW_DISK, &packs.survey(SLOW_DISK).unwrap_or_default());
@@ -43,6 +71,12 @@ impl Packer {
             changed.map(|it| StoreEvent::Bare(*it, self.bare.contains(it))).collect();
         let gone = self.refills.tick(&self.store, &[], Instant(0) + now);
         events.extend(gone.into_iter().map(StoreEvent::Damaged));
+        // Far sooner than a daemon would, so that holds also end under imports that count on them.
+        _ = worker.writer().end_holds(|_| now.as_secs().is_multiple_of(4));
+        let known = packs.shelf(SLOW_DISK).ok().map(|_| worker.writer().known_packs());
+        if std::mem::replace(&mut self.known, known.clone()) != known {
+            events.push(StoreEvent::TakesPacks(known));
+        }
         events
     }
 

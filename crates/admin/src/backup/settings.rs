@@ -6,7 +6,7 @@ use std::time::Duration;
 use emberfs_backup::{Access, Retention, Secret};
 use serde::{Deserialize, Serialize};
 
-use crate::ConfigError;
+use crate::{ConfigError, units};
 
 /// How fast a backup reads if the configuration does not say, in MiB a second.
 pub const DEFAULT_RATE_MB: u32 = 256;
@@ -20,10 +20,10 @@ pub struct Settings {
     /// The file that holds the repository's key.
     pub key_file: PathBuf,
     /// The seconds between two backups of a volume. Zero turns the schedule off.
-    #[serde(default = "default_interval_s")]
+    #[serde(default = "default_interval_s", deserialize_with = "units::seconds")]
     pub interval_s: u32,
     /// How many MiB a second this node may read for a backup.
-    #[serde(default = "default_rate_mb")]
+    #[serde(default = "default_rate_mb", deserialize_with = "units::mebibytes")]
     pub rate_mb: u32,
     /// Which backups are kept. The others are pruned after each scheduled backup.
     #[serde(default)]

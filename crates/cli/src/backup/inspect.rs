@@ -77,7 +77,7 @@ fn listed_json(backup: &Summary) -> Value {
 
 pub fn verify(repository: &Repository, selection: &Selection, json: bool) -> Result<()> {
     let path = selection.path.as_encoded_bytes();
-    let verified = with_progress("read", |progress| repository.verify(path, progress))?;
+    let verified = with_progress("read", None, |progress| repository.verify(path, progress))?;
     let bad: Vec<_> = verified.iter().filter(|it| !it.bad_objects.is_empty()).collect();
     if json {
         let row = |Verified { id, path, bad_objects }: &Verified| {

@@ -8,7 +8,7 @@ mod run;
 use std::path::{self, Path, PathBuf};
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use chrono::SecondsFormat;
@@ -162,13 +162,19 @@ fn summary_json(backup: &Summary) -> Value {
 }
 
 /// Shows how far `work` has come until it ends.
-fn with_progress<T>(verb: &str, work: impl FnOnce(&Progress) -> T) -> T {
-    let progress = &Progress::default();
+fn with_progress<T>(verb: &str, total: Option<u64>, work: impl FnOnce(&Progress) -> T) -> T {
+    let (progress, began) = (&Progress::default(), Instant::now());
     thread::scope(|scope| {
         let (_running, ended) = mpsc::channel::<()>();
         scope.spawn(move || {
             while ended.recv_timeout(REDRAW) == Err(RecvTimeoutError::Timeout) {
-                show::progress(&format!("{verb} {}", show::size(progress.bytes())));
+                let (files, bytes) = (progress.files(), progress.bytes());
+                let bar = total.map(|total| show::bar(bytes, total, began.elapsed()));
+                show::progress(&format!(
+                    "{}{verb} {files} files, {}",
+                    bar.unwrap_or_default(),
+                    show::size(bytes)
+                ));
             }
             show::progress("");
         });

@@ -9,6 +9,7 @@ use emberfs_admin::{Config, mounts};
 use emberfs_backup::{
     BackupId, Error, MaybeMoved, Repository, RestoreOptions, RestorePlan, Restored,
 };
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use serde_json::{Value, json};
 
 use super::{summary_json, time, with_progress};
@@ -108,7 +109,10 @@ impl Restore {
         if self.dry_run {
             return Ok(plan.check(&self.into, options).map(|()| (0, 0, Restored::default()))?);
         }
-        let (restored, (files, bytes)) = with_progress("restored", |progress| {
+        // The restore keeps as many directories open as this limit allows.
+        let limit = getrlimit(Resource::Nofile);
+        _ = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit });
+        let (restored, (files, bytes)) = with_progress("restored", plan.bytes(), |progress| {
             (plan.restore(&self.into, options, progress), (progress.files(), progress.bytes()))
         });
         if matches!(&restored, Err(error) if error.is_damage() || matches!(error, Error::File(..)))
@@ -155,6 +159,9 @@ impl Restore {
                  missing. Look for it in an earlier backup, with --at.",
                 since.format("%FT%TZ")
             );
+        }
+        if restored.follows_a_loss {
+            eprintln!("Note: this mount had lost unsynced changes before the restore began.");
         }
         if !rustix::process::geteuid().is_root() {
             eprintln!("Note: the files belong to you. Only root can restore their owners.");

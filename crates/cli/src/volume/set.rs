@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Result, bail, ensure};
 use clap::Args;
 use emberfs_admin as admin;
 use emberfs_types::{AdminOp, FileId, Reply, TrashOp, VolumeSpace};
@@ -16,7 +16,7 @@ pub struct Set {
     /// The volume's top directory
     path: PathBuf,
     /// The quota in bytes, such as 5000000, 500M or 2G. 0 removes the quota
-    #[arg(long, value_name = "SIZE", value_parser = parse_size)]
+    #[arg(long, value_name = "SIZE", value_parser = admin::parse_size)]
     quota_bytes: Option<u64>,
     /// The quota on files, directories and symbolic links. 0 removes the quota
     #[arg(long, value_name = "N")]
@@ -29,14 +29,6 @@ pub struct Set {
     /// Print JSON
     #[arg(long)]
     json: bool,
-}
-
-/// Parses a number of bytes, in which K, M, G and T are powers of 1,024 as they are for `dd`.
-fn parse_size(text: &str) -> Result<u64> {
-    let bytes = parse_size::Config::new().with_binary().parse_size(text.trim()).ok();
-    // A fraction of a byte must not be taken for the 0 that removes a quota.
-    let is_exact = |&bytes: &u64| bytes > 0 || !text.contains(|it| matches!(it, '1'..='9'));
-    bytes.filter(is_exact).context("give a size such as 5000000, 500M, 1.5G or 2TB")
 }
 
 impl Set {
@@ -87,16 +79,4 @@ fn describe(path: &str, VolumeSpace { used, quota }: VolumeSpace) -> String {
     let bytes = format!("{} ({})", show::size(used.bytes), limit(quota.bytes.map(show::size)));
     let files = format!("{} files ({})", used.files, limit(quota.files.map(|it| it.to_string())));
     format!("{path} holds {bytes} in {files}")
-}
-
-#[test]
-fn sizes_are_accepted_as_people_write_them() {
-    for (text, bytes) in
-        [("0", 0), ("5000", 5000), ("1GB", 1 << 30), ("1.5G", 3 << 29), ("2 kib", 2048)]
-    {
-        assert_eq!(parse_size(text).unwrap(), bytes, "{text}");
-    }
-    for text in ["", "G", "-1", "1X", "0.1", "99999999T"] {
-        assert!(parse_size(text).is_err(), "{text}");
-    }
 }

@@ -283,6 +283,7 @@ impl Node {
             StoreJob::Unstage(volume) => StoreEvent::Unstaged(volume, StoredCopy::default()),
             StoreJob::Erase(volume, ..) => StoreEvent::Erased(volume, None),
             StoreJob::EndExport(_)
+            | StoreJob::SeedExport(..)
             | StoreJob::Forfeit(_)
             | StoreJob::Fetch(_)
             | StoreJob::Warm(..)

@@ -227,3 +227,14 @@ fn a_dead_slow_disk_costs_only_its_own_copies_and_only_after_the_grace() {
     let (volume, leaving, _) = replacement(&planner.decide(Instant(0) + GRACE, &fleet, &copies));
     assert_eq!((volume, leaving), (1, 3));
 }
+
+#[test]
+fn a_bare_copy_is_never_replaced_by_itself() {
+    let (fleet, mut planner) = (Fleet::new(&members(4, 1)), Planner::new(NodeId(1), GRACE));
+    let mut copies: Vec<_> = (0..20).map(|volume| led(volume, [2, 3])).collect();
+    for copy in &mut copies {
+        (copy.replicas[0].bare, copy.replicas[0].degraded) = (true, true);
+    }
+    begin_rebuilds(&mut planner, &fleet, &mut copies);
+    assert!(copies.iter().all(|copy| copy.joining == Some(NodeId(4))));
+}

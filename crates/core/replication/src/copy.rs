@@ -259,10 +259,14 @@ impl VolumeCopy {
             Topic::Claimed(epoch) => self.handle_claimed(cx, epoch),
             Topic::LostRecords(after, records) => self.handle_lost_records(cx, after, records),
             Topic::Membership(membership) => self.learn_membership(cx, &membership),
-            Topic::Fetch(fetch) => self.handle_fetch(cx, from, &fetch),
+            Topic::Fetch(fetch) => self.handle_fetch(cx, from, &fetch, None),
             Topic::FetchFrom(mut fetch, point) => {
                 fetch.wanted.resume = Some(point);
-                self.handle_fetch(cx, from, &fetch);
+                self.handle_fetch(cx, from, &fetch, None);
+            }
+            Topic::FetchPacks(mut fetch, point, known) => {
+                fetch.wanted.resume = Some(point);
+                self.handle_fetch(cx, from, &fetch, Some(known));
             }
             Topic::SnapshotChunk(part) if self.is_abandoned(part.chunk.snapshot) => {
                 self.imports.handle_refusal(cx.now, part.transfer);

@@ -85,6 +85,9 @@ pub(crate) enum Topic {
     DecommissionRequestWithLog(DecommissionRequest, FormerLog),
     /// The daemon that the sender had in this epoch has ended. It came with version 3.
     Restarted(Epoch),
+    /// The first [`Self::FetchFrom`] of a new copy that takes whole packs, with its list of those that it has.
+    /// It came with version 3.
+    FetchPacks(Box<Fetch>, ResumePoint, Vec<u64>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -7,6 +7,8 @@
 //! └──────────────┴────────────┴─────────────────┴─────────────────────────────────────────────────┘
 //! ```
 //!
+//! A chunk of a seeded export ends with `Body::seeded`, and has format 6 if that has a piece of a pack.
+//!
 //! Every item gives the current state of some part of the snapshot, not a change to it. An export
 //! omits only what no record after `since` has touched. So an interrupted import can restart from a
 //! newer snapshot: anything that it has already put in place had changed after `since`, and is
@@ -21,11 +23,12 @@ use emberfs_types::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::FORMAT;
+use crate::cold::Seeded;
 use crate::extent::EXTENT_MAX;
 use crate::key::{self, Key, Versioned};
 use crate::lost::LostRanges;
 use crate::ranges::KeyRanges;
+use crate::writer::{FORMAT, FORMAT_WITH_PACKS};
 
 #[derive(Serialize, Deserialize)]
 pub struct Body {
@@ -48,6 +51,9 @@ pub struct Body {
     /// Set if the importer has asked for an import that can be resumed.
     #[serde(skip)]
     pub progress: Option<Progress>,
+    /// Empty unless the importer has asked for packs. It came with version 3.
+    #[serde(skip)]
+    pub seeded: Seeded,
 }
 
 /// Where an export began, and how far it has come with this chunk.
@@ -133,15 +139,26 @@ impl<K, V> Page<K, V> {
 impl Body {
     /// Encodes this body as a chunk, and returns the chunk with its checksum.
     pub fn seal(&self, epoch_ends: Vec<Position>) -> (Chunk, u32) {
-        let header = [[0; 4], FORMAT.to_le_bytes()].concat();
+        let header = [[0; 4], self.format().to_le_bytes()].concat();
         let mut body = postcard::to_extend(self, header).expect("a vector grows");
-        if !self.older.is_empty() || self.progress.is_some() {
+        if !self.older.is_empty() || self.progress.is_some() || !self.seeded.is_empty() {
             body.extend(key::encode(&(&self.older, self.progress)));
+        }
+        if !self.seeded.is_empty() {
+            body = postcard::to_extend(&self.seeded, body).expect("a vector grows");
         }
         let checksum = crc_fast::crc32_iscsi(&body[4..]);
         body[..4].copy_from_slice(&checksum.to_le_bytes());
         let (snapshot, last, damaged) = (self.snapshot, self.last, self.damaged());
         (Chunk { snapshot, epoch_ends, last, damaged, body: body.into() }, checksum)
+    }
+
+    const fn format(&self) -> u32 {
+        if self.seeded.piece.is_some() { FORMAT_WITH_PACKS } else { FORMAT }
+    }
+
+    pub fn has_piece(chunk: &Chunk) -> bool {
+        chunk.body.get(4..8) == Some(&FORMAT_WITH_PACKS.to_le_bytes())
     }
 
     pub fn damaged(&self) -> Vec<Damage> {
@@ -183,20 +200,27 @@ impl Body {
         let (checksum, rest) = chunk.body.split_first_chunk()?;
         let (format, body) = rest.split_first_chunk()?;
         let checksum = u32::from_le_bytes(*checksum);
-        if checksum != crc_fast::crc32_iscsi(rest) || u32::from_le_bytes(*format) != FORMAT {
+        if checksum != crc_fast::crc32_iscsi(rest) {
             return None;
         }
         let (mut body, end) = postcard::take_from_bytes::<Self>(body).ok()?;
         if !end.is_empty() {
-            (body.older, body.progress) = key::decode(end).ok()?;
+            let seeded;
+            ((body.older, body.progress), seeded) = postcard::take_from_bytes(end).ok()?;
+            if !seeded.is_empty() {
+                body.seeded = key::decode(seeded).ok()?;
+            }
         }
-        let agrees = body.snapshot == chunk.snapshot && body.last == chunk.last;
+        let agrees = body.snapshot == chunk.snapshot
+            && body.last == chunk.last
+            && body.format() == u32::from_le_bytes(*format);
         (agrees && body.is_well_formed()).then_some((body, checksum))
     }
 
     fn is_well_formed(&self) -> bool {
         let volume = self.volume;
         let mut next = InodeId(0);
+        let mut seeded = self.seeded.rows.iter().peekable();
         let items = self.items.iter().all(|item| {
             let one = |id: InodeId| id..InodeId(id.0.saturating_add(1));
             let (inodes, sound) = match item {
@@ -207,6 +231,7 @@ impl Body {
                         let fits = reached <= run.offset && (1..=EXTENT_MAX).contains(&len);
                         run.offset.checked_add(len as u64).filter(|_| fits)
                     };
+                    while seeded.next_if(|(inode, _)| inode == id).is_some() {}
                     (one(*id), extents.iter().try_fold(0, follow).is_some())
                 }
                 Item::Directory { id, listing, .. } => {
@@ -221,7 +246,9 @@ impl Body {
             next = inodes.end;
             sound && ordered
         });
-        items && self.metadata.iter().all(|page| page.is_ordered(|&meta| key::meta(volume, meta)))
+        items
+            && seeded.next().is_none()
+            && self.metadata.iter().all(|page| page.is_ordered(|&meta| key::meta(volume, meta)))
     }
 }
 
@@ -289,6 +316,7 @@ mod tests {
             unread: Unread::default(),
             older: KeyRanges::default(),
             progress: None,
+            seeded: Seeded::default(),
         }
     }
 

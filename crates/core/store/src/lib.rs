@@ -46,7 +46,7 @@ mod writer;
 pub use changed::Changed;
 pub use cold::{
     BINS, Choice, GENERATIONS_MAX, Lap, MemoryShelf, Pack, PackHash, PackId, PackName, PackWriter,
-    Packs, Priority, Refills, Repack, RepackError, Shelf, ShelfError, ShelfId, ShelfSpace,
+    Packs, Priority, Refills, Repack, RepackError, Seedbed, Shelf, ShelfError, ShelfId, ShelfSpace,
     TRANSFER_MAX, Tiered, TieredSnapshot, rewrites_of,
 };
 pub use export::Exports;
@@ -77,6 +77,7 @@ fn golden() {
         .postcard::<ranges::KeyRanges>("patch request")
         .postcard::<patch::Body>("patch")
         .postcard::<Vec<Owner>>("segment summary")
+        .postcard::<cold::Seeded>("seeded part of a chunk")
         .text("format", &FORMAT.to_string())
         .check();
 }

@@ -45,7 +45,16 @@ pub struct Stored {
 impl StagedRows {
     /// Adds a chunk to `batch`, as staged batches numbered from `first` on. Returns the next number.
     pub fn pack(batch: &mut impl Batch, body: Body, first: u64) -> u64 {
-        let mut items = body.items.into_iter().map(|item| store(batch, body.volume, item));
+        let mut seeded = body.seeded.rows.into_iter().peekable();
+        let mut items = body.items.into_iter().map(|item| {
+            let mut item = store(batch, body.volume, item);
+            while let Item::File { id, extents, .. } = &mut item
+                && let Some((_, extent)) = seeded.next_if(|(inode, _)| inode == id)
+            {
+                extents.push(extent);
+            }
+            item
+        });
         let next_few = || Some(items.by_ref().take(ITEMS_PER_BATCH).collect::<Vec<_>>());
         let lots = std::iter::from_fn(next_few).take_while(|items| !items.is_empty());
         let parts = lots.map(StagedContents::Items).chain(body.metadata.map(StagedContents::Meta));

@@ -100,6 +100,10 @@ impl<M: Medium> Worker<M> {
                 self.exports.begin(id, self.medium.snapshot(), volume, wanted);
                 Vec::new()
             }
+            StoreJob::SeedExport(id, known) => {
+                self.exports.seed(id, &known);
+                Vec::new()
+            }
             StoreJob::Export(id, bytes) => self.exports.next(id, bytes),
             StoreJob::EndExport(id) => {
                 self.exports.end(id);

@@ -195,8 +195,7 @@ impl<M: Medium> Writer<M> {
         self.unless_broken(|this| {
             let opened = Body::open(chunk).filter(|(body, _)| this.fits(volume, body));
             let Some((mut body, checksum)) = opened else {
-                this.imports.remove(&volume);
-                return Ok(StoreEvent::ImportFailed(volume, this.copy(volume)));
+                return Ok(this.refuse_import(volume));
             };
             let Chunk { snapshot, last, .. } = *chunk;
             let mut row = this.row(volume);
@@ -211,6 +210,9 @@ impl<M: Medium> Writer<M> {
             patch::mend(&medium.view(), own, volume, &mut body.items)?;
             body.drop_older_damage();
             let mut batch = medium.batch();
+            if !body.seeded.refer(&mut batch, volume) {
+                return Ok(this.refuse_import(volume));
+            }
             if last && body.since == Index(0) {
                 // An erasure that was cut short leaves its change log, which may be of another history.
                 changes::trim(&medium.view(), &mut batch, volume, Index(0), Index(u64::MAX))?;
@@ -235,6 +237,12 @@ impl<M: Medium> Writer<M> {
             }
             Ok(StoreEvent::Imported(volume, this.copy(volume)))
         })
+    }
+
+    /// Ends an import in place of staging its next chunk.
+    fn refuse_import(&mut self, volume: VolumeId) -> StoreEvent {
+        self.imports.remove(&volume);
+        StoreEvent::ImportFailed(volume, self.copy(volume))
     }
 
     /// Does a [`StoreJob::Unstage`](emberfs_types::StoreJob::Unstage).

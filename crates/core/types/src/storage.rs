@@ -358,6 +358,9 @@ pub enum StoreJob {
     Checkpoint,
     /// Takes a snapshot to export from.
     BeginExport(ExportId, VolumeId, Wanted),
+    /// Has an export that has just begun send whole packs. The list is the importer's, from its
+    /// [`StoreEvent::TakesPacks`].
+    SeedExport(ExportId, Vec<u64>),
     /// Produces an export's next chunk, of about so many bytes, or a megabyte if that is less.
     Export(ExportId, usize),
     /// Lets go of an export's snapshot, finished or not.
@@ -421,6 +424,9 @@ pub enum StoreEvent {
     FetchedCold(Fetch, Box<Result<Reading, Damage>>),
     /// Whether the copy is now *bare*: some of its packs cannot be reached. Its rows are whole.
     Bare(VolumeId, bool),
+    /// Whether a new copy may be sent whole packs. If so, each copy that has some already has a list for
+    /// its source. Only the store understands that.
+    TakesPacks(Option<std::collections::BTreeMap<VolumeId, Vec<u64>>>),
     /// A job or the scrub met damage.
     Damaged(Damage),
     /// The room on the disk has reached another level.
@@ -459,7 +465,7 @@ impl StoreEvent {
             | Self::FetchedCold(Fetch { volume, .. }, _)
             | Self::Fetched(Fetch { volume, .. }, _) => Some(ShardId::of(volume)),
             Self::Damaged(damage) => damage.volume().map(ShardId::of),
-            Self::Checkpointed(_) | Self::Space(_) => None,
+            Self::Checkpointed(_) | Self::Space(_) | Self::TakesPacks(_) => None,
         }
     }
 }

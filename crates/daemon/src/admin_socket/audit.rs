@@ -21,7 +21,8 @@ impl Audit {
     /// Logs the command behind a permitted request, unless the request changes nothing.
     pub fn note(&mut self, client: UCred, request: &Request) {
         let pid = client.pid.as_raw_nonzero().get();
-        let only_reads = matches!(request, Request::Findings(_) | Request::BackupReport(_));
+        let only_reads =
+            matches!(request, Request::Findings(_) | Request::BackupReport(_) | Request::Usage(..));
         // The daemon's backup service uses the socket too.
         if only_reads || pid.cast_unsigned() == std::process::id() {
             return;

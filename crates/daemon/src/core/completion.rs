@@ -161,7 +161,7 @@ impl Replies {
         }
         self.counts[0] += self.pending.len();
         let is_worth_it = self.pending.len() > FEW || self.counts[1] >= STREAM;
-        if is_worth_it && !emberfs_spin::trial::on('d') && !self.pending.is_empty() {
+        if is_worth_it && !self.pending.is_empty() {
             completions.take(&mut self.pending);
         }
         self.pending.drain(..).for_each(Reply::deliver);

@@ -69,6 +69,7 @@ pub struct Parts {
     pub journal: FileJournal,
     pub node_state: NodeState,
     pub store: emberfs_rocks::Service,
+    pub slow_disks: crate::slow_disks::SlowDisks,
     pub map: emberfs_map::Service,
     pub move_feed: MoveFeed,
     pub http: crate::http::Listening,
@@ -170,14 +171,21 @@ impl Core {
             })
             .collect::<Result<_, _>>()?;
         let about = About { config: config.clone(), file, started, http: parts.http };
-        let (map, move_feed, inbox) = (parts.map, parts.move_feed, inboxes.coordinator);
-        let coordinator =
-            Coordinator::new(about, &common, inbox, map, move_feed, parts.signals, parts.tls)?;
-        emberfs_spin::trial::start();
+        let (map, inbox) = ((parts.map, parts.move_feed), inboxes.coordinator);
+        let coordinator = Coordinator::new(
+            about,
+            &common,
+            inbox,
+            map,
+            parts.slow_disks,
+            parts.signals,
+            parts.tls,
+        )?;
         polling::shorten_time_slice(parts.journal.flusher_id().as_raw_nonzero().get());
         // Otherwise the flusher polls on a processor of its own, or nothing polls, or it has no work.
         let shares_processor = config.polling == Polling::Auto && !parts.journal.is_volatile();
         let flusher = shares_processor.then(|| Flusher::new(parts.journal));
+        emberfs_shm_server::give_turns(&common.runtime_dir)?;
         Ok(Self { common, polling: config.polling, flusher, workers, coordinator })
     }
 

@@ -16,7 +16,6 @@ use std::time::Duration;
 
 use emberfs_admin::Polling;
 use emberfs_journal::FileJournal;
-use emberfs_spin::trial::on;
 use emberfs_types::Instant;
 
 use super::flusher::Flusher;
@@ -111,7 +110,7 @@ impl Poller {
 
     /// Ends a pass of the loop that found nothing to do.
     pub fn idle(&self, now: Instant) {
-        if now < self.policy.convoy_ends || on('Y') || (on('y') && emberfs_spin::trial::FLUSHING.load(std::sync::atomic::Ordering::Relaxed))
+        if now < self.policy.convoy_ends
             || self.flusher.as_ref().is_some_and(Flusher::needs_processor)
         {
             yield_now();
@@ -143,7 +142,7 @@ impl Poller {
             Polling::Auto => self.policy.polls(now, || (self.schedstat.time_queued(), lent())),
         };
         if let Some(flusher) = &mut self.flusher {
-            flusher.share_processor(self.is_polling && !is_busy && !on('n'));
+            flusher.share_processor(self.is_polling && !is_busy);
         }
         self.is_polling
     }

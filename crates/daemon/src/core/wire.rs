@@ -58,6 +58,10 @@ pub enum Control {
     HasRemoval(VolumeId, u64),
     /// The sender leads this many volumes, and asks for one more if the receiver can spare it. Version 3.
     WantsVolume(u32),
+    /// Asks for the largest directories of a copy. Version 3.
+    WantsUsage(emberfs_admin::usage::Query),
+    /// Replies to the query with this id. Version 3.
+    Usage(u64, emberfs_admin::usage::Progress),
 }
 
 #[test]

@@ -9,11 +9,12 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
 use emberfs_cache::{Cache, Credentials, Identity, OwnWrites, Validator, WriteCount};
-use emberfs_shm::{Counter, READ_MAX, Waiter, now};
-use emberfs_types::{Cookie, Errno, FileId, Inode, Kind};
+use emberfs_shm::{Counter, READ_MAX, Request, Waiter, now};
+use emberfs_types::{Cookie, Errno, FileId, Inode, Instant, Kind};
 use rustix::process::{getegid, getgid, getuid};
 
 use crate::connection::Connection;
+use crate::surroundings::{Checked, Surroundings};
 use crate::sys::PrivateMemory;
 use crate::{Served, settings};
 
@@ -26,27 +27,46 @@ pub struct ProcessCache {
     /// the start of a path. It declines other mounts of the same files, which may have more mounted
     /// on them.
     accepted_mount: AtomicU64,
+    checked: Checked,
 }
 
 impl ProcessCache {
     pub fn new() -> Option<Self> {
         let memory = PrivateMemory::new(size_of::<Cache>() + READ_MAX)?.into();
-        Some(Self { memory, own_writes: OwnWrites::default(), accepted_mount: AtomicU64::new(0) })
+        let (own_writes, accepted_mount, checked) = Default::default();
+        Some(Self { memory, own_writes, accepted_mount, checked })
     }
 
-    /// Stores the entries of a reply. `writes` was read before the request was published.
-    pub fn insert(&self, waiter: &Waiter, writes: WriteCount) {
+    /// Stores the entries of a reply.
+    pub fn insert(&self, waiter: &Waiter, Before { writes, is_on_path, surroundings }: Before) {
         if waiter.has_batch()
             && let Ok(mut memory) = self.memory.try_write()
         {
             let (cache, buffer) = memory.split_at_mut(size_of::<Cache>());
-            Cache::in_memory_mut(cache).insert(waiter.read_batch(buffer), writes);
+            let cache = Cache::in_memory_mut(cache);
+            cache.insert(waiter.read_batch(buffer), writes);
+            if let Some(identity) = last_check(cache).filter(|_| is_on_path) {
+                self.checked.note(surroundings, identity.until);
+            }
         }
     }
 
     pub fn accept_mount(&self, id: u64) {
         self.accepted_mount.store(id, Relaxed);
     }
+}
+
+/// What is read before a request is published, for the entries that its reply may bring.
+#[derive(Clone, Copy)]
+pub struct Before {
+    writes: WriteCount,
+    is_on_path: bool,
+    surroundings: Option<Surroundings>,
+}
+
+/// The node's last check of the process, even if that has expired.
+fn last_check(cache: &Cache) -> Option<Identity> {
+    cache.identity(Instant(0))
 }
 
 /// A path, as the cache needs to know it.
@@ -61,6 +81,17 @@ pub struct CachedPath<'a> {
 }
 
 impl Connection {
+    pub fn before(&self, request: &Request) -> Before {
+        let is_on_path = matches!(request, Request::Path { .. });
+        let surroundings = (is_on_path && request.is_poll()).then(|| self.surroundings()).flatten();
+        Before { writes: self.cache.own_writes.count(), is_on_path, surroundings }
+    }
+
+    /// Reading them takes a descriptor and six system calls, which only a poller in a crowd earns back.
+    fn surroundings(&self) -> Option<Surroundings> {
+        self.polls_in_crowd().then(Surroundings::read)?
+    }
+
     /// `stat`.
     pub fn cached_stat(&self, path: CachedPath) -> Served<(FileId, Inode)> {
         self.after_walk(path, |cache, validator, _, file| {
@@ -124,14 +155,17 @@ impl Connection {
     ) -> Served<T> {
         mount.is_none_or(|id| id == self.cache.accepted_mount.load(Relaxed)).then_some(())?;
         self.consult(|cache, validator| {
-            let identity = cache.identity(validator.now)?;
+            let identity = last_check(cache)?;
+            let is_recent = validator.now < identity.until;
+            (is_recent || self.polls_in_crowd()).then_some(())?;
             let answer = match cache.walk(validator, identity, start, path)? {
                 Ok((_, Kind::Symlink)) if follow => return None,
                 Ok((file, _)) => Ok(finish(cache, validator, identity, file)?),
                 Err(errno) => Err(errno),
             };
             // This costs system calls, so it comes last.
-            (identity.credentials == credentials()).then_some(answer)
+            let is_unmoved = || self.surroundings().is_some_and(|it| self.cache.checked.is(it));
+            (identity.credentials == credentials() && (is_recent || is_unmoved())).then_some(answer)
         })
     }
 

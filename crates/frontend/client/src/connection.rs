@@ -24,10 +24,11 @@ use rustix::io::Errno as Raw;
 use rustix::net::{AddressFamily, SendFlags, SocketAddrUnix, SocketFlags, SocketType};
 use rustix::net::{connect, send, socket_with};
 use rustix::process::{Signal, geteuid, kill_process};
-use rustix::thread::{NanosleepRelativeResult, nanosleep};
+use rustix::thread::nanosleep;
 
 use crate::Served;
 use crate::cache::ProcessCache;
+use crate::crowd::HISTORY;
 use crate::hidden::{Hidden, LOCK_OWNERS, SOCKETS};
 use crate::mounts::{MOUNTS_MAX, MountId};
 use crate::process::Process;
@@ -37,10 +38,12 @@ use crate::sys;
 const NODE_TIMEOUT: Duration = WAIT_MAX;
 /// How often a sleeping waiter makes sure that its node is still there.
 const CHECK_EVERY: Duration = Duration::from_millis(50);
+/// The same for a poll in a crowd. After a stall, the checks of thousands would take the node's cores.
+const CHECK_IN_CROWD_EVERY: Duration = NODE_TIMEOUT.checked_div(5).expect("it is not zero");
 /// How often a wait for a lock looks for signals.
 const SIGNALS_EVERY: Duration = Duration::from_millis(20);
-/// A waiter never yields its core, because it might not get it back for milliseconds, whereas a sleeper
-/// is woken at once. It may always poll for this long, if the node allows polling at all.
+/// On a busy machine a waiter never yields its core, because it might not get it back for milliseconds,
+/// whereas a sleeper is woken at once. It may always poll for this long, if the node allows polling at all.
 const POLL_MIN: Duration = Duration::from_micros(200);
 /// It may poll for longer during `1 / BUSY_POLL_SHARE` of its time, and can save up at most
 /// [`BUSY_POLL_MAX`]. That covers every wait of a process that delivers mail, but few waits of one
@@ -184,6 +187,16 @@ impl Process {
         act(guard.as_ref().filter(|it| it.key == key && is_trusted(it.owner))?)
     }
 
+    /// Looks at the connection that the process has, even if that is closed.
+    pub fn with_old_connection<T>(
+        &self,
+        key: ChannelKey,
+        look: impl FnOnce(&Connection) -> Option<T>,
+    ) -> Option<T> {
+        let guard = self.channels[key.index()].connection.try_read().ok()?;
+        look(guard.as_ref().filter(|it| it.key == key)?)
+    }
+
     /// Makes one of the program's calls over a connection, and counts it.
     pub fn serve<T>(
         &self,
@@ -222,15 +235,16 @@ impl Process {
         if connection.take().is_some() || slot.retry_at.load(Relaxed) != 0 {
             // The device's number may have passed to another mount. The caller may have found this
             // one by its old path, so the present call must not go to the other mount's node.
-            let before = self.mounts.socket(key.mount, key.shard);
+            let before = self.mounts.socket(key.mount, key.shard.suffix());
             self.mounts.scan();
-            let after = self.mounts.socket(key.mount, key.shard);
+            let after = self.mounts.socket(key.mount, key.shard.suffix());
             if before.zip(after).is_some_and(|(old, new)| old.as_bytes() != new.as_bytes()) {
                 return None;
             }
         }
         key.socket().close();
-        let node = self.mounts.socket(key.mount, key.shard).zip(self.mounts.owner(key.mount));
+        let node =
+            self.mounts.socket(key.mount, key.shard.suffix()).zip(self.mounts.owner(key.mount));
         *connection =
             node.and_then(|(path, owner)| Connection::connect(key, path.as_bytes(), owner));
         if connection.is_none() {
@@ -272,6 +286,7 @@ impl Connection {
             None
         };
         let cache = ProcessCache::new()?;
+        HISTORY.forget();
         Some(Self {
             sender: Sender::map(log.as_fd()).ok()?,
             control,
@@ -334,10 +349,10 @@ impl Connection {
         if self.is_frozen() && (self.sender.is_closed() || !request.mutates()) {
             return self.wait_for_thaw(request);
         }
-        let writes = self.cache.own_writes.count();
+        let before = self.before(request);
         let waiter = retry.publish(|| self.sender.ask(request, payload))?;
         let outcome = self.wait(&waiter, request);
-        self.cache.insert(&waiter, writes);
+        self.cache.insert(&waiter, before);
         Some(Reply { outcome, waiter })
     }
 
@@ -359,12 +374,8 @@ impl Connection {
         {
             return None;
         }
-        let step = Timespec::try_from(CHECK_EVERY).ok()?;
         for _ in 0..NODE_TIMEOUT.as_millis() / CHECK_EVERY.as_millis() {
-            let mut left = step;
-            while let NanosleepRelativeResult::Interrupted(rest) = nanosleep(&left) {
-                left = rest;
-            }
+            sys::sleep(CHECK_EVERY);
             self.is_frozen().then_some(())?;
         }
         let waiter = Retry::Briefly.publish(|| self.sender.unpublished())?;
@@ -385,8 +396,8 @@ impl Connection {
             matches!(request, Request::File { call: FileCall::Sync | FileCall::SyncAndRenew, .. });
         let was_slow = &self.was_slow[if waits_for_lock { 2 } else { usize::from(is_sync) }];
         let began = now();
-        let flags = self.control.busy_poll().subsec_nanos() % 8;
-        let polled = if (was_slow.load(Relaxed) && flags & 4 == 0) || (is_sync && flags & 1 != 0) { None } else { self.poll(waiter, began) };
+        HISTORY.note(request, began);
+        let polled = if was_slow.load(Relaxed) { None } else { self.poll(waiter, began) };
         polled.unwrap_or_else(|| {
             let outcome = if waits_for_lock {
                 self.sleep_for_lock(waiter, request)
@@ -444,17 +455,21 @@ impl Connection {
 
     /// How long to poll, for a process that has saved up `saved`.
     fn poll_limit(&self, saved: Duration) -> Duration {
+        if self.control.yields() {
+            return self.control.spin();
+        }
         self.control.busy_poll().min(saved).max(POLL_MIN).min(self.control.spin())
     }
 
     fn poll(&self, waiter: &Waiter, began: Instant) -> Option<Outcome> {
         let unused =
             (began - Instant(BUSY_POLL_USED.load(Relaxed))).min(BUSY_POLL_SHARE * BUSY_POLL_MAX);
-        let limit = if self.control.busy_poll().subsec_nanos() & 4 != 0 { self.control.spin() } else { self.poll_limit(unused / BUSY_POLL_SHARE) };
+        let limit = self.poll_limit(unused / BUSY_POLL_SHARE);
         loop {
             let spent = now() - began;
             match waiter.outcome() {
-                None if spent < limit && self.control.busy_poll().subsec_nanos() & 2 != 0 && spent > Duration::from_micros(0) => { std::thread::yield_now(); }
+                // The scheduler queues those who wake behind us, even while other processors are idle.
+                None if spent < limit && self.control.yields() => rustix::thread::sched_yield(),
                 None if spent < limit && self.control.runs_elsewhere() => std::hint::spin_loop(),
                 outcome => {
                     let left = unused.saturating_sub(BUSY_POLL_SHARE * spent);
@@ -507,8 +522,9 @@ impl Connection {
     fn sleep(&self, waiter: &Waiter, request: &Request) -> Outcome {
         // The timeout counts checks, not clock time, so that it excludes any time that this process
         // spends frozen.
-        let (mut heartbeat, mut stalled_for, mut check_at) =
-            (None, Duration::ZERO, now() + CHECK_EVERY);
+        let gives_way = request.is_poll() && self.polls_in_crowd();
+        let step = if gives_way { CHECK_IN_CROWD_EVERY } else { CHECK_EVERY };
+        let (mut heartbeat, mut stalled_for, mut check_at) = (None, Duration::ZERO, now() + step);
         loop {
             waiter.sleep(check_at - now());
             if let Some(outcome) = waiter.outcome() {
@@ -517,7 +533,7 @@ impl Connection {
             if now() < check_at {
                 continue;
             }
-            check_at = now() + CHECK_EVERY;
+            check_at = now() + step;
             if !self.wake_node() {
                 let in_doubt = waiter.was_taken() && request.mutates();
                 let verdict =
@@ -525,7 +541,7 @@ impl Connection {
                 return waiter.outcome().unwrap_or(verdict);
             }
             let last = heartbeat.replace(self.control.heartbeat());
-            stalled_for = if last == heartbeat { stalled_for + CHECK_EVERY } else { CHECK_EVERY };
+            stalled_for = if last == heartbeat { stalled_for + step } else { step };
             if stalled_for >= NODE_TIMEOUT {
                 self.frozen_at.store(heartbeat.unwrap_or_default().0, Relaxed);
                 return self.give_up(waiter, request);

@@ -44,13 +44,24 @@ impl File {
 
     /// Opens a file with the flags and mode of `open(2)`. It is always closed on `exec`.
     pub fn open_with(path: impl AsRef<Path>, flags: i32, mode: u32) -> io::Result<Self> {
+        Self::open_at(CWD, path, flags, mode)
+    }
+
+    /// As [`Self::open_with`], for a path that starts at the real descriptor `dir`.
+    pub fn open_at(
+        dir: BorrowedFd,
+        path: impl AsRef<Path>,
+        flags: i32,
+        mode: u32,
+    ) -> io::Result<Self> {
         let (path, flags) = (path.as_ref(), flags | libc::O_CLOEXEC);
-        let fd = or_kernel(at(path).and_then(|at| calls::open(at, flags, mode)), || {
-            let flags = OFlags::from_bits_retain(flags.cast_unsigned());
-            let fd = rustix::fs::open(path, flags, Mode::from_bits_retain(mode))?;
-            calls::forget(fd.as_raw_fd());
-            Ok(fd)
-        })?;
+        let fd =
+            or_kernel(at(path).and_then(|at| calls::open(At(dir, at.1), flags, mode)), || {
+                let flags = OFlags::from_bits_retain(flags.cast_unsigned());
+                let fd = rustix::fs::openat(dir, path, flags, Mode::from_bits_retain(mode))?;
+                calls::forget(fd.as_raw_fd());
+                Ok(fd)
+            })?;
         Ok(Self(fd.into()))
     }
 
@@ -87,6 +98,11 @@ impl File {
     /// Cuts or extends the file.
     pub fn set_len(&self, size: u64) -> io::Result<()> {
         or_kernel(calls::truncate(self.0.as_fd(), size), || self.real()?.set_len(size))
+    }
+
+    /// Sets several attributes in one call, which the kernel cannot. Does nothing unless the descriptor is lazy.
+    pub fn set_attributes(&self, attributes: calls::Attributes) -> Served<()> {
+        calls::set_attributes(At(self.0.as_fd(), b""), attributes, true)
     }
 
     /// Waits for an exclusive `flock`.

@@ -29,6 +29,10 @@ const FIRST_NUMBER: u64 = 512;
 pub static TEMPLATE: Hidden = Hidden::none();
 /// A descriptor that is closed when an upgrade finds no other number free.
 pub static SPARE: Hidden = Hidden::none();
+/// The socket on which the process waits for its [turn](crate::crowd::Turn).
+pub static TURN: Hidden = Hidden::none();
+/// The descriptor that reports changes to a poller's [mounts](crate::surroundings).
+pub static MOUNT_TABLE: Hidden = Hidden::none();
 /// Each channel's socket.
 pub static SOCKETS: [Hidden; CHANNELS_MAX] = [const { Hidden::none() }; _];
 /// The pseudo file that each channel [keeps open](crate::connection::Connection::probe_lock_owner).
@@ -42,7 +46,7 @@ static LOWEST: AtomicI32 = AtomicI32::new(RawFd::MAX);
 pub struct Hidden(AtomicU64);
 
 fn all() -> impl Iterator<Item = &'static Hidden> {
-    [&TEMPLATE, &SPARE].into_iter().chain(&SOCKETS).chain(&LOCK_OWNERS)
+    [&TEMPLATE, &SPARE, &TURN, &MOUNT_TABLE].into_iter().chain(&SOCKETS).chain(&LOCK_OWNERS)
 }
 
 fn identity(fd: BorrowedFd) -> Option<u64> {

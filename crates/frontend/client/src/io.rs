@@ -410,8 +410,14 @@ pub fn sync(fd: BorrowedFd) -> Served<()> {
 
 /// `fstat`.
 pub fn fstat(fd: BorrowedFd) -> Served<Stat> {
-    #[expect(clippy::redundant_closure_for_method_calls, reason = "the lifetime must be general")]
-    serve(fd, |open| open.stat())
+    with_descriptor(fd, |descriptor| {
+        let _turn = descriptor.process.give_way(descriptor.key);
+        #[expect(
+            clippy::redundant_closure_for_method_calls,
+            reason = "the lifetime must be general"
+        )]
+        descriptor.serve(|open| open.stat())
+    })
 }
 
 /// `ftruncate`.

@@ -26,6 +26,7 @@
 
 mod cache;
 mod connection;
+mod crowd;
 mod descriptors;
 mod directory;
 mod file;
@@ -45,6 +46,7 @@ mod process;
 mod settings;
 mod shard_hints;
 mod streams;
+mod surroundings;
 mod syncing;
 mod sys;
 mod table;

@@ -15,7 +15,6 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
 use emberfs_shm::{Probe, SOCKET, mount_table};
-use emberfs_types::ShardId;
 use rustc_hash::FxBuildHasher;
 use rustix::fs::{AtFlags, CWD, Mode, OFlags, StatxFlags, open, statx};
 use rustix::io::Errno;
@@ -191,9 +190,9 @@ impl Mounts {
         any() || (self.is_stale() && self.scan() && any())
     }
 
-    pub fn socket(&self, id: MountId, shard: ShardId) -> Option<ShortPath<107>> {
+    pub fn socket(&self, id: MountId, suffix: &str) -> Option<ShortPath<107>> {
         let first = self.read(id, |mount| mount.socket)?;
-        ShortPath::collect(first.as_bytes().iter().copied().chain(shard.suffix().bytes()))
+        ShortPath::collect(first.as_bytes().iter().copied().chain(suffix.bytes()))
     }
 
     /// The user who made a mount. Any user can make one, and name any node as its source.
@@ -333,7 +332,7 @@ mod tests {
         let (mail, _) = mounts.by_path(b"/mail/inbox").unwrap();
         list("/run/news/socket", "/news");
 
-        assert!(mounts.socket(mail, ShardId::of(emberfs_types::FileId::ROOT.volume)).is_none());
+        assert!(mounts.socket(mail, "").is_none());
         assert!(mounts.by_path(b"/mail/inbox").is_none());
         assert_ne!(mounts.by_device(40).unwrap(), mail);
     }

@@ -29,7 +29,7 @@ use crate::{Served, descriptors, settings, sys, upgrade};
 #[derive(Clone, Copy)]
 pub struct Descriptor<'a> {
     pub process: &'static Process,
-    key: ChannelKey,
+    pub key: ChannelKey,
     pub fd: BorrowedFd<'a>,
     pub file: FileId,
     pub backing: Backing<'a>,

@@ -120,6 +120,7 @@ impl<'a> MountPath<'a> {
         let mut shard = if may_move { hint.guess() } else { self.key.shard };
         loop {
             let key = ChannelKey { shard, ..self.key };
+            let _turn = call.is_poll().then(|| self.process.give_way(key));
             let step = self.process.with_connection(key, |connection| {
                 let mut served = cached(connection);
                 if served.is_none()

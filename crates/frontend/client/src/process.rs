@@ -10,7 +10,7 @@ use std::cell::UnsafeCell;
 use std::mem::MaybeUninit;
 use std::ptr;
 use std::sync::atomic::Ordering::{AcqRel, Acquire, Relaxed, Release};
-use std::sync::atomic::{AtomicBool, AtomicPtr, AtomicU8};
+use std::sync::atomic::{AtomicBool, AtomicPtr, AtomicU8, AtomicU64};
 
 use rustix::mm::{Advice, MapFlags, ProtFlags, madvise, mmap_anonymous, munmap};
 use rustix::process::{Pid, getpid};
@@ -28,6 +28,8 @@ const FULL: u8 = 2;
 pub struct Process {
     pub pid: Pid,
     pub mounts: Mounts,
+    /// Zero until the process first reads its [surroundings](crate::surroundings).
+    pub mount_generation: AtomicU64,
     pub channels: &'static [ChannelSlot; CHANNELS_MAX],
     pub table: &'static Table,
     pub locked: LockedFiles,
@@ -83,6 +85,7 @@ impl Process {
         let process = Self {
             pid,
             mounts,
+            mount_generation: AtomicU64::new(0),
             channels,
             table,
             locked,

@@ -243,3 +243,23 @@ impl Drop for PrivateMemory {
         let _ = unsafe { munmap(memory.as_mut_ptr().cast(), memory.len()) };
     }
 }
+
+/// Sleeps for the whole of a pause, whatever signals are handled meanwhile.
+pub fn sleep(pause: std::time::Duration) {
+    use rustix::thread::{NanosleepRelativeResult, nanosleep};
+    let mut left = pause.try_into().expect("a pause is short");
+    while let NanosleepRelativeResult::Interrupted(rest) = nanosleep(&left) {
+        left = rest;
+    }
+}
+
+/// The calling thread's user and group, if its real, effective and saved ones are the same.
+pub fn sole_ids() -> Option<(u32, u32)> {
+    let sole = |read: unsafe extern "C" fn(*mut u32, *mut u32, *mut u32) -> i32| {
+        let (mut real, mut effective, mut saved) = (0, 1, 2);
+        // SAFETY: either call writes one integer through each pointer.
+        unsafe { read(&raw mut real, &raw mut effective, &raw mut saved) };
+        (real == effective && real == saved).then_some(real)
+    };
+    sole(libc::getresuid).zip(sole(libc::getresgid))
+}

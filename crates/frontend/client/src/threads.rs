@@ -5,9 +5,8 @@
 use std::cell::Cell;
 use std::ffi::CStr;
 use std::hash::{BuildHasher, Hasher};
-use std::time::Duration;
 
-use emberfs_shm::now;
+use emberfs_shm::{RECHECK_AFTER, now};
 use emberfs_types::Instant;
 use rustc_hash::FxBuildHasher;
 use rustix::fs::{AtFlags, CWD, Mode, OFlags, StatxFlags, open, statx};
@@ -16,9 +15,6 @@ use rustix::thread::gettid;
 use crate::process::Process;
 use crate::settings;
 use crate::sys::{BlockedSignals, NoCancellation};
-
-/// The longest that such a change can go unnoticed.
-const RECHECK_AFTER: Duration = Duration::from_millis(10);
 
 /// The lines of a thread's status that decide what a call on a path does.
 const FIELDS: [&[u8]; 6] = [b"Umask:", b"Uid:", b"Gid:", b"Groups:", b"CapPrm:", b"CapEff:"];

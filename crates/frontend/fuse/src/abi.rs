@@ -71,6 +71,8 @@ pub mod feature {
     pub const HANDLE_KILLPRIV_V2: u64 = 1 << 28;
     pub const INIT_EXT: u64 = 1 << 30;
     pub const PASSTHROUGH: u64 = 1 << 37;
+    /// Offered since Linux 6.12.
+    pub const ALLOW_IDMAP: u64 = 1 << 40;
     /// Offered to root's mounts, since protocol 7.47.
     pub const HAS_SYNCFS: u64 = 1 << 44;
 }

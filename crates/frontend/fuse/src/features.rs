@@ -7,6 +7,7 @@ use std::{env, fmt};
 
 /// What one mount and its kernel can do.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[expect(clippy::struct_excessive_bools, reason = "they are independent")]
 pub struct Features {
     /// The kernel passes `sync` and `syncfs` on to the daemon.
     pub passes_sync: bool,
@@ -14,6 +15,8 @@ pub struct Features {
     pub splices_directly: bool,
     /// No file can be mapped or run.
     pub refuses_mappings: bool,
+    /// It can be bound with an id mapping, so most requests name no user.
+    pub allows_id_maps: bool,
     /// The id of the backing file by which the kernel itself refuses `mmap`.
     pub backing: Option<u32>,
 }
@@ -33,6 +36,7 @@ impl Features {
             passes_sync: has("sync"),
             splices_directly: has("direct-splice"),
             refuses_mappings: has("no-mappings"),
+            allows_id_maps: has("id-maps"),
             backing: text.split(' ').find_map(|it| it.strip_prefix("backing=")?.parse().ok()),
         }
     }
@@ -44,6 +48,7 @@ impl fmt::Display for Features {
             self.passes_sync.then(|| "sync".into()),
             self.splices_directly.then(|| "direct-splice".into()),
             self.refuses_mappings.then(|| "no-mappings".into()),
+            self.allows_id_maps.then(|| "id-maps".into()),
             self.backing.map(|id| format!("backing={id}")),
         ];
         f.write_str(&words.into_iter().flatten().collect::<Vec<_>>().join(" "))
@@ -52,11 +57,12 @@ impl fmt::Display for Features {
 
 #[test]
 fn every_set_of_features_is_read_back_even_beside_a_later_releases_word() {
-    for bits in 0..16 {
-        let [passes_sync, splices_directly, refuses_mappings, has_backing] =
-            [1, 2, 4, 8].map(|bit| bits & bit != 0);
+    for bits in 0..32 {
+        let [passes_sync, splices_directly, refuses_mappings, has_backing, allows_id_maps] =
+            [1, 2, 4, 8, 16].map(|bit| bits & bit != 0);
         let backing = has_backing.then_some(bits);
-        let features = Features { passes_sync, splices_directly, refuses_mappings, backing };
+        let features =
+            Features { passes_sync, splices_directly, refuses_mappings, allows_id_maps, backing };
         assert_eq!(Features::parse(&format!("{features} later=1")), features);
     }
     let all = "sync direct-splice no-mappings backing=1";

@@ -39,6 +39,8 @@ pub struct Options {
     pub gate: Gate,
     /// Whether files can be mapped privately, and run.
     pub mappings: bool,
+    /// Whether the mount may be bound with an id mapping.
+    pub id_maps: bool,
 }
 
 /// Why there is no mount.
@@ -101,7 +103,12 @@ fn attach(
     let (fd, detached) = create(&options.source, options.mappings)?;
     let (device, refuses_mappings) = (Device::new(fd.try_clone()?)?, !options.mappings);
     let passthrough = if refuses_mappings { feature::PASSTHROUGH } else { 0 };
-    let passes_sync = handshake(&device, FEATURES | passthrough)? & feature::HAS_SYNCFS != 0;
+    let id_maps = if options.id_maps { feature::ALLOW_IDMAP } else { 0 };
+    let agreed = handshake(&device, FEATURES | passthrough | id_maps)?;
+    if agreed & id_maps != id_maps {
+        return Err(io::Error::other("`idmapped_mounts` needs Linux 6.12"));
+    }
+    let (passes_sync, allows_id_maps) = (agreed & feature::HAS_SYNCFS != 0, options.id_maps);
     let warn = |error: &_| {
         tracing::warn!("without FUSE passthrough, a refused mapping gives SIGBUS: {error}");
     };
@@ -111,7 +118,7 @@ fn attach(
     let splices_directly = setup::splices_directly(detached.as_fd(), &device)?;
     setup::serve(&device, || options.gate.watch(detached.as_fd()), drop)?;
     move_to(path, &detached, flags)?;
-    Ok((fd, Features { passes_sync, splices_directly, refuses_mappings, backing }))
+    Ok((fd, Features { passes_sync, splices_directly, refuses_mappings, allows_id_maps, backing }))
 }
 
 /// Gives the device of a new file system, and its mount, which is not attached anywhere.

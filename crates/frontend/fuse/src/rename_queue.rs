@@ -13,7 +13,9 @@ use rustc_hash::FxHashMap;
 
 use crate::abi::opcode;
 
-/// How long a request may take while it holds up a rename that has no time left.
+/// How long a request may take while it holds up a rename that has no time left. A busy machine can explain less.
+const STALLED: Duration = LATE.saturating_mul(2);
+/// The same, once one has been abandoned.
 const GRACE: Duration = Duration::from_millis(50);
 
 /// The requests that may hold the lock, each with a `T`, and the renames that may be waiting for it.
@@ -22,6 +24,8 @@ pub struct RenameQueue<T> {
     unanswered: FxHashMap<CallId, Request<T>>,
     /// The threads whose rename has had a late reply, and when that request arrived.
     delayed: FxHashMap<u32, Instant>,
+    /// Until when requests get only [`GRACE`].
+    drains_until: Instant,
 }
 
 #[derive(Debug)]
@@ -35,7 +39,11 @@ struct Request<T> {
 
 impl<T> Default for RenameQueue<T> {
     fn default() -> Self {
-        Self { unanswered: FxHashMap::default(), delayed: FxHashMap::default() }
+        Self {
+            unanswered: FxHashMap::default(),
+            delayed: FxHashMap::default(),
+            drains_until: Instant::default(),
+        }
     }
 }
 
@@ -73,7 +81,7 @@ impl<T> RenameQueue<T> {
         now: Instant,
         is_renaming: impl Fn(u32) -> bool,
     ) -> (Vec<(CallId, FileId, T)>, Instant) {
-        let Self { unanswered, delayed } = self;
+        let Self { unanswered, delayed, drains_until } = self;
         delayed.retain(|_, began| now < *began + TIMING.promised_wait());
         let is_ours = |it: &Request<T>| ShardId::of(it.file.volume) == shard;
         let Some(first) = unanswered.values().filter(|it| is_ours(it)).map(|it| it.arrived).min()
@@ -91,9 +99,15 @@ impl<T> RenameQueue<T> {
         } else if !delayed.iter().any(is_held_up) {
             return (Vec::new(), now + GRACE);
         }
-        let overdue = unanswered
-            .extract_if(|_, it| is_ours(it) && now >= it.arrived + GRACE && is_renaming(it.tid));
-        (overdue.map(|(id, it)| (id, it.file, it.holder)).collect(), now + GRACE)
+        let limit = if now < *drains_until { GRACE } else { STALLED };
+        let overdue: Vec<_> = unanswered
+            .extract_if(|_, it| is_ours(it) && now >= it.arrived + limit && is_renaming(it.tid))
+            .map(|(id, it)| (id, it.file, it.holder))
+            .collect();
+        if !overdue.is_empty() {
+            *drains_until = now + STALLED;
+        }
+        (overdue, now + GRACE)
     }
 }
 
@@ -132,6 +146,26 @@ mod tests {
     fn two_queued_renames_have_five_seconds_each_if_the_younger_goes_first() {
         let age = abandoned_after(&[OLDER, YOUNGER], None).unwrap();
         assert!((CALL_DEADLINE..=CALL_DEADLINE + GRACE).contains(&age), "{age:?}");
+    }
+
+    #[test]
+    fn a_rename_that_is_merely_slow_is_abandoned_only_behind_one_that_has_stalled() {
+        let mut queue = RenameQueue::default();
+        let at = |millis| Instant::default() + Duration::from_millis(millis);
+        queue.note_request(CallId(1), FileId::ROOT, OLDER, (opcode::LOOKUP, ()), at(0));
+        queue.note_reply(CallId(1), at(3000), |_| true);
+        for (tid, arrived, abandoned) in [(2, 4200, 4700), (3, 4700, 4750)] {
+            queue.note_request(
+                CallId(tid.into()),
+                FileId::ROOT,
+                tid,
+                (opcode::RENAME, ()),
+                at(arrived),
+            );
+            let counts = [abandoned - 1, abandoned]
+                .map(|it| queue.overdue(ShardId::FIRST, at(it), |_| true).0.len());
+            assert_eq!(counts, [0, 1]);
+        }
     }
 
     #[test]

@@ -26,7 +26,7 @@ use std::sync::{Arc, Mutex, MutexGuard, Weak};
 use std::time::Duration;
 
 use emberfs_host::{ProcStatus, is_alive};
-use emberfs_shm::{ExecCookie, Hints, Outcome, PathCall, Start};
+use emberfs_shm::{ExecCookie, Hints, Outcome, PathCall, RECHECK_AFTER, Start};
 use emberfs_types::{Caller, FileId, Instant, ProcessId};
 use rustc_hash::FxHashMap;
 use rustix::fs::{CWD, Mode, OFlags, open, openat};
@@ -43,8 +43,6 @@ const TIME_SHARE: u32 = 10;
 /// A process's files in `/proc` stay open for this long after a full reading.
 const FILES_KEPT_FOR: Duration = Duration::from_secs(1);
 
-/// The longest that a change which bypasses the C library can go unnoticed.
-const RECHECK_AFTER: Duration = Duration::from_millis(10);
 /// How many sets of credentials a process can switch between without a further probe.
 const PROBED_MAX: usize = 64;
 

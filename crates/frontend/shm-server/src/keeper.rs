@@ -91,6 +91,9 @@ impl AsFd for LogKeeper {
 }
 
 fn narrow(path: &Path, log: BorrowedFd) -> io::Result<()> {
+    if Leftover::is_finished(log) && !path.exists() {
+        return Ok(());
+    }
     let found = Leftover::close(log)?;
     // A process may have given up on a change that the daemon never saw, and so made no intent file for.
     let intended = match read_leftover(path) {

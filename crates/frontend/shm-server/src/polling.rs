@@ -217,7 +217,7 @@ mod tests {
     use crate::{NodeWide, Tree};
 
     const REQUEST: Request =
-        Request::File { file: FileId::ROOT, open: OpenId(1), call: FileCall::Stat };
+        Request::File { file: FileId::ROOT, open: OpenId(1), call: FileCall::Sync };
 
     /// A server, and a connection to it with its log.
     fn connect(path: &Path) -> (Server, UnixStream, Sender) {
@@ -245,6 +245,22 @@ mod tests {
         let limit = Timespec { tv_sec: 60, tv_nsec: 0 };
         assert_eq!(poll(&mut [PollFd::new(&server, PollFlags::IN)], Some(&limit)), Ok(1));
         assert!(server.has_records());
+    }
+
+    #[test]
+    fn a_few_polls_keep_no_thread_awake_but_a_long_run_does() {
+        let dir = tempfile::tempdir().unwrap();
+        let (mut server, _, sender) = connect(dir.path());
+        let tree = Tree { path_of: &|_| None, may_hold_lock: &|_, _| false };
+        let poll = Request::File { file: FileId::ROOT, open: OpenId(1), call: FileCall::Stat };
+        let is_busy = |_| {
+            let waiter = sender.ask(&poll, &[]).unwrap();
+            server.answer_bell(Bell::new(0));
+            let is_busy = server.gather(now(), &mut Handles::default(), tree);
+            assert!(waiter.outcome().is_some());
+            is_busy
+        };
+        assert_eq!((0..20).position(is_busy), Some(8));
     }
 
     #[test]

@@ -30,7 +30,7 @@ use crate::{Fallback, NodeWide, sys};
 /// Accepting one user's processes may take `1 / TIME_SHARE` of a registrar's time.
 const TIME_SHARE: u32 = 2;
 /// How long to wait for descriptors to become free.
-const SHORTAGE_PAUSE: Duration = Duration::from_millis(10);
+pub const SHORTAGE_PAUSE: Duration = Duration::from_millis(10);
 
 /// Everything that a shard's registrar needs.
 pub struct Registrar {

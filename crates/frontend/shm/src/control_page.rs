@@ -2,7 +2,8 @@
 //! the processes from changing it.
 //!
 //! ```text
-//!    0 │ asleep 4 │ spin 4 │ processor 4 │ busy_poll 4 │ device 8 │
+//!    0 │ asleep 4 │ spin 4 │ processor 4 │ busy_poll 4 │ device 8 │ channels 4 │ stopping 4 │
+//!   32 │ yields 4 │
 //!   64 │ heartbeat 8 │
 //!  128 │ a robust mutex that the daemon holds for as long as it lives │
 //! 4096 │ 1024 × permit: volume 8, epoch 8, until 8, spare 8
@@ -31,6 +32,9 @@ const SPIN: usize = 4;
 const PROCESSOR: usize = 8;
 const BUSY_POLL: usize = 12;
 const DEVICE: usize = 16;
+const CHANNELS: usize = 24;
+const STOPPING: usize = 28;
+const YIELDS: usize = 32;
 const HEARTBEAT: usize = 64;
 const LIVENESS: usize = 128;
 const PERMITS_START: usize = 4096;
@@ -99,9 +103,24 @@ impl ControlPage {
         self.update(BUSY_POLL, busy_poll.as_nanos().try_into().unwrap_or(u32::MAX));
     }
 
+    /// Tells waiters whether processors are spare, so that they may yield as they poll.
+    pub fn set_yields(&self, yields: bool) {
+        self.update(YIELDS, yields.into());
+    }
+
     /// Shows waiters which processor the calling thread is on.
     pub fn set_processor(&self) {
         self.update(PROCESSOR, sched_getcpu() as u32);
+    }
+
+    /// Shows how many channels the whole node has.
+    pub fn set_channels(&self, channels: usize) {
+        self.update(CHANNELS, channels as u32);
+    }
+
+    /// Shows that the daemon is closing every log, because it is about to end.
+    pub fn set_stopping(&self) {
+        self.memory.u32(STOPPING).store(1, SeqCst);
     }
 
     fn update(&self, word: usize, value: u32) {
@@ -195,6 +214,21 @@ impl ControlView {
         Duration::from_nanos(self.0.u32(BUSY_POLL).load(Relaxed).into())
     }
 
+    /// How many channels the node has, or had when it began to stop.
+    pub fn channels(&self) -> u32 {
+        self.0.u32(CHANNELS).load(Relaxed)
+    }
+
+    /// Whether the daemon is about to end, or has ended in good order.
+    pub fn is_stopping(&self) -> bool {
+        self.0.u32(STOPPING).load(SeqCst) != 0
+    }
+
+    /// Whether a waiter may yield as it polls.
+    pub fn yields(&self) -> bool {
+        self.0.u32(YIELDS).load(Relaxed) != 0
+    }
+
     /// Whether the daemon has died.
     pub fn is_dead(&self) -> bool {
         self.liveness().load(Relaxed) & OWNER_DIED != 0
@@ -227,6 +261,8 @@ fn golden() {
     emberfs_golden::Golden::new("control-page")
         .text("offsets", &format!("{offsets:?}"))
         .text("device", &DEVICE.to_string())
+        .text("crowd", &format!("{:?}", [CHANNELS, STOPPING]))
+        .text("yields", &YIELDS.to_string())
         .check();
 }
 

@@ -23,6 +23,8 @@ use crate::{Bell, fd_passing};
 /// The name of the first shard's socket in a node's runtime directory. Each other shard adds its
 /// [suffix](emberfs_types::ShardId::suffix).
 pub const SOCKET: &str = "channel.sock";
+/// The suffix of the socket on which a crowd queues to reconnect. It is no longer than a shard's.
+pub const TURNS_SUFFIX: &str = ".t";
 
 /// How long a process waits for each message.
 const MESSAGE_MAX: Timespec = Timespec { tv_sec: 1, tv_nsec: 0 };

@@ -11,7 +11,9 @@ use emberfs_types::{FileId, VolumeId, WAIT_MAX};
 use rustix::mm::{MapFlags, ProtFlags};
 use rustix::thread::futex;
 
-use crate::layout::{FREED, LOG_BYTES, RECORD_ALIGN, RING_BYTES, SLOTS, Slot, TAIL, TAKEN, Tail};
+use crate::layout::{
+    FREED, LOG_BYTES, RECORD_ALIGN, RING_BYTES, RING_START, SLOTS, Slot, TAIL, TAKEN, Tail,
+};
 use crate::memory::Memory;
 use crate::receiver::read_record;
 use crate::truncation::Guard;
@@ -29,6 +31,18 @@ pub struct Leftover {
 }
 
 impl Leftover {
+    /// Whether a log is closed, and has neither a record nor a waiter. This is much cheaper than [`Self::close`].
+    pub fn is_finished(file: BorrowedFd) -> bool {
+        let mut page = [0; RING_START];
+        let is_whole = rustix::io::pread(file, &mut page, 0) == Ok(page.len());
+        let word = |at: usize| u64::from_ne_bytes(*page[at..].first_chunk().expect("in the page"));
+        let (tail, sleeps) = (Tail(word(TAIL)), |it: Slot| word(it.state()) as u32 == Slot::ASLEEP);
+        is_whole
+            && tail.has(Tail::CLOSED)
+            && tail.place() == word(FREED)
+            && !Slot::all().any(sleeps)
+    }
+
     /// Closes a log, so that nothing more is added to it, wakes its waiters, and reads it. It is mapped
     /// only meanwhile.
     pub fn close(file: BorrowedFd) -> io::Result<Self> {

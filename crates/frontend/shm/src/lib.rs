@@ -34,7 +34,7 @@ mod truncation;
 pub use control_page::{ControlPage, ControlView};
 pub use doorbell::{Bell, Doorbell, Ringer};
 pub use exec_cookie::ExecCookie;
-pub use handshake::{ChannelFiles, Handshake, SOCKET};
+pub use handshake::{ChannelFiles, Handshake, SOCKET, TURNS_SUFFIX};
 pub use intents::Intents;
 pub use layout::{Counter, Generation, LOG_BYTES, READ_MAX, SLOTS, Slot, WRITE_MAX};
 pub use leftover::Leftover;
@@ -48,6 +48,9 @@ use std::time::Duration;
 
 pub use emberfs_host::now;
 use rustix::time::{ClockId, clock_gettime};
+
+/// The longest that a change of credentials or mounts can go unnoticed, if it bypasses the C library (R16).
+pub const RECHECK_AFTER: Duration = Duration::from_millis(10);
 
 /// The processor time that the calling thread has used.
 pub fn thread_cpu_time() -> Duration {

@@ -179,7 +179,22 @@ pub enum PathCall {
     Rename { to: Start, replace: bool },
 }
 
+impl PathCall {
+    /// See [`Request::is_poll`].
+    pub const fn is_poll(self) -> bool {
+        matches!(self, Self::Stat { .. } | Self::Access { .. })
+    }
+}
+
 impl Request {
+    /// Whether it is a call with which an idle process may look for changes.
+    pub const fn is_poll(&self) -> bool {
+        match *self {
+            Self::Path { call, .. } => call.is_poll(),
+            request => matches!(request, Self::File { call: FileCall::Stat, .. }),
+        }
+    }
+
     /// Whether making the call twice could differ from making it once.
     pub const fn mutates(&self) -> bool {
         match *self {

@@ -5,15 +5,24 @@ use std::thread;
 
 use crate::Result;
 
-const THREADS: usize = 16;
+pub const THREADS: usize = 16;
 
 /// Calls `work` on each item, and returns the results in order. It stops at the first failure.
 pub fn map<T: Send, R: Send>(
     items: impl IntoIterator<Item = T>,
     work: impl Fn(T) -> Result<R> + Sync,
 ) -> Result<Vec<R>> {
+    map_on(THREADS, items, work)
+}
+
+/// As [`map`], with at most so many threads.
+pub fn map_on<T: Send, R: Send>(
+    threads: usize,
+    items: impl IntoIterator<Item = T>,
+    work: impl Fn(T) -> Result<R> + Sync,
+) -> Result<Vec<R>> {
     let items: Vec<_> = items.into_iter().collect();
-    let threads = THREADS.min(items.len());
+    let threads = threads.min(items.len());
     let queue = Mutex::new(items.into_iter().enumerate());
     let queue = || queue.lock().expect("nothing panics under the lock");
     let next = || queue().next();

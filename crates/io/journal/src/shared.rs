@@ -285,7 +285,6 @@ impl Journal for FileJournal {
         // Even an entry that does not fit is a reason to see whether space can be reclaimed.
         self.has_changes = true;
         self.appended = state.log.append(volume, entry)?;
-        if let JournalEntry::Record(it) = entry { emberfs_spin::trial::note(0, [self.appended.0, volume.0.into(), it.position.index.0, it.body.len() as u64]); }
         self.shared.publish_fill(&state.log);
         Ok(self.appended)
     }
@@ -326,8 +325,6 @@ impl Shared {
 
     fn confirm(&self, state: &mut State, flush: &Flush) {
         state.log.confirm(flush);
-        emberfs_spin::trial::FLUSHING.store(false, Relaxed);
-        emberfs_spin::trial::note(2, [flush.mark.0, flush.pages().map(|it| it.end - it.start).sum(), flush.pages().count() as u64, 0]);
         if self.is_volatile {
             state.log.mark_flushed();
         }
@@ -419,7 +416,6 @@ impl Shared {
         }
         let flush = self.is_flusher_busy.load(Relaxed).then(|| state.log.begin_flush()).flatten();
         self.is_flusher_busy.store(flush.is_some(), Relaxed);
-        if let Some(it) = &flush { emberfs_spin::trial::FLUSHING.store(true, Relaxed); emberfs_spin::trial::note(1, [it.mark.0, 0, 0, 0]); }
         Some((flush?, state.delay))
     }
 

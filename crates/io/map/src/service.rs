@@ -447,9 +447,12 @@ impl Shared {
             self.relay_revocations(watch.take_revocations());
             self.relay(news?);
             self.withdraw_give_up();
-            // If this fails, the watch is resumed, and reports the stale list again.
-            if let Some((stale, latest)) = { self.lock().write_back.take() } {
-                self.map.set_revocations(Some(&stale), &latest)?;
+            // The watch is kept if this fails. A node whose user has just been deleted could start
+            // no other, and would never learn that it is revoked.
+            if let Some((stale, latest)) = { self.lock().write_back.take() }
+                && self.map.set_revocations(Some(&stale), &latest).is_err()
+            {
+                self.lock().write_back.get_or_insert((stale, latest));
             }
         }
         Ok(())

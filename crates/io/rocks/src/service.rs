@@ -231,6 +231,9 @@ impl Service {
         match job {
             StoreJob::Fetch(fetch) => drop(fetches.send(fetch)),
             StoreJob::Warm(..) => drop(hints.try_send(job)),
+            StoreJob::Import(volume, _) | StoreJob::Forfeit(volume) => {
+                self.shared.cold.seeds.submit(volume, job, jobs);
+            }
             _ => drop(jobs.send(DigestJob::Store(job))),
         }
     }

@@ -31,6 +31,7 @@ pub enum DigestJob {
 
 pub enum ExportJob {
     Begin(ExportId, Snapshot, VolumeId, Wanted),
+    Seed(ExportId, Vec<u64>),
     Next(ExportId, usize),
     End(ExportId),
     Patch(Snapshot, VolumeId, ExportId, Bytes),
@@ -48,10 +49,7 @@ pub fn digest(
     mut scrub: PendingScrubs,
 ) {
     let mut cold_exports = BTreeMap::<ExportId, Sender<ExportJob>>::new();
-    let mut run = |job,
-                   scrub: &mut PendingScrubs,
-                   imports: &mut WaitingImports|
-     -> Result<(), Stopped> {
+    let mut run = |job, scrub: &mut PendingScrubs, imports: &mut WaitingImports| {
         let behind = match job {
             StoreJob::DigestAhead(.., behind) => Some(behind),
             _ => None,
@@ -121,6 +119,9 @@ pub fn digest(
                 let lane = shared.cold.lanes.of_copy(shared, volume);
                 cold_exports.extend(lane.map(|lane| (id, lane.exports)));
                 forward(cold_exports.get(&id).unwrap_or(exports), begin)?;
+            }
+            StoreJob::SeedExport(id, known) => {
+                forward(cold_exports.get(&id).unwrap_or(exports), ExportJob::Seed(id, known))?;
             }
             StoreJob::Export(id, bytes) => {
                 forward(cold_exports.get(&id).unwrap_or(exports), ExportJob::Next(id, bytes))?;
@@ -231,6 +232,7 @@ pub fn export(shared: &Shared, jobs: &Receiver<ExportJob>) {
                     shared.report(event);
                 }
             }
+            ExportJob::Seed(id, known) => exports.seed(id, &known),
             ExportJob::End(id) => exports.end(id),
             ExportJob::Patch(snapshot, volume, id, request) => {
                 patch(shared, &snapshot, volume, id, &request);

@@ -24,6 +24,7 @@ mod wire;
 use std::sync::{Mutex, MutexGuard};
 
 pub use drives::{DriveStatus, Drives, Settings};
+pub use emberfs_store::{ShelfId, ShelfSpace};
 pub use faults::{Failure, Faults};
 pub use label::{Label, Owner, Trouble};
 pub use server::{SERVER_VARIABLE, serve};

@@ -8,7 +8,7 @@ use std::os::unix::net::UnixStream;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, Condvar, Mutex};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use std::{fmt, thread};
 
 use emberfs_store::{PackName, PackWriter, Priority, Shelf, ShelfError, ShelfId, ShelfSpace};
@@ -233,7 +233,7 @@ impl Shelf for Session {
 
     fn create(&self, pack: PackName) -> Result<Box<dyn PackWriter>, ShelfError> {
         let ((), lane) = self.link.exchange(None, Request::Create(pack), (&[], &mut []))?;
-        Ok(Box::new(Writer { link: Arc::clone(&self.link), lane: Some(lane) }))
+        Ok(Box::new(Writer { link: Arc::clone(&self.link), lane: Some(lane), due: Instant::now() }))
     }
 
     fn remove(&self, pack: PackName) -> Result<(), ShelfError> {
@@ -253,6 +253,8 @@ struct Writer {
     link: Arc<Link>,
     /// `None` after an error.
     lane: Option<UnixStream>,
+    /// When the pacer allows the next append.
+    due: Instant,
 }
 
 impl Writer {
@@ -267,14 +269,13 @@ impl Writer {
 
 impl PackWriter for Writer {
     fn append(&mut self, bytes: &[u8]) -> Result<(), ShelfError> {
-        let due = std::time::Instant::now() + (self.link.pace)(bytes.len());
-        self.call(Request::Append(bytes.len()), bytes)?;
-        while let Some(left) = due.checked_duration_since(std::time::Instant::now())
+        while let Some(left) = self.due.checked_duration_since(Instant::now())
             && self.link.is_available()
         {
             thread::sleep(left.min(TICK));
         }
-        Ok(())
+        self.due = Instant::now() + (self.link.pace)(bytes.len());
+        self.call(Request::Append(bytes.len()), bytes)
     }
 
     fn finish(mut self: Box<Self>) -> Result<(), ShelfError> {

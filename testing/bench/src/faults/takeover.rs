@@ -207,6 +207,8 @@ impl Bench<'_> {
             let fill = self.cluster.status(self.primary)?["journal_fill"].as_f64();
             let fill = fill.context("the status does not say how full the journal is")?;
             if fill >= FILL.0 || start.elapsed() > FILL.1 {
+                // A primary hands over if it finds its disk slow well before the replicas find theirs.
+                self.cluster.move_volume(&self.cluster.mount(self.primary), self.primary)?;
                 return Ok(fill);
             }
         }

@@ -18,7 +18,8 @@ use emberfs_types::NodeId;
 /// mnt/K/               node K's mount
 /// node/K/config.toml   and its certificate, key and log
 /// node/K/pid           the daemon's
-/// node/K/data/         all its state
+/// node/K/data/         its state
+/// node/K/cold/D/       its slow disks, if it has any
 /// ```
 #[derive(Clone)]
 pub struct Layout(PathBuf);

@@ -8,6 +8,7 @@ mod faults;
 mod layout;
 mod prepare;
 mod process;
+mod slow_disks;
 
 use std::path::PathBuf;
 use std::time::Duration;
@@ -17,6 +18,7 @@ use anyhow::{Context, Result, bail, ensure};
 use clap::{Args, Subcommand, ValueEnum};
 use emberfs_admin::{self as admin, Request};
 use emberfs_harness::wait_for;
+use emberfs_shelf::Failure;
 use emberfs_types::NodeId;
 use rustix::process::Signal;
 
@@ -60,20 +62,30 @@ struct Options {
     /// Found a new cluster at the previous protocol version, as if it awaited `emberfs finalize`
     #[arg(long)]
     unfinalized: bool,
+    /// Give each node this many slow disks, which are directories in DIR/node/K/cold [default: none]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..=64))]
+    slow_disks: Option<u32>,
+    /// Move contents to the slow disks whenever a node's main disk has this many MiB of them
+    #[arg(long, value_name = "MB")]
+    hot_mb: Option<u32>,
+    /// Make each seek on a slow disk take this many milliseconds [default: 0]
+    #[arg(long, value_name = "MS", value_parser = clap::value_parser!(u64).range(..=1000))]
+    seek_ms: Option<u64>,
     #[command(flatten)]
     tuning: Tuning,
 }
 
 #[derive(Subcommand)]
 enum Command {
-    /// Start a node that was killed
-    Start(Target),
-    /// Kill a node's daemon. It stays down until it is started
-    Kill(Target),
-    /// Freeze a node's daemon
-    Pause(Target),
-    /// Resume a frozen daemon
-    Resume(Target),
+    /// Start a node or a slow disk that was killed
+    Start(Part),
+    /// Kill a node's daemon, or one of its slow disks. It stays down until it is started
+    Kill(Part),
+    /// Freeze a node's daemon, or make one of its slow disks hang
+    #[command(alias = "hang")]
+    Pause(Part),
+    /// Resume a frozen daemon, or a slow disk that hangs
+    Resume(Part),
     /// Drop a node's network traffic until it is healed, even across its restarts
     Cut {
         #[command(flatten)]
@@ -121,15 +133,31 @@ struct Target {
     dir: PathBuf,
 }
 
+#[derive(Args)]
+struct Part {
+    #[command(flatten)]
+    target: Target,
+    /// Act on the slow disk with this number, from 1, instead of the daemon
+    #[arg(long, value_name = "D")]
+    disk: Option<usize>,
+}
+
+impl Part {
+    fn act(&self, on_daemon: fn(&Node) -> Result<()>, failure: Option<Failure>) -> Result<()> {
+        self.target.find()?.each(|node| match self.disk {
+            Some(_) => slow_disks::fail(&node.layout.load_config(node.id)?, self.disk, failure),
+            None => on_daemon(node),
+        })
+    }
+}
+
 pub fn run(arguments: Arguments) -> Result<()> {
     match arguments.command {
         None => cluster::run(&arguments.dir.expect("it is required"), &arguments.options),
-        Some(Command::Start(target)) => target.find()?.each(Node::start),
-        Some(Command::Kill(target)) => target.find()?.each(Node::kill),
-        Some(Command::Pause(target)) => target.find()?.each(|node| node.daemon()?.freeze()),
-        Some(Command::Resume(target)) => {
-            target.find()?.each(|node| node.daemon()?.signal(Signal::CONT))
-        }
+        Some(Command::Start(part)) => part.act(Node::start, None),
+        Some(Command::Kill(part)) => part.act(Node::kill, Some(Failure::Dead)),
+        Some(Command::Pause(part)) => part.act(|it| it.daemon()?.freeze(), Some(Failure::Hung)),
+        Some(Command::Resume(part)) => part.act(|it| it.daemon()?.signal(Signal::CONT), None),
         Some(Command::Cut { target, one_way, peer }) => target.find()?.cut(peer, one_way),
         Some(Command::Slow { target, flush_ms, digest_mb }) => {
             let bytes_per_second = digest_mb.map(|mb| u64::from(mb) << 20);
@@ -138,7 +166,11 @@ pub fn run(arguments: Arguments) -> Result<()> {
             })
         }
         Some(Command::Fill(target)) => target.find()?.change_faults(Faults::fill),
-        Some(Command::Heal(target)) => target.find()?.change_faults(Faults::heal),
+        Some(Command::Heal(target)) => {
+            let nodes = target.find()?;
+            nodes.change_faults(Faults::heal)?;
+            nodes.each(|node| slow_disks::fail(&node.layout.load_config(node.id)?, None, None))
+        }
     }
 }
 

@@ -5,6 +5,7 @@ mod contents;
 mod moved_links;
 mod orders;
 mod races;
+mod resuming;
 mod s3;
 mod schedule;
 mod selection;

@@ -4,7 +4,7 @@ use std::fs::{self, File};
 use std::io::{self, PipeReader, PipeWriter, Read, Write};
 use std::os::fd::AsFd;
 use std::os::unix::fs::FileExt;
-use std::os::unix::net::UnixStream;
+use std::os::unix::net::{UnixListener, UnixStream};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
@@ -13,14 +13,19 @@ use std::time::Duration;
 
 use emberfs_admin::{self as admin, Request, Response};
 use emberfs_harness::{Cluster, deliver, wait_for};
-use emberfs_shm::{ChannelFiles, Handshake, LOG_BYTES, SOCKET, Sender};
+use emberfs_shm::{
+    ChannelFiles, Handshake, LOG_BYTES, RECHECK_AFTER, SOCKET, Sender, TURNS_SUFFIX,
+};
 use emberfs_shm_server::Fallback;
 use rustix::fs::{FallocateFlags, fallocate};
+use rustix::mount::{MountFlags, MountPropagationFlags, mount_change};
 use rustix::net::{SendFlags, send};
+use rustix::thread::{UnshareFlags, unshare_unsafe};
 
 use crate::privileges::become_nobody;
 use crate::{
-    Child, LAZY, builder, check_alone_with, errno, in_child, is_root, raw_contents, served,
+    Child, LAZY, builder, check_alone_with, chmod, counts, errno, in_child, is_root, raw_contents,
+    served,
 };
 
 /// Processes that sleep, and act only one at a time.
@@ -42,7 +47,10 @@ impl Crowd {
                 let (mut order, mut step): (_, &dyn Fn(usize)) = ([Self::ACT], &join);
                 while order == [Self::ACT] {
                     let done = std::panic::AssertUnwindSafe(|| step(number));
-                    (&report).write_all(&[std::panic::catch_unwind(done).is_ok().into()]).unwrap();
+                    let is_ok = std::panic::catch_unwind(done).is_ok();
+                    // A change of user clears it.
+                    unsafe { libc::prctl(libc::PR_SET_PDEATHSIG, libc::SIGKILL) };
+                    (&report).write_all(&[is_ok.into()]).unwrap();
                     // A pipe wakes the reader that has waited longest.
                     (&turns).read_exact(&mut order).unwrap();
                     step = &act;
@@ -222,5 +230,86 @@ fn a_library_that_declines_the_handshake_shows_in_the_status() {
         cluster.wait_until_healthy().unwrap();
         let screen = cluster.emberfs(&[&"status", &cluster.mount(1)]).unwrap();
         assert!(screen.contains(Fallback::Handshake.advice()), "{screen}");
+    });
+}
+
+/// Enough processes to make a crowd. They make one call each.
+fn sleepers(mount: &Path) -> Crowd {
+    Crowd::gather(520, |_| drop(fs::metadata(mount.join("none"))), |_| ())
+}
+
+/// A plain process that has gone on calling `poll`, and calls it again in each turn.
+fn poller(poll: impl Fn()) -> Crowd {
+    let join = |_| {
+        become_nobody();
+        for _ in 0..3 {
+            poll();
+            thread::sleep(Duration::from_millis(250));
+        }
+    };
+    Crowd::gather(1, join, |_| poll())
+}
+
+#[test]
+fn a_poller_in_a_crowd_answers_itself_and_still_sees_new_mail_and_new_mounts() {
+    check_alone_with(LAZY, builder(), |cluster| {
+        let (mount, other) = (cluster.mount(1), cluster.mount(2).join("box/log"));
+        let (dir, log) = (mount.join("box"), mount.join("box/log"));
+        fs::create_dir(&dir).and_then(|()| fs::write(&log, "")).unwrap();
+        in_child(|| {
+            // The library would stop caching names if it saw this.
+            unsafe { unshare_unsafe(UnshareFlags::NEWNS) }.unwrap();
+            mount_change("/", MountPropagationFlags::REC | MountPropagationFlags::PRIVATE).unwrap();
+            let sleepers = sleepers(&mount);
+            let mut poller = poller(|| {
+                thread::sleep(RECHECK_AFTER);
+                let size = fs::metadata(&log).ok().map(|it| it.len().cast_signed());
+                assert_eq!(size, rustix::fs::stat(&log).ok().map(|it| it.st_size));
+            });
+            let pid = poller.members[0].0.as_raw().cast_unsigned();
+            let cover = || rustix::mount::mount("", &dir, "tmpfs", MountFlags::empty(), None);
+            let changes: [&dyn Fn(); 2] =
+                [&|| deliver(&other, b"mail").unwrap(), &|| cover().unwrap()];
+            for change in changes {
+                let answers_itself = || {
+                    let before = counts(&mount, pid).in_process;
+                    poller.act();
+                    (counts(&mount, pid).in_process > before).then_some(())
+                };
+                wait_for("an answer from the cache", answers_itself).unwrap();
+                change();
+                poller.act();
+            }
+            poller.dismiss();
+            sleepers.dismiss();
+        });
+    });
+}
+
+#[test]
+fn after_a_reload_a_poller_waits_for_its_turn_and_mail_does_not() {
+    check_alone_with(LAZY, builder(), |cluster| {
+        let (mount, sleepers) = (cluster.mount(1), sleepers(&cluster.mount(1)));
+        let look = || assert_eq!(errno(fs::metadata(mount.join("none"))), libc::ENOENT);
+        let work = |_| (look(), deliver(&mount.join("inbox"), b"mail").unwrap()).1;
+        let (mut poller, mut mail) = (poller(look), Crowd::gather(1, work, work));
+        cluster.reload(1).and_then(|()| cluster.wait_until_healthy()).unwrap();
+
+        let path = runtime_dir(cluster).join([SOCKET, TURNS_SUFFIX].concat());
+        let turns = fs::remove_file(&path).and_then(|()| UnixListener::bind(&path)).unwrap();
+        chmod(&path, 0o666);
+        turns.set_nonblocking(true).unwrap();
+        mail.act();
+        assert_eq!(errno(turns.accept()), libc::EAGAIN);
+        thread::scope(|scope| {
+            scope.spawn(|| poller.act());
+            let (mut turn, _) = wait_for("the poller to queue", || turns.accept().ok()).unwrap();
+            turn.write_all(&[0]).unwrap();
+            assert_eq!(turn.read(&mut [0]).unwrap(), 0, "it ends its turn");
+        });
+        assert!(counts(&mount, poller.members[0].0.as_raw().cast_unsigned()).served > 0);
+        for crowd in [poller, mail, sleepers] {
+            crowd.dismiss();
+        }
     });
 }

@@ -18,6 +18,7 @@ mod faults;
 mod file_locks;
 mod greedy;
 mod hostile;
+mod id_maps;
 mod kernel;
 mod lazy;
 mod lock_waits;

@@ -79,3 +79,27 @@ fn a_process_can_make_its_first_call_on_a_small_stack() {
         });
     });
 }
+
+#[test]
+fn a_dead_volume_blocks_no_other_shards_log() {
+    use std::io::Write;
+    crate::check_alone_with(crate::LAZY, crate::builder().nodes(5), |cluster| {
+        let (mount, volume) = (cluster.mount(1), cluster.mount(1).join("live"));
+        cluster
+            .emberfs(&[&"volume", &"create", &"--primary=1", &"--replicas=4,5", &volume])
+            .unwrap();
+        cluster.wait_until_healthy().unwrap();
+        let [mut dead, mut live] = [&mount, &volume].map(|dir| crate::create(&dir.join("mail")));
+        let save = |file: &mut fs::File| file.write_all(b"mail").and_then(|()| file.sync_all());
+        save(&mut dead).and(save(&mut live)).unwrap();
+        let replicas = [2, 3].map(|node| cluster.pid(node).unwrap());
+        let signal = |signal| replicas.map(|pid| crate::faults::signal(pid, signal));
+
+        signal(emberfs_harness::Signal::STOP);
+        dead.write_all(b"unsettled").unwrap();
+        save(&mut live).unwrap();
+        signal(emberfs_harness::Signal::CONT);
+        // Had the other volume waited until this write failed, its fsync would fail too.
+        dead.sync_all().unwrap();
+    });
+}

@@ -2,6 +2,7 @@
 
 mod cyrus;
 mod failover;
+mod mta;
 mod routing;
 mod steady;
 
@@ -73,7 +74,9 @@ fn a_client_in_idle_hears_of_mail_in_an_mdbox_whoever_delivered_it() {
 
 #[test]
 fn hibernated_clients_hear_of_mail_also_after_a_takeover_and_a_reload() {
-    let site = site(Format::Maildir, [Way::Library, Way::Library, Way::Mount]);
+    let mut site = Site::on(cluster().start().unwrap()).unwrap();
+    site.hibernates_soon = true;
+    site.start_dovecots(Format::Maildir, [Way::Library, Way::Library, Way::Mount], false).unwrap();
     let mut clients = [2, 3].map(|node| Imap::open(site.dovecot(node).imap, "ada").unwrap());
     for client in &mut clients {
         client.idle().unwrap();

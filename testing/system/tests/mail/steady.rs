@@ -48,6 +48,15 @@ fn dovecot_delivers_and_fetches_from_an_mdbox_without_fuse() {
 }
 
 #[test]
+fn dovecot_makes_a_new_maildir_without_fuse() {
+    let site = site(Format::Maildir, [Way::Library; 3]);
+    let mut sender = Sender::lmtp(site.dovecot(1).lmtp).unwrap();
+    assert_steady(&site, "lmtp", |round| {
+        sender.deliver(&format!("new{round}"), Message(round)).unwrap();
+    });
+}
+
+#[test]
 fn postfix_delivers_without_fuse() {
     let site = Site::on(cluster().options(["--dirsync"]).start().unwrap()).unwrap();
     let postfix = site.postfix(1, Way::Library).unwrap();

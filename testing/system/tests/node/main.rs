@@ -17,6 +17,7 @@ mod requirements;
 mod restart;
 mod shards;
 mod sick_disks;
+mod slow_disks;
 
 use std::fs;
 

@@ -154,6 +154,13 @@ fn a_call_does_not_start_afresh_with_the_next_daemon() {
 
 /// Kills a node's daemon, and keeps its successors from starting until `meanwhile` has returned.
 fn delay_restart(cluster: &Cluster, node: u32, meanwhile: impl FnOnce()) {
+    delay_start(cluster, node, || {
+        signal(cluster, node, Signal::KILL);
+        meanwhile();
+    });
+}
+
+fn delay_start(cluster: &Cluster, node: u32, meanwhile: impl FnOnce()) {
     // A starting daemon reads this file, and a pipe in its place holds the daemon up.
     let nodes = config(cluster, node).data_dir.join("nodes.json");
     let known = fs::read(&nodes).unwrap();
@@ -161,7 +168,6 @@ fn delay_restart(cluster: &Cluster, node: u32, meanwhile: impl FnOnce()) {
     nix::unistd::mkfifo(&nodes, nix::sys::stat::Mode::S_IRWXU).unwrap();
     let mut pipe = File::options().read(true).write(true).open(&nodes).unwrap();
 
-    signal(cluster, node, Signal::KILL);
     meanwhile();
     fs::remove_file(&nodes).unwrap();
     pipe.write_all(&known).unwrap();
@@ -197,6 +203,26 @@ fn a_slow_start_does_not_shorten_the_deadline_of_a_later_call() {
     let began = Instant::now();
     assert_fails_in_time(&cluster.mount(node).join("inbox"));
     assert!(began.elapsed() > Duration::from_millis(3500), "it took {:?}", began.elapsed());
+}
+
+#[test]
+fn a_slow_start_on_a_new_mount_does_not_shorten_the_deadline_of_the_first_call() {
+    let cluster = small_cluster().start().unwrap();
+    cluster.kill_supervisor(3).unwrap();
+    cluster.kill_together(&[1, 2]).unwrap();
+    thread::scope(|scope| {
+        delay_start(&cluster, 3, || {
+            scope.spawn(|| cluster.start(3).unwrap());
+            let log = || fs::read_to_string(cluster.node_dir(3).join("log")).unwrap();
+            let has_begun = || log().matches("started the daemon").nth(1).map(drop);
+            wait_for("the next daemon", has_begun).unwrap();
+            thread::sleep(Duration::from_secs(2));
+        });
+    });
+    wait_for("its start", || admin::ask(&cluster.mount(3), &Request::Status).ok()).unwrap();
+    let began = Instant::now();
+    assert_fails_in_time(&cluster.mount(3).join("inbox"));
+    assert!(began.elapsed() > emberfs_types::LEASE_TERM, "it took {:?}", began.elapsed());
 }
 
 #[test]

@@ -329,6 +329,26 @@ fn revoked_files_open_neither_the_peers_nor_etcd() {
     site.run("doctor --config etc4/config.toml", 0, "lists 4 nodes");
 }
 
+/// `keys revoke` deletes a node's user a moment before it writes the list.
+#[test]
+fn a_node_learns_of_its_revocation_although_etcd_has_just_refused_its_repair_of_the_list() {
+    let site = Site::running(3);
+    let as_root = |line: &str| {
+        let run = || Some(site.etcdctl_as_root(&site.etcd.endpoints()[0], line));
+        wait_for(line, || run().filter(|it| it.0 == 0)).unwrap().1
+    };
+    let users = as_root("user list");
+    let user = users.lines().find(|it| it.starts_with("emberfs-node-3-")).unwrap();
+    as_root(&format!("user delete {user}"));
+    as_root("put /emberfs/mail/revoked forged");
+    let is_repaired = || as_root("get /emberfs/mail/revoked").find("X509 CRL");
+    wait_for("another node's repair", is_repaired).unwrap();
+
+    site.revoke_on_nodes("3 --dir admin", "All 2 nodes refuse");
+    let status = || outcome(&mut site.emberfs("status mnt3")).1;
+    wait_for("node 3 to learn", || status().find("has been revoked")).unwrap();
+}
+
 #[test]
 fn shared_credentials_need_no_change_to_etcd_and_bring_a_warning() {
     let mut site = Site::found(3, " --share-etcd-credentials");

@@ -3,6 +3,7 @@
 mod audit;
 mod certificates;
 mod cluster_view;
+mod du;
 mod false_health;
 mod fsck;
 mod guides;

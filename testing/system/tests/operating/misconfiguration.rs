@@ -54,3 +54,56 @@ fn a_node_whose_lists_differ_is_named() {
     reconfigure(&cluster, 3, |config| config.lock_files = vec!["dovecot-uidlist.lock".into()]);
     wait_for_status(&cluster, &["--cluster"], 0, "healthy");
 }
+
+#[test]
+fn a_wrong_setting_fails_the_doctor_and_does_not_stop_a_daemon_that_starts_again() {
+    let cluster = healthy_cluster();
+    let (dir, mount) = (cluster.node_dir(2), cluster.mount(2));
+    let (file, repo) = (dir.join("config.toml"), dir.join("repo"));
+    let text = fs::read_to_string(&file).unwrap();
+    let config = Config::load(&file).unwrap();
+    for (repo, key) in [(&repo, "right"), (&dir.join("other"), "wrong")] {
+        cluster
+            .emberfs(&[&"backup", &"init", &"--repo", repo, &"--key-file", &dir.join(key)])
+            .unwrap();
+    }
+    let doctor = |text: String, code, phrases: &[&str]| {
+        fs::write(&file, text).unwrap();
+        crate::expect(cluster.command().args(["doctor", "--config"]).arg(&file), code, phrases);
+    };
+    let with = |line: &str| {
+        let name = line.split(' ').next().unwrap();
+        let others = text.lines().filter(|it| !it.starts_with(name));
+        [line].into_iter().chain(others).collect::<Vec<_>>().join("\n")
+    };
+    let backup = |repo, key| format!("{text}[backup]\nrepo = '{repo}'\nkey_file = '{key}'");
+    let taken = TcpListener::bind("127.0.0.1:0").unwrap();
+    let (taken_address, free) =
+        (taken.local_addr().unwrap(), emberfs_harness::Port::reserve().unwrap());
+    doctor(backup("repo", "right"), 0, &["the key opens"]);
+    doctor(backup("repo", "wrong"), 1, &["FAIL  backup", "does not open"]);
+    doctor(backup("repo", "none"), 1, &["FAIL  backup", "key_file"]);
+    doctor(backup("none", "right"), 1, &["FAIL  backup", "not a backup repository"]);
+    doctor(with(&format!("http = '{taken_address}'")), 1, &["FAIL  http"]);
+    doctor(with("on_move = ['/bin/true now']"), 1, &["FAIL  on_move"]);
+    doctor(
+        with(&format!("listen = '{}'", free.address())),
+        1,
+        &["FAIL  reload", &config.listen.to_string()],
+    );
+
+    let crash = || {
+        cluster.kill(2).unwrap();
+        emberfs_admin::ask_at(&config.runtime_dir(), &emberfs_admin::Request::Start).unwrap();
+    };
+    for wrong in [format!("listen = '{taken_address}'"), "cache_mb = 1GB".into()] {
+        doctor(with(&wrong), 1, &[]);
+        crash();
+        wait_for_status(&cluster, &[], 1, "has kept its previous settings");
+        wait_for("a delivery", || emberfs_harness::deliver(&mount.join("inbox"), b"mail").ok())
+            .unwrap();
+    }
+    doctor(with("fail_stop = ['/opt/mail/']"), 0, &["a reload does not apply fail_stop"]);
+    crash();
+    wait_for_status(&cluster, &[], 0, "take a restart of the node: fail_stop");
+}

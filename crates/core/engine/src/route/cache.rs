@@ -228,7 +228,7 @@ impl Cache {
 
     fn touch(&mut self, inode: InodeId, now: Instant) -> Option<(Inode, &Known)> {
         let file = self.files.get_mut(&inode)?;
-        file.used = now;
+        file.used = file.used.max(now);
         Some((file.known.attributes?, &file.known))
     }
 }

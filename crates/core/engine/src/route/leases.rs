@@ -55,7 +55,9 @@ impl Route {
             && now < self.liveness.valid_until()
             && !self.barriers.has_logged(call.file.inode);
         (is_current && !looks_up_lock_file(call, shared)).then_some(())?;
-        Some((self.cache.answer(call, now)?, self.liveness.valid_until()))
+        // The process may use its entry until then, and the node would not see that.
+        let until = self.liveness.valid_until();
+        Some((self.cache.answer(call, until)?, until))
     }
 
     fn write_under_lease<L: RecoveryTable>(

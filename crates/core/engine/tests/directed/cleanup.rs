@@ -23,6 +23,24 @@ fn an_unused_route_is_removed_and_the_next_call_finds_the_volume_again() {
 }
 
 #[test]
+fn a_lease_is_not_idle_while_a_process_may_answer_from_its_cache() {
+    let is_held_after = |millis| {
+        let mut rig = Rig::new();
+        let file = rig.create(A).file;
+        rig.run(Duration::from_secs(2));
+        let open = rig.open(B, file);
+        for _ in 0..3 {
+            rig.call(open, Op::GetAttr).unwrap();
+        }
+        rig.peek(open);
+        rig.run(Duration::from_millis(millis));
+        let poll = rig.begin(open, Op::GetAttr);
+        rig.answer(poll).is_some()
+    };
+    assert_eq!([4500, 8000].map(is_held_after), [true, false]);
+}
+
+#[test]
 fn lost_writes_that_nobody_fsyncs_do_not_fill_the_recovery_table() {
     let mut rig = Rig::new();
     // More files than the recovery table has slots.

@@ -399,6 +399,20 @@ fn prompt_calls_do_not_keep_an_ended_stall_on_record_for_the_next_daemon() {
 }
 
 #[test]
+fn a_late_administrative_call_costs_the_next_daemons_calls_no_time() {
+    let mut rig = Rig::new();
+    let top = Open { file: FileId::ROOT, ..rig.create(D) };
+    let report = Op::Admin(emberfs_types::AdminOp::SetQuota { bytes: None, files: None });
+    rig.lose(|_, _, message| message.contains("CallRequest"));
+    let call = rig.begin_as(PageCacheRole::Bypassed, top, report);
+    rig.run(Duration::from_secs(2));
+    assert_eq!((rig.answer(call), rig.waiting_since(D)), (None, None));
+    rig.heal();
+    rig.finish(call).unwrap();
+    assert_eq!(rig.waiting_since(D), None);
+}
+
+#[test]
 fn a_call_that_was_already_slow_outlasts_a_takeover() {
     let mut rig = Rig::new();
     let open = rig.create(D);

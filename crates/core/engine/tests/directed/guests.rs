@@ -5,7 +5,7 @@ use std::time::Duration;
 use emberfs_types::{Errno, Lock, LockMode, LockOwner, Op, Reply};
 use emberfs_walk::{Conclusion, PathOp};
 
-use crate::rig::{A, B, Open, Rig, append, create, write};
+use crate::rig::{A, B, C, Open, Rig, append, create, write};
 use crate::walks::{Process, at, maildir, rename, stat};
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -52,6 +52,17 @@ fn a_whole_walk_takes_one_confirmation() {
     rig.run(SECOND / 100);
     let op = owner.opening(&rig, "mail/ada/tmp/2", libc::O_RDWR | libc::O_CREAT);
     assert!(matches!(owner.try_for(&mut rig, op, limit), Some(Conclusion::Opened { .. })));
+}
+
+#[test]
+fn a_confirmation_does_not_wait_for_whichever_replica_has_fallen_silent() {
+    for silent in [B, C] {
+        let (mut rig, mut owner, _) = guests();
+        rig.lose(move |from, _, _| from == silent);
+        for _ in 0..3 {
+            assert!(owner.try_for(&mut rig, stat(PATH), 3 * ROUND_TRIP).is_some());
+        }
+    }
 }
 
 #[test]

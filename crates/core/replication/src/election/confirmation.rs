@@ -8,19 +8,25 @@
 //! Such an extra heartbeat shares a packet with any record that is being sent, and is answered before that is flushed. One
 //! extra heartbeat at a time is on its way to each replica, and it serves every ticket taken
 //! meanwhile. If it is lost, the next periodic one confirms them.
+//!
+//! One replica's answer is enough. So the one that last answered first is asked, and the other only after [`HEDGE`].
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use emberfs_types::{Instant, LEASE_TERM, Ticket, VolumeId, less_drift};
+use emberfs_types::{Instant, LEASE_TERM, NodeId, Ticket, VolumeId, less_drift};
 
 use crate::commit::primary::Leading;
+use crate::context::Cx;
 
 /// The least step between two timestamps.
 pub(crate) const STEP: Duration = Duration::from_nanos(1);
 
 /// Behind more uncommitted bytes than this, a confirmation takes the heartbeats' own connection.
 pub(crate) const QUEUE_MAX: usize = 64 << 10;
+
+/// A few round trips within a site.
+const HEDGE: Duration = Duration::from_micros(200);
 
 #[derive(Default)]
 pub(crate) struct Confirmations {
@@ -49,6 +55,36 @@ impl Confirmations {
 }
 
 impl Leading {
+    /// Names the replicas to `ask` about a ticket in a heartbeat that is `sent` now. Returns when to choose again.
+    pub fn choose_confirmers(
+        &mut self,
+        cx: &Cx<'_>,
+        ticket: Ticket,
+        sent: Instant,
+        mut ask: impl FnMut(NodeId),
+    ) -> Instant {
+        let first_asked = self.peers.iter().map(|it| it.asked).filter(|&it| it >= ticket.0).min();
+        let hedge_at = first_asked.unwrap_or(sent) + HEDGE;
+        let rank = |this: &Self, at: usize| {
+            let peer = &this.peers[at];
+            let link =
+                cx.links.get(&peer.node).filter(|it| it.may_confirm && peer.asked < ticket.0)?;
+            (!this.is_learner(peer.node) && this.renews_with(cx, peer.node))
+                .then_some((link.confirmed_first, at))
+        };
+        // While the voters are changing, one answer may not be enough.
+        let asks_all = self.peers.len() > 2 || cx.now >= hedge_at;
+        let count = if asks_all { self.peers.len() } else { first_asked.is_none().into() };
+        for _ in 0..count {
+            let Some((_, at)) = (0..self.peers.len()).filter_map(|at| rank(self, at)).max() else {
+                break;
+            };
+            self.peers[at].asked = sent;
+            ask(self.peers[at].node);
+        }
+        if asks_all { Instant::NEVER } else { hedge_at }
+    }
+
     /// Whether every set of voters has renewed the lease since the ticket was taken.
     pub fn is_confirmed(&self, ticket: Ticket) -> bool {
         self.promised() >= ticket.0 + less_drift(LEASE_TERM)

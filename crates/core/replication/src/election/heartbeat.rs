@@ -47,6 +47,8 @@ pub(crate) struct Link {
     pub is_urgent: bool,
     /// Whether the peer has answered a heartbeat since it was last sent one for a confirmation.
     pub may_confirm: bool,
+    /// When its answer last came while a ticket was still waiting for one.
+    pub confirmed_first: Instant,
     /// Whether the peer leaves a probe unanswered, and acknowledges nothing in any other volume.
     pub drops_records: bool,
     /// Whether this incarnation of the peer has said that it is about to end.

@@ -77,6 +77,7 @@ impl<J: Journal> Replicator<J> {
                 Some(copy) => copy.is_bare = is_bare,
                 None => _ = self.bare.insert(volume, is_bare),
             },
+            StoreEvent::TakesPacks(known) => cx.known_packs = known,
             StoreEvent::FetchedCold(..) => {}
             StoreEvent::Fetched(..) | StoreEvent::Deferred(_) => {
                 cx.disk.handle_read(cx.now, cx.fetches.silence(cx.now));

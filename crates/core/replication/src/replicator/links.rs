@@ -128,7 +128,10 @@ impl<J: Journal> Replicator<J> {
         for (volume, epoch) in promises.given {
             let Some(copy) = self.copies.all.get_mut(&volume) else { continue };
             copy.handle_promise(from, epoch, promises.asked);
-            if self.confirmations.wanted.contains_key(&volume) {
+            if let Some(ticket) = self.confirmations.wanted.get(&volume) {
+                if promises.asked >= ticket.0 {
+                    self.cx.links.entry(from).or_default().confirmed_first = self.cx.now;
+                }
                 self.cx.notify(Notice::Confirmed { volume });
             }
             if matches!(copy.term.role(), Role::Leading(leading) if leading.has_unadmitted_replicas())
@@ -190,8 +193,8 @@ impl<J: Journal> Replicator<J> {
         }
     }
 
-    /// Sends an extra heartbeat to each replica that has yet to be asked about some ticket.
-    pub(super) fn ask_for_confirmations(&mut self) {
+    /// Sends an extra heartbeat to each replica that is due to be asked about some ticket. Returns when the next is.
+    pub(super) fn ask_for_confirmations(&mut self) -> Instant {
         let may_follow_records = self.cx.version >= Version::V3
             && self.confirmations.wanted.keys().all(|&it| self.uncommitted(it) <= QUEUE_MAX);
         let Self { copies, confirmations, cx, .. } = self;
@@ -207,25 +210,16 @@ impl<J: Journal> Replicator<J> {
             !is_confirmed
         });
         if confirmations.wanted.is_empty() || cx.is_stalled() {
-            return;
+            return Instant::NEVER;
         }
-        let sent = confirmations.stamp(cx.now);
+        let (sent, mut hedge_at) = (confirmations.stamp(cx.now), Instant::NEVER);
         let mut due = BTreeMap::<NodeId, Vec<_>>::new();
         for (&volume, ticket) in &confirmations.wanted {
             let copy = copies.all.get_mut(&volume).expect("it is served");
             let epoch = copy.term.epoch();
             let Some(leading) = copy.term.leading_mut() else { continue };
-            for at in 0..leading.peers.len() {
-                let node = leading.peers[at].node;
-                if leading.peers[at].asked < ticket.0
-                    && cx.links.get(&node).is_some_and(|link| link.may_confirm)
-                    && !leading.is_learner(node)
-                    && leading.renews_with(cx, node)
-                {
-                    leading.peers[at].asked = sent;
-                    due.entry(node).or_default().push((volume, epoch));
-                }
-            }
+            let ask = |node| due.entry(node).or_default().push((volume, epoch));
+            hedge_at = hedge_at.min(leading.choose_confirmers(cx, *ticket, sent, ask));
         }
         for (node, leads) in due {
             // A replica promises only for a new echo, which shows that the primary can receive (R7).
@@ -236,6 +230,7 @@ impl<J: Journal> Replicator<J> {
             let body = if may_follow_records { Body::Confirm } else { Body::Heartbeat };
             cx.send_body(node, body(Heartbeat { sent, echo, leads, health }));
         }
+        hedge_at
     }
 
     /// Begins to confirm that this node is still the volume's primary, whatever its clock has done.

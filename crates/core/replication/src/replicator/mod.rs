@@ -134,8 +134,8 @@ impl<J: Journal> Replicator<J> {
         }
         self.bound_history();
         self.send_heartbeats();
-        self.ask_for_confirmations();
-        self.deadline.min(self.heartbeat_at).min(checkpoint(&mut self.cx))
+        let hedge_at = self.ask_for_confirmations();
+        self.deadline.min(self.heartbeat_at).min(hedge_at).min(checkpoint(&mut self.cx))
     }
 
     /// Has every copy advanced in the next turn.

@@ -73,7 +73,13 @@ fn rounds_of(term: &mut Term, importer: NodeId) -> Option<&mut Rounds> {
 }
 
 impl VolumeCopy {
-    pub fn handle_fetch(&mut self, cx: &mut Cx<'_>, from: NodeId, fetch: &Fetch) {
+    pub fn handle_fetch(
+        &mut self,
+        cx: &mut Cx<'_>,
+        from: NodeId,
+        fetch: &Fetch,
+        known_packs: Option<Vec<u64>>,
+    ) {
         let transfer = fetch.transfer;
         // A new primary may have forgotten that it once digested this far, and be unable to commit
         // until the importer has its snapshot. The request proves that the stream is committed that
@@ -121,16 +127,25 @@ impl VolumeCopy {
             _ if self.area.offered < fetch.at_least => {
                 cx.send(from, self.volume, Topic::NoExport(transfer));
             }
-            _ => self.begin_export(cx, from, fetch),
+            _ => self.begin_export(cx, from, fetch, known_packs),
         }
     }
 
-    fn begin_export(&mut self, cx: &mut Cx<'_>, importer: NodeId, fetch: &Fetch) {
+    fn begin_export(
+        &mut self,
+        cx: &mut Cx<'_>,
+        importer: NodeId,
+        fetch: &Fetch,
+        known_packs: Option<Vec<u64>>,
+    ) {
         self.exports.forget(cx, importer);
         let id = ExportId::new(ShardId::of(self.volume), cx.serial());
         cx.exports.insert(id, self.volume);
         let wanted = Wanted { takes_names: cx.version >= Version::V3, ..fetch.wanted };
         cx.store(StoreJob::BeginExport(id, self.volume, wanted));
+        if let Some(known) = known_packs {
+            cx.store(StoreJob::SeedExport(id, known));
+        }
         if let Some(rounds) = rounds_of(&mut self.term, importer) {
             let snapshot = self.area.offered;
             rounds.handle_export(wanted.since, snapshot, self.log.total(snapshot));

@@ -322,7 +322,7 @@ impl FakeStore {
                     self.bare.remove(&volume).map(|_| StoreEvent::Bare(volume, false));
                 has_no_packs.into_iter().chain([erased]).collect()
             }
-            StoreJob::Fetch(_) | StoreJob::Warm(..) => Vec::new(),
+            StoreJob::Fetch(_) | StoreJob::Warm(..) | StoreJob::SeedExport(..) => Vec::new(),
         }
     }
 

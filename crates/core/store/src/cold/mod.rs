@@ -21,6 +21,7 @@ mod read_ahead;
 mod refill;
 mod repack;
 mod row;
+mod seed;
 mod seeks;
 mod shelf;
 mod tiered;
@@ -34,6 +35,8 @@ pub use refill::Refills;
 pub use repack::{Repack, RepackError};
 pub(crate) use row::recount;
 pub use row::{Pack, PackHash};
+pub use seed::Seedbed;
+pub(crate) use seed::{Seeded, Sower};
 pub(crate) use seeks::Seeks;
 pub use shelf::{
     PackId, PackName, PackWriter, Priority, Shelf, ShelfError, ShelfId, ShelfSpace, TRANSFER_MAX,

@@ -103,6 +103,11 @@ impl Packs {
         self.table().entries.values().map(|entry| entry.pack).collect()
     }
 
+    /// Some of them. A server has too many to copy them all every second.
+    pub(super) fn matching(&self, is_wanted: impl Fn(&Pack) -> bool) -> Vec<Pack> {
+        self.table().entries.values().map(|entry| entry.pack).filter(is_wanted).collect()
+    }
+
     /// One of them.
     pub fn get(&self, id: PackId) -> Option<Pack> {
         self.table().entries.get(&id).map(|entry| entry.pack)

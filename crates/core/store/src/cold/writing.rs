@@ -18,13 +18,19 @@ pub struct Switch {
 
 impl<M: Medium> Writer<Tiered<M>> {
     /// Records a pack that comes whole from another node, and keeps it until [`Self::release`]. Returns
-    /// false, and does nothing, if the index has a pack with that id which is not held on that disk.
+    /// false, and does nothing, if a pack with that id is in use, or has been released.
     ///
     /// Call it without a hash, and make that durable, before the file is created. Call it again with the
     /// hash once the file is durable and verified. Only then does [`Batch::refer`] accept the pack.
     pub fn hold(&mut self, pack: Pack) -> Result<bool, Fault> {
         let known = self.medium().packs().get(pack.name.id);
-        if known.is_some_and(|it| !it.is_held || (it.name, it.shelf) != (pack.name, pack.shelf)) {
+        let is_allowed = match pack.hash {
+            None => known.is_none_or(|it| it.is_held && it.live == 0),
+            Some(_) => {
+                known.is_some_and(|it| it.is_held && (it.name, it.shelf) == (pack.name, pack.shelf))
+            }
+        };
+        if !is_allowed {
             return Ok(false);
         }
         let live = known.map_or(0, |known| known.live);

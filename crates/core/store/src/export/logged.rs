@@ -44,7 +44,7 @@ impl<S: View> Export<S> {
     ) -> Result<(Vec<Item<Run>>, Found), Damage> {
         if let Found::Pending(search) = found {
             let known = |inode| self.known_before(inode, u64::MAX);
-            let bytes = budget.0.saturating_mul(LOG_BYTES_PER_BYTE);
+            let bytes = budget.left.saturating_mul(LOG_BYTES_PER_BYTE);
             found = search.step(&self.snapshot, bytes, window_keys, known)?;
         }
         match found {

@@ -19,11 +19,12 @@ use emberfs_types::{
 use crate::changed::Found;
 use crate::changes::{self, Writes};
 use crate::chunk::{Body, Item, Page, Progress, Run, Unread};
-use crate::cold::Seeks;
+use crate::cold::{Seeded, Seeks, Sower};
 use crate::extent::Extent;
 use crate::key::{self, Key, Table, Versioned};
 use crate::lost::{CopyRow, LostRanges};
 use crate::ranges::KeyRanges;
+use crate::stage::Stored;
 use crate::{Rows, View};
 
 /// The size limit of a chunk. Each byte counts as one, and each row as [`ROW_COST`].
@@ -84,8 +85,16 @@ impl<S: View> Exports<S> {
             previous: None,
             lost: None,
             writes: None,
+            sower: None,
         };
         self.open.insert(id, export);
+    }
+
+    /// Has an export that has just begun send whole packs, to an importer with this list of its own.
+    pub fn seed(&mut self, id: ExportId, known: &[u64]) {
+        if let Some(export) = self.open.get_mut(&id) {
+            export.sower = Sower::new(&export.snapshot, export.volume, known).ok();
+        }
     }
 
     /// Produces an export's next chunk, of at most about `bytes`. The export fails if the copy is
@@ -93,8 +102,10 @@ impl<S: View> Exports<S> {
     pub fn next(&mut self, id: ExportId, bytes: usize) -> Vec<StoreEvent> {
         let window_keys = self.window_keys / self.open.len().max(1);
         let next = |export: &mut Export<S>| {
-            let chunk =
-                export.next(Budget(bytes.clamp(1, self.budget), Seeks::default()), window_keys)?;
+            let chunk = export.next(
+                Budget { left: bytes.clamp(1, self.budget), ..Budget::default() },
+                window_keys,
+            )?;
             let is_last = chunk.as_ref().is_some_and(|chunk| chunk.last);
             self.logged += u64::from(is_last && matches!(export.found, Some(Found::Window(_))));
             Ok(chunk)
@@ -136,6 +147,7 @@ struct Export<S> {
     /// What the change log says, once it has been needed.
     lost: Option<LostRanges>,
     writes: Option<Writes>,
+    sower: Option<Sower>,
 }
 
 /// An export's cursor. Everything before it has been sent.
@@ -149,15 +161,21 @@ struct Cursor {
     meta: Option<MetaKey>,
 }
 
-struct Budget(usize, Seeks);
+/// The room that is left in a chunk, and what it has gathered besides its items.
+#[derive(Default)]
+struct Budget {
+    left: usize,
+    seeks: Seeks,
+    seeded: Seeded,
+}
 
 impl Budget {
     fn spend_on_row(&mut self, bytes: usize) {
-        self.0 = self.0.saturating_sub(ROW_COST + bytes);
+        self.left = self.left.saturating_sub(ROW_COST + bytes);
     }
 
     fn is_spent(&self) -> bool {
-        self.0 == 0 || self.1.fill_a_message()
+        self.left == 0 || self.seeks.fill_a_message()
     }
 }
 
@@ -181,7 +199,12 @@ impl<S: View> Export<S> {
 
         let mut place = std::mem::take(&mut self.place);
         let found = self.found.take().unwrap_or_else(|| self.search(copy.digested.index, &lost));
-        let (items, found) = self.items(found, &mut place, &mut budget, window_keys)?;
+        let (items, found) = if let Some(sower) = self.sower.as_mut().filter(|it| !it.has_ended()) {
+            budget.seeded.piece = sower.next(&self.snapshot, budget.left)?;
+            (Vec::new(), found)
+        } else {
+            self.items(found, &mut place, &mut budget, window_keys)?
+        };
         self.found = Some(found);
         let mut metadata = None;
         if place.inode == END && !self.removals_only {
@@ -211,6 +234,7 @@ impl<S: View> Export<S> {
             }),
             items,
             metadata,
+            seeded: budget.seeded,
         };
         self.lost = Some(lost);
         let (chunk, checksum) = body.seal(epoch_ends);
@@ -340,9 +364,13 @@ impl<S: View> Export<S> {
                 holes.push(place.offset..span.start);
             }
             place.offset = span.end;
-            if extent.stamp > self.known_before(id, span.end) {
+            let is_news = extent.stamp > self.known_before(id, span.end);
+            if is_news && self.sower.as_ref().is_some_and(|it| it.has_delivered(&extent)) {
+                budget.spend_on_row(value.len());
+                budget.seeded.rows.push((id, Stored { span, row: Bytes::copy_from_slice(value) }));
+            } else if is_news {
                 budget.spend_on_row(extent.len() as usize);
-                extent.cold_read().inspect(|&read| budget.1.note(read));
+                extent.cold_read().inspect(|&read| budget.seeks.note(read));
                 let runs = extent.runs(&self.snapshot, span.start);
                 extents.extend(runs.ok_or(Damage::Unavailable(self.volume))?);
             } else {

@@ -4,6 +4,7 @@ mod faults;
 mod lap;
 mod node;
 mod random;
+mod seeds;
 mod seeks;
 #[path = "../support/mod.rs"]
 mod support;

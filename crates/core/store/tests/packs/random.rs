@@ -165,7 +165,12 @@ fn packs_outlive_any_gap_in_the_index() {
             if rng.random() { rng.random_range(0..3) } else { rng.random_range(0..keys.len() - 1) };
         let before = rng.random_range(after + 1..keys.len());
         let gap = Gap { after: Some(keys[after].clone()), before: Some(keys[before].clone()) };
-        node.hot.lose_rows(&gap).unwrap();
+        // A gap that touches both could hide another copy, so such a store is set aside.
+        let is_ruinous = (after, before) == (0, keys.len() - 1);
+        assert_eq!(node.hot.lose_rows(&gap).is_err(), is_ruinous);
+        if is_ruinous {
+            continue;
+        }
 
         node = node.after_power_loss(true);
         let lost = node.packs().iter().filter(|pack| pack.shelf == ShelfId::UNKNOWN).count();

@@ -8,6 +8,8 @@ use std::time::Duration;
 
 use emberfs_admin::activity::Histogram;
 use emberfs_admin::certificate::seconds_until;
+use emberfs_admin::disks::DiskOrder;
+use emberfs_admin::health::Health;
 use emberfs_admin::{FAULTS_FILE, Fault, Outcome, PeerStatus, Protocol, Request, Response, Status};
 use emberfs_net::Tls;
 use emberfs_rocks::ScrubRequest;
@@ -110,6 +112,13 @@ impl Coordinator {
                 self.send(to, Control::Backup(message));
                 Ok(Response::Done)
             }
+            Request::Usage(to, _) if to != self.about.config.node && version < Version::V3 => {
+                Err(NOT_FINALIZED.into())
+            }
+            Request::Usage(to, query) => {
+                self.send(to, Control::WantsUsage(query));
+                Ok(self.usage_scans.take_reply(query.id).map_or(Response::Done, Response::Usage))
+            }
             Request::BackupReport(id) => {
                 Ok(Response::BackupReport(self.backups.report(id).map(Box::new)))
             }
@@ -130,10 +139,23 @@ impl Coordinator {
                     Response::Done
                 })
             }
+            Request::Disk(order) => self.order_disks(order).map(|()| Response::Done),
             Request::ReloadKeys => self.reload_keys().map(|()| Response::Done),
             Request::Start | Request::Audit => Ok(Response::Done),
         };
         _ = reply.send(outcome);
+    }
+
+    fn order_disks(&mut self, order: DiskOrder) -> Result<(), String> {
+        match order {
+            DiskOrder::Age if self.common.version.get() < Version::V3 => Err(NOT_FINALIZED.into()),
+            // Until then the packs may be all that is left of something, under an index that is set aside.
+            DiskOrder::Clean(_) if self.status().health() != Health::Healthy => {
+                Err("unknown packs are kept until this node is healthy: see `emberfs status`"
+                    .into())
+            }
+            _ => self.slow_disks.obey(order, &self.about.file),
+        }
     }
 
     /// Injects the faults that are to outlast a restart. The shards have not run yet, so the faults
@@ -174,12 +196,14 @@ impl Coordinator {
                 .is_ok_and(|it| !it),
             absence: self.common.absence.as_ref().map(|it| it.reason.clone()),
             http_error: self.about.http.error(),
+            unapplied: crate::settings::unapplied(),
             shared_racks: self.members.shared_racks(self.about.config.node, &placements),
             protections: Some(self.about.config.protections()),
             certificate_seconds_left: tls.map(|tls| seconds_until(tls.expiry())),
             keys: tls.map(Tls::status),
             eio: crate::eio_log::counts(),
             space: self.common.store.space(),
+            slow_disks: self.slow_disks.status(),
             store: self.common.store.counters(),
             backup: self.backups.status(engine.replication.volumes.iter().map(|it| it.volume)),
             journal_fill,

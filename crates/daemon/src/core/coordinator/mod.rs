@@ -36,6 +36,8 @@ use crate::backup::Backups;
 use crate::daemon::{self, MAP_CACHE_VARIABLE};
 use crate::moves::MoveFeed;
 use crate::process::StopSignals;
+use crate::slow_disks::SlowDisks;
+use crate::usage::UsageScans;
 use admin::Lookups;
 use fleet::Members;
 use helpers::{Resolver, Responder};
@@ -100,6 +102,8 @@ pub struct Coordinator {
     scrubs: Scrubs,
     volumes: Volumes,
     backups: Backups,
+    slow_disks: SlowDisks,
+    usage_scans: UsageScans,
     stop_order: Option<StopOrder>,
     stopping: Option<Stopping>,
 }
@@ -109,8 +113,8 @@ impl Coordinator {
         about: About,
         common: &Arc<Common>,
         inbox: Inbox<Notice>,
-        map: emberfs_map::Service,
-        move_feed: MoveFeed,
+        (map, move_feed): (emberfs_map::Service, MoveFeed),
+        slow_disks: SlowDisks,
         signals: StopSignals,
         tls: Option<Tls>,
     ) -> Result<Self, Error> {
@@ -136,7 +140,9 @@ impl Coordinator {
             map_checks: MapChecks::default(),
             scrubs: Scrubs::default(),
             volumes: Volumes::default(),
+            usage_scans: UsageScans::new(common.store.snapshots(), about.config.runtime_dir()),
             backups: Backups::start(&about.config, common.store.snapshots())?,
+            slow_disks,
             stop_order: None,
             stopping: None,
             about,
@@ -147,6 +153,7 @@ impl Coordinator {
 
     /// Serves until the node has finished stopping, and then tells the engine threads to end.
     pub(super) fn run(mut self) {
+        let mut processors = emberfs_host::IdleProcessors::default();
         let mut tick_at = now();
         loop {
             self.wait(if self.stopping.is_some() {
@@ -181,10 +188,12 @@ impl Coordinator {
             } else if now >= tick_at {
                 tick_at = now + TICK;
                 self.common.record_wait(None);
+                self.common.library.set_spare_processors(processors.were_spare());
                 self.continue_probes(now);
                 self.ask_for_version();
                 self.ask_for_map_checks();
                 self.announce_revocations(now);
+                self.slow_disks.update();
                 self.plan(now);
                 self.finish_junctions(now);
             }
@@ -274,6 +283,11 @@ impl Coordinator {
             Control::TakeScrub(order, asker) => self.scrubs.note_taken(order.id, asker),
             Control::Backup(message) => self.backups.receive(*message),
             Control::Found(id, finding) => self.scrubs.note_finding(id, from, finding),
+            Control::WantsUsage(query) => {
+                let progress = self.usage_scans.handle_query(query);
+                self.send(from, Control::Usage(query.id, progress));
+            }
+            Control::Usage(id, progress) => self.usage_scans.handle_reply(id, progress),
             Control::Finalized => {}
             Control::CheckMap => self.answer_map_check(from),
             Control::CheckedMap => self.settle_map_check(from),

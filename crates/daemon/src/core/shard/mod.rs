@@ -264,9 +264,6 @@ impl Shard {
             self.engine.set_version(self.common.version.get());
             self.activity.set_time(self.now);
             self.is_polling = poller.is_polling();
-            (self.admission.share, self.admission.flight, self.admission.slower) = if emberfs_spin::trial::on('a') { (64 << 10, 32 << 10, 16) } else if emberfs_spin::trial::on('A') { (24 << 10, 20 << 10, 32) } else { (64 << 10, 128 << 10, 1) };
-            let long = self.engine.journal_mut().is_volatile() || emberfs_spin::trial::on('c');
-            self.library.allow_busy_polling(polling::busy_poll_limit(long) + std::time::Duration::from_nanos(['s', 'k', 'K'].iter().enumerate().map(|(at, it)| u64::from(emberfs_spin::trial::on(*it)) << at).sum()));
             self.hand_in(poller)?;
             self.carry_out(poller)?;
         } else if self.is_untidy {

@@ -170,7 +170,9 @@ impl Watches {
         loop {
             let began = now();
             let names = fs::read_dir("/proc").into_iter().flatten().flatten();
-            for pid in names.filter_map(|it| it.file_name().to_str()?.parse().ok()) {
+            let pids = names.filter_map(|it| it.file_name().to_str()?.parse().ok());
+            // This process has thousands of descriptors, whose entries in `/proc` would slow its exit.
+            for pid in pids.filter(|&it| it != std::process::id()) {
                 watched_by(pid, device).for_each(|file| self.add(file, WatchStart::Resumed(last)));
             }
             // One sweep can miss a descriptor that is passing from process to process.

@@ -159,10 +159,7 @@ impl InvalidatorLink {
                 _ => {}
             }
         }
-        let mut connection = Connection::new(stream, pid)?;
-        connection.send(Command::UseGate);
-        connection.send(Command::UseLookupDirectory);
-        Ok(Self { connection, inherited, programs })
+        Ok(Self { connection: Connection::new(stream, pid)?, inherited, programs })
     }
 }
 

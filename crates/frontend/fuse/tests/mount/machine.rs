@@ -43,7 +43,7 @@ impl StallView for &Shared {
 
 /// Nobody keeps this gate, which lets every call pass once it has been dropped.
 pub fn options() -> Options {
-    Options { source: "test".into(), gate: Gate::new().unwrap(), mappings: true }
+    Options { source: "test".into(), gate: Gate::new().unwrap(), mappings: true, id_maps: false }
 }
 
 pub struct Machine {

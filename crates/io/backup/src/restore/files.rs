@@ -2,7 +2,6 @@
 
 use std::collections::HashMap;
 use std::mem;
-use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Mutex, MutexGuard};
@@ -19,6 +18,8 @@ const DOWNLOAD_BYTES: u64 = 4 << 20;
 /// Files are shared out in about so many portions, unless those would be too large.
 const PORTIONS: usize = 32;
 const PORTION_MAX: usize = 512;
+/// A process log has so many slots. Further calls would go through the mount.
+const CALLS_MAX: usize = 8;
 
 /// A file, and one of its names below the target.
 pub type Link = (InodeId, PathBuf);
@@ -41,7 +42,8 @@ impl<'a> Files<'a> {
         // All the names of a file go to one thread, which links them once the file exists.
         let files: Vec<_> = links.chunk_by(|a, b| a.0 == b.0).collect();
         let portions = files.chunks((files.len() / PORTIONS).clamp(1, PORTION_MAX));
-        parallel::map(portions, |portion| {
+        let threads = if self.target.is_emberfs() { CALLS_MAX } else { parallel::THREADS };
+        parallel::map_on(threads, portions, |portion| {
             let mut writer = Writer { files: self, steps: Vec::new(), bytes: 0, open: None };
             portion.iter().try_for_each(|names| writer.add(names))?;
             writer.flush()
@@ -97,6 +99,10 @@ impl<'a> Writer<'a> {
                 target.make_special(path, &attributes, &xattrs, &download_all(index, rows)?)?;
                 return files.link(names, &attributes);
             }
+            if target.has_complete(path, &attributes) {
+                progress.bytes.fetch_add(attributes.size, Relaxed);
+                return files.link(names, &attributes);
+            }
             self.steps.push((names, Step::Create));
             while let Some((offset, extent)) = next_extent(&mut rows)? {
                 self.steps.push((names, Step::Write(offset, extent)));
@@ -142,7 +148,7 @@ impl<'a> Writer<'a> {
             (Step::Write(offset, extent), Some((new, end))) => {
                 let alone = || download(index, &[extent]).map(|mut it| it.remove(0));
                 let bytes = bytes.map_or_else(alone, Ok)?;
-                new.file.write_all_at(&bytes, offset).map_err(target.error(path))?;
+                new.write_all_at(&bytes, offset).map_err(target.error(path))?;
                 *end = offset + bytes.len() as u64;
             }
             (Step::Close(attributes), Some((new, end))) => {
@@ -150,7 +156,9 @@ impl<'a> Writer<'a> {
                     new.file.set_len(attributes.size).map_err(target.error(path))?;
                 }
                 let xattrs = download_xattrs(index, *inode, &attributes)?;
-                target.finish_file(&new.file, &attributes, &xattrs).map_err(target.error(path))?;
+                target
+                    .finish_new_file(&new.file, &attributes, &xattrs)
+                    .map_err(target.error(path))?;
                 target.publish(new)?;
                 self.open = None;
                 self.files.link(names, &attributes)?;

@@ -84,7 +84,8 @@ impl Lanes {
         let mut state = lock(&shared.cold.lanes.0);
         if !state.is_watched && !state.is_closed {
             let watch = Watch::new(shared);
-            state.threads.push(shared.spawn("cold-watch", 0, move |it| watch.run(it))?);
+            let run = move |it: &Shared| it.cold.seeds.run_during(it, || watch.run(it));
+            state.threads.push(shared.spawn("cold-watch", 0, run)?);
             state.is_watched = true;
         }
         Ok(())

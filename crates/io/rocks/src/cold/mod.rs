@@ -7,6 +7,7 @@ mod homes;
 mod imports;
 mod lanes;
 mod repacker;
+mod seeds;
 mod watch;
 
 use std::io;
@@ -124,6 +125,7 @@ pub struct ShelfReport {
 /// What the service's threads share about slow disks.
 pub struct ColdState {
     pub lanes: Lanes,
+    pub seeds: seeds::Seeds,
     homes: Mutex<Homes>,
     may_pack: AtomicBool,
     /// The ageings that are queued or under way.
@@ -134,8 +136,16 @@ pub struct ColdState {
 
 impl ColdState {
     pub fn new(config: &Config) -> Self {
-        let (lanes, homes, may_pack, ageings) = Default::default();
-        Self { lanes, homes, may_pack, ageings, hot_bytes: config.hot_bytes, lap: config.lap }
+        let (lanes, seeds, homes, may_pack, ageings) = Default::default();
+        Self {
+            lanes,
+            seeds,
+            homes,
+            may_pack,
+            ageings,
+            hot_bytes: config.hot_bytes,
+            lap: config.lap,
+        }
     }
 
     /// The segments before this one are being emptied. Cleaning one would only copy its contents to a new

@@ -63,6 +63,7 @@ impl Watch {
             if tick == 0 {
                 shared.medium.packs().forget_idle_reads();
                 forget_dead_packs(shared, &[lost, vec![ShelfId::UNKNOWN]].concat());
+                shared.cold.seeds.tick(shared);
             }
         }
     }

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use emberfs_shm::{Outcome, PathCall, Start};
 use rustix::mount::{MountFlags, MountPropagationFlags, mount_change, mount_remount};
+use rustix::thread::{CapabilitySet, CapabilitySets, set_capabilities};
 
 use super::{Liar, Scene, on_path};
 use crate::privileges::become_nobody;
@@ -68,6 +69,27 @@ fn a_raw_drop_of_a_group_binds_a_forged_request_after_10_ms() {
         set_groups(&[]);
         outwait_the_reading();
         assert!(!liar.finds("vault/secret"));
+    });
+}
+
+#[test]
+fn a_raw_drop_of_capabilities_or_a_raw_chroot_binds_a_forged_request_after_10_ms() {
+    check(|scene| {
+        let none = CapabilitySet::empty();
+        let sets = CapabilitySets { effective: none, permitted: none, inheritable: none };
+        let chroot = || rustix::process::chroot(scene.socket.parent().unwrap());
+        let drops: [&dyn Fn() -> _; 2] = [&|| set_capabilities(None, sets), &chroot];
+        for drop in drops {
+            in_child(|| {
+                let liar = Liar::connect(scene);
+                let request = on_path(Start::Mount, PathCall::Stat { follow: true }, 0);
+                let finds = || matches!(liar.ask(request, b"vault/secret"), Outcome::Found(..));
+                assert!(finds());
+                drop().unwrap();
+                outwait_the_reading();
+                assert!(!finds());
+            });
+        }
     });
 }
 
@@ -143,5 +165,28 @@ fn processes_that_share_a_mount_table_all_see_one_remount() {
         outwait_the_reading();
         order.write_all(&[0; 3]).unwrap();
         children.into_iter().for_each(Child::wait);
+    });
+}
+
+#[test]
+fn two_shards_both_see_one_remount() {
+    check(|scene| {
+        assert_eq!(unsafe { libc::unshare(libc::CLONE_NEWNS) }, 0);
+        mount_change("/", MountPropagationFlags::REC | MountPropagationFlags::PRIVATE).unwrap();
+        let second = Scene {
+            socket: scene.socket.with_extension("sock.1"),
+            mount: scene.mount.clone(),
+            ..*scene
+        };
+        let liars = [scene, &second].map(Liar::connect);
+        let request = on_path(Start::Mount, PathCall::Stat { follow: true }, 0);
+        let are_served = || {
+            let outcomes = liars.each_ref().map(|it| it.ask(request, b"notice"));
+            outcomes.map(|it| matches!(it, Outcome::Found(..) | Outcome::Elsewhere(_)))
+        };
+        assert_eq!(are_served(), [true; 2]);
+        mount_remount(&scene.mount, MountFlags::BIND | MountFlags::RDONLY, "").unwrap();
+        outwait_the_reading();
+        assert_eq!(are_served(), [false; 2]);
     });
 }

@@ -34,8 +34,10 @@ const BATCHES_MAX: usize = 4096;
 const CHECK_EVERY: Duration = Duration::from_secs(1);
 /// How long a volume's thread waits for another event. It keeps the mount busy meanwhile.
 const LINGER: Duration = Duration::from_secs(1);
-/// The pause between rescans that are not urgent. Each wakes a watcher, which may start a process.
+/// The mean pause between rescans that are not urgent. Each wakes a watcher, which may start a process.
 const ROUTINE_PAUSE: Duration = Duration::from_millis(5);
+/// Those of each such period are made together, so that the engine threads can sleep in between.
+const ROUTINE_BATCH: Duration = Duration::from_millis(200);
 /// An echo that fails is followed by a rescan after this pause, unless so many have failed in a row.
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
 const FAILURES_MAX: u32 = 20;
@@ -191,7 +193,24 @@ impl Workers {
 
     fn take_turn(&self) -> Instant {
         let mut at = self.routine_at.lock().expect("no thread panics");
-        *at = now().max(*at + ROUTINE_PAUSE);
-        *at
+        next_turn(&mut at, now())
     }
+}
+
+/// Takes the next free turn, and gives the start of its batch.
+fn next_turn(last: &mut Instant, now: Instant) -> Instant {
+    let batch_of = |at: Instant| Instant(at.0 - at.0 % ROUTINE_BATCH.as_nanos() as u64);
+    *last = batch_of(now).max(*last + ROUTINE_PAUSE);
+    batch_of(*last)
+}
+
+#[test]
+fn routine_rescans_come_in_batches_and_keep_their_rate() {
+    let (mut last, mut now, mut batches) = (Instant(0), Instant(0) + LINGER, FxHashMap::default());
+    for _ in 0..200 {
+        let turn = next_turn(&mut last, now);
+        now = now.max(turn) + Duration::from_millis(1);
+        *batches.entry(turn.0).or_insert(0) += 1;
+    }
+    assert_eq!(batches.into_values().collect::<Vec<_>>(), [40; 5]);
 }

@@ -1,0 +1,175 @@
+//! Lets the processes that handle mail go first, on a node that has thousands which only poll.
+//!
+//! A restart of the daemon closes every channel. If a whole crowd then queued on the mount, or asked for
+//! new channels at once, mail would wait behind it for seconds. So the next poll of a process that has
+//! lately done nothing else waits for its *turn*, which the new daemon gives to a few at a time
+//! (`journal/reload-in-a-crowd.md`). No other call waits, and no answer changes.
+
+use std::os::fd::AsFd;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::time::Duration;
+
+use emberfs_shm::{Request, TURNS_SUFFIX, now};
+use emberfs_types::{CALL_DEADLINE, Instant};
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::io::{Errno, retry_on_intr};
+use rustix::net::{AddressFamily, RecvFlags, SocketAddrUnix, SocketFlags, SocketType};
+use rustix::net::{connect, recv, socket_with};
+
+use crate::connection::{ChannelKey, Connection};
+use crate::hidden::TURN;
+use crate::process::Process;
+use crate::sys;
+
+/// Fewer channels than this are no crowd.
+const CROWD_MIN: u32 = 512;
+/// The pause before asking for a turn again, while there is no daemon or its queue is full.
+const RETRY_AFTER: Duration = Duration::from_secs(1);
+/// How long to wait for a daemon that runs. Any user could keep its queue full.
+const QUEUED_MAX: Duration = Duration::from_secs(15);
+/// A process is a poller once its calls have been polls for this long.
+const POLLER_AFTER: Duration = Duration::from_millis(400);
+
+/// It is for all channels, since a process that delivers mail to one shard may only poll another.
+pub static HISTORY: History = History::new();
+
+/// What a process has asked its nodes lately.
+pub struct History {
+    /// The time of its first poll after any other call, or zero.
+    polling_since: AtomicU64,
+    is_poller: AtomicBool,
+}
+
+impl History {
+    const fn new() -> Self {
+        Self { polling_since: AtomicU64::new(0), is_poller: AtomicBool::new(false) }
+    }
+
+    pub fn note(&self, request: &Request, now: Instant) {
+        match self.polling_since.load(Relaxed) {
+            _ if !request.is_poll() => self.forget(),
+            0 => self.polling_since.store(now.0, Relaxed),
+            since => self.is_poller.store(now - Instant(since) >= POLLER_AFTER, Relaxed),
+        }
+    }
+
+    fn is_poller(&self) -> bool {
+        self.is_poller.load(Relaxed)
+    }
+
+    /// Each new channel does this, so a child does not inherit the history, and no call waits twice.
+    pub fn forget(&self) {
+        self.polling_since.store(0, Relaxed);
+        self.is_poller.store(false, Relaxed);
+    }
+}
+
+impl Connection {
+    pub fn polls_in_crowd(&self) -> bool {
+        HISTORY.is_poller() && self.is_in_crowd()
+    }
+
+    fn is_in_crowd(&self) -> bool {
+        self.control.channels() >= CROWD_MIN
+    }
+}
+
+/// The process's place in the queue, and then its turn. Dropping it lets the next process go.
+pub struct Turn(());
+
+impl Drop for Turn {
+    fn drop(&mut self) {
+        TURN.close();
+    }
+}
+
+impl Turn {
+    /// Fails with `EAGAIN` if the queue is full.
+    fn wait(address: &SocketAddrUnix, until: Instant) -> Result<Self, Errno> {
+        let blocked = sys::BlockedSignals::new();
+        let flags = SocketFlags::CLOEXEC | SocketFlags::NONBLOCK;
+        let socket = socket_with(AddressFamily::UNIX, SocketType::STREAM, flags, None)?;
+        let turn = TURN.keep({ socket }.as_fd()).map(Self).ok_or(Errno::MFILE)?;
+        TURN.with(|socket| connect(socket, address)).ok_or(Errno::BADF)??;
+        drop(blocked);
+        let socket = sys::borrow(TURN.number().ok_or(Errno::BADF)?);
+        let left = || Timespec::try_from(until - now()).unwrap_or_default();
+        retry_on_intr(|| poll(&mut [PollFd::new(&socket, PollFlags::IN)], Some(&left())))?;
+        // This fails if the socket was that of a daemon which has ended since.
+        TURN.with(|socket| recv(socket, &mut [0], RecvFlags::DONTWAIT)).ok_or(Errno::BADF)??;
+        Ok(turn)
+    }
+}
+
+impl Process {
+    /// Comes before a poll. If that had to wait for its turn, the turn must last until its answer.
+    pub fn give_way(&self, key: ChannelKey) -> Option<Turn> {
+        let is_restarting = |it: &Connection| {
+            ((it.control.is_stopping() || it.control.is_dead()) && it.is_in_crowd()).then_some(())
+        };
+        HISTORY.is_poller().then(|| self.with_old_connection(key, is_restarting))??;
+        // Only one thread waits, since a process has one place in the queue.
+        HISTORY.is_poller.swap(false, Relaxed).then(|| self.reconnect_in_turn(key))?
+    }
+
+    #[cold]
+    #[inline(never)]
+    fn reconnect_in_turn(&self, key: ChannelKey) -> Option<Turn> {
+        let turn = self.wait_for_turn(key)?;
+        let is_connected = self.with_connection(key, |_| Some(())).is_some();
+        // The turn may have taken a descriptor that the channel needs.
+        self.retry_now(key);
+        is_connected.then_some(turn)
+    }
+
+    fn wait_for_turn(&self, key: ChannelKey) -> Option<Turn> {
+        let (_guard, began) = (sys::NoCancellation::new(), now());
+        let path = self.mounts.socket(key.mount, TURNS_SUFFIX)?;
+        let address = SocketAddrUnix::new(path.as_bytes()).ok()?;
+        loop {
+            let last_daemon = |it: &Connection| {
+                let control = &it.control;
+                (control.is_stopping() || control.is_dead())
+                    .then(|| (control.is_dead(), control.heartbeat()))
+            };
+            let (has_ended, last_ran) = self.with_old_connection(key, last_daemon)?;
+            let until = match has_ended.then(|| Turn::wait(&address, began + QUEUED_MAX)) {
+                Some(Ok(turn)) => return Some(turn),
+                Some(Err(Errno::AGAIN)) => began + QUEUED_MAX,
+                // By then the supervisor fails the calls on the mount, as it must fail this one (R11).
+                None | Some(Err(Errno::CONNREFUSED | Errno::CONNRESET | Errno::NOENT)) => {
+                    began.min(last_ran) + CALL_DEADLINE
+                }
+                Some(Err(_)) => return None,
+            };
+            (now() + RETRY_AFTER <= until).then(|| sys::sleep(RETRY_AFTER))?;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use emberfs_shm::{FileCall, OpenId};
+    use emberfs_types::FileId;
+
+    use super::*;
+
+    /// Whether a process is a poller after these calls, each at its millisecond.
+    fn is_poller(calls: &[(u64, FileCall)]) -> bool {
+        let history = History::new();
+        for &(at, call) in calls {
+            let request = Request::File { file: FileId::ROOT, open: OpenId(1), call };
+            history.note(&request, Instant(1) + Duration::from_millis(at));
+        }
+        history.is_poller()
+    }
+
+    #[test]
+    fn only_a_process_that_has_gone_on_polling_gives_way() {
+        use FileCall::{Stat, Sync};
+        assert!(is_poller(&[(0, Sync), (1, Stat), (1000, Stat)]));
+        assert!(!is_poller(&[(0, Sync), (60_000, Stat), (60_001, Stat)]));
+        assert!(!is_poller(&[(0, Stat), (1000, Stat), (1001, Sync), (1002, Stat)]));
+    }
+}

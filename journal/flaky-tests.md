@@ -1,0 +1,41 @@
+# Tests that failed by chance
+
+## The problem
+
+Four full runs of about 2,370 tests had four failures between them, each in a different test. We wanted their causes, and no retries.
+
+We ran the cluster tests in random order, ten to twenty at a time, on a machine with a load of about 100, and kept each failure's output. In an hour that gave
+about 2,800 runs, or nearly three passes, and 900 runs of the crates' own tests. The audit, pjdfstest, fsx and the other long tests were mostly left out.
+Three passes usually find a test that fails one time in three, and miss most that fail one time in a hundred. So this list is not complete.
+
+## Faults of the product
+
+| test | cause | fix |
+| --- | --- | --- |
+| `revoked_files_open_neither_the_peers_nor_etcd` | A node puts its list of revocations back up to 250 ms after it has seen a forged one. If `keys revoke` had deleted its user by then, the failure ended its watch, and it never learned that it was revoked. The other nodes refused it all the same. | The watch outlasts a failed repair. |
+| `a_message_that_vanishes_fails_the_maildir_mix` | The benchmark forgot a message before it removed the file. A worker that expunged every vanished message passed its final check. | It forgets a message after the removal. |
+| `a_process_on_a_machine_that_was_paused_serves_nothing_stale` | On a new mount, the invalidator's first lookup looked like a call that had waited for the daemon. For 750 ms, each call lost the time of the start from its deadline. After a start of 0.9 s, that left too little for a takeover. | The daemon looks at the queue before it attaches the invalidator. |
+| `a_supervisor_restarts_its_daemon_and_no_call_fails` | A node's own administrative call waited through an election, and went on record for the next daemon. A program's call then had only 250 ms. | Such calls are not recorded. |
+| `a_revocation_succeeds_only_once_every_member_of_etcd_has_it`, with etcd frozen for 1.5 s on purpose | `init`, `enroll` and `keys revoke` took one slow call to etcd for an answer, and the last two gave wrong advice. | They repeat a call while etcd is slow. |
+
+The output of the first was lost, so its cause is inferred. The race needs the forgery and the revocation to be about 250 ms apart, as they are only on an idle machine,
+and the test would then end after about the 10.6 s that it took. A new test forces that order, and fails without the fix.
+
+## Faults of the tests
+
+| test | cause |
+| --- | --- |
+| `a_client_in_idle_hears_of_mail_…`, and the test that runs them again | Dovecot 2.3.19 acts on an inotify event after half a second, and drops it if the session hibernates meanwhile. The tests hibernated after a second. On ext4 without the library, it missed all five deliveries between 0.5 and 1 s, and none of the other eleven. |
+| `processes_that_wreck_their_logs_harm_only_themselves` | It counted on its own intent file, which is removed after ten idle seconds. |
+| `every_eio_is_counted_by_its_cause_…` | If the node rejoined within 300 ms of the timeout, the next `fsync` failed as one of its queue, and not as fenced. |
+| case V7 | The rig's relay stopped accepting for good if one node dialled another before that listened. |
+| `mail_survives_the_faults_of_the_takeover_benchmark_…` | The benchmark slows all three disks. The primary noticed first and handed over, so the benchmark killed a replica. It now moves the volume back. |
+
+Four property tests drew a new seed for each run. They now have a fixed one, and `PROPTEST_RNG_SEED` picks another.
+
+## Wrong guesses
+
+- Load was expected to bring out every race. It hid the first one above, which passed over 130 times. We suspected stalls of etcd, and then the deadline on a new mount.
+  Both were real faults, and neither was this one. A trace of the test's steps on idle cores led to the right code.
+- Reading about a third of the cluster tests for sleeps and missing waits found nothing that a run confirmed.
+- Two of the failures looked like a starved machine. Subtracting the deadline of 4.4 s from the time of the `EIO` gave a time before the call had begun.
