@@ -434,16 +434,19 @@ fn known_bug_a_recent_table_without_its_spare_copy_costs_only_its_own_rows() {
 
 /// Each block of the recent table spans ten of the old one's, whose rows are sound.
 fn with_a_damaged_recent_table(then: impl Fn(&Path)) -> (Mounted, Store, History) {
-    let disk = Mounted::tmpfs(256 * MIB);
+    // With room for fewer than six memtables, a second table starts a compaction that merges the two.
+    let disk = Mounted::tmpfs(600 * MIB);
     let (mut history, boxes) = mailboxes(20_000, 10);
-    let mut store = Store::with_cache(&disk.path(), 256 * MIB).unwrap();
+    let mut store = Store::with_cache(&disk.path(), 128 * MIB).unwrap();
     store.digest(&history);
     store.checkpoint();
     boxes.iter().step_by(10).for_each(|&file| history.append(file, 10));
     store.digest(&history);
     store.checkpoint();
     drop(store);
-    let recent = files(&disk.path(), "index", ".sst").pop().unwrap();
+    let mut tables = files(&disk.path(), "index", ".sst");
+    tables.sort_by_key(|table| fs::metadata(table).unwrap().len());
+    let [recent, _] = tables.try_into().unwrap();
     flip(&recent, fs::metadata(&recent).unwrap().len() / 4);
     then(&disk.path());
     request_rebuild(&disk.path().join("shared")).unwrap();
