@@ -53,7 +53,7 @@ polled without yielding, behind send workers that polled for 500 µs at nice -10
 | **a large message enters a share for each commit** | server, disk, p90 | 916; 1,012; 987; 1,354 | 871; 854; 1,025; 1,168 |
 
 The last two give the p90, because their p99s were noise: in three runs another option had put writeback off until the checkpoint, and two more runs had a busy host. The first three paused 5 ms after each step of writeback.
-The trial of time slices also covered RocksDB's threads, which the code that we kept does not.
+The trial of time slices also covered RocksDB's flushing thread, which the code that we kept does not.
 
 Polling callers cost up to two cores at this load. So they yield only while a quarter of the node's processors' time was idle in the last 200 ms. Otherwise they [never yield](never-yielding.md).
 A large message now takes one commit for each 64 KB, or at worst 31 MB/s. Past 2 MB it is a stream, and enters as before.

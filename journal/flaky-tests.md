@@ -39,3 +39,8 @@ Four property tests drew a new seed for each run. They now have a fixed one, and
   Both were real faults, and neither was this one. A trace of the test's steps on idle cores led to the right code.
 - Reading about a third of the cluster tests for sleeps and missing waits found nothing that a run confirmed.
 - Two of the failures looked like a starved machine. Subtracting the deadline of 4.4 s from the time of the `EIO` gave a time before the call had begun.
+
+## A compaction that raced with the end of a test
+
+`known_bug_a_recent_table_without_its_spare_copy…` passed, and so failed, in 3 of 150 runs on crowded cores. Its disk was so small that a second table started a compaction. If that ended
+before the store stopped, the test damaged a small table, which has a whole spare. Its disk is now larger, and it asserts that there are exactly two tables. It then behaved in 113 runs of 113.
