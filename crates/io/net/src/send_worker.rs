@@ -30,8 +30,9 @@ const CONTINUED_WITHIN: Duration = Duration::from_micros(150);
 const LOAD_MAX: usize = 4 << 20;
 /// How much is encrypted at a time. The caller's thread needs the session too, to read.
 const PIECE: usize = 64 << 10;
-/// How long a send worker polls for another batch before it sleeps.
-const SPIN: Duration = Duration::from_micros(500);
+/// How long a send worker polls for another batch before it sleeps. A process that wakes on its
+/// processor waits meanwhile, so this must not span the gaps between a large message's batches.
+const SPIN: Duration = Duration::from_micros(50);
 /// How many emptied outboxes are kept for use again.
 const SPARES: usize = 4;
 
