@@ -42,8 +42,8 @@ const CHECK_EVERY: Duration = Duration::from_millis(50);
 const CHECK_IN_CROWD_EVERY: Duration = NODE_TIMEOUT.checked_div(5).expect("it is not zero");
 /// How often a wait for a lock looks for signals.
 const SIGNALS_EVERY: Duration = Duration::from_millis(20);
-/// A waiter never yields its core, because it might not get it back for milliseconds, whereas a sleeper
-/// is woken at once. It may always poll for this long, if the node allows polling at all.
+/// On a busy machine a waiter never yields its core, because it might not get it back for milliseconds,
+/// whereas a sleeper is woken at once. It may always poll for this long, if the node allows polling at all.
 const POLL_MIN: Duration = Duration::from_micros(200);
 /// It may poll for longer during `1 / BUSY_POLL_SHARE` of its time, and can save up at most
 /// [`BUSY_POLL_MAX`]. That covers every wait of a process that delivers mail, but few waits of one
@@ -455,6 +455,9 @@ impl Connection {
 
     /// How long to poll, for a process that has saved up `saved`.
     fn poll_limit(&self, saved: Duration) -> Duration {
+        if self.control.yields() {
+            return self.control.spin();
+        }
         self.control.busy_poll().min(saved).max(POLL_MIN).min(self.control.spin())
     }
 
@@ -465,6 +468,8 @@ impl Connection {
         loop {
             let spent = now() - began;
             match waiter.outcome() {
+                // The scheduler queues those who wake behind us, even while other processors are idle.
+                None if spent < limit && self.control.yields() => rustix::thread::sched_yield(),
                 None if spent < limit && self.control.runs_elsewhere() => std::hint::spin_loop(),
                 outcome => {
                     let left = unused.saturating_sub(BUSY_POLL_SHARE * spent);

@@ -3,6 +3,7 @@
 //!
 //! ```text
 //!    0 │ asleep 4 │ spin 4 │ processor 4 │ busy_poll 4 │ device 8 │ channels 4 │ stopping 4 │
+//!   32 │ yields 4 │
 //!   64 │ heartbeat 8 │
 //!  128 │ a robust mutex that the daemon holds for as long as it lives │
 //! 4096 │ 1024 × permit: volume 8, epoch 8, until 8, spare 8
@@ -33,6 +34,7 @@ const BUSY_POLL: usize = 12;
 const DEVICE: usize = 16;
 const CHANNELS: usize = 24;
 const STOPPING: usize = 28;
+const YIELDS: usize = 32;
 const HEARTBEAT: usize = 64;
 const LIVENESS: usize = 128;
 const PERMITS_START: usize = 4096;
@@ -99,6 +101,11 @@ impl ControlPage {
     /// Tells waiters how long one that seldom polls may do so.
     pub fn set_busy_poll(&self, busy_poll: Duration) {
         self.update(BUSY_POLL, busy_poll.as_nanos().try_into().unwrap_or(u32::MAX));
+    }
+
+    /// Tells waiters whether processors are spare, so that they may yield as they poll.
+    pub fn set_yields(&self, yields: bool) {
+        self.update(YIELDS, yields.into());
     }
 
     /// Shows waiters which processor the calling thread is on.
@@ -217,6 +224,11 @@ impl ControlView {
         self.0.u32(STOPPING).load(SeqCst) != 0
     }
 
+    /// Whether a waiter may yield as it polls.
+    pub fn yields(&self) -> bool {
+        self.0.u32(YIELDS).load(Relaxed) != 0
+    }
+
     /// Whether the daemon has died.
     pub fn is_dead(&self) -> bool {
         self.liveness().load(Relaxed) & OWNER_DIED != 0
@@ -250,6 +262,7 @@ fn golden() {
         .text("offsets", &format!("{offsets:?}"))
         .text("device", &DEVICE.to_string())
         .text("crowd", &format!("{:?}", [CHANNELS, STOPPING]))
+        .text("yields", &YIELDS.to_string())
         .check();
 }
 

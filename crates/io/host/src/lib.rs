@@ -6,6 +6,7 @@
 mod clock;
 mod fail_stop;
 mod handles;
+mod idle_processors;
 mod origin;
 mod proc_status;
 mod processes;
@@ -15,6 +16,7 @@ mod sys;
 pub use clock::now;
 pub use fail_stop::FailStop;
 pub use handles::Handles;
+pub use idle_processors::IdleProcessors;
 pub use origin::Origin;
 pub use proc_status::{ProcStatus, ancestors};
 pub use processes::{Processes, is_alive, pid, raise_descriptor_limit};

@@ -153,6 +153,7 @@ impl Coordinator {
 
     /// Serves until the node has finished stopping, and then tells the engine threads to end.
     pub(super) fn run(mut self) {
+        let mut processors = emberfs_host::IdleProcessors::default();
         let mut tick_at = now();
         loop {
             self.wait(if self.stopping.is_some() {
@@ -187,6 +188,7 @@ impl Coordinator {
             } else if now >= tick_at {
                 tick_at = now + TICK;
                 self.common.record_wait(None);
+                self.common.library.set_spare_processors(processors.were_spare());
                 self.continue_probes(now);
                 self.ask_for_version();
                 self.ask_for_map_checks();
