@@ -39,6 +39,12 @@ const SHARES_IN_FLIGHT: usize = 2;
 /// rate, which is 500 MB/s, however slow commits are.
 const ENTRY_PER_BYTE: Duration = Duration::from_nanos(2);
 
+/// A large message is not a stream, and can afford to wait for each share to commit. The journal's
+/// batches then stay small. That holds until heavy writes are [`MESSAGE_SHARES`] ahead of 16 MB/s. Shares
+/// may always enter at twice that rate, so a stream soon gets ahead.
+const MESSAGE_PER_BYTE: Duration = Duration::from_nanos(64);
+const MESSAGE_SHARES: usize = 32;
+
 /// The refill rate of each process's token bucket: 2 MB/s, or ten times what a mailbox process
 /// writes. A process is a *heavy* writer while it is more than half a share ahead of that rate.
 const LIGHT_PER_BYTE: Duration = Duration::from_nanos(500);
@@ -83,6 +89,9 @@ pub struct Admission {
     throttle_ends: Instant,
     /// When the last share stops delaying the next one, even if it has not committed.
     share_ends: Instant,
+    /// When the shares so far would have entered at [`MESSAGE_PER_BYTE`], and whether that was far off.
+    shares_paid: Instant,
+    is_stream: bool,
     /// When the records of the last small write, and of the last share, will have been sent.
     light_sent: Instant,
     share_sent: Instant,
@@ -107,6 +116,8 @@ impl Admission {
             pause_ends,
             throttle_ends,
             share_ends,
+            shares_paid: Instant::default(),
+            is_stream: false,
             light_sent,
             share_sent,
         }
@@ -156,7 +167,8 @@ impl Admission {
     /// Makes the next share due now, if few enough bytes are uncommitted. `uncommitted` is called
     /// only if a write is held.
     pub fn look_ahead(&mut self, uncommitted: impl FnOnce() -> usize) {
-        if !self.held.is_empty() && uncommitted() < SHARES_IN_FLIGHT * self.share {
+        let limit = if self.is_stream { SHARES_IN_FLIGHT * self.share } else { self.share / 2 };
+        if !self.held.is_empty() && uncommitted() < limit {
             self.share_ends = Instant::default();
         }
     }
@@ -191,8 +203,12 @@ impl Admission {
             }
         }
         (self.pause_ends, self.share_sent) = (None, now + SENT_WITHIN);
+        let message = MESSAGE_PER_BYTE * (MESSAGE_SHARES * self.share) as u32;
+        let owed = self.shares_paid - now + MESSAGE_PER_BYTE * bytes as u32;
+        (self.shares_paid, self.is_stream) = (now + owed.min(2 * message), owed > message);
         if now < self.throttle_ends {
-            self.share_ends = now + ENTRY_PER_BYTE * bytes as u32;
+            let per_byte = if self.is_stream { ENTRY_PER_BYTE } else { MESSAGE_PER_BYTE / 2 };
+            self.share_ends = now + per_byte * bytes as u32;
         }
     }
 
@@ -247,9 +263,29 @@ mod tests {
         std::iter::from_fn(|| admission.pop()).map(pid).collect()
     }
 
+    /// Heavy writes have been entering for a while.
+    fn in_a_stream() -> Admission {
+        let mut admission = Admission::default();
+        for _ in 0..2 * MESSAGE_SHARES {
+            assert_eq!(turn(&mut admission, START, [write(9, SHARE)]), [9]);
+        }
+        admission
+    }
+
+    #[test]
+    fn beside_mail_each_share_of_a_large_message_waits_for_the_last_to_commit() {
+        let (admission, now) = (&mut in_a_stream(), START + Duration::from_secs(1));
+        assert_eq!(turn(admission, now, [write(1, 9 * SHARE), write(2, LIGHT)]), [2]);
+        for (uncommitted, enters) in [(0, true), (SHARE, false), (LIGHT, true)] {
+            admission.look_ahead(|| uncommitted);
+            assert_eq!(turn(admission, now + PAUSE, []) == [FRAGMENT], enters);
+        }
+        assert_eq!(turn(admission, now + Duration::from_millis(3), []), [FRAGMENT]);
+    }
+
     #[test]
     fn mail_passes_heavy_writes_which_then_enter_a_share_at_a_time() {
-        let admission = &mut Admission::default();
+        let admission = &mut in_a_stream();
         assert_eq!(
             turn(admission, START, [write(1, SHARE), write(2, SHARE), write(3, LIGHT)]),
             [3]
@@ -264,7 +300,7 @@ mod tests {
 
     #[test]
     fn beside_mail_shares_enter_as_fast_as_they_commit() {
-        let admission = &mut Admission::default();
+        let admission = &mut in_a_stream();
         assert_eq!(turn(admission, START, [write(1, 9 * SHARE), write(2, LIGHT)]), [2]);
         for (uncommitted, enters) in [(0, true), (SHARE, true), (2 * SHARE, false), (SHARE, true)] {
             admission.look_ahead(|| uncommitted);
