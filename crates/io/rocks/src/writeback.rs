@@ -2,13 +2,15 @@
 //!
 //! If a burst's dirty pages were left for an fsync, they would reach the disk all at once, and the
 //! journal's next flush would queue behind them. So they are written back continuously in small
-//! steps, and a flush of the journal waits for at most one step.
+//! steps, and a flush of the journal waits for at most one step. Digests come in clumps, so a
+//! short backlog is also spread out, or one commit would meet several steps.
 
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::io;
 use std::ops::Range;
 use std::sync::{Arc, Condvar, Mutex};
+use std::time::{Duration, Instant};
 
 use crate::{lock, sys};
 
@@ -18,6 +20,10 @@ pub const STEP: u64 = 256 << 10;
 /// A sync of a file also sends what has been written to it meanwhile, and sends that all at once. So
 /// digestion waits for the sync to end once it has written this much.
 const DURING_SYNC_MAX: u64 = 4 * STEP;
+
+/// Steps go at the rate that would send the whole backlog in this time, and at least this often.
+const SPREAD_OVER: Duration = Duration::from_millis(100);
+const INTERVAL_MAX: Duration = Duration::from_millis(10);
 
 /// What has been written to segments and is not yet durable.
 pub struct Writeback {
@@ -37,6 +43,14 @@ struct State {
     stopped: bool,
     /// While a sync is in progress, how much has been written since it began.
     during_sync: Option<u64>,
+}
+
+impl State {
+    /// How long after one step the next begins.
+    fn interval(&self) -> Duration {
+        let steps = self.dirty.values().map(|it| (it.unsent.end - it.unsent.start) / STEP);
+        (SPREAD_OVER / steps.sum::<u64>().max(1) as u32).min(INTERVAL_MAX)
+    }
 }
 
 struct Dirty {
@@ -78,11 +92,13 @@ impl Writeback {
         while !state.stopped {
             let next = |dirty: &mut Dirty| Some((dirty.take_step()?, Arc::clone(&dirty.file)));
             if let Some((step, file)) = state.dirty.values_mut().find_map(next) {
+                let (began, interval) = (Instant::now(), state.interval());
                 drop(state);
                 // A sync in progress has older data, and frees journal space only when it ends. If
                 // this thread took half of a saturated disk, writers would wait twice as long.
                 drop(lock(&self.syncing));
                 or_stop(sys::write_back(&file, &step));
+                std::thread::sleep(interval.saturating_sub(began.elapsed()));
                 state = lock(&self.state);
             } else {
                 state = self.changed.wait(state).expect("a panic has stopped the node");
@@ -152,4 +168,14 @@ fn digestion_adds_little_to_a_segment_while_it_is_being_synced() {
         });
     });
     assert!(during_sync.load(SeqCst) * STEP <= DURING_SYNC_MAX);
+}
+
+#[test]
+fn writeback_speeds_up_with_its_backlog() {
+    let file = Arc::new(tempfile::tempfile().unwrap());
+    let writeback = Writeback::new(file.try_clone().unwrap());
+    writeback.wrote(0, &file, 0..2 * STEP);
+    assert_eq!(lock(&writeback.state).interval(), INTERVAL_MAX);
+    writeback.wrote(1, &file, 0..198 * STEP);
+    assert_eq!(lock(&writeback.state).interval(), Duration::from_micros(500));
 }
