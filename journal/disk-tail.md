@@ -84,3 +84,9 @@ Most of the second row's wait is before the call begins, where the caller's own 
 
 With release builds, two engine threads in place of four took the primary from 4.2 cores to 2.2. The p99 on tmpfs rose from 522, 587, 541 to 857, 567, 684. On disk it was 2,425, 1,600, 1,931 against 1,782, 2,644, 2,238.
 The p99 is the number, so four remain the default.
+
+## Open questions
+
+- Spare processors are judged without regard to a cgroup's quota, or to the caller's own affinity.
+- A yielding caller also polls while a size is being raised, when the invalidator may want its processor.
+- A stream now leaves about 100 ms of its data for the checkpoint to write. A long burst on disk has not been measured since.

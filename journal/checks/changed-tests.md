@@ -1149,3 +1149,12 @@ That tester then changed these, so **they need another's verdict**:
 | --- | --- |
 | `hibernated_clients_hear_of_mail…` hibernates after 5 s, not 1 | A delivery's first step wakes the session. If its last came 0.5 to 1 s later, Dovecot dropped that event. Each delivery still waits until both sessions have hibernated. |
 | The tests of Exim and OpenSMTPD wait for any number of deferrals, not exactly one | A retry adds one. They now also demand that nothing is bounced. |
+
+## Five later changes, judged by reading
+
+| commit | verdict |
+| --- | --- |
+| d9b5cd46, 69b11189 | As strict. |
+| 2d5e287a | Stricter: it demands exactly two tables. |
+| c0a1d703 | Slightly looser: one or more deferrals in place of exactly one. It now forbids bounces, and the inbox stays exact. |
+| 38e662a3 | The same assertions, now only for streams, and a new test for messages. No test shows a throttled writer becoming a stream. |
