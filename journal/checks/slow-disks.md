@@ -37,7 +37,7 @@ These are single runs.
 
 ## Left as it is
 
-- A replica whose primary is bare too says that all mail can be read. Only the primary knows better.
+- A replica whose primary is bare too says that all mail can be read. Only the primary knows better. (That was S12. It now tells its replicas four times a second.)
 - A seed that moves to another disk leaves its unfinished pack behind, for `disk clean`.
 - A node that starts empty took 3 MB less from its seeded packs than they held. We think that its import begins before it knows that it takes packs. Once all had aged, the three copies counted the same live bytes.
 - By reading: a daemon that falls back on its previous settings forgets the disks that were added since the last reload.

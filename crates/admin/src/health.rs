@@ -334,7 +334,7 @@ impl Status {
         }
         if copy.bare {
             risks.push(
-                "This node's copy cannot reach its slow disk, so the other copies serve old mail. See \
+                "This node's copy cannot reach its slow disk, so it cannot serve old mail. See \
                  \"A failed slow disk\" in the runbook."
                     .into(),
             );
@@ -393,7 +393,7 @@ impl Status {
 fn unreadable(copy: &VolumeStatus) -> impl Iterator<Item = String> {
     let is_stuck = copy.bare && copy.role == RoleName::Primary && copy.handing_to.is_none();
     let lost = copy.unrepairable.iter().map(|_| UNREPAIRABLE);
-    lost.chain(is_stuck.then_some(BARE_PRIMARY)).map(String::from)
+    lost.chain((is_stuck || copy.primary_bare).then_some(BARE_PRIMARY)).map(String::from)
 }
 
 fn unfinished(Unfinished { volume, stage, path }: &Unfinished) -> String {

@@ -194,7 +194,7 @@ impl Report {
             Health::Healthy => {
                 "healthy: nothing here needs you. For the other nodes, run `emberfs status --cluster`."
             }
-            Health::Degraded => "DEGRADED: all mail can be read, but see below.",
+            Health::Degraded => "DEGRADED: this node knows of no unreadable mail, but see below.",
             Health::Unavailable => "UNAVAILABLE: some mail cannot be reached from this node now.",
         };
         let mut text = format!("{verdict}\n");

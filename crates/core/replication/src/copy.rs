@@ -13,6 +13,7 @@ use emberfs_types::{
     Placement, Position, StoreJob, StoredCopy, VolumeId,
 };
 
+use crate::bare::BareReports;
 use crate::commit::primary::Leading;
 use crate::context::Cx;
 use crate::digest::Area;
@@ -65,6 +66,7 @@ pub(crate) struct VolumeCopy {
     pub area: Area,
     /// See [`Condition::Bare`].
     pub is_bare: bool,
+    pub bare_reports: BareReports,
     pub takeover: Takeover,
     pub ballot: Ballot,
     pub logged: Logged,
@@ -120,6 +122,7 @@ impl VolumeCopy {
             everywhere: Index(0),
             area: Area::new(stored),
             is_bare: false,
+            bare_reports: BareReports::default(),
             takeover: Takeover::default(),
             ballot: Ballot::default(),
             logged: Logged::default(),
@@ -211,7 +214,7 @@ impl VolumeCopy {
         }
         deadline = deadline.min(self.map.advance(cx, self.volume));
         self.deadline = deadline.min(self.import(cx)).min(self.export(cx)).min(self.digest(cx));
-        self.deadline = self.deadline.min(self.repair(cx));
+        self.deadline = self.deadline.min(self.repair(cx)).min(self.report_if_bare(cx));
         self.serve_repairs(cx);
         self.unstage(cx);
         self.note_caught_up(cx);
@@ -288,6 +291,7 @@ impl VolumeCopy {
                 cx.store(StoreJob::Warm(self.volume, ranges));
             }
             Topic::Warm(_) => {}
+            Topic::BarePrimary(epoch) => self.bare_reports.handle_report(cx.now, epoch),
         }
     }
 

@@ -32,6 +32,7 @@
 
 #![forbid(unsafe_code)]
 
+mod bare;
 mod commit;
 mod context;
 mod copy;

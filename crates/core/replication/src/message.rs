@@ -88,6 +88,8 @@ pub(crate) enum Topic {
     /// The first [`Self::FetchFrom`] of a new copy that takes whole packs, with its list of those that it has.
     /// It came with version 3.
     FetchPacks(Box<Fetch>, ResumePoint, Vec<u64>),
+    /// The sender serves the volume in this epoch, although it is bare. It came with version 3.
+    BarePrimary(Epoch),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -1,8 +1,10 @@
 //! Copies that cannot reach their slow disks.
 
-use emberfs_types::{Epoch, LEASE_TERM, NodeId};
+use emberfs_types::{Epoch, LEASE_TERM, NodeId, Version};
 
-use super::{V, expect_identical_copies, expect_primary, longest_stall, running_with, status};
+use super::{
+    V, expect_identical_copies, expect_primary, longest_stall, running_at, running_with, status,
+};
 use crate::world::{A, B, C, D, Setup, World, ms};
 
 /// A cluster whose first records have left the logs.
@@ -46,6 +48,26 @@ fn three_bare_copies_stay_as_they_are_until_one_disk_returns() {
     assert_eq!(world.map[&V].epoch, Epoch(1));
     world.set_bare(B, V, false);
     expect_primary(&mut world, &[B], ms(500));
+}
+
+#[test]
+fn replicas_know_that_their_primary_is_bare_for_as_long_as_it_is() {
+    let told = |world: &World| [B, C].map(|node| status(world, node).primary_bare);
+    for returning in [A, B] {
+        let mut world = running_at(Version::V3);
+        for node in [C, B, A] {
+            assert_eq!(told(&world), [false; 2]);
+            world.set_bare(node, V, true);
+            world.run(ms(10));
+        }
+        for _ in 0..50 {
+            assert_eq!(told(&world), [true; 2]);
+            world.run(ms(100));
+        }
+        world.set_bare(returning, V, false);
+        world.run(ms(1100));
+        assert_eq!(told(&world), [false; 2]);
+    }
 }
 
 #[test]
