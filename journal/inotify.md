@@ -44,10 +44,16 @@ It missed files that were opened before the watch, under a lease, or at an earli
 | --- | --- |
 | List each directory when its watch begins. | Not built. After a takeover, 10,000 idle sessions would have every message's name read and kept. |
 | The writer's node sends the name. | Not built. Every open would pay for it, and a reload or a rename elsewhere loses the name. |
-| Recall a directory's leases when its watch begins. | Kept, but it covers only later opens. |
+| Recall a directory's leases when its watch begins. | Removed. It covered only later opens. |
 | The inode holds a *hint*: 22 bits of a hash of its directory, and 8 of its name's cookie. | Kept. It uses spare bits of `parent`, and costs four stored bytes a file. If a watched directory matches, the primary lists a 256th of it, once. |
+| A rescan of every watched directory, when a name is unknown. | Only as a last resort. One hard-linked log would wake every idle session with each write. |
+| A *sweep*: list the watched directories when a changed file has a link that nothing else accounts for. | Kept. It closed V28. |
 
-A hint leads to the latest name only, and older files have none. A write corrects it if the primary knows the name from a lookup. What remains of V28 are those files before such a write.
+A hint leads to one name, and older files and lock files have none. Hints alone therefore still missed writes. The rule that closed the class is to count: the inode says how many names there are,
+and each is either known, or has the hint, or is swept for. That needs a hint that is never stale, so the removal of its name clears it.
+
+Sweeps are rare. The primary remembers every name that it sees without its hint, watched or not, and the next write stores that hint. A file is swept once for each watch, and waiting files share a sweep.
+The pace of 256 names in 5 ms is a choice, and its cost was not measured.
 
 ## Raising them
 

@@ -113,7 +113,7 @@ impl<A: SharedArea> Transaction<'_, A> {
         self.detach(dir, &victim);
         self.push(Change::RemoveEntry { dir: dir.id, name: name.clone() });
         let kept_at = self.log_removal(dir, name, &victim);
-        self.unlink(&victim, kept_at)?;
+        self.unlink(&victim, (dir, name), kept_at)?;
         Ok(Reply::Done)
     }
 
@@ -156,7 +156,7 @@ impl<A: SharedArea> Transaction<'_, A> {
             // Programs rewrite their indexes this way. The trash takes only what a removal may refer to.
             let is_needed = replaced.is_directory() || replaced.inode.has_name_in_trash();
             let kept_at = is_needed.then(|| self.log_removal(to, to_name, &replaced)).flatten();
-            self.unlink(&replaced, kept_at)?;
+            self.unlink(&replaced, (to, to_name), kept_at)?;
         }
         Ok(Reply::Done)
     }
@@ -271,7 +271,12 @@ impl<A: SharedArea> Transaction<'_, A> {
     }
 
     /// Accounts for a name that `file` has lost for good. `kept_at` is the removal's offset in the trash.
-    fn unlink(&mut self, file: &File, kept_at: Option<u64>) -> Result<(), Errno> {
+    fn unlink(
+        &mut self,
+        file: &File,
+        (dir, name): (&File, &Name),
+        kept_at: Option<u64>,
+    ) -> Result<(), Errno> {
         let links = if file.is_directory() {
             self.depend_on_all_of(file);
             require(file.inode.size == 0, Errno::ENOTEMPTY)?;
@@ -280,7 +285,9 @@ impl<A: SharedArea> Transaction<'_, A> {
             file.inode.links - 1
         };
         self.change(file).links = links;
-        if links == 0 {
+        if links > 0 {
+            self.change(file).forget_name(dir.id, name);
+        } else {
             let key = MetaKey::Orphan(file.id);
             self.push(
                 kept_at.map_or(Change::PutMeta(key, Bytes::new()), |it| Change::put_meta(key, &it)),

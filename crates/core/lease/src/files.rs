@@ -231,15 +231,6 @@ impl LeaseTable {
         self.repeat_recalls();
     }
 
-    /// Recalls the leases that only let their holders read a file. That does not count as contention.
-    pub fn recall_readers(&mut self, inode: InodeId) {
-        for (&holder, lease) in self.leases.get(&inode).into_iter().flatten() {
-            if !lease.write && self.recalled.insert((holder, inode)) {
-                self.unsent.push((holder, inode));
-            }
-        }
-    }
-
     /// Has every unanswered recall sent again.
     pub fn repeat_recalls(&mut self) {
         self.unsent = self.recalled.iter().copied().collect();

@@ -137,6 +137,18 @@ impl Inode {
         }
     }
 
+    /// Whether [`Self::name_hint`] leads to this name.
+    pub fn has_hint_of(&self, dir: InodeId, name: &Name) -> bool {
+        self.name_hint().is_some_and(|hint| hint == NameHint::new(dir, name))
+    }
+
+    /// Clears [`Self::name_hint`], if it leads to this name.
+    pub fn forget_name(&mut self, dir: InodeId, name: &Name) {
+        if self.has_hint_of(dir, name) {
+            self.parent = InodeId(self.mark());
+        }
+    }
+
     /// Whether only the [`Trash`](crate::Trash) knows of the file. To a call it does not exist.
     pub const fn is_hidden(&self) -> bool {
         self.mode & Self::HIDDEN != 0
@@ -203,7 +215,7 @@ impl LockMark {
     }
 }
 
-/// Leads from a file to its latest name, which may have been removed since.
+/// Leads from a file to one of its names. It is cleared when that name is removed.
 ///
 /// ```text
 /// bits 31 to 10   a hash of the directory, which is never zero

@@ -4,13 +4,12 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use emberfs_fs::Miss;
 use emberfs_types::{
-    Answer, Change, Edit, Index, InodeId, Instant, Journal, Kind, NameHint, NodeId, Op,
-    PageCacheRole, Place, Reply, SharedArea, Subject, Timestamp, WatchEvent,
+    Answer, Change, Edit, FileId, Index, Inode, InodeId, Instant, Journal, Kind, NameHint, NodeId,
+    Op, PageCacheRole, Place, Reply, SharedArea, Subject, Timestamp, WatchEvent,
 };
 
-use super::name_search::NameSearch;
+use super::watched_names::WatchedNames;
 use super::{Env, Job, Primary};
 use crate::Shared;
 use crate::message::{Attempt, CallRequest, Response};
@@ -21,19 +20,44 @@ const EXPIRY: Duration = Duration::from_secs(10);
 /// Beyond this many queued events, a subscriber only gets a rescan of each inode concerned.
 const QUEUE_MAX: usize = 4096;
 const BATCH_MAX: usize = 256;
-/// Beyond this many names, those of the oldest files are forgotten.
-const NAMES_MAX: usize = 1 << 14;
-/// Beyond this many searches that wait for the disk, a directory gets a rescan instead.
-const SEARCHES_MAX: usize = 64;
 
 #[derive(Default)]
 pub(super) struct Watchers {
-    subscribers: BTreeMap<NodeId, Subscriber>,
+    subscribers: Subscribers,
     serials: u64,
-    /// The files that have been named or looked up in a watched directory. The names of others are
-    /// [searched for](super::name_search) when they change.
-    names: BTreeMap<InodeId, Place>,
-    searches: BTreeMap<InodeId, NameSearch>,
+    names: WatchedNames,
+}
+
+/// A primary numbers the watches as they begin.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct WatchNumber(u64);
+
+#[derive(Default)]
+pub(super) struct Subscribers {
+    nodes: BTreeMap<NodeId, Subscriber>,
+    last: WatchNumber,
+}
+
+impl Subscribers {
+    pub const fn last(&self) -> WatchNumber {
+        self.last
+    }
+
+    pub fn any_on(&self, inode: InodeId) -> bool {
+        self.nodes.values().any(|it| it.watches(inode))
+    }
+
+    /// The watched directories that a hint may mean.
+    pub fn matching(&self, hint: NameHint) -> impl Iterator<Item = InodeId> {
+        let range = (hint.dir_hash(), InodeId(0))..=(hint.dir_hash(), InodeId(u64::MAX));
+        self.nodes.values().flat_map(move |it| it.inodes.range(range.clone())).map(|it| it.0.1)
+    }
+
+    /// The inodes of the watches that began after this one.
+    pub fn after(&self, number: WatchNumber) -> impl Iterator<Item = InodeId> {
+        let watches = self.nodes.values().flat_map(|it| &it.inodes);
+        watches.filter(move |it| *it.1 > number).map(|it| it.0.1)
+    }
 }
 
 /// What a call has changed in a file.
@@ -49,7 +73,7 @@ impl Changed {
         op.changes_contents().then_some(Self::Contents).or(attributes)
     }
 
-    const fn event(self, subject: Subject) -> WatchEvent {
+    pub const fn event(self, subject: Subject) -> WatchEvent {
         match self {
             Self::Contents => WatchEvent::Written(subject),
             Self::Attributes => WatchEvent::Attributes(subject),
@@ -64,7 +88,7 @@ struct Subscriber {
     expires: Instant,
     updates: u64,
     /// Each after its [`NameHint::hash`].
-    inodes: BTreeSet<(u32, InodeId)>,
+    inodes: BTreeMap<(u32, InodeId), WatchNumber>,
     /// Each event with its record.
     queue: VecDeque<(Index, WatchEvent)>,
     /// The inodes whose events have been dropped, each with the last such record.
@@ -82,7 +106,7 @@ fn with_hash(inode: InodeId) -> (u32, InodeId) {
 
 impl Subscriber {
     fn watches(&self, inode: InodeId) -> bool {
-        self.inodes.contains(&with_hash(inode))
+        self.inodes.contains_key(&with_hash(inode))
     }
 
     /// The part of an event that it watches.
@@ -131,40 +155,40 @@ impl Subscriber {
     }
 }
 
+/// A file as an edit leaves it.
+fn inode_after(edit: &Edit, file: InodeId) -> Option<&Inode> {
+    edit.changes.iter().rev().find_map(|change| match change {
+        Change::PutInode(id, inode) if *id == file => Some(inode),
+        _ => None,
+    })
+}
+
 impl Watchers {
     pub fn expire(&mut self, now: Instant) {
-        self.subscribers.retain(|_, it| now < it.expires);
-        if self.subscribers.is_empty() {
-            self.names.clear();
-            self.searches.clear();
+        self.subscribers.nodes.retain(|_, it| now < it.expires);
+        if self.subscribers.nodes.is_empty() {
+            self.names = WatchedNames::default();
         }
     }
 
-    /// Must see the answer to every lookup.
-    pub fn note_lookup(&mut self, request: &CallRequest, answer: &Answer) {
-        if !self.subscribers.is_empty()
-            && let (Op::Lookup(name), Ok(Reply::Found(file, _))) = (&request.op, answer)
+    /// Each lookup that this sees may save a search.
+    pub fn note_lookup(&mut self, dir: FileId, op: &Op, answer: &Answer) {
+        if !self.subscribers.nodes.is_empty()
+            && let (Op::Lookup(name), Ok(Reply::Found(file, inode))) = (op, answer)
+            && file.volume == dir.volume
         {
-            self.note_name(file.inode, Place { dir: request.inode, name: name.clone() });
+            let place = Place { dir: dir.inode, name: name.clone() };
+            self.names.add(file.inode, inode, &place, &self.subscribers);
         }
     }
 
-    fn note_name(&mut self, file: InodeId, place: Place) {
-        if self.subscribers.values().any(|it| it.watches(place.dir)) {
-            if self.names.len() == NAMES_MAX {
-                self.names.pop_first();
-            }
-            self.names.insert(file, place);
-        }
-    }
-
-    /// Has a write lead the next primary to the name by which its file is known here. The file may have
-    /// several names, or be older than hints.
+    /// Has a write lead the next primary to the name by which its file is known here. The file may be
+    /// older than hints, or have lost the name that its hint led to.
     pub fn correct_hint(&self, file: InodeId, edit: &mut Edit) {
-        let Some(place) = self.names.get(&file) else { return };
+        let Some(place) = self.names.any_name(file) else { return };
         for change in &mut edit.changes {
             match change {
-                Change::PutInode(id, inode) if *id == file => {
+                Change::PutInode(id, inode) if *id == file && inode.name_hint().is_none() => {
                     inode.note_name(place.dir, &place.name);
                 }
                 _ => {}
@@ -172,21 +196,9 @@ impl Watchers {
         }
     }
 
-    /// The search for a changed file's name, if its hint leads to a watched directory.
-    fn search(&mut self, file: InodeId, edit: &Edit) -> Option<&mut NameSearch> {
-        let hint = edit.changes.iter().find_map(|change| match change {
-            Change::PutInode(id, inode) if *id == file && inode.links > 0 => inode.name_hint(),
-            _ => None,
-        })?;
-        let range = (hint.dir_hash(), InodeId(0))..=(hint.dir_hash(), InodeId(u64::MAX));
-        let watched = self.subscribers.values().flat_map(|it| it.inodes.range(range.clone()));
-        let search = NameSearch::new(hint, watched.map(|it| it.1).collect())?;
-        Some(self.searches.entry(file).or_insert(search))
-    }
-
     /// Must see every edit of a file or a name, with the index that it is about to get.
     pub fn note_edit(&mut self, index: Index, edit: &Edit, job: Option<&Job>) {
-        if self.subscribers.is_empty() {
+        if self.subscribers.nodes.is_empty() {
             return;
         }
         let mut events = self.events_of_names(edit);
@@ -196,18 +208,23 @@ impl Watchers {
             && let Some(changed) = Changed::by(op)
         {
             events.push(changed.event(Subject::Itself(inode)));
-            if let Some(place) = self.names.get(&inode) {
-                events.push(changed.event(Subject::Named(place.clone())));
-            } else if let Some(search) = self.search(inode, edit) {
-                search.unreported.insert((changed, own_kernel));
+            if let Some(after) = inode_after(edit, inode) {
+                self.names.report(inode, after, (changed, own_kernel), &self.subscribers);
             }
         }
         self.queue(index, &events, own_kernel);
+        self.queue_named(index);
+    }
+
+    fn queue_named(&mut self, index: Index) {
+        for (event, own_kernel) in std::mem::take(&mut self.names.events) {
+            self.queue(index, &[event], own_kernel);
+        }
     }
 
     /// Queues events for their watchers, except at the node whose kernel has raised them.
     fn queue(&mut self, index: Index, events: &[WatchEvent], own_kernel: Option<NodeId>) {
-        for (&node, subscriber) in &mut self.subscribers {
+        for (&node, subscriber) in &mut self.subscribers.nodes {
             for event in events.iter().filter(|_| own_kernel != Some(node)) {
                 if let Some(event) = subscriber.filter(event) {
                     subscriber.push(index, event);
@@ -226,7 +243,7 @@ impl Watchers {
                 Change::RemoveEntry { dir, name } => {
                     removed = Some(Place { dir: *dir, name: name.clone() });
                 }
-                Change::PutInode(id, inode) if !inode.is_hidden() => files.push((*id, inode.kind)),
+                Change::PutInode(id, inode) => files.push((*id, inode)),
                 _ => {}
             }
         }
@@ -236,13 +253,14 @@ impl Watchers {
         }
         // What remains has gained or lost a name.
         files.retain(|&(id, _)| places().all(|place| place.dir != id));
-        for (id, _) in &files {
-            if self.names.get(id).is_some_and(|known| places().any(|place| place == known)) {
-                self.names.remove(id);
-            }
+        for &(id, _) in &files {
+            places().for_each(|place| self.names.remove(id, place));
         }
+        files.retain(|it| !it.1.is_hidden());
         for (place, entry) in &added {
-            self.note_name(entry.inode, place.clone());
+            if let Some(inode) = inode_after(edit, entry.inode) {
+                self.names.add(entry.inode, inode, place, &self.subscribers);
+            }
         }
         let moved = |from: &Place, (to, entry): &(Place, emberfs_types::Entry)| WatchEvent::Moved {
             from: Some(from.clone()),
@@ -251,7 +269,7 @@ impl Watchers {
         };
         let mut events = match (&added[..], removed) {
             ([], Some(at)) => {
-                let is_directory = files.iter().any(|it| it.1 == Kind::Directory);
+                let is_directory = files.iter().any(|it| it.1.kind == Kind::Directory);
                 vec![WatchEvent::Removed { at, is_directory }]
             }
             ([to], Some(from)) => vec![moved(&from, to)],
@@ -276,7 +294,7 @@ impl Primary {
         env: &mut Env<'_, J, S>,
     ) {
         let Watchers { subscribers, serials, .. } = &mut self.watchers;
-        let subscriber = subscribers.entry(node).or_default();
+        let subscriber = subscribers.nodes.entry(node).or_default();
         if subscriber.serial == 0 || subscriber.attempt != attempt {
             *serials += 1;
             *subscriber = Subscriber { attempt, serial: *serials, ..Subscriber::default() };
@@ -288,7 +306,10 @@ impl Primary {
         }
         if let Some(update) = update.filter(|it| it.number >= subscriber.updates) {
             subscriber.updates = update.number;
-            subscriber.inodes.extend(update.add.iter().copied().map(with_hash));
+            for &inode in &update.add {
+                subscribers.last.0 += 1;
+                subscriber.inodes.entry(with_hash(inode)).or_insert(subscribers.last);
+            }
             update.remove.iter().for_each(|&inode| _ = subscriber.inodes.remove(&with_hash(inode)));
             let age = |&id| match self.fs.inode(env.area, id) {
                 Ok(Some(inode)) => Some(between(inode.ctime, env.shared.wall)),
@@ -299,9 +320,6 @@ impl Primary {
             let last = update.add.iter().map(|&id| self.fs.last_change(id)).max();
             let response = subscriber.wrap(WatchNews::Updated(update.number, ages));
             self.hold(last.unwrap_or_default(), node, response, env.shared);
-            // A file with no useful hint is known only by its lookups, which a lease would hide.
-            update.add.iter().for_each(|&inode| self.leases.recall_readers(inode));
-            self.send_recalls(env.shared);
         } else if subscriber.batch.is_empty() && subscriber.queue.is_empty() {
             let response = subscriber.wrap(WatchNews::UpToDate(sent));
             self.respond(node, response, env.shared);
@@ -311,47 +329,24 @@ impl Primary {
 
     /// Goes on with every search. That must follow each fetch, whose result is kept only for calls.
     pub(super) fn search_for_names<J: Journal, S: SharedArea>(&mut self, env: &mut Env<'_, J, S>) {
-        for file in self.watchers.searches.keys().copied().collect::<Vec<_>>() {
-            self.search_for_name(file, env);
+        let Watchers { subscribers, names, .. } = &mut self.watchers;
+        if names.is_idle() {
+            return;
         }
-    }
-
-    /// Goes on with the search for a file's name, if there is one, and reports the file's changes at its end.
-    pub(super) fn search_for_name<J: Journal, S: SharedArea>(
-        &mut self,
-        file: InodeId,
-        env: &mut Env<'_, J, S>,
-    ) {
-        let Some(mut search) = self.watchers.searches.remove(&file) else { return };
-        let index = self.commits.last();
-        let found = match self.watchers.names.get(&file) {
-            Some(place) => Ok(Some(place.clone())),
-            None => search.advance(file, &self.fs, env.area),
-        };
-        match found {
-            Ok(None) => {}
-            Ok(Some(place)) => {
-                for (changed, own_kernel) in search.unreported {
-                    let event = changed.event(Subject::Named(place.clone()));
-                    self.watchers.queue(index, &[event], own_kernel);
-                }
-                self.watchers.note_name(file, place);
-            }
-            Err(miss @ Miss::Cold(_)) if self.watchers.searches.len() < SEARCHES_MAX => {
-                self.watchers.searches.insert(file, search);
-                self.handle_miss(miss, env);
-            }
-            Err(_) => {
-                let rescan = |inode| WatchEvent::Rescan { inode, is_urgent: true };
-                self.watchers.queue(index, &search.dirs().map(rescan).collect::<Vec<_>>(), None);
-            }
+        let misses = names.advance((&self.fs, env.area), subscribers, env.shared.now);
+        if let Some(at) = names.next_step(env.shared.now) {
+            env.shared.wake_at(at);
         }
+        for miss in misses {
+            self.handle_miss(miss, env);
+        }
+        self.watchers.queue_named(self.commits.last());
         self.notify_watchers(env.shared);
     }
 
     /// Sends the events whose changes are committed.
     pub(super) fn notify_watchers(&mut self, shared: &mut Shared) {
-        for (&node, subscriber) in &mut self.watchers.subscribers {
+        for (&node, subscriber) in &mut self.watchers.subscribers.nodes {
             if let Some(news) = subscriber.poll(self.commits.committed(), shared.now) {
                 let body = crate::message::Body::Response(subscriber.wrap(news));
                 shared.send(node, self.volume, self.epoch, body);

@@ -40,6 +40,14 @@ fn make(rig: &mut Rig, top: Open, name: &str) -> Open {
     Open { file, ..open }
 }
 
+fn make_dir(rig: &mut Rig, top: Open, name: &str) -> Open {
+    let Op::Create(file) = create(name) else { unreachable!() };
+    let make_dir = Op::Create(Create { kind: Kind::Directory, ..file });
+    let open = Open { handle: rig.new_handle(), ..top };
+    let Ok(Reply::Found(file, _)) = rig.call(open, make_dir) else { panic!("no directory") };
+    Open { file, ..open }
+}
+
 fn written(name: &str) -> WatchEvent {
     WatchEvent::Written(Subject::Named(place(name)))
 }
@@ -161,13 +169,10 @@ fn a_directory_hears_of_files_that_were_opened_before_its_watch_and_before_a_tak
 fn log_with_a_stale_hint(rig: &mut Rig) -> Open {
     let top = Open { file: FileId::ROOT, ..rig.create(D) };
     let (log, name) = (make(rig, top, "log"), place("copy").name);
-    let Op::Create(file) = create("other") else { unreachable!() };
-    let make_dir = Op::Create(Create { kind: Kind::Directory, ..file });
-    let open = Open { handle: rig.new_handle(), ..top };
-    let Ok(Reply::Found(file, _)) = rig.call(open, make_dir) else { panic!("no directory") };
-    rig.call(Open { file, ..open }, Op::Link { name, target: log.file.inode }).unwrap();
+    let other = make_dir(rig, top, "other");
+    rig.call(other, Op::Link { name, target: log.file.inode }).unwrap();
     pass_time(rig);
-    // The first lookup brings a lease, which must not hide the second.
+    // The first lookup brings a lease, which hides the second from the primary.
     rig.call(top, Op::Lookup(place("log").name)).unwrap();
     rig.watch(D, FileId::ROOT);
     rig.run(Duration::from_millis(100));
@@ -187,13 +192,70 @@ fn a_write_tells_the_next_primary_which_name_is_watched() {
 }
 
 #[test]
-#[should_panic(expected = "a write is not reported")]
-fn known_bug_a_directorys_watch_misses_a_file_that_is_open_by_an_earlier_link() {
+fn a_directorys_watch_hears_of_a_file_that_is_open_by_an_earlier_link() {
     let rig = &mut Rig::new();
     let log = log_with_a_stale_hint(rig);
     take_over(rig);
     rig.call(log, write("line")).unwrap();
     assert_eq!(heard(rig, D), [written("log")], "a write is not reported");
+}
+
+#[test]
+fn a_write_is_reported_under_every_watched_name_as_the_watches_begin() {
+    let rig = &mut Rig::new();
+    let top = Open { file: FileId::ROOT, ..rig.create(B) };
+    let log = make(rig, top, "log");
+    let dirs = ["a", "b", "c"].map(|name| make_dir(rig, top, name));
+    for dir in dirs {
+        rig.call(dir, Op::Link { name: place("log").name, target: log.file.inode }).unwrap();
+    }
+    let mut expected = Vec::new();
+    for dir in dirs {
+        pass_time(rig);
+        rig.watch(D, dir.file);
+        assert_eq!(heard(rig, D), []);
+        expected.push(WatchEvent::Written(Subject::Named(Place {
+            dir: dir.file.inode,
+            ..place("log")
+        })));
+        expected.sort();
+        rig.call(log, write("line")).unwrap();
+        let mut events = heard(rig, D);
+        events.sort();
+        assert_eq!(events, expected);
+    }
+}
+
+#[test]
+fn a_directory_hears_of_a_file_that_has_lost_its_latest_name() {
+    let rig = &mut Rig::new();
+    let top = Open { file: FileId::ROOT, ..rig.create(B) };
+    let (log, other) = (make(rig, top, "log"), make_dir(rig, top, "other"));
+    let name = place("copy").name;
+    rig.call(other, Op::Link { name: name.clone(), target: log.file.inode }).unwrap();
+    rig.call(other, Op::Remove { name, directory: false }).unwrap();
+    watch_top(rig, D, B);
+    rig.call(log, write("line")).unwrap();
+    assert_eq!(heard(rig, D), [written("log")]);
+}
+
+#[test]
+fn a_large_directory_hears_of_files_that_are_older_than_hints() {
+    let rig = &mut Rig::large();
+    rig.set_version(Version::V2);
+    let top = Open { file: FileId::ROOT, ..rig.create(D) };
+    let files: Vec<_> = (0..1000).map(|it| make(rig, top, &format!("m{it}"))).collect();
+    rig.set_version(Version::V3);
+    let Ok(Reply::Found(_, inode)) = rig.call(top, Op::Lookup(place("m0").name)) else { panic!() };
+    assert_eq!(inode.name_hint(), None);
+    watch_top(rig, D, D);
+    for number in (0..1000).step_by(100) {
+        if number == 500 {
+            take_over(rig);
+        }
+        rig.call(files[number], write("line")).unwrap();
+        assert_eq!(heard(rig, D), [written(&format!("m{number}"))]);
+    }
 }
 
 #[test]
