@@ -1,0 +1,225 @@
+//! Takes calls and their answers past the page cache, and turns the answers into the kernel's replies.
+
+use std::time::Duration;
+
+use emberfs_host::now;
+use emberfs_types::{
+    Answer, Call, CallId, EioCause, Errno, FileId, Instant, Name, Reply, ShardId, VolumeId,
+    VolumeSpace,
+};
+use zerocopy::IntoBytes;
+
+use super::{Awaits, Session, Table, Unanswered, step};
+use crate::device::PendingReply;
+use crate::encode::{ReplyKind, encode};
+use crate::page_cache::{CallbackView, Next, Tracked, is_renaming};
+use crate::{abi, capabilities};
+
+/// A longer reply is sent at once, since copying it would cost more than waking its caller.
+const PENDING_MAX: usize = 16 << 10;
+
+/// How often a deferred answer is looked at again.
+const RETRY_DEFERRED: Duration = Duration::from_millis(5);
+
+/// What `statfs` reports.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Space {
+    /// The size of the file system, in bytes.
+    pub total: u64,
+    /// How many more can be written.
+    pub available: u64,
+}
+
+impl Session {
+    /// Checks a call against the page cache. Every call must pass through here before it goes to
+    /// the engine. Returns `None` if the call has been refused, or will come back from
+    /// [`Self::tick`].
+    pub fn check_call(
+        &mut self,
+        id: CallId,
+        call: Call,
+        callbacks: &impl CallbackView,
+    ) -> Option<Call> {
+        if self.crowds.is_abandoned(id) {
+            return self.finish_abandoned(id, &Err(Errno::EIO));
+        }
+        let request = self.unanswered.get_mut(&id).expect("the call is unanswered");
+        let next = self.page_cache.check_call(&mut request.tracked, call, callbacks);
+        self.proceed(id, next)
+    }
+
+    /// Answers a call. If the request needs a further call, returns that call instead. It has the
+    /// same id, and its answer must come here too.
+    #[must_use = "the caller waits for ever unless the further call is made"]
+    pub fn answer(&mut self, id: CallId, mut answer: Answer) -> Option<Call> {
+        if self.crowds.is_abandoned(id) {
+            return self.finish_abandoned(id, &answer);
+        }
+        let request = self.unanswered.get_mut(&id).expect("a request is answered once");
+        let Tracked { unique, tid, .. } = request.tracked;
+        if let Some(call) = self.lookups.confirm(unique, tid, &mut answer) {
+            return Some(call);
+        }
+        let next = self.page_cache.check_answer(&mut request.tracked, answer);
+        self.proceed(id, next)
+    }
+
+    /// Keeps the page cache's deadlines from passing, and retries the deferred answers. Returns when
+    /// this must next be called, and the calls to make again.
+    pub fn tick(
+        &mut self,
+        now: Instant,
+        callbacks: &impl CallbackView,
+    ) -> (Instant, Vec<(CallId, Call)>) {
+        let files: Vec<_> =
+            self.deferred.iter().map(|it| self.unanswered[&it.0].tracked.file).collect();
+        let callbacks = &WithRequests(callbacks, &self.unanswered);
+        let (mut due, mut again) = (self.page_cache.tick(now, &files, callbacks), Vec::new());
+        due = self.inspecting.iter().map(|&(.., at)| at).fold(due, Instant::min);
+        let inspected = self.inspecting.extract_if(.., |&mut (.., at)| at <= now);
+        again.extend(inspected.map(|(id, call, _)| (id, call)));
+        for (id, answer, until) in std::mem::take(&mut self.deferred) {
+            let next = self.page_cache.retry(&self.unanswered[&id].tracked, answer, until, now);
+            match next {
+                Next::Defer(..) => due = due.min(until).min(now + RETRY_DEFERRED),
+                Next::Call(_) => due = now,
+                Next::Inspecting(..) | Next::Reply(_) => {}
+            }
+            let is_reply = matches!(next, Next::Reply(_));
+            again.extend(self.proceed(id, next).map(|call| (id, call)));
+            if is_reply {
+                self.take_replies().for_each(PendingReply::deliver);
+            }
+        }
+        (due.min(self.link_counts.tick(now)), again)
+    }
+
+    fn proceed(&mut self, id: CallId, next: Next) -> Option<Call> {
+        match next {
+            Next::Call(call) => return Some(call),
+            Next::Reply(answer) => return self.reply(id, answer),
+            Next::Defer(answer, until) => self.deferred.push((id, answer, until)),
+            Next::Inspecting(call, at) => self.inspecting.push((id, call, at)),
+        }
+        None
+    }
+
+    pub(super) fn reply(&mut self, id: CallId, mut answer: Answer) -> Option<Call> {
+        let Unanswered { tracked, awaits } = self.take(id);
+        let Tracked { unique, tid, .. } = tracked;
+        self.lookups.check_answer(unique, tid, &mut answer);
+        let mut backing = None;
+        if let Awaits::Step(opening, ..) = &awaits {
+            let mut held = None;
+            if let (Ok(Reply::Found(file, inode)), Some(handle)) = (&answer, opening.handle()) {
+                self.page_cache.opened(*file, handle, inode.size, opening.has_o_direct());
+                backing = self.page_cache.backing(*file);
+                held = opening.exclusive_use().map(|held| (handle, *file, held));
+            }
+            self.page_cache.settle_use(unique, held);
+            self.page_cache.untracked.end_request(unique);
+        }
+        let is_delivered = self.page_cache.answer_late(&tracked, &mut answer);
+        let held = self.page_cache.before_reply(&tracked, &mut answer);
+        self.inotify.amend(unique, &mut answer);
+        let (reply_kind, answer) = match awaits {
+            Awaits::Reply(reply_kind, _) => (reply_kind, answer),
+            Awaits::Step(mut opening, mut caller, arrival) => {
+                let uid = caller.uid;
+                let have_judged = || capabilities::add_exact_credentials(&mut caller, tid);
+                let Some(answer) = opening.advance(answer, uid, have_judged) else {
+                    let call = step(&mut self.unanswered, unique, tid, opening, caller, arrival);
+                    let request = self.unanswered.get_mut(&id).expect("the step has recorded it");
+                    self.page_cache.track_step(&mut request.tracked, &call);
+                    return Some(call);
+                };
+                (opening.reply_kind(backing), answer)
+            }
+            Awaits::Space | Awaits::Sync { .. } => panic!("request {id} is not a call"),
+        };
+        let answer = answer.and_then(|reply| reply_kind.fit(reply));
+        let now = now();
+        self.crowds.note_reply(id, tid, now);
+        self.renames.note_reply(id, now, |tid| answer.is_ok() && is_renaming(tid));
+        if let Some(name) = self.directories.asked(unique) {
+            self.inotify.note_answer(unique, name, &answer);
+        }
+        let node = self.directories.note_answer(unique, tid, &answer);
+        let reply_kind = match (node, &answer) {
+            (Some(node), Ok(Reply::Found(dir, _))) if node != dir.number() => {
+                ReplyKind::Substitute(node)
+            }
+            _ => reply_kind,
+        };
+        if let Err(errno) = answer {
+            self.fail_stop.before_error(tid, errno);
+        }
+        let body = answer.as_ref().map(|reply| encode(reply_kind, reply, &mut self.reply));
+        let body = body.map_err(|&errno| errno);
+        if body.map_or(0, <[u8]>::len) <= PENDING_MAX {
+            let mut reply = self.device.wrap(unique, body);
+            reply.is_delivered = is_delivered;
+            match held {
+                Some(held) => held.push(reply),
+                None => self.replies.extend(self.link_counts.pass(&tracked, &answer, reply, now)),
+            }
+        } else {
+            self.device.reply(unique, body);
+        }
+        None
+    }
+
+    /// Answers a [`StatFs`](super::Request::StatFs) with the volume's quota if it has one, and else with the disk.
+    pub fn answer_statfs(&mut self, id: CallId, disk: Space, volume: VolumeSpace) {
+        const BLOCK: u32 = 4096;
+        let in_blocks = |bytes: u64| bytes / u64::from(BLOCK);
+        let blocks = in_blocks(volume.quota.bytes.unwrap_or(disk.total));
+        let free = in_blocks(volume.bytes_left().unwrap_or(disk.available));
+        let figures = abi::StatFsOut {
+            blocks,
+            blocks_free: free,
+            blocks_available: free.min(in_blocks(disk.available)),
+            // Without a quota there is no limit on inodes, but some programs check for one.
+            files: volume.quota.files.unwrap_or(in_blocks(disk.total)),
+            files_free: volume.files_left().unwrap_or(in_blocks(disk.available)),
+            block_size: BLOCK,
+            fragment_size: BLOCK,
+            name_max: Name::MAX as u32,
+            ..Default::default()
+        };
+        let unique = self.take(id).tracked.unique;
+        self.device.reply(unique, Ok(figures.as_bytes()));
+    }
+
+    /// Answers a [`Sync`](super::Request::Sync).
+    pub fn answer_sync(&mut self, id: CallId, outcome: Result<(), EioCause>) {
+        let Unanswered { tracked, awaits } = self.take(id);
+        let body = match (outcome, awaits) {
+            (Err(cause), _) => {
+                self.fail_stop.before_error(tracked.tid, Errno::EIO);
+                Err(cause.report(tracked.file, tracked.tid))
+            }
+            (Ok(()), Awaits::Sync { is_probe: true }) => Err(Errno::ENODATA),
+            (Ok(()), _) => Ok(&[][..]),
+        };
+        self.device.reply(tracked.unique, body);
+    }
+}
+
+/// A shard's callbacks, plus the files of unanswered requests. A request that registers a callback
+/// may still be on its way to the shard, and its file must stay tracked meanwhile.
+struct WithRequests<'a, W>(&'a W, &'a Table);
+
+impl<W: CallbackView> CallbackView for WithRequests<'_, W> {
+    fn shard(&self) -> ShardId {
+        self.0.shard()
+    }
+
+    fn covers(&self, file: FileId) -> bool {
+        self.0.covers(file) || self.1.values().any(|request| request.tracked.file == file)
+    }
+
+    fn until(&self, volume: VolumeId) -> Instant {
+        self.0.until(volume)
+    }
+}
