@@ -1,8 +1,8 @@
-//! The cache in front of the shared area. It holds inodes, names, the absence of names, and the
-//! range of each file that was last read.
+//! The cache in front of the shared area. It holds inodes, names, the absence of names, the small
+//! directories that have been listed, and the range of each file that was last read.
 //!
-//! An item, or a byte of a range, may be stale while the tail has a newer value. The cache is updated when that value
-//! leaves the tail.
+//! An item, a name in a listing, or a byte of a range may be stale while the tail has a newer value. The cache is
+//! updated when that value leaves the tail.
 //!
 //! All the volumes that an engine leads share one cache, so its size does not grow with their
 //! number. Each volume has a section. When a section is dropped its items become unreachable, and
@@ -15,10 +15,13 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use bytes::Bytes;
-use emberfs_types::{Entry, Inode, InodeId, Name};
+use emberfs_types::{Cookie, Entry, Inode, InodeId, Name};
 use quick_cache::{Equivalent, Weighter, unsync};
 use rustc_hash::FxBuildHasher;
 use smallvec::SmallVec;
+
+use crate::cached_listing::CachedListing;
+use crate::tail::NameKey;
 
 /// What an item costs beyond its key and value: links, a table slot, and room for both to grow.
 const OVERHEAD: usize = 64;
@@ -29,7 +32,7 @@ const STRIPE_BYTES: usize = 128 << 10;
 
 /// The longest range of a file that is cached. It holds the index log of a busy Dovecot mailbox.
 const RANGE_MAX: usize = 128 << 10;
-/// A stripe of ranges has few items, so it can be large enough for several of the longest.
+/// A stripe of ranges or listings has few items, so it can be large enough for several of the longest.
 const RANGE_STRIPE_BYTES: usize = 16 * RANGE_MAX;
 
 /// A cache of bounded size, which allocates only as it fills. Clones share it.
@@ -41,6 +44,7 @@ struct Tables {
     sections: AtomicU64,
     inodes: Table<(u64, InodeId), Option<Inode>>,
     entries: Table<Named<OwnedName>, Option<Entry>>,
+    listings: Table<(u64, InodeId), CachedListing>,
     ranges: Table<(u64, InodeId), CachedRange>,
 }
 
@@ -95,9 +99,10 @@ impl Cache {
     /// An empty cache that may grow to this size.
     pub fn new(bytes: usize) -> Self {
         let inodes = Table::new(bytes / 8 * 3, STRIPE_BYTES);
-        let entries = Table::new(bytes / 8 * 3, STRIPE_BYTES);
+        let entries = Table::new(bytes / 4, STRIPE_BYTES);
+        let listings = Table::new(bytes / 8, RANGE_STRIPE_BYTES);
         let ranges = Table::new(bytes / 4, RANGE_STRIPE_BYTES);
-        Self(Arc::new(Tables { sections: AtomicU64::new(0), inodes, entries, ranges }))
+        Self(Arc::new(Tables { sections: AtomicU64::new(0), inodes, entries, listings, ranges }))
     }
 
     pub(crate) fn section(&self) -> Section {
@@ -120,7 +125,43 @@ impl Section {
 
     #[expect(clippy::option_option, reason = "that there is no such name is cached too")]
     pub fn entry(&self, dir: InodeId, name: &Name) -> Option<Option<Entry>> {
-        self.tables.entries.get(&Named(self.id, dir, name.as_bytes()))
+        (self.tables.entries.get(&Named(self.id, dir, name.as_bytes())))
+            .or_else(|| self.with_listing(dir, |listing| listing.get(name)))
+    }
+
+    /// As [`Query::List`](emberfs_types::Query::List).
+    pub fn page(&self, dir: InodeId, after: Cookie, limit: usize) -> Option<Vec<(Name, Entry)>> {
+        self.with_listing(dir, |listing| listing.page(after, limit))
+    }
+
+    fn with_listing<T>(&self, dir: InodeId, look: impl FnOnce(&CachedListing) -> T) -> Option<T> {
+        let key = (self.id, dir);
+        self.tables.listings.stripe(&key).get(&key).map(look)
+    }
+
+    /// Caches all the names that the shared area has in a directory.
+    pub fn put_listing(&self, dir: InodeId, all: &[(Name, Entry)]) {
+        if let Some(listing) = CachedListing::new(all) {
+            self.tables.listings.put((self.id, dir), listing);
+        }
+    }
+
+    /// Takes in a name that is leaving the tail.
+    pub fn update_name(&self, NameKey { dir, cookie, name }: &NameKey, entry: Option<Entry>) {
+        self.put_entry(*dir, name, entry);
+        let key = (self.id, *dir);
+        let mut stripe = self.tables.listings.stripe(&key);
+        match stripe.peek_mut(&key) {
+            None => return,
+            Some(mut listing) if listing.has_room() => return listing.set(*cookie, name, entry),
+            Some(_) => {}
+        }
+        // A listing that grew in place would not make its stripe evict anything.
+        let (_, mut listing) = stripe.remove(&key).expect("it was just found");
+        listing.set(*cookie, name, entry);
+        if !listing.is_too_long() {
+            stripe.insert(key, listing);
+        }
     }
 
     pub fn put_inode(&self, id: InodeId, inode: Option<Inode>) {
@@ -244,5 +285,11 @@ impl Weighter<Named<OwnedName>, Option<Entry>> for Size {
 impl Weighter<(u64, InodeId), CachedRange> for Size {
     fn weight(&self, key: &(u64, InodeId), range: &CachedRange) -> u64 {
         (size_of_val(key) + size_of_val(range) + OVERHEAD + range.bytes.capacity()) as u64
+    }
+}
+
+impl Weighter<(u64, InodeId), CachedListing> for Size {
+    fn weight(&self, key: &(u64, InodeId), listing: &CachedListing) -> u64 {
+        (size_of_val(key) + size_of_val(listing) + OVERHEAD + listing.weight()) as u64
     }
 }

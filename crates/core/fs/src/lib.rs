@@ -6,7 +6,7 @@
 //!
 //! ```text
 //! tail     what the records since the last digest changed, and who made each change
-//! cache    inodes and names that were read from the shared area, or have left the tail
+//! cache    inodes, names and bytes that were read from the shared area, or have left the tail
 //! area     the shared area, at any point from the last reported digest on
 //! ```
 //!
@@ -23,6 +23,7 @@
 mod access;
 mod attributes;
 mod cache;
+mod cached_listing;
 mod contents;
 mod extents;
 mod fetches;

@@ -3,7 +3,9 @@
 //! Both are ordered by cookie, and both scans start at the caller's cookie. So a page costs only
 //! its own length plus the removed names that it skips, wherever it lies in the directory.
 
-use emberfs_types::{Cookie, Query, Reading, Reply, SharedArea};
+use std::cell::LazyCell;
+
+use emberfs_types::{Cookie, Entry, Name, Query, Reading, Reply, SharedArea};
 
 use crate::transaction::{File, Outcome, Transaction};
 
@@ -21,26 +23,25 @@ impl<A: SharedArea> Transaction<'_, A> {
         let batch_len = limit.max(BATCH_MIN);
         let tail = &self.volume.tail;
         let mut changed = tail.names(dir.id, after).peekable();
-        let mut entries = Vec::new();
+        let mut entries = Vec::with_capacity(limit.min(dir.inode.size as usize));
 
         // Where the area's next batch starts, while it may have one.
         let mut cursor = (dir.inode.size > 0 && !tail.holds_all_of(dir.id)).then_some(after);
         while let Some(after) = cursor.filter(|_| entries.len() < limit) {
-            let query = Query::List { dir: dir.id, after, limit: batch_len };
-            let Reading::List(batch) = self.volume.read(self.area, query)? else { unreachable!() };
+            let batch = self.stored_names(dir, after, batch_len)?;
             cursor =
                 batch.last().filter(|_| batch.len() >= batch_len).map(|(name, _)| name.cookie());
             for (name, entry) in batch {
-                let stored = (name.cookie(), &name);
+                let cookie = LazyCell::new(|| name.cookie());
                 let mut superseded = false;
                 while let Some((place, entry)) = changed.next_if(|(place, _)| {
-                    (place.cookie, &place.name) <= stored
+                    (place.cookie, &place.name) <= (*cookie, &name)
                         && Cookie::fits(&entries, limit, || place.cookie)
                 }) {
                     superseded = place.name == name;
                     entries.extend(entry.map(|entry| (place.name.clone(), entry)));
                 }
-                if !superseded && Cookie::fits(&entries, limit, || stored.0) {
+                if !superseded && Cookie::fits(&entries, limit, || *cookie) {
                     entries.push((name, entry));
                 }
             }
@@ -51,5 +52,18 @@ impl<A: SharedArea> Transaction<'_, A> {
             entries.extend(entry.map(|entry| (place.name.clone(), entry)));
         }
         Ok(Reply::Listing { parent: dir.inode.parent, entries })
+    }
+
+    /// As [`Query::List`]. The result is current only for names that are not in the tail.
+    fn stored_names(&self, dir: &File, after: Cookie, limit: usize) -> Outcome<Vec<(Name, Entry)>> {
+        if let Some(page) = self.volume.cache.page(dir.id, after, limit) {
+            return Ok(page);
+        }
+        let query = Query::List { dir: dir.id, after, limit };
+        let Reading::List(page) = self.volume.read(self.area, query)? else { unreachable!() };
+        if after == Cookie::START && page.len() < limit {
+            self.volume.cache.put_listing(dir.id, &page);
+        }
+        Ok(page)
     }
 }

@@ -269,7 +269,7 @@ impl Tail {
                     && name.get().history.last == index
                 {
                     let (place, name) = name.remove_entry();
-                    cache.put_entry(place.dir, &place.name, name.entry);
+                    cache.update_name(&place, name.entry);
                 }
             }
             Key::Bytes(id, range) => {

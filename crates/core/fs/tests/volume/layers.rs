@@ -46,6 +46,49 @@ fn a_log_that_is_read_after_each_change_reaches_the_area_once() {
 }
 
 #[test]
+fn a_small_directory_that_is_listed_after_each_change_reaches_the_area_once() {
+    let mut primary = Primary::new();
+    for text in ["a", "b"] {
+        primary.make(ROOT, text, Kind::File);
+    }
+    primary.digest_all();
+    primary.list(ROOT, 100);
+
+    for (change, names) in [
+        (create("c", Kind::File, 0o600), "abc"),
+        (rename("a", ROOT, "d"), "bcd"),
+        (rename("d", ROOT, "b"), "bc"),
+        (unlink("c"), "b"),
+    ] {
+        primary.area.work.set(0);
+        primary.run(ROOT, &change).unwrap();
+        primary.digest_all();
+        let mut listed = primary.list(ROOT, 1);
+        listed.sort_by_key(|(name, _)| name.clone());
+        assert!(listed.iter().map(|(name, _)| name.as_bytes()[0]).eq(names.bytes()));
+        for (name, entry) in listed {
+            assert_eq!(found(primary.run(ROOT, &Op::Lookup(name))).0, entry.inode);
+        }
+        primary.run(ROOT, &lookup(&format!("not {names}"))).unwrap_err();
+        assert_eq!(primary.area.work.get(), 0);
+    }
+}
+
+#[test]
+fn a_listing_stays_whole_as_it_outgrows_the_cache() {
+    for cache_bytes in [100 << 10, 100 << 20] {
+        let mut primary = Primary::with_cache(cache_bytes);
+        for count in 1..=2500 {
+            primary.make(ROOT, &count.to_string(), Kind::File);
+            if count % 250 == 10 {
+                primary.digest_all();
+                assert_eq!(primary.list(ROOT, 100).len(), count);
+            }
+        }
+    }
+}
+
+#[test]
 fn what_was_born_in_the_tail_does_not_reach_the_area() {
     let mut primary = Primary::with_cache(0);
     let dir = primary.make(ROOT, "dir", Kind::Directory);
