@@ -19,6 +19,8 @@ use crate::world::World;
 
 /// The room for entries in one reply.
 const BATCH_BYTES: usize = 32 << 10;
+/// A directory with fewer names is listed before the process asks.
+const LISTED_AHEAD: u32 = 16;
 
 /// A daemon's side.
 pub struct NodeCaching {
@@ -84,6 +86,11 @@ impl NodeCaching {
                 let mut stat_ahead = StatAhead::default();
                 stat_ahead.note_listing(file, name.cookie());
                 batch.add_following(&mut stat_ahead, file, name);
+                // Nor does it open a directory before it lists it.
+                batch.add_whole_listing(file, LISTED_AHEAD, |parent, entries| {
+                    let reply = Reply::Listing { parent, entries: entries.to_vec() };
+                    (postcard::to_stdvec(&reply).expect("a vector grows"), true)
+                });
             }
             (Op::Read { .. }, Ok(reply)) => batch.add_read(file, (&op, reply), since),
             (Op::List { .. }, Ok(reply)) => {

@@ -2,9 +2,12 @@
 //!
 //! Mail software mostly looks at files that it has just opened or changed, so a cache that held
 //! only the answers to earlier questions would seldom be hit. The reply to a change therefore brings
-//! the new names and attributes, and the reply to an open brings a small file's contents.
+//! the new names and attributes, and the reply to an open brings a small file's contents, or a
+//! small directory's names.
 
-use emberfs_types::{Caller, Create, FileId, Inode, Kind, Name, Op, R_OK, Reply, W_OK};
+use emberfs_types::{
+    Caller, Cookie, Create, FileId, Inode, InodeId, Kind, Name, Op, R_OK, Reply, W_OK,
+};
 
 use crate::entry::{Entry, Key, Value};
 use crate::{Identity, Loggers, Sequence, StatAhead, Target, Validity};
@@ -158,6 +161,25 @@ impl<'a> Batch<'a> {
         {
             let key = Key::Listing { dir, after };
             self.push(Entry { key, value: Value::Listing { is_last }, validity }, encoded);
+        }
+    }
+
+    /// Adds the listing of a directory that has just been opened, if one page of `limit` names holds it.
+    /// `encode` gives the page as for [`Self::add_listing`].
+    pub fn add_whole_listing(
+        &mut self,
+        dir: FileId,
+        limit: u32,
+        encode: impl FnOnce(InodeId, &[(Name, emberfs_types::Entry)]) -> (Vec<u8>, bool),
+    ) {
+        let after = Cookie::START;
+        if self.add_attributes(dir).is_some_and(|it| it.size < limit.into())
+            && let Some((Reply::Listing { parent, entries }, validity)) =
+                self.source.peek(self.caller, dir, &Op::List { after, limit })
+        {
+            let (encoded, is_last) = encode(parent, &entries);
+            let (key, value) = (Key::Listing { dir, after }, Value::Listing { is_last });
+            self.push(Entry { key, value, validity }, &encoded);
         }
     }
 

@@ -7,18 +7,20 @@ use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 
 use emberfs_cache::{Batch, Identity, Source};
 use emberfs_shm::{FileCall, READ_MAX, Slot};
-use emberfs_types::{Caller, LockMode, Op, Reply};
+use emberfs_types::{Caller, Cookie, LockMode, Op, Reply};
 
 use crate::Server;
 use crate::channel::ChannelId;
 use crate::credentials::Credentials;
 use crate::files::{FileRequest, checked};
-use crate::listings::list;
+use crate::listings::{encode_listing, list};
 use crate::paths::Job;
 
 /// A process gets entries with so many replies after its last cache miss. That is more than a run of
 /// stat-ahead, during which `tar` only opens files.
 const REPLIES_PER_MISS: u32 = 128;
+/// A directory with fewer names is listed as it is opened. So many of a Maildir's fit in one reply.
+const LISTED_WITH_OPEN: u32 = 256;
 
 /// Tells whether a process is using its cache. Making entries takes the engine thread's time, which is
 /// wasted on a process that only writes.
@@ -53,13 +55,13 @@ impl Server {
     pub(crate) fn attach_for_path(
         &mut self,
         (id, slot): (ChannelId, Slot),
-        Job { walk, identity }: &Job,
+        Job { walk, identity, will_list }: &Job,
         source: &mut dyn Source,
     ) {
         let channel = self.channels.get_mut(&id).expect("a channel outlives its calls");
         let steps = walk.steps();
         let only_looks = steps.iter().all(|(_, op)| matches!(op, Op::Lookup(_) | Op::GetAttr));
-        if !channel.demand.note_reply(only_looks) || identity.is_none() {
+        if !channel.demand.note_reply(only_looks || *will_list) || identity.is_none() {
             return;
         }
         let loggers = &self.open_files.loggers;
@@ -82,6 +84,14 @@ impl Server {
         }
         if only_looks && let Some((dir, Op::Lookup(name))) = steps.last() {
             batch.add_following(&mut channel.stat_ahead, *dir, name);
+        }
+        if *will_list && let Some((dir, _)) = walk.opened() {
+            batch.add_whole_listing(dir, LISTED_WITH_OPEN, |parent, entries| {
+                if let Some((first, _)) = entries.first() {
+                    channel.stat_ahead.note_listing(dir, first.cookie());
+                }
+                encode_listing(dir, Cookie::START, parent, entries)
+            });
         }
         channel.log.receiver.attach(slot, &batch.finish());
     }

@@ -18,8 +18,9 @@ pub fn encode_listing(
     entries: &[(Name, Entry)],
 ) -> (Vec<u8>, bool) {
     const HEADER: usize = std::mem::offset_of!(libc::dirent64, d_name);
+    const USUAL: usize = HEADER + 80;
 
-    let (mut out, mut names) = (Vec::new(), 0);
+    let (mut out, mut names) = (Vec::with_capacity(READ_MAX.min((entries.len() + 2) * USUAL)), 0);
     for (name, cookie, entry) in with_dots(dir.inode, parent, after, entries) {
         let len = (HEADER + name.len() + 1).next_multiple_of(8);
         let end = out.len() + len;

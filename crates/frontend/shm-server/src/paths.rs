@@ -12,6 +12,9 @@ use crate::credentials::Credentials;
 use crate::open_files::OpenFile;
 use crate::{Awaited, Output, Server};
 
+/// The flags that tell `opendir` from the open of a directory that is only to be synced.
+const OPENDIR: i32 = libc::O_DIRECTORY | libc::O_NONBLOCK;
+
 /// What the engine knows while records are gathered.
 #[derive(Clone, Copy)]
 pub struct Tree<'a> {
@@ -33,6 +36,8 @@ pub struct Job {
     /// Under which the process may cache names. The node's own walks have none, and may reach files
     /// that the process may not.
     pub identity: Option<Identity>,
+    /// Whether the call opens a directory in order to list it.
+    pub will_list: bool,
 }
 
 impl Server {
@@ -102,7 +107,12 @@ impl Server {
         let dentries = std::mem::take(&mut channel.dentries);
         caller.task = emberfs_types::Task::Walk(self.now.0 as u32);
         let rights = Rights { caller, is_real, umask, point };
-        Ok(Job { walk: Walk::new(op, rights, dentries, self.directories.clone()), identity })
+        let will_list = matches!(call, PathCall::Open { flags, .. } if flags & OPENDIR == OPENDIR);
+        Ok(Job {
+            walk: Walk::new(op, rights, dentries, self.directories.clone()),
+            identity,
+            will_list,
+        })
     }
 
     /// Has a job begin once the engine has been given all else that has been gathered. Its answers and
