@@ -10,6 +10,7 @@ use emberfs_types::{
 };
 
 use crate::entry::{Entry, Key, Value};
+use crate::stat_ahead::{RUN_MAX, Run};
 use crate::{Identity, Loggers, Sequence, StatAhead, Target, Validity};
 
 /// A file of up to this size is sent whole when it is opened for reading. Most messages are.
@@ -183,14 +184,18 @@ impl<'a> Batch<'a> {
         }
     }
 
-    /// Adds the names that follow one in its directory's listing, with their attributes, if the
-    /// process is working through that listing.
+    /// Adds further names of a directory, with their attributes, if the process is working through
+    /// its listing.
     pub fn add_following(&mut self, stat_ahead: &mut StatAhead, dir: FileId, name: &Name) {
-        let after = name.cookie();
-        if let Some(run) = stat_ahead.take_run(dir, after)
-            // The process may have lost the right with which it listed the directory.
-            && let Some(inode) = self.add_attributes(dir)
-            && self.source.permits(self.caller, &inode, R_OK)
+        let Some(run) = stat_ahead.take_run(dir, name.cookie()) else { return };
+        let Some(inode) = self.add_attributes(dir) else { return };
+        let (after, run) = match run {
+            Run::Following(run) => (name.cookie(), run),
+            Run::Whole if inode.size <= RUN_MAX.into() => (Cookie::START, RUN_MAX),
+            Run::Whole => return,
+        };
+        // The process may have lost the right with which it listed the directory.
+        if self.source.permits(self.caller, &inode, R_OK)
             && let Some((Reply::Listing { entries, .. }, _)) =
                 self.source.peek(self.caller, dir, &Op::List { after, limit: run + 1 })
         {

@@ -3,6 +3,7 @@
 //! Sending attributes with every listing would be wasted on mail software, which lists large
 //! directories and reads what it needs from the names. So, as with read-ahead, attributes are sent
 //! only when a process asks for the name that was expected next, in runs that grow while it goes on.
+//! A program that sorts the names asks for them in another order. It gets a small directory whole.
 
 use emberfs_types::{Cookie, FileId};
 
@@ -11,13 +12,33 @@ const DIRECTORIES: usize = 8;
 
 const RUN_MIN: u32 = 4;
 /// Other processes wait while the node looks up a run.
-const RUN_MAX: u32 = 64;
+pub(crate) const RUN_MAX: u32 = 64;
+/// A process that asks for so many names out of order is taken to want all.
+const STRAYS_MIN: u32 = 2;
 
 /// What one process is expected to ask for next.
 #[derive(Debug, Default)]
 pub struct StatAhead {
-    /// The directory, the name's cookie, and how long a run to send. The newest is last.
-    expected: Vec<(FileId, Cookie, u32)>,
+    /// The newest is last.
+    expected: Vec<Expected>,
+}
+
+#[derive(Debug)]
+struct Expected {
+    dir: FileId,
+    name: Cookie,
+    /// How many names to send after that one.
+    run: u32,
+    /// How many other names the process has asked for meanwhile.
+    strays: u32,
+}
+
+/// Which of a directory's names to send.
+pub(crate) enum Run {
+    /// So many of those that follow the one that was asked for.
+    Following(u32),
+    /// All, if there are at most [`RUN_MAX`].
+    Whole,
 }
 
 impl StatAhead {
@@ -28,16 +49,26 @@ impl StatAhead {
 
     /// Expects the name that follows a run of `sent` names.
     pub(crate) fn expect(&mut self, dir: FileId, name: Cookie, sent: u32) {
-        self.expected.retain(|&(known, ..)| known != dir);
+        self.expected.retain(|it| it.dir != dir);
         if self.expected.len() == DIRECTORIES {
             self.expected.remove(0);
         }
-        self.expected.push((dir, name, (4 * sent).clamp(RUN_MIN, RUN_MAX)));
+        self.expected.push(Expected {
+            dir,
+            name,
+            run: (4 * sent).clamp(RUN_MIN, RUN_MAX),
+            strays: 0,
+        });
     }
 
-    /// How many names to send after this one, if it was expected.
-    pub(crate) fn take_run(&mut self, dir: FileId, name: Cookie) -> Option<u32> {
-        let at = self.expected.iter().position(|it| (it.0, it.1) == (dir, name))?;
-        Some(self.expected.remove(at).2)
+    /// What to send along with a name that the process has asked for.
+    pub(crate) fn take_run(&mut self, dir: FileId, name: Cookie) -> Option<Run> {
+        let at = self.expected.iter().position(|it| it.dir == dir)?;
+        let Expected { name: expected, strays, .. } = &mut self.expected[at];
+        if *expected == name {
+            return Some(Run::Following(self.expected.remove(at).run));
+        }
+        *strays = strays.saturating_add(1);
+        (*strays == STRAYS_MIN).then_some(Run::Whole)
     }
 }
