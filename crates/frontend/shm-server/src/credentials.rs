@@ -7,7 +7,7 @@
 //! User and group ids are read from a pidfd for every call, after the call was published. Groups,
 //! capabilities, root directory and mounts can only be read from `/proc`, which costs more than the
 //! rest of a call. They are read when the ids or the library's [`Hints::version`] have changed, and
-//! at least every [`RECHECK_AFTER`].
+//! at least every [`RECHECK_AFTER`]. For a busy process, the [renewer](crate::renewer) does that ahead of time.
 //!
 //! A [plain](Identity::is_plain) process cannot change its groups or capabilities while it stays in
 //! our user namespace. So its reading is renewed by a look at that namespace, its root and its mounts.
@@ -18,6 +18,8 @@
 //!
 //! All of a process's channels share one [`Authenticator`], so `/proc` is read no more often for a
 //! process that uses many shards. It holds descriptors only while it needs full readings.
+
+mod ahead;
 
 use std::io;
 use std::os::fd::{AsFd, OwnedFd};
@@ -37,6 +39,8 @@ use crate::shares::{Held, Shares, Tenant};
 use crate::sys::{self, Ids};
 use crate::views::{FileLocation, MountTable, View};
 use crate::{Fallback, NodeWide};
+use ahead::Pace;
+pub use ahead::Subscription;
 
 /// Reading one user's mounts may take `1 / TIME_SHARE` of a shard's time.
 const TIME_SHARE: u32 = 10;
@@ -152,8 +156,8 @@ impl Authenticators {
             let live = all.len();
             all.reserve(live);
         }
-        let (files, view, probed, keeps_set_id) = Default::default();
-        let new = Authenticator { process, tenant, pidfd, files, view, probed, keeps_set_id };
+        let (files, view, probed, keeps_set_id, pace) = Default::default();
+        let new = Authenticator { process, tenant, pidfd, files, view, probed, keeps_set_id, pace };
         let new = Arc::new(Mutex::new(new));
         all.insert(process, Arc::downgrade(&new));
         (SharedAuthenticator(new), true)
@@ -201,13 +205,14 @@ pub struct Authenticator {
     tenant: Tenant,
     pidfd: Arc<OwnedFd>,
     /// Kept while the node has descriptors to spare, with the time of their last use.
-    files: Option<(ProcFiles, Held, Instant)>,
+    files: Option<(Arc<ProcFiles>, Held, Instant)>,
     /// The process's mount table, and what that showed when it was last asked.
     view: Option<(Arc<MountTable>, Arc<View>)>,
     /// The most recently checked comes first.
     probed: Vec<Probed>,
     /// Whether the process had `CAP_FSETID` with these ids, and when that reading expires.
     keeps_set_id: Option<(Ids, bool, Instant)>,
+    pace: Pace,
 }
 
 impl Authenticator {
@@ -233,7 +238,7 @@ impl Authenticator {
         let (files, held) = match self.files.take() {
             Some((files, held, _)) => (files, Some(held)),
             None => (
-                ProcFiles::open(self.process.pid, &self.pidfd)?,
+                ProcFiles::open(self.process.pid, &self.pidfd)?.into(),
                 node.descriptors.take_spare(ProcFiles::COUNT),
             ),
         };
@@ -301,12 +306,14 @@ impl Authenticator {
         let index = match latest.filter(|&index| applies(&self.probed[index])) {
             Some(index) if now < self.probed[index].until || self.renew(index, now, host) => index,
             _ => {
+                self.pace.note_reading(latest.map(|index| &self.probed[index]), now);
                 let read = self.with_files(&host.node.clone(), |this, files| {
                     this.recheck(files, (channel, hints.version), now, host)
                 });
                 read.ok_or(Outcome::Declined)?.map(|()| 0)?
             }
         };
+        self.pace.calls = self.pace.calls.saturating_add(1);
         let Probed { identity: Identity { ids, groups, permitted, effective }, umask, .. } =
             &self.probed[index];
         let (uid, gid) = (ids[FS_UID], ids[FS_GID]);

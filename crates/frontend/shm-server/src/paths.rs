@@ -52,6 +52,9 @@ impl Server {
         let channel = self.channels.get_mut(&id).expect("a channel outlives its records");
         let mut authenticator = channel.authenticator.lock();
         let mut credentials = authenticator.check(id, (call, hints), self.now, &mut self.host)?;
+        if let Some(subscription) = channel.authenticator.subscribe(&mut authenticator) {
+            self.renewer.add(subscription);
+        }
         // Dovecot calls `access` in each delivery, while only its effective user is the mailbox's.
         if matches!(call, PathCall::Access { effective: false, .. }) && credentials.is_really_root {
             (credentials.caller.uid, credentials.is_real) = (0, true);

@@ -94,6 +94,34 @@ fn a_raw_drop_of_capabilities_or_a_raw_chroot_binds_a_forged_request_after_10_ms
 }
 
 #[test]
+fn a_raw_drop_binds_a_process_that_never_stops_calling_after_10_ms() {
+    check(|scene| {
+        let none = CapabilitySet::empty();
+        let sets = CapabilitySets { effective: none, permitted: none, inheritable: none };
+        let chroot = || rustix::process::chroot(scene.socket.parent().unwrap());
+        let drops: [&dyn Fn() -> _; 2] = [&|| set_capabilities(None, sets), &chroot];
+        for drop in drops {
+            in_child(|| {
+                let liar = Liar::connect(scene);
+                let request = on_path(Start::Mount, PathCall::Stat { follow: true }, 0);
+                let finds = || matches!(liar.ask(request, b"vault/secret"), Outcome::Found(..));
+                let keep_calling = |how_long| {
+                    let began = std::time::Instant::now();
+                    while began.elapsed() <= how_long {
+                        finds();
+                    }
+                };
+                keep_calling(10 * emberfs_shm::RECHECK_AFTER);
+                assert!(finds());
+                drop().unwrap();
+                keep_calling(emberfs_shm::RECHECK_AFTER);
+                assert!(!finds());
+            });
+        }
+    });
+}
+
+#[test]
 fn a_new_user_namespace_binds_a_plain_process_after_10_ms() {
     check(|scene| {
         become_nobody();
