@@ -8,7 +8,7 @@ use std::fs::{self, File};
 use std::io::{self, Write};
 use std::net::{SocketAddr, TcpListener};
 use std::os::unix::fs::OpenOptionsExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::OnceLock;
 
 use emberfs_admin::{Config, ConfigError, Unapplied};
@@ -133,6 +133,13 @@ pub(crate) fn record_for_daemon(config: &Config) {
         warn!(?needs_restart, "these settings have changed, and take a restart of the node");
     }
     record(config, OF_DAEMON);
+}
+
+/// Records the one setting that changes while a daemon runs.
+pub(crate) fn record_cold_dirs(dirs: &[PathBuf]) {
+    if let Some(old) = Config::pinned_runtime_dir().and_then(|dir| in_use(&dir)) {
+        record(&Config { cold_dirs: dirs.into(), ..old.pinned() }, OF_DAEMON);
+    }
 }
 
 /// A node runs without the record if its runtime directory is full.

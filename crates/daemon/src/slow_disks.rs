@@ -139,6 +139,7 @@ impl SlowDisks {
         let order = match order {
             DiskOrder::Rescan => {
                 let config = Config::load(file).map_err(|error| error.to_string())?;
+                crate::settings::record_cold_dirs(&config.cold_dirs);
                 return self.drives.set_dirs(&config.cold_dirs).map_err(|error| error.to_string());
             }
             DiskOrder::Refill(id) => return self.refilling.insert(id),

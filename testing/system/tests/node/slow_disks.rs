@@ -290,6 +290,20 @@ fn the_doctor_refuses_settings_that_leave_out_a_disk_with_old_mail() {
 }
 
 #[test]
+fn a_daemon_that_refuses_its_file_keeps_the_disks_that_were_added_since_the_last_reload() {
+    let cluster = small_cluster().under("/dev/shm").start().unwrap();
+    let dir = cluster.dir().join("added");
+    fs::create_dir(&dir).unwrap();
+    disk(&cluster, 2, &format!("add --force {}", dir.display())).unwrap();
+    let taken = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let wrong = Config { listen: taken.local_addr().unwrap(), ..config(&cluster, 2) };
+    fs::write(status(&cluster, 2).config, wrong.to_toml()).unwrap();
+    cluster.reload(2).unwrap();
+    assert!(status(&cluster, 2).unapplied.is_file_refused);
+    assert_eq!(disks(&cluster, 2).pop().and_then(|it| it.dir), Some(dir));
+}
+
+#[test]
 fn a_dead_disks_copy_is_rebuilt_on_another_node_from_whole_packs() {
     let cluster = cluster_with_old_mail(4);
     let dir = home(&cluster, 3);
