@@ -169,6 +169,12 @@ impl Seedbed {
         }
         let mut draft = if offset == 0 {
             let pack = Pack { shelf: choose(medium, shelves, &pack, later)?, ..pack };
+            if let Some(old) = packs.get(pack.name.id).filter(|it| it.shelf != pack.shelf) {
+                // An earlier attempt's file goes before its row does. A disk that is away has to keep it.
+                hold(Pack { hash: None, ..old })?;
+                medium.make_durable()?;
+                _ = packs.shelf(old.shelf).and_then(|disk| disk.remove(old.name));
+            }
             hold(Pack { hash: None, ..pack })?;
             medium.make_durable()?;
             let disk = packs.shelf(pack.shelf)?;

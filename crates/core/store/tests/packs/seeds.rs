@@ -136,6 +136,19 @@ fn a_seed_is_right_whatever_its_source_does_meanwhile() {
 }
 
 #[test]
+fn a_seed_that_changes_to_another_disk_leaves_nothing_behind() {
+    let history = folder_of(300).0;
+    let (mut source, mut importer) = (Node::aged(&history), Node::new());
+    let chunks = chunks(&mut source, &mut importer);
+    assert!(import_all(&mut importer, &chunks[..50]));
+    let first = importer.disks.iter().position(|disk| disk.list() != Ok(vec![])).unwrap();
+    importer.disks[first].set_capacity(2_000_000);
+    seed(&mut source, &mut importer);
+    assert_eq!(importer.disks[first].list(), Ok(vec![]));
+    importer.check_at_rest(&history);
+}
+
+#[test]
 fn a_rotten_pack_is_not_seeded() {
     let (history, files) = folder_of(10);
     let (mut source, mut importer) = (Node::aged(&history), Node::new());
