@@ -384,6 +384,8 @@ pub(crate) enum ToSession {
     Losses(LossNews),
     /// Asks whether the file of a `flock` is still open. Since version 3.
     CheckClosed(CloseCheck),
+    /// These reads wait their turn at a slow disk that works, so their time starts again. Since version 3.
+    Queued(Vec<RequestId>),
 }
 
 /// A `flock`, and the call that it keeps out.

@@ -27,6 +27,11 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
             ) => {
                 self.handle_fetched(fetch, (**found).clone());
             }
+            Event::Store(StoreEvent::StillQueued(volume, files)) => {
+                if let Some(primary) = self.primaries.get_mut(volume) {
+                    primary.prolong_queued_reads(files, &mut self.shared);
+                }
+            }
             &Event::Store(StoreEvent::Inspected(volume, _)) => self.handle_repaired(volume),
             Event::Store(StoreEvent::Damaged(Damage::Store)) => {
                 self.shared.outputs.push_back(Output::StoreDamaged);

@@ -420,6 +420,8 @@ pub enum StoreEvent {
     /// A fetch needs a slow disk, so its time says nothing about the node's own. It will end with
     /// [`Self::FetchedCold`], in place of [`Self::Fetched`].
     Deferred(VolumeId),
+    /// Deferred fetches of these files are in the queue of a slow disk that has just served another.
+    StillQueued(VolumeId, std::collections::BTreeSet<InodeId>),
     /// A fetch that was deferred has ended.
     FetchedCold(Fetch, Box<Result<Reading, Damage>>),
     /// Whether the copy is now *bare*: some of its packs cannot be reached. Its rows are whole.
@@ -461,6 +463,7 @@ impl StoreEvent {
             | Self::PatchesFlushed(volume)
             | Self::PatchRead(volume, ..)
             | Self::Deferred(volume)
+            | Self::StillQueued(volume, _)
             | Self::Bare(volume, _)
             | Self::FetchedCold(Fetch { volume, .. }, _)
             | Self::Fetched(Fetch { volume, .. }, _) => Some(ShardId::of(volume)),

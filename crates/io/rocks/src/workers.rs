@@ -271,10 +271,15 @@ fn defer(shared: &Shared, reader: &Reader, fetch: Fetch) {
     shared.report(StoreEvent::Deferred(fetch.volume));
     let pack = reader.first_pack(fetch.volume, &fetch.query).ok().flatten();
     if let Some(lane) = pack.and_then(|pack| shared.cold.lanes.of_pack(shared, pack)) {
-        let reader = reader.clone();
+        let (reader, queue) = (reader.clone(), Arc::clone(&lane.fetches));
+        let number = lock(&queue).begin(&fetch);
         lane.read(move |shared| {
             let found = reader.fetch_cold(fetch.volume, &fetch.query);
+            let reports = lock(&queue).end(number, found.is_ok());
             end(shared, fetch, found);
+            for event in reports {
+                shared.report(event);
+            }
         });
     } else {
         // The disk is unavailable, or the bytes have just been overwritten.

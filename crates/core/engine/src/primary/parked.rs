@@ -1,13 +1,15 @@
 //! The calls that the primary cannot execute yet. They wait for a lease recall, for journal space
 //! or for a disk read, and are planned again in order of arrival whenever one of those ends.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use emberfs_types::{EioCause, Instant, Journal, NodeId, SessionId, SharedArea, TIMING};
+use emberfs_types::{
+    EioCause, InodeId, Instant, Journal, NodeId, Op, SessionId, SharedArea, TIMING,
+};
 
 use super::{Env, Job, Primary};
-use crate::message::{Dedup, Opening, RequestId};
+use crate::message::{Dedup, Opening, RequestId, Response, ToSession};
 
 /// How often a read that has met a damaged block is tried, if no repair ends meanwhile. Each try
 /// loads all its data, so trying at every tick would take the processor that the repair needs.
@@ -80,6 +82,20 @@ impl Primary {
             self.fs.forget_fetched(!self.parked.jobs.is_empty());
         }
         self.send_recalls(env.shared);
+    }
+
+    /// Starts the time afresh for the reads of files that a busy slow disk has yet to come to.
+    pub fn prolong_queued_reads(&mut self, files: &BTreeSet<InodeId>, shared: &mut crate::Shared) {
+        let mut reads = BTreeMap::<_, Vec<_>>::new();
+        for Job { node, session, request, arrived, .. } in &mut self.parked.jobs {
+            if matches!(request.op, Op::Read { .. }) && files.contains(&request.inode) {
+                *arrived = shared.now;
+                reads.entry((*node, *session)).or_default().push(request.request_id);
+            }
+        }
+        for ((node, session), reads) in reads {
+            self.respond(node, Response::In(session, ToSession::Queued(reads)), shared);
+        }
     }
 
     pub fn handle_repaired(&mut self) {

@@ -96,6 +96,15 @@ impl Route {
         }
     }
 
+    /// Promise 5 limits the wait for what cannot be reached, and a queue that moves is not that.
+    pub(super) fn prolong_queued_reads(&mut self, reads: &[RequestId], now: Instant) {
+        for request_id in reads {
+            if let Some(Sent { pending: it, .. }) = self.sent.get_mut(request_id) {
+                (it.arrived, it.behind, it.deadline) = (now, None, now + CALL_DEADLINE);
+            }
+        }
+    }
+
     pub(super) fn expire_calls<L: RecoveryTable>(
         &mut self,
         writers: &mut Writers<L>,

@@ -78,7 +78,7 @@ impl<J: Journal> Replicator<J> {
                 None => _ = self.bare.insert(volume, is_bare),
             },
             StoreEvent::TakesPacks(known) => cx.known_packs = known,
-            StoreEvent::FetchedCold(..) => {}
+            StoreEvent::FetchedCold(..) | StoreEvent::StillQueued(..) => {}
             StoreEvent::Fetched(..) | StoreEvent::Deferred(_) => {
                 cx.disk.handle_read(cx.now, cx.fetches.silence(cx.now));
                 cx.fetches.end(cx.now);

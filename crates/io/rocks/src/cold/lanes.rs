@@ -9,6 +9,7 @@ use std::time::Duration;
 use emberfs_store::{PackId, Shelf, ShelfId};
 use emberfs_types::VolumeId;
 
+use super::queued::QueuedFetches;
 use super::repacker::{Repacker, Task};
 use super::watch::Watch;
 use super::{Outcome, ShelfReport};
@@ -27,6 +28,7 @@ type Read = Box<dyn FnOnce(&Shared) + Send>;
 pub struct Lane {
     disk: Arc<dyn Shelf>,
     reads: Sender<Read>,
+    pub fetches: Arc<Mutex<QueuedFetches>>,
     pub exports: Sender<ExportJob>,
     pub(super) tasks: Sender<(Task, Sender<Outcome>)>,
     pub(super) report: Arc<Mutex<ShelfReport>>,
@@ -70,7 +72,14 @@ impl Lanes {
         state
             .threads
             .push(shared.spawn("cold-export", 5, move |it| workers::export(it, &to_export))?);
-        let lane = Lane { disk: Arc::clone(&disk), reads, exports, tasks, report: Arc::default() };
+        let lane = Lane {
+            disk: Arc::clone(&disk),
+            reads,
+            fetches: Arc::default(),
+            exports,
+            tasks,
+            report: Arc::default(),
+        };
         let report = Arc::clone(&lane.report);
         let repack = move |it: &Shared| Repacker::new(it, &*disk, &report).run(&to_do);
         shared.medium.packs().attach(Arc::clone(&lane.disk));

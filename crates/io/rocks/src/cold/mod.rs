@@ -6,6 +6,7 @@
 mod homes;
 mod imports;
 mod lanes;
+mod queued;
 mod repacker;
 mod seeds;
 mod watch;
