@@ -218,6 +218,33 @@ fn a_rebuild_is_cancelled_once_the_old_copy_is_back_and_has_caught_up() {
 }
 
 #[test]
+fn a_new_primary_soon_carries_on_with_an_unfinished_copy() {
+    for node in [4, 6, 7, 8].map(NodeId) {
+        let (fleet, mut planner) = (Fleet::new(&members(8, 1)), Planner::new(NodeId(1), GRACE));
+        let copies = [VolumeStatus { unfinished: Some(node), ..led(0, [-3, 5]) }, led(1, [-3, 5])];
+        assert_eq!(planner.decide(Instant(0), &fleet, &copies), []);
+        let step = Step::Replace { leaving: NodeId(3), joining: node };
+        let soon = Instant(0) + Duration::from_secs(5);
+        assert_eq!(planner.decide(soon, &fleet, &copies), [Order::Step(VolumeId(0), step)]);
+    }
+}
+
+#[test]
+fn a_rebuild_of_hours_waits_for_its_new_node_to_reboot_but_no_longer_than_the_grace() {
+    for returns in [true, false] {
+        let (fleet, mut planner) = (Fleet::new(&members(8, 2)), Planner::new(NodeId(1), GRACE));
+        let (mut copies, failed) = ([led(0, [-3, 5])], Instant(0) + GRACE * 30);
+        assert_eq!(begin_rebuilds(&mut planner, &fleet, &mut copies), 1);
+        let joining = copies[0].joining.take();
+        assert_eq!(planner.decide(failed, &fleet, &copies), []);
+        assert_eq!(planner.decide(failed + GRACE / 2, &fleet, &copies), []);
+        copies[0].unfinished = joining.filter(|_| returns);
+        let later = failed + if returns { GRACE / 2 } else { GRACE };
+        assert_eq!(planner.decide(later, &fleet, &copies).len(), 1);
+    }
+}
+
+#[test]
 fn a_dead_slow_disk_costs_only_its_own_copies_and_only_after_the_grace() {
     let (fleet, mut planner) = (Fleet::new(&members(8, 2)), Planner::new(NodeId(1), GRACE));
     let mut copies = [led(0, [3, 5]), led(1, [3, 5])];

@@ -29,6 +29,7 @@ use crate::message::{Condition, RecoveryState, Topic};
 use crate::repair::Repairs;
 use crate::resync::export::Exports;
 use crate::resync::import::Imports;
+use crate::resync::joining::Unfinished;
 use crate::term::{CommitIndex, Role, Term};
 use crate::transitions::Logged;
 use crate::{Notice, Output};
@@ -72,6 +73,7 @@ pub(crate) struct VolumeCopy {
     pub logged: Logged,
     pub imports: Imports,
     pub exports: Exports,
+    pub unfinished: Option<Unfinished>,
     pub repairs: Repairs,
     pub erasure: Erasure,
     /// Whether the copy is queued to be advanced in the next turn.
@@ -126,8 +128,9 @@ impl VolumeCopy {
             takeover: Takeover::default(),
             ballot: Ballot::default(),
             logged: Logged::default(),
-            imports: Imports::default(),
+            imports: Imports::recover(stored, now),
             exports: Exports::default(),
+            unfinished: None,
             repairs: Repairs::new(stored),
             erasure: Erasure::None,
             is_dirty: false,
@@ -161,8 +164,8 @@ impl VolumeCopy {
         match self.term.role() {
             Role::Leading(leading) => leading.peer(node).is_some(),
             Role::Following(following) if following.primary == node => true,
-            _ if self.has_left(cx) => self.is_asking(node),
-            _ => self.members.current().copies.contains(&node),
+            _ if self.has_left(cx) && self.imports.joining.is_none() => self.is_asking(node),
+            _ => self.members.current().copies.contains(&node) || self.is_asking(node),
         }
     }
 
@@ -203,7 +206,7 @@ impl VolumeCopy {
             deadline = deadline.min(self.vote(cx)).min(self.take_over(cx)).min(self.campaign(cx));
             deadline = deadline.min(self.release_early(cx));
         }
-        deadline = deadline.min(self.erase(cx));
+        deadline = deadline.min(self.report_if_joining(cx)).min(self.erase(cx));
         if self.write(cx).is_err() {
             deadline = deadline.min(cx.now + JOURNAL_RETRY);
         }
@@ -291,6 +294,8 @@ impl VolumeCopy {
                 cx.store(StoreJob::Warm(self.volume, ranges));
             }
             Topic::Warm(_) => {}
+            Topic::Unfinished(progress) => self.handle_unfinished(cx, from, progress),
+            Topic::Unwanted => self.imports.joining = None,
             Topic::BarePrimary(epoch) => self.bare_reports.handle_report(cx.now, epoch),
         }
     }

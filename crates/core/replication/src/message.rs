@@ -90,6 +90,10 @@ pub(crate) enum Topic {
     FetchPacks(Box<Fetch>, ResumePoint, Vec<u64>),
     /// The sender serves the volume in this epoch, although it is bare. It came with version 3.
     BarePrimary(Epoch),
+    /// The sender is no member, and has received this much of a new copy. It came with version 3.
+    Unfinished(crate::Rebuild),
+    /// The primary's reply if it has no use for that copy. It came with version 3.
+    Unwanted,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

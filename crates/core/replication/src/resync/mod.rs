@@ -2,6 +2,7 @@
 
 pub(crate) mod export;
 pub(crate) mod import;
+pub(crate) mod joining;
 pub(crate) mod pacer;
 pub(crate) mod recovery;
 pub(crate) mod rounds;

@@ -20,8 +20,7 @@ use crate::workers::DigestJob;
 /// How many seeds are written at once. A server has about as many disks.
 const THREADS: usize = 12;
 
-/// How long the packs of an import that has been given up are kept for the next. After a takeover, a rebuild
-/// is begun again only once `repair_after_s` has passed.
+/// How long the packs of an import that has been given up are kept for the next.
 const HOLD_MAX: Duration = Duration::from_hours(2);
 
 #[derive(Default)]
