@@ -201,7 +201,7 @@ impl<'a> Batch<'a> {
         {
             for (sent, (name, _)) in (0..).zip(&entries) {
                 if sent == run || self.add_name_and_attributes(dir, name).is_none() {
-                    return stat_ahead.expect(dir, name.cookie(), sent);
+                    return stat_ahead.expect(dir, Some(name.cookie()), sent);
                 }
             }
         }

@@ -26,7 +26,8 @@ pub struct StatAhead {
 #[derive(Debug)]
 struct Expected {
     dir: FileId,
-    name: Cookie,
+    /// `None` stands for any name.
+    name: Option<Cookie>,
     /// How many names to send after that one.
     run: u32,
     /// How many other names the process has asked for meanwhile.
@@ -44,11 +45,16 @@ pub(crate) enum Run {
 impl StatAhead {
     /// Expects the first name of a listing.
     pub fn note_listing(&mut self, dir: FileId, first: Cookie) {
-        self.expect(dir, first, 0);
+        self.expect(dir, Some(first), 0);
+    }
+
+    /// Expects a name of a directory that the process is listing through the mount.
+    pub fn note_unseen_listing(&mut self, dir: FileId) {
+        self.expect(dir, None, 0);
     }
 
     /// Expects the name that follows a run of `sent` names.
-    pub(crate) fn expect(&mut self, dir: FileId, name: Cookie, sent: u32) {
+    pub(crate) fn expect(&mut self, dir: FileId, name: Option<Cookie>, sent: u32) {
         self.expected.retain(|it| it.dir != dir);
         if self.expected.len() == DIRECTORIES {
             self.expected.remove(0);
@@ -65,7 +71,7 @@ impl StatAhead {
     pub(crate) fn take_run(&mut self, dir: FileId, name: Cookie) -> Option<Run> {
         let at = self.expected.iter().position(|it| it.dir == dir)?;
         let Expected { name: expected, strays, .. } = &mut self.expected[at];
-        if *expected == name {
+        if expected.is_none_or(|it| it == name) {
             return Some(Run::Following(self.expected.remove(at).run));
         }
         *strays = strays.saturating_add(1);

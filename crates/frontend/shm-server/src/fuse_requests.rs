@@ -10,8 +10,8 @@
 use emberfs_host::Origin;
 use emberfs_shm::{LockProbe, OpenId, Probe};
 use emberfs_types::{
-    Answer, Call, CallId, Caller, Errno, FileId, Handle, Inode, InodeId, Kind, Lock, LockMode,
-    LockOwner, Op, ProcessId, R_OK, Recipient, Reply, ShardId, Timestamp, VolumeId, W_OK,
+    Answer, Call, CallId, Caller, Cookie, Errno, FileId, Handle, Inode, InodeId, Kind, Lock,
+    LockMode, LockOwner, Op, ProcessId, R_OK, Recipient, Reply, ShardId, Timestamp, VolumeId, W_OK,
 };
 use rustc_hash::FxHashMap;
 
@@ -155,6 +155,13 @@ impl Server {
                     let probe = LockProbe::from_range(lock.start, lock.end);
                     probe.map(|probe| self.register(probe, call, handle, lock))
                 }
+            }
+            // The library leaves a directory to the kernel if its path is relative to a real one.
+            (Op::List { after: Cookie::START, .. }, _) => {
+                if let Some(channel) = self.newest_channel(process) {
+                    channel.stat_ahead.note_unseen_listing(call.file);
+                }
+                None
             }
             (Op::Release, Some(handle)) => {
                 self.open_files.handle_release(handle);

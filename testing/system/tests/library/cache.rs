@@ -413,3 +413,29 @@ fn a_walk_over_many_files_takes_few_round_trips_and_no_more_memory() {
         );
     });
 }
+
+#[test]
+fn a_directory_that_is_listed_by_a_relative_path_gets_stat_ahead() {
+    const FILES: u64 = 100;
+    check(|dir, _| {
+        in_child(|| {
+            std::env::set_current_dir(dir).unwrap();
+            let (cached, mut round) = (|| counts(dir, std::process::id()).in_process, 0);
+            let is_mostly_cached = || {
+                round += 1;
+                let path = PathBuf::from(round.to_string());
+                fs::create_dir(&path).unwrap();
+                for name in 0..FILES {
+                    let flags = OFlags::CREATE | OFlags::WRONLY;
+                    rustix::fs::open(path.join(name.to_string()), flags, Mode::RUSR).unwrap();
+                }
+                let listed: Vec<_> =
+                    path.read_dir().unwrap().map(|it| it.unwrap().path()).collect();
+                let before = cached();
+                assert!(listed.iter().all(|it| fs::metadata(it).unwrap().is_file()));
+                (cached() - before > FILES / 2).then_some(())
+            };
+            wait_for("the cache to answer", is_mostly_cached).unwrap();
+        });
+    });
+}
