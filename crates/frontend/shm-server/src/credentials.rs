@@ -386,14 +386,18 @@ impl Authenticator {
 
     /// The file at which a path starts, if the kernel shows that the process holds it.
     pub fn locate(&self, start: Start, host: &Host) -> Option<FileId> {
-        let pid = self.process.pid;
-        let (path, claimed) = match start {
+        let (link, claimed) = match start {
             Start::Mount => return Some(FileId::ROOT),
             Start::Open(..) => return None,
-            Start::WorkingDirectory(file) => (format!("/proc/{pid}/cwd"), file),
-            Start::Descriptor(fd, file) => (format!("/proc/{pid}/fd/{fd}"), file),
+            Start::WorkingDirectory(file) => ("cwd".into(), file),
+            Start::Descriptor(fd, file) => (format!("fd/{fd}"), file),
         };
-        let spot = FileLocation::of(CWD, path).ok().filter(|_| self.is_alive())?;
+        let spot = match &self.files {
+            Some((files, ..)) => FileLocation::of(&files.dir, link).ok()?,
+            None => FileLocation::of(CWD, format!("/proc/{}/{link}", self.process.pid))
+                .ok()
+                .filter(|_| self.is_alive())?,
+        };
         let ours = spot.device == host.device && self.view.as_ref()?.1.mounts.contains(&spot.mount);
         (ours && FileId::from_number(spot.inode) == claimed).then_some(claimed)
     }
