@@ -11,7 +11,7 @@ use emberfs_types::{
 
 use crate::entry::{Entry, Key, Value};
 use crate::stat_ahead::{RUN_MAX, Run};
-use crate::{Identity, Loggers, Sequence, StatAhead, Target, Validity};
+use crate::{Identity, Loggers, Sequence, Siblings, StatAhead, Target, Validity};
 
 /// A file of up to this size is sent whole when it is opened for reading. Most messages are.
 const SMALL_FILE: u64 = 16 << 10;
@@ -205,6 +205,11 @@ impl<'a> Batch<'a> {
                 }
             }
         }
+    }
+
+    /// Adds the names that the process has asked for along with this one in other directories.
+    pub fn add_siblings(&mut self, siblings: &mut Siblings, dir: FileId, name: &Name) {
+        siblings.note_miss(dir, name, |sibling| _ = self.add_name_and_attributes(dir, sibling));
     }
 
     fn add_name_and_attributes(&mut self, dir: FileId, name: &Name) -> Option<Inode> {

@@ -30,6 +30,7 @@ mod entry;
 mod generations;
 mod logged;
 mod process;
+mod siblings;
 mod stat_ahead;
 mod table;
 
@@ -38,4 +39,5 @@ pub use entry::{Credentials, Identity, Target};
 pub use generations::{COUNTERS, Generations, Sequence, Topic, Validity};
 pub use logged::{Loggers, OwnWrites, WriteCount};
 pub use process::{Cache, Validator};
+pub use siblings::Siblings;
 pub use stat_ahead::StatAhead;

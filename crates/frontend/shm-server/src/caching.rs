@@ -84,6 +84,7 @@ impl Server {
         }
         if only_looks && let Some((dir, Op::Lookup(name))) = steps.last() {
             batch.add_following(&mut channel.stat_ahead, *dir, name);
+            batch.add_siblings(&mut channel.siblings, *dir, name);
         }
         if *will_list && let Some((dir, _)) = walk.opened() {
             batch.add_whole_listing(dir, LISTED_WITH_OPEN, |parent, entries| {
