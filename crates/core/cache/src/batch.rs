@@ -10,14 +10,17 @@ use emberfs_types::{
 };
 
 use crate::entry::{Entry, Key, Value};
+use crate::read_ahead::HEAD;
 use crate::stat_ahead::{RUN_MAX, Run};
-use crate::{Identity, Loggers, Sequence, Siblings, StatAhead, Target, Validity};
+use crate::{Identity, Loggers, ReadAhead, Sequence, Siblings, StatAhead, Target, Validity};
 
 /// A file of up to this size is sent whole when it is opened for reading. Most messages are.
 const SMALL_FILE: u64 = 16 << 10;
 
 /// Enough for the entries of most replies.
 const USUAL_BYTES: usize = 1000;
+/// More than an entry of contents takes beside its data.
+const ENTRY_BYTES: usize = 96;
 
 /// The engine, as a source of answers that may be cached. No method waits, reads a disk or sends a
 /// message. Each gives `None` unless the caller could have the answer at once, under a lease.
@@ -89,8 +92,15 @@ impl<'a> Batch<'a> {
             Op::Release | Op::Read { .. } | Op::List { .. } | Op::Admin(_) => {}
             Op::Open { access } => {
                 let inode = self.add_attributes(file);
-                if access & R_OK != 0 && inode.is_some_and(|it| is_small_file(&it)) {
-                    self.add_contents(file);
+                match inode
+                    .filter(|it| it.kind == Kind::File && access & R_OK != 0)
+                    .map(|it| it.size)
+                {
+                    // One byte more than the file can have, so that the reply shows where the file ends.
+                    Some(1..=SMALL_FILE) => self.add_contents(file, 0, SMALL_FILE as u32 + 1),
+                    // A file that is opened for update is usually an index, which is read in small steps.
+                    Some(1..) if access & W_OK != 0 => self.add_contents(file, 0, HEAD),
+                    _ => {}
                 }
             }
             Op::Create(Create { name, .. }) | Op::Link { name, .. } | Op::Remove { name, .. } => {
@@ -115,6 +125,25 @@ impl<'a> Batch<'a> {
         {
             self.push_contents(file, offset, len, data, validity);
         }
+    }
+
+    /// Adds the bytes that follow a read, if the process is reading through the file. Returns whether it is.
+    pub fn add_read_ahead(
+        &mut self,
+        read_ahead: &mut ReadAhead,
+        file: FileId,
+        exchange: (&Op, &Reply),
+    ) -> bool {
+        let (&Op::Read { offset, len }, Reply::Data(data)) = exchange else { return false };
+        let room = self.limit.saturating_sub(self.encoded.len() + ENTRY_BYTES) as u32;
+        // Part of a step would be of no use. Some slack allows for steps that vary a little.
+        let window = room.min(room - room % len.max(1) + len / 8);
+        let is_sequential =
+            data.len() == len as usize && read_ahead.note_miss(file, offset, len, window);
+        if is_sequential {
+            self.add_contents(file, offset + u64::from(len), window);
+        }
+        is_sequential
     }
 
     /// Adds what a name leads to, and returns the file.
@@ -217,13 +246,11 @@ impl<'a> Batch<'a> {
         self.add_attributes(file)
     }
 
-    fn add_contents(&mut self, file: FileId) {
-        // One byte more than the file can have, so that the reply shows where the file ends.
-        let len = SMALL_FILE as u32 + 1;
+    fn add_contents(&mut self, file: FileId, offset: u64, len: u32) {
         if let Some((Reply::Data(data), validity)) =
-            self.source.peek(self.caller, file, &Op::Read { offset: 0, len })
+            self.source.peek(self.caller, file, &Op::Read { offset, len })
         {
-            self.push_contents(file, 0, len, &data, validity);
+            self.push_contents(file, offset, len, &data, validity);
         }
     }
 
@@ -237,8 +264,4 @@ impl<'a> Batch<'a> {
     fn push(&mut self, entry: Entry<'_>, data: &[u8]) {
         entry.append_to(&mut self.encoded, data, self.limit);
     }
-}
-
-fn is_small_file(inode: &Inode) -> bool {
-    inode.kind == Kind::File && (1..=SMALL_FILE).contains(&inode.size)
 }

@@ -5,11 +5,13 @@ use std::sync::atomic::AtomicU64;
 
 use emberfs_types::{Cookie, Errno, FileId, Inode, Instant, Kind};
 use rustc_hash::FxBuildHasher;
-use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes, KnownLayout};
+use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes, KnownLayout, Unalign};
 
 use crate::entry::{self, Key, Value};
 use crate::table::Table;
 use crate::{Credentials, Identity, OwnWrites, Target, WriteCount};
+
+const WINDOWS: usize = 7;
 
 /// What entries are validated against.
 #[derive(Clone, Copy)]
@@ -39,6 +41,8 @@ struct LastCheck {
 #[repr(C)]
 pub struct Cache {
     last_check: LastCheck,
+    /// Where the last contents began that were stored for a file, by a hash of the file. It is only a hint.
+    windows: [Unalign<u64>; WINDOWS],
     metadata: Table<512, { 128 << 10 }>,
     data: Table<32, { 128 << 10 }>,
 }
@@ -68,6 +72,9 @@ impl Cache {
         while let Some(encoded) = entry::split_first(&mut batch)
             && let Ok((key, _)) = postcard::take_from_bytes::<Key>(encoded)
         {
+            if let Key::Contents { file, offset: offset @ 1.. } = key {
+                self.windows[file.number() as usize % WINDOWS].set(offset);
+            }
             let hash = FxBuildHasher.hash_one(key);
             match key {
                 Key::Name { .. } | Key::Attributes(_) => {
@@ -169,7 +176,12 @@ impl Cache {
             let inode = self.attributes(validator, file)?;
             (inode.kind == Kind::File && offset >= inode.size.max(1)).then_some(&[][..])
         };
-        past_the_end().or_else(|| from_entry_at(0)).or_else(|| from_entry_at(offset))
+        let window = Some(self.windows[file.number() as usize % WINDOWS].get())
+            .filter(|start| (1..offset).contains(start));
+        past_the_end()
+            .or_else(|| from_entry_at(window?))
+            .or_else(|| from_entry_at(0))
+            .or_else(|| from_entry_at(offset))
     }
 
     /// A page of a listing, as it was encoded for [`Batch::add_listing`](crate::Batch::add_listing).

@@ -121,7 +121,10 @@ impl Server {
         let mut batch = Batch::new(source, &self.open_files.loggers, &caller, None, room);
         match (call, reply) {
             (FileCall::Read { offset, len }, _) => {
-                batch.add_read(file, (&Op::Read { offset, len }, reply), since);
+                let exchange = (&Op::Read { offset, len }, reply);
+                if !batch.add_read_ahead(&mut channel.read_ahead, file, exchange) {
+                    batch.add_read(file, exchange, since);
+                }
             }
             (FileCall::List { after }, Reply::Listing { entries, .. }) => {
                 batch.add_listing(file, (&list(after), reply), since, page);

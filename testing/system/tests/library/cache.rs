@@ -439,3 +439,23 @@ fn a_directory_that_is_listed_by_a_relative_path_gets_stat_ahead() {
         });
     });
 }
+
+#[test]
+fn bytes_that_were_read_ahead_never_hide_another_nodes_write() {
+    check(|dir, other| {
+        fs::write(dir.join("log"), vec![0; 200_000]).unwrap();
+        let open =
+            |dir: &Path| File::options().read(true).write(true).open(dir.join("log")).unwrap();
+        let (reader, writer) = (open(dir), open(other));
+        let first_byte_of = |step: u64| {
+            let mut bytes = [9; 8000];
+            reader.read_exact_at(&mut bytes, step * 8000).unwrap();
+            bytes[0]
+        };
+        warm(dir, 12, || (0..25).for_each(|step| assert_eq!(first_byte_of(step), 0)));
+        for step in 1..25 {
+            writer.write_all_at(&[1], step * 8000).unwrap();
+            assert_eq!(first_byte_of(step), 1);
+        }
+    });
+}
