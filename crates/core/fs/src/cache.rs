@@ -30,10 +30,14 @@ const OVERHEAD: usize = 64;
 /// small items is no larger than this.
 const STRIPE_BYTES: usize = 128 << 10;
 
-/// The longest range of a file that is cached. It holds the index log of a busy Dovecot mailbox.
-const RANGE_MAX: usize = 128 << 10;
-/// A stripe of ranges or listings has few items, so it can be large enough for several of the longest.
-const RANGE_STRIPE_BYTES: usize = 16 * RANGE_MAX;
+/// The longest range of a file that is cached. Dovecot reads two files whole in every delivery: an index log
+/// of up to 1 MB, and a list that has 54 bytes for each message.
+const RANGE_MAX: usize = 2 << 20;
+/// A stripe of ranges or listings has few items, so it can be larger than the longest.
+const RANGE_STRIPE_BYTES: usize = 2 * RANGE_MAX;
+const LISTING_STRIPE_BYTES: usize = 1 << 20;
+/// A longer read is probably of a message, which is seldom read twice.
+const READ_MAX: usize = 128 << 10;
 
 /// A cache of bounded size, which allocates only as it fills. Clones share it.
 #[derive(Clone, Debug)]
@@ -100,7 +104,7 @@ impl Cache {
     pub fn new(bytes: usize) -> Self {
         let inodes = Table::new(bytes / 8 * 3, STRIPE_BYTES);
         let entries = Table::new(bytes / 4, STRIPE_BYTES);
-        let listings = Table::new(bytes / 8, RANGE_STRIPE_BYTES);
+        let listings = Table::new(bytes / 8, LISTING_STRIPE_BYTES);
         let ranges = Table::new(bytes / 4, RANGE_STRIPE_BYTES);
         Self(Arc::new(Tables { sections: AtomicU64::new(0), inodes, entries, listings, ranges }))
     }
@@ -187,7 +191,7 @@ impl Section {
         let continues = |cached: &CachedRange| {
             (cached.start..=cached.end()).contains(&start) && end - cached.start <= RANGE_MAX as u64
         };
-        if bytes.len() <= RANGE_MAX {
+        if bytes.len() <= READ_MAX {
             let cached = self.tables.ranges.take(&key).filter(continues);
             let mut cached = cached.unwrap_or(CachedRange { start, bytes: Vec::new() });
             cached.update(start..end, Some(bytes));

@@ -46,6 +46,24 @@ fn a_log_that_is_read_after_each_change_reaches_the_area_once() {
 }
 
 #[test]
+fn a_log_of_a_megabyte_that_is_read_in_steps_reaches_the_area_once() {
+    let mut primary = Primary::with_cache(64 << 20);
+    let log = primary.make(ROOT, "log", Kind::File);
+    primary.run(log, &write(None, vec![7; 1 << 20])).unwrap();
+    primary.digest_all();
+    for is_first in [true, false] {
+        primary.area.work.set(0);
+        for step in 0..128 {
+            assert_eq!(
+                primary.run(log, &read(step * 8192, 8192)),
+                Ok(Reply::Data(vec![7; 8192].into()))
+            );
+        }
+        assert_eq!(primary.area.work.get() > 0, is_first);
+    }
+}
+
+#[test]
 fn a_small_directory_that_is_listed_after_each_change_reaches_the_area_once() {
     let mut primary = Primary::new();
     for text in ["a", "b"] {
