@@ -51,6 +51,7 @@ mod syncing;
 mod sys;
 mod table;
 mod threads;
+mod trial;
 mod upgrade;
 mod watching;
 
