@@ -99,9 +99,7 @@ impl<'a> Batch<'a> {
                     // One byte more than the file can have, so that the reply shows where the file ends.
                     Some(1..=SMALL_FILE) => self.add_contents(file, 0, SMALL_FILE as u32 + 1),
                     // A file that is opened for update is usually an index, which is read in small steps.
-                    Some(1..) if !crate::trial::is_off(3) && access & W_OK != 0 => {
-                        self.add_contents(file, 0, HEAD)
-                    }
+                    Some(1..) if access & W_OK != 0 => self.add_contents(file, 0, HEAD),
                     _ => {}
                 }
             }
@@ -140,9 +138,8 @@ impl<'a> Batch<'a> {
         let room = self.limit.saturating_sub(self.encoded.len() + ENTRY_BYTES) as u32;
         // Part of a step would be of no use. Some slack allows for steps that vary a little.
         let window = room.min(room - room % len.max(1) + len / 8);
-        let is_sequential = !crate::trial::is_off(3)
-            && data.len() == len as usize
-            && read_ahead.note_miss(file, offset, len, window);
+        let is_sequential =
+            data.len() == len as usize && read_ahead.note_miss(file, offset, len, window);
         if is_sequential {
             self.add_contents(file, offset + u64::from(len), window);
         }
@@ -223,9 +220,7 @@ impl<'a> Batch<'a> {
         let Some(inode) = self.add_attributes(dir) else { return };
         let (after, run) = match run {
             Run::Following(run) => (name.cookie(), run),
-            Run::Whole if !crate::trial::is_off(3) && inode.size <= RUN_MAX.into() => {
-                (Cookie::START, RUN_MAX)
-            }
+            Run::Whole if inode.size <= RUN_MAX.into() => (Cookie::START, RUN_MAX),
             Run::Whole => return,
         };
         // The process may have lost the right with which it listed the directory.

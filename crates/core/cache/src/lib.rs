@@ -34,7 +34,6 @@ mod read_ahead;
 mod siblings;
 mod stat_ahead;
 mod table;
-pub mod trial;
 
 pub use batch::{Batch, Source};
 pub use entry::{Credentials, Identity, Target};

@@ -34,9 +34,6 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
         }
         self.shared.now = now;
         self.shared.wall = wall;
-        emberfs_cache::trial::turn(now.0);
-        emberfs_fs::NO_LISTINGS
-            .store(emberfs_cache::trial::is_off(1), std::sync::atomic::Ordering::Relaxed);
         self.shared.batch += 1;
     }
 

@@ -140,15 +140,12 @@ impl Section {
 
     fn with_listing<T>(&self, dir: InodeId, look: impl FnOnce(&CachedListing) -> T) -> Option<T> {
         let key = (self.id, dir);
-        (!crate::NO_LISTINGS.load(Relaxed)).then_some(())?;
         self.tables.listings.stripe(&key).get(&key).map(look)
     }
 
     /// Caches all the names that the shared area has in a directory.
     pub fn put_listing(&self, dir: InodeId, all: &[(Name, Entry)]) {
-        if !crate::NO_LISTINGS.load(Relaxed)
-            && let Some(listing) = CachedListing::new(all)
-        {
+        if let Some(listing) = CachedListing::new(all) {
             self.tables.listings.put((self.id, dir), listing);
         }
     }

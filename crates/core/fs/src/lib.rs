@@ -100,6 +100,3 @@ pub struct Plan {
     /// Whether the edit would take the volume beyond its quota.
     pub exceeds_quota: bool,
 }
-
-/// A trial.
-pub static NO_LISTINGS: std::sync::atomic::AtomicBool = std::sync::atomic::AtomicBool::new(false);

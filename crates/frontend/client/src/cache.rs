@@ -95,7 +95,7 @@ impl Connection {
     /// `stat`.
     pub fn cached_stat(&self, path: CachedPath) -> Served<(FileId, Inode)> {
         self.after_walk(path, |cache, validator, _, file| {
-            Some((file, cache.attributes(validator, file).or_else(|| crate::trial::leased(file))?))
+            Some((file, cache.attributes(validator, file)?))
         })
     }
 

@@ -68,17 +68,10 @@ impl OpenFile<'_> {
 
     pub(crate) fn stat(&self) -> Served<Stat> {
         let device = self.connection.key.mount.device;
-        let outcome = match self
-            .id()
-            .and_then(|_| self.connection.cached_attributes(self.file))
-            .or_else(|| crate::trial::leased(self.file))
-        {
+        let outcome = match self.id().and_then(|_| self.connection.cached_attributes(self.file)) {
             Some(inode) => Outcome::Found(self.file, inode),
             None => self.ask(FileCall::Stat, &[])?.outcome,
         };
-        if let Outcome::Found(file, inode) = outcome {
-            crate::trial::note(file, inode);
-        }
         match (outcome, self.backing) {
             // If the kernel shows another owner, it may be mapping it for this process.
             (Outcome::Found(_, inode), Backing::Real(_, cached))
@@ -133,14 +126,12 @@ impl OpenFile<'_> {
             // node revokes that.
             let holder = (self.connection.serial, self.file, open);
             self.grant().set(holder, reply.waiter.published.generation, token);
-            crate::trial::wrote(self.file, end);
             Some(end)
         })
     }
 
     fn write_at(&self, data: &[IoSlice], len: usize, offset: u64, sync: bool) -> Served<usize> {
         if !sync && len <= WRITE_MAX && self.log_write(data, offset).is_some() {
-            crate::trial::wrote(self.file, offset + len as u64);
             return Some(Ok(len));
         }
         Some(self.write_and_wait(data, len, Some(offset), sync)?.map(|_| len))
@@ -158,16 +149,6 @@ impl OpenFile<'_> {
         };
         let fits = offset.is_none_or(|offset| offset <= Lock::END - IO_MAX as u64);
         (fits && self.is_plain(|| Some(start()? + len as u64))).then_some(())?;
-        if appends
-            && !sync
-            && len <= WRITE_MAX
-            && let Some(known) = crate::trial::leased(self.file)
-            && self.log_write(data, u64::MAX).is_some()
-        {
-            crate::trial::wrote(self.file, known.size + len as u64);
-            self.seek(SeekFrom::Start(known.size + len as u64));
-            return Some(Ok(len));
-        }
         // An append waits for the node, which alone knows where it ends and so what the offset is.
         if appends {
             return Some(self.write_and_wait(data, len, None, sync)?.map(|end| {
@@ -232,9 +213,6 @@ impl OpenFile<'_> {
             self.id().and_then(|_| self.connection.cached_read(self.file, (offset, len), copy))
         {
             return Some(Ok(found));
-        }
-        if crate::trial::leased(self.file).is_some_and(|it| offset >= it.size) {
-            return Some(Ok(0));
         }
         let mut reply = self.ask(FileCall::Read { offset, len: len as u32 }, &[])?;
         let Outcome::Data(found) = reply.outcome else { return conclude(reply.outcome, |_| None) };
@@ -419,9 +397,6 @@ pub fn seek(fd: BorrowedFd, offset: i64, whence: i32) -> Served<u64> {
 /// `fsync` and `fdatasync`.
 pub fn sync(fd: BorrowedFd) -> Served<()> {
     serve(fd, |open| {
-        if open.is_directory() && crate::trial::has_lease() {
-            return Some(Ok(()));
-        }
         let holder = |id| (open.connection.serial, open.file, id);
         let renews = open.id().is_some_and(|id| open.grant().get(holder(id)).is_some());
         let (reply, id) =

@@ -51,7 +51,6 @@ mod syncing;
 mod sys;
 mod table;
 mod threads;
-mod trial;
 mod upgrade;
 mod watching;
 

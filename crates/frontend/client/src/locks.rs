@@ -144,11 +144,6 @@ impl OpenFile<'_> {
     fn ask_for_lock(&self, call: FileCall) -> Option<Outcome> {
         // The kernel handles a directory's locks locally, and never sends them to us.
         (!self.is_directory()).then_some(())?;
-        if let FileCall::Lock { mode, .. } = call
-            && crate::trial::lock(self.file, mode == LockMode::Unlocked)
-        {
-            return Some(Outcome::Done);
-        }
         let mut outcome = Outcome::Declined;
         for _ in 0..TRIES_ON_CONFLICT {
             outcome = self.ask(call, &[])?.outcome;

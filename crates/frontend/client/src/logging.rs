@@ -61,14 +61,6 @@ impl OpenFile<'_> {
     /// Logs a write that fits one record. `None` if it must wait for the node instead.
     pub fn log_write(&self, data: &[IoSlice], offset: u64) -> Option<()> {
         let (file, open, connection) = (self.file, self.id()?, self.connection);
-        if crate::trial::has_lease() {
-            let (epoch, token) =
-                (connection.control.permit(file.volume, now())?, WriteToken::default());
-            let request = Request::Logged { file, open, offset, epoch, token };
-            return connection
-                .log(&request, data, Generation(u64::MAX))
-                .then(|| connection.cache.own_writes.note(file));
-        }
         let (generation, token) = self.grant().get((connection.serial, file, open))?;
         let epoch = connection.control.permit(file.volume, now())?;
         let request = Request::Logged { file, open, offset, epoch, token };

@@ -211,7 +211,6 @@ impl<'a> MountPath<'a> {
             let Outcome::Opened { file, inode, open, created, token } = reply.outcome else {
                 return conclude(reply.outcome, |_| None);
             };
-            crate::trial::note(file, inode);
             let is_directory = inode.kind == Kind::Directory;
             let (mount, path_len) =
                 (self.key.mount, if is_directory { self.lazy_path_len() } else { Some(0) });

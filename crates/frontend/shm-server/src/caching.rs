@@ -84,14 +84,9 @@ impl Server {
         }
         if only_looks && let Some((dir, Op::Lookup(name))) = steps.last() {
             batch.add_following(&mut channel.stat_ahead, *dir, name);
-            if !emberfs_cache::trial::is_off(5) {
-                batch.add_siblings(&mut channel.siblings, *dir, name);
-            }
+            batch.add_siblings(&mut channel.siblings, *dir, name);
         }
-        if *will_list
-            && !emberfs_cache::trial::is_off(2)
-            && let Some((dir, _)) = walk.opened()
-        {
+        if *will_list && let Some((dir, _)) = walk.opened() {
             batch.add_whole_listing(dir, LISTED_WITH_OPEN, |parent, entries| {
                 if let Some((first, _)) = entries.first() {
                     channel.stat_ahead.note_listing(dir, first.cookie());

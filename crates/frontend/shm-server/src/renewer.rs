@@ -43,9 +43,7 @@ fn run(arrivals: &Receiver<Subscription>, mut host: Host) {
             thread::sleep(PAUSE);
             busy.extend(arrivals.try_iter());
             busy.truncate(PROCESSES_MAX);
-            busy.retain(|it| {
-                emberfs_cache::trial::is_off(4) || it.renew(now() + AHEAD, &mut host).is_some()
-            });
+            busy.retain(|it| it.renew(now() + AHEAD, &mut host).is_some());
         }
     }
 }

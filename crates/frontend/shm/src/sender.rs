@@ -80,7 +80,7 @@ impl Sender {
         generation: Generation,
     ) -> Result<Published, Refusal> {
         self.publish(request, payload, None, |tail, current| {
-            (current == generation || generation.0 == u64::MAX) && !tail.has(Tail::IDLE)
+            current == generation && !tail.has(Tail::IDLE)
         })
     }
 

@@ -85,11 +85,7 @@ impl Mix {
         let (maildir, messages) = (self.share.path(mailbox), &mut self.contents[mailbox]);
         let chosen = self.share.rng.random_range(0..messages.len());
         let old = messages[chosen];
-        let slice = std::time::UNIX_EPOCH.elapsed()?.as_millis() as u64 / 40;
-        let round = (slice / 9).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 40;
-        let variant = (slice % 9 * [1, 2, 4, 5, 7, 8][round as usize % 6] + round / 6) % 9;
         match action {
-            Action::List | Action::Read if variant == 8 => {}
             Action::Deliver => {
                 let message = Stored { id: self.share.last, flags: None };
                 let draft = maildir.join(format!("tmp/{}", message.id.sequence));

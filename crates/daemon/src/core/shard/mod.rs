@@ -266,7 +266,6 @@ impl Shard {
             self.is_polling = poller.is_polling();
             self.hand_in(poller)?;
             self.carry_out(poller)?;
-            emberfs_cache::trial::count(1, now().0 - self.now.0);
         } else if self.is_untidy {
             self.is_untidy = self.engine.tidy();
         }

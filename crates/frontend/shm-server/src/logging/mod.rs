@@ -49,7 +49,7 @@ impl Server {
 
     /// Asks for a permit if a call that is beginning could have been logged.
     pub(crate) fn want_permit_for(&mut self, request: FileRequest) {
-        if let FileCall::Write { sync: false, .. } = request.call {
+        if let FileCall::Write { offset: Some(_), sync: false } = request.call {
             self.permits.want(request.file.volume, self.now);
         }
     }
@@ -149,7 +149,7 @@ impl Server {
         data: Bytes,
     ) {
         let process = self.channel(id).process;
-        if token != WriteToken::default() && token != self.logs.write_token(process, file) {
+        if token != self.logs.write_token(process, file) {
             warn!(pid = process.pid, "a process logged a write that it may not make");
             self.channel(id).log.receiver.settle(place);
             return self.close(id);
@@ -165,10 +165,7 @@ impl Server {
         };
         let handle = entry.filter(is_in_time).map(|entry| entry.open.handle);
         let arrival = Arrival::Logged(if handle.is_some() { epoch } else { Epoch(0) });
-        let op = self.keep_set_id_for_root(
-            id,
-            write(Some(offset).filter(|&it| it != u64::MAX), data, false),
-        );
+        let op = self.keep_set_id_for_root(id, write(Some(offset), data, false));
         let call = Call { caller: checked(process), file, handle, op, arrival };
         self.submit(Awaited::Logged(id, place), call);
     }
