@@ -24,6 +24,9 @@ use crate::{Failure, Path, Setup};
 /// The least time between two calls of one process.
 const SYSTEM_CALL: Duration = Duration::from_micros(2);
 
+/// The mean time that a [slow closer](Setup::has_slow_closers) rests after an error.
+const AFTER_ERROR: Duration = Duration::from_secs(3);
+
 /// Few enough that a listing takes several calls.
 const LIST_LIMIT: u32 = 8;
 
@@ -161,10 +164,14 @@ impl World {
     }
 
     fn plan_step(&mut self, writer: u32) {
+        let has_failed = |it: &Operation| it.by.writer == writer && it.outcome.is_in_doubt();
+        let lingers =
+            self.setup.has_slow_closers && self.history.operations.last().is_some_and(has_failed);
+        let pause = if lingers { self.about(AFTER_ERROR) } else { SYSTEM_CALL };
         let process = self.process_mut(writer);
         if let Some((rest, step)) = process.client.next_step() {
             (process.step, process.began) = (Some(step), None);
-            return self.queue.after(rest + SYSTEM_CALL, Event::Step(writer));
+            return self.queue.after(rest + pause, Event::Step(writer));
         }
         let (node, id, duty) = (process.node(), process.id(), process.duty);
         self.processes.remove(&writer);

@@ -14,8 +14,8 @@
 //! - An unlock succeeds, and the route goes on with it alone.
 
 use emberfs_types::{
-    Arrival, CALL_DEADLINE, Call, EioCause, Errno, Instant, LATE, Op, RecoveryTable, Reply, TIMING,
-    Version,
+    Arrival, CALL_DEADLINE, Call, EioCause, Errno, Instant, LATE, Op, Recipient, RecoveryTable,
+    Reply, TIMING, Version,
 };
 use std::time::Duration;
 
@@ -72,11 +72,13 @@ impl Route {
                 || behind.is_some_and(has_waited_in_vain))
     }
 
-    /// Whether a call must wait, because a change that has failed could still be made after it.
+    /// Whether a call must wait, because a change that has failed could still be made after it. The
+    /// invalidator never does, since the reply to that change may be waiting for its acknowledgement.
     pub(super) fn follows_cancelled_change(&self, call: &Call) -> bool {
         let mut changes = self.cancelled.iter().filter_map(|it| self.sent.get(it));
         changes.any(|Sent { pending: it, .. }| {
             it.timeout == Timeout::Reported
+                && call.caller.recipient != Recipient::Invalidator
                 && (it.call.caller.process == call.caller.process || it.call.file == call.file)
         })
     }

@@ -288,3 +288,19 @@ fn a_rename_has_five_seconds_for_a_late_step_the_queue_of_renames_and_a_second_o
     assert_eq!(rig.call_as(PageCacheRole::Uncached, dir, lookup("other")), Err(Errno::EIO));
     assert!(rig.now() - began < 5 * SECOND);
 }
+
+/// Y10.
+#[test]
+fn the_invalidator_does_not_wait_for_a_failed_change_whose_reply_waits_for_it() {
+    let mut rig = Rig::new();
+    let writer = rig.create(D);
+    let [reader, invalidator] = [(); 2].map(|()| rig.open(D, writer.file));
+    rig.call_as(PageCacheRole::Cached, reader, READ).unwrap();
+    assert_eq!(rig.call(writer, write("made")), Err(Errno::EIO));
+    assert!(rig.invalidation(D).is_some());
+    rig.recipient = emberfs_types::Recipient::Invalidator;
+    rig.call(invalidator, Op::GetAttr).expect("the invalidator's lookup has timed out");
+    rig.recipient = emberfs_types::Recipient::Unknown;
+    rig.refresh(D);
+    assert_eq!(rig.call(reader, READ), Ok(Reply::Data("made".into())));
+}

@@ -296,6 +296,7 @@ impl PageCache {
                 let wanted = wanted.filter(|&(file, _)| !tracker.puts_off_lookup(file));
                 let (file, nonce) = wanted.ok_or(Errno::ENOENT)?;
                 (call.file, call.op) = (file, Op::GetAttr);
+                call.caller.recipient = emberfs_types::Recipient::Invalidator;
                 (PageCacheRole::Bypassed, Purpose::InvalidatorLookup(call.clone(), nonce))
             }
             _ => (PageCacheRole::Uncached, Purpose::Other),
