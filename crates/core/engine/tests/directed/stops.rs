@@ -101,3 +101,19 @@ fn a_stopping_replica_that_alone_has_every_record_wins_in_time_and_hands_over() 
     }
     assert_eq!(successor(&rig), (C, 2));
 }
+
+/// Y3.
+#[test]
+fn a_node_stays_for_a_takeover_only_while_another_copy_may_agree_to_it() {
+    for (cut_off, stays) in [(&[B][..], false), (&[B, C], true)] {
+        let mut rig = Rig::new();
+        rig.run(10 * MOMENT);
+        rig.lose(move |from, to, _| {
+            (from == A && cut_off.contains(&to)) || (to == A && cut_off.contains(&from))
+        });
+        rig.run(20 * MOMENT);
+        assert!(rig.stays_for_takeover(B));
+        rig.run(6 * MOMENT);
+        assert_eq!(rig.stays_for_takeover(B), stays, "with {cut_off:?} cut off");
+    }
+}
