@@ -10,6 +10,7 @@ use emberfs_types::{
 };
 
 use crate::Engine;
+use crate::message::{Body, Response};
 use crate::namespace::Row;
 use crate::primary::{Env, Primary};
 use crate::route::Route;
@@ -59,6 +60,12 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
                 let is_mounted = self.namespace.row(volume).and_then(Row::parent_dir).is_some();
                 if is_mounted {
                     primary.close_until_started();
+                }
+                // After a long outage these fail calls at once, until they hear of a primary.
+                let askers = self.early_askers.remove(&volume).unwrap_or_default();
+                for node in askers.into_iter().filter(|&it| !primary.has_session(it)) {
+                    let moved = Response::Moved { primary: self.shared.config.node };
+                    self.shared.send(node, volume, epoch, Body::Response(moved));
                 }
                 self.primaries.insert(volume, primary)
             }

@@ -144,6 +144,7 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
             writers,
             primaries: BTreeMap::new(),
             promotions: BTreeMap::new(),
+            early_askers: BTreeMap::new(),
             fetched: BTreeSet::new(),
             exited: BTreeSet::new(),
             replicator,

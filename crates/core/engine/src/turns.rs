@@ -258,6 +258,9 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
                 // there is no news, the sender keeps asking until it finds a primary that is ready.
                 None => {
                     let news = self.namespace.row(volume);
+                    if news.is_some_and(|row| row.primary == self.shared.config.node) {
+                        self.early_askers.entry(volume).or_default().insert(from);
+                    }
                     if let Some(row) = news.filter(|row| row.epoch > epoch && !row.is_removed()) {
                         let moved = Response::Moved { primary: row.primary };
                         self.shared.send(from, volume, row.epoch, Body::Response(moved));

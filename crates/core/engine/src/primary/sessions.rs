@@ -194,6 +194,10 @@ pub(super) fn gets_no_write_lease(node: NodeId, shared: &Shared) -> bool {
 }
 
 impl Primary {
+    pub fn has_session(&self, node: NodeId) -> bool {
+        self.sessions.contains_key(&node)
+    }
+
     pub(super) fn session_mut(&mut self, node: NodeId, id: SessionId) -> Option<&mut Session> {
         self.sessions.get_mut(&node).filter(|session| session.id == id && !session.refused)
     }

@@ -304,3 +304,22 @@ fn the_invalidator_does_not_wait_for_a_failed_change_whose_reply_waits_for_it() 
     rig.refresh(D);
     assert_eq!(rig.call(reader, READ), Ok(Reply::Data("made".into())));
 }
+
+/// The simulator's seed 50065, with `--virtualized --contended`.
+#[test]
+fn a_node_without_a_session_fails_no_call_once_a_new_primary_serves() {
+    // The node asks every 100 ms, so the takeover ends at several points of that.
+    for phase in [0, 25, 50, 75].map(Duration::from_millis) {
+        let mut rig = Rig::new();
+        let (open, other) = (rig.create(D), rig.create(B));
+        isolate(&mut rig, &[D]);
+        assert_eq!(rig.call(open, Op::Sync), Err(Errno::EIO));
+        rig.lose(|from, to, message| from == A || to == A || message.contains(" Vote("));
+        rig.run(3 * SECOND + phase);
+        isolate(&mut rig, &[A]);
+        rig.call(other, Op::Sync).unwrap();
+        rig.run(SECOND / 100);
+        let top = Open { pid: 1000, file: FileId::ROOT, ..open };
+        assert!(rig.call(top, Op::GetAttr).is_ok(), "{phase:?}");
+    }
+}
