@@ -1,8 +1,8 @@
 //! What an engine asks of its daemon.
 
 use emberfs_types::{
-    Answer, Call, CallId, Invalidation, MapRequest, NodeId, PageCacheRole, Placement, ProcessId,
-    ShardId, StoreJob, VolumeId,
+    Answer, Call, CallId, FileId, Invalidation, MapRequest, NodeId, PageCacheRole, Placement,
+    ProcessId, ShardId, StoreJob, VolumeId,
 };
 
 use crate::message::{CloseCheck, RequestId};
@@ -37,6 +37,9 @@ pub enum Output {
     CheckRefusal(RefusedRead),
     /// Give [`Engine::handle_ancestors`](crate::Engine::handle_ancestors) the ancestors of a process, unless it has exited.
     FindAncestors(ProcessId),
+    /// Call [`Engine::handle_no_sleepers`](crate::Engine::handle_no_sleepers) if it is certain that no thread
+    /// waits in the kernel behind this change.
+    FindSleepers(QueueHead),
     /// Make every process wait for its next write to each file, and hand in what they have logged before
     /// any later message. Another node is opening a file to which they may log writes.
     StopLogging,
@@ -70,4 +73,16 @@ impl Drain {
     pub const fn is_of_mount(&self) -> bool {
         self.close_check.is_some()
     }
+}
+
+/// A change for which the kernel holds an inode's lock.
+#[derive(Clone, Copy, Debug)]
+pub struct QueueHead {
+    pub(crate) id: CallId,
+    /// The inode.
+    pub file: FileId,
+    /// False if the change shows that it is a regular file.
+    pub may_be_directory: bool,
+    /// The thread that makes the change.
+    pub thread: u32,
 }

@@ -29,6 +29,13 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
         self.route_call(id, call, role);
     }
 
+    /// Takes the answer to [`Output::FindSleepers`]. The change then need not keep an older call's deadline.
+    pub fn handle_no_sleepers(&mut self, head: crate::QueueHead) {
+        if let Some(route) = self.routes.get_mut(&head.file.volume) {
+            route.restore_own_deadline(head.id, &self.shared);
+        }
+    }
+
     pub(crate) fn route_call(&mut self, id: CallId, mut call: Call, role: PageCacheRole) {
         if let Some(answer) = self.namespace.answer(&mut call) {
             return self.shared.answer(id, answer);

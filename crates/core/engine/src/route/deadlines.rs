@@ -14,17 +14,25 @@
 //! - An unlock succeeds, and the route goes on with it alone.
 
 use emberfs_types::{
-    Arrival, CALL_DEADLINE, Call, EioCause, Errno, Instant, LATE, Op, Recipient, RecoveryTable,
-    Reply, TIMING, Version,
+    Arrival, CALL_DEADLINE, Call, CallId, EioCause, Errno, Instant, LATE, Op, Recipient,
+    RecoveryTable, Reply, TIMING, Task, Version,
 };
 use std::time::Duration;
 
 use super::barriers::{is_change, is_unlock, lock_barrier};
 use super::{Pending, Race, Route, Sent};
-use crate::Shared;
 use crate::fencing::Writers;
 use crate::message::{CallRequest, Dedup, InSession, RequestId};
 use crate::stalls::Stall;
+use crate::{Output, QueueHead, Shared};
+
+/// A thread that was woken for an inode's lock, and then overtaken, is asleep again after this long.
+const ASLEEP_AGAIN: Duration = Duration::from_millis(125);
+
+/// When a call times out that has `arrived` now, perhaps `behind` a stall.
+pub(super) fn deadline_for(arrived: Instant, behind: Option<Stall>) -> Instant {
+    behind.map_or(arrived + CALL_DEADLINE, |stall| stall.deadline(arrived))
+}
 
 /// How far a call's timeout has got.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -116,6 +124,9 @@ impl Route {
         self.cancelled.retain(|it| self.sent.contains_key(it));
 
         let Some(first) = self.pending().map(|it| it.due(cutoff)).min() else { return };
+        if shared.stalls.has_any() {
+            self.ask_about_sleepers(shared);
+        }
         // A call that is not late itself must not keep on record the stall that it came after.
         let late = self.pending().filter(|it| it.is_timed() && now - it.arrived >= LATE);
         // An administrative call is no system call, and ends with this daemon.
@@ -138,6 +149,29 @@ impl Route {
         }
         self.send_queued(writers, shared);
         shared.wake_soon();
+    }
+
+    fn ask_about_sleepers(&mut self, shared: &mut Shared) {
+        for Pending { id, call, arrived, behind, .. } in self.pending_mut() {
+            if let (Some(id), Task::Thread(thread)) = (*id, call.caller.task)
+                && shared.now - *arrived >= ASLEEP_AGAIN
+                && behind.as_mut().is_some_and(Stall::take_doubt)
+            {
+                let (file, may_be_directory) = (call.file, !call.op.changes_contents());
+                let head = QueueHead { id, file, may_be_directory, thread };
+                shared.outputs.push_back(Output::FindSleepers(head));
+            }
+        }
+    }
+
+    /// Stops charging a change for the waits of the threads that it might have overtaken.
+    pub fn restore_own_deadline(&mut self, id: CallId, shared: &Shared) {
+        if let Some(it) = self.pending_mut().find(|it| it.id == Some(id))
+            && let (Timeout::NotYet, Some(old)) = (it.timeout, it.behind)
+        {
+            it.behind = shared.stalls.behind_alone(id, &it.call, it.role, old);
+            it.deadline = deadline_for(it.arrived, it.behind);
+        }
     }
 
     fn expire_sent<L: RecoveryTable>(

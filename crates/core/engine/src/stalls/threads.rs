@@ -34,10 +34,12 @@ impl ThreadId {
 pub(super) struct Thread {
     /// When it arrived or was answered. The thread was in none of the kernel's queues then.
     pub seen: Instant,
-    id: CallId,
+    pub id: CallId,
     sequel: Sequel,
     /// What its system call has waited through.
     pub stall: Option<Stall>,
+    /// The same, if it has overtaken no other thread.
+    pub alone: Option<Stall>,
 }
 
 /// What can follow a request within its system call.
@@ -71,12 +73,17 @@ impl Sequel {
 
 impl Thread {
     pub fn new(id: CallId, call: &Call, stall: Option<Stall>, now: Instant) -> Self {
-        Self { seen: now, id, sequel: Sequel::of(call), stall }
+        Self { seen: now, id, sequel: Sequel::of(call), stall, alone: stall }
     }
 
     /// A short read passes on only its own wait, which is not known until it has been answered.
-    pub fn arriving(id: CallId, call: &Call, stall: Option<Stall>, now: Instant) -> Self {
-        let thread = Self::new(id, call, stall, now);
+    pub fn arriving(
+        id: CallId,
+        call: &Call,
+        (stall, alone): (Option<Stall>, Option<Stall>),
+        now: Instant,
+    ) -> Self {
+        let thread = Self { alone, ..Self::new(id, call, stall, now) };
         if is_short_read(call) { Self { sequel: Sequel::Nothing, ..thread } } else { thread }
     }
 

@@ -542,7 +542,40 @@ fn two_queued_renames_whose_cancellations_are_lost_have_five_seconds_together() 
     assert_in_time(&rig, began);
 }
 
-/// The kernel does not say whether an older call is queued behind the second write.
+#[test]
+fn a_write_just_after_a_slow_one_has_its_own_deadline_unless_a_thread_may_sleep_behind_it() {
+    for has_sleepers in [false, true] {
+        let mut rig = Rig::new();
+        rig.task = emberfs_types::Task::Thread(1);
+        rig.without_sleepers.extend((!has_sleepers).then_some(D));
+        let (open, began) = (rig.create(D), rig.now());
+        delayed(&mut rig, open, durable(), 3000).unwrap();
+        rig.lose(|_, _, message| message.contains("CallRequest"));
+        let second = rig.begin_mounted(open, durable());
+        rig.run(began + Duration::from_millis(4900) - rig.now());
+        assert_eq!(rig.answer(second), has_sleepers.then_some(Err(Errno::EIO)));
+        rig.run(Duration::from_secs(1));
+        rig.heal();
+        assert_eq!(rig.finish(second).is_err(), has_sleepers);
+    }
+}
+
+#[test]
+fn a_thread_that_has_waited_for_a_lock_is_not_taken_to_have_queued_in_the_kernel_meanwhile() {
+    let mut rig = Rig::new();
+    let (holder, other) = (rig.create(A), rig.create(D));
+    rig.call(holder, flock(holder, false)).unwrap();
+    rig.call(holder, Op::Sync).unwrap();
+    let waiter = rig.open(D, holder.file);
+    let wait = rig.begin_mounted(waiter, flock(waiter, true));
+    rig.run(Duration::from_millis(100));
+    rig.lose(|from, to, _| from == A || to == A);
+    rig.call_as(PageCacheRole::Uncached, other, Op::GetAttr).unwrap();
+    rig.finish(wait).unwrap();
+    delayed(&mut rig, waiter, durable(), 3000).unwrap();
+}
+
+/// The daemon cannot tell what every sleeping thread waits for.
 #[test]
 #[should_panic(expected = "the second write has failed")]
 fn known_bug_a_write_just_after_a_slow_one_has_its_own_deadline() {

@@ -30,6 +30,13 @@ impl Inspector {
     pub const fn new(mount: PathBuf) -> Self {
         Self { mount, lanes: None }
     }
+
+    pub fn lanes(&mut self) -> Result<(Lanes, Lanes), Error> {
+        Ok(match &mut self.lanes {
+            Some(lanes) => lanes.clone(),
+            none => none.insert((Lanes::new()?, Lanes::new()?)).clone(),
+        })
+    }
 }
 
 impl Shard {
@@ -37,12 +44,9 @@ impl Shard {
         inspection.locks.retain(|lock| {
             lock.taker.is_none_or(|taker| !self.library.has_lazy(taker, lock.handle))
         });
-        let (listing, probing) = match &mut self.inspector.lanes {
-            Some(lanes) => &*lanes,
-            none => none.insert((Lanes::new()?, Lanes::new()?)),
-        };
+        let (listing, probing) = self.inspector.lanes()?;
         let (id, common) = (self.id, Arc::downgrade(&self.common));
-        let (mount, probing) = (self.inspector.mount.clone(), probing.clone());
+        let mount = self.inspector.mount.clone();
         let user = ProcStatus::read(inspection.process.pid).map_or(u32::MAX, |it| it.ids[0]);
         listing.push(user, move || {
             let own = Descriptors::of(inspection.process.pid, &mount);

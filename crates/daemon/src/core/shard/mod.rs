@@ -14,6 +14,7 @@
 mod calls;
 mod inspector;
 mod lanes;
+mod sleepers;
 mod syncs;
 mod volume_admin;
 mod walks;
@@ -425,6 +426,7 @@ impl Shard {
                         self.common.mailboxes.tell(to, relay);
                     }
                     Output::Inspect(inspection) => self.inspect(inspection)?,
+                    Output::FindSleepers(head) => self.find_sleepers(head)?,
                     Output::CheckRefusal(refused) => {
                         let blocked = ProcStatus::blocked_signals(refused.thread);
                         if !blocked.is_some_and(emberfs_shm::is_upgrade_mask) {

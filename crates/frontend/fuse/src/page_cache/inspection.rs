@@ -52,7 +52,7 @@ const PLAIN: &[libc::c_long] = &[
 const PLAIN_32: &[libc::c_long] =
     if cfg!(target_arch = "x86_64") { &[4, 146, 181, 334, 93, 194, 5, 8, 295] } else { &[] };
 
-const SPLICES: &[libc::c_long] = &[
+pub const SPLICES: &[libc::c_long] = &[
     libc::SYS_sendfile,
     libc::SYS_splice,
     libc::SYS_copy_file_range,

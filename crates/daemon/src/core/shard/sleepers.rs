@@ -1,0 +1,43 @@
+//! Looks for threads that are queued in the kernel behind a late change, on a thread that may block.
+
+use std::sync::{Arc, Mutex};
+
+use emberfs_engine::QueueHead;
+use emberfs_fuse::{Sleepers, may_make_several_changes};
+use emberfs_shm::now;
+use emberfs_types::Instant;
+
+use super::Shard;
+use crate::Error;
+
+/// The inspector's lane for this work. The others are users' ids.
+const LANE: u32 = u32::MAX - 1;
+
+/// The latest search, and when it began. It serves every shard that had asked by then.
+static LATEST: Mutex<Option<(Instant, Sleepers)>> = Mutex::new(None);
+
+impl Shard {
+    pub(super) fn find_sleepers(&mut self, holder: QueueHead) -> Result<(), Error> {
+        let (id, common, asked) = (self.id, Arc::downgrade(&self.common), now());
+        self.inspector.lanes()?.0.push(LANE, move || {
+            if is_alone(holder, asked)
+                && let Some(common) = common.upgrade()
+            {
+                common
+                    .mailboxes
+                    .tell(id, move |it: &mut Shard| it.engine.handle_no_sleepers(holder));
+            }
+        });
+        Ok(())
+    }
+}
+
+fn is_alone(QueueHead { file, may_be_directory, thread, .. }: QueueHead, asked: Instant) -> bool {
+    let mut latest = LATEST.lock().expect("a panic ends the daemon");
+    if latest.as_ref().is_none_or(|&(began, _)| began < asked) {
+        let began = now();
+        *latest = Sleepers::find().ok().map(|it| (began, it));
+    }
+    latest.as_ref().is_some_and(|it| !it.1.may_want(file, may_be_directory, thread))
+        && !may_make_several_changes(thread)
+}
