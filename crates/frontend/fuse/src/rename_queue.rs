@@ -4,6 +4,9 @@
 //! rename is answered late, a younger rename may have taken that lock meanwhile. So when the older one's time
 //! is up, and it is still in the kernel, the younger ones' requests are [abandoned](crate::crowds).
 //!
+//! The older one may also have spent the first fault asleep for that lock. Every rename makes a request before it
+//! sleeps there, so its last one shows its age.
+//!
 //! A lookup does not say that it belongs to a rename. A thread is inspected only once a request is late.
 
 use std::time::Duration;
@@ -17,6 +20,8 @@ use crate::abi::opcode;
 const STALLED: Duration = LATE.saturating_mul(2);
 /// The same, once one has been abandoned.
 const GRACE: Duration = Duration::from_millis(50);
+/// A thread that has made no request for this long after a step is inspected. Few that only poll rest so long.
+const VANISHED: Duration = Duration::from_secs(2);
 
 /// The requests that may hold the lock, each with a `T`, and the renames that may be waiting for it.
 #[derive(Debug)]
@@ -24,6 +29,10 @@ pub struct RenameQueue<T> {
     unanswered: FxHashMap<CallId, Request<T>>,
     /// The threads whose rename has had a late reply, and when that request arrived.
     delayed: FxHashMap<u32, Instant>,
+    /// The other threads whose last request was a step, and when that arrived.
+    between_steps: FxHashMap<u32, Instant>,
+    /// When those were last gone through.
+    swept: Instant,
     /// Until when requests get only [`GRACE`].
     drains_until: Instant,
 }
@@ -42,6 +51,8 @@ impl<T> Default for RenameQueue<T> {
         Self {
             unanswered: FxHashMap::default(),
             delayed: FxHashMap::default(),
+            between_steps: FxHashMap::default(),
+            swept: Instant::default(),
             drains_until: Instant::default(),
         }
     }
@@ -57,6 +68,7 @@ impl<T> RenameQueue<T> {
         arrived: Instant,
     ) {
         let is_step = matches!(opcode, opcode::LOOKUP | opcode::GETATTR);
+        self.between_steps.remove(&tid);
         if !is_step {
             self.delayed.remove(&tid);
         }
@@ -66,11 +78,31 @@ impl<T> RenameQueue<T> {
     }
 
     pub fn note_reply(&mut self, id: CallId, now: Instant, is_renaming: impl FnOnce(u32) -> bool) {
-        if let Some(Request { tid, arrived, is_step: true, .. }) = self.unanswered.remove(&id)
-            && now >= arrived + LATE
-            && is_renaming(tid)
-        {
+        let Some(Request { tid, arrived, is_step: true, .. }) = self.unanswered.remove(&id) else {
+            return;
+        };
+        if now < arrived + LATE {
+            self.between_steps.insert(tid, arrived);
+        } else if is_renaming(tid) {
             self.delayed.entry(tid).or_insert(arrived);
+        }
+        if now >= self.swept + TIMING.promised_wait() {
+            self.forget_steps(now);
+        }
+    }
+
+    fn forget_steps(&mut self, now: Instant) {
+        self.swept = now;
+        self.between_steps.retain(|_, arrived| now < *arrived + TIMING.promised_wait());
+    }
+
+    /// Finds the renames that have long been asleep in the kernel.
+    fn find_sleepers(&mut self, now: Instant, is_renaming: impl Fn(u32) -> bool) {
+        self.forget_steps(now);
+        let vanished = self.between_steps.extract_if(|_, arrived| now >= *arrived + VANISHED);
+        for (tid, arrived) in vanished.filter(|&(tid, _)| is_renaming(tid)) {
+            // The rename ahead may be as old. Its cancellation then gets time to end it without a fence.
+            self.delayed.entry(tid).or_insert(arrived + GRACE);
         }
     }
 
@@ -81,13 +113,17 @@ impl<T> RenameQueue<T> {
         now: Instant,
         is_renaming: impl Fn(u32) -> bool,
     ) -> (Vec<(CallId, FileId, T)>, Instant) {
-        let Self { unanswered, delayed, drains_until } = self;
-        delayed.retain(|_, began| now < *began + TIMING.promised_wait());
+        self.delayed.retain(|_, began| now < *began + TIMING.promised_wait());
         let is_ours = |it: &Request<T>| ShardId::of(it.file.volume) == shard;
-        let Some(first) = unanswered.values().filter(|it| is_ours(it)).map(|it| it.arrived).min()
+        let Some(first) =
+            self.unanswered.values().filter(|it| is_ours(it)).map(|it| it.arrived).min()
         else {
             return (Vec::new(), Instant::NEVER);
         };
+        if now >= first.max(self.swept) + LATE {
+            self.find_sleepers(now, &is_renaming);
+        }
+        let Self { unanswered, delayed, drains_until, .. } = self;
         let due = first + if delayed.is_empty() { LATE } else { GRACE };
         let is_held_up = |(&tid, &began): (&u32, &Instant)| {
             now >= began + CALL_DEADLINE
@@ -166,6 +202,33 @@ mod tests {
                 .map(|it| queue.overdue(ShardId::FIRST, at(it), |_| true).0.len());
             assert_eq!(counts, [0, 1]);
         }
+    }
+
+    /// The older rename's step is answered at once, and it then sleeps. The request that holds it up comes
+    /// after 3 s. Gives the older one's age when that is abandoned.
+    fn sleeper_is_freed_after(opcode: u32, renaming: &[u32]) -> Option<Duration> {
+        let mut queue = RenameQueue::default();
+        let is_renaming = |tid| renaming.contains(&tid);
+        let at = |millis| Instant::default() + Duration::from_millis(millis);
+        queue.note_request(CallId(1), FileId::ROOT, OLDER, (opcode::GETATTR, ()), at(0));
+        queue.note_reply(CallId(1), at(1), is_renaming);
+        queue.note_request(CallId(2), FileId::ROOT, YOUNGER, (opcode, ()), at(3000));
+        let is_freed = |&now: &_| !queue.overdue(ShardId::FIRST, now, is_renaming).0.is_empty();
+        (3000..7000).map(at).find(is_freed).map(|now| now - at(0))
+    }
+
+    #[test]
+    fn a_rename_that_has_slept_through_one_fault_does_not_wait_out_a_younger_ones_second() {
+        let age = sleeper_is_freed_after(opcode::RENAME, &[OLDER, YOUNGER]);
+        assert_eq!(age, Some(CALL_DEADLINE + GRACE));
+        assert_eq!(sleeper_is_freed_after(opcode::RENAME, &[YOUNGER]), None);
+    }
+
+    /// The create holds a directory's lock, for which some rename waits under the mount's.
+    #[test]
+    #[should_panic(expected = "the rename waits on")]
+    fn known_bug_a_rename_that_waits_for_a_directorys_lock_has_five_seconds() {
+        sleeper_is_freed_after(opcode::CREATE, &[OLDER]).expect("the rename waits on");
     }
 
     #[test]
