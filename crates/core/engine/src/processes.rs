@@ -30,9 +30,10 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
     }
 
     /// Takes the answer to [`Output::FindSleepers`]. The change then need not keep an older call's deadline.
-    pub fn handle_no_sleepers(&mut self, head: crate::QueueHead) {
+    /// Nor can it have waited itself before its thread `started`.
+    pub fn handle_no_sleepers(&mut self, head: crate::QueueHead, started: emberfs_types::Instant) {
         if let Some(route) = self.routes.get_mut(&head.file.volume) {
-            route.restore_own_deadline(head.id, &self.shared);
+            route.restore_own_deadline(head.id, started, &self.shared);
         }
     }
 

@@ -164,12 +164,13 @@ impl Route {
         }
     }
 
-    /// Stops charging a change for the waits of the threads that it might have overtaken.
-    pub fn restore_own_deadline(&mut self, id: CallId, shared: &Shared) {
+    /// Stops charging a change for the waits of the threads that it might have overtaken, and for the time
+    /// before its own `started`.
+    pub fn restore_own_deadline(&mut self, id: CallId, started: Instant, shared: &Shared) {
         if let Some(it) = self.pending_mut().find(|it| it.id == Some(id))
             && let (Timeout::NotYet, Some(old)) = (it.timeout, it.behind)
         {
-            it.behind = shared.stalls.behind_alone(id, &it.call, it.role, old);
+            it.behind = shared.stalls.behind_alone(id, &it.call, it.role, old, started);
             it.deadline = deadline_for(it.arrived, it.behind);
         }
     }

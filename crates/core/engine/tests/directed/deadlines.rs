@@ -561,6 +561,21 @@ fn a_write_just_after_a_slow_one_has_its_own_deadline_unless_a_thread_may_sleep_
 }
 
 #[test]
+fn a_thread_is_not_charged_for_a_stall_that_ended_before_it_started() {
+    for is_new in [false, true] {
+        let mut rig = Rig::new();
+        let open = rig.create(D);
+        delayed(&mut rig, open, durable(), 3000).unwrap();
+        rig.run(Duration::from_millis(400));
+        (rig.task, rig.without_sleepers) = (emberfs_types::Task::Thread(2), vec![D]);
+        if is_new {
+            rig.threads_started = rig.now();
+        }
+        assert_eq!(delayed(&mut rig, open, durable(), 3000).is_ok(), is_new);
+    }
+}
+
+#[test]
 fn a_thread_that_has_waited_for_a_lock_is_not_taken_to_have_queued_in_the_kernel_meanwhile() {
     let mut rig = Rig::new();
     let (holder, other) = (rig.create(A), rig.create(D));

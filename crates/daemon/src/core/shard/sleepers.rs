@@ -3,7 +3,7 @@
 use std::sync::{Arc, Mutex};
 
 use emberfs_engine::QueueHead;
-use emberfs_fuse::{Sleepers, may_make_several_changes};
+use emberfs_fuse::{Sleepers, may_make_several_changes, thread_start};
 use emberfs_shm::now;
 use emberfs_types::Instant;
 
@@ -23,9 +23,10 @@ impl Shard {
             if is_alone(holder, asked)
                 && let Some(common) = common.upgrade()
             {
+                let started = thread_start(holder.thread).unwrap_or_default();
                 common
                     .mailboxes
-                    .tell(id, move |it: &mut Shard| it.engine.handle_no_sleepers(holder));
+                    .tell(id, move |it: &mut Shard| it.engine.handle_no_sleepers(holder, started));
             }
         });
         Ok(())

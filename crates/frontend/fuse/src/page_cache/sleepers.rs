@@ -7,7 +7,7 @@
 
 use std::{fs, io};
 
-use emberfs_types::FileId;
+use emberfs_types::{FileId, Instant};
 
 use super::inspection::{SPLICES, registers};
 
@@ -82,6 +82,19 @@ pub fn may_make_several_changes(tid: u32) -> bool {
         || (VECTORED.contains(&number) && arguments.get(2).is_none_or(|&it| it > BUFFERS_MAX))
 }
 
+/// A time before which a thread did not exist.
+pub fn thread_start(tid: u32) -> Option<Instant> {
+    /// The unit of both times, in nanoseconds.
+    const TICK: u64 = 10_000_000;
+
+    let now = emberfs_host::now();
+    let uptime = fs::read_to_string("/proc/uptime").ok()?;
+    let uptime: u64 = uptime.split(' ').next()?.replace('.', "").parse().ok()?;
+    let line = fs::read_to_string(format!("/proc/{tid}/stat")).ok()?;
+    let start = line.rsplit_once(')')?.1.split_whitespace().nth(19)?.parse().ok()?;
+    now.0.checked_sub((uptime + 1).checked_sub(start)? * TICK).map(Instant)
+}
+
 fn wanted_by(tid: u32) -> Option<Wanted> {
     let place = field(tid, "wchan", "");
     let (number, registers) = registers(tid).unwrap_or_default();
@@ -134,4 +147,22 @@ fn a_thread_that_sleeps_in_a_call_on_a_descriptor_wants_only_that_inode() {
     assert!(!sleepers.may_want(other, false, 1) && !sleepers.may_want(own, false, tid));
     drop(writer);
     thread.join().unwrap();
+}
+
+#[test]
+fn a_thread_has_its_own_start() {
+    let own = || {
+        let path = fs::read_link("/proc/thread-self").unwrap();
+        thread_start(path.file_name().unwrap().to_str().unwrap().parse().unwrap()).unwrap()
+    };
+    let before = emberfs_host::now();
+    // A reading errs on the early side by as long as it takes.
+    let is_later = |_| {
+        std::thread::sleep(std::time::Duration::from_millis(30));
+        let (running, start) =
+            std::thread::spawn(move || (emberfs_host::now(), own())).join().unwrap();
+        assert!(start <= running);
+        start > before
+    };
+    assert!((0..1000).any(is_later));
 }
