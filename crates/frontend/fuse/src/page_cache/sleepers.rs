@@ -32,6 +32,7 @@ const BUFFERS_MAX: u64 = 64;
 /// The functions of the kernel that take no lock but a directory's, or the mount's for renames.
 const AT_DIRECTORY: &[&str] = &[
     "__start_renaming",
+    "d_alloc_parallel",
     "filename_create",
     "lock_rename",
     "lock_two_directories",
@@ -41,6 +42,9 @@ const AT_DIRECTORY: &[&str] = &[
     "start_dirop",
     "walk_component",
 ];
+
+/// Those in which a thread waits for the daemon or the gate, and so for no lock.
+const AT_NODE: &[&str] = &["fanotify_handle_event", "request_wait_answer"];
 
 /// What a sleeping thread may be waiting for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -97,8 +101,10 @@ pub fn thread_start(tid: u32) -> Option<Instant> {
 
 fn wanted_by(tid: u32) -> Option<Wanted> {
     let place = field(tid, "wchan", "");
+    let place = place.split('.').next().unwrap_or_default();
     let (number, registers) = registers(tid).unwrap_or_default();
     match (number, &registers[..]) {
+        _ if AT_NODE.contains(&place) => None,
         // A thread of the kernel.
         (_, [.., 0, 0]) => place.contains("fuse").then_some(Wanted::Anything),
         // A page fault.
@@ -107,9 +113,7 @@ fn wanted_by(tid: u32) -> Option<Wanted> {
             let inode = field(tid, &format!("fdinfo/{fd}"), "ino:");
             Some(inode.parse().map_or(Wanted::Anything, Wanted::Inode))
         }
-        _ if place.split('.').next().is_some_and(|it| AT_DIRECTORY.contains(&it)) => {
-            Some(Wanted::AnyDirectory)
-        }
+        _ if AT_DIRECTORY.contains(&place) => Some(Wanted::AnyDirectory),
         _ => Some(Wanted::Anything),
     }
 }
