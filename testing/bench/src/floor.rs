@@ -3,10 +3,11 @@
 //! Writers hand 1 to 8 KB to a node through shared memory. The node sends each batch to two replicas
 //! over loopback TCP, and all three copy it into a mapped file and `msync`. A write is done when the
 //! node and one replica have flushed it. The node and the replicas poll: three busy cores.
+//! The replicas can also be on other machines.
 
 use std::fs::File;
 use std::io::{self, Write};
-use std::net::{Ipv4Addr, SocketAddr, TcpListener, TcpStream};
+use std::net::{Ipv4Addr, SocketAddr, TcpListener, TcpStream, ToSocketAddrs};
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
@@ -37,6 +38,7 @@ const SPIN: Duration = Duration::from_micros(300);
 /// With this many cores each poller gets one to itself, and the writers share the rest.
 const CORES_TO_PIN: usize = 8;
 const POLLERS: usize = 3;
+const PROCESSES_MAX: u32 = 512;
 
 /// The states of a writer's slot.
 const IDLE: u32 = 0;
@@ -51,11 +53,17 @@ pub struct Options {
     #[arg(long, value_name = "PATH")]
     dir: PathBuf,
     /// How many processes write
-    #[arg(long, default_value_t = 40, value_parser = value_parser!(u32).range(1..=512))]
+    #[arg(long, default_value_t = 40, value_parser = value_parser!(u32).range(1..=i64::from(PROCESSES_MAX)))]
     processes: u32,
     /// Writes per second over all processes, arriving at random; 0 is unlimited
     #[arg(long, default_value_t = 0)]
     rate: u32,
+    /// Only be a replica for one run on another machine, which names this address in --replicas
+    #[arg(long, value_name = "HOST:PORT", value_parser = address, conflicts_with = "replicas")]
+    listen: Option<SocketAddr>,
+    /// Use the two replicas that listen at these addresses, instead of starting them on this machine
+    #[arg(long, value_name = "HOST:PORT", value_parser = address, value_delimiter = ',')]
+    replicas: Vec<SocketAddr>,
     #[command(flatten)]
     common: Common,
 }
@@ -74,16 +82,33 @@ pub struct Job {
     role: Role,
 }
 
+fn address(text: &str) -> Result<SocketAddr> {
+    text.to_socket_addrs()?.next().context("the host has no address")
+}
+
 pub fn run(options: &Options) -> Result<()> {
+    if let Some(address) = options.listen {
+        let listener =
+            TcpListener::bind(address).with_context(|| format!("cannot listen on {address}"))?;
+        return replica(Journal::new(&options.dir)?, &listener);
+    }
     let shared = File::from(memfd_create("slots", MemfdFlags::CLOEXEC)?);
     shared.set_len(u64::from(options.processes) * SLOT as u64)?;
     let slots = PathBuf::from(format!("/proc/{}/fd/{}", std::process::id(), shared.as_raw_fd()));
     let job =
         |role| worker::Job::Floor(Job { options: options.clone(), slots: slots.clone(), role });
 
-    let mut first = Worker::spawn(&job(Role::Replica(1)))?;
-    let mut second = Worker::spawn(&job(Role::Replica(2)))?;
-    let mut node = Worker::spawn(&job(Role::Node([first.receive()?, second.receive()?])))?;
+    let (mut first, mut second);
+    let replicas = match options.replicas[..] {
+        [] => {
+            first = Worker::spawn(&job(Role::Replica(1)))?;
+            second = Worker::spawn(&job(Role::Replica(2)))?;
+            [first.receive()?, second.receive()?]
+        }
+        [one, other] => [one, other],
+        _ => bail!("give --replicas two addresses, with a comma between them"),
+    };
+    let mut node = Worker::spawn(&job(Role::Node(replicas)))?;
     node.receive::<()>()?;
 
     // In a closed loop, writers are timed from when they wake: none of their lateness pads the floor.
@@ -106,7 +131,10 @@ impl Job {
         match self.role {
             Role::Replica(poller) => {
                 pin(Some(poller))?;
-                replica(Journal::new(&self.options.dir)?, batch)
+                let journal = Journal::new(&self.options.dir)?;
+                let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0))?;
+                worker::send(&listener.local_addr()?)?;
+                replica(journal, &listener)
             }
             Role::Node(replicas) => {
                 pin(Some(0))?;
@@ -185,15 +213,16 @@ fn receive(socket: &TcpStream, into: &mut [u8]) -> Result<()> {
     Ok(())
 }
 
-fn replica(mut journal: Journal, mut batch: Vec<u8>) -> Result<()> {
-    let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0))?;
-    worker::send(&listener.local_addr()?)?;
+fn replica(mut journal: Journal, listener: &TcpListener) -> Result<()> {
+    let mut batch = vec![0; PROCESSES_MAX as usize * SLOT_BYTES];
     let (mut node, _) = listener.accept()?;
     node.set_nodelay(true)?;
     let mut len = [0; PREFIX];
     // The run is over when the node goes, and it may go at any point.
     while receive(&node, &mut len).is_ok() {
-        let batch = &mut batch[..u32::from_le_bytes(len) as usize];
+        let batch = batch
+            .get_mut(..u32::from_le_bytes(len) as usize)
+            .context("the sender is not `bench floor`")?;
         let Ok(()) = receive(&node, batch) else { break };
         journal.flush(batch)?;
         let Ok(()) = node.write_all(&[0]) else { break };
