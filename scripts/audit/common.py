@@ -28,6 +28,7 @@ class Site:
         self.out = self.work / "out"
         self.bin, self.first_bin = Path(site["bin"]), Path(site.get("previous_bin", site["bin"]))
         self.racks = site.get("racks") or {host: host for host in self.servers}
+        self.etcd_options = site.get("etcd_options", "")
         if site["bin"] not in os.environ["PATH"]:
             os.environ["PATH"] = f"{self.work}/bin:{self.bin}:{os.environ['PATH']}:/usr/sbin"
         os.environ.update(S3_KEYS, AWS_REGION="us-east-1")

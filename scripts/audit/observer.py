@@ -53,7 +53,7 @@ def etcd(site):
         --listen-peer-urls http://0.0.0.0:2380 --initial-advertise-peer-urls http://{site.host}:2380
         --listen-client-urls https://0.0.0.0:2379 --advertise-client-urls https://{site.host}:2379
         --cert-file {site.certificates}/etcd.pem --key-file {site.certificates}/etcd.key
-        --client-cert-auth --trusted-ca-file {site.work}/trusted.pem"""
+        --client-cert-auth --trusted-ca-file {site.work}/trusted.pem {site.etcd_options}"""
     (site.work / "pid").write_text(str(site.spawn("etcd", "etcd", *options.split()).pid))
 
 
