@@ -24,6 +24,7 @@ mod fleet;
 mod fsck;
 mod keys;
 mod lab;
+mod lease_term;
 mod links;
 mod manual;
 mod migrate;
@@ -136,6 +137,11 @@ enum Command {
     /// node can be rolled back. Afterwards none can. The command is refused unless every node is up
     /// and has been upgraded.
     Finalize(finalize::Finalize),
+    /// Show or change the lease term, which is how long calls wait for a server that has failed
+    ///
+    /// The default is 3 s. With a shorter term, a shorter pause of a server or its network causes a
+    /// takeover, and fences the programs that hold locks there. The term may be changed at any time.
+    LeaseTerm(lease_term::LeaseTermCommand),
     /// Take a stopped cluster that release 0.2 founded to this release
     ///
     /// Stop the mail software and every node, and install this release everywhere. Run `emberfs
@@ -236,6 +242,7 @@ fn run(command: Command) -> Result<ExitCode> {
         Command::Node(node) => node.run()?,
         Command::Rebalance(rebalance) => rebalance.run()?,
         Command::Migrate(command) => command.run()?,
+        Command::LeaseTerm(command) => command.run()?,
         Command::Finalize(finalize) => finalize.run()?,
         Command::AcceptLoss(arguments) => accept_loss::run(&arguments)?,
         Command::ConfirmMap(confirm) => confirm.run()?,

@@ -34,6 +34,7 @@ mod faults;
 mod invalidator;
 mod kernel;
 mod killings;
+mod lease_terms;
 mod machine;
 mod map;
 mod network;
@@ -52,6 +53,7 @@ mod watchers;
 mod world;
 
 pub use coverage::{Coverage, Path};
+pub use lease_terms::LeaseTerms;
 pub use phases::Failure;
 pub use scenario::{Cut, Disk, InjectedFault, Scenario, Setup, Trouble, Victim};
 pub use sweep::{Run, Sweep, run, sweep};

@@ -29,9 +29,6 @@ const ENCORE: Duration = Duration::from_millis(700);
 const STALL: Duration = Duration::from_millis(245);
 const AFTERMATH: Duration = Duration::from_millis(760);
 
-/// A primary with less of its lease left may be one that its replicas have already given up on.
-const RENEWED: Duration = Duration::from_millis(LEASE_TERM.as_millis() as u64 * 5 / 6);
-
 /// Why a run failed.
 #[derive(Debug, thiserror::Error)]
 #[expect(missing_docs, reason = "the messages explain the variants")]
@@ -224,8 +221,15 @@ impl World {
         self.map.placements.iter().all(|placement| {
             let copies = self.copies(placement.volume);
             let left = placement.copies.iter().filter(|&&node| !self.machine(node).is_gone);
+            // A primary whose lease has run down further may be one that its replicas have already given up on.
+            let term = self
+                .setup
+                .lease_terms
+                .at(self.setup.plan.seed, placement.primary, self.now())
+                .duration();
+            let is_renewed = |left| term * 5 / 6 < left && left <= term;
             copies.len() == left.count()
-                && copies.iter().any(|it| it.role == RoleName::Primary && it.lease_left > RENEWED)
+                && copies.iter().any(|it| it.role == RoleName::Primary && is_renewed(it.lease_left))
                 && copies.iter().filter(|it| !self.is_kept_apart(it)).all(|copy| {
                     (copy.epoch, copy.primary) == (placement.epoch, Some(placement.primary))
                         && copy.trusted

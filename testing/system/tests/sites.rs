@@ -137,6 +137,40 @@ fn a_site_that_is_cut_off_starts_no_rebuild_and_gets_its_share_back() {
 }
 
 #[test]
+fn the_lease_term_changes_under_load_and_outlasts_the_node_that_set_it() {
+    let cluster = sited(3).start().unwrap();
+    populate(&cluster, 2);
+    let wait_for_lease = |allowed: std::ops::Range<f64>| {
+        let has_lease = |node: u32| {
+            let status = run(&cluster, &format!("status --json @{node}")).ok()?;
+            let status: serde_json::Value = serde_json::from_str(&status).unwrap();
+            let mut copies = status["engine"]["replication"]["volumes"].as_array().unwrap().iter();
+            let left = copies.find(|it| it["role"] == "primary")?["lease_left"].clone();
+            allowed
+                .contains(&serde_json::from_value::<Duration>(left).unwrap().as_secs_f64())
+                .then_some(())
+        };
+        wait_for("a lease of the new term", || (1..=3).find_map(has_lease)).unwrap();
+    };
+    assert_eq!(run(&cluster, "lease-term @1").unwrap().trim(), "The lease term is 3 s.");
+    assert!(run(&cluster, "lease-term --set 5s @1").unwrap_err().contains("from 1s to 3s"));
+    under_load(&cluster, 2, 2, || {
+        for (change, allowed) in
+            [("2.5 @3", 2.0..2.5), ("3s @2", 2.5..3.0), ("2500ms @1", 2.0..2.5)]
+        {
+            run(&cluster, &format!("lease-term --set {change}")).unwrap();
+            wait_for_lease(allowed);
+        }
+    });
+    // The margins of the kernel's cache must fit into the shortest term.
+    run(&cluster, "lease-term --set 1s @1").unwrap();
+    wait_for_lease(0.5..1.0);
+    wait_for("a read", || fs::read(cluster.mount(2).join("0/mail")).ok()).unwrap();
+    cluster.kill(1).unwrap();
+    assert_eq!(run(&cluster, "lease-term @2").unwrap().trim(), "The lease term is 1 s.");
+}
+
+#[test]
 fn a_dead_node_is_rebuilt_within_its_site() {
     const VOLUMES: u32 = 17;
     let cluster = sited(9).options(["--repair-after=1"]).start().unwrap();

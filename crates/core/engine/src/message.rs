@@ -7,8 +7,8 @@ use bytes::Bytes;
 use emberfs_lease::GrantNumber;
 use emberfs_replication as replication;
 use emberfs_types::{
-    Answer, Caller, Epoch, Incarnation, Index, Inode, InodeId, Instant, Invalidation, NodeId, Op,
-    PageCacheRole, Position, SessionId, VolumeId, VolumeSpace,
+    Answer, Caller, Epoch, Incarnation, Index, Inode, InodeId, Instant, Invalidation, LeaseTerm,
+    NodeId, Op, PageCacheRole, Position, SessionId, VolumeId, VolumeSpace,
 };
 use serde::{Deserialize, Serialize};
 
@@ -329,6 +329,15 @@ pub(crate) enum Response {
     Follow,
     /// Since version 3.
     Watch(crate::watching::WatchResponse),
+    /// As [`Self::In`], for a renewal by a primary whose lease term is not the longest. Since version 3.
+    InTerm(SessionId, ToSession, LeaseTerm),
+    /// As [`Self::Opening`], likewise.
+    OpeningInTerm {
+        sent: Instant,
+        term: Duration,
+        stuck: Duration,
+        whole: LeaseTerm,
+    },
 }
 
 /// A response within a session.

@@ -4,8 +4,9 @@ use std::time::Duration;
 
 use emberfs_replication as replication;
 use emberfs_types::{
-    Call, Epoch, FileId, Handle, Instant, Journal, Junction, LATE, LEASE_TERM, LockOwner, Name,
-    NodeId, Op, Placement, ProcessId, RecoveryTable, SharedArea, VolumeId, VolumeSpace,
+    Call, Epoch, FileId, Handle, Instant, Journal, Junction, LATE, LEASE_TERM, LeaseTerm,
+    LockOwner, Name, NodeId, Op, Placement, ProcessId, RecoveryTable, SharedArea, VolumeId,
+    VolumeSpace,
 };
 
 use crate::primary::Primary;
@@ -27,6 +28,11 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
     /// Until when no change to a volume's files with callbacks can be answered without that.
     pub fn callbacks_until(&self, volume: VolumeId) -> Instant {
         self.routes.get(&volume).map(Route::callbacks_until).unwrap_or_default()
+    }
+
+    /// The lease term that a volume's primary has last stated.
+    pub fn lease_term(&self, volume: VolumeId) -> LeaseTerm {
+        self.routes.get(&volume).map_or(self.shared.lease_term, Route::lease_term)
     }
 
     /// Until when local processes may put writes to a volume in their logs without waiting.

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use emberfs_cache::{Generations, Topic};
 use emberfs_types::{
-    Answer, CallId, Epoch, Instant, NodeId, ProcessId, Timestamp, Version, VolumeId,
+    Answer, CallId, Epoch, Instant, LeaseTerm, NodeId, ProcessId, Timestamp, Version, VolumeId,
 };
 
 use crate::fencing::LockHolders;
@@ -25,6 +25,7 @@ pub(crate) struct Shared {
     pub lock_holders: LockHolders,
     /// The cluster version. Nothing that a later version has added may be sent or stored.
     pub version: Version,
+    pub lease_term: LeaseTerm,
     /// Counts the daemon's batches of inputs.
     pub batch: u64,
     /// See [`emberfs_walk::Shortcut::dentry_generation`].

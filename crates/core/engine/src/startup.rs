@@ -5,13 +5,14 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use emberfs_replication as replication;
 use emberfs_replication::Replicator;
 use emberfs_types::{
-    Edit, Incarnation, Instant, Journal, JournalCopy, NodeId, RecoveryTable, ShardId, SharedArea,
-    StoredCopy, Timestamp, Undecodable, Version, VolumeId,
+    Edit, Incarnation, Instant, Journal, JournalCopy, LeaseTerm, NodeId, RecoveryTable, ShardId,
+    SharedArea, StoredCopy, Timestamp, Undecodable, Version, VolumeId,
 };
 
 use crate::fencing::Writers;
 use crate::logging::Logging;
 use crate::namespace::Namespace;
+use crate::primary::Primary;
 use crate::route::Route;
 use crate::{Counters, Engine, KeptSession, NodeState, Shared};
 
@@ -121,6 +122,7 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
                 wall: Timestamp::default(),
                 lock_holders: node_state.lock_holders.clone(),
                 version: Version::OLDEST_RUNNABLE,
+                lease_term: LeaseTerm::LONGEST,
                 batch: 0,
                 dentry_generation: 0,
                 logging: Logging::default(),
@@ -157,6 +159,14 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
     pub fn set_version(&mut self, version: Version) {
         if std::mem::replace(&mut self.shared.version, version) != version {
             self.replicator.set_version(version);
+        }
+    }
+
+    /// Sets the cluster's lease term. The other nodes may learn of it sooner or later.
+    pub fn set_lease_term(&mut self, term: LeaseTerm) {
+        if std::mem::replace(&mut self.shared.lease_term, term) != term {
+            self.replicator.set_lease_term(term);
+            self.primaries.values_mut().for_each(Primary::drop_unconfirmed_renewals);
         }
     }
 

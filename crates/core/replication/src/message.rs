@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use emberfs_types::{
-    Chunk, Epoch, EpochId, ExportId, Incarnation, Index, InodeId, Instant, Membership,
+    Chunk, Epoch, EpochId, ExportId, Incarnation, Index, InodeId, Instant, LeaseTerm, Membership,
     MembershipVersion, NodeId, Patch, Position, Record, ResumePoint, SpaceLevel, VolumeId, Wanted,
 };
 use serde::{Deserialize, Serialize};
@@ -21,7 +21,10 @@ pub struct Message {
 impl Message {
     /// Whether the volume lease depends on this message, which must then not queue behind records.
     pub fn is_heartbeat(&self) -> bool {
-        matches!(self.body, Body::Heartbeat(_) | Body::Promises(_) | Body::PromisesAt(..))
+        matches!(
+            self.body,
+            Body::Heartbeat(_) | Body::HeartbeatFor(..) | Body::Promises(_) | Body::PromisesAt(..)
+        )
     }
 
     /// Whether this message is an acknowledgement. Those are small, and calls wait for them.
@@ -38,11 +41,22 @@ pub(crate) enum Body {
     /// Promises, with the time by their sender's clock. Since version 2.
     PromisesAt(Promises, Instant),
     /// A heartbeat for a confirmation, which travels with the records. Since version 3.
-    Confirm(Heartbeat),
+    Confirm(Heartbeat, LeaseTerm),
     /// Its answer, as [`Self::PromisesAt`].
     Confirmed(Promises, Instant),
     /// The sender's daemon is about to end, so no volume should be handed to it. Since version 3.
     Stopping,
+    /// A heartbeat that asks for promises of less than the longest term. Since version 3.
+    HeartbeatFor(Heartbeat, LeaseTerm),
+}
+
+impl Body {
+    pub const fn heartbeat(heartbeat: Heartbeat, term: LeaseTerm) -> Self {
+        match term {
+            LeaseTerm::LONGEST => Self::Heartbeat(heartbeat),
+            _ => Self::HeartbeatFor(heartbeat, term),
+        }
+    }
 }
 
 /// A message about one volume.

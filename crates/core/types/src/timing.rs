@@ -23,7 +23,7 @@ pub struct Timing {
     term: Duration,
 }
 
-/// The limits in use.
+/// The limits for the default term, which is the [longest](crate::LeaseTerm). Calls always have these deadlines.
 pub const TIMING: Timing = Timing::new(Duration::from_secs(3)).expect("the limits are in order");
 
 /// See [`Timing::lease_term`].
@@ -92,12 +92,15 @@ impl Timing {
         if is_in_order { Some(it) } else { None }
     }
 
+    pub(crate) const fn of(term: crate::LeaseTerm) -> Self {
+        Self { term: term.duration() }
+    }
+
     const fn fraction(self, numerator: u32, denominator: u32) -> Duration {
         self.term.saturating_mul(numerator).checked_div(denominator).expect("it is not zero")
     }
 
-    /// How long a lease promise binds the node that gave it. All nodes must agree on it, so it changes
-    /// only with the version of the wire protocol.
+    /// How long a lease promise binds the node that gave it.
     pub const fn lease_term(self) -> Duration {
         self.term
     }

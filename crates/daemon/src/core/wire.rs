@@ -69,7 +69,7 @@ fn golden() {
     use emberfs_types::{IO_MAX, LEASE_TERM, RECORD_MAX};
     emberfs_golden::Golden::new("wire")
         .postcard::<Wire>("message")
-        // No message states the term, so a node that assumed a longer one would outlive its lease.
+        // A plain heartbeat states no term, so a node that assumed a longer one would outlive its lease.
         .text("lease term", &format!("{LEASE_TERM:?}"))
         .text("limits", &format!("{:?}", [IO_MAX, RECORD_MAX, emberfs_net::FRAME_MAX]))
         .check();

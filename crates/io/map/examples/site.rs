@@ -91,7 +91,7 @@ fn metric(url: &str, name: &str) -> f64 {
     stream.write_all(b"GET /metrics HTTP/1.0\r\n\r\n").unwrap();
     let mut text = String::new();
     stream.read_to_string(&mut text).unwrap();
-    text.lines().find_map(|line| line.strip_prefix(name)?.trim().parse().ok()).unwrap()
+    text.lines().find_map(|line| line.strip_prefix(name)?.rsplit(' ').next()?.parse().ok()).unwrap()
 }
 
 fn main() -> Result<()> {
@@ -121,7 +121,7 @@ fn main() -> Result<()> {
         together.wait();
     };
 
-    let (processor_time, proposals) = thread::scope(|scope| {
+    let [processor_time, proposals, transactions, reads, events] = thread::scope(|scope| {
         for &node in &survivors {
             scope.spawn(move || run_node(node));
         }
@@ -136,14 +136,22 @@ fn main() -> Result<()> {
             thread::sleep(TIMING.lease_term().saturating_sub(TIMING.head_start()));
         }
         let used = || {
-            let seconds = running.iter().map(|it| metric(it, "process_cpu_seconds_total"));
-            (seconds.sum::<f64>(), metric(&running[0], "etcd_server_proposals_applied_total"))
+            let total = |name: &str| running.iter().map(|it| metric(it, name)).sum();
+            let calls =
+                |method| total(&format!(r#"grpc_server_started_total{{grpc_method="{method}""#));
+            [
+                total("process_cpu_seconds_total"),
+                metric(&running[0], "etcd_server_proposals_applied_total"),
+                calls("Txn"),
+                calls("Range"),
+                total("etcd_debugging_mvcc_events_total"),
+            ]
         };
         let before = used();
         together.wait();
         together.wait();
         let after = used();
-        (after.0 - before.0, after.1 - before.1)
+        std::array::from_fn(|at| after[at] - before[at])
     });
 
     let mut times: Vec<_> = won.into_inner()?.into_values().collect();
@@ -151,7 +159,8 @@ fn main() -> Result<()> {
     let within = |seconds| times.partition_point(|time| time.as_secs_f64() < seconds);
     println!(
         "{} claims: {} within 1 s, {} within 3 s, {} in all, the last after {:.2?}; etcd took \
-         {processor_time:.1} s of processor time, and {proposals} entries of its log",
+         {processor_time:.1} s of processor time, for {proposals} entries of its log, {transactions} \
+         transactions, {reads} plain reads and {events} notifications",
         orphans.len(),
         within(1.0),
         within(3.0),

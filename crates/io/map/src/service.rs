@@ -29,7 +29,8 @@ use queue::{Queue, Queued, RequestId, volume_of};
 /// How long a request may take before it is answered with [`MapEvent::Failed`].
 pub const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
 
-const WORKERS: usize = 16;
+/// They are started as they are needed. Batches need only a few.
+const WORKERS_MAX: usize = 16;
 /// Further requests fail at once.
 const MAX_PENDING: usize = 1 << 16;
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
@@ -91,6 +92,9 @@ struct Requests {
     /// None is served until the whole map has been reported.
     open: bool,
     stopped: bool,
+    /// How many workers there are, and how many of them are serving a batch.
+    workers: usize,
+    busy_workers: usize,
     /// A list of revocations that the map has, and the later one that is to replace it.
     write_back: Option<(Vec<u8>, Vec<u8>)>,
     /// When to withdraw the statement that this node has been given up, if the map has that.
@@ -135,9 +139,7 @@ impl Service {
         service.spawn("map-alarm", Shared::watch_alarms)?;
         service.spawn("map-timer", Shared::expire)?;
         service.spawn("map-removals", Shared::save_removals)?;
-        for _ in 0..WORKERS {
-            service.spawn("map-request", Shared::serve)?;
-        }
+        service.shared.add_worker(&mut service.shared.lock())?;
         Ok(service)
     }
 
@@ -281,7 +283,14 @@ impl Shared {
         }
     }
 
-    fn serve(&self) {
+    fn add_worker(self: &Arc<Self>, requests: &mut Requests) -> io::Result<()> {
+        let shared = Arc::clone(self);
+        thread::Builder::new().name("map-request".into()).spawn(move || shared.serve())?;
+        requests.workers += 1;
+        Ok(())
+    }
+
+    fn serve(self: &Arc<Self>) {
         loop {
             let idle = |it: &mut Requests| !((it.open && it.queue.is_ready()) || it.stopped);
             let mut requests = self.submitted.wait_while(self.lock(), idle).expect(UNPOISONED);
@@ -289,10 +298,18 @@ impl Shared {
                 return;
             }
             let batch = requests.queue.take().expect("it is ready");
+            requests.busy_workers += 1;
+            if requests.busy_workers == requests.workers
+                && requests.workers < WORKERS_MAX
+                && let Err(error) = self.add_worker(&mut requests)
+            {
+                warn!("cannot start another thread for the map's requests: {error}");
+            }
             drop(requests);
             // There may be work of the other kind.
             self.submitted.notify_one();
             self.serve_batch(batch);
+            self.lock().busy_workers -= 1;
         }
     }
 

@@ -175,6 +175,11 @@ impl Primary {
         self.unconfirmed.renewals.push_back((ticket, env.shared.now, node, response));
     }
 
+    /// The term has changed, so the promises that would confirm these renewals may end before them.
+    pub fn drop_unconfirmed_renewals(&mut self) {
+        self.unconfirmed.renewals.clear();
+    }
+
     /// Calls go first, since a route resends those that a later renewal has overtaken.
     pub fn handle_confirmed<J: Journal, S: SharedArea>(&mut self, env: &mut Env<'_, J, S>) {
         let (volume, config) = (self.volume, &env.shared.config);

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use emberfs_types::planted::{Bug, is_planted};
 use emberfs_types::{
-    Answer, Change, Edit, Epoch, Index, Instant, Journal, LATE, LEASE_TERM, MetaKey, NodeId, Op,
+    Answer, Change, Edit, Epoch, Index, Instant, Journal, LATE, LeaseTerm, MetaKey, NodeId, Op,
     Reply, SessionId, SharedArea, Undecodable, Version, read_meta,
 };
 
@@ -242,15 +242,16 @@ impl Primary {
         let job = |request| Job { node, session: id, request, arrived: now };
         match request {
             InSession::Renew { sent, heard, history, replay, waiting, callbacks } => {
+                let whole = now + env.shared.lease_term.duration();
                 // A node that cannot receive cannot return leases, so its session expires like that
                 // of an unreachable node. But while this primary has no lease, or cannot confirm it,
                 // it sends no replies, so their absence proves nothing.
                 if Some(heard) > session.heard || now >= lease || is_unconfirmed {
                     session.heard = session.heard.max(Some(heard));
-                    session.expires = now + LEASE_TERM;
+                    session.expires = session.expires.max(whole);
                 }
                 let limit = if is_leaving { session.handed_on_until } else { Instant::NEVER };
-                let term = lease.min(session.expires).min(limit) - now;
+                let term = lease.min(session.expires).min(limit).min(whole) - now;
                 let is_first = session.owed == Owed::Unknown;
                 if !std::mem::replace(&mut session.keeps_orphans, true) {
                     self.reaper.start_over();
@@ -277,6 +278,8 @@ impl Primary {
                     let renewed = ToSession::Renewed { sent, term, stuck, history, space };
                     let response = if env.shared.version < Version::V3 {
                         Response::InAt(id, renewed, now + env.replicator.skipped_time())
+                    } else if env.shared.lease_term < LeaseTerm::LONGEST {
+                        Response::InTerm(id, renewed, env.shared.lease_term)
                     } else {
                         Response::In(id, renewed)
                     };
@@ -488,7 +491,11 @@ impl Primary {
                 }
                 let exposure = Exposure::having_missed(missed);
                 self.append(edit, None, env);
-                let session = Session::new(id, Some(attempt), env.shared.now + LEASE_TERM);
+                let session = Session::new(
+                    id,
+                    Some(attempt),
+                    env.shared.now + env.shared.lease_term.duration(),
+                );
                 self.sessions.insert(
                     node,
                     Session {
@@ -531,7 +538,11 @@ impl Primary {
             let now = env.shared.now;
             let (term, stuck) =
                 (env.replicator.lease(self.volume) - now, self.commits.stuck_for(now));
-            self.respond(node, Response::Opening { sent, term, stuck }, env.shared);
+            let response = match env.shared.lease_term {
+                LeaseTerm::LONGEST => Response::Opening { sent, term, stuck },
+                whole => Response::OpeningInTerm { sent, term, stuck, whole },
+            };
+            self.respond(node, response, env.shared);
         }
     }
 
@@ -568,7 +579,7 @@ impl Primary {
         let left = session.expires - now;
         // The node may have renewed since a handover that came to nothing.
         let is_stale = session.recorded_term.is_some_and(|(epoch, _)| epoch == self.epoch);
-        if !(is_stale || left + SILENCE_MAX < LEASE_TERM) {
+        if !(is_stale || left + SILENCE_MAX < env.shared.lease_term.duration()) {
             return true;
         } else if !self.has_reserve(0, env) {
             return false;

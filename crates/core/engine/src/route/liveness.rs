@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use emberfs_types::{Instant, LEASE_TERM, TIMING, less_drift};
+use emberfs_types::{Instant, LeaseTerm, TIMING, less_drift};
 
 use super::session::{RENEW, RENEW_BUSY};
 
@@ -23,6 +23,8 @@ pub(super) struct Liveness {
     silence_ended: Instant,
     /// When the latest renewal was sent whose reply had a whole term.
     leased: Instant,
+    /// The primary's term, as of its last reply.
+    lease_term: LeaseTerm,
     /// Set while the primary stays silent after a call has timed out.
     is_unreachable: bool,
 }
@@ -36,12 +38,17 @@ impl Liveness {
             silent_since: None,
             silence_ended: now,
             leased: Instant::default(),
+            lease_term: LeaseTerm::LONGEST,
             is_unreachable: false,
         }
     }
 
     pub const fn valid_until(&self) -> Instant {
         self.valid_until
+    }
+
+    pub const fn lease_term(&self) -> LeaseTerm {
+        self.lease_term
     }
 
     pub const fn heard(&self) -> Instant {
@@ -82,17 +89,31 @@ impl Liveness {
     }
 
     /// The primary has renewed the session for `term`, counted from when the renewal was `sent`.
-    pub fn renewed(&mut self, sent: Instant, term: Duration, stuck: Duration, now: Instant) {
+    pub fn renewed(
+        &mut self,
+        sent: Instant,
+        term: Duration,
+        whole: LeaseTerm,
+        stuck: Duration,
+        now: Instant,
+    ) {
         self.valid_until = self.valid_until.max(sent + less_drift(term));
         self.heard = self.heard.max(sent);
         self.is_unreachable &= now >= self.valid_until;
-        self.note_reply(sent, term, stuck);
+        self.note_reply(sent, term, whole, stuck);
     }
 
     /// The primary is alive, but has not committed the session yet.
-    pub fn opening(&mut self, sent: Instant, term: Duration, stuck: Duration, now: Instant) {
+    pub fn opening(
+        &mut self,
+        sent: Instant,
+        term: Duration,
+        whole: LeaseTerm,
+        stuck: Duration,
+        now: Instant,
+    ) {
         self.is_unreachable &= now >= sent + less_drift(term);
-        self.note_reply(sent, term, stuck);
+        self.note_reply(sent, term, whole, stuck);
     }
 
     /// A call has timed out. Returns true if that makes the primary newly unreachable.
@@ -109,16 +130,17 @@ impl Liveness {
         (self.is_unreachable, self.silent_since) = (false, None);
     }
 
-    /// Notes the primary's reply to a renewal, with `term` left of its own lease. A primary that
+    /// Notes the primary's reply to a renewal, with `term` left of its `whole` lease. A primary that
     /// has lost its replicas, or is `stuck`, can commit nothing, so it counts as unreachable from
     /// then on.
-    fn note_reply(&mut self, sent: Instant, term: Duration, stuck: Duration) {
+    fn note_reply(&mut self, sent: Instant, term: Duration, whole: LeaseTerm, stuck: Duration) {
+        self.lease_term = whole;
         if self.is_silent(sent) {
             self.silence_ended = sent;
         }
         // A primary that was paused measures its term long after `sent`. Its lease cannot have begun to run
         // down much before the last renewal that had a whole term.
-        let run_down = less_drift(LEASE_TERM).saturating_sub(term);
+        let run_down = less_drift(whole.duration()).saturating_sub(term);
         if run_down <= ISOLATION {
             self.leased = self.leased.max(sent);
         }
@@ -134,10 +156,10 @@ impl Liveness {
 #[test]
 fn a_paused_primarys_late_reply_does_not_count_its_pause_twice() {
     let at = |millis| Instant(0) + Duration::from_millis(millis);
-    let mut liveness = Liveness::new(at(10_000));
+    let (mut liveness, whole) = (Liveness::new(at(10_000)), LeaseTerm::LONGEST);
     liveness.renewal_sent(at(10_000));
-    liveness.renewed(at(10_000), LEASE_TERM, Duration::ZERO, at(10_001));
+    liveness.renewed(at(10_000), whole.duration(), whole, Duration::ZERO, at(10_001));
     liveness.renewal_sent(at(10_250));
-    liveness.renewed(at(10_250), Duration::from_millis(930), Duration::ZERO, at(12_070));
+    liveness.renewed(at(10_250), Duration::from_millis(930), whole, Duration::ZERO, at(12_070));
     assert!(liveness.cutoff() >= at(9_800) + TIMING.silence_max());
 }

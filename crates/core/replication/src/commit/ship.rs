@@ -8,7 +8,7 @@
 use std::time::Duration;
 
 use emberfs_types::{
-    Epoch, EpochId, Index, Instant, LEASE_TERM, Membership, MembershipVersion, NodeId, Position,
+    Epoch, EpochId, Index, Instant, LeaseTerm, Membership, MembershipVersion, NodeId, Position,
     Record, TIMING, VolumeId, less_drift,
 };
 use smallvec::SmallVec;
@@ -75,6 +75,10 @@ pub(crate) struct Peer {
     /// When the last heartbeat was sent that the replica answered with a promise, whether or not it
     /// had been admitted.
     pub consented: Instant,
+    /// Until when those promises would count.
+    offered: Instant,
+    /// As `consented`, for the promises that count.
+    pub confirmed: Instant,
     /// When the last heartbeat was sent that asked it for a confirmation.
     pub asked: Instant,
     pub is_admitted: bool,
@@ -113,6 +117,8 @@ impl Peer {
             node,
             promised: Instant(0),
             consented: Instant(0),
+            offered: Instant(0),
+            confirmed: Instant(0),
             asked: Instant(0),
             is_admitted: false,
             is_trusted: false,
@@ -138,20 +144,31 @@ impl Peer {
 
     pub fn restart(&mut self, last: Index, now: Instant) {
         let fresh = Self::new(self.node, last, now);
-        *self = Self { promised: self.promised, round: self.round + 1, ..fresh };
+        *self = Self {
+            promised: self.promised,
+            confirmed: self.confirmed,
+            round: self.round + 1,
+            ..fresh
+        };
     }
 
-    pub fn handle_promise(&mut self, asked: Instant) {
+    pub fn handle_promise(&mut self, asked: Instant, term: LeaseTerm) {
         self.consented = self.consented.max(asked);
+        self.offered = self.offered.max(asked + less_drift(term.duration()));
+        self.count_promises();
+    }
+
+    fn count_promises(&mut self) {
         if self.is_admitted && self.consented > Instant(0) {
-            self.promised = self.promised.max(self.consented + less_drift(LEASE_TERM));
+            self.promised = self.promised.max(self.offered);
+            self.confirmed = self.confirmed.max(self.consented);
         }
     }
 
     /// Counts the replica toward quorums from now on, and tells it so.
     pub fn admit(&mut self, now: Instant) {
         self.is_admitted = true;
-        self.handle_promise(self.consented);
+        self.count_promises();
         self.probe_now(now);
     }
 

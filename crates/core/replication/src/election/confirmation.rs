@@ -14,7 +14,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use emberfs_types::{Instant, LEASE_TERM, NodeId, Ticket, VolumeId, less_drift};
+use emberfs_types::{Instant, NodeId, Ticket, VolumeId};
 
 use crate::commit::primary::Leading;
 use crate::context::Cx;
@@ -87,17 +87,13 @@ impl Leading {
 
     /// Whether every set of voters has renewed the lease since the ticket was taken.
     pub fn is_confirmed(&self, ticket: Ticket) -> bool {
-        self.promised() >= ticket.0 + less_drift(LEASE_TERM)
+        self.confirmed_at() >= ticket.0
     }
 
     /// When the latest heartbeat was sent that every set of voters has answered.
     pub fn confirmed_at(&self) -> Instant {
-        Instant(self.promised().0.saturating_sub(less_drift(LEASE_TERM).as_nanos() as u64))
-    }
-
-    fn promised(&self) -> Instant {
-        let promised =
-            |outsider| self.reached_without(outsider, Instant::NEVER, |peer| Some(peer.promised));
-        self.least_over_sets(promised)
+        let confirmed =
+            |outsider| self.reached_without(outsider, Instant::NEVER, |peer| Some(peer.confirmed));
+        self.least_over_sets(confirmed)
     }
 }

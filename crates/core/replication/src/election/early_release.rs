@@ -22,7 +22,7 @@ use crate::message::{Release, Topic};
 /// How often the release is repeated at first.
 const RESEND: Duration = Duration::from_millis(10);
 
-/// A release counts only this soon after the last heartbeat. The successor may wait a whole term from the release
+/// A release counts only this soon after the last heartbeat. The successor may wait the longest term from the release
 /// for a node that is down, and calls must outlast that wait (R11).
 const WORTHWHILE: Duration = LEASE_TERM.checked_div(3).unwrap();
 
@@ -78,7 +78,7 @@ impl VolumeCopy {
 
     /// Takes a node's word that whichever daemon it had in `epoch` has ended.
     pub fn handle_restarted(&mut self, cx: &mut Cx<'_>, node: NodeId, epoch: Epoch) {
-        let is_prompt = cx.now + LEASE_TERM < self.promise.until() + WORTHWHILE;
+        let is_prompt = cx.now + self.promise.term().duration() < self.promise.until() + WORTHWHILE;
         if is_prompt && self.last_primary == Some((epoch, node)) {
             self.learn_release(cx, Release { epoch, successor: NOBODY, planned: false });
         }

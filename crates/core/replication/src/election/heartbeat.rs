@@ -1,7 +1,7 @@
 //! The volume lease (R7), a leader lease that heartbeats renew.
 //!
-//! A replica renews the lease by replying to a heartbeat with a *promise*: it will not vote for one
-//! lease term, counted from when it received the heartbeat. The primary counts the same term from
+//! A replica renews the lease by replying to a heartbeat with a *promise*: it will not vote for the
+//! term that the heartbeat states, counted from its arrival. The primary counts the same term from
 //! when it sent the heartbeat, less a margin for clock drift, so its lease always ends first. An
 //! election needs the votes of a majority, and every majority includes either the primary or a
 //! replica whose promise the lease depends on.
@@ -12,7 +12,7 @@
 use std::time::Duration;
 
 pub(crate) use emberfs_types::HEARTBEAT_INTERVAL;
-use emberfs_types::{Epoch, Incarnation, Instant, LEASE_TERM, NodeId, TIMING, VolumeId};
+use emberfs_types::{Epoch, Incarnation, Instant, LeaseTerm, NodeId, TIMING, VolumeId};
 
 use crate::commit::primary::Leading;
 use crate::context::Cx;
@@ -72,11 +72,17 @@ impl Link {
 pub(crate) struct Promise {
     epoch: Epoch,
     until: Instant,
+    /// The term of its last renewal.
+    term: LeaseTerm,
 }
 
 impl Promise {
     pub const fn new(epoch: Epoch, until: Instant) -> Self {
-        Self { epoch, until }
+        Self { epoch, until, term: LeaseTerm::LONGEST }
+    }
+
+    pub const fn term(self) -> LeaseTerm {
+        self.term
     }
 
     pub const fn until(self) -> Instant {
@@ -132,6 +138,7 @@ impl VolumeCopy {
         primary: NodeId,
         epoch: Epoch,
         echo: Option<Instant>,
+        term: LeaseTerm,
     ) -> bool {
         if !self.map.has_read() || self.has_diverged() || !self.recognize(cx, primary, epoch) {
             return false;
@@ -146,17 +153,25 @@ impl VolumeCopy {
         if !self.takeover.cancel_pre_vote(cx.now) {
             return false;
         }
-        self.promise = Promise { epoch, until: cx.now + LEASE_TERM };
+        // The primary may still count on an earlier promise of a longer term.
+        let until = self.promise.until.max(cx.now + term.duration());
+        self.promise = Promise { epoch, until, term };
         true
     }
 
     /// `replica` has promised in answer to the heartbeat sent at `asked`.
-    pub fn handle_promise(&mut self, replica: NodeId, epoch: Epoch, asked: Instant) {
+    pub fn handle_promise(
+        &mut self,
+        replica: NodeId,
+        epoch: Epoch,
+        asked: Instant,
+        term: LeaseTerm,
+    ) {
         if epoch == self.term.epoch()
             && let Some(leading) = self.term.leading_mut()
             && let Some(peer) = leading.peer_mut(replica)
         {
-            peer.handle_promise(asked);
+            peer.handle_promise(asked, term);
         }
     }
 }

@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use emberfs_types::{Instant, Journal, MapRequest, NodeId, SpaceLevel, Version, VolumeId};
+use emberfs_types::{
+    Instant, Journal, LeaseTerm, MapRequest, NodeId, SpaceLevel, Version, VolumeId,
+};
 
 use super::Replicator;
 use crate::commit::primary::Leading;
@@ -38,11 +40,16 @@ impl<J: Journal> Replicator<J> {
         }
         match message.body {
             Body::Heartbeat(heartbeat) => {
-                let promises = self.handle_heartbeat(from, heartbeat, is_for_me);
+                let promises =
+                    self.handle_heartbeat(from, heartbeat, LeaseTerm::LONGEST, is_for_me);
                 self.cx.send_body(from, Body::PromisesAt(promises, self.cx.now));
             }
-            Body::Confirm(heartbeat) => {
-                let promises = self.handle_heartbeat(from, heartbeat, is_for_me);
+            Body::HeartbeatFor(heartbeat, term) => {
+                let promises = self.handle_heartbeat(from, heartbeat, term, is_for_me);
+                self.cx.send_body(from, Body::PromisesAt(promises, self.cx.now));
+            }
+            Body::Confirm(heartbeat, term) => {
+                let promises = self.handle_heartbeat(from, heartbeat, term, is_for_me);
                 self.cx.send_body(from, Body::Confirmed(promises, self.cx.now));
             }
             _ if !is_for_me => {}
@@ -70,10 +77,18 @@ impl<J: Journal> Replicator<J> {
         }
     }
 
+    /// Sets the term for which this node's primaries ask for promises. Any but the longest needs version 3.
+    pub fn set_lease_term(&mut self, term: LeaseTerm) {
+        if std::mem::replace(&mut self.cx.lease_term, term) != term {
+            self.cx.lease_term_since = self.confirmations.next_ticket().0;
+        }
+    }
+
     fn handle_heartbeat(
         &mut self,
         from: NodeId,
         mut heartbeat: Heartbeat,
+        term: LeaseTerm,
         is_for_me: bool,
     ) -> Promises {
         let link = self.cx.links.entry(from).or_default();
@@ -92,7 +107,7 @@ impl<J: Journal> Replicator<J> {
         heartbeat.leads.retain(|&(volume, epoch)| {
             is_for_me
                 && self.copies.mark_dirty(volume).is_some_and(|copy| {
-                    copy.renew_promise(&mut self.cx, from, epoch, heartbeat.echo)
+                    copy.renew_promise(&mut self.cx, from, epoch, heartbeat.echo, term)
                 })
         });
         Promises { asked: heartbeat.sent, given: heartbeat.leads }
@@ -125,9 +140,11 @@ impl<J: Journal> Replicator<J> {
         let link = self.cx.links.entry(from).or_default();
         (link.answered, link.may_confirm) = (Some(self.cx.now), true);
         self.cx.given_up.remove(&from);
+        let is_current = promises.asked >= self.cx.lease_term_since;
+        let term = if is_current { self.cx.lease_term } else { LeaseTerm::SHORTEST };
         for (volume, epoch) in promises.given {
             let Some(copy) = self.copies.all.get_mut(&volume) else { continue };
-            copy.handle_promise(from, epoch, promises.asked);
+            copy.handle_promise(from, epoch, promises.asked, term);
             if let Some(ticket) = self.confirmations.wanted.get(&volume) {
                 if promises.asked >= ticket.0 {
                     self.cx.links.entry(from).or_default().confirmed_first = self.cx.now;
@@ -177,7 +194,8 @@ impl<J: Journal> Replicator<J> {
             );
             let leads = leads.map(|copy| (copy.volume, copy.term.epoch())).collect();
             let sent = self.confirmations.stamp(now);
-            self.cx.send_body(node, Body::Heartbeat(Heartbeat { sent, echo, leads, health }));
+            let heartbeat = Heartbeat { sent, echo, leads, health };
+            self.cx.send_body(node, Body::heartbeat(heartbeat, self.cx.lease_term));
         }
     }
 
@@ -227,8 +245,8 @@ impl<J: Journal> Replicator<J> {
             let link = cx.links.entry(node).or_default();
             (link.may_confirm, link.echo) = (false, link.echo.map(|echo| echo + STEP));
             let (echo, health) = (link.echo, cx.health());
-            let body = if may_follow_records { Body::Confirm } else { Body::Heartbeat };
-            cx.send_body(node, body(Heartbeat { sent, echo, leads, health }));
+            let body = if may_follow_records { Body::Confirm } else { Body::heartbeat };
+            cx.send_body(node, body(Heartbeat { sent, echo, leads, health }, cx.lease_term));
         }
         hedge_at
     }

@@ -8,7 +8,9 @@ use emberfs_engine::Refusal;
 use emberfs_placement::{Fleet, Leveler, Order, Planner, Step, successor};
 use emberfs_replication::VolumeStatus;
 use emberfs_shm::now;
-use emberfs_types::{Instant, Member, MemberState, NodeId, Placement, ShardId, Version, VolumeId};
+use emberfs_types::{
+    Instant, LeaseTerm, Member, MemberState, NodeId, Placement, ShardId, Version, VolumeId,
+};
 use tracing::{debug, info};
 
 use super::Coordinator;
@@ -76,7 +78,9 @@ impl Coordinator {
         self.members.by_node.extend(members.iter().map(|member| (member.node, member.clone())));
         self.members.fleet = Fleet::new(self.members.by_node.values());
         self.report_unheard();
+        let term = LeaseTerm::of_cluster(self.members.by_node.values());
         self.common.mailboxes.tell_all(move |shard| {
+            shard.engine().set_lease_term(term);
             for member in members {
                 if !configured.contains_key(&member.node) {
                     shard.net().introduce(member.node, &member.address);

@@ -268,6 +268,10 @@ impl CallbackView for EngineCallbacks<'_> {
     fn until(&self, volume: VolumeId) -> Instant {
         self.0.callbacks_until(volume)
     }
+
+    fn lease_term(&self, volume: VolumeId) -> emberfs_types::LeaseTerm {
+        self.0.lease_term(volume)
+    }
 }
 
 struct EngineStalls<'a>(&'a mut Engine);

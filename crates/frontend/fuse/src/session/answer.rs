@@ -222,4 +222,8 @@ impl<W: CallbackView> CallbackView for WithRequests<'_, W> {
     fn until(&self, volume: VolumeId) -> Instant {
         self.0.until(volume)
     }
+
+    fn lease_term(&self, volume: VolumeId) -> emberfs_types::LeaseTerm {
+        self.0.lease_term(volume)
+    }
 }

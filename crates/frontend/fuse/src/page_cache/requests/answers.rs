@@ -10,7 +10,6 @@ use emberfs_types::{
 
 use super::{Next, Purpose, Tracked};
 use crate::device::PendingReply;
-use crate::page_cache::cached_files::MARGIN;
 use crate::page_cache::protocol::{Command, InFlightReply};
 use crate::page_cache::sizes::Sizes;
 use crate::page_cache::{PageCache, inspection};
@@ -198,7 +197,10 @@ impl PageCache {
             _ => return None,
         };
         let deadline = waits.then(|| tracker.expiring(file).unwrap_or_default())?;
-        Some((deadline + MARGIN + DEFER_PAST_EXPIRY).max(now() + DEFER_MIN))
+        Some(
+            (tracker.longest_expiry(file.volume, deadline) + DEFER_PAST_EXPIRY)
+                .max(now() + DEFER_MIN),
+        )
     }
 
     /// Notes what an answer will leave in the kernel's cache, and corrects the size in it if need be.

@@ -22,6 +22,10 @@ impl CallbackView for Until {
     fn until(&self, _: VolumeId) -> Instant {
         self.0
     }
+
+    fn lease_term(&self, _: VolumeId) -> emberfs_types::LeaseTerm {
+        emberfs_types::LeaseTerm::LONGEST
+    }
 }
 
 #[test]

@@ -8,7 +8,7 @@ use std::collections::btree_map::Entry;
 use std::time::Duration;
 
 use emberfs_host::now;
-use emberfs_types::{FileId, Instant, ShardId, VolumeId};
+use emberfs_types::{FileId, Instant, LEASE_TERM, LeaseTerm, ShardId, VolumeId};
 
 use super::Tracker;
 use crate::page_cache::cached_files::MARGIN;
@@ -51,9 +51,10 @@ impl Tracker {
         if self.files.cached(file).map(|it| it.has_pages) >= Some(has_pages) {
             return;
         }
+        let margin = self.lease_term(file.volume).scale(MARGIN);
         if let Entry::Vacant(entry) = self.deadlines.entry(file.volume) {
             // This first deadline only has to last until the end of this turn.
-            let deadline = *entry.insert(now() + MARGIN);
+            let deadline = *entry.insert(now() + margin);
             self.send(Command::SetDeadline(file.volume, deadline));
             self.is_due[ShardId::of(file.volume).index()] = true;
         }
@@ -72,8 +73,20 @@ impl Tracker {
     /// The file's deadline, if that is near or has passed.
     pub fn expiring(&self, file: FileId) -> Option<Instant> {
         let deadline = *self.deadlines.get(&file.volume)?;
-        (self.invalidator.is_some() && self.is_tracked(file) && deadline - now() < EXPIRING)
-            .then_some(deadline)
+        (self.invalidator.is_some()
+            && self.is_tracked(file)
+            && deadline - now() < self.lease_term(file.volume).scale(EXPIRING))
+        .then_some(deadline)
+    }
+
+    fn lease_term(&self, volume: VolumeId) -> LeaseTerm {
+        self.lease_terms[ShardId::of(volume).index()]
+    }
+
+    /// When the callbacks behind a deadline would have run out under the longest term, from which calls' deadlines follow.
+    pub fn longest_expiry(&self, volume: VolumeId, deadline: Instant) -> Instant {
+        let term = self.lease_term(volume);
+        deadline + term.scale(MARGIN) + LEASE_TERM.saturating_sub(term.duration())
     }
 
     pub fn may_be_stale(&self, file: FileId) -> bool {
@@ -103,7 +116,8 @@ impl Tracker {
     }
 
     pub(super) fn extend_deadline(&mut self, volume: VolumeId, old: Instant, until: Instant) {
-        let new = Instant(until.0.saturating_sub(MARGIN.as_nanos() as u64));
+        let margin = self.lease_term(volume).scale(MARGIN);
+        let new = Instant(until.0.saturating_sub(margin.as_nanos() as u64));
         let is_behind = |this: &mut Self| {
             this.invalidator.as_mut().is_some_and(|invalidator| !invalidator.flush())
         };

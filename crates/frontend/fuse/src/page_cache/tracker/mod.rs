@@ -21,7 +21,7 @@ use std::os::fd::{AsFd, BorrowedFd};
 use std::time::Duration;
 
 use emberfs_host::now;
-use emberfs_types::{CallId, FileId, Instant, Invalidation, ShardId, VolumeId};
+use emberfs_types::{CallId, FileId, Instant, Invalidation, LeaseTerm, ShardId, VolumeId};
 use rustc_hash::FxHashMap;
 
 use super::invalidator::process::resume;
@@ -47,6 +47,9 @@ pub struct Tracker {
     files: Files,
     /// By volume, until when the kernel may use its cache, as the invalidator has been told.
     deadlines: BTreeMap<VolumeId, Instant>,
+    /// The shortest lease term among each shard's volumes. The rounds and the margins before a deadline shrink with it,
+    /// since together they take over half of the longest term.
+    lease_terms: [LeaseTerm; ShardId::COUNT],
     restores: Restores,
     /// The least and the greatest size in the replies since each file was last opened. Most of
     /// these files are not open, and have no record.
@@ -73,6 +76,8 @@ pub trait CallbackView {
     fn covers(&self, file: FileId) -> bool;
     /// Until when changes to a volume's files are sure to be reported.
     fn until(&self, volume: VolumeId) -> Instant;
+    /// How far ahead a renewal puts that time.
+    fn lease_term(&self, volume: VolumeId) -> LeaseTerm;
 }
 
 impl Tracker {
@@ -141,8 +146,14 @@ impl Tracker {
         }
         self.tend_late_replies(shard, is_round, now);
         if is_due || is_round || !awaited.is_empty() {
-            let deadlines = self.deadlines.clone().into_iter();
-            for (volume, old) in deadlines.filter(|&(volume, _)| ShardId::of(volume) == shard) {
+            let mut deadlines = self.deadlines.clone();
+            deadlines.retain(|&volume, _| ShardId::of(volume) == shard);
+            let term =
+                deadlines.keys().map(|&it| callbacks.lease_term(it)).min().unwrap_or_default();
+            self.lease_terms[shard.index()] = term;
+            self.round_at[shard.index()] =
+                self.round_at[shard.index()].min(now + term.scale(ROUND));
+            for (volume, old) in deadlines {
                 self.extend_deadline(volume, old, callbacks.until(volume));
             }
             self.restore(awaited);
