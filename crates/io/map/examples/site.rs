@@ -23,8 +23,8 @@ type Result<T> = std::result::Result<T, Box<dyn error::Error>>;
 
 const LED: u32 = 32;
 /// As in an election: the second candidate waits, a waiting copy reads its entry, and a failure is retried.
-const RANK_DELAY: Duration = Duration::from_millis(150);
-const RECHECK: Duration = Duration::from_secs(1);
+const RANK_DELAY: Duration = Duration::from_millis(1150);
+const RECHECK: Duration = Duration::from_secs(2);
 const RETRY: Duration = Duration::from_millis(100);
 const GIVE_UP_AFTER: Duration = Duration::from_secs(15);
 
@@ -117,6 +117,9 @@ fn main() -> Result<()> {
         wait_for("the listing", || service.has_listed().then_some(())).unwrap();
         together.wait();
         together.wait();
+        thread::sleep(TIMING.peer_timeout());
+        service.warm_up();
+        together.wait();
         take_over(node, &service, &orphans, &won);
         together.wait();
     };
@@ -133,8 +136,9 @@ fn main() -> Result<()> {
             let leader = running.iter().position(|it| metric(it, "etcd_server_is_leader") > 0.0);
             running.remove(leader.unwrap());
             etcd.pause(leader.unwrap()).unwrap();
-            thread::sleep(TIMING.lease_term().saturating_sub(TIMING.head_start()));
         }
+        together.wait();
+        thread::sleep(TIMING.lease_term().saturating_sub(TIMING.head_start()));
         let used = || {
             let total = |name: &str| running.iter().map(|it| metric(it, name)).sum();
             let calls =

@@ -266,16 +266,21 @@ impl Etcd {
     }
 
     fn get(&self, key: &[u8], options: &GetOptions) -> Result<GetResponse, Error> {
-        self.runtime.block_on(self.get_async(key, options))
+        self.runtime.block_on(self.get_async(key, options, HEDGE_READ))
     }
 
-    async fn get_async(&self, key: &[u8], options: &GetOptions) -> Result<GetResponse, Error> {
+    async fn get_async(
+        &self,
+        key: &[u8],
+        options: &GetOptions,
+        hedge: Duration,
+    ) -> Result<GetResponse, Error> {
         let (key, options) = (key.to_vec(), Some(options.clone()));
         let get = move |mut client: Client| {
             let (key, options) = (key.clone(), options.clone());
             async move { client.get(key, options).await }
         };
-        self.read_with(HEDGE_READ, get).await
+        self.read_with(hedge, get).await
     }
 
     /// A linearizable read. It goes to the member that answered last, and to one more after each

@@ -45,6 +45,8 @@ pub struct Service {
     events: mpsc::Receiver<MapEvent>,
     members: mpsc::Receiver<Vec<Member>>,
     revocations: mpsc::Receiver<Vec<u8>>,
+    /// Has the alarm thread read the map.
+    warm_ups: mpsc::SyncSender<()>,
     /// The last raising of the watermark, and until when to wait for it.
     stopping: Option<(mpsc::Receiver<()>, Instant)>,
 }
@@ -134,9 +136,10 @@ impl Service {
         if shared.map.takes_batches() {
             shared.lock().queue.batch_reads();
         }
-        let service = Self { shared, events, members, revocations, stopping: None };
+        let (warm_ups, wanted) = mpsc::sync_channel(1);
+        let service = Self { shared, events, members, revocations, warm_ups, stopping: None };
         service.spawn("map-watch", Shared::follow)?;
-        service.spawn("map-alarm", Shared::watch_alarms)?;
+        service.spawn("map-alarm", move |shared| shared.watch_alarms(&wanted))?;
         service.spawn("map-timer", Shared::expire)?;
         service.spawn("map-removals", Shared::save_removals)?;
         service.shared.add_worker(&mut service.shared.lock())?;
@@ -186,6 +189,12 @@ impl Service {
         if self.shared.map.takes_batches() {
             self.shared.lock().queue.batch_swaps();
         }
+    }
+
+    /// Claims may soon follow, so finds a member of etcd that answers, and connects to it. The one that answered last
+    /// may have been lost with the primary. This does not wait, and may be called often.
+    pub fn warm_up(&self) {
+        _ = self.warm_ups.try_send(());
     }
 
     /// Hands in a request, without waiting.
@@ -408,13 +417,25 @@ impl Shared {
     }
 
     /// A healthy cluster writes nothing to the map, so only a takeover would find that it cannot.
-    fn watch_alarms(&self) {
+    fn watch_alarms(&self, warm_ups: &mpsc::Receiver<()>) {
         const LOOK_EVERY: Duration = Duration::from_secs(10);
+        const WARM_FOR: Duration = Duration::from_secs(3);
+        let mut look_at = Instant::now() + LOOK_EVERY;
         loop {
-            thread::sleep(LOOK_EVERY);
+            let wanted = warm_ups.recv_timeout(look_at.saturating_duration_since(Instant::now()));
             if self.lock().stopped {
                 return;
             }
+            if wanted.is_ok() {
+                // Any small read will do.
+                _ = self.map.revocations();
+                thread::sleep(WARM_FOR);
+                _ = warm_ups.try_recv();
+            }
+            if Instant::now() < look_at {
+                continue;
+            }
+            look_at = Instant::now() + LOOK_EVERY;
             let Ok(alarm) = self.map.alarm() else { continue };
             let had_alarm = self.refuses_writes.swap(alarm.is_some(), Relaxed);
             if let Some(alarm) = alarm.filter(|_| !had_alarm) {

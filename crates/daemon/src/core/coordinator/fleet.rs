@@ -7,6 +7,7 @@ use emberfs_admin::Config;
 use emberfs_engine::Refusal;
 use emberfs_placement::{Fleet, Leveler, Order, Planner, Step, successor};
 use emberfs_replication::VolumeStatus;
+use emberfs_replication::WaitingFor;
 use emberfs_shm::now;
 use emberfs_types::{
     Instant, LeaseTerm, Member, MemberState, NodeId, Placement, ShardId, Version, VolumeId,
@@ -96,6 +97,9 @@ impl Coordinator {
         let copies = self.copies();
         self.ask_for_orders(&copies);
         self.notice_returns();
+        if copies.iter().any(|it| matches!(it.waiting_for, Some(WaitingFor::Promise(_)))) {
+            self.map.warm_up();
+        }
         for order in self.members.planner.decide(now, &self.members.fleet, &copies) {
             match order {
                 Order::GiveUp(node) if self.members.has_returned(node) => {}

@@ -27,6 +27,8 @@ use crate::{Error, Swap};
 /// How long each sending may take before a read asks what has become of it.
 const HEDGE_WRITE: [Duration; 3] =
     [Duration::from_millis(150), Duration::from_millis(300), CALL_TIMEOUT];
+/// How long a member may take over that read before the next is asked too. A slow write most often means that all are busy.
+const HEDGE_CHECK: Duration = Duration::from_millis(200);
 /// How long the answer to a sending is awaited while no read succeeds either.
 const WRITE_TIMEOUT: Duration = Duration::from_secs(4);
 /// etcd takes requests of 1.5 MiB.
@@ -167,7 +169,11 @@ impl Etcd {
     ) -> Option<Result<bool, Error>> {
         let overtake = async {
             sleep(head_start).await;
-            while self.get_async(self.unused_key().as_bytes(), &GetOptions::new()).await.is_err() {
+            while self
+                .get_async(self.unused_key().as_bytes(), &GetOptions::new(), HEDGE_CHECK)
+                .await
+                .is_err()
+            {
                 sleep(ASK_AGAIN).await;
             }
             // Another member may have answered the read a moment sooner.
