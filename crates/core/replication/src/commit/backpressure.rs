@@ -92,8 +92,13 @@ impl VolumeCopy {
         let slow = slow.map(|(node, fill)| {
             (node, SLOW_MIN + (SLOW_MAX - SLOW_MIN) * ramp(fill, FILL_EASY, FILL_STOP))
         });
+        // The records that follow its last round can fill a replica's journal, which then makes its disk seem slow.
+        let is_finishing =
+            |peer: &Peer| cx.is_live(peer.node) && peer.flushed >= self.log.base().index;
         let outrun = (leading.pacing_peers())
-            .filter(|peer| peer.rounds.needs_help(cx.now) && peer.is_well(cx))
+            .filter(|peer| {
+                peer.rounds.needs_help(cx.now) && (peer.is_well(cx) || is_finishing(peer))
+            })
             .map(|peer| (peer.node, SPARE_MAX));
         let all = spare.chain(needed).chain(slow).chain(outrun);
         all.fold(own, |worst, it| if it.1 > worst.1 { it } else { worst })

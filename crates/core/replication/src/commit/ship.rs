@@ -329,7 +329,7 @@ impl Peer {
             lag > LAG_MAX
         };
         self.is_degraded = is_behind || self.flushed < log.base().index || !self.is_trusted;
-        if !self.is_degraded && self.condition != Some(Condition::Incomplete) {
+        if !self.is_degraded && self.condition != Some(Condition::Incomplete) && self.is_well(cx) {
             self.rounds = Rounds::default();
         }
     }
