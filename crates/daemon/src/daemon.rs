@@ -45,6 +45,8 @@ pub fn main(path: &Path, supervisor: Pid) -> ! {
     {
         exit(Exit::Failed as i32);
     }
+    // If this fails, the table grows on demand.
+    _ = emberfs_host::grow_descriptor_table();
     let config = crate::settings::choose(path);
     let log = start_logging(config.as_ref().map(|config| config.log_format).unwrap_or_default());
     let outcome = live(config, path);

@@ -19,6 +19,6 @@ pub use handles::Handles;
 pub use idle_processors::IdleProcessors;
 pub use origin::Origin;
 pub use proc_status::{ProcStatus, ancestors};
-pub use processes::{Processes, is_alive, pid, raise_descriptor_limit};
+pub use processes::{Processes, grow_descriptor_table, is_alive, pid, raise_descriptor_limit};
 pub use requirements::{Unsupported, check_kernel, check_privileges};
 pub use sys::set_time_slice;

@@ -169,6 +169,14 @@ pub fn raise_descriptor_limit() -> io::Result<usize> {
     Ok(files.map_or(usize::MAX, |files| files as usize))
 }
 
+/// Makes room for a crowd's descriptors in the kernel's table. Do this before starting any thread. After
+/// that, each doubling of the table waits for an RCU grace period, and so does whoever else needs the room.
+pub fn grow_descriptor_table() -> io::Result<()> {
+    const DESCRIPTORS: usize = 1 << 15;
+    let last = raise_descriptor_limit()?.min(DESCRIPTORS) - 1;
+    Ok(rustix::io::fcntl_dupfd_cloexec(io::stdin(), (last as u32).cast_signed()).map(drop)?)
+}
+
 /// Whether the process behind a pidfd has yet to exit.
 pub fn is_alive(pidfd: &OwnedFd) -> bool {
     poll(&mut [PollFd::new(pidfd, PollFlags::IN)], Some(&NO_WAIT)) != Ok(1)
