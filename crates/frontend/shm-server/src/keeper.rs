@@ -7,12 +7,13 @@
 
 use std::collections::{BTreeSet, HashMap};
 use std::ffi::OsStr;
-use std::fs;
 use std::io::{self, IoSliceMut};
 use std::mem::MaybeUninit;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
+use std::sync::Mutex;
+use std::{fs, iter, thread};
 
 use emberfs_shm::{Leftover, Slot, fd_passing};
 use rustix::cmsg_space;
@@ -25,6 +26,9 @@ use tracing::warn;
 
 use crate::logs::{create_intents, read_leftover};
 use crate::roster::DESCRIPTORS_RESERVED;
+
+/// Every call waits while the logs are closed, so a further thread helps for each so many.
+const LOGS_PER_THREAD: usize = 2048;
 
 /// The supervisor's end. As a descriptor, it is readable while [`LogKeeper::receive`] has work.
 pub struct LogKeeper {
@@ -73,14 +77,23 @@ impl LogKeeper {
     /// Closes the logs of a daemon that has ended, and records in their intent files what they hold.
     pub fn close_logs(&mut self) {
         self.receive();
-        for (path, log) in self.logs.drain() {
-            match narrow(&path, log.as_fd()) {
-                Err(error) if error.kind() != io::ErrorKind::NotFound => {
-                    warn!("a process may be fenced needlessly: {}: {error}", path.display());
+        let helpers = self.logs.len() / LOGS_PER_THREAD;
+        let logs = Mutex::new(self.logs.drain());
+        let close = || {
+            for (path, log) in iter::from_fn(|| emberfs_spin::lock(&logs).next()) {
+                match narrow(&path, log.as_fd()) {
+                    Err(error) if error.kind() != io::ErrorKind::NotFound => {
+                        warn!("a process may be fenced needlessly: {}: {error}", path.display());
+                    }
+                    _ => {}
                 }
-                _ => {}
             }
-        }
+        };
+        thread::scope(|scope| {
+            // The others do the work of a thread that cannot start.
+            (0..helpers).for_each(|_| _ = thread::Builder::new().spawn_scoped(scope, close));
+            close();
+        });
     }
 }
 
