@@ -24,6 +24,11 @@ pub const COUNTERS: usize = 1 << u16::BITS;
 const EVERYTHING: u16 = 0;
 /// This one holds the number of the last revocation, and no entry depends on it.
 const LATEST: u16 = 1;
+/// This one holds the time until which entries are [renewed](crate::Renewals). In release 0.3 it is an ordinary
+/// counter, which as a time is always past.
+const RENEWED: u16 = 2;
+/// The bit of an entry's deadline that is set if the entry is renewable. It is worth a nanosecond.
+const RENEWABLE: u64 = 1;
 
 /// Something that cached entries can depend on.
 #[derive(Clone, Copy, Debug, Hash)]
@@ -58,7 +63,11 @@ impl Validity {
     /// Whether the answer is true. `now` must have been read after the call began (R10).
     pub(crate) fn holds(&self, counters: &[AtomicU64], now: Instant) -> bool {
         let is_unchanged = |&at: &u16| counters[usize::from(at)].load(Acquire) <= self.since.0;
-        (now < self.until || is_planted(Bug::SkipCacheDeadline))
+        // A renewal is read before the counters, since it does not cover what was revoked before it.
+        let is_renewed = || {
+            self.until.0 & RENEWABLE != 0 && now.0 < counters[usize::from(RENEWED)].load(Acquire)
+        };
+        (now < self.until || is_renewed() || is_planted(Bug::SkipCacheDeadline))
             && is_unchanged(&EVERYTHING)
             && self.counters.iter().all(is_unchanged)
     }
@@ -110,7 +119,25 @@ impl Generations {
         for (at, &topic) in topics.iter().enumerate() {
             counters[at] = self.counter_of(topic);
         }
-        Validity { since: self.latest(), until, counters }
+        Validity { since: self.latest(), until: Instant(until.0 & !RENEWABLE), counters }
+    }
+
+    /// The same for an answer that every renewal extends. Unless it rests on no lease at all, it must come
+    /// from [`Renewals::validity`](crate::Renewals::validity).
+    pub fn renewable_validity(&self, topics: &[Topic<'_>], until: Instant) -> Validity {
+        if self.counters()[usize::from(RENEWED)].load(Relaxed) > until.0 {
+            self.renew(until);
+        }
+        let marked = Instant(until.0.saturating_sub(1) | RENEWABLE);
+        Validity { until: marked, ..self.validity(topics, until) }
+    }
+
+    pub(crate) fn renew(&self, until: Instant) {
+        self.counters()[usize::from(RENEWED)].store(until.0, Release);
+    }
+
+    pub(crate) fn has_revoked_all(&self, since: Sequence) -> bool {
+        self.counters()[usize::from(EVERYTHING)].load(Relaxed) > since.0
     }
 
     fn advance(&self, counter: u16) {
@@ -122,6 +149,6 @@ impl Generations {
     fn counter_of(&self, topic: Topic<'_>) -> u16 {
         let mut hasher = self.hasher;
         topic.hash(&mut hasher);
-        (hasher.finish() as u16).max(LATEST + 1)
+        (hasher.finish() as u16).max(RENEWED + 1)
     }
 }

@@ -12,7 +12,8 @@
 //! - The node makes an entry only for an answer that it could give at once, under a lease. So an
 //!   entry shows nothing that is uncommitted, except for the process's own names and attributes (R5).
 //! - An entry expires with the lease, by the process's own clock, which is read after the call
-//!   began (R10). A frozen daemon therefore leaves nobody answering.
+//!   began (R10). A frozen daemon therefore leaves nobody answering. On the primary's node, most entries
+//!   follow the lease's [`Renewals`].
 //! - The engine advances a generation counter before anyone can learn of a change. It never waits
 //!   for a process, so a frozen process delays nobody.
 //! - A logged write returns before the engine hears of it (R9). So nothing is cached about a file
@@ -31,6 +32,7 @@ mod generations;
 mod logged;
 mod process;
 mod read_ahead;
+mod renewals;
 mod siblings;
 mod stat_ahead;
 mod table;
@@ -41,5 +43,6 @@ pub use generations::{COUNTERS, Generations, Sequence, Topic, Validity};
 pub use logged::{Loggers, OwnWrites, WriteCount};
 pub use process::{Cache, Validator};
 pub use read_ahead::ReadAhead;
+pub use renewals::Renewals;
 pub use siblings::Siblings;
 pub use stat_ahead::StatAhead;

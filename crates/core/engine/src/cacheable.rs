@@ -33,7 +33,35 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
 
     /// No lease covers the map. The deadline only stops a process whose daemon no longer hears it.
     fn map_validity(&self) -> Option<Validity> {
-        self.validity(&[], self.shared.now + LEASE_TERM)
+        Some(self.shared.generations.as_ref()?.renewable_validity(&[], self.map_deadline()))
+    }
+
+    fn map_deadline(&self) -> Instant {
+        self.shared.now + LEASE_TERM
+    }
+
+    /// The validity of an answer from this node's primary for `file`.
+    fn renewable(
+        &mut self,
+        file: FileId,
+        topics: &[Topic<'_>],
+        until: Instant,
+    ) -> Option<Validity> {
+        let generations = self.shared.generations.as_ref()?;
+        Some(self.renewals.validity(generations, topics, (file.volume, until)))
+    }
+
+    /// Extends what processes have cached from the map and from this node's primaries. Entries under file
+    /// leases are not renewed, because only their expiry shows the node that those leases are still in use.
+    pub(crate) fn renew_cached(&mut self) {
+        let times = (self.shared.now, self.map_deadline());
+        let Self { shared, replicator, primaries, routes, renewals, .. } = self;
+        if let (Some(generations), true) = (&shared.generations, shared.config.trusts_clock) {
+            renewals.renew(generations, times, |volume| {
+                routes.get(&volume)?.permit()?;
+                Some(primaries.get(&volume)?.cacheable_until(shared, replicator))
+            });
+        }
     }
 
     /// Whether this node is the volume's primary, and its own calls reach that primary.
@@ -65,7 +93,13 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Source for Engine<J, S, L> {
             let Self { shared, replicator, area, primaries, writers, .. } = self;
             let env = &Env { shared, replicator, area, handles: writers.handles() };
             let (answer, until) = primaries.get(&dir.volume)?.resolve(caller, dir, name, env)?;
-            (answer, self.validity(&[Topic::Name(dir, name), Topic::Search(dir)], until)?)
+            let topics = [Topic::Name(dir, name), Topic::Search(dir)];
+            // A lock file can be abandoned without a change, and only a lookup then removes it.
+            if self.shared.config.is_lock_file(name) {
+                (answer, self.validity(&topics, until)?)
+            } else {
+                (answer, self.renewable(dir, &topics, until)?)
+            }
         } else {
             self.peek_leased(caller, dir, Op::Lookup(name.clone()))?
         };
@@ -92,7 +126,7 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Source for Engine<J, S, L> {
         let Self { shared, replicator, area, primaries, writers, .. } = self;
         let env = &mut Env { shared, replicator, area, handles: writers.handles() };
         let (reply, until) = primaries.get_mut(&file.volume)?.peek(caller, file, op, env)?;
-        Some((reply, self.validity(&[Topic::File(file)], until)?))
+        Some((reply, self.renewable(file, &[Topic::File(file)], until)?))
     }
 
     fn confirm(

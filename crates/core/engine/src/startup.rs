@@ -145,6 +145,7 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
             first_request_id: 1,
             writers,
             primaries: BTreeMap::new(),
+            renewals: emberfs_cache::Renewals::default(),
             promotions: BTreeMap::new(),
             early_askers: BTreeMap::new(),
             fetched: BTreeSet::new(),

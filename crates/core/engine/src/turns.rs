@@ -92,6 +92,7 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
         loop {
             let deadline = self.replicator.turn(self.shared.now);
             if !self.settle() {
+                self.renew_cached();
                 return deadline.min(self.shared.wake);
             }
         }

@@ -5,6 +5,7 @@
 
 use emberfs_cache::Topic;
 use emberfs_fs::{Context, Plan};
+use emberfs_replication::Replicator;
 use emberfs_types::planted::{Bug, is_planted};
 use emberfs_types::{
     Answer, Caller, Change, Edit, FileId, Instant, Journal, Kind, Name, Op, Reply, SharedArea,
@@ -53,6 +54,15 @@ impl Primary {
         Some((answer.ok().filter(|_| commit_dependency <= self.commits.committed())?, until))
     }
 
+    /// When the answers that are cached now expire.
+    pub fn cacheable_until<J: Journal>(
+        &self,
+        shared: &Shared,
+        replicator: &Replicator<J>,
+    ) -> Instant {
+        self.lease_from(replicator).min(trusted_until(self.volume, &shared.config, replicator))
+    }
+
     fn cacheable_context<'a, J: Journal, S>(
         &self,
         caller: &'a Caller,
@@ -60,8 +70,7 @@ impl Primary {
     ) -> Option<(Context<'a>, Instant)> {
         let session = self.sessions.get(&env.shared.config.node)?.id;
         let context = Context { caller, session, now: env.shared.wall, space_low: false };
-        let until =
-            self.lease(env).min(trusted_until(self.volume, &env.shared.config, env.replicator));
+        let until = self.cacheable_until(env.shared, env.replicator);
         (env.shared.now < until
             && self.commits.min_dependency() <= self.commits.committed()
             && !env.shared.must_guard_reads(caller.process, self.volume))
