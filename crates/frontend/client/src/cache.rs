@@ -14,6 +14,7 @@ use emberfs_types::{Cookie, Errno, FileId, Inode, Instant, Kind};
 use rustix::process::{getegid, getgid, getuid};
 
 use crate::connection::Connection;
+use crate::crowd::HISTORY;
 use crate::surroundings::{Checked, Surroundings};
 use crate::sys::PrivateMemory;
 use crate::{Served, settings};
@@ -87,9 +88,15 @@ impl Connection {
         Before { writes: self.cache.own_writes.count(), is_on_path, surroundings }
     }
 
-    /// Reading them takes a descriptor and six system calls, which only a poller in a crowd earns back.
+    /// Reading them takes a descriptor and six system calls, which only a crowd earns back.
     fn surroundings(&self) -> Option<Surroundings> {
-        self.polls_in_crowd().then(Surroundings::read)?
+        self.is_in_crowd().then(Surroundings::read)?
+    }
+
+    /// The process's surroundings, if they are still those in which the node last checked it.
+    pub fn checked_surroundings(&self) -> Option<Surroundings> {
+        self.cache.checked.is_known().then_some(())?;
+        self.surroundings().filter(|&it| self.cache.checked.is(it))
     }
 
     /// `stat`.
@@ -157,14 +164,14 @@ impl Connection {
         self.consult(|cache, validator| {
             let identity = last_check(cache)?;
             let is_recent = validator.now < identity.until;
-            (is_recent || self.polls_in_crowd()).then_some(())?;
+            (is_recent || self.cache.checked.is_known()).then_some(())?;
             let answer = match cache.walk(validator, identity, start, path)? {
                 Ok((_, Kind::Symlink)) if follow => return None,
                 Ok((file, _)) => Ok(finish(cache, validator, identity, file)?),
                 Err(errno) => Err(errno),
             };
             // This costs system calls, so it comes last.
-            let is_unmoved = || self.surroundings().is_some_and(|it| self.cache.checked.is(it));
+            let is_unmoved = || self.checked_surroundings().is_some();
             (identity.credentials == credentials() && (is_recent || is_unmoved())).then_some(answer)
         })
     }
@@ -175,6 +182,7 @@ impl Connection {
         let validator = Validator { counters, own_writes, now: now() };
         let answer = answer(Cache::in_memory(&memory[..size_of::<Cache>()]), validator)?;
         self.sender.count(Counter::InProcess);
+        HISTORY.note_poll(validator.now);
         Some(answer)
     }
 }

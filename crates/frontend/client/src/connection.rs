@@ -28,10 +28,11 @@ use rustix::thread::nanosleep;
 
 use crate::Served;
 use crate::cache::ProcessCache;
-use crate::crowd::HISTORY;
+use crate::crowd::{HISTORY, Turn};
 use crate::hidden::{Hidden, LOCK_OWNERS, SOCKETS};
 use crate::mounts::{MOUNTS_MAX, MountId};
 use crate::process::Process;
+use crate::surroundings::Surroundings;
 use crate::sys;
 
 /// A call fails when its node has not run for this long (R11).
@@ -181,7 +182,7 @@ impl Process {
         let mut guard = read()?;
         if !guard.as_ref().is_some_and(|it| it.key == key && (it.is_usable() || it.is_frozen())) {
             drop(guard);
-            self.reconnect(key)?;
+            self.reconnect(key, None)?;
             guard = read()?;
         }
         act(guard.as_ref().filter(|it| it.key == key && is_trusted(it.owner))?)
@@ -222,9 +223,10 @@ impl Process {
         served
     }
 
+    /// The mounts are read again, unless the process is known to be in the `same` surroundings.
     #[cold]
     #[inline(never)]
-    fn reconnect(&self, key: ChannelKey) -> Option<()> {
+    pub fn reconnect(&self, key: ChannelKey, same: Option<Surroundings>) -> Option<()> {
         let slot = &self.channels[key.index()];
         // A child that was made without the C library may be running in this memory.
         if now() < Instant(slot.retry_at.load(Relaxed)) || self.pid != rustix::process::getpid() {
@@ -232,7 +234,7 @@ impl Process {
         }
         let _guards = (sys::BlockedSignals::new(), sys::NoCancellation::new());
         let mut connection = slot.connection.try_write().ok()?;
-        if connection.take().is_some() || slot.retry_at.load(Relaxed) != 0 {
+        if (connection.take().is_some() || slot.retry_at.load(Relaxed) != 0) && same.is_none() {
             // The device's number may have passed to another mount. The caller may have found this
             // one by its old path, so the present call must not go to the other mount's node.
             let before = self.mounts.socket(key.mount, key.shard.suffix());
@@ -305,6 +307,13 @@ impl Connection {
             frozen_at: AtomicU64::new(u64::MAX),
             doubted: AtomicU64::new(u64::MAX),
         })
+    }
+
+    /// Has the kernel show the node that the process can reach the mount. The caller has blocked signals and
+    /// cancellation, and has just made sure that its table of mounts is current.
+    pub fn probe_credentials(&self, process: &Process) {
+        let probe = Probe::Authenticate { channel: self.channel };
+        _ = process.mounts.open_probe(self.key.mount, &[probe], OFlags::PATH | OFlags::CLOEXEC);
     }
 
     /// Has the kernel tell the node its token for this process as an owner of locks, which it does at
@@ -525,10 +534,14 @@ impl Connection {
         let gives_way = request.is_poll() && self.polls_in_crowd();
         let step = if gives_way { CHECK_IN_CROWD_EVERY } else { CHECK_EVERY };
         let (mut heartbeat, mut stalled_for, mut check_at) = (None, Duration::ZERO, now() + step);
+        let deadline = request.is_poll().then(Turn::deadline).flatten().unwrap_or(Instant::NEVER);
         loop {
-            waiter.sleep(check_at - now());
+            waiter.sleep(check_at.min(deadline) - now());
             if let Some(outcome) = waiter.outcome() {
                 return outcome;
+            }
+            if now() >= deadline {
+                return self.give_up(waiter, request);
             }
             if now() < check_at {
                 continue;

@@ -7,27 +7,29 @@
 
 use std::os::fd::AsFd;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::atomic::{AtomicBool, AtomicI32, AtomicU64};
 use std::time::Duration;
 
 use emberfs_shm::{Request, TURNS_SUFFIX, now};
-use emberfs_types::{CALL_DEADLINE, Instant};
+use emberfs_types::{CALL_DEADLINE, Instant, WAIT_MAX};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::{Errno, retry_on_intr};
 use rustix::net::{AddressFamily, RecvFlags, SocketAddrUnix, SocketFlags, SocketType};
 use rustix::net::{connect, recv, socket_with};
+use rustix::thread::gettid;
 
 use crate::connection::{ChannelKey, Connection};
 use crate::hidden::TURN;
 use crate::process::Process;
+use crate::surroundings::Surroundings;
 use crate::sys;
 
 /// Fewer channels than this are no crowd.
 const CROWD_MIN: u32 = 512;
 /// The pause before asking for a turn again, while there is no daemon or its queue is full.
 const RETRY_AFTER: Duration = Duration::from_secs(1);
-/// How long to wait for a daemon that runs. Any user could keep its queue full.
-const QUEUED_MAX: Duration = Duration::from_secs(15);
+/// After this long a poll goes on without a turn. It then has a second to connect before its deadline.
+const QUEUED_MAX: Duration = CALL_DEADLINE.saturating_sub(Duration::from_secs(1));
 /// A process is a poller once its calls have been polls for this long.
 const POLLER_AFTER: Duration = Duration::from_millis(400);
 
@@ -47,8 +49,12 @@ impl History {
     }
 
     pub fn note(&self, request: &Request, now: Instant) {
+        if request.is_poll() { self.note_poll(now) } else { self.forget() }
+    }
+
+    /// Any call that the process answers itself counts as a poll.
+    pub fn note_poll(&self, now: Instant) {
         match self.polling_since.load(Relaxed) {
-            _ if !request.is_poll() => self.forget(),
             0 => self.polling_since.store(now.0, Relaxed),
             since => self.is_poller.store(now - Instant(since) >= POLLER_AFTER, Relaxed),
         }
@@ -70,27 +76,53 @@ impl Connection {
         HISTORY.is_poller() && self.is_in_crowd()
     }
 
-    fn is_in_crowd(&self) -> bool {
+    pub fn is_in_crowd(&self) -> bool {
         self.control.channels() >= CROWD_MIN
     }
 }
 
-/// The process's place in the queue, and then its turn. Dropping it lets the next process go.
-pub struct Turn(());
+/// The thread whose poll has the [`Turn`], or zero, and when that poll began.
+#[derive(Default)]
+pub struct TurnHolder {
+    thread: AtomicI32,
+    began: AtomicU64,
+}
 
-impl Drop for Turn {
+/// The process's place in the queue, and then its turn. Dropping it lets the next process go.
+pub struct Turn<'a>(&'a TurnHolder);
+
+impl Drop for Turn<'_> {
     fn drop(&mut self) {
         TURN.close();
+        self.0.thread.store(0, Relaxed);
     }
 }
 
-impl Turn {
-    /// Fails with `EAGAIN` if the queue is full.
-    fn wait(address: &SocketAddrUnix, until: Instant) -> Result<Self, Errno> {
+impl<'a> Turn<'a> {
+    /// Only one thread waits, since a process has one place in the queue.
+    fn begin(holder: &'a TurnHolder) -> Option<Self> {
+        holder.thread.compare_exchange(0, gettid().as_raw_pid(), Relaxed, Relaxed).ok()?;
+        holder.began.store(now().0, Relaxed);
+        Some(Self(holder))
+    }
+
+    /// When the calling thread's poll must end, if it has queued. The node knows nothing of that wait (R11).
+    pub fn deadline() -> Option<Instant> {
+        let TurnHolder { thread, began } = &Process::get()?.turn;
+        let thread = Some(thread.load(Relaxed)).filter(|&it| it != 0)?;
+        // A process that was frozen or short of processor time still gives its node time to answer.
+        (thread == gettid().as_raw_pid()).then(|| {
+            (Instant(began.load(Relaxed)) + WAIT_MAX)
+                .max(now() + WAIT_MAX.saturating_sub(QUEUED_MAX))
+        })
+    }
+
+    /// Fails with `EAGAIN` if the queue is full, or the turn has not come in time.
+    fn wait(address: &SocketAddrUnix, until: Instant) -> Result<(), Errno> {
         let blocked = sys::BlockedSignals::new();
         let flags = SocketFlags::CLOEXEC | SocketFlags::NONBLOCK;
         let socket = socket_with(AddressFamily::UNIX, SocketType::STREAM, flags, None)?;
-        let turn = TURN.keep({ socket }.as_fd()).map(Self).ok_or(Errno::MFILE)?;
+        TURN.keep({ socket }.as_fd()).ok_or(Errno::MFILE)?;
         TURN.with(|socket| connect(socket, address)).ok_or(Errno::BADF)??;
         drop(blocked);
         let socket = sys::borrow(TURN.number().ok_or(Errno::BADF)?);
@@ -98,52 +130,66 @@ impl Turn {
         retry_on_intr(|| poll(&mut [PollFd::new(&socket, PollFlags::IN)], Some(&left())))?;
         // This fails if the socket was that of a daemon which has ended since.
         TURN.with(|socket| recv(socket, &mut [0], RecvFlags::DONTWAIT)).ok_or(Errno::BADF)??;
-        Ok(turn)
+        Ok(())
     }
 }
 
 impl Process {
     /// Comes before a poll. If that had to wait for its turn, the turn must last until its answer.
-    pub fn give_way(&self, key: ChannelKey) -> Option<Turn> {
-        let is_restarting = |it: &Connection| {
-            ((it.control.is_stopping() || it.control.is_dead()) && it.is_in_crowd()).then_some(())
-        };
-        HISTORY.is_poller().then(|| self.with_old_connection(key, is_restarting))??;
-        // Only one thread waits, since a process has one place in the queue.
-        HISTORY.is_poller.swap(false, Relaxed).then(|| self.reconnect_in_turn(key))?
+    pub fn give_way(&self, key: ChannelKey) -> Option<Turn<'_>> {
+        HISTORY.is_poller().then(|| self.last_daemon(key))??;
+        self.reconnect_in_turn(key)
+    }
+
+    /// If a restart has closed a crowd's channels: whether the old daemon has ended, and when it last ran.
+    fn last_daemon(&self, key: ChannelKey) -> Option<(bool, Instant)> {
+        self.with_old_connection(key, |it| {
+            ((it.control.is_stopping() || it.control.is_dead()) && it.is_in_crowd())
+                .then(|| (it.control.is_dead(), it.control.heartbeat()))
+        })
     }
 
     #[cold]
     #[inline(never)]
-    fn reconnect_in_turn(&self, key: ChannelKey) -> Option<Turn> {
-        let turn = self.wait_for_turn(key)?;
-        let is_connected = self.with_connection(key, |_| Some(())).is_some();
-        // The turn may have taken a descriptor that the channel needs.
-        self.retry_now(key);
-        is_connected.then_some(turn)
+    fn reconnect_in_turn(&self, key: ChannelKey) -> Option<Turn<'_>> {
+        let (_guard, turn) = (sys::NoCancellation::new(), Turn::begin(&self.turn)?);
+        HISTORY.forget();
+        if self.wait_for_turn(key).is_none() {
+            TURN.close();
+        }
+        // A process that has not moved need not read its mounts, nor be told that it must send a probe.
+        let same = (self.last_daemon(key))
+            .and_then(|_| self.with_old_connection(key, Connection::checked_surroundings))
+            .filter(|&same| self.reconnect(key, Some(same)).is_some());
+        let probe = |connection: &Connection| {
+            let _blocked = sys::BlockedSignals::for_upgrade();
+            if same.is_some_and(Surroundings::are_current) {
+                connection.probe_credentials(self);
+            }
+            Some(())
+        };
+        if self.with_connection(key, probe).is_none() && TURN.close() {
+            // The turn may have taken a descriptor that the channel needs.
+            self.retry_now(key);
+        }
+        Some(turn)
     }
 
-    fn wait_for_turn(&self, key: ChannelKey) -> Option<Turn> {
-        let (_guard, began) = (sys::NoCancellation::new(), now());
-        let path = self.mounts.socket(key.mount, TURNS_SUFFIX)?;
+    fn wait_for_turn(&self, key: ChannelKey) -> Option<()> {
+        let (began, path) = (now(), self.mounts.socket(key.mount, TURNS_SUFFIX)?);
         let address = SocketAddrUnix::new(path.as_bytes()).ok()?;
         loop {
-            let last_daemon = |it: &Connection| {
-                let control = &it.control;
-                (control.is_stopping() || control.is_dead())
-                    .then(|| (control.is_dead(), control.heartbeat()))
-            };
-            let (has_ended, last_ran) = self.with_old_connection(key, last_daemon)?;
+            let (has_ended, last_ran) = self.last_daemon(key)?;
             let until = match has_ended.then(|| Turn::wait(&address, began + QUEUED_MAX)) {
-                Some(Ok(turn)) => return Some(turn),
+                Some(Ok(())) => return Some(()),
                 Some(Err(Errno::AGAIN)) => began + QUEUED_MAX,
                 // By then the supervisor fails the calls on the mount, as it must fail this one (R11).
                 None | Some(Err(Errno::CONNREFUSED | Errno::CONNRESET | Errno::NOENT)) => {
-                    began.min(last_ran) + CALL_DEADLINE
+                    began.min(last_ran) + QUEUED_MAX
                 }
                 Some(Err(_)) => return None,
             };
-            (now() + RETRY_AFTER <= until).then(|| sys::sleep(RETRY_AFTER))?;
+            (now() < until).then(|| sys::sleep(RETRY_AFTER.min(until - now())))?;
         }
     }
 }

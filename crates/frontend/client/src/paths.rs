@@ -5,7 +5,7 @@ use std::ops::ControlFlow;
 use std::os::fd::{AsRawFd, BorrowedFd, OwnedFd};
 use std::sync::atomic::Ordering::Relaxed;
 
-use emberfs_shm::{Attributes, Outcome, PathCall, Probe, Request, Start};
+use emberfs_shm::{Attributes, Outcome, PathCall, Request, Start};
 use emberfs_types::{FileId, Kind, ShardId};
 use rustix::fs::OFlags;
 
@@ -192,8 +192,7 @@ impl<'a> MountPath<'a> {
         // The path was judged by the old table, so go on only if the mount is where it was.
         let point = mounts.scan().then(|| mounts.point(mount))??;
         (point.as_bytes() == known.as_bytes()).then_some(())?;
-        let probe = Probe::Authenticate { channel: connection.channel };
-        let _ = mounts.open_probe(mount, &[probe], OFlags::PATH | OFlags::CLOEXEC);
+        connection.probe_credentials(self.process);
         Some(())
     }
 

@@ -16,6 +16,7 @@ use rustix::mm::{Advice, MapFlags, ProtFlags, madvise, mmap_anonymous, munmap};
 use rustix::process::{Pid, getpid};
 
 use crate::connection::{CHANNELS_MAX, ChannelSlot};
+use crate::crowd::TurnHolder;
 use crate::hidden::TEMPLATE;
 use crate::locks::LockedFiles;
 use crate::mounts::Mounts;
@@ -30,6 +31,7 @@ pub struct Process {
     pub mounts: Mounts,
     /// Zero until the process first reads its [surroundings](crate::surroundings).
     pub mount_generation: AtomicU64,
+    pub turn: TurnHolder,
     pub channels: &'static [ChannelSlot; CHANNELS_MAX],
     pub table: &'static Table,
     pub locked: LockedFiles,
@@ -86,6 +88,7 @@ impl Process {
             pid,
             mounts,
             mount_generation: AtomicU64::new(0),
+            turn: TurnHolder::default(),
             channels,
             table,
             locked,

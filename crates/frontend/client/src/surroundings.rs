@@ -1,4 +1,4 @@
-//! Lets a poller in a crowd go on using its cached names after the node's check of it has expired (R16).
+//! Lets a process in a crowd go on using its cached names after the node's check of it has expired (R16).
 //!
 //! That check lasts 10 ms, so each poll would need the node although its entries are still valid. A *plain*
 //! process has one user, one group and no capability, and so cannot change its credentials. It reads its own
@@ -36,6 +36,10 @@ impl Surroundings {
         let hash = FxBuildHasher.hash_one((ids, mounts, root.stx_mnt_id, root.stx_ino));
         Some(Self(NonZeroU64::new(hash)?, now()))
     }
+
+    pub fn are_current(self) -> bool {
+        Self::read().is_some_and(|it| it.0 == self.0)
+    }
 }
 
 /// A number that changes with the process's mounts.
@@ -67,6 +71,10 @@ impl Checked {
         // A check from before the call may be of other surroundings.
         let known = made_in.filter(|&it| until >= it.1 + RECHECK_AFTER || self.is(it));
         self.0.store(known.map_or(0, |it| it.0.get()), Relaxed);
+    }
+
+    pub fn is_known(&self) -> bool {
+        self.0.load(Relaxed) != 0
     }
 
     pub fn is(&self, surroundings: Surroundings) -> bool {
