@@ -90,6 +90,10 @@ impl Pace {
 
 /// What a worker does over and over.
 pub trait Operation {
+    /// Whether thousands of such workers run beside the measured ones. They then draw their arrivals before
+    /// the run and report after it, so that during it they cost only their operations.
+    const IS_CROWD: bool = false;
+
     /// In a mixed load, chooses the kind of operation for an arrival, or passes it over.
     fn choose_kind(&mut self, _arrival: Duration) -> Option<usize> {
         Some(0)
@@ -125,13 +129,15 @@ enum Report {
 }
 
 /// In a worker: says that it is ready, waits for the start, and runs the load.
-pub fn drive(mut operation: impl Operation, pace: Pace, common: Common) -> Result<()> {
+pub fn drive<O: Operation>(mut operation: O, pace: Pace, common: Common) -> Result<()> {
     rustix::thread::set_current_timer_slack(NonZeroU64::new(1))?;
+    let mut arrivals = pace.arrivals().take_while(|&at| at < common.length());
+    let drawn = if O::IS_CROWD { arrivals.by_ref().collect() } else { Vec::new() };
+    let mut arrivals = drawn.into_iter().chain(arrivals);
     worker::send(&())?;
     let start: Duration = worker::receive()?;
     let closed_loop = pace.closed_loop || pace.rate <= 0.0;
     let deadline = start + common.length() + if closed_loop { Duration::ZERO } else { GRACE };
-    let mut arrivals = pace.arrivals().take_while(|&at| at < common.length());
     let (mut outcome, mut samples) = (Outcome::default(), Vec::new());
     let mut reported = start;
     while let Some(arrival) = arrivals.next() {
@@ -152,7 +158,7 @@ pub fn drive(mut operation: impl Operation, pace: Pace, common: Common) -> Resul
             Ok((mut sample, began)) => {
                 sample.kind = kind;
                 samples.push(sample);
-                if began >= reported + REPORT_EVERY {
+                if began >= reported + REPORT_EVERY && !O::IS_CROWD {
                     worker::send(&Report::Samples(std::mem::take(&mut samples)))?;
                     reported = began;
                 }
@@ -163,6 +169,9 @@ pub fn drive(mut operation: impl Operation, pace: Pace, common: Common) -> Resul
                 thread::sleep(due.saturating_sub(now()).max(PAUSE_AFTER_ERROR));
             }
         }
+    }
+    if O::IS_CROWD {
+        worker::receive::<()>()?;
     }
     worker::send(&Report::Samples(samples))?;
     thread::sleep((start + common.length()).saturating_sub(now()));
@@ -193,7 +202,7 @@ pub struct Measured {
     pub counts: Vec<u64>,
 }
 
-/// Runs groups of workers at the same time, and sums each group up apart.
+/// Runs groups of workers at the same time, and sums each group up apart. A crowd must be the last.
 pub fn measure<const N: usize>(groups: &[Vec<Job>; N], common: Common) -> Result<[Measured; N]> {
     // Each worker takes a socket.
     emberfs_host::raise_descriptor_limit()?;
@@ -212,6 +221,8 @@ pub fn measure<const N: usize>(groups: &[Vec<Job>; N], common: Common) -> Result
     workers.iter_mut().try_for_each(|(_, worker)| worker.send(&start))?;
 
     let tallies = [(); N].map(|()| Mutex::new(vec![Tally::new(common)]));
+    let measured = groups.iter().flatten().take_while(|it| !it.is_of_crowd()).count();
+    let (workers, crowd) = workers.split_at_mut(measured);
     let ends = thread::scope(|scope| {
         let listeners = workers.iter_mut().map(|(group, worker)| {
             let tally = &tallies[*group];
@@ -227,7 +238,12 @@ pub fn measure<const N: usize>(groups: &[Vec<Job>; N], common: Common) -> Result
         listeners.into_iter().map(|end| end.join().expect("no panic")).collect::<Result<Vec<_>>>()
     });
     progress("");
-    let mut ends = ends?.into_iter();
+    let mut ends = ends?;
+    for (group, worker) in crowd {
+        worker.send(&())?;
+        ends.push(listen(worker, &tallies[*group], common)?);
+    }
+    let mut ends = ends.into_iter();
     Ok(std::array::from_fn(|group| {
         let (outcomes, counts): (Vec<_>, _) = ends.by_ref().take(groups[group].len()).unzip();
         let kinds = tallies[group].lock().expect("no panic");

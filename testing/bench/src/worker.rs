@@ -23,6 +23,13 @@ pub enum Job {
     Server(server::Job),
 }
 
+impl Job {
+    /// Whether its operation is [a crowd's](crate::load::Operation::IS_CROWD).
+    pub const fn is_of_crowd(&self) -> bool {
+        matches!(self, Self::Server(job) if job.is_idle)
+    }
+}
+
 pub fn run() -> Result<()> {
     set_parent_process_death_signal(Some(Signal::KILL))?;
     match receive()? {

@@ -43,6 +43,8 @@ impl Job {
 struct Idle(Mailbox);
 
 impl Operation for Idle {
+    const IS_CROWD: bool = true;
+
     fn prepare(&mut self, _: u64) -> io::Result<usize> {
         Ok(0)
     }
