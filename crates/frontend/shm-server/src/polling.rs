@@ -134,6 +134,7 @@ impl Server {
             return;
         }
         self.polling.rest_at = now + REST_EVERY;
+        self.sweep();
         let mut awake = std::mem::take(&mut self.polling.awake);
         let tokens_last = if awake.len() > POLLED_MAX { LINGER } else { TOKENS_LAST };
         awake.retain(|&id| {
@@ -161,11 +162,17 @@ impl Server {
         }
     }
 
-    pub(crate) fn sweep(&mut self) {
+    /// Visits the channels that have become due. Calls wait meanwhile, so a busy shard takes many small steps.
+    fn sweep(&mut self) {
         let ((first, stepped), bells) = (self.polling.sweep, self.polling.by_bell.len());
-        let share = (self.now - stepped).min(SWEEP_PERIOD).as_millis() * bells as u128;
-        let count = SWEEP_STEP_MAX.min(share.div_ceil(SWEEP_PERIOD.as_millis()) as usize);
-        self.polling.sweep = ((first + count) % bells.max(1), self.now);
+        let share = (self.now - stepped).min(SWEEP_PERIOD).as_micros() * bells as u128;
+        let count = SWEEP_STEP_MAX.min((share / SWEEP_PERIOD.as_micros()) as usize);
+        if count == 0 || self.arrivals.is_stopped() {
+            return;
+        }
+        let rest = Duration::from_micros((share % SWEEP_PERIOD.as_micros()) as u64 / bells as u64);
+        self.polling.sweep =
+            ((first + count) % bells, Instant(self.now.0 - rest.as_nanos() as u64));
         let is_crowded = self.node.roster.is_crowded();
         for index in (first..first + count).map(|index| index % bells) {
             if let Some(id) = self.polling.by_bell[index] {
@@ -179,6 +186,9 @@ impl Server {
             self.channels.get_mut(&id).expect("a bell goes with its channel");
         if channel.needs_waking() {
             return self.wake(id);
+        }
+        if is_crowded {
+            channel.note_cache_hits(self.now);
         }
         let unused = self.now - channel.used;
         channel.authenticator.lock().release_descriptors(self.now);
