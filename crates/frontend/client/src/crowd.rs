@@ -3,7 +3,8 @@
 //! A restart of the daemon closes every channel. If a whole crowd then queued on the mount, or asked for
 //! new channels at once, mail would wait behind it for seconds. So the next poll of a process that has
 //! lately done nothing else waits for its *turn*, which the new daemon gives to a few at a time
-//! (`journal/reload-in-a-crowd.md`). No other call waits, and no answer changes.
+//! (`journal/reload-in-a-crowd.md`). No other call waits. A poll whose turn is late goes on without
+//! it, and its wait counts against its deadline (R11).
 
 use std::os::fd::AsFd;
 use std::sync::atomic::Ordering::Relaxed;

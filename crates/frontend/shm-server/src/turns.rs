@@ -5,54 +5,69 @@
 //! those few ahead of it. A turn grants nothing, and a process that gets none goes on without it.
 
 use std::os::fd::AsFd;
-use std::os::unix::net::UnixListener;
+use std::os::unix::net::{UnixListener, UnixStream};
 use std::path::Path;
-use std::sync::Arc;
+use std::time::Duration;
 use std::{fs, io, thread};
 
-use emberfs_shm::{SOCKET, TURNS_SUFFIX};
+use emberfs_shm::{SOCKET, TURNS_SUFFIX, now};
+use emberfs_types::Instant;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::net::{SendFlags, send};
 
 use crate::registrar::{SHORTAGE_PAUSE, protect};
 
-/// Each turn keeps about one core busy. With more than this, calls would queue for the engine threads.
-const AT_ONCE_MAX: usize = 8;
+/// A turn mostly waits for one thread to wake another, so it takes several to keep a core busy.
+const AT_ONCE_PER_CORE: usize = 4;
+/// With more than this, calls would only queue for the engine threads.
+const AT_ONCE_MAX: usize = 48;
 /// A turn ends after this long, in case its process is frozen or its volume is down.
-const TURN_MAX: Timespec = Timespec { tv_sec: 0, tv_nsec: 50_000_000 };
+const TURN_MAX: Duration = Duration::from_millis(50);
 
 /// Gives out turns until this process ends.
 pub fn give_turns(runtime_dir: &Path) -> io::Result<()> {
-    let at_once = (thread::available_parallelism()?.get() / 2).clamp(2, AT_ONCE_MAX);
+    let at_once = AT_ONCE_MAX.min(thread::available_parallelism()?.get() * AT_ONCE_PER_CORE);
     start(&runtime_dir.join([SOCKET, TURNS_SUFFIX].concat()), at_once, TURN_MAX)
 }
 
-fn start(path: &Path, at_once: usize, turn_max: Timespec) -> io::Result<()> {
+fn start(path: &Path, at_once: usize, turn_max: Duration) -> io::Result<()> {
     _ = fs::remove_file(path);
-    let listener = Arc::new(UnixListener::bind(path)?);
+    let listener = UnixListener::bind(path)?;
+    listener.set_nonblocking(true)?;
     protect(listener.as_fd(), path, 0o666)?;
-    for listener in std::iter::repeat_n(listener, at_once) {
-        thread::Builder::new().name("turns".into()).spawn(move || serve(&listener, turn_max))?;
-    }
-    Ok(())
+    let run = move || serve(&listener, at_once, turn_max);
+    thread::Builder::new().name("turns".into()).spawn(run).map(drop)
 }
 
-fn serve(listener: &UnixListener, turn_max: Timespec) -> ! {
+fn serve(listener: &UnixListener, at_once: usize, turn_max: Duration) {
+    // In the order of their ends.
+    let mut turns: Vec<(UnixStream, Instant)> = Vec::new();
     loop {
-        let Ok((socket, _)) = listener.accept() else {
-            thread::sleep(SHORTAGE_PAUSE);
-            continue;
-        };
-        _ = send(&socket, &[0], SendFlags::DONTWAIT | SendFlags::NOSIGNAL);
-        _ = poll(&mut [PollFd::new(&socket, PollFlags::IN)], Some(&turn_max));
+        let sockets = turns.iter().map(|(socket, _)| socket.as_fd());
+        let sockets = sockets.chain((turns.len() < at_once).then(|| listener.as_fd()));
+        let mut watched: Vec<_> =
+            sockets.map(|it| PollFd::from_borrowed_fd(it, PollFlags::IN)).collect();
+        let left = turns.first().and_then(|&(_, end)| Timespec::try_from(end - now()).ok());
+        _ = poll(&mut watched, left.as_ref());
+        let are_quiet: Vec<_> = watched.iter().map(|it| it.revents().is_empty()).collect();
+        let (mut are_quiet, now) = (are_quiet.into_iter(), now());
+        turns.retain(|&(_, end)| are_quiet.next() == Some(true) && now < end);
+        for accepted in listener.incoming().take(at_once - turns.len()) {
+            match accepted {
+                Ok(socket) => {
+                    _ = send(&socket, &[0], SendFlags::DONTWAIT | SendFlags::NOSIGNAL);
+                    turns.push((socket, now + turn_max));
+                }
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => break,
+                Err(_) => thread::sleep(SHORTAGE_PAUSE),
+            }
+        }
     }
 }
 
 #[cfg(test)]
 mod tests {
     use std::io::Read;
-    use std::os::unix::net::UnixStream;
-    use std::time::Duration;
 
     use super::*;
 
@@ -62,7 +77,7 @@ mod tests {
     }
 
     /// Gives the process that has the only turn, and the next in line.
-    fn queue_of_two(turn_max: Timespec) -> [UnixStream; 2] {
+    fn queue_of_two(turn_max: Duration) -> [UnixStream; 2] {
         let dir = tempfile::tempdir().unwrap();
         let path = dir.path().join("turns");
         start(&path, 1, turn_max).unwrap();
@@ -73,7 +88,7 @@ mod tests {
 
     #[test]
     fn the_next_turn_begins_when_a_process_hangs_up() {
-        let [first, second] = queue_of_two(Timespec { tv_sec: 3600, tv_nsec: 0 });
+        let [first, second] = queue_of_two(Duration::from_hours(1));
         assert!(!gets_turn(&second, Duration::from_millis(100)));
         drop(first);
         assert!(gets_turn(&second, Duration::from_mins(1)));

@@ -321,8 +321,7 @@ fn after_a_reload_a_poller_waits_for_its_turn_and_mail_does_not() {
 }
 
 #[test]
-#[should_panic(expected = "the poll is still waiting")]
-fn known_bug_a_poll_whose_turn_is_late_ends_in_five_seconds() {
+fn a_poll_whose_turn_is_late_ends_in_five_seconds() {
     check_alone_with(LAZY, builder(), |cluster| {
         let (mount, sleepers) = (cluster.mount(1), sleepers(&cluster.mount(1)));
         let mut poller = poller(|| drop(fs::metadata(mount.join("none"))));
