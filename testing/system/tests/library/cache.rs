@@ -236,6 +236,29 @@ fn nothing_stale_is_served_beside_a_frozen_primary() {
 }
 
 #[test]
+fn entries_follow_the_renewals_of_the_volume_lease_and_end_with_them() {
+    check_alone(|cluster| {
+        let mount = cluster.mount(1);
+        Folder::make(&mount.join("folder"));
+        let (daemon, folder) = (cluster.pid(1).unwrap(), Folder::open(&mount.join("folder")));
+        let mut missed = std::time::Instant::now();
+        let has_outlasted_lease = || {
+            let (before, age) = (counts(&mount, std::process::id()).in_process, missed.elapsed());
+            assert_eq!(folder.size().unwrap(), 3);
+            if counts(&mount, std::process::id()).in_process == before {
+                missed = std::time::Instant::now();
+                return None;
+            }
+            (age > emberfs_types::LEASE_TERM).then_some(())
+        };
+        wait_for("an entry to outlast a lease term", has_outlasted_lease).unwrap();
+        signal(daemon, Signal::STOP);
+        overwrite_and_rename(&cluster.mount(3).join("folder"));
+        folder.assert_nothing_stale(|| signal(daemon, Signal::CONT));
+    });
+}
+
+#[test]
 fn nothing_stale_is_served_beside_a_frozen_lease_holder() {
     check_alone(|cluster| check_frozen_daemon(cluster, 2));
 }
