@@ -36,8 +36,7 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
         let answer = primary.answer_at_once(session, call, env)?;
         if let (Op::Open { .. }, Some(handle), Ok(_)) = (&call.op, call.handle, &answer) {
             if call.caller.began == Some(Ticket::PROVISIONAL) && !primary.is_sure(None, env) {
-                let position = primary.append_confirmation(env)?;
-                writers.opened_provisionally(call, handle, position)?;
+                writers.opened_provisionally(call, handle, primary.confirm_open(env)?)?;
             }
             writers.opened_by(id, call.caller.process, handle, call.file);
         }

@@ -190,6 +190,10 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
                 }
             }
             Notice::Confirmed { volume } => {
+                if let Some(epoch) = self.primaries.get(&volume).map(Primary::epoch) {
+                    let is_confirmed = |it| self.replicator.is_confirmed(volume, it);
+                    self.writers.confirm_opens(volume, epoch, is_confirmed);
+                }
                 self.with_primary(volume, Primary::handle_confirmed);
             }
             Notice::Digested { volume, index } => {

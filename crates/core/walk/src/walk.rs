@@ -166,7 +166,7 @@ impl Walk {
                 self.walker.state().question.take().expect("a walk yields only to ask");
             self.steps.push((file, op.clone()));
             // A search through a huge directory must not keep the shard from other calls.
-            // A symbolic link may lead out of its volume, which the open's record would not confirm.
+            // A symbolic link may lead out of its volume, and only the file's volume would be confirmed.
             let may_be_direct = match op {
                 Op::List { .. } => false,
                 Op::Read { .. } if began == Ticket::PROVISIONAL => false,

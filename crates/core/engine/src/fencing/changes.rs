@@ -3,7 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use emberfs_types::{
-    Call, Epoch, FileId, Handle, Index, InodeId, Op, Position, ProcessId, RecoveryTable, VolumeId,
+    Call, Epoch, FileId, Handle, Index, InodeId, Op, Position, ProcessId, RecoveryTable, Ticket,
+    VolumeId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -30,14 +31,27 @@ impl Unconfirmed {
     }
 }
 
+/// A change with its record's position, or a provisional open with that of the next record.
+struct Appended {
+    position: Position,
+    change: Unconfirmed,
+    slot: Option<Slot>,
+    open: Option<ProvisionalOpen>,
+}
+
+#[derive(Clone, Copy)]
+struct ProvisionalOpen {
+    handle: Handle,
+    /// What confirms the open if no record follows. An earlier daemon's open has none.
+    ticket: Option<Ticket>,
+}
+
 #[derive(Default)]
 pub(super) struct Changes {
     /// In order of position.
-    appended: BTreeMap<VolumeId, VecDeque<(Position, Unconfirmed, Option<Slot>)>>,
+    appended: BTreeMap<VolumeId, VecDeque<Appended>>,
     /// The files that those changes have made.
     created: BTreeMap<(VolumeId, Position), InodeId>,
-    /// The handles whose provisional opens are among those changes.
-    provisional: BTreeMap<(VolumeId, Position), Handle>,
     /// In the order written.
     leased: BTreeMap<VolumeId, VecDeque<(Unconfirmed, Slot)>>,
     /// The volumes whose last session took leased writes with it, until there is a new one.
@@ -52,11 +66,19 @@ impl Changes {
 
     /// The processes that made those changes.
     pub fn authors(&self) -> impl Iterator<Item = ProcessId> {
-        self.appended.values().flatten().filter_map(|(_, it, _)| it.process)
+        self.appended.values().flatten().filter_map(|it| it.change.process)
+    }
+
+    fn insert(&mut self, new: Appended) {
+        // A guest's reply to a write waits for its confirmation, and later changes' replies can pass it.
+        let all = self.appended.entry(new.change.volume).or_default();
+        let at =
+            all.iter().rposition(|it| it.position <= new.position).map_or(0, |before| before + 1);
+        all.insert(at, new);
     }
 
     pub fn forget(&mut self, process: ProcessId) {
-        let appended = self.appended.values_mut().flatten().map(|(_, it, _)| &mut it.process);
+        let appended = self.appended.values_mut().flatten().map(|it| &mut it.change.process);
         let leased = self.leased.values_mut().flatten().map(|(it, _)| &mut it.process);
         for author in appended.chain(leased) {
             author.take_if(|author| *author == process);
@@ -97,16 +119,17 @@ impl<L: RecoveryTable> Writers<L> {
         self.track_appended(change, position, is_create, Some(slot));
     }
 
-    /// Records an open that is right only if the record at `position` is committed. Fails if the table is full.
+    /// Records an open that is right only if `ticket` is confirmed, or a later record at `position` is committed.
+    /// Fails if the table is full.
     pub fn opened_provisionally(
         &mut self,
         call: &Call,
         handle: Handle,
-        position: Position,
+        (ticket, position): (Ticket, Position),
     ) -> Option<()> {
         let (slot, change) = (self.reserve()?, Unconfirmed::of(call));
         self.put(&slot, &RecoveryEntry::Provisional(change, position, handle));
-        self.track_provisional(change, position, handle, slot);
+        self.track_provisional(change, position, (handle, Some(ticket)), slot);
         Some(())
     }
 
@@ -114,11 +137,11 @@ impl<L: RecoveryTable> Writers<L> {
         &mut self,
         change: Unconfirmed,
         position: Position,
-        handle: Handle,
+        (handle, ticket): (Handle, Option<Ticket>),
         slot: Slot,
     ) {
-        self.changes.provisional.insert((change.volume, position), handle);
-        self.track_appended(change, position, false, Some(slot));
+        let open = Some(ProvisionalOpen { handle, ticket });
+        self.changes.insert(Appended { position, change, slot: Some(slot), open });
     }
 
     pub(super) fn track_appended(
@@ -131,29 +154,48 @@ impl<L: RecoveryTable> Writers<L> {
         if let Some(inode) = change.inodes[1].filter(|_| is_create) {
             self.changes.created.insert((change.volume, position), inode);
         }
-        // A guest's reply to a write waits for its confirmation, and later changes' replies can pass it.
-        let all = self.changes.appended.entry(change.volume).or_default();
-        let at = all.iter().rposition(|it| it.0 <= position).map_or(0, |before| before + 1);
-        all.insert(at, (position, change, slot));
+        self.changes.insert(Appended { position, change, slot, open: None });
     }
 
     /// Forgets the changes of the current epoch up to `committed`.
     pub fn confirm(&mut self, volume: VolumeId, committed: Position) {
-        let is_committed = |(position, ..): &mut (Position, _, _)| {
+        let is_committed = |Appended { position, .. }: &mut Appended| {
             position.epoch == committed.epoch && position.index <= committed.index
         };
-        while let Some((position, _, slot)) =
+        while let Some(Appended { position, slot, .. }) =
             self.changes.appended.get_mut(&volume).and_then(|all| all.pop_front_if(is_committed))
         {
             self.changes.created.remove(&(volume, position));
-            self.changes.provisional.remove(&(volume, position));
             self.free(slot);
+        }
+    }
+
+    /// Forgets the provisional opens of the current epoch whose tickets are confirmed.
+    pub fn confirm_opens(
+        &mut self,
+        volume: VolumeId,
+        epoch: Epoch,
+        is_confirmed: impl Fn(Ticket) -> bool,
+    ) {
+        let Some(all) = self.changes.appended.get_mut(&volume) else { return };
+        let mut slots = Vec::new();
+        all.retain_mut(|it| {
+            let ticket =
+                it.open.and_then(|open| open.ticket).filter(|_| it.position.epoch == epoch);
+            let is_done = ticket.is_some_and(&is_confirmed);
+            slots.extend(it.slot.take_if(|_| is_done));
+            !is_done
+        });
+        for slot in slots {
+            self.free(Some(slot));
         }
     }
 
     /// Each volume's last change that is not known to be committed.
     pub fn last_appended(&self) -> impl Iterator<Item = (VolumeId, Position)> {
-        self.changes.appended.iter().filter_map(|(&volume, all)| Some((volume, all.back()?.0)))
+        let last =
+            |all: &VecDeque<Appended>| Some(all.iter().rfind(|it| it.open.is_none())?.position);
+        self.changes.appended.iter().filter_map(move |(&volume, all)| Some((volume, last(all)?)))
     }
 
     pub fn has_appended_upto(&self, volume: VolumeId, position: Position) -> bool {
@@ -161,11 +203,11 @@ impl<L: RecoveryTable> Writers<L> {
             .appended
             .get(&volume)
             .and_then(VecDeque::front)
-            .is_some_and(|it| it.0 <= position)
+            .is_some_and(|it| it.position <= position)
     }
 
     pub fn oldest_appended(&self, volume: VolumeId) -> Option<Epoch> {
-        Some(self.changes.appended.get(&volume)?.front()?.0.epoch)
+        Some(self.changes.appended.get(&volume)?.front()?.position.epoch)
     }
 
     /// Settles the changes of ended epochs, given where each epoch began. A change survived if its
@@ -173,17 +215,17 @@ impl<L: RecoveryTable> Writers<L> {
     pub fn settle(&mut self, volume: VolumeId, history: &[(Epoch, Index)]) -> u64 {
         let Some(&(current, _)) = history.last() else { return 0 };
         let (mut lost, mut unmade) = (0, BTreeSet::new());
-        while let Some((position, change, slot)) = (self.changes.appended.get_mut(&volume))
-            .and_then(|all| all.pop_front_if(|(position, ..)| position.epoch < current))
+        while let Some(Appended { position, change, slot, open }) =
+            (self.changes.appended.get_mut(&volume))
+                .and_then(|all| all.pop_front_if(|it| it.position.epoch < current))
         {
             let survived = history
                 .windows(2)
                 .any(|pair| pair[0].0 == position.epoch && position.index < pair[1].1);
             let created = self.changes.created.remove(&(volume, position));
-            let opened = self.changes.provisional.remove(&(volume, position));
             if !survived {
                 // The name may have led to another file by then, so no heir may use the handle either.
-                if let Some(handle) = opened
+                if let Some(ProvisionalOpen { handle, .. }) = open
                     && (self.handles.file(handle).is_some() || self.handles.may_be_incomplete())
                 {
                     self.fence(Scope::Handle(handle, volume), false);
@@ -257,7 +299,7 @@ impl<L: RecoveryTable> Writers<L> {
     /// Puts the recovered changes in order, and stores what found no slot until recovery had freed some.
     pub(super) fn finish_recovering_changes(&mut self) {
         for appended in self.changes.appended.values_mut() {
-            appended.make_contiguous().sort_by_key(|&(position, ..)| position);
+            appended.make_contiguous().sort_by_key(|it| it.position);
         }
         for volume in self.changes.lost_leased.keys().copied().collect::<Vec<_>>() {
             self.note_lost_leased(volume);

@@ -49,7 +49,7 @@ pub(super) enum RecoveryEntry {
     OpenedIn(Handle, FileId, CallId),
     /// The last loss for which descriptors have been marked, unless [`Self::Present`] says it. Since version 3.
     KnowsLosses(VolumeId, LossNumber),
-    /// As [`Self::Appended`], for the record that confirms the provisional open of this handle. Since version 3.
+    /// As [`Self::Appended`], for the provisional open of this handle and whichever record follows it. Since version 3.
     Provisional(Unconfirmed, Position, Handle),
 }
 

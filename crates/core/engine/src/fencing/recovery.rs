@@ -86,7 +86,7 @@ impl<L: RecoveryTable> Writers<L> {
                     this.track_appended(change, position, true, Some(slot));
                 }
                 RecoveryEntry::Provisional(change, position, handle) => {
-                    this.track_provisional(change, position, handle, slot);
+                    this.track_provisional(change, position, (handle, None), slot);
                 }
                 RecoveryEntry::Evicted(volume, number, bits) => {
                     this.evicted.merge(volume, number, bits, Some(slot));

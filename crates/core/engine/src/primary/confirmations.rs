@@ -58,6 +58,7 @@ pub(super) struct Unconfirmed {
     ahead: VecDeque<Ahead>,
     /// With the time of each. They are dropped after a lease term, when they could extend nothing.
     renewals: VecDeque<(Ticket, Instant, NodeId, Response)>,
+    last_open: Option<Ticket>,
 }
 
 impl Unconfirmed {
@@ -106,14 +107,30 @@ impl Primary {
         now < until || began.is_some_and(|it| env.replicator.is_confirmed(self.volume, it))
     }
 
-    /// Appends an empty record, if that needs no wait. It is lost if this primary has a successor.
-    pub fn append_confirmation<J: Journal, S>(
+    /// What will confirm a provisional open: a ticket, or the commit of the next record.
+    pub fn confirm_open<J: Journal, S>(
         &mut self,
         env: &mut Env<'_, J, S>,
-    ) -> Option<Position> {
+    ) -> Option<(Ticket, Position)> {
         (self.is_staying() && self.has_unwanted_room(0, env)).then_some(())?;
-        let index = self.append(Edit::default(), None, env);
-        Some(self.position(index))
+        let ticket = *self
+            .unconfirmed
+            .last_open
+            .insert(env.replicator.take_lazy_ticket(env.shared.now, self.volume));
+        Some((ticket, self.position(self.commits.last().next())))
+    }
+
+    /// A handover waits for no ticket, but passes on every record. So an empty one confirms the last opens.
+    pub(super) fn confirm_opens_by_record<J: Journal, S>(&mut self, env: &mut Env<'_, J, S>) {
+        if self
+            .unconfirmed
+            .last_open
+            .is_some_and(|it| !env.replicator.is_confirmed(self.volume, it))
+            && self.has_unwanted_room(0, env)
+        {
+            self.unconfirmed.last_open = None;
+            self.append(Edit::default(), None, env);
+        }
     }
 
     /// Takes a call that has just arrived. It is answered only once this node is known to have been the

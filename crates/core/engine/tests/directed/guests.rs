@@ -158,6 +158,39 @@ fn a_provisional_open_outlasts_a_handover_and_a_later_takeover() {
 }
 
 #[test]
+fn provisional_opens_are_confirmed_without_a_flush() {
+    let (mut rig, ..) = guests();
+    rig.run(SECOND);
+    rig.hung = vec![A, B, C];
+    for pid in 2000..2003 {
+        open_provisionally(&mut rig, &mut Process::on(A, pid));
+    }
+    assert!(!rig.is_settled(A));
+    rig.run(3 * ROUND_TRIP);
+    assert!(rig.is_settled(A));
+}
+
+#[test]
+fn no_earlier_ticket_or_record_confirms_a_provisional_open() {
+    let (mut rig, _, old) = guests();
+    let other = Process::on(A, 1999).open(&mut rig, "mail/other", libc::O_RDWR | libc::O_CREAT);
+    rig.run(SECOND);
+    rig.delay(|_, to, _| to == A);
+    let early = rig.begin(other, write("early"));
+    rig.run(4 * ROUND_TRIP);
+    replace_during_pause(&mut rig);
+    let open = open_provisionally(&mut rig, &mut Process::on(A, 2000));
+    assert_eq!(open.file, old.file);
+    let is_answer = |it: &str| it.contains("Promises {") || it.contains("Ack");
+    rig.delay(move |from, to, message| from == A || (to == A && !is_answer(message)));
+    rig.run(SECOND / 10);
+    assert!(matches!(rig.answer(early), Some(Ok(_))));
+    rig.heal();
+    rig.run(4 * SECOND);
+    assert_eq!(rig.call(Open { pid: 2001, ..open }, append("mail")), Err(Errno::EIO));
+}
+
+#[test]
 fn an_open_that_fails_or_may_leave_its_volume_is_never_provisional() {
     let (mut rig, mut owner, open) = guests();
     let link = PathOp::Symlink { place: at("mail/link"), target: "ada/tmp/1".into() };

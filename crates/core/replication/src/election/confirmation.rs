@@ -28,12 +28,18 @@ pub(crate) const QUEUE_MAX: usize = 64 << 10;
 /// A few round trips within a site.
 const HEDGE: Duration = Duration::from_micros(200);
 
+/// How long a ticket that nobody waits for waits for a heartbeat that is sent anyway.
+const LAZY: Duration = Duration::from_micros(500);
+
 #[derive(Default)]
 pub(crate) struct Confirmations {
     /// The greatest `sent` of any heartbeat so far.
     last_sent: Instant,
     /// The latest ticket of each volume that has an unconfirmed one.
     pub wanted: BTreeMap<VolumeId, Ticket>,
+    /// Likewise for those that nobody has been asked about, and when that is due.
+    lazy: BTreeMap<VolumeId, Ticket>,
+    lazy_until: Instant,
 }
 
 impl Confirmations {
@@ -45,6 +51,27 @@ impl Confirmations {
         let ticket = self.next_ticket();
         self.wanted.insert(volume, ticket);
         ticket
+    }
+
+    pub fn take_lazy_ticket(&mut self, now: Instant, volume: VolumeId) -> Ticket {
+        if self.lazy.is_empty() {
+            self.lazy_until = now + LAZY;
+        }
+        let ticket = self.next_ticket();
+        self.lazy.insert(volume, ticket);
+        ticket
+    }
+
+    /// Makes the lazy tickets wanted, if others are or their time is up. Returns when that will be.
+    pub fn hurry(&mut self, now: Instant) -> Instant {
+        if !self.lazy.is_empty() && self.wanted.is_empty() && now < self.lazy_until {
+            return self.lazy_until;
+        }
+        while let Some((volume, ticket)) = self.lazy.pop_first() {
+            let wanted = self.wanted.entry(volume).or_insert(ticket);
+            wanted.0 = wanted.0.max(ticket.0);
+        }
+        Instant::NEVER
     }
 
     /// The `sent` of a heartbeat that leaves now.

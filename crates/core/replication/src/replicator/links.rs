@@ -213,6 +213,7 @@ impl<J: Journal> Replicator<J> {
 
     /// Sends an extra heartbeat to each replica that is due to be asked about some ticket. Returns when the next is.
     pub(super) fn ask_for_confirmations(&mut self) -> Instant {
+        let lazy_until = self.confirmations.hurry(self.cx.now);
         let may_follow_records = self.cx.version >= Version::V3
             && self.confirmations.wanted.keys().all(|&it| self.uncommitted(it) <= QUEUE_MAX);
         let Self { copies, confirmations, cx, .. } = self;
@@ -228,7 +229,7 @@ impl<J: Journal> Replicator<J> {
             !is_confirmed
         });
         if confirmations.wanted.is_empty() || cx.is_stalled() {
-            return Instant::NEVER;
+            return lazy_until;
         }
         let (sent, mut hedge_at) = (confirmations.stamp(cx.now), Instant::NEVER);
         let mut due = BTreeMap::<NodeId, Vec<_>>::new();
@@ -255,6 +256,11 @@ impl<J: Journal> Replicator<J> {
     /// The next turn asks the replicas, and [`Notice::Confirmed`] follows.
     pub fn take_ticket(&mut self, volume: VolumeId) -> Ticket {
         self.confirmations.take_ticket(volume)
+    }
+
+    /// As [`Self::take_ticket`], but the replicas may be asked a little later, along with another ticket.
+    pub fn take_lazy_ticket(&mut self, now: Instant, volume: VolumeId) -> Ticket {
+        self.confirmations.take_lazy_ticket(now, volume)
     }
 
     /// The ticket that [`Self::take_ticket`] would give, for which nobody is asked yet.
