@@ -72,6 +72,9 @@ after the watcher's own listing.
 A phantom displaces the real dentry of its name. For a file, that only makes `/proc` show an open descriptor as deleted. For a directory it would fail `getcwd`, and detach mounts.
 So the daemon refuses a phantom at a name under which it has lately given the kernel a directory, and a rescan is raised instead.
 
+The echo of a rename between directories takes the kernel's one rename lock. Behind a queue of real renames, events [fell 27 s behind](checks/promise-check-7.md#findings) (Y9). A rename within one directory would avoid that lock, but raises a false `IN_MOVED_FROM`.
+So once an event has waited a second for such echoes, a rescan stands in for it. An event is then late by at most that second and two waits for the lock. Only a unit test shows this: the audit's run was not repeated.
+
 ## Measured
 
 One run on a machine with a load of 70, so the times are rough. Node 2 had 900 hibernated Dovecot sessions, and a plain watcher with the same three watches on each of 9,000 more mailboxes.

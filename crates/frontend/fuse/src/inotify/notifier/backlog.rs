@@ -1,19 +1,33 @@
 //! The events of one volume that have yet to be echoed.
+//!
+//! The echo of a rename between directories queues for one lock of the whole mount, behind every such rename of
+//! the node's programs. A rescan takes no such lock, so it stands in for those echoes once they have fallen behind.
 
 use std::collections::{BTreeSet, VecDeque};
+use std::time::Duration;
 
 use emberfs_types::{InodeId, WatchEvent};
 
 /// Beyond this many events, each watched inode only gets a rescan.
 const EVENTS_MAX: usize = 4096;
+/// So does a rename between directories that has waited this long for the echoes of others.
+const MOVING_MAX: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub struct Backlog {
-    events: VecDeque<WatchEvent>,
+    /// Each with what `moving` was when it came.
+    events: VecDeque<(WatchEvent, Duration)>,
+    /// How long the echoes of renames between directories have taken in all.
+    moving: Duration,
     /// Those of the events that need not be queued twice.
     idempotent: BTreeSet<WatchEvent>,
     /// The inodes whose rescans are not urgent.
     routine: BTreeSet<InodeId>,
+}
+
+fn changes_directory(event: &WatchEvent) -> bool {
+    let WatchEvent::Moved { from, to, .. } = event else { return false };
+    from.as_ref().map(|it| it.dir) != to.as_ref().map(|it| it.dir)
 }
 
 impl Backlog {
@@ -22,20 +36,35 @@ impl Backlog {
             WatchEvent::Rescan { inode, is_urgent: false } => _ = self.routine.insert(inode),
             WatchEvent::Rescan { .. } => self.queue(event),
             _ if self.events.len() < EVENTS_MAX => self.queue(event),
-            _ => event.inodes().for_each(|inode| {
-                self.queue(WatchEvent::Rescan { inode, is_urgent: true });
-            }),
+            _ => self.rescan_instead(&event),
         }
+    }
+
+    fn rescan_instead(&mut self, event: &WatchEvent) {
+        event.inodes().for_each(|inode| self.queue(WatchEvent::Rescan { inode, is_urgent: true }));
     }
 
     fn queue(&mut self, event: WatchEvent) {
         if !event.is_idempotent() || self.idempotent.insert(event.clone()) {
-            self.events.push_back(event);
+            self.events.push_back((event, self.moving));
         }
     }
 
     pub fn pop(&mut self) -> Option<WatchEvent> {
-        self.events.pop_front().inspect(|event| _ = self.idempotent.remove(event))
+        loop {
+            let (event, moving_before) = self.events.pop_front()?;
+            self.idempotent.remove(&event);
+            if !changes_directory(&event) || self.moving < moving_before + MOVING_MAX {
+                return Some(event);
+            }
+            self.rescan_instead(&event);
+        }
+    }
+
+    pub fn note_echo(&mut self, event: &WatchEvent, took: Duration) {
+        if changes_directory(event) {
+            self.moving += took;
+        }
     }
 
     pub fn has_routine(&self) -> bool {
@@ -57,4 +86,21 @@ fn a_backlog_that_overflows_ends_in_one_rescan() {
     }
     let rest: Vec<_> = std::iter::from_fn(|| backlog.pop()).skip(EVENTS_MAX).collect();
     assert_eq!(rest, [WatchEvent::Rescan { inode: dir, is_urgent: true }]);
+}
+
+#[test]
+fn slow_echoes_of_renames_between_directories_give_way_to_a_rescan() {
+    let (new, name) = (InodeId(7), emberfs_types::Name::new(b"mail").unwrap());
+    let at = emberfs_types::Place { dir: new, name };
+    let moved = |from| WatchEvent::Moved { from, to: Some(at.clone()), is_directory: false };
+    let echoed = |event: WatchEvent, millis| {
+        let mut backlog = Backlog::default();
+        (0..100).for_each(|_| backlog.push(event.clone()));
+        let echo =
+            || backlog.pop().inspect(|it| backlog.note_echo(it, Duration::from_millis(millis)));
+        std::iter::from_fn(echo).collect::<Vec<_>>()
+    };
+    assert_eq!(echoed(moved(None), 400)[3..], [WatchEvent::Rescan { inode: new, is_urgent: true }]);
+    assert_eq!(echoed(moved(None), 1).len(), 100);
+    assert_eq!(echoed(moved(Some(at.clone())), 400).len(), 100);
 }

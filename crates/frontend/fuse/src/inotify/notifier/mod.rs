@@ -148,7 +148,9 @@ impl Workers {
                 Some(echo) => Echo::raise(echo, &event),
                 none => none.insert(Echo::enter(&self.mount, volume)?).raise(&event),
             };
-            match raise() {
+            let (began, raised) = (now(), raise());
+            self.volumes().entry(volume).and_modify(|it| it.0.note_echo(&event, now() - began));
+            match raised {
                 Ok(()) => failures = 0,
                 Err(error) if failures == FAILURES_MAX => {
                     eprintln!("an inotify event of volume {volume} is lost: {error}");
