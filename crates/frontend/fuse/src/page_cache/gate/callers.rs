@@ -156,7 +156,9 @@ pub fn make_direct(tid: u32, source: RawFd, file: &Statx) -> Result<Direct, Errn
         let Some(flags) = flags_of(tid, source) else { return };
         if flags & libc::O_DIRECT != 0 {
             return drop(sender.send(Direct::Set));
-        } else if flags & libc::O_ACCMODE != libc::O_RDONLY && is_shared(tid, source) {
+        } else if flags & libc::O_ACCMODE != libc::O_RDONLY
+            && is_shared(tid, source, sys::is_same_open_file)
+        {
             return drop(sender.send(Direct::Shared));
         }
         let Some(theirs) = borrow(tid, source) else { return };
@@ -182,14 +184,18 @@ fn flags_of(tid: u32, source: RawFd) -> Option<i32> {
 
 /// Whether a waiting thread's descriptor can be used by another thread or process. Any process may have
 /// been sent a copy, so all are searched.
-fn is_shared(tid: u32, source: RawFd) -> bool {
+fn is_shared(
+    tid: u32,
+    source: RawFd,
+    is_same: impl Fn((u32, u32), (u32, u32)) -> std::io::Result<bool>,
+) -> bool {
     if fs::read_dir(format!("/proc/{tid}/task")).map_or(true, |mut it| it.nth(1).is_some()) {
         return true;
     }
     let own = (tid, source.cast_unsigned());
     let has_copy = |pid| {
         let mut descriptors = numbers_in(&format!("/proc/{pid}/fd")).into_iter().flatten();
-        descriptors.any(|fd| sys::is_same_open_file(own, (pid, fd)).unwrap_or(false))
+        descriptors.any(|fd| is_same(own, (pid, fd)).unwrap_or(false))
     };
     numbers_in("/proc").is_none_or(|mut all| all.any(|pid| pid != tid && has_copy(pid)))
 }
@@ -223,4 +229,21 @@ pub fn may_lock_from_end(tid: u32, patience: Duration) -> bool {
         drop(looking);
     });
     !matches!(whence.recv_timeout(patience), Ok(Some(libc::SEEK_SET | libc::SEEK_CUR)))
+}
+
+/// Nothing in `/proc` counts the copies of an open file (M5s).
+#[test]
+#[should_panic(expected = "a stranger's descriptors are compared")]
+fn known_bug_a_first_transfer_searches_every_process() {
+    use std::process::{Command, Stdio};
+
+    let start = || Command::new("cat").stdin(Stdio::piped()).stdout(Stdio::null()).spawn().unwrap();
+    let (mut stranger, mut sender, compared) = (start(), start(), std::cell::Cell::new(0));
+    is_shared(sender.id(), 1, |_, (pid, _)| {
+        compared.set(compared.get() + u32::from(pid == stranger.id()));
+        Ok(false)
+    });
+    stranger.wait().unwrap();
+    sender.wait().unwrap();
+    assert_eq!(compared.get(), 0, "a stranger's descriptors are compared");
 }
