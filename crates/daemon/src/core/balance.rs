@@ -103,9 +103,9 @@ impl Balancer {
         let (load, average) = (shards.iter().sum::<u32>() + other, averages.iter().sum());
         let is_busy = load > BUSY || shards.iter().any(|&shard| shard > HOT);
         self.busy_periods = if is_busy { self.busy_periods + 1 } else { 0 };
-        let decision = if !{static X: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var("EMBERFS_TRIAL").is_ok_and(|it| it.contains("S"))); *X} && self.busy_periods >= BUSY_PERIODS {
+        let decision = if self.busy_periods >= BUSY_PERIODS {
             self.shed(&shards, load)
-        } else if has_spare_core && !{static X: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var("EMBERFS_TRIAL").is_ok_and(|it| it.contains("S"))); *X} && average > EASY {
+        } else if has_spare_core && average > EASY {
             self.spread(&averages, average)
         } else {
             self.merge(&shards, load, has_spare_core.then_some(average))

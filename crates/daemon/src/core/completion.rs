@@ -160,7 +160,7 @@ impl Replies {
             self.period_ends = now + PERIOD;
         }
         self.counts[0] += self.pending.len();
-        let is_worth_it = self.pending.len() > FEW || self.counts[1] >= 5;
+        let is_worth_it = self.pending.len() > FEW || self.counts[1] >= STREAM;
         if is_worth_it && !self.pending.is_empty() {
             completions.take(&mut self.pending);
         }

@@ -69,7 +69,7 @@ pub const fn busy_poll_limit(is_volatile: bool) -> Duration {
 
 /// The number of completion threads.
 pub fn completion_threads(polling: Polling) -> usize {
-    if helpers_may_poll(polling) || ({static X: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var("EMBERFS_TRIAL").is_ok_and(|it| it.contains("C"))); *X}) { COMPLETION_THREADS } else { 0 }
+    if helpers_may_poll(polling) { COMPLETION_THREADS } else { 0 }
 }
 
 fn cores() -> usize {

@@ -214,7 +214,7 @@ impl<J: Journal> Replicator<J> {
     /// Sends an extra heartbeat to each replica that is due to be asked about some ticket. Returns when the next is.
     pub(super) fn ask_for_confirmations(&mut self) -> Instant {
         let lazy_until = self.confirmations.hurry(self.cx.now);
-        let may_follow_records = self.cx.version >= Version::V3 && (!{static X: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var("EMBERFS_TRIAL").is_ok_and(|it| it.contains("A"))); *X} || self.confirmations.wanted.keys().any(|&it| self.uncommitted(it) > 0))
+        let may_follow_records = self.cx.version >= Version::V3
             && self.confirmations.wanted.keys().all(|&it| self.uncommitted(it) <= QUEUE_MAX);
         let Self { copies, confirmations, cx, .. } = self;
         confirmations.wanted.retain(|&volume, &mut ticket| {

@@ -180,7 +180,6 @@ impl Connection {
     }
 
     pub fn send(&mut self, command: Command) {
-if ({static X: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var("EMBERFS_TRIAL").is_ok_and(|it| it.contains("U"))); *X}) && matches!(command, Command::SetUse(..)) {return;}
         self.unsent.extend(frame(&command));
         self.flush();
     }
