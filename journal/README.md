@@ -42,6 +42,7 @@ One page for each decision: the problem, what was tried with its numbers, and wh
 ## The two ways in
 
 - [The mount](fuse.md)
+- [The tail of an append on the bare mount](bare-mount-tail.md)
 - [Keeping the kernel's memory true](watches.md)
 - [inotify across machines](inotify.md)
 - [Cyrus, and read-only shared mappings](cyrus.md)

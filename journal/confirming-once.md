@@ -82,6 +82,35 @@ These runs had 32 volumes, journals on tmpfs and eight cores of a busy machine. 
 Every row has the provisional open. Before it, one run gave an append 1.82 times a trusting node's median. With it alone that was 1.62, 1.47, 1.29 and 0.97, and with one replica too, 1.27, 1.28 and 1.23.
 These runs show no gain from logging. Journals on a disk were not measured.
 
+## What is left, and an open without a record
+
+These runs had eight cores of a busy machine, `opt-level = 2` and 32 volumes.
+
+A Dovecot delivery makes about 64 confirmations in turn, one for each call that reveals anything. Only the kinds of reply that the rule exempts go without. A lone `fstat` takes 22 µs, of which the two writes to TCP sockets take about half.
+So neither the count nor the round trip has much left to give. An acknowledgement cannot confirm an fsync, since its record left before the fsync began, and it may have lain in a socket throughout a pause.
+
+**The provisional open's record was the waste.** It shared the write's flush only if the write came within 500 µs. Otherwise the program made two commits, and others queued behind the first.
+The open now takes a ticket, which goes with the next question to a replica, or alone after 500 µs. The commit of any later record confirms it too. Only a handover still appends an empty one.
+
+| two alternating runs, journals on disk, for each operation | the flusher's turns on a processor, before | after | the daemon's writes, before | after |
+| --- | --- | --- | --- | --- |
+| write + fsync, opened ahead | 1.2, 0.9 | 0.8, 0.7 | 4.2, 4.0 | 3.7, 3.6 |
+| open, append and fsync | 1.1, 0.7 | 0.8, 0.7 | 4.4, 4.1 | 3.3, 3.1 |
+| a server's load | 1.6, 1.6 | 1.4, 1.4 | 8.1, 8.0 | 9.0, 8.5 |
+
+Builds shared that disk, so the p99s lay between 5 and 309 ms, and were worse afterwards in five pairs of six. The server's medians were 3.6 and 13 ms before, and 1.5 and 4.5 after. The effect on the tail has yet to be measured on an idle machine.
+
+**Sharing a packet among shards lost** (f07f4471). The volumes of one shard already share a question. The trial sent each question that had no record to travel with through the first shard, as heartbeats go.
+Dovecot fell from 479 and 486 deliveries a second to 343 and 384, with as many writes. A server's load made 7.7 and 9.0 writes for each fsync in place of 9.5 and 9.4, and its p99 was 27 and 20 ms in place of 36 and 38, on cores that were too few for it.
+
+| Dovecot, 8 clients, tmpfs; three alternating runs of 3 s | deliveries a second | of a trusted clock | the daemon's writes for each |
+| --- | --- | --- | --- |
+| a trusted clock | 1,262, 887, 919 | | 10, 10, 10 |
+| `confirm_within_ms = 10` | 1,016, 812, 1,150 | 0.81, 0.92, 1.25 | 12, 14, 12 |
+| a guest | 472, 509, 598 | 0.37, 0.57, 0.65 | 79, 80, 76 |
+
+The target of 0.85 is met at the median, but the noise is greater than the margin.
+
 ## What we got wrong
 
 - Replies to writes can now pass each other, and the list of a node's unstable changes assumed that they came in order.
