@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use super::Style;
 use super::spool::{Spool, Target, file_name};
 use crate::load::{self, Operation, Pace};
-use crate::message::{self, Id};
+use crate::message::{self, Checked, Id};
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Job {
@@ -21,7 +21,17 @@ pub struct Job {
 impl Job {
     pub fn run(self) -> anyhow::Result<()> {
         let (pace, common) = (self.pace, self.spool.options.common);
-        load::drive(Delivery { job: self, message: Vec::new(), next: None }, pace, common)
+        load::drive(
+            Delivery {
+                job: self,
+                message: Vec::new(),
+                next: None,
+                target: None,
+                expunged: Checked::default(),
+            },
+            pace,
+            common,
+        )
     }
 }
 
@@ -36,6 +46,8 @@ struct Delivery {
     job: Job,
     message: Vec<u8>,
     next: Option<Next>,
+    target: Option<Target>,
+    expunged: Checked,
 }
 
 impl Operation for Delivery {
@@ -45,9 +57,11 @@ impl Operation for Delivery {
         id.compose(spool.len(id), &mut self.message);
         let target = spool.target(id);
         let path = || spool.path(target);
+        let is_same = self.target.replace(target) == Some(target);
+        self.expunged.add(spool.expunge_before(id).map(|()| Checked::default()));
         self.next = Some(match (target, self.next.take()) {
-            (Target::Own(_), Some(held)) => held,
-            (Target::Own(_), None) => {
+            (Target::Own(..), Some(held)) if is_same => held,
+            (Target::Own(..), _) => {
                 Next::Write(File::options().append(true).create(true).open(path())?)
             }
             (Target::Mbox(_), _) if spool.options.style == Style::Write => {
@@ -78,6 +92,10 @@ impl Operation for Delivery {
         };
         // A descriptor that has failed may be fenced for good.
         result.inspect_err(|_| self.next = None)
+    }
+
+    fn verify(&mut self) -> anyhow::Result<Checked> {
+        Ok(std::mem::take(&mut self.expunged))
     }
 }
 

@@ -71,6 +71,10 @@ pub struct Options {
     /// KiB that a heavy writer writes per fsync; 0 means ordinary messages of 1 to 8 KB
     #[arg(long, default_value_t = 256, value_parser = value_parser!(u32).range(0..=16_384))]
     burst_kb: u32,
+    /// Expunge what the heavy writers wrote once this much has followed it, so that a long burst
+    /// fits a small disk. Of an expunged file, only the size and one random message are checked
+    #[arg(long, value_name = "MB", value_parser = value_parser!(u32).range(1..))]
+    burst_live: Option<u32>,
     /// Leave the mail where it is, instead of emptying the mailboxes once they are checked
     #[arg(long)]
     keep: bool,
@@ -108,7 +112,10 @@ pub fn run(options: &Options) -> Result<()> {
     let [light, heavy] = load::measure(&[light.collect(), heavy.collect()], options.common)?;
 
     let sent = message::sent(spool.run, light.outcomes.iter().chain(&heavy.outcomes));
-    let checked = spool.check(sent)?;
+    let mut checked = spool.check(sent)?;
+    for outcome in heavy.outcomes {
+        checked.add(Ok(outcome.checked));
+    }
     let burst = options.burst.map(|_| heavy.summary);
     let report = Report { mail: light.summary, burst, checked, options };
     if options.common.json {

@@ -4,12 +4,13 @@
 //! DIR/mbox/3/17/53504              a mailbox that is appended to, among 256 in its directory
 //! DIR/mbox/3/17/53504.0            the first of its companions, if it has any
 //! DIR/maildir/3/17/53504/{tmp,new} a Maildir
-//! DIR/own-RUN-WRITER               the file of a process that keeps one open
+//! DIR/own-RUN-WRITER-NUMBER        a file of a process that keeps one open
 //! ```
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{BufReader, ErrorKind};
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -29,10 +30,13 @@ const LEAVES_PER_BRANCH: u32 = 64;
 /// A prime above every count of mailboxes. Multiplying by it scatters the popular ones.
 const SCATTER: u64 = 4_294_967_311;
 const THREADS: usize = 16;
+/// How many files each heavy writer has, if it expunges.
+const LIVE_FILES: u64 = 8;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Target {
-    Own(u32),
+    /// A writer, and the number of one of its files.
+    Own(u32, u64),
     Mbox(u32),
     Maildir(u32),
 }
@@ -66,13 +70,46 @@ impl Spool {
     pub fn target(&self, id: Id) -> Target {
         let Options { style, mailboxes, zipf, .. } = self.options;
         if style == Style::Held || self.is_heavy(id.writer) {
-            return Target::Own(id.writer);
+            return Target::Own(id.writer, id.sequence / self.messages_per_file(id.writer));
         }
         let zipf = Zipf::new(f64::from(mailboxes), zipf).expect("the options were checked");
         #[expect(clippy::cast_sign_loss, reason = "ranks start at 1")]
         let rank = id.rng("mailbox").sample(zipf) as u64;
         let mailboxes = u64::from(mailboxes);
         self.mailbox((rank * (SCATTER % mailboxes) % mailboxes) as u32)
+    }
+
+    #[expect(clippy::cast_sign_loss, reason = "sizes are positive")]
+    fn messages_per_file(&self, writer: u32) -> u64 {
+        let files = u64::from(self.options.burst_processes) * LIVE_FILES;
+        let live = self.options.burst_live.filter(|_| self.is_heavy(writer));
+        live.map_or(u64::MAX, |mb| {
+            ((f64::from(mb) * 1e6 / self.mean_heavy_len()) as u64 / files).max(1)
+        })
+    }
+
+    /// If this message begins a file, checks and removes the one that its writer no longer keeps.
+    pub fn expunge_before(&self, id: Id) -> Result<()> {
+        let per_file = self.messages_per_file(id.writer);
+        let oldest = (id.sequence / per_file).checked_sub(LIVE_FILES);
+        let Some(oldest) = oldest.filter(|_| id.sequence.is_multiple_of(per_file)) else {
+            return Ok(());
+        };
+        let (first, path) = (oldest * per_file, self.path(Target::Own(id.writer, oldest)));
+        let offset =
+            |end| (first..end).map(|sequence| self.len(Id { sequence, ..id }) as u64).sum::<u64>();
+        let sample = Id { sequence: first + id.rng("sample").random_range(0..per_file), ..id };
+        let (mut found, mut expected) = (vec![0; self.len(sample)], Vec::new());
+        sample.compose(found.len(), &mut expected);
+        let file = File::open(&path)?;
+        ensure!(
+            file.metadata()?.len() == offset(first + per_file),
+            "{} has the wrong size",
+            path.display()
+        );
+        file.read_exact_at(&mut found, offset(sample.sequence))?;
+        ensure!(found == expected, "the bytes of {sample:?} have changed");
+        Ok(fs::remove_file(path)?)
     }
 
     fn mailbox(&self, number: u32) -> Target {
@@ -86,7 +123,9 @@ impl Spool {
     pub fn path(&self, target: Target) -> PathBuf {
         let dir = |number: u32| &self.options.dirs[number as usize % self.options.dirs.len()];
         let (tree, number) = match target {
-            Target::Own(writer) => return dir(writer).join(format!("own-{:x}-{writer}", self.run)),
+            Target::Own(writer, number) => {
+                return dir(writer).join(format!("own-{:x}-{writer}-{number}", self.run));
+            }
             Target::Mbox(number) => ("mbox", number),
             Target::Maildir(number) => ("maildir", number),
         };
@@ -158,6 +197,11 @@ impl Spool {
         // The files of a Maildir are checked one by one, so that a popular one is shared out.
         let mut files = Vec::new();
         for (&target, sent) in &targets {
+            if let Target::Own(writer, number) = target
+                && targets.contains_key(&Target::Own(writer, number + LIVE_FILES))
+            {
+                continue;
+            }
             let per_file = if matches!(target, Target::Maildir(_)) { 1 } else { sent.len() };
             files.extend(sent.chunks(per_file).map(|sent| (target, sent)));
         }
@@ -165,7 +209,7 @@ impl Spool {
         in_parallel("checking", &files, |&(target, sent)| {
             let path = match target {
                 Target::Maildir(_) => self.path(target).join("new").join(file_name(sent[0].id)),
-                Target::Own(_) | Target::Mbox(_) => self.path(target),
+                Target::Own(..) | Target::Mbox(_) => self.path(target),
             };
             let found = self.check_file(&path, target, sent);
             checked
@@ -190,7 +234,7 @@ impl Spool {
         match target {
             _ if self.options.keep => {}
             Target::Mbox(_) => drop(File::create(path)?),
-            Target::Own(_) | Target::Maildir(_) => fs::remove_file(path)?,
+            Target::Own(..) | Target::Maildir(_) => fs::remove_file(path)?,
         }
         Ok(checked)
     }
