@@ -69,7 +69,7 @@ pub const fn busy_poll_limit(is_volatile: bool) -> Duration {
 
 /// The number of completion threads.
 pub fn completion_threads(polling: Polling) -> usize {
-    if helpers_may_poll(polling) && !crate::trial('f') { COMPLETION_THREADS } else { 0 }
+    if helpers_may_poll(polling) { COMPLETION_THREADS } else { 0 }
 }
 
 fn cores() -> usize {
@@ -110,7 +110,7 @@ impl Poller {
 
     /// Ends a pass of the loop that found nothing to do.
     pub fn idle(&self, now: Instant) {
-        if now < self.policy.convoy_ends || crate::trial('a')
+        if now < self.policy.convoy_ends
             || self.flusher.as_ref().is_some_and(Flusher::needs_processor)
         {
             yield_now();
@@ -209,7 +209,7 @@ impl Policy {
             (self.queued, self.lent) = (queued, lent);
         }
         (self.was_dense || self.turns >= DENSE)
-            && (now - self.last_traffic < if crate::trial('d') { Duration::from_micros(40) } else { WINDOW } || now < self.convoy_ends)
+            && (now - self.last_traffic < WINDOW || now < self.convoy_ends)
             && now >= self.backoff_ends
     }
 }

@@ -107,7 +107,7 @@ impl Worker {
     /// Serves until it is told to stop, or until the daemon cannot go on.
     pub fn run(mut self, polling: Polling, flusher: Option<Flusher>) -> Result<(), Error> {
         if self.dispatcher.is_none()
-            && let Err(error) = rustix::process::nice(if crate::trial('b') { 0 } else { BURST_NICE })
+            && let Err(error) = rustix::process::nice(BURST_NICE)
         {
             tracing::debug!(%error, "cannot raise an engine thread's priority");
         }

@@ -50,7 +50,7 @@ impl Position {
     fn step(&mut self, shared: &Shared) -> (usize, bool) {
         match self {
             Self::Volumes(sweep) => {
-                let step = sweep.scrub(&shared.disk.uncached_snapshot(), if crate::trial('S') { STEP } else { 8 << 10 });
+                let step = sweep.scrub(&shared.disk.uncached_snapshot(), STEP);
                 lock(&shared.counters).scrubbed_bytes += step.bytes as u64;
                 report(shared, &step);
                 if step.ended {
@@ -75,7 +75,7 @@ pub fn run(shared: &Shared, config: &Config) {
     let path = shared.disk.index_path().with_file_name(POSITION_FILE);
     let mut position = Position::load(&path).unwrap_or_default();
     let (mut pause, mut saved) = (config.scrub_rest, Instant::now());
-    while !crate::trial('s') && config.scrub_bytes_per_second > 0 && shared.sleep(pause) {
+    while config.scrub_bytes_per_second > 0 && shared.sleep(pause) {
         let (bytes, has_ended) = position.step(shared);
         let counters = *lock(&shared.counters);
         let rate = rate(config, counters.content_bytes + counters.index_bytes);

@@ -45,9 +45,9 @@ pub struct Cleaner {
 impl Cleaner {
     /// Cleans the emptiest segment if that is due, and says whether it was.
     pub fn clean_one(&mut self, shared: &Shared, is_tight: bool) -> bool {
-        let (sizes, room) = {
+        let (segment_bytes, room) = {
             let space_monitor = lock(&shared.space_monitor);
-            (space_monitor.sizes, space_monitor.free() / 2)
+            (space_monitor.sizes.segment, space_monitor.free() / 2)
         };
         self.postponed.retain(|_, until| *until > Instant::now());
         // Cleaning a segment that a snapshot keeps costs room until the snapshot ends. But some
@@ -66,10 +66,7 @@ impl Cleaner {
                 && !self.postponed.contains_key(id)
                 && (copied < copied_max || !segments.is_in_snapshot(*id))
         };
-        // What other programs have filled, or the file system reserves, is not the store's to win back.
-        let own = shared.disk.usage().len + lock(&shared.counters).index_bytes + sizes.low + sizes.ballast;
-        let scale = if crate::trial('K') { 1.0 } else { (space.total as f64 / (own + space.available) as f64).max(1.0) };
-        let candidates = candidates(shared.disk.closed_segments(), sizes.segment, available * scale);
+        let candidates = candidates(shared.disk.closed_segments(), segment_bytes, available);
         let Some((victim, usage)) = candidates.into_iter().find(is_possible) else { return false };
 
         empty(shared, victim, is_tight);
@@ -90,7 +87,7 @@ fn candidates(
     segment_bytes: u64,
     available: f64,
 ) -> Vec<(u64, Usage)> {
-    closed.retain(|(_, usage)| usage.used > 0 && !crate::trial('k'));
+    closed.retain(|(_, usage)| usage.used > 0);
     let live: u64 = closed.iter().map(|(_, usage)| usage.used).sum();
     let garbage: u64 = closed.iter().map(|(_, usage)| usage.garbage()).sum();
     let [least, most] = [TIGHT_GARBAGE_SHARE, GARBAGE_SHARE].map(|share| 1.0 / share as f64);

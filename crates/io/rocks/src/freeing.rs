@@ -17,10 +17,6 @@ const STEP: u64 = 512 << 10;
 /// Shrinks a file that has lost its last name, and leaves the disk idle for two thirds of the time.
 /// A file that still has a name, such as one that a backup has linked to, is left as it is.
 pub fn free_gradually(file: &File) -> io::Result<()> {
-    if crate::trial('t') {
-        std::mem::forget(file.try_clone());
-        return Ok(());
-    }
     let found = file.metadata()?;
     let mut len = if found.nlink() == 0 { found.len() } else { 0 };
     while len > STEP {
