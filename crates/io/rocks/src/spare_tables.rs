@@ -16,7 +16,7 @@
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
-use std::io::{self, Write};
+use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 
@@ -24,6 +24,7 @@ use emberfs_store::checksum;
 use rocksdb::{DB, LiveFile};
 
 use crate::spare_manifest::SPARE_MANIFEST;
+use crate::writeback;
 
 pub const SPARES: &str = "spare";
 
@@ -91,8 +92,8 @@ fn lies_over(table: &LiveFile, other: &LiveFile) -> bool {
 /// Creates or replaces a spare copy atomically. The caller flushes the directory.
 pub fn write_spare(index: &Path, name: impl AsRef<Path>, bytes: &[u8]) -> io::Result<()> {
     let draft = index.join(DRAFT);
-    let mut file = File::create(&draft)?;
-    let written = file.write_all(bytes).and_then(|()| file.sync_data());
+    let file = File::create(&draft)?;
+    let written = writeback::write_in_steps(&file, bytes).and_then(|()| file.sync_data());
     written.inspect_err(|_| drop(fs::remove_file(&draft)))?;
     fs::rename(draft, index.join(SPARES).join(name))
 }

@@ -9,6 +9,7 @@ use std::collections::BTreeMap;
 use std::fs::File;
 use std::io;
 use std::ops::Range;
+use std::os::unix::fs::FileExt;
 use std::sync::{Arc, Condvar, Mutex};
 use std::time::{Duration, Instant};
 
@@ -24,6 +25,9 @@ const DURING_SYNC_MAX: u64 = 4 * STEP;
 /// Steps go at the rate that would send the whole backlog in this time, and at least this often.
 const SPREAD_OVER: Duration = Duration::from_millis(100);
 const INTERVAL_MAX: Duration = Duration::from_millis(10);
+
+/// The pause between the steps of a file that a checkpoint waits for. It fits one flush of the journal.
+const PAUSE: Duration = Duration::from_micros(500);
 
 /// What has been written to segments and is not yet durable.
 pub struct Writeback {
@@ -135,6 +139,16 @@ impl Writeback {
             or_stop(self.dir.sync_all());
         }
     }
+}
+
+/// Fills a new file, and sends all but its last step to the disk, with pauses for the journal.
+pub fn write_in_steps(file: &File, bytes: &[u8]) -> io::Result<()> {
+    file.write_all_at(bytes, 0)?;
+    for end in (STEP..bytes.len() as u64).step_by(STEP as usize) {
+        sys::write_back(file, &(end - STEP..end))?;
+        std::thread::sleep(PAUSE);
+    }
+    Ok(())
 }
 
 /// The kernel reports a failed write once, and then calls its pages clean. So the index must never
