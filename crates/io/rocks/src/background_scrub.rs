@@ -11,7 +11,7 @@ use emberfs_store::{Sweep, checksum};
 use emberfs_types::StoreEvent;
 use serde::{Deserialize, Serialize};
 
-use crate::maintenance::{STEP, report};
+use crate::maintenance::report;
 use crate::service::Shared;
 use crate::{Config, lock, verify};
 
@@ -19,6 +19,14 @@ use crate::{Config, lock, verify};
 const POSITION_FILE: &str = "scrub";
 
 const PASS_TIME: Duration = Duration::from_hours(14 * 24);
+
+/// How much is read at a time. Each blob is a request to the disk, and a commit should meet few of them.
+const STEP: usize = 16 << 10;
+
+/// A store is *busy* if it has digested faster than the scrub reads, over the last period. The scrub
+/// then goes at `1 / BUSY_SHARE` of its rate, or as fast as [`PASS_TIME`] requires.
+const BUSY_PERIOD: Duration = Duration::from_secs(1);
+const BUSY_SHARE: u64 = 8;
 
 /// How far a pass has come. It is only a hint, so it is never synced: without it, a pass begins again.
 #[derive(Serialize, Deserialize)]
@@ -75,10 +83,17 @@ pub fn run(shared: &Shared, config: &Config) {
     let path = shared.disk.index_path().with_file_name(POSITION_FILE);
     let mut position = Position::load(&path).unwrap_or_default();
     let (mut pause, mut saved) = (config.scrub_rest, Instant::now());
+    let (mut judged, mut digested, mut is_busy) = (Instant::now(), 0, false);
     while config.scrub_bytes_per_second > 0 && shared.sleep(pause) {
         let (bytes, has_ended) = position.step(shared);
         let counters = *lock(&shared.counters);
-        let rate = rate(config, counters.content_bytes + counters.index_bytes);
+        if judged.elapsed() >= BUSY_PERIOD {
+            let intake =
+                (counters.digested_bytes - digested) as f64 / judged.elapsed().as_secs_f64();
+            is_busy = intake > config.scrub_bytes_per_second as f64;
+            (judged, digested) = (Instant::now(), counters.digested_bytes);
+        }
+        let rate = rate(config, counters.content_bytes + counters.index_bytes, is_busy);
         pause = Duration::from_secs_f64(bytes as f64 / rate as f64);
         if has_ended {
             pause += config.scrub_rest;
@@ -91,15 +106,23 @@ pub fn run(shared: &Shared, config: &Config) {
 }
 
 /// Bytes a second, for a store of so many bytes.
-fn rate(config: &Config, stored: u64) -> u64 {
-    config.scrub_bytes_per_second.max(stored / PASS_TIME.as_secs())
+fn rate(config: &Config, stored: u64, is_busy: bool) -> u64 {
+    let share = if is_busy { BUSY_SHARE } else { 1 };
+    config.scrub_bytes_per_second.div_ceil(share).max(stored / PASS_TIME.as_secs())
+}
+
+#[test]
+fn a_busy_store_is_scrubbed_slowly_but_in_time() {
+    let config = Config::default();
+    assert_eq!(rate(&config, 1 << 30, true), 256 << 10);
+    assert_eq!((1 << 40) / rate(&config, 1 << 40, true) / 86_400, 14);
 }
 
 #[test]
 fn a_large_store_is_scrubbed_faster_than_a_small_one() {
     let config = Config::default();
-    assert_eq!(rate(&config, 1 << 30), config.scrub_bytes_per_second);
-    assert_eq!((10 << 40) / rate(&config, 10 << 40) / 86_400, 14);
+    assert_eq!(rate(&config, 1 << 30, false), config.scrub_bytes_per_second);
+    assert_eq!((10 << 40) / rate(&config, 10 << 40, false) / 86_400, 14);
 }
 
 #[test]
