@@ -45,9 +45,9 @@ pub struct Cleaner {
 impl Cleaner {
     /// Cleans the emptiest segment if that is due, and says whether it was.
     pub fn clean_one(&mut self, shared: &Shared, is_tight: bool) -> bool {
-        let (segment_bytes, room) = {
+        let (sizes, room) = {
             let space_monitor = lock(&shared.space_monitor);
-            (space_monitor.sizes.segment, space_monitor.free() / 2)
+            (space_monitor.sizes, space_monitor.free() / 2)
         };
         self.postponed.retain(|_, until| *until > Instant::now());
         // Cleaning a segment that a snapshot keeps costs room until the snapshot ends. But some
@@ -66,7 +66,11 @@ impl Cleaner {
                 && !self.postponed.contains_key(id)
                 && (copied < copied_max || !segments.is_in_snapshot(*id))
         };
-        let candidates = candidates(shared.disk.closed_segments(), segment_bytes, available);
+        // Cleaning cannot win back what other programs have filled, so that is not counted as disk.
+        let all = shared.disk.usage();
+        let own = all.len + lock(&shared.counters).index_bytes + sizes.low + sizes.ballast;
+        let available = available * (space.total as f64 / (own + space.available) as f64).max(1.0);
+        let candidates = candidates(shared.disk.closed_segments(), sizes.segment, available);
         let Some((victim, usage)) = candidates.into_iter().find(is_possible) else { return false };
 
         empty(shared, victim, is_tight);
