@@ -34,6 +34,10 @@ const PATIENT_SHARE: f64 = 0.1;
 /// a staged import.
 const RETRY_AFTER: Duration = Duration::from_secs(5);
 
+/// The cleaner moves 33 MB/s while that keeps up. A segment's worth at once would reach the disk within
+/// a tenth of a second, and delay every commit meanwhile.
+const EASY_PER_BYTE: Duration = Duration::from_nanos(30);
+
 #[derive(Default)]
 pub struct Cleaner {
     /// The segments that are being passed over, and until when.
@@ -73,7 +77,7 @@ impl Cleaner {
         let candidates = candidates(shared.disk.closed_segments(), sizes.segment, available);
         let Some((victim, usage)) = candidates.into_iter().find(is_possible) else { return false };
 
-        empty(shared, victim, is_tight);
+        empty_slowly(shared, victim, is_tight, time_per_byte(all, sizes.segment, available));
         let left = shared.disk.closed_segments().into_iter().find(|&(id, _)| id == victim);
         if left.is_none_or(|(_, left)| left.used == 0) {
             self.copied.insert(victim, usage.used);
@@ -104,16 +108,32 @@ fn candidates(
     closed
 }
 
+/// The least time that cleaning a byte should take, for a store whose segments have `all` together.
+fn time_per_byte(all: Usage, segment_bytes: u64, available: f64) -> Duration {
+    let keeps_up = all.garbage() <= all.used / 5 * 2 + 4 * segment_bytes;
+    if keeps_up && available * GARBAGE_SHARE as f64 >= 1.0 { EASY_PER_BYTE } else { Duration::ZERO }
+}
+
 /// Moves all that it can out of a segment.
 pub fn empty(shared: &Shared, segment: u64, is_tight: bool) {
+    empty_slowly(shared, segment, is_tight, Duration::ZERO);
+}
+
+fn empty_slowly(shared: &Shared, segment: u64, is_tight: bool, per_byte: Duration) {
     match shared.disk.owners(segment) {
         Err(damage) => shared.report(StoreEvent::Damaged(damage)),
-        Ok(owners) => relocate(shared, segment, owners, is_tight),
+        Ok(owners) => relocate(shared, segment, owners, is_tight, per_byte),
     }
 }
 
 /// Moves the owners' extents out of a segment, a step at a time, unless a step fails.
-fn relocate(shared: &Shared, segment: u64, owners: Vec<Owner>, mut is_tight: bool) {
+fn relocate(
+    shared: &Shared,
+    segment: u64,
+    owners: Vec<Owner>,
+    mut is_tight: bool,
+    per_byte: Duration,
+) {
     let (mut owners, mut last_housekeeping) = (owners.into_iter(), Instant::now());
     let leaving = |address: Address| address.segment == segment;
     loop {
@@ -133,8 +153,10 @@ fn relocate(shared: &Shared, segment: u64, owners: Vec<Owner>, mut is_tight: boo
         if last_housekeeping.elapsed() >= TICK {
             (is_tight, last_housekeeping) = (housekeeping(shared), Instant::now());
         }
-        // The cleaner sleeps for half of the time, unless space is tight.
-        if step.ended || !shared.sleep(if is_tight { Duration::ZERO } else { started.elapsed() }) {
+        // The cleaner sleeps for at least half of the time, unless space is tight.
+        let spent = started.elapsed();
+        let pause = (per_byte * step.bytes as u32).saturating_sub(spent).max(spent);
+        if step.ended || !shared.sleep(if is_tight { Duration::ZERO } else { pause }) {
             return;
         }
     }
@@ -172,6 +194,19 @@ mod tests {
             }
         }
         (available(&closed), cleaned as f64 / written as f64)
+    }
+
+    #[test]
+    fn cleaning_is_slow_only_while_it_keeps_up_and_room_is_ample() {
+        let pace = |garbage: u64, available| {
+            time_per_byte(
+                Usage { len: (100 + garbage) << 30, used: 100 << 30 },
+                64 << 20,
+                available,
+            )
+        };
+        assert_eq!(pace(38, 0.5), EASY_PER_BYTE);
+        assert_eq!([pace(42, 0.5), pace(38, 0.2)], [Duration::ZERO; 2]);
     }
 
     #[test]
