@@ -23,6 +23,7 @@ mod freeing;
 mod maintenance;
 mod non_blocking;
 mod rebuild;
+mod recycling;
 mod scrubs;
 mod segments;
 mod service;
