@@ -23,7 +23,6 @@ mod freeing;
 mod maintenance;
 mod non_blocking;
 mod rebuild;
-mod recycling;
 mod scrubs;
 mod segments;
 mod service;
