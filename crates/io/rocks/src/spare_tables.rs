@@ -19,10 +19,12 @@ use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
+use std::time::Duration;
 
 use emberfs_store::checksum;
 use rocksdb::{DB, LiveFile};
 
+use crate::freeing::remove_gradually;
 use crate::spare_manifest::SPARE_MANIFEST;
 use crate::writeback;
 
@@ -68,7 +70,7 @@ pub fn refresh(index: &DB, bytes_min: usize) -> io::Result<()> {
         let spare = spare?;
         let name = spare.file_name();
         if name != SPARE_MANIFEST && missing.remove(Path::new(&name)).is_none() {
-            fs::remove_file(spare.path())?;
+            remove_gradually(&spare.path(), Duration::ZERO)?;
         }
     }
     let has_new = !missing.is_empty();
