@@ -152,6 +152,9 @@ fn relocate(
         drop(counters);
         if last_housekeeping.elapsed() >= TICK {
             (is_tight, last_housekeeping) = (housekeeping(shared), Instant::now());
+            if shared.disk.has_many_tombstones() {
+                succeeded(shared, shared.disk.make_durable());
+            }
         }
         // The cleaner sleeps for at least half of the time, unless space is tight.
         let spent = started.elapsed();
