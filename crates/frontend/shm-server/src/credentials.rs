@@ -32,7 +32,7 @@ use emberfs_shm::{ExecCookie, Hints, Outcome, PathCall, RECHECK_AFTER, Start};
 use emberfs_types::{Caller, FileId, Instant, ProcessId};
 use rustc_hash::FxHashMap;
 use rustix::fs::{CWD, Mode, OFlags, open, openat};
-use rustix::thread::CapabilitySet;
+use rustix::thread::{CapabilitySet, Pid, capabilities};
 
 use crate::channel::ChannelId;
 use crate::shares::{Held, Shares, Tenant};
@@ -156,8 +156,8 @@ impl Authenticators {
             let live = all.len();
             all.reserve(live);
         }
-        let (files, view, probed, keeps_set_id, pace) = Default::default();
-        let new = Authenticator { process, tenant, pidfd, files, view, probed, keeps_set_id, pace };
+        let (files, view, probed, pace) = Default::default();
+        let new = Authenticator { process, tenant, pidfd, files, view, probed, pace };
         let new = Arc::new(Mutex::new(new));
         all.insert(process, Arc::downgrade(&new));
         (SharedAuthenticator(new), true)
@@ -210,8 +210,6 @@ pub struct Authenticator {
     view: Option<(Arc<MountTable>, Arc<View>)>,
     /// The most recently checked comes first.
     probed: Vec<Probed>,
-    /// Whether the process had `CAP_FSETID` with these ids, and when that reading expires.
-    keeps_set_id: Option<(Ids, bool, Instant)>,
     pace: Pace,
 }
 
@@ -265,23 +263,15 @@ impl Authenticator {
     }
 
     /// Whether the process is root, and may write a file without clearing its set-id bits.
-    pub fn may_keep_set_id(&mut self, now: Instant, host: &Host) -> bool {
-        let ids = sys::ids(self.pidfd.as_fd()).ok();
-        if ids.is_some_and(|ids| ids[FS_UID] != 0) {
-            return false;
-        }
-        let is_current = |it: &&Probed| Some(it.identity.ids) == ids && now < it.until;
-        if let Some(probed) = self.probed.first().filter(is_current) {
-            return probed.identity.effective.contains(CapabilitySet::FSETID);
-        }
-        if !self.keeps_set_id.is_some_and(|(known, _, until)| Some(known) == ids && now < until) {
-            let status = self.with_files(&host.node, |_, files| files.read_status()).flatten();
-            self.keeps_set_id = status.map(|(Identity { ids, effective, .. }, _)| {
-                let may = ids[FS_UID] == 0 && effective.contains(CapabilitySet::FSETID);
-                (ids, may, now + RECHECK_AFTER)
-            });
-        }
-        self.keeps_set_id.is_some_and(|(_, may, _)| may)
+    pub fn may_keep_set_id(&mut self, host: &Host) -> bool {
+        // The ids come from the pidfd, and so show that the pid meant this process before.
+        let sets = capabilities(Pid::from_raw(self.process.pid.cast_signed()));
+        let known = match (sets, sys::ids(self.pidfd.as_fd())) {
+            (Ok(sets), Ok(ids)) => Some((ids, sets.effective)),
+            _ => (self.with_files(&host.node, |_, files| files.read_status()).flatten())
+                .map(|(identity, _)| (identity.ids, identity.effective)),
+        };
+        known.is_some_and(|(ids, has)| ids[FS_UID] == 0 && has.contains(CapabilitySet::FSETID))
     }
 
     /// The credentials for a call that was published before `now`.
