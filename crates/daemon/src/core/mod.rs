@@ -181,7 +181,7 @@ impl Core {
             parts.signals,
             parts.tls,
         )?;
-        polling::shorten_time_slice(parts.journal.flusher_id().as_raw_nonzero().get());
+        polling::prioritize(parts.journal.flusher_id());
         // Otherwise the flusher polls on a processor of its own, or nothing polls, or it has no work.
         let shares_processor = config.polling == Polling::Auto && !parts.journal.is_volatile();
         let flusher = shares_processor.then(|| Flusher::new(parts.journal));

@@ -17,6 +17,7 @@ use std::time::Duration;
 use emberfs_admin::Polling;
 use emberfs_journal::FileJournal;
 use emberfs_types::Instant;
+use rustix::process::{Pid, getpriority_process, setpriority_process};
 
 use super::flusher::Flusher;
 
@@ -39,13 +40,22 @@ const BACKOFF: Duration = Duration::from_secs(2);
 const CORES_FOR_CORE: usize = 6;
 /// Longer than nearly every turn.
 const TIME_SLICE: Duration = Duration::from_micros(300);
+const NICE: i32 = -10;
 const CORES_FOR_HELPERS: usize = 16;
 const COMPLETION_THREADS: usize = 3;
 
-/// Gives a thread that commits wait for a short time slice. When it wakes on a busy processor, it would
-/// otherwise wait for the end of another's, for up to 3 ms (`journal/spreading-early.md`).
-pub fn shorten_time_slice(tid: i32) {
-    if let Err(error) = emberfs_host::set_time_slice(tid, TIME_SLICE) {
+/// Gives a thread that commits wait for a raised priority and a short time slice.
+///
+/// At the normal priority, even a loop at nice 19 takes 1.4% of its processor, in whole ticks, and so
+/// decides the p99. With the normal slice, the thread waits up to 3 ms when it wakes on a busy processor
+/// (`journal/spreading-early.md`).
+pub fn prioritize(thread: Pid) {
+    let raised = getpriority_process(Some(thread))
+        .and_then(|nice| setpriority_process(Some(thread), nice + NICE));
+    if let Err(error) = raised {
+        tracing::debug!(%error, "cannot raise a thread's priority");
+    }
+    if let Err(error) = emberfs_host::set_time_slice(thread.as_raw_nonzero().get(), TIME_SLICE) {
         tracing::debug!(%error, "cannot shorten a thread's time slice");
     }
 }

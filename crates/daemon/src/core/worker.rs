@@ -25,11 +25,6 @@ use crate::Error;
 /// The kernel's timeouts stand still while the machine is suspended, and our deadlines do not.
 const SLEEP_MAX: Duration = Duration::from_secs(1);
 
-/// The nice value of the engine threads that join under a burst. Without it, the processes that such
-/// a thread wakes often take its processor, and every other caller waits. The first thread keeps the
-/// normal priority, because at normal load it mostly polls.
-const BURST_NICE: i32 = -10;
-
 /// The thread's own tokens in its set.
 mod token {
     pub const ORDERS: u64 = 0;
@@ -106,12 +101,7 @@ impl Worker {
 
     /// Serves until it is told to stop, or until the daemon cannot go on.
     pub fn run(mut self, polling: Polling, flusher: Option<Flusher>) -> Result<(), Error> {
-        if self.dispatcher.is_none()
-            && let Err(error) = rustix::process::nice(BURST_NICE)
-        {
-            tracing::debug!(%error, "cannot raise an engine thread's priority");
-        }
-        polling::shorten_time_slice(0);
+        polling::prioritize(rustix::thread::gettid());
         emberfs_alloc::keep_freed_blocks();
         let mut poller = Poller::new(polling, flusher);
         let outcome = self.serve(&mut poller);
