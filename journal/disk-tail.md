@@ -21,7 +21,21 @@ A C program kept three journals on the one disk, with group commit, 3,500 record
 | it yields, and writes run ahead of a separate `fdatasync` | 366 / 693 | 309 / 661 |
 
 **So the disk alone takes 1.0 to 1.3 ms at p99, and the target is 1.05 for the whole call.** The virtual disk has one queue and no FUA. Under the real load it was busy for three quarters of the time: 60% with three
-journals' writes and flushes, 5% with writeback, 4% with inodes, 3% with the scrub, and 1% with trims. A node with a disk of its own has a third of the flushes. That has not been measured.
+journals' writes and flushes, 5% with writeback, 4% with inodes, 3% with the scrub, and 1% with trims. A node with a disk of its own has a third of the flushes.
+
+Other ways to flush were tried in the same model (284e4aec), with large messages and writeback. Only the first of six runs had a quiet host.
+
+| | p50 / p99 |
+| --- | --- |
+| as the nodes do it | 209 / 937 |
+| two flushes in flight | 235 / 960 |
+| all three flush in lockstep: after two have ended; after all three | 241 / 880; 275 / 1,081 |
+| the third copy flushes only every 2 ms; that, in lockstep | 217 / 814; 225 / 649 |
+| no writeback | 227 / 476 |
+| **one node, with the disk to itself** | **132 / 353** |
+
+We did not build the late third copy. It gains only where copies share a disk, and on real servers it would give up the choice of the faster two of three.
+Six more runs varied the writeback: steps of 32 to 256 KB, direct writes, and segments that are used again. None won in every run, and one variant's p99 ranged from 0.66 to 3.4 ms between runs.
 
 ## Where a commit's time goes
 
@@ -69,7 +83,7 @@ A large message now takes one commit for each 64 KB, or at worst 31 MB/s. Past 2
 
 ## With every core busy
 
-Beside a loop at nice 19 on each core, on tmpfs, in separate runs of 2 s. None of these is kept.
+Beside a loop at nice 19 on each core, on tmpfs, in separate runs of 2 s. The second row is kept.
 
 | p99, ms | from when the call was due | from when it began |
 | --- | --- | --- |
@@ -78,7 +92,14 @@ Beside a loop at nice 19 on each core, on tmpfs, in separate runs of 2 s. None o
 | all engine and completion threads at nice -20 | 6.2; 4.0; 5.1 | 1.7; 1.1; 1.4 |
 | callers have a time slice of 100 µs | 3.8; 117; 2.2 | 3.0; 12; 1.6 |
 
-Most of the second row's wait is before the call begins, where the caller's own timer waits for a loop's time slice. That row is worth keeping if it does not delay the flusher, which shares the thread's processor on disk. We have not measured that.
+Most of the second row's wait is before the call begins, where the caller's own timer waits for a loop's time slice. The flusher shares that thread's processor on disk, so it has the same priority.
+Release builds then gave these p99s, from when the call was due (36bca77a).
+
+| | normal priority | nice -10 |
+| --- | --- | --- |
+| 1,667 deliveries a second on tmpfs, every core busy | 2,744; 4,045; 2,605 | 1,695; 2,609; 2,090 |
+| a lone writer on disk | 1,062; 1,202; 1,191 | 1,053; 1,184; 1,269 |
+| the server's load on disk | 1,383; 1,719; 1,772 | 1,227; 1,756; 1,382 |
 
 ## Engine threads
 
