@@ -313,3 +313,23 @@ fn logging_ends_with_confirm_within_of_its_own_volume_and_of_any_with_a_lock() {
     use_both(&mut locks, &mut data);
     assert_eq!(data.permit_left(A), Duration::ZERO);
 }
+
+/// The simulator's seed 50065, with `--virtualized --contended`.
+#[test]
+fn a_guest_that_was_paused_in_a_lone_pre_vote_claims_nothing_on_the_pre_votes_that_waited_for_it() {
+    let mut rig = Rig::of_guests();
+    rig.run(Duration::from_secs(1));
+    rig.paused = vec![A, C];
+    rig.run(Duration::from_secs(4));
+    // A node that wakes takes its messages a few at a time, and these come first.
+    rig.lose(|_, to, message| to == B && !message.contains("PreVote"));
+    for paused in [vec![A, B], vec![B]] {
+        rig.paused = paused;
+        rig.run(Duration::from_secs(4));
+    }
+    rig.paused.clear();
+    rig.run(Duration::from_millis(2));
+    rig.heal();
+    rig.run(Duration::from_secs(4));
+    assert_eq!((rig.entry().primary, rig.entry().epoch.0), (A, 1));
+}
