@@ -83,6 +83,7 @@ One page for each decision: the problem, what was tried with its numbers, and wh
 - [The worst second of a long run](stalls.md)
 - [Figures for takeover, rejoin and a hot file](takeover-figures.md)
 - [One deadline for a system call, and a timeout that fails only that call](one-deadline.md)
+- [Needless errors and long calls when faults overlap](overlapping-faults.md)
 - [Nodes that stop together](stopping-together.md)
 - [A restarted daemon releases its predecessor's leases](early-release.md)
 - [A catch-up costs what changed](catching-up.md)

@@ -105,4 +105,4 @@ The younger rename then fails early, and the older succeeds. The first request t
 
 Take a file whose write has just waited 3 s, and a next write that arrives at once and meets a second fault. Either nobody else wants the file, or another thread has slept on its lock for those 3 s and was overtaken.
 The daemon gets the same requests in both cases, since the sleeper has made none. In the second, promise 5 requires the write to fail within 2 s, so it must in the first too.
-Unlike in Y6, there is no thread to inspect: any process may share the open file. This is now a limit.
+Unlike in Y6, there is no thread to inspect: any process may share the open file. We called this a limit, and [later narrowed it](overlapping-faults.md#the-37-errors).

@@ -1,0 +1,93 @@
+# Needless errors and long calls when faults overlap
+
+> - **Problem.** [The seventh check](checks/promise-check-7.md) had 37 errors on sound volumes, renames of 6 s, and a stall of 9 s with no known cause.
+> - **Options.** Guess better what the kernel has queued, or look in `/proc` once a call is late.
+> - **Decision.** Look. Where that shows nothing certain, the five seconds come before the needless error.
+
+All runs on real nodes were made at a load average of 80 to 170.
+
+## A stall of 9 s (Y10)
+
+The logs showed that each stalled file had just had a change of unknown outcome. Three waits formed a cycle:
+
+1. Calls on a file wait until its cancelled change is settled.
+2. If the change was made, the reply that settles it waits until every kernel has been invalidated.
+3. To lower a size, the invalidator has the kernel fetch the file's attributes. That is a call on the file.
+
+Only that call's timeout broke the cycle. It now passes the cancelled change. That is safe, since a change that is made after it brings another invalidation.
+
+The simulator had missed this because its kernel acknowledged at once. With the lookup added it still showed nothing: its processes close their files after an error, which
+ends the callback. We added processes that keep them open, and a test that counts long waits as well as errors. That failed in its sixteenth seed. Being a new primary had nothing to do with it.
+
+## The simulator's seed 50065
+
+With `--virtualized --contended` it failed at 7ae4163a, and has moved since. Nothing was lost. There were two causes, and each now has a directed test.
+
+- A guest was paused while it was alone in a pre-vote. Its clock stood still, so on waking it took pre-votes from 10 s before for fresh ones. Its claim deposed a sound primary, and stopped the volume for 2.9 s.
+  A guest that has been alone for 250 ms now claims only after a further round trip. Doing so always would slow every handover. A pause in the last moment before a claim remains, as a case of K7.
+- That node had no session left, and a new primary announced itself only to sessions. So its route went on failing calls at once until it next asked, up to 100 ms later. A candidate now remembers who has asked.
+
+## The 37 errors
+
+Only one run's tapes were kept, so we grouped the others by the summaries' calls and durations.
+
+| errors | cause | now |
+| --- | --- | --- |
+| about 15 | A call shared the deadline of an earlier one on its inode (Y8). | Removed for nearly all writes. It remains for changes of names. |
+| about 11 | A call met both faults itself, or in the queue of renames. | Promise 5 requires these. |
+| 5 | A lock's holder was lost, and its other volume was down. | The same |
+| 3 | Y10 | Fixed |
+| 3 | A starved reload (Y2) | Open |
+
+[We had called Y8 a limit](one-deadline.md#a-write-just-after-a-slow-one-y8), because any process may be the sleeper. But a sleep for an inode's lock is uninterruptible, and few threads are in that state.
+Once a change with a borrowed deadline has waited 125 ms, the daemon lists them (`fuse/src/page_cache/sleepers.rs`). If none can want that inode, the change gets its own deadline.
+Any thread that we cannot place counts as a sleeper, so a kernel that renames its functions costs only the gain.
+
+We measured with a plan of three such pairs of faults, each a lost node and then a cut 2.5 s later. Each column is one run, so small differences mean nothing.
+
+| | before | the first search | now |
+| --- | --- | --- | --- |
+| writes that failed early | 7 | 6 | 1 |
+| their processes' next writes, which were fenced | 4 | 4 | 1 |
+| all errors on sound volumes | 31 | 38 | 39 |
+| calls over 5 s | 8 | 0 | 0 |
+| longest call, s | 6.00 | 4.65 | 4.73 |
+
+**The total has not fallen.** Most of it is now renames, some of which used to succeed after more than 5 s. While any rename is queued, a change of names keeps the older deadline, since that rename may need its directory.
+
+The first search gained nothing. Threads that wait at the gate or for a reply are uninterruptible too, and we took them for sleepers. The audit also writes from new threads,
+which were charged for a stall that had ended before they started. A thread that had been waiting for a lock was charged in the same way.
+
+## A rename that slept through its first fault (Y6)
+
+Only a late reply marked a rename as old, and one that is asleep for the mount's lock gets none. But each makes a request before it sleeps there. While any step is late, a thread that has been silent
+for 2 s since its last step is now inspected once. That is the change that the last two rows above show.
+
+A rename can still wait for a directory whose lock a younger `create` holds. We do not know which directory, and abandoning every late change of names would fence bystanders.
+Nor do we abandon renames that are slow but under 500 ms, since a busy machine would then fail them.
+
+## A reload beside a cut link (Y3)
+
+A stopping replica stayed for a takeover whenever it had lost its primary and heard the third copy. If that copy has not joined its pre-vote within 400 ms, it still hears the primary, and no takeover will come.
+The node then leaves 2.9 s after the cut, by the limits in the code. We tested that only in the engine.
+
+## Outages that stay
+
+Each has an expected failure. None loses data.
+
+**U8** is two missing copies: one never had the volume, and the other is dead. The survivor [cannot tell](bugs/u8-primary-dies-after-create.md#why-the-rest-is-a-limit) that from a third copy that committed writes and then lost its disk.
+Opening a volume only once all three copies have their marks would be safe. But the volume is then down for the whole absence of one node, instead of only if a second fails, and no volume could be made while a site is lost.
+
+**C11.** A handover needs a release at the copies and a claim in etcd, and no step does both. If the release is first, losing etcd leaves nobody who may lead. If the claim is first, a late one deposes a primary that
+has resumed, which [was worse](bugs/c11-handover-loses-map.md#attempts). Only elections without etcd remove the gap, and a restarted replica relies on claims to know that it has forgotten no vote.
+
+**U7.** A rebooted node cannot tell whether its disk is old. With an old list of volumes it would answer for directories that are no longer pinned, and hide mail. A peer's list is no proof, since that peer may have been cut off
+from a removal that this node confirmed. It takes a quorum that witnesses each disk's age, which is a second etcd.
+
+**H7.** The kernel has no timeout for one request. Another process could answer with `EIO`, but a daemon that wakes may then make a change that it had already read, after the error and with no fence.
+So the daemon must first be killed. A supervisor that does so after 4 s would be safe, and we have not built it. It would turn every long stall of a starved node into a crash, and it does not help
+if the daemon is stuck in a disk's driver, where it cannot die.
+
+**K49** has two halves. A restart of over 3 s looks like a death to the primary, which must then free the locks for promise 5. For an unanswered change there is a safe design, which we have not built:
+hand it on with the session, for the next daemon to cancel before it releases any lock. That needs a new format, and the library's server must first show that none of its unanswered calls is a close.
+A stop already waits for takeovers and silent holders, so this would help only beside a volume that is down or very slow.
