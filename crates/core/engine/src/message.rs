@@ -36,6 +36,11 @@ impl Message {
         matches!(&self.0, Kind::Replication(message) | Kind::ReplicationAt(message, _) if message.is_heartbeat())
     }
 
+    /// Whether the message is a chunk of a snapshot, which should not share a connection with records.
+    pub fn is_chunk(&self) -> bool {
+        matches!(&self.0, Kind::Replication(message) if message.is_chunk())
+    }
+
     /// Whether the message acknowledges records, and so should take whichever connection is
     /// quicker.
     pub fn is_ack(&self) -> bool {

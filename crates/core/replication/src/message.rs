@@ -27,6 +27,11 @@ impl Message {
         )
     }
 
+    /// Whether this message is a chunk of a snapshot. Those are large, and no call waits for them.
+    pub fn is_chunk(&self) -> bool {
+        matches!(self.body, Body::About(_, Topic::SnapshotChunk(_)))
+    }
+
     /// Whether this message is an acknowledgement. Those are small, and calls wait for them.
     pub fn is_ack(&self) -> bool {
         matches!(self.body, Body::About(_, Topic::Ack(_)) | Body::Confirmed(..))

@@ -196,6 +196,14 @@ impl Mailboxes {
         ShardId::all().for_each(|shard| self.tell(shard, task.clone()));
     }
 
+    /// Applies a change to all the links of every shard.
+    pub(super) fn configure_links(
+        &self,
+        change: impl FnOnce(&mut emberfs_net::Net<super::wire::Wire>) + Clone + Send + 'static,
+    ) {
+        self.tell_all(move |shard| shard.configure_links(change));
+    }
+
     /// Has a shard run `question`, and waits for the result. An engine thread must not call this.
     pub(super) fn ask<T: Send + 'static>(
         &self,

@@ -21,4 +21,4 @@ pub use origin::Origin;
 pub use proc_status::{ProcStatus, ancestors};
 pub use processes::{Processes, grow_descriptor_table, is_alive, pid, raise_descriptor_limit};
 pub use requirements::{Unsupported, check_kernel, check_privileges};
-pub use sys::set_time_slice;
+pub use sys::{lower_priority, set_time_slice};

@@ -13,6 +13,15 @@ pub fn is_thread_of(tid: u32, pid: u32) -> bool {
     result == 0 || io::Error::last_os_error().raw_os_error() == Some(libc::EPERM)
 }
 
+/// Lowers this thread's priority. A failure affects only speed, so it is ignored.
+pub fn lower_priority(nice: i32) {
+    let _ = rustix::process::nice(nice);
+    // Whatever its priority, a running thread gives way at once only to one with a shorter time slice.
+    if nice > 0 {
+        let _ = set_time_slice(0, Duration::from_millis(30));
+    }
+}
+
 /// Sets the time slice of the thread `tid`, or of this one if that is 0, and of the threads that it
 /// starts. A thread that wakes may preempt one that has a longer slice. Its share of the processor is
 /// unchanged. Linux before 6.12 ignores this.

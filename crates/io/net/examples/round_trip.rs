@@ -36,7 +36,7 @@ impl Node {
     fn new(node: u32, authority: Option<&Authority>, wait: Wait) -> Self {
         let epoll = Arc::new(epoll::create(epoll::CreateFlags::CLOEXEC).unwrap());
         let settings = Settings {
-            shard: emberfs_types::ShardId::FIRST,
+            endpoint: emberfs_net::Endpoint::FIRST,
             send_workers: false,
             version: emberfs_net::ClusterVersion::default(),
             cluster: "bench".into(),

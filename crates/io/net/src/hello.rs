@@ -7,15 +7,15 @@
 //! ```
 //!
 //! The cluster is given by its [qualified name](emberfs_types::ClusterId::qualify).
-//! The link field is twice the shard's number, plus the lane's, or 255 for a query. The version is
+//! The link field is twice the endpoint's number, plus the lane's, or 255 for a query. The version is
 //! the sender's cluster version, which the receiver must support. It is checked before the rest has
 //! arrived. A query's version is not checked, so that any release can ask any other for its status.
 
-use emberfs_types::{NodeId, ShardId, Version};
+use emberfs_types::{NodeId, Version};
 use zerocopy::little_endian::U32;
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
-use crate::{ClusterVersion, Lane, VersionError};
+use crate::{ClusterVersion, Endpoint, Lane, VersionError};
 
 const MAGIC: [u8; 8] = *b"emberfs\0";
 const CLUSTER_MAX: usize = 63;
@@ -61,7 +61,8 @@ pub enum Refusal {
 /// The hello of a query that is sent to `to` with the credentials of `from`.
 pub fn query_hello(cluster: &str, from: NodeId, to: NodeId) -> [u8; HELLO_BYTES] {
     let version = ClusterVersion::default();
-    let sender = Identity { cluster: cluster.into(), node: from, shard: ShardId::FIRST, version };
+    let sender =
+        Identity { cluster: cluster.into(), node: from, endpoint: Endpoint::FIRST, version };
     let mut hello = sender.hello(to, Lane::Data);
     hello[std::mem::offset_of!(Layout, link)] = QUERY_LINK;
     hello[std::mem::offset_of!(Layout, version)] = QUERY_VERSION;
@@ -72,7 +73,7 @@ pub fn query_hello(cluster: &str, from: NodeId, to: NodeId) -> [u8; HELLO_BYTES]
 pub struct Identity {
     pub cluster: String,
     pub node: NodeId,
-    pub shard: ShardId,
+    pub endpoint: Endpoint,
     pub version: ClusterVersion,
 }
 
@@ -84,13 +85,13 @@ impl Identity {
             version: self.version.get().0,
             from: self.node.0.into(),
             to: to.0.into(),
-            link: 2 * self.shard.index() as u8 + lane as u8,
+            link: 2 * self.endpoint.number() as u8 + lane as u8,
             cluster: self.padded_cluster(),
         })
     }
 
-    /// The node, shard and lane that the peer claims, or `None` while `heard` is incomplete.
-    pub fn check_hello(&self, heard: &[u8]) -> Result<Option<(NodeId, ShardId, Lane)>, Refusal> {
+    /// The node, endpoint and lane that the peer claims, or `None` while `heard` is incomplete.
+    pub fn check_hello(&self, heard: &[u8]) -> Result<Option<(NodeId, Endpoint, Lane)>, Refusal> {
         if heard.iter().zip(MAGIC).any(|(&byte, magic)| byte != magic) {
             return Err(Refusal::Protocol);
         }
@@ -112,8 +113,9 @@ impl Identity {
         if from == self.node {
             return Err(Refusal::Unexpected(from));
         }
-        let shard = ShardId::new(usize::from(hello.link / 2)).ok_or(Refusal::Protocol)?;
-        Ok(Some((from, shard, Lane::ALL[usize::from(hello.link % 2)])))
+        let endpoint =
+            Endpoint::from_number(usize::from(hello.link / 2)).ok_or(Refusal::Protocol)?;
+        Ok(Some((from, endpoint, Lane::ALL[usize::from(hello.link % 2)])))
     }
 
     /// The node that a query to this node claims to come from, if `heard` is such a query.
@@ -134,11 +136,12 @@ impl Identity {
 #[test]
 fn golden() {
     let version = ClusterVersion::new(Version(1), Version::SUPPORTED, |_| Ok(()));
-    let node = Identity { cluster: "mail".into(), node: NodeId(2), shard: ShardId::FIRST, version };
+    let node =
+        Identity { cluster: "mail".into(), node: NodeId(2), endpoint: Endpoint::FIRST, version };
     let mut outbox = crate::frame::Outbox::default();
     outbox.push("message", Version(1), true).unwrap();
     let shards: Vec<_> =
-        (0..20).map(|id| ShardId::of(emberfs_types::VolumeId(id)).index()).collect();
+        (0..20).map(|id| emberfs_types::ShardId::of(emberfs_types::VolumeId(id)).index()).collect();
     emberfs_golden::Golden::new("connection")
         .bytes("hello", node.hello(NodeId(3), Lane::Heartbeat))
         .bytes("query", query_hello("mail", NodeId(2), NodeId(3)))
@@ -153,7 +156,7 @@ mod tests {
 
     fn node(cluster: &str, node: u32) -> Identity {
         let version = ClusterVersion::default();
-        Identity { cluster: cluster.into(), node: NodeId(node), shard: ShardId::FIRST, version }
+        Identity { cluster: cluster.into(), node: NodeId(node), endpoint: Endpoint::FIRST, version }
     }
 
     #[test]
@@ -180,7 +183,7 @@ mod tests {
     #[test]
     fn no_changed_hello_passes_for_the_original() {
         let (me, hello) = (node("a", 1), node("a", 2).hello(NodeId(1), Lane::Data));
-        let verdict = Ok(Some((NodeId(2), ShardId::FIRST, Lane::Data)));
+        let verdict = Ok(Some((NodeId(2), Endpoint::FIRST, Lane::Data)));
         assert_eq!(me.check_hello(&hello), verdict);
         for at in 0..HELLO_BYTES {
             assert_eq!(me.check_hello(&hello[..at]), Ok(None));

@@ -25,7 +25,7 @@ mod version;
 
 pub use authority::{Authority, Credentials, etcd_user};
 pub use frame::FRAME_MAX;
-pub use link::{Lane, Traffic};
+pub use link::{Endpoint, Lane, Traffic};
 pub use net::{Accepted, Net, Settings};
 pub use query::{Querier, Query};
 pub use revocations::{Revocations, Serial};

@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use emberfs_types::Instant;
+use emberfs_types::{Instant, ShardId};
 
 use crate::frame::Outbox;
 
@@ -27,6 +27,34 @@ impl Lane {
         match self {
             Self::Data => 32 << 20,
             Self::Heartbeat => 256 << 10,
+        }
+    }
+}
+
+/// Which of a node's sets of links a connection belongs to. It leads to the same set of the peer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Endpoint {
+    /// The links that a shard's engine thread serves.
+    Engine(ShardId),
+    /// The links for that shard's snapshot chunks, which have a thread of their own. Since version 3.
+    Bulk(ShardId),
+}
+
+impl Endpoint {
+    /// The one that listens, and hands the others their connections.
+    pub const FIRST: Self = Self::Engine(ShardId::FIRST);
+
+    pub(crate) const fn number(self) -> usize {
+        match self {
+            Self::Engine(shard) => shard.index(),
+            Self::Bulk(shard) => ShardId::COUNT + shard.index(),
+        }
+    }
+
+    pub(crate) fn from_number(number: usize) -> Option<Self> {
+        match number.checked_sub(ShardId::COUNT) {
+            None => ShardId::new(number).map(Self::Engine),
+            Some(index) => ShardId::new(index).map(Self::Bulk),
         }
     }
 }

@@ -33,7 +33,7 @@ impl End {
         let peers = (1..=3).map(|peer| (NodeId(peer), format!("mail{peer}:7400"))).collect();
         let tls = keys.map(|credentials| Tls::new(credentials).unwrap());
         let settings = Settings {
-            shard: emberfs_types::ShardId::FIRST,
+            endpoint: emberfs_net::Endpoint::FIRST,
             cluster: cluster.into(),
             node,
             listen,

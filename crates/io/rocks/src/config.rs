@@ -158,7 +158,7 @@ pub fn index_options(config: &Config, sizes: Sizes) -> Result<Options, rocksdb::
     let mut env = Env::new()?;
     thread::scope(|scope| {
         scope.spawn(|| {
-            crate::lower_priority(5);
+            emberfs_host::lower_priority(5);
             env.set_low_priority_background_threads(3);
         });
     });

@@ -115,15 +115,6 @@ fn sync_parent(path: &Path) -> io::Result<()> {
     fs::File::open(path.join(".."))?.sync_all()
 }
 
-/// Lowers this thread's priority. A failure affects only speed, so it is ignored.
-fn lower_priority(nice: i32) {
-    let _ = rustix::process::nice(nice);
-    // Whatever its priority, a running thread gives way at once only to one with a shorter time slice.
-    if nice > 0 {
-        let _ = emberfs_host::set_time_slice(0, std::time::Duration::from_millis(30));
-    }
-}
-
 fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().expect("a panic has stopped the node")
 }

@@ -332,7 +332,7 @@ impl Shared {
     ) -> io::Result<JoinHandle<()>> {
         let guard = PanicGuard(Arc::clone(self));
         thread::Builder::new().name(name.into()).spawn(move || {
-            crate::lower_priority(nice);
+            emberfs_host::lower_priority(nice);
             work(&guard.0);
             drop(guard);
         })

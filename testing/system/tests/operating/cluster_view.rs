@@ -12,7 +12,7 @@ use emberfs_harness::{Cluster, HANG_TIMEOUT, wait_for};
 use emberfs_map::{Embedded, Map};
 use emberfs_net::{Authority, Credentials, Net, Querier, Settings, Tls};
 use emberfs_system::EMBERFS;
-use emberfs_types::{Member, MemberState, NodeId, Placement, ShardId, VolumeId};
+use emberfs_types::{Member, MemberState, NodeId, Placement, VolumeId};
 use rustix::event::{Timespec, epoll};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use serde_json::{Value, json};
@@ -132,7 +132,7 @@ fn twelve_hundred_nodes_are_asked_at_once_and_answer_no_other_authority() {
             version: emberfs_net::ClusterVersion::default(),
             cluster: "big".into(),
             node,
-            shard: ShardId::FIRST,
+            endpoint: emberfs_net::Endpoint::FIRST,
             listen: ([127, 0, 0, 1], 0).into(),
             peers: [].into(),
             tls: Some(Tls::new(&authority.issue("big", node).unwrap()).unwrap()),

@@ -238,18 +238,18 @@ impl Coordinator {
         warn!(?fault, "injecting a fault");
         let mailboxes = &self.common.mailboxes;
         match fault {
-            Fault::Cut { to, from } => mailboxes.tell_all(move |shard| {
+            Fault::Cut { to, from } => mailboxes.configure_links(move |net| {
                 for peer in to {
-                    shard.net().cut_to(peer, true);
+                    net.cut_to(peer, true);
                 }
                 for peer in from {
-                    shard.net().cut_from(peer, true);
+                    net.cut_from(peer, true);
                 }
             }),
-            Fault::Heal(peers) => mailboxes.tell_all(move |shard| {
+            Fault::Heal(peers) => mailboxes.configure_links(move |net| {
                 for peer in peers {
-                    shard.net().cut_to(peer, false);
-                    shard.net().cut_from(peer, false);
+                    net.cut_to(peer, false);
+                    net.cut_from(peer, false);
                 }
             }),
             Fault::SlowDisk(delay) => mailboxes.tell(ShardId::FIRST, move |shard| {
@@ -274,7 +274,7 @@ struct ShardReport {
 
 impl ShardReport {
     fn of(shard: &mut Shard) -> Self {
-        let peers = shard.net().traffic().into_iter().map(|(node, traffic)| PeerStatus {
+        let peers = shard.traffic().into_iter().map(|(node, traffic)| PeerStatus {
             node,
             connected: traffic.connected,
             cut: traffic.cut_to || traffic.cut_from,

@@ -82,12 +82,14 @@ impl Coordinator {
         let term = LeaseTerm::of_cluster(self.members.by_node.values());
         self.common.mailboxes.tell_all(move |shard| {
             shard.engine().set_lease_term(term);
+        });
+        self.common.mailboxes.configure_links(move |net| {
             for member in members {
                 if !configured.contains_key(&member.node) {
-                    shard.net().introduce(member.node, &member.address);
+                    net.introduce(member.node, &member.address);
                 }
                 // A forgotten node is barred, whether or not its certificate has been revoked.
-                shard.net().bar(member.node, member.state == MemberState::Forgotten, now());
+                net.bar(member.node, member.state == MemberState::Forgotten, now());
             }
         });
     }

@@ -120,7 +120,9 @@ impl Coordinator {
     fn apply_keys(&self) {
         let Some(Keys { tls, in_map: Some(_), .. }) = &self.keys else { return };
         let shared = tls.clone();
-        self.common.mailboxes.ask_all(move |shard| shard.net().set_tls(shared, now()));
+        self.common
+            .mailboxes
+            .ask_all(move |shard| shard.configure_links(|net| net.set_tls(shared, now())));
         info!(keys = ?tls.status(), "using these certificates");
         let file = self.about.config.data_dir.join(REVOCATIONS_FILE);
         if let Err(error) = save(&file, &tls.revocations().pem) {

@@ -257,8 +257,9 @@ impl Coordinator {
             Notice::Remember(entry) => self.map.remember(*entry),
             Notice::LookUp(peer, name) => self.resolver.look_up(peer, name),
             Notice::Resolved(peer, addresses) => {
-                let set = move |shard: &mut Shard| shard.net().set_addresses(peer, addresses);
-                self.common.mailboxes.tell_all(set);
+                self.common
+                    .mailboxes
+                    .configure_links(move |net| net.set_addresses(peer, addresses));
             }
             Notice::ScrubResult(id, finding) => {
                 if let Some(asker) = self.scrubs.asker_of(id) {

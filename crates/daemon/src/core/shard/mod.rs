@@ -11,6 +11,7 @@
 //!
 //! Each source of input is limited per turn, so a flood from one source cannot starve the others.
 
+mod bulk;
 mod calls;
 mod inspector;
 mod lanes;
@@ -25,12 +26,12 @@ use std::sync::Arc;
 use emberfs_admin::{Config, ConfigError};
 use emberfs_engine::{Admission, Message, Output, SyncPoint};
 use emberfs_host::{Handles, ProcStatus};
-use emberfs_net::{Accepted, Lane, Net, Settings, Tls};
+use emberfs_net::{Accepted, Endpoint, Lane, Net, Settings, Tls, Traffic};
 use emberfs_shm::now;
 use emberfs_shm_server::{Server, Tree};
 use emberfs_types::{
     Call, CallId, Event, Instant, Invalidation, JournalMark, NodeId, PageCacheRole, ProcessId,
-    ShardId, StoreJob, Timestamp,
+    ShardId, StoreJob, Timestamp, Version,
 };
 use rustix::time::{ClockId, clock_gettime};
 
@@ -43,6 +44,7 @@ use super::wire::{Control, Wire};
 use super::{Common, Engine};
 use crate::Error;
 use crate::activity::Activity;
+use bulk::BulkLinks;
 use inspector::Inspector;
 pub use syncs::NodeSync;
 use volume_admin::VolumeAdmin;
@@ -66,8 +68,8 @@ pub enum Input {
     Forwarded(CallId, Call, PageCacheRole),
     /// A connection that a peer has made to this shard.
     Connection(Accepted),
-    /// A heartbeat or its answer, which has come from a peer by the first shard's link.
-    Heartbeat(NodeId, Box<Message>),
+    /// A heartbeat that has come from a peer by the first shard's link, or a chunk by a bulk link.
+    Message(NodeId, Box<Message>),
     /// A heartbeat that the first shard is to send to a peer, on behalf of another shard.
     SendHeartbeat(NodeId, ShardId, Box<Message>),
     /// A signal has reached the process that waits for this call.
@@ -95,6 +97,7 @@ pub struct Shard {
     engine: Engine,
     admission: Admission,
     net: Net<Wire>,
+    bulk: BulkLinks,
     library: Server,
     handles: Handles,
     volume_admin: VolumeAdmin,
@@ -157,8 +160,17 @@ impl Shard {
         let Config { node, listen, peers, .. } = config.clone();
         let send_workers = polling::helpers_may_poll(config.polling);
         let version = common.version.clone();
-        let settings =
-            Settings { cluster, node, shard: id, listen, peers, tls, send_workers, version };
+        let settings = Settings {
+            cluster,
+            node,
+            endpoint: Endpoint::Engine(id),
+            listen,
+            peers,
+            tls,
+            send_workers,
+            version,
+        };
+        let bulk = BulkLinks::start(id, settings.clone(), common.mailboxes.clone())?;
         let mut net = Net::new(settings, home.epoll(), first_token(id) + token::NET).map_err(|error| {
             let fix = "stop the process that uses the port, or give a free port on an address of this machine";
             ConfigError::field("listen", format!("({listen}) cannot be used: {error}"), fix)
@@ -180,6 +192,7 @@ impl Shard {
             engine,
             admission: Admission::default(),
             net,
+            bulk,
             library,
             handles: common.mount.handles(),
             volume_admin: VolumeAdmin::default(),
@@ -308,7 +321,7 @@ impl Shard {
                 }
                 Wire::Heartbeat(number, message) => {
                     if let Some(shard) = ShardId::new(number.into()) {
-                        let input = Input::Heartbeat(from, message.into());
+                        let input = Input::Message(from, message.into());
                         self.common.mailboxes.shard(shard).post(input);
                     }
                 }
@@ -339,7 +352,7 @@ impl Shard {
             Input::MountCall(id, call) => self.hand_in_from_mount(id, call),
             Input::Forwarded(id, call, role) => self.hand_in_forwarded(id, call, role),
             Input::Connection(accepted) => self.net.adopt(accepted, self.now, &mut self.messages),
-            Input::Heartbeat(from, message) => self.engine.handle_message(from, *message),
+            Input::Message(from, message) => self.engine.handle_message(from, *message),
             Input::SendHeartbeat(to, shard, message) => {
                 self.net.send(to, Lane::Heartbeat, Wire::Heartbeat(shard.index() as u8, *message));
             }
@@ -399,8 +412,12 @@ impl Shard {
         while let Some(query) = self.net.pop_query() {
             self.notify(Notice::Query(query));
         }
-        while let Some((shard, accepted)) = self.net.pop_accepted() {
-            self.common.mailboxes.shard(shard).post(Input::Connection(accepted));
+        while let Some((endpoint, accepted)) = self.net.pop_accepted() {
+            let mailboxes = &self.common.mailboxes;
+            match endpoint {
+                Endpoint::Engine(shard) => mailboxes.shard(shard).post(Input::Connection(accepted)),
+                Endpoint::Bulk(shard) => mailboxes.tell(shard, |it| it.bulk.adopt(accepted)),
+            }
         }
         Ok(())
     }
@@ -470,6 +487,9 @@ impl Shard {
             let input = Input::SendHeartbeat(to, self.id, message.into());
             return self.common.mailboxes.shard(ShardId::FIRST).post(input);
         }
+        if message.is_chunk() && self.common.version.get() >= Version::V3 {
+            return self.bulk.send(to, message);
+        }
         let bypasses_data = message.is_ack() && self.net.is_receiving_bulk(to, self.now);
         let lane = if bypasses_data { Lane::Heartbeat } else { Lane::Data };
         self.net.send(to, lane, Wire::Engine(message));
@@ -506,6 +526,21 @@ impl Shard {
 
     pub(super) const fn net(&mut self) -> &mut Net<Wire> {
         &mut self.net
+    }
+
+    /// Changes whom and how the shard's links reach, its bulk links included.
+    pub(super) fn configure_links(
+        &mut self,
+        change: impl FnOnce(&mut Net<Wire>) + Clone + Send + 'static,
+    ) {
+        self.bulk.tell(change.clone());
+        change(&mut self.net);
+    }
+
+    pub(super) fn traffic(&self) -> std::collections::BTreeMap<NodeId, Traffic> {
+        let mut totals = self.net.traffic();
+        self.bulk.add_traffic(&mut totals);
+        totals
     }
 
     pub(super) const fn library(&mut self) -> &mut Server {

@@ -143,7 +143,7 @@ impl<M: Serialize + DeserializeOwned + Send + 'static> Net<M> {
         if let Some(from) = self.identity.querier(heard).filter(|_| !*dialed) {
             return self.take_query(token, from);
         }
-        let (peer, shard, lane) =
+        let (peer, endpoint, lane) =
             match self.identity.check_hello(&heard[..heard.len().min(HELLO_BYTES)]) {
                 Ok(Some(claim)) => claim,
                 Ok(None) => return Ok(()),
@@ -157,13 +157,13 @@ impl<M: Serialize + DeserializeOwned + Send + 'static> Net<M> {
             };
         let (mut heard, dialed) = (mem::take(heard), *dialed);
         self.verify_peer(token, peer, lane)?;
-        if shard != self.identity.shard && dialed {
+        if endpoint != self.identity.endpoint && dialed {
             return Err(Refusal::Protocol.into());
-        } else if shard != self.identity.shard {
+        } else if endpoint != self.identity.endpoint {
             let mut connection = self.connections.remove(&token).expect("it is greeting");
             epoll::delete(&self.epoll, &connection.stream.socket).expect("it is in the set");
             connection.phase = Phase::Greeting(heard);
-            self.for_other_shards.push((shard, Accepted(connection.into())));
+            self.for_other_shards.push((endpoint, Accepted(connection.into())));
             return Ok(());
         }
         let early = heard.split_off(HELLO_BYTES);

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 use std::{io, mem};
 
-use emberfs_types::{Instant, NodeId, ShardId};
+use emberfs_types::{Instant, NodeId};
 use rustc_hash::FxHashMap;
 use rustix::event::epoll::{self, EventData, EventFlags};
 use serde::Serialize;
@@ -21,7 +21,7 @@ use crate::connection::{Closed, Connection, Phase};
 use crate::hello::Identity;
 use crate::link::{Address, Peer};
 use crate::send_worker::is_bulk;
-use crate::{ClusterVersion, Lane, Query, Tls, Traffic};
+use crate::{ClusterVersion, Endpoint, Lane, Query, Tls, Traffic};
 
 /// The most that is read from one connection at a time, so that none starves the others.
 const READ_MAX: usize = 256 << 10;
@@ -35,8 +35,8 @@ pub struct Settings {
     pub cluster: String,
     /// This node.
     pub node: NodeId,
-    /// The shard whose links these are. It talks to the same shard of each peer.
-    pub shard: ShardId,
+    /// Whose links these are.
+    pub endpoint: Endpoint,
     /// Where to listen. Only the first shard does, and it hands the others their connections.
     pub listen: SocketAddr,
     /// Each peer's `host:port`. With TLS, a certified node that is not listed may still dial in.
@@ -72,7 +72,7 @@ pub struct Net<M> {
     /// Links with something to write, or to dial for.
     due: Vec<(NodeId, Lane)>,
     lookups: Vec<(NodeId, String)>,
-    for_other_shards: Vec<(ShardId, Accepted)>,
+    for_other_shards: Vec<(Endpoint, Accepted)>,
     queries: Vec<Query>,
     /// When connections that are not yet open are next looked over.
     next_sweep: Instant,
@@ -84,7 +84,7 @@ pub struct Net<M> {
 impl<M: Serialize + DeserializeOwned + Send + 'static> Net<M> {
     /// Starts to listen. Sockets join `epoll` with tokens from `first_token` up, never reused.
     pub fn new(settings: Settings, epoll: Arc<OwnedFd>, first_token: u64) -> io::Result<Self> {
-        let listens = settings.shard == ShardId::FIRST;
+        let listens = settings.endpoint == Endpoint::FIRST;
         let listener = listens.then(|| TcpListener::bind(settings.listen)).transpose()?;
         if let Some(listener) = &listener {
             listener.set_nonblocking(true)?;
@@ -95,7 +95,7 @@ impl<M: Serialize + DeserializeOwned + Send + 'static> Net<M> {
             identity: Identity {
                 cluster: settings.cluster,
                 node: settings.node,
-                shard: settings.shard,
+                endpoint: settings.endpoint,
                 version: settings.version,
             },
             tls: settings.tls,
@@ -217,8 +217,8 @@ impl<M: Serialize + DeserializeOwned + Send + 'static> Net<M> {
         self.lookups.pop()
     }
 
-    /// A connection that has been accepted here, and the shard that is to [adopt](Self::adopt) it.
-    pub fn pop_accepted(&mut self) -> Option<(ShardId, Accepted)> {
+    /// A connection that has been accepted here, and the endpoint that is to [adopt](Self::adopt) it.
+    pub fn pop_accepted(&mut self) -> Option<(Endpoint, Accepted)> {
         self.for_other_shards.pop()
     }
 

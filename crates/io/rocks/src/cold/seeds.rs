@@ -69,7 +69,7 @@ impl Seeds {
         let (ready, volumes) = mpsc::channel();
         let volumes = Mutex::new(volumes);
         let work = || {
-            crate::lower_priority(5);
+            emberfs_host::lower_priority(5);
             for volume in std::iter::from_fn(|| lock(&volumes).recv().ok()) {
                 while self.step(shared, volume) {}
             }
