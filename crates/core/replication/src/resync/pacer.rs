@@ -1,10 +1,13 @@
 //! Sets the rate at which a node sends and receives new copies, and writes packs to its slow disks.
 //!
 //! A rebuild shares threads, disks and links with mail. So each node measures how long its commits and
-//! flushes take, with and without a transfer. Once a second it halves the rate if their p99 has risen
+//! flushes take, with and without a transfer. After each interval it lowers the rate if their p99 has risen
 //! too far, and otherwise raises it. A node without mail sets no limit that matters.
+//!
+//! One interval's p99 is noisy: up to half of them look bad with no transfer at all. So a step down is no
+//! larger than a step up, unless several intervals in a row are bad.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use emberfs_types::{Index, Instant, Wanted};
@@ -17,10 +20,22 @@ const RATE_MAX: f64 = 4e9;
 /// How far the p99 may exceed its value without a transfer.
 const SLOWDOWN_MAX: f64 = 1.2;
 
-/// The factor by which the rate grows in each interval.
-const GROWTH: f64 = 1.25;
+/// The factor by which the rate changes in an interval.
+const STEP: f64 = 1.25;
 
+/// So many bad intervals in a row are no accident, and halve the rate. Until the first such run, it doubles.
+const BAD_RUN: u32 = 3;
+
+/// A transfer also stops for its disk, so the rate may be this many times what it reaches.
+const HEADROOM: f64 = 3.0;
+
+/// An interval lasts this long, unless it has enough samples for a p99 sooner.
 const INTERVAL: Duration = Duration::from_secs(1);
+const INTERVAL_MIN: Duration = Duration::from_millis(200);
+const SAMPLES_ENOUGH: usize = 600;
+
+/// The usual p99 is the median of so many intervals without a transfer.
+const USUAL_INTERVALS: usize = 7;
 
 /// A node with fewer commits and flushes in an interval has no mail. A new copy causes a few by itself.
 const SAMPLES_MIN: usize = 8;
@@ -28,8 +43,8 @@ const SAMPLES_MIN: usize = 8;
 /// The most latencies that are kept of one interval.
 pub(crate) const SAMPLES_MAX: usize = 1 << 14;
 
-/// Mail changes during a rebuild of hours. So after this many intervals with both, transfers rest for one.
-const INTERVALS_BETWEEN_RESTS: u32 = 30;
+/// Mail changes during a rebuild of hours. So after this long with both, transfers rest for two intervals.
+const BETWEEN_RESTS: Duration = Duration::from_secs(30);
 
 /// A transfer that was late may make up for this much time.
 const BURST: Duration = Duration::from_millis(4);
@@ -63,9 +78,13 @@ pub(crate) struct RebuildPacer {
     accounts: BTreeMap<Direction, Account>,
     interval_began: Instant,
     latencies: Vec<Duration>,
-    /// The p99 without a transfer.
-    usual: Option<Duration>,
-    intervals_since_rest: u32,
+    /// The latest p99s without a transfer.
+    at_rest: VecDeque<Duration>,
+    since_rest: Duration,
+    /// When the last interval with both mail and a transfer ended.
+    last_transfer: Option<Instant>,
+    bad_intervals: u32,
+    has_found_limit: bool,
 }
 
 impl RebuildPacer {
@@ -81,7 +100,7 @@ impl RebuildPacer {
     pub fn observe(&mut self, now: Instant, latencies: &[Duration]) {
         self.latencies.extend(latencies.iter().take(SAMPLES_MAX - self.latencies.len()));
         let span = now - self.interval_began;
-        if span >= INTERVAL {
+        if span >= INTERVAL || (span >= INTERVAL_MIN && self.latencies.len() >= SAMPLES_ENOUGH) {
             let most = self.accounts.values_mut().map(|it| std::mem::take(&mut it.bytes)).max();
             self.rate = self.next_rate(now, most.unwrap_or(0) as f64 / span.as_secs_f64());
             self.latencies.clear();
@@ -104,26 +123,45 @@ impl RebuildPacer {
     fn next_rate(&mut self, now: Instant, reached: f64) -> f64 {
         let count = self.latencies.len();
         if count < SAMPLES_MIN {
-            return RATE_MAX;
+            return f64::INFINITY;
         }
         let p99 = *self.latencies.select_nth_unstable(count * 99 / 100).1;
-        if reached < self.floor().min(RATE_MIN) / 4.0 {
-            self.usual = Some(self.usual.map_or(p99, |usual| (usual + p99) / 2));
-            let has_rested = std::mem::take(&mut self.intervals_since_rest) > 0;
-            return if has_rested { self.rate } else { self.floor() };
+        let is_resting = reached < self.floor().min(RATE_MIN) / 4.0;
+        let has_ended = is_resting && self.last_transfer.is_none_or(|at| now - at > 4 * INTERVAL);
+        if has_ended || self.rate.is_infinite() {
+            (self.rate, self.has_found_limit) = (self.floor(), false);
         }
-        self.intervals_since_rest += 1;
-        if self.intervals_since_rest.is_multiple_of(INTERVALS_BETWEEN_RESTS) {
+        if is_resting {
+            self.at_rest.push_front(p99);
+            self.at_rest.truncate(USUAL_INTERVALS);
+            self.since_rest = Duration::ZERO;
+            return self.rate;
+        }
+        self.last_transfer = Some(now);
+        self.since_rest += now - self.interval_began;
+        if self.since_rest >= BETWEEN_RESTS {
+            self.since_rest = Duration::ZERO;
             for account in self.accounts.values_mut() {
-                account.paid_at = account.paid_at.max(now + INTERVAL);
+                account.paid_at =
+                    account.paid_at.max(now + 2 * (now - self.interval_began).min(INTERVAL));
             }
         }
-        match self.usual {
-            Some(usual) if p99 <= usual.mul_f64(SLOWDOWN_MAX) => reached * GROWTH,
-            // Mail has just begun.
-            _ if self.rate >= RATE_MAX => self.floor(),
-            _ => reached / 2.0,
-        }
+        let is_good = self.usual().is_some_and(|usual| p99 <= usual.mul_f64(SLOWDOWN_MAX));
+        self.bad_intervals = if is_good { 0 } else { self.bad_intervals + 1 };
+        self.has_found_limit |= self.bad_intervals >= BAD_RUN;
+        let factor = match self.bad_intervals {
+            0 if self.has_found_limit => STEP,
+            0 => 2.0,
+            BAD_RUN.. => 0.5,
+            _ => 1.0 / STEP,
+        };
+        (self.rate.min(reached * HEADROOM) * factor).max(self.floor())
+    }
+
+    fn usual(&self) -> Option<Duration> {
+        let mut sorted = Vec::from(self.at_rest.clone());
+        sorted.sort_unstable();
+        sorted.get(sorted.len() / 2).copied()
     }
 }
 
@@ -210,6 +248,34 @@ mod tests {
             node.run(5, 0, sensitive);
             assert!((floor * 9 / 10..=floor).contains(&node.run(100, 1000, sensitive)));
         }
+    }
+
+    /// The mean MB/s of a transfer that could reach 1,000, and that stops for its disk during a part of each 100 ms.
+    fn rate_with(stopped_ms: u64, mut latency_us: impl FnMut(u64) -> u64) -> u64 {
+        let (mut node, mut total) = (Node::default(), 0);
+        for ms in 0..300_000 {
+            let now = Instant(0) + Duration::from_millis(ms);
+            if ms >= 10_000 && ms % 100 >= stopped_ms && node.next_chunk <= now {
+                node.next_chunk = node.pacer.book(now, Direction::Sent, 1_000_000);
+                total += 1;
+            }
+            node.pacer.observe(now, &[Duration::from_micros(latency_us(ms))]);
+        }
+        total / 290
+    }
+
+    #[test]
+    fn a_p99_that_varies_by_itself_does_not_hold_a_rebuild_back() {
+        use rand::{Rng, SeedableRng};
+        let of_period = |ms| rand::rngs::SmallRng::seed_from_u64(ms / 600).random_range(300..900);
+        let rate = rate_with(0, |ms| if ms % 600 < 300 { of_period(ms) } else { 100 });
+        assert!(rate > 600, "{rate}");
+    }
+
+    #[test]
+    fn a_transfer_that_stops_for_its_disk_keeps_its_rate() {
+        let rate = rate_with(50, |_| 500);
+        assert!(rate > 450, "{rate}");
     }
 
     #[test]
