@@ -65,6 +65,13 @@ pub fn receive<T: DeserializeOwned>(lane: &mut impl Read) -> io::Result<T> {
 /// Makes a lane, and passes its other end on without waiting.
 pub fn open_lane(control: &UnixStream) -> io::Result<UnixStream> {
     let (ours, theirs) = UnixStream::pair()?;
+    // With the default buffer, the two ends wake each other many times for one transfer.
+    for end in [&ours, &theirs] {
+        _ = rustix::net::sockopt::set_socket_send_buffer_size_force(
+            end,
+            emberfs_store::TRANSFER_MAX,
+        );
+    }
     let (passed, mut room) = ([theirs.as_fd()], [MaybeUninit::uninit(); ROOM]);
     let mut rights = SendAncillaryBuffer::new(&mut room);
     rights.push(SendAncillaryMessage::ScmRights(&passed));

@@ -165,8 +165,9 @@ impl RebuildPacer {
     }
 }
 
-/// Sizes the chunks for a new copy. Mail can wait behind a chunk, so each carries only a millisecond's worth
-/// at the rate that the transfer reaches. That rate reflects the pacers of both nodes.
+/// Sizes the chunks for a new copy. Mail can wait behind a chunk on the wire, but each chunk wakes several
+/// threads. So one carries a few milliseconds' worth at the rate that the transfer reaches.
+/// That rate reflects the pacers of both nodes.
 pub(crate) struct ChunkSize {
     bytes: usize,
     since: Instant,
@@ -174,6 +175,7 @@ pub(crate) struct ChunkSize {
 }
 
 impl ChunkSize {
+    const MILLISECONDS: usize = 8;
     const MIN: usize = 32 << 10;
     const INTERVAL: Duration = Duration::from_millis(100);
 
@@ -189,7 +191,7 @@ impl ChunkSize {
         self.sent += bytes;
         let span = now - self.since;
         if span >= Self::INTERVAL {
-            let bytes = (self.sent / span.as_millis() as usize).max(Self::MIN);
+            let bytes = (self.sent * Self::MILLISECONDS / span.as_millis() as usize).max(Self::MIN);
             *self = Self { bytes, ..Self::new(now) };
         }
     }
@@ -295,8 +297,8 @@ mod tests {
             }
             size.bytes()
         };
-        assert!((490_000..510_000).contains(&settle_at(500e6)));
-        assert_eq!(settle_at(RATE_MIN), ChunkSize::MIN);
+        assert!((790_000..810_000).contains(&settle_at(100e6)));
+        assert_eq!(settle_at(2e6), ChunkSize::MIN);
     }
 
     #[test]
