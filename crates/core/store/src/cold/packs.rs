@@ -25,17 +25,16 @@ struct Table {
     given_up: BTreeSet<PackId>,
     /// The disks on which a read has missed a pack since they were last listed.
     suspects: BTreeSet<ShelfId>,
-    /// If this is set, no pack is unreachable while these disks are available. It spares a search of
-    /// 100,000 packs several times a second.
-    sufficient: Option<BTreeSet<ShelfId>>,
+    /// Each disk's packs. A search of all 100,000 would keep the lock for milliseconds.
+    by_disk: BTreeMap<ShelfId, BTreeSet<PackId>>,
+    /// The packs whose disks have said that they have no such file, or only a part of it.
+    missing: BTreeSet<PackId>,
 }
 
 struct Entry {
     pack: Pack,
     /// The repack that is writing it. A restart ends that, so it is not stored.
     repack: Weak<()>,
-    /// Its disk has said that it has no such file, or only a part of it.
-    is_missing: bool,
     /// Set once it is durably dead, to the serial number of the first snapshot that cannot reach it.
     retired: Option<u64>,
 }
@@ -54,7 +53,19 @@ impl Table {
     }
 
     fn on(&self, disk: ShelfId) -> impl Iterator<Item = &Entry> {
-        self.entries.values().filter(move |entry| entry.pack.shelf == disk)
+        self.by_disk.get(&disk).into_iter().flatten().map(|id| &self.entries[id])
+    }
+
+    fn remove_from_disk(&mut self, pack: &Pack) {
+        self.by_disk.entry(pack.shelf).or_default().remove(&pack.name.id);
+    }
+
+    /// Those of some packs that have live bytes, and can be read.
+    fn reachable<'a>(&self, entries: impl Iterator<Item = &'a Entry>) -> Vec<Pack> {
+        let available = self.available();
+        let is_there =
+            |it: &Pack| available.contains(&it.shelf) && !self.missing.contains(&it.name.id);
+        entries.map(|entry| entry.pack).filter(|it| it.live > 0 && is_there(it)).collect()
     }
 }
 
@@ -117,12 +128,14 @@ impl Packs {
 
     /// The packs with live bytes that can be read now, as far as is known.
     pub fn reachable(&self) -> Vec<Pack> {
-        self.live(|entry, is_available| is_available && !entry.is_missing)
+        let table = self.table();
+        table.reachable(table.entries.values())
     }
 
     /// The same for one disk.
     pub fn reachable_on(&self, disk: ShelfId) -> Vec<Pack> {
-        self.live(|it, is_available| it.pack.shelf == disk && is_available && !it.is_missing)
+        let table = self.table();
+        table.reachable(table.on(disk))
     }
 
     /// An attached disk with live bytes of a copy, if there is one.
@@ -135,7 +148,8 @@ impl Packs {
 
     /// Whether any of these disks has a pack that is no longer needed.
     pub fn has_dead_on(&self, disks: &[ShelfId]) -> bool {
-        self.table().entries.values().any(|it| it.is_dead() && disks.contains(&it.pack.shelf))
+        let table = self.table();
+        disks.iter().flat_map(|&disk| table.on(disk)).any(Entry::is_dead)
     }
 
     /// How many packs have rows.
@@ -145,25 +159,18 @@ impl Packs {
 
     /// The packs with live bytes that cannot be read.
     pub fn unreachable(&self) -> Vec<Pack> {
-        let mut table = self.table();
+        let table = self.table();
         let available = table.available();
-        if table.sufficient.is_none() {
-            let live = table.entries.values().filter(|entry| entry.pack.live > 0);
-            table.sufficient = live.map(|it| (!it.is_missing).then_some(it.pack.shelf)).collect();
-        }
-        table.sufficient.take_if(|disks| !disks.iter().all(|disk| available.contains(disk)));
-        if table.sufficient.is_some() {
-            return Vec::new();
-        }
-        drop(table);
-        self.live(|entry, is_available| !is_available || entry.is_missing)
+        let away = table.by_disk.iter().filter(|(disk, _)| !available.contains(disk));
+        let ids: BTreeSet<_> = away.flat_map(|(_, packs)| packs).chain(&table.missing).collect();
+        ids.into_iter().map(|id| table.entries[id].pack).filter(|pack| pack.live > 0).collect()
     }
 
     /// Those of them that will not return: their disk has lost them, is itself `lost`, or is not known.
     pub fn gone(&self, lost: &[ShelfId]) -> Vec<Pack> {
         let (mut packs, table) = (self.unreachable(), self.table());
         packs.retain(|pack| {
-            let is_missing = table.entries.get(&pack.name.id).is_some_and(|it| it.is_missing);
+            let is_missing = table.missing.contains(&pack.name.id);
             is_missing || pack.shelf == ShelfId::UNKNOWN || lost.contains(&pack.shelf)
         });
         packs
@@ -186,11 +193,14 @@ impl Packs {
         let before: Vec<_> = self.table().on(disk).map(|entry| entry.pack).collect();
         let mut files = BTreeMap::from_iter(self.shelf(disk)?.list()?);
         let mut table = self.table();
-        table.sufficient = None;
         for pack in before {
             let is_missing =
                 files.remove(&pack.name).is_none_or(|len| len < pack.len) && pack.live > 0;
-            table.entries.entry(pack.name.id).and_modify(|entry| entry.is_missing = is_missing);
+            if is_missing && table.entries.contains_key(&pack.name.id) {
+                table.missing.insert(pack.name.id);
+            } else {
+                table.missing.remove(&pack.name.id);
+            }
         }
         for entry in table.on(disk) {
             files.remove(&entry.pack.name);
@@ -240,11 +250,9 @@ impl Packs {
         };
         if done == Err(ShelfError::Missing) {
             let mut table = self.table();
-            let entry = table.entries.get_mut(&id);
-            if entry.is_some_and(|it| !std::mem::replace(&mut it.is_missing, true)) {
+            if table.entries.contains_key(&id) && table.missing.insert(id) {
                 table.suspects.insert(pack.shelf);
             }
-            table.sufficient = None;
         }
         done
     }
@@ -254,23 +262,32 @@ impl Packs {
         let table = self.table();
         let Some(entry) = table.entries.get(&id) else { return false };
         let is_open = entry.pack.is_held || entry.repack.strong_count() > 0;
-        is_open && !entry.is_missing && table.available().contains(&entry.pack.shelf)
+        is_open && !table.missing.contains(&id) && table.available().contains(&entry.pack.shelf)
     }
 
     /// Notes rows that have been committed. Those that are new belong to `repack`.
     pub(super) fn update(&self, rows: impl Iterator<Item = Pack>, repack: &Weak<()>) {
         let mut table = self.table();
         for pack in rows {
-            table.sufficient.take_if(|disks| pack.live > 0 && !disks.contains(&pack.shelf));
-            let new = || Entry { pack, repack: repack.clone(), is_missing: false, retired: None };
-            table.entries.entry(pack.name.id).or_insert_with(new).pack = pack;
+            let new = || Entry { pack, repack: repack.clone(), retired: None };
+            let old = std::mem::replace(
+                &mut table.entries.entry(pack.name.id).or_insert_with(new).pack,
+                pack,
+            );
+            if old.shelf != pack.shelf {
+                table.remove_from_disk(&old);
+            }
+            table.by_disk.entry(pack.shelf).or_default().insert(pack.name.id);
         }
     }
 
     pub(super) fn forget(&self, packs: &[PackName]) {
         let mut table = self.table();
         for pack in packs {
-            table.entries.remove(&pack.id);
+            table.missing.remove(&pack.id);
+            if let Some(entry) = table.entries.remove(&pack.id) {
+                table.remove_from_disk(&entry.pack);
+            }
         }
     }
 
@@ -306,15 +323,6 @@ impl Packs {
         let oldest = table.snapshots.first().copied().unwrap_or(u64::MAX);
         let is_unpinned = |entry: &&Entry| entry.retired.is_some_and(|serial| serial <= oldest);
         table.on(disk).filter(is_unpinned).map(|entry| entry.pack.name).collect()
-    }
-
-    fn live(&self, is_wanted: impl Fn(&Entry, bool) -> bool) -> Vec<Pack> {
-        let table = self.table();
-        let available = table.available();
-        let live = table.entries.values().filter(|entry| entry.pack.live > 0);
-        live.filter(|it| is_wanted(it, available.contains(&it.pack.shelf)))
-            .map(|entry| entry.pack)
-            .collect()
     }
 
     fn attached(&self, id: ShelfId) -> Result<(Arc<dyn Shelf>, Arc<ReadAhead>), ShelfError> {
