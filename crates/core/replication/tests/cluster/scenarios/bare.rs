@@ -1,6 +1,6 @@
 //! Copies that cannot reach their slow disks.
 
-use emberfs_types::{Epoch, LEASE_TERM, NodeId, Version};
+use emberfs_types::{Epoch, Event, Fetch, InodeId, LEASE_TERM, NodeId, Query, StoreEvent, Version};
 
 use super::{
     V, expect_identical_copies, expect_primary, longest_stall, running_at, running_with, status,
@@ -67,6 +67,23 @@ fn replicas_know_that_their_primary_is_bare_for_as_long_as_it_is() {
         world.set_bare(returning, V, false);
         world.run(ms(1100));
         assert_eq!(told(&world), [false; 2]);
+    }
+}
+
+#[test]
+fn twelve_busy_disks_move_nothing_but_reads_that_wait_as_long_for_the_main_disk_do() {
+    for is_cold in [true, false] {
+        let mut world = aged();
+        for inode in (0..12 * 25).map(InodeId) {
+            world.act(A, |core, now| {
+                core.fetch(now, Fetch { volume: V, epoch: Epoch(1), query: Query::Inode(inode) });
+                if is_cold {
+                    core.handle_event(now, Event::Store(StoreEvent::Deferred(V)));
+                }
+            });
+            world.run(ms(100));
+        }
+        assert_eq!(world.map[&V].epoch == Epoch(1), is_cold);
     }
 }
 
