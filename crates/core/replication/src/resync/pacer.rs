@@ -5,7 +5,7 @@
 //! too far, and otherwise raises it. A node without mail sets no limit that matters.
 //!
 //! One interval's p99 is noisy: up to half of them look bad with no transfer at all. So a step down is no
-//! larger than a step up, unless several intervals in a row are bad.
+//! larger than a step up, unless several intervals in a row are bad, or one is far off.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -26,10 +26,14 @@ const STEP: f64 = 1.25;
 /// So many bad intervals in a row are no accident, and halve the rate. Until the first such run, it doubles.
 const BAD_RUN: u32 = 3;
 
+/// A p99 of so many times the usual halves the rate at once.
+const SLOWDOWN_SEVERE: u32 = 2;
+
 /// A transfer also stops for its disk, so the rate may be this many times what it reaches.
 const HEADROOM: f64 = 3.0;
 
-/// An interval lasts this long, unless it has enough samples for a p99 sooner.
+/// An interval lasts this long. During a transfer it ends once it has enough samples for a p99. At other
+/// times that would let one burst pass for the usual.
 const INTERVAL: Duration = Duration::from_secs(1);
 const INTERVAL_MIN: Duration = Duration::from_millis(200);
 const SAMPLES_ENOUGH: usize = 600;
@@ -100,7 +104,12 @@ impl RebuildPacer {
     pub fn observe(&mut self, now: Instant, latencies: &[Duration]) {
         self.latencies.extend(latencies.iter().take(SAMPLES_MAX - self.latencies.len()));
         let span = now - self.interval_began;
-        if span >= INTERVAL || (span >= INTERVAL_MIN && self.latencies.len() >= SAMPLES_ENOUGH) {
+        let may_end_early = || {
+            span >= INTERVAL_MIN
+                && self.latencies.len() >= SAMPLES_ENOUGH
+                && self.accounts.values().any(|it| it.bytes > 0 || it.paid_at > now)
+        };
+        if span >= INTERVAL || may_end_early() {
             let most = self.accounts.values_mut().map(|it| std::mem::take(&mut it.bytes)).max();
             self.rate = self.next_rate(now, most.unwrap_or(0) as f64 / span.as_secs_f64());
             self.latencies.clear();
@@ -148,11 +157,12 @@ impl RebuildPacer {
         }
         let is_good = self.usual().is_some_and(|usual| p99 <= usual.mul_f64(SLOWDOWN_MAX));
         self.bad_intervals = if is_good { 0 } else { self.bad_intervals + 1 };
+        let is_severe = self.usual().is_none_or(|usual| p99 > usual * SLOWDOWN_SEVERE);
         self.has_found_limit |= self.bad_intervals >= BAD_RUN;
         let factor = match self.bad_intervals {
             0 if self.has_found_limit => STEP,
             0 => 2.0,
-            BAD_RUN.. => 0.5,
+            run if is_severe || run >= BAD_RUN => 0.5,
             _ => 1.0 / STEP,
         };
         (self.rate.min(reached * HEADROOM) * factor).max(self.floor())
