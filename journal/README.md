@@ -79,6 +79,7 @@ One page for each decision: the problem, what was tried with its numbers, and wh
 - [Cleaning segments](cleaning.md)
 - [Packs: old contents on slow disks](packs.md)
 - [Slow disks: failing alone, and rebuilding from whole packs](slow-disks.md)
+- [Rebuilds beside mail, and rebuilds that resume](rebuilds.md)
 - [Upgrades: the version travels with the data](upgrades.md)
 - [The worst second of a long run](stalls.md)
 - [Figures for takeover, rejoin and a hot file](takeover-figures.md)

@@ -39,6 +39,8 @@ One case is left. If a site is lost, and the only sound copy is so far behind th
 
 ## Seeding
 
+[rebuilds.md](rebuilds.md) has since moved the bytes off the engine threads, and made a seed resume.
+
 The first design sent packs over a connection of their own before the replacement began, and paused the source's lap. We send them as the first chunks of the ordinary export. Its snapshot keeps them, so
 no pause is needed, and flow control, resending, pacing and the progress in `status` all apply as they are. The price is that the bytes pass through an engine thread, and that the snapshot lives for hours.
 

@@ -27,7 +27,7 @@ Three rules keep it safe.
   would keep ([S8](s8-import-drops-last-version.md)).
 - A digest or a rebuild of the index removes the resume point. Repairs wait while there is one, since they cannot see staged blocks.
 
-An import still starts afresh at protocol version 1, on a disk that has become completely full, and on a joining node whose replacement has been abandoned. `known_bug_a_joining_node_that_keeps_losing_power…` shows the last case.
+An import still starts afresh at protocol version 1, on a disk that has become completely full, and on a joining node whose replacement has been abandoned. The last case was [fixed in version 3](../rebuilds.md#resuming).
 
 At first, a disk that was only low on space also dropped its resume point, to free what was staged. But such a copy forfeits its old state at its second chunk, and from then on applies each chunk at once, so there was nothing to free.
 It now keeps the point once it has forfeited. It can therefore start afresh once, if space runs low between two attempts.

@@ -17,7 +17,7 @@ No data was lost, no read gave wrong bytes, and no fsync failed.
 | All packs are removed from a working disk. | The node repaired each pack that a read missed, and said "healthy" in between. The disk is listed only every ten minutes. Seen on a primary and on a replica. | | A missed pack has the disk listed at once. |
 | `cold_dirs` is left out of the configuration. | The doctor passed it, and the reload made the copies bare. | With the line back, the node was healthy. | The doctor fails, which refuses the reload. |
 | `disk add /srv/cold/*`, where `/srv` is a file system and one disk is not mounted | By reading: old mail would have filled `/srv`. | | Only a mount point is taken without `--force`. |
-| 250 readers of old mail, while the primary's slow disk hangs | About a quarter of 500 reads gave `EIO`, in both runs. | With no hang, none failed. | Open, as S11. |
+| 250 readers of old mail, while the primary's slow disk hangs | About a quarter of 500 reads gave `EIO`, in both runs. | With no hang, none failed. | That was S11. [Reads now wait](../rebuilds.md#reads-that-queue). |
 
 ## What held
 

@@ -1,0 +1,60 @@
+# Rebuilds beside mail, and rebuilds that resume
+
+> - **Problem.** Beside mail, a rebuild stayed at its floor of 32 MB/s, and still raised mail's p99. A change of primary threw hours of it away.
+> - **Options.** A higher floor, smaller chunks, or taking the bytes off the engine threads. Storing a rebuild in the map, or having the new copy report itself.
+> - **Decision.** Chunks have their own connections and threads, the pacer tolerates noise, and the new copy reports itself.
+
+## Why it was slow
+
+| cause | now |
+| --- | --- |
+| The pacer halved the rate in a second whose p99 was over 1.2 times the usual, and otherwise added a quarter. That sinks if a quarter of all seconds look bad, which noise alone can do. | The steps are equal. It halves only for three bad intervals in a row, or for twice the usual. |
+| Each step began from the rate that had been *reached*. A seed stops to read each pack back, so it lost speed even in good seconds once it was stopped for a fifth of the time. | The rate may be three times what is reached. |
+| It took 13 s to climb from 32 to 500 MB/s. | It doubles until it finds a limit, in intervals of 600 commits and flushes. |
+| An engine thread decrypted and copied every chunk, and records queued behind chunks on one connection. | Each shard has a [bulk thread](../crates/daemon/src/core/shard/bulk.rs) with its own connections. The protocol already allowed any order. |
+| At the floor a chunk had 32 KB, and woke five threads. | A chunk carries 8 ms of the transfer in place of 1 ms. |
+
+A wrong guess: short intervals at rest too. Two seconds of a burst could then fill the whole history of usual p99s.
+
+## Results
+
+These are single runs of `scripts/rebuild`, with four nodes and 1,667 writes a second on eight cores of an overloaded machine. The old build is a release build, and the new ones are at `opt-level` 2.
+
+| | rebuild, MB/s | p99 in ms: before, during, after | ageing, MB/s | p99: before, during, after |
+| --- | --- | --- | --- | --- |
+| old | 35 | 0.40, 3.1, 1.1 | 114 | 0.46, 1.4, 0.40 |
+| old | 37 | 0.36, 1.6, 0.41 | 132 | 0.97, 1.9, 0.36 |
+| new, with that wrong guess | 297 | 2.6, 4.3, 0.66 | 578 | 0.56, 3.9, 2.6 |
+| the same with `SCHED_BATCH` for background threads | 294 | 0.77, 8.3, 5.2 | 507 | 0.81, 2.5, 0.77 |
+
+The p99 at rest varies tenfold, so this cannot judge a factor of 1.2, and we did not time the changes one by one. A trace of context switches showed what delays mail there.
+Polling engines and the load take five of the eight cores, and a background thread that wakes takes one of theirs for 0.7 ms on average.
+`SCHED_IDLE` would prevent that. We did not try it, since those threads hold the store's writer, and a busy server would starve them.
+
+With no mail, 1 GB of large files was rebuilt at 740 MB/s.
+
+## Resuming
+
+| option | verdict |
+| --- | --- |
+| Keep the replacement in the map | A new format, and a write to etcd for every rebuild of a dead server |
+| The primary tells its replicas | A primary that restarts and is elected again has forgotten it. |
+| The new copy tells all members | Chosen. It is the only node whose disk knows what has arrived. |
+
+The next primary's planner then waits 5 s in place of `repair_after_s`, and chooses that node. Each copy writes its own packs, so the new copy stays with its source, even when that is only a replica.
+It waits for an absent source as long as that has been sending, and at most ten minutes. A planner waits for an absent new node for a tenth of the time invested.
+
+We first kept an unfinished copy for 15 minutes, whatever happened. The random tests demand that a healed cluster frees such space within seconds, and failed for up to 3% of their seeds.
+So a primary with three sound copies now says that it has no use for it.
+
+The source is remembered only in memory. A new node that restarts after the primary has changed asks the wrong copy, and gets all packs again.
+
+## Reads that queue
+
+A read that queued at a slow disk for 4 s gave `EIO` (S11). Promise 5 limits only the wait for what cannot be reached. So each completed read now restarts the time of those behind it.
+A timer on the primary would have been simpler, but would also have prolonged the wait for a disk that hangs.
+
+## 100,000 packs
+
+[scale.md](../docs/scale.md#a-node-with-100000-packs) has the figures. One was bad: with a dead disk the daemon used 27% of a core, in place of 5%, to search all packs for those that were unreachable.
+It did so under a lock that digests need. The table is now indexed by disk.
