@@ -24,7 +24,7 @@ ends the callback. We added processes that keep them open, and a test that count
 With `--virtualized --contended` it failed at 7ae4163a, and has moved since. Nothing was lost. There were two causes, and each now has a directed test.
 
 - A guest was paused while it was alone in a pre-vote. Its clock stood still, so on waking it took pre-votes from 10 s before for fresh ones. Its claim deposed a sound primary, and stopped the volume for 2.9 s.
-  A guest that has been alone for 250 ms now claims only after a further round trip. Doing so always would slow every handover. A pause in the last moment before a claim remains, as a case of K7.
+  A guest that has been alone for 250 ms now claims only after a further round trip. Doing so always would slow every handover. With only this change, the seed passes at 7ae4163a. A pause in the last moment before a claim remains, as a case of K7.
 - That node had no session left, and a new primary announced itself only to sessions. So its route went on failing calls at once until it next asked, up to 100 ms later. A candidate now remembers who has asked.
 
 ## The 37 errors
@@ -61,7 +61,7 @@ which were charged for a stall that had ended before they started. A thread that
 ## A rename that slept through its first fault (Y6)
 
 Only a late reply marked a rename as old, and one that is asleep for the mount's lock gets none. But each makes a request before it sleeps there. While any step is late, a thread that has been silent
-for 2 s since its last step is now inspected once. That is the change that the last two rows above show.
+for 2 s since its last step is now inspected once. We take the last two rows above for its gain, but did not run it by itself.
 
 A rename can still wait for a directory whose lock a younger `create` holds. We do not know which directory, and abandoning every late change of names would fence bystanders.
 Nor do we abandon renames that are slow but under 500 ms, since a busy machine would then fail them.
@@ -70,6 +70,21 @@ Nor do we abandon renames that are slow but under 500 ms, since a busy machine w
 
 A stopping replica stayed for a takeover whenever it had lost its primary and heard the third copy. If that copy has not joined its pre-vote within 400 ms, it still hears the primary, and no takeover will come.
 The node then leaves 2.9 s after the cut, by the limits in the code. We tested that only in the engine.
+Under the audit's load, where calls do wait for the lost primary, such a reload took 3.5 s, and five calls on other volumes still failed.
+
+## Fresh plans
+
+These ran on a development build, at a load average of 130 to 170. No rule on data or locks was broken, and `unheard` (Y9) was in each run.
+
+| plan | calls over 5 s | longest, s |
+| --- | --- | --- |
+| `random-plan 1753001 120 all`, untrusted, `OWN_CLOCKS` | 21 | 7.58 |
+| `random-plan 1753002 120 all`, trusted | 3 | 7.39, for a step of several calls that a crash cut short |
+| its first faults again, without the crash, and two more reloads | 3 | 6.00 |
+
+Many of those calls succeeded slowly, also beside no fault, which is starvation (Y2). But two seem to have had a second whole deadline (Y11). The `fsync` came in
+`4 on 4 reload; 8 on 1 signal KILL daemon; 11 oneway 2 1,3,4,5; 13.8 heal`. We suspect that the upgrade of its descriptor met the first outage, and that the call itself was not charged for it.
+The create's next step may have come after its stall had been forgotten.
 
 ## Outages that stay
 
