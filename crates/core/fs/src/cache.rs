@@ -8,6 +8,7 @@
 //! number. Each volume has a section. When a section is dropped its items become unreachable, and
 //! are evicted in due course.
 
+use std::cell::Cell;
 use std::hash::{BuildHasher, Hash};
 use std::ops::Range;
 use std::sync::atomic::AtomicU64;
@@ -36,8 +37,10 @@ const RANGE_MAX: usize = 2 << 20;
 /// A stripe of ranges or listings has few items, so it can be larger than the longest.
 const RANGE_STRIPE_BYTES: usize = 2 * RANGE_MAX;
 const LISTING_STRIPE_BYTES: usize = 1 << 20;
-/// A longer read is probably of a message, which is seldom read twice.
-const READ_MAX: usize = 128 << 10;
+/// The longest range until the file is read again. A long message would otherwise evict many logs.
+const FIRST_RANGE_MAX: usize = 128 << 10;
+/// Appends lengthen a range only this far beyond what has been read of it.
+const UNREAD_MAX: u64 = 32 << 10;
 
 /// A cache of bounded size, which allocates only as it fills. Clones share it.
 #[derive(Clone, Debug)]
@@ -57,6 +60,10 @@ struct Tables {
 struct CachedRange {
     start: u64,
     bytes: Vec<u8>,
+    /// The offset at which it must end.
+    limit: u64,
+    /// The end of the furthest read.
+    read: Cell<u64>,
 }
 
 impl CachedRange {
@@ -69,7 +76,7 @@ impl CachedRange {
     fn update(&mut self, range: Range<u64>, data: Option<&[u8]>) {
         if data.is_some()
             && (range.start..range.end).contains(&self.end())
-            && range.end - self.start <= RANGE_MAX as u64
+            && range.end <= self.limit.min(self.read.get() + UNREAD_MAX)
         {
             self.bytes.resize((range.end - self.start) as usize, 0);
         }
@@ -182,6 +189,7 @@ impl Section {
         let stripe = self.tables.ranges.stripe(&key);
         let cached = stripe.get(&key)?;
         let rest = cached.bytes.get(range.start.checked_sub(cached.start)? as usize..)?;
+        cached.read.update(|read| read.max(range.end));
         Some(rest[..rest.len().min((range.end - range.start) as usize)].to_vec())
     }
 
@@ -189,11 +197,15 @@ impl Section {
     pub fn put_bytes(&self, id: InodeId, start: u64, bytes: &[u8]) {
         let (key, end) = ((self.id, id), start + bytes.len() as u64);
         let continues = |cached: &CachedRange| {
-            (cached.start..=cached.end()).contains(&start) && end - cached.start <= RANGE_MAX as u64
+            (cached.start..=cached.end()).contains(&start) && end <= cached.limit
         };
-        if bytes.len() <= READ_MAX {
-            let cached = self.tables.ranges.take(&key).filter(continues);
-            let mut cached = cached.unwrap_or(CachedRange { start, bytes: Vec::new() });
+        if bytes.len() <= FIRST_RANGE_MAX {
+            let cached = self.tables.ranges.take(&key);
+            let goes_back = cached.as_ref().is_some_and(|it| start < it.start);
+            let limit = start + if goes_back { RANGE_MAX } else { FIRST_RANGE_MAX } as u64;
+            let empty = CachedRange { start, bytes: Vec::new(), limit, read: end.into() };
+            let mut cached = cached.filter(continues).unwrap_or(empty);
+            cached.read.update(|read| read.max(end));
             cached.update(start..end, Some(bytes));
             self.tables.ranges.put(key, cached);
         }

@@ -46,12 +46,12 @@ fn a_log_that_is_read_after_each_change_reaches_the_area_once() {
 }
 
 #[test]
-fn a_log_of_a_megabyte_that_is_read_in_steps_reaches_the_area_once() {
+fn a_log_of_a_megabyte_that_is_read_in_steps_is_cached_by_its_second_reading() {
     let mut primary = Primary::with_cache(64 << 20);
     let log = primary.make(ROOT, "log", Kind::File);
     primary.run(log, &write(None, vec![7; 1 << 20])).unwrap();
     primary.digest_all();
-    for is_first in [true, false] {
+    for reaches_area in [true, true, false] {
         primary.area.work.set(0);
         for step in 0..128 {
             assert_eq!(
@@ -59,8 +59,22 @@ fn a_log_of_a_megabyte_that_is_read_in_steps_reaches_the_area_once() {
                 Ok(Reply::Data(vec![7; 8192].into()))
             );
         }
-        assert_eq!(primary.area.work.get() > 0, is_first);
+        assert_eq!(primary.area.work.get() > 0, reaches_area);
     }
+}
+
+#[test]
+fn appends_that_nobody_reads_do_not_fill_the_cache() {
+    let mut primary = Primary::with_cache(64 << 20);
+    let mbox = primary.make(ROOT, "mbox", Kind::File);
+    for byte in 0..10 {
+        primary.run(mbox, &write(None, vec![byte; 10_000])).unwrap();
+        primary.digest_all();
+        primary.run(mbox, &read(0, 10_000)).unwrap();
+    }
+    primary.area.work.set(0);
+    assert_eq!(primary.run(mbox, &read(99_999, 9)), Ok(Reply::Data(vec![9].into())));
+    assert_eq!(primary.area.work.get(), 1);
 }
 
 #[test]
