@@ -19,14 +19,21 @@ use crate::paths::Job;
 /// A process gets entries with so many replies after its last cache miss. That is more than a run of
 /// stat-ahead, during which `tar` only opens files.
 const REPLIES_PER_MISS: u32 = 128;
+/// The same before its first miss. A process that only writes has this many for each shard.
+const FIRST_REPLIES: u32 = 8;
 /// A directory with fewer names is listed as it is opened. So many of a Maildir's fit in one reply.
 const LISTED_WITH_OPEN: u32 = 256;
 
 /// Tells whether a process is using its cache. Making entries takes the engine thread's time, which is
 /// wasted on a process that only writes.
-#[derive(Default)]
 pub struct Demand {
     replies_since_miss: u32,
+}
+
+impl Default for Demand {
+    fn default() -> Self {
+        Self { replies_since_miss: REPLIES_PER_MISS - FIRST_REPLIES }
+    }
 }
 
 impl Demand {
