@@ -25,6 +25,7 @@ One page for each decision: the problem, what was tried with its numbers, and wh
 - [Where the engine's time goes under Dovecot and under a burst](engine-time.md)
 - [A walk in a pure crate, answered without a queue](direct-answers.md)
 - [An account of the engine thread's time](engine-accounts.md)
+- [Fewer round trips, and what a process's lease could gain](round-trips.md)
 - [A guest confirms once for each system call](confirming-once.md)
 - [Who gets the processor while a caller waits](waiting.md)
 - [Flushing the journal: `msync` or direct writes](flushing.md)

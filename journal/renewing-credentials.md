@@ -12,7 +12,7 @@ descriptors for each process, and 10,000 processes that poll once a second would
 | --- | --- |
 | Keep a reading for a second | It took 15 to 30% off the median, and widens R16 a hundred times. No. |
 | Read only when a decision rests on a group | Every path also rests on the root and the mounts. No. |
-| A thread that reads ahead for active processes | Forty processes would cost 17% of a core, whether or not they call. Not built. |
+| A thread that reads ahead for active processes | Forty processes would cost 17% of a core, whether or not they call. Built [later](round-trips.md), for busy ones only. |
 | **Renew the reading of a process that cannot have changed** | Chosen. |
 
 A process is *plain* if it has one user other than root, one group, and no permitted capability. The kernel refuses it `setgroups`, `chroot`, `setns`
