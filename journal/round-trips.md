@@ -63,6 +63,8 @@ Three more were not switched.
   For 30,000 files, in two alternating pairs, `ls -lR` went from 28,400 and 31,600 a second to 42,300 and 47,300, and `tar c` from 14,400 and 16,300 to 18,200 and 17,600. ext4 had 170,000 and 70,000.
 - **Finding a relative path's start through the open directory in `/proc`** is in those figures. It took that step from 15% of the turns under `tar` to 13%.
 
+A crowd of callers now polls for 100 µs while processors are spare, because those that wait for a flush count towards it, and the others' calls are short. Eight cores cannot hold a crowd and have any to spare, so that was not measured here.
+
 [An earlier page](renewing-credentials.md) rejected a thread for credentials, because it would work whether or not processes called. This one takes a process only after three calls under one reading, and drops it after a reading without a call.
 
 ## The process's lease
