@@ -99,6 +99,7 @@ The open now takes a ticket, which goes with the next question to a replica, or 
 | a server's load | 1.6, 1.6 | 1.4, 1.4 | 8.1, 8.0 | 9.0, 8.5 |
 
 Builds shared that disk, so the p99s lay between 5 and 309 ms, and were worse afterwards in five pairs of six. The server's medians were 3.6 and 13 ms before, and 1.5 and 4.5 after. The effect on the tail has yet to be measured on an idle machine.
+On tmpfs the new code has no such tail. Open, append and fsync had medians of 315, 369 and 326 µs and p99s of 0.9, 1.4 and 1.8 ms. A trusted clock had 328, 342 and 279 µs, and 1.9, 2.2 and 0.8 ms.
 
 **Sharing a packet among shards lost** (f07f4471). The volumes of one shard already share a question. The trial sent each question that had no record to travel with through the first shard, as heartbeats go.
 Dovecot fell from 479 and 486 deliveries a second to 343 and 384, with as many writes. A server's load made 7.7 and 9.0 writes for each fsync in place of 9.5 and 9.4, and its p99 was 27 and 20 ms in place of 36 and 38, on cores that were too few for it.
