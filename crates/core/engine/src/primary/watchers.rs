@@ -360,3 +360,16 @@ fn between(earlier: Timestamp, later: Timestamp) -> Duration {
     let since_1970 = |it: Timestamp| Duration::new(it.seconds.try_into().unwrap_or(0), it.nanos);
     since_1970(later).saturating_sub(since_1970(earlier))
 }
+
+#[test]
+fn more_unswept_files_than_can_be_kept_give_one_rescan() {
+    let (mut watches, mut names, dir) =
+        (Subscribers::default(), WatchedNames::default(), InodeId(7));
+    watches.last = WatchNumber(1);
+    watches.nodes.entry(NodeId(1)).or_default().inodes.insert(with_hash(dir), watches.last);
+    let without_hint = Inode::empty(Kind::File, 0, Timestamp::default());
+    for file in 100..40_000 {
+        names.report(InodeId(file), &without_hint, (Changed::Contents, None), &watches);
+    }
+    assert_eq!(names.events, [(WatchEvent::Rescan { inode: dir, is_urgent: true }, None)]);
+}
