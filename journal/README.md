@@ -99,6 +99,7 @@ One page for each decision: the problem, what was tried with its numbers, and wh
 - [The map: a swap that nobody can hold up](map.md)
 - [A map that goes back in time](restoring.md)
 - [Placement, repair, and a node that does not notice the fleet](placement.md)
+- [The lease term as a setting](lease-term.md)
 - [Sites above racks](sites.md)
 - [The claims of a lost site](batched-claims.md)
 - [Seeing a running cluster](operating.md)

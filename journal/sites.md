@@ -64,8 +64,26 @@ Each node led 32 volumes, and a client on a surviving node fsynced twice a secon
 The audit's `sites.plan` loses a site of its five servers, gives it up, reboots a third server, and brings the site back one server at a time. It then cuts off a second site, and freezes the last.
 One run kept every promise, and its six takeovers ended at most 0.32 s after expiry.
 
-What is left for separate machines: with real round trips and three members of etcd under TLS, is a site's takeover still within 2 s of expiry under full load? And what do 32 peers
-cost a node, given that eleven cost 3 to 12% ([placement.md](placement.md#what-48-machines-lose))? One group of 48 would answer both.
+## 96 nodes on ten cores
+
+Both runs shared their ten cores with compilers and other tests, at a load of 150 to 230. A first attempt was abandoned, since every node polled; the script now turns that off.
+
+With 32 volumes for each node and no clients, the survivors led 47 to 49 within 28 s of the loss, and all led 31 to 33 within 72 s of the return. Creating the 3,072 volumes took four minutes.
+
+With 8 volumes and 20 deliveries a second for each node, the usual p99 was already 161 ms. It was 1.24 times that from 10 s after the loss, which says little.
+The 256 volumes were served 0.24 s after expiry in the median, and **2.04 s at worst. Two of 68,353 fsyncs on survivors failed**, none was lost, and no copy was rebuilt.
+Calls to etcd were timing out, before the site's return and during it. It shared a scheduling session with all the clients, and now has its own; the run has not been repeated.
+The failures show that the limit of 2 s is too kind: calls fail 4 s after their primary fell silent, which is 1 s after expiry.
+
+A node was connected to at least 47 others, and not only to the 32 with which it can share volumes.
+
+## The question for separate machines
+
+With real round trips and three members of etcd under TLS, of which one is lost with the site, is every volume served within 2 s of expiry under load? Is the survivors' p99 back within
+1.5 times its usual after 10 s? And what do 32 peers cost a node, given that eleven cost 3 to 12% ([placement.md](placement.md#what-48-machines-lose))?
+
+One machine cannot tell, since its nodes share their cores, and the survivors inherit those of the lost site. Groups share nothing but etcd, so one group of 48 is the smallest cluster that can.
+[The audit's `sites`](../scripts/audit/README.md#a-site) has the steps. It also times the main job beside a floor that pays the same round trip, and one server's rebuild.
 
 ## Giving up a site
 
