@@ -32,4 +32,6 @@ back a second before that. These margins now shrink with the term, as do the int
 `scripts/lose-site --nodes 6 --led 8 --lease-term 1s` killed two nodes, on a machine with a load of 100 to 200. Their 16 volumes were served 0.01 to 0.04 s after expiry, and the longest call took 0.94 s.
 No survivor's fsync failed, and none was lost. That is one run. How often a real fleet would take over in vain has not been measured.
 
+The audit's `lease-term.plan` pauses, cuts off and powers down servers under that term, and just after each change. One run of 200,000 calls kept every promise, though its judge allows the waits of the default term.
+
 One simulated run in 500 with far locks and changing terms had a `close` of 5.1 s, under three overlapping cuts. It was made before the term was in the renewal, passed afterwards, and was not traced.

@@ -62,7 +62,7 @@ Each node led 32 volumes, and a client on a surviving node fsynced twice a secon
 | fsyncs; failed; lost; copies rebuilt | 92,861; 0; 0; 0 |
 
 The audit's `sites.plan` loses a site of its five servers, gives it up, reboots a third server, and brings the site back one server at a time. It then cuts off a second site, and freezes the last.
-One run kept every promise, and its six takeovers ended at most 0.32 s after expiry.
+Two runs kept every promise, and their takeovers ended at most 0.32 and 0.23 s after expiry.
 
 ## 96 nodes on ten cores
 
