@@ -13,6 +13,7 @@ One page for each decision: the problem, what was tried with its numbers, and wh
 - [What many volumes cost, and what limits a burst](many-volumes-cost.md)
 - [Idle processes](idle-processes.md)
 - [A reload in a crowd, and what polls cost](reload-in-a-crowd.md)
+- [Polls without the node, and a crowd's quicker return](polls-without-the-node.md)
 - [Renewing credentials](renewing-credentials.md)
 - [Callers never yield](never-yielding.md)
 - [Polling on a machine whose cores are all busy](polling-when-busy.md)

@@ -87,6 +87,8 @@ Each real session takes an inotify instance, and that machine allowed a user 1,0
 | to the plain watcher's named event (240 renames) | 0.7 | 6.2 | 55 |
 | the same, just after the takeover | 0.5 | 4.6 | 7.7 |
 
+A later run at a load of 110 had 950 sessions and 9,050 more mailboxes. Over 200 deliveries, the median, p99 and worst to `EXISTS` were 42, 319 and 335 ms. After the takeover they were 26, 95 and 487.
+
 No event was missed. With those 29,700 watches and no mail, the daemon used 1.2% of a core, against 2.0% before it had any. Before the first watch, the finder's threads had used 3 ms in all.
 They used 4.5 s during the 43 s in which the watches were added, since a caller in the middle of a path is a suspect too. After the takeover, the slow rescans kept the engine thread polling,
 at a whole core. At 200 a second they take 150 s for so many watches.
@@ -103,3 +105,5 @@ They now come 40 together, five times a second, and the daemon uses 0.27 of a co
   while its session is being resumed. The window lies between the lines `RECENT` and `FETCH`, where Dovecot locks and writes its index log. That takes longer on emberfs,
   where such a client often meets it. One that ends its IDLE first does not.
   With a client that hangs up as soon as it reads `EXISTS`, on idle cores, a process lingered for 21 of 40 sessions on ext4, 14 on tmpfs, 36 under the library and 40 on the bare mount.
+  A trace shows why. Dovecot sends `FETCH` in two writes. The first draws a reset from the closed socket, and the second fails with `EPIPE`, which the import of the session does not check.
+  The resumed IDLE sees its output closed, and ends. Nothing then closes the client, so the process sleeps without watching its socket. An earlier `EPIPE` is noticed, and the process exits.

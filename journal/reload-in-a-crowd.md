@@ -28,7 +28,7 @@ What is left is the daemon's absence, which is 0.48 s without a crowd.
 
 ## Attempts to end the pollers' wait
 
-That wait breaks promise 5, and is bug L-crowd. Nothing here cured it. The load was the same, on eight cores of a machine whose load average was 100 to 170.
+That wait breaks promise 5, and is bug L-crowd. Nothing here cured it, but [later work](polls-without-the-node.md) bounded it. The load was the same, on eight cores of a machine whose load average was 100 to 170.
 The first row is of a release build and the others of a debug build with optimization, and they did not alternate. Mail is offered about 1,600 times a second.
 
 | option | reloads | longest `stat`, in s | reconnections a second | deliveries a second meanwhile | failed calls |
