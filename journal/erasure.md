@@ -36,8 +36,8 @@ None but the chosen ones was built.
 ## A wrong guess
 
 The command first said that a journal loses the mail once its node has written `journal_mb` more. The test wrote 40 MiB through journals of 32 MiB, and still found lines of the mail in two of three.
-Each batch starts on a fresh page, and the rest of the page before keeps its old bytes. Zeroing that rest would make the claim true, but it lies on the path of every fsync, and its cost has not been measured.
-So the claim was withdrawn, and the test searches every file but the journal.
+Each batch starts on a fresh page, and the rest of the page before kept its old bytes (O19). So did the padding of each entry to 64 bytes.
+Both are now zeroed. That copies half a page on average, into a page that is flushed anyway, and adds no I/O. The test searches the journals again.
 
 ## What remains
 

@@ -14,7 +14,7 @@ use crate::print;
 use crate::survey::Survey;
 
 const NOT_COVERED: [&str; 7] = [
-    "each node's journal, which keeps its last journal_mb of writes, and scraps of earlier ones",
+    "each node's journal, until that node has written journal_mb more",
     "the names and sizes of files, in the trash's log and the nodes' change logs",
     "mail that is or was also at another path, such as a hard link or the user's former home",
     "a file that was removed earlier, and that a process still has open",

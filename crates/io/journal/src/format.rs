@@ -214,6 +214,18 @@ impl<M: Medium> Ring<M> {
         let (before, after) = body.split_at((first.end - first.start) as usize);
         self.medium.write(first.start, before);
         self.medium.write(second.start, after);
+        self.pad(address + HEADER + body.len() as u64, HEADER);
+    }
+
+    /// Writes zeros from `address` to the next multiple of `unit`, which divides a page, and returns that.
+    pub fn pad(&mut self, address: u64, unit: u64) -> u64 {
+        static ZEROS: [u8; PAGE as usize] = [0; PAGE as usize];
+        let end = address.next_multiple_of(unit);
+        if end > address {
+            let offset = RING_START + address % self.capacity;
+            self.medium.write(offset, &ZEROS[..(end - address) as usize]);
+        }
+        end
     }
 
     /// The header at `address`, if the bytes there could be one. Only [`Self::body`] can tell.

@@ -4,6 +4,7 @@
 //! Invariants:
 //! - A page is not written again between its flush and its reclamation, so a torn write cannot harm
 //!   confirmed entries. Each batch therefore starts on a fresh page.
+//! - Padding is zeroed, so a lap leaves nothing of the mail that the lap before held.
 //! - The tail moves in three steps, with a flush after each of the first two: the live entries of
 //!   the oldest segments are copied forward, an anchor names the new tail, and the space is reused.
 //! - Ordinary records may not fill the ring: space is reserved for no-op records and the other
@@ -229,7 +230,7 @@ impl<M: Medium> Log<M> {
         self.batched = self.written;
         let end = self.batch_end();
         if !self.ring.medium.is_volatile() {
-            self.head.address = self.head.address.next_multiple_of(PAGE);
+            self.head.address = self.ring.pad(self.head.address, PAGE);
         }
         let [entries, wrapped] = self.ring.locate(self.batch..self.head.address);
         self.batch = self.head.address;

@@ -569,3 +569,23 @@ fn an_unreadable_page_never_shortens_a_log_unnoticed_and_costs_nothing_if_it_is_
         assert!(used.contains(&page) || (integrity.is_complete && copy.records.len() == 5));
     }
 }
+
+#[test]
+fn a_lap_leaves_no_byte_of_the_lap_before() {
+    const OLD: [u8; 8] = [0xa5; 8];
+    let (mut log, _) = Log::open(SimMedium::new(SIZE), 1).unwrap();
+    let mut index = Index(0);
+    for (body, has_old) in [(OLD.repeat(500), true), (vec![1; 65], false)] {
+        for _ in 0..SIZE / PAGE {
+            index = index.next();
+            let record =
+                Record { position: Position { epoch: Epoch(1), index }, body: body.clone().into() };
+            log.append(VolumeId(0), &JournalEntry::Record(record)).unwrap();
+            log.release(VolumeId(0), index);
+            settle(&mut log);
+        }
+        let mut bytes = vec![0; SIZE as usize];
+        log.medium().crashed(1).read(0, &mut bytes);
+        assert_eq!(bytes.windows(OLD.len()).any(|it| it == OLD), has_old);
+    }
+}

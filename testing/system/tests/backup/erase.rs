@@ -45,10 +45,9 @@ fn wait_for_remains(path: &Path, phrases: &[&str]) {
     assert!(outcome.is_ok(), "expected {phrases:?}, not {last:?}");
 }
 
-/// Whether any file below `top` has the marker, other than a journal, which the command does not cover.
+/// Whether any file below `top` has the marker.
 fn has_marker(top: &Path) -> bool {
-    let options = ["-rqsaF", "--exclude=journal", MARKER];
-    Command::new("grep").args(options).arg(top).status().unwrap().success()
+    Command::new("grep").args(["-rqsaF", MARKER]).arg(top).status().unwrap().success()
 }
 
 /// The runbook's commands for erasing a user, with this mount.
@@ -94,8 +93,12 @@ fn an_erased_marker_is_nowhere_after_the_runbooks_commands() {
     wait_for_remains(&volume.join("ada"), &[]);
     assert!(shell(&mount, status).contains("gone from the volume's nodes and from the backups"));
 
-    // RocksDB unlinks the old tables on another thread.
-    wait_for("the marker to go", || (!cluster.nodes().any(is_on)).then_some(())).unwrap();
+    // RocksDB unlinks the old tables on another thread, and only later writes clear a journal.
+    let is_gone = || {
+        shell(&mount, "dd if=/dev/zero of=later bs=50k count=170 oflag=sync status=none");
+        (!cluster.nodes().any(is_on)).then_some(())
+    };
+    wait_for("the marker to go", is_gone).unwrap();
     assert_eq!(shell(&volume, "cksum bob/*"), others_mail);
     cluster.emberfs(&[&"fsck", &volume]).unwrap();
 }
