@@ -79,7 +79,7 @@ impl<V: View> VolumeSnapshot<V> {
     /// At most `limit` of the inodes, from `first` on, that were made, changed or removed after `earlier`.
     /// Each call reads all of the change log after that record, so `limit` should be large.
     ///
-    /// `None` means that the caller must visit every inode: the log does not reach back that far, or
+    /// `None` means that the caller must visit every inode: the log does not reach back that far, reads pass over lost rows, or
     /// `earlier` is not known to be in this copy's history. The caller must know that `earlier` is a
     /// position of the same volume in the same cluster.
     pub fn changed_since(
@@ -89,7 +89,7 @@ impl<V: View> VolumeSnapshot<V> {
         limit: usize,
     ) -> Result<Option<Changed>, Damage> {
         let epoch_ends = CopyRow::read(&self.view, self.volume)?.epoch_ends;
-        if !earlier.is_within(self.position, &epoch_ends) {
+        if self.passed_over.is_some() || !earlier.is_within(self.position, &epoch_ends) {
             return Ok(None);
         }
         changed::since(&self.view, self.volume, earlier.index..self.position.index, first, limit)
@@ -109,6 +109,12 @@ impl<V: View> VolumeSnapshot<V> {
     pub fn last_erasure(&self) -> Result<Option<Timestamp>, Damage> {
         let key = key::meta(self.volume, MetaKey::LastErasure);
         self.view.get(&key, |it| key::decode(it))?.transpose()
+    }
+
+    /// One inode and its version, as [`Self::inodes`] gives them.
+    pub fn inode(&self, id: InodeId) -> Result<Option<(Index, Inode)>, Damage> {
+        let row = self.view.get(&key::inode(self.volume, id), |it| key::decode(it))?.transpose()?;
+        Ok(row.map(|Versioned { version, inode }| (version, inode)))
     }
 
     /// The next inodes from `first` on, each with the index of the last record that changed it or

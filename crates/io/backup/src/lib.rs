@@ -40,6 +40,8 @@ mod prune;
 mod repository;
 mod restore;
 mod storage;
+#[cfg(test)]
+mod test_site;
 mod verify;
 
 pub use backup::{BackupOptions, Progress};

@@ -6,11 +6,13 @@ use std::ops::Range;
 use std::str::FromStr;
 
 use chrono::{DateTime, NaiveDateTime, TimeDelta, Utc};
-use emberfs_types::{Ancestor, InodeId, NodeId, Position, Timestamp, TrashMark, TrashOp, VolumeId};
+use emberfs_types::{
+    Ancestor, Index, InodeId, NodeId, Position, Timestamp, TrashMark, TrashOp, VolumeId,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::crypto::Hash;
-use crate::index::Run;
+use crate::index::{Attributes, Run};
 
 const TIME_FORMAT: &str = "%Y%m%dT%H%M%S%.3fZ";
 
@@ -87,6 +89,13 @@ pub struct Object {
     pub live: u64,
 }
 
+impl Object {
+    /// Whether less than half of it is in use.
+    pub const fn is_sparse(&self) -> bool {
+        2 * self.live < self.size
+    }
+}
+
 /// Which volume a backup is of, and who took it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Origin {
@@ -161,32 +170,67 @@ pub struct Addenda {
     pub(crate) chain: Chain,
 }
 
-/// A backup shares objects only with those of its *chain*, which begins with a full backup. The objects
-/// keep the bytes of files that have been removed since, so an erasure must end the chain.
+/// What a backup has learnt of its inodes, so that the next need not visit them all.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Seen {
+    /// The last backup that visited every inode.
+    pub last_whole_scan: Option<BackupId>,
+    /// The time of the last change to any inode.
+    pub last_change: Timestamp,
+    /// The inodes that the last records changed, each with its version and its `ctime`, oldest first.
+    pub last_changed: Vec<(Index, InodeId, Timestamp)>,
+    /// The inodes that those records left without a name.
+    pub last_removed: Vec<InodeId>,
+    /// The inodes that matter to the next backup even if they do not change: those of the trash, which it
+    /// leaves out, and the mount points.
+    pub to_revisit: Vec<InodeId>,
+    pub has_mount_points: bool,
+}
+
+impl Seen {
+    /// Notes an inode that the backup holds.
+    pub fn note(&mut self, id: InodeId, attributes: &Attributes) {
+        if attributes.links == 0 || attributes.is_mount_point() {
+            self.to_revisit.push(id);
+        }
+        if attributes.links > 0 {
+            self.last_change = self.last_change.max(attributes.ctime);
+            self.has_mount_points |= attributes.is_mount_point();
+        }
+    }
+}
+
+/// The objects that backups share keep the bytes of files that have been removed since. A *chain* begins
+/// with a backup that has no such bytes: a full one, or a *purge*, which shares only the packs that are
+/// wholly in use. So an erasure must end the chain.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Chain {
-    /// The full backup, unless release 0.3 has taken part.
+    /// The first backup, unless release 0.3 has taken part.
     pub start: Option<BackupId>,
-    /// The volume's last erasure before that.
+    /// The volume's last erasure of which that has no bytes.
     pub erased_through: Option<Timestamp>,
     /// Its last erasure before this backup.
     pub last_erasure: Option<Timestamp>,
 }
 
 impl Chain {
-    /// Erasures cost a volume at most one full backup in this time, however many there are.
+    /// Erasures cost a volume at most one purge in this time, however many there are.
     pub const AGE_MAX: TimeDelta = TimeDelta::days(28);
 
     pub const fn new(start: BackupId, last_erasure: Option<Timestamp>) -> Self {
         Self { start: Some(start), erased_through: last_erasure, last_erasure }
     }
 
-    /// The chain with one more backup, unless that must be a full one.
-    pub fn extended(self, by: BackupId, last_erasure: Option<Timestamp>) -> Option<Self> {
+    /// The chain of the next backup. If that backup starts it, it must be a purge.
+    pub fn next(self, by: BackupId, last_erasure: Option<Timestamp>) -> Self {
         // A restored cluster knows nothing of its predecessor's erasures.
         let last_erasure = last_erasure.max(self.last_erasure);
         let is_young = self.start.is_some_and(|start| by.time() - start.time() < Self::AGE_MAX);
-        (is_young || last_erasure == self.erased_through).then_some(Self { last_erasure, ..self })
+        if is_young || self.last_erasure == self.erased_through {
+            return Self { last_erasure, ..self };
+        }
+        // A purge goes by the parent's counts of live bytes, which show only the erasures before that.
+        Self { start: Some(by), erased_through: self.last_erasure, last_erasure }
     }
 }
 
@@ -232,17 +276,20 @@ pub struct Manifest {
     pub runs: Vec<Run>,
     /// Every pack and table that the backup needs, whichever backup wrote it.
     pub objects: BTreeMap<ObjectId, Object>,
+    /// It is stored after the addenda.
+    #[serde(skip)]
+    pub seen: Seen,
 }
 
 impl Manifest {
     pub fn encode(&self) -> Vec<u8> {
-        postcard::to_stdvec(&(self, &self.summary.addenda)).expect("a vector grows")
+        postcard::to_stdvec(&(self, &self.summary.addenda, &self.seen)).expect("a vector grows")
     }
 
     pub fn decode(bytes: &[u8]) -> postcard::Result<Self> {
         let (mut manifest, addenda) = postcard::take_from_bytes::<Self>(bytes)?;
         if !addenda.is_empty() {
-            manifest.summary.addenda = postcard::from_bytes(addenda)?;
+            (manifest.summary.addenda, manifest.seen) = postcard::from_bytes(addenda)?;
         }
         Ok(manifest)
     }

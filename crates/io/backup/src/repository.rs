@@ -369,6 +369,7 @@ fn golden() {
         .json::<Config>("config")
         .postcard::<Manifest>("manifest")
         .postcard::<crate::Addenda>("addenda")
+        .postcard::<crate::manifest::Seen>("seen")
         .postcard::<emberfs_types::Removal>("removal")
         .check();
 }

@@ -1,19 +1,20 @@
-//! Lists every row of a new backup, in order, from a snapshot and the parent's index.
+//! Lists the rows of a new backup, or those of [some inodes](super::changes), in order, from a snapshot and the parent's index.
 //!
 //! What an unchanged inode holds is taken from the parent's index without reading the snapshot. In a
 //! file that has changed, each of the parent's extents is kept if the file still has the same bytes
-//! there. So nothing rests on the parent having come from this copy, or even from this cluster.
+//! there. So a whole scan does not rest on the parent having come from this copy, or even from this cluster.
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use emberfs_store::{DataRange, View, VolumeSnapshot};
 use emberfs_types::{Index, Inode, InodeId, Kind, Timestamp};
 
+use super::changes::Unvisited;
 use super::trash::Removed;
 use super::upload::Uploader;
-use crate::index::{Attributes, Cursor, Extent, Key, Part, Value};
-use crate::manifest::{Object, ObjectId};
+use crate::index::{Attributes, Cursor, Extent, Key, Part, Row, Value};
+use crate::manifest::{ObjectId, Seen};
 use crate::{Error, Result, crypto};
 
 /// Small extents are joined up to this size. Larger ones would compress a little better, but an
@@ -23,12 +24,18 @@ const JOINED_MAX: u64 = 16 << 10;
 const LOST_ROWS_BYTES: u64 = 4096;
 /// The version of an inode some of whose rows are lost. The next backup does not take it for unchanged.
 const INCOMPLETE: Index = Index(u64::MAX);
+/// After so many inodes, a scan looks whether the backup has been cancelled.
+const CANCEL_CHECK_EVERY: usize = 1024;
 
 pub struct Scan<'a, 'u, 'scope, V> {
     pub snapshot: &'a VolumeSnapshot<V>,
+    /// The parent's rows of the inodes that are to be visited.
     pub parent: Cursor<'a>,
+    /// The totals of its rows, unless all are to be visited.
+    pub unvisited: Option<&'u mut Unvisited>,
+    pub seen: &'u mut Seen,
     /// The parent's packs that the new backup may go on using.
-    pub reusable: &'a BTreeMap<ObjectId, Object>,
+    pub reusable: &'a BTreeSet<ObjectId>,
     /// The parent's last index, if the volume's history must include the parent. The parent then has
     /// every inode that has not changed since.
     pub shared_up_to: Option<Index>,
@@ -38,17 +45,22 @@ pub struct Scan<'a, 'u, 'scope, V> {
     pub uploader: &'u mut Uploader<'scope, 'a, V>,
 }
 
-/// What a scan has learnt of the volume.
-#[derive(Default)]
-pub struct Seen {
-    /// The time of the last change to any inode.
-    pub last_change: Timestamp,
-    pub has_mount_points: bool,
-}
-
 impl<V: View + Sync> Scan<'_, '_, '_, V> {
-    pub fn run(mut self) -> Result<Seen> {
-        let (mut first, mut seen) = (InodeId(0), Seen::default());
+    pub fn visit_only(mut self, inodes: &BTreeSet<InodeId>) -> Result<()> {
+        for (count, &id) in inodes.iter().enumerate() {
+            if let Some((version, inode)) = self.snapshot.inode(id)? {
+                self.visit(id, version, inode)?;
+            }
+            if count % CANCEL_CHECK_EVERY == 0 {
+                self.uploader.throttle(0)?;
+            }
+        }
+        while self.old_row_if(|_| true)?.is_some() {}
+        Ok(())
+    }
+
+    pub fn visit_all(mut self) -> Result<()> {
+        let mut first = InodeId(0);
         if self.snapshot.may_lack_inodes() {
             self.uploader.count_unreadable(LOST_ROWS_BYTES);
         }
@@ -61,33 +73,45 @@ impl<V: View + Sync> Scan<'_, '_, '_, V> {
         }
         loop {
             let inodes = self.snapshot.inodes(first)?;
-            let Some((last, ..)) = inodes.last() else { return Ok(seen) };
+            let Some((last, ..)) = inodes.last() else { return Ok(()) };
             first = last.next();
             for &(id, version, inode) in &inodes {
-                let attributes = Attributes::new(&inode.unhidden(), version);
-                match self.removed {
-                    _ if inode.links > 0 => {
-                        self.inode(id, &attributes)?;
-                        seen.last_change = seen.last_change.max(inode.ctime);
-                        seen.has_mount_points |= attributes.is_mount_point();
-                    }
-                    Some(Removed { saved, .. }) if id == saved.log && !saved.span.is_empty() => {
-                        self.uploader.put(Key::attributes(id), Value::Attributes(attributes))?;
-                        self.upload(id, saved.span.clone())?;
-                    }
-                    Some(removed) if removed.inodes.contains(&id) => self.inode(id, &attributes)?,
-                    // It is only waiting to be closed or purged.
-                    _ => {}
-                }
+                self.visit(id, version, inode)?;
             }
             self.uploader.throttle(0)?;
         }
     }
 
+    fn visit(&mut self, id: InodeId, version: Index, inode: Inode) -> Result<()> {
+        let attributes = Attributes::new(&inode.unhidden(), version);
+        match self.removed {
+            _ if inode.links > 0 => self.inode(id, &attributes)?,
+            Some(Removed { saved, .. }) if id == saved.log && !saved.span.is_empty() => {
+                self.uploader.put(Key::attributes(id), Value::Attributes(attributes))?;
+                self.upload(id, saved.span.clone())?;
+            }
+            Some(removed) if removed.inodes.contains(&id) => self.inode(id, &attributes)?,
+            // It is only waiting to be closed or purged.
+            _ => return Ok(()),
+        }
+        self.seen.note(id, &attributes);
+        Ok(())
+    }
+
+    /// Takes the parent's next row, if its key is wanted.
+    fn old_row_if(&mut self, wanted: impl FnOnce(&Key) -> bool) -> Result<Option<Row>> {
+        let row = self.parent.next_if(wanted)?;
+        if let Some((unvisited, (_, value))) = self.unvisited.as_mut().zip(row.as_ref()) {
+            let mismatch = || Error::Damaged("the last backup's manifest".into());
+            unvisited.subtract(value).ok_or_else(mismatch)?;
+        }
+        Ok(row)
+    }
+
     fn inode(&mut self, id: InodeId, attributes: &Attributes) -> Result<()> {
         let (key, value) = (Key::attributes(id), Value::Attributes(*attributes));
-        while self.parent.next_if(|old| *old < key)?.is_some() {}
-        let old = self.parent.next_if(|old| *old == key)?.map(|(_, old)| old);
+        while self.old_row_if(|old| *old < key)?.is_some() {}
+        let old = self.old_row_if(|old| *old == key)?.map(|(_, old)| old);
         // The parent has made up the attributes of a top directory whose inode was lost.
         let is_alike = |old: Attributes| {
             old.ctime == attributes.ctime || (id == InodeId::ROOT && old.version == INCOMPLETE)
@@ -109,7 +133,7 @@ impl<V: View + Sync> Scan<'_, '_, '_, V> {
             return self.file(id, attributes.size, is_unchanged);
         }
         if is_unchanged {
-            while let Some((key, value)) = self.parent.next_if(|key| key.inode == id)? {
+            while let Some((key, value)) = self.old_row_if(|key| key.inode == id)? {
                 self.uploader.put(key, value)?;
             }
             return Ok(());
@@ -145,13 +169,13 @@ impl<V: View + Sync> Scan<'_, '_, '_, V> {
         // While this holds, what lies between the extents that are kept is known to be holes.
         let mut keeps_all = is_unchanged;
         let mut done = 0;
-        while let Some((key, value)) = self.parent.next_if(|key| key.inode == id)? {
+        while let Some((key, value)) = self.old_row_if(|key| key.inode == id)? {
             let (&Part::Extent(offset), Value::Extent(extent)) = (&key.part, value) else {
                 // What the parent could not read may have been repaired since.
                 keeps_all &= value != Value::Unreadable;
                 continue;
             };
-            if !self.reusable.contains_key(&extent.pack)
+            if !self.reusable.contains(&extent.pack)
                 || !(is_unchanged || self.still_has(id, offset, &extent)?)
             {
                 keeps_all = false;

@@ -19,8 +19,8 @@ const CHECK_EVERY: Duration = Duration::from_millis(50);
 
 /// In this time the backups of a volume read all of it once. It is well within the default retention.
 const LAP: TimeDelta = TimeDelta::days(14);
-/// Each backup reads at least this much, so a small volume is read whole.
-const SHARE_MIN: u64 = 16 << 20;
+/// Each backup reads all of a volume that is no larger than this, and at least one object of any other.
+const SMALL_VOLUME: u64 = 16 << 20;
 
 /// The objects whose turn it is, in order, if the last backup was `elapsed` ago and stopped at `last`.
 pub fn share(
@@ -31,7 +31,8 @@ pub fn share(
     let total: u64 = objects.values().map(|object| object.size).sum();
     let fraction = elapsed.abs().as_seconds_f64() / LAP.as_seconds_f64();
     #[expect(clippy::cast_sign_loss, reason = "neither factor is negative")]
-    let mut left = SHARE_MIN.max((total as f64 * fraction) as u64);
+    let share = (total as f64 * fraction) as u64;
+    let mut left = if total <= SMALL_VOLUME { total } else { share.max(1) };
     let (read, unread): (Vec<_>, Vec<_>) = objects.iter().partition(|it| Some(*it.0) <= last);
     let is_due = |(_, object): &(_, &Object)| {
         let rest = left.saturating_sub(object.size);

@@ -5,6 +5,7 @@
 //! same path since is restored as usual.
 
 use std::collections::BTreeSet;
+use std::sync::Mutex;
 
 use emberfs_types::{InodeId, Name, Timestamp, VolumeId};
 
@@ -144,9 +145,15 @@ impl Repository {
     pub fn remains_of(&self, erasure: Erasure<'_>) -> Result<Remains> {
         let (record, mut remains) = (self.record_of(erasure), Remains::default());
         for volume in self.holders(erasure)? {
+            let unneeded = Mutex::new(volume.objects()?);
+            let unneeded = || unneeded.lock().expect("nothing panics under the lock");
             let summaries = parallel::map(volume.backups()?, |id| match volume.manifest(id) {
                 Err(error) if !error.is_damage() => Err(error),
-                manifest => Ok((id, manifest.ok().map(|it| it.summary))),
+                Err(_) => Ok((id, None)),
+                Ok(manifest) => {
+                    unneeded().retain(|object, _| !manifest.objects.contains_key(object));
+                    Ok((id, Some(manifest.summary)))
+                }
             })?;
             let is_recorded = volume.erasures()?.iter().any(|it| it.name() == record.name());
             let mut starts = BTreeSet::new();
@@ -160,9 +167,9 @@ impl Repository {
                 remains.is_restorable |= is_older && !is_recorded;
                 starts.insert(chain.start);
             }
-            let is_unneeded = |id: BackupId| starts.first().is_none_or(|&first| Some(id) < first);
+            let is_older = |id: BackupId| starts.first().is_none_or(|&first| Some(id) < first);
             remains.unpruned_objects +=
-                volume.objects()?.keys().filter(|object| is_unneeded(object.backup)).count();
+                unneeded().keys().filter(|object| is_older(object.backup)).count();
         }
         remains.backups.sort_unstable();
         Ok(remains)

@@ -4,6 +4,7 @@
 //! Each backup keeps the older runs of its parent, and adds one.
 
 mod row;
+mod selection;
 mod writer;
 
 use std::collections::BTreeSet;
@@ -22,6 +23,7 @@ use crate::crypto::Block;
 use crate::manifest::ObjectId;
 use crate::repository::VolumeStore;
 pub use row::{Attributes, Extent, Key, Part, Row, Value};
+pub use selection::Selection;
 pub use writer::RunWriter;
 
 /// These bound the memory of an open index to about 80 MB.
@@ -104,6 +106,12 @@ impl<'a> Index<'a> {
         self.cursor(&self.runs[..runs], &Key::range(InodeId(0)..InodeId(u64::MAX)))
     }
 
+    /// The inode of each row and tombstone that is not in the oldest `runs` runs.
+    pub fn inodes_above(&self, runs: usize) -> impl Iterator<Item = Result<InodeId>> {
+        let rows = |run| self.rows(run, Key::range(InodeId(0)..InodeId(u64::MAX)));
+        self.runs[runs..].iter().flat_map(rows).map(|row| Ok(row?.0.inode))
+    }
+
     /// The rows of one inode.
     pub fn inode(&self, inode: InodeId) -> Cursor<'_> {
         self.cursor(&self.runs, &Key::range(inode..inode.next()))
@@ -123,8 +131,7 @@ impl<'a> Index<'a> {
     }
 
     fn cursor<'b>(&'b self, runs: &'b [Run], keys: &Range<Key>) -> Cursor<'b> {
-        let runs = runs.iter().rev().map(|run| self.rows(run, keys.clone()).peekable());
-        Cursor { runs: runs.collect(), next: None }
+        Cursor::new(runs.iter().map(|run| self.rows(run, keys.clone())))
     }
 
     /// One run's rows with these keys. Blocks are read only as they are reached.
@@ -201,7 +208,11 @@ pub struct Cursor<'a> {
     next: Option<Row>,
 }
 
-impl Cursor<'_> {
+impl<'a> Cursor<'a> {
+    fn new(oldest_first: impl DoubleEndedIterator<Item = Rows<'a>>) -> Self {
+        Self { runs: oldest_first.rev().map(Iterator::peekable).collect(), next: None }
+    }
+
     pub fn next(&mut self) -> Result<Option<Row>> {
         self.next_if(|_| true)
     }

@@ -1,0 +1,98 @@
+//! Decides what a backup takes over from its parent.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use chrono::Utc;
+use emberfs_store::View;
+use emberfs_types::InodeId;
+
+use super::changes::{self, Unvisited};
+use super::{Backup, scrub};
+use crate::index::{self, Index};
+use crate::manifest::{BackupId, Manifest, Object, ObjectId, Seen};
+use crate::repository::VolumeStore;
+use crate::{Result, parallel};
+
+pub struct Base<'a> {
+    pub index: Index<'a>,
+    /// How many of its runs the new one lies on. The others are merged into that.
+    pub kept_runs: usize,
+    /// The parent's objects that are not known to be lost or damaged.
+    pub sound: BTreeMap<ObjectId, Object>,
+    /// Those that a visited file may go on using. Whatever it needs of the others is uploaded again from
+    /// the snapshot. That replaces lost packs, and lets `prune` delete packs without having to rewrite them.
+    pub reusable: BTreeSet<ObjectId>,
+    /// The last object that has been read in its turn.
+    pub scrubbed: Option<ObjectId>,
+    /// The inodes to visit, if not all.
+    pub chosen: Option<BTreeSet<InodeId>>,
+    /// What is known of the others.
+    pub unvisited: Unvisited,
+    pub seen: Seen,
+}
+
+impl<'a> Base<'a> {
+    /// That of a full backup.
+    pub fn empty(volume: &VolumeStore<'a>) -> Self {
+        let index = Index::for_scans(volume.clone(), Vec::new());
+        let (kept_runs, sound, reusable, scrubbed, chosen, unvisited, seen) = Default::default();
+        Self { index, kept_runs, sound, reusable, scrubbed, chosen, unvisited, seen }
+    }
+
+    /// With `purges`, the backup `id` shares no object that has dead bytes.
+    pub fn of<V: View>(
+        backup: &Backup<'a, V>,
+        id: BackupId,
+        parent: &Manifest,
+        purges: bool,
+    ) -> Result<Self> {
+        let (volume, summary) = (backup.volume, &parent.summary);
+        let mut sound = existing(volume, parent.objects.clone())?;
+        let due = scrub::share(&sound, summary.addenda.scrubbed, Utc::now() - summary.id.time());
+        scrub::drop_damaged(volume, &mut sound, &due, backup.options.bytes_per_second)?;
+        // The parent's own packs hold its part of the trash, which dies with this backup.
+        let is_reusable = |&(id, it): &(&ObjectId, &Object)| {
+            if purges { it.live == it.size && id.backup != summary.id } else { !it.is_sparse() }
+        };
+        let mut base = Self {
+            index: Index::for_scans(volume.clone(), parent.runs.clone()),
+            kept_runs: if purges { 0 } else { index::runs_to_keep(&parent.runs) },
+            reusable: sound.iter().filter(is_reusable).map(|(&id, _)| id).collect(),
+            sound,
+            scrubbed: due.last().copied(),
+            ..Self::empty(volume)
+        };
+        if base.kept_runs > 0
+            && summary.origin.is_like(backup.origin)
+            && !changes::is_whole_scan_due(parent, &base.sound, id)
+            && let Some(mut chosen) =
+                changes::since(backup.snapshot, summary.position, &parent.seen)?
+        {
+            for inode in base.index.inodes_above(base.kept_runs) {
+                if chosen.insert(inode?) && chosen.len() > changes::INODES_MAX {
+                    break;
+                }
+            }
+            if chosen.len() <= changes::INODES_MAX {
+                let Seen { last_whole_scan, last_change, .. } = parent.seen;
+                base.seen = Seen { last_whole_scan, last_change, ..Seen::default() };
+                (base.unvisited, base.chosen) = (Unvisited::all_of(parent), Some(chosen));
+            }
+        }
+        Ok(base)
+    }
+}
+
+fn existing(
+    volume: &VolumeStore<'_>,
+    mut objects: BTreeMap<ObjectId, Object>,
+) -> Result<BTreeMap<ObjectId, Object>> {
+    let mut sizes = volume.objects()?;
+    let unlisted = objects.keys().filter(|id| !sizes.contains_key(id));
+    let found = parallel::map(unlisted, |&id| {
+        Ok(volume.storage().find(&volume.object_name(id))?.map(|it| (id, it.size)))
+    })?;
+    sizes.extend(found.into_iter().flatten());
+    objects.retain(|id, it| sizes.get(id) == Some(&it.size));
+    Ok(objects)
+}
