@@ -30,7 +30,8 @@ pub struct VolumeSnapshot<V> {
 pub struct DataRange {
     /// The offsets in the file.
     pub span: Range<u64>,
-    inode: InodeId,
+    /// The file.
+    pub inode: InodeId,
     /// The extent's row, narrowed to `span`.
     row: Vec<u8>,
 }
@@ -150,6 +151,22 @@ impl<V: View> VolumeSnapshot<V> {
                 DataRange { span, inode, row: key::encode(&narrowed) }
             }))
         })
+    }
+
+    /// All the data of the files from `first` on, in order, and the inode before which that ends. It is
+    /// `first` itself if that file alone has too much for a page.
+    pub fn data_from(&self, first: InodeId) -> Result<(Vec<DataRange>, InodeId), Damage> {
+        let mut end = InodeId(u64::MAX);
+        let keys = key::groups(self.volume, Table::Extents, &(first..end));
+        let mut page = self.page(key::borrow(&keys), |key, value| {
+            let (span, inode) = (Extent::parse(key, value)?.0, key::inode_of(key)?);
+            Ok(Some(DataRange { span, inode, row: value.into() }))
+        })?;
+        if let Some(last) = page.get(PAGE_ROWS - 1) {
+            end = last.inode;
+            page.retain(|range| range.inode < end);
+        }
+        Ok((page, end))
     }
 
     /// Appends the bytes of a range to `into`, if their checksum holds.

@@ -11,6 +11,7 @@ use emberfs_store::{DataRange, View, VolumeSnapshot};
 use emberfs_types::{Index, Inode, InodeId, Kind, Timestamp};
 
 use super::changes::Unvisited;
+use super::read_ahead::ReadAhead;
 use super::trash::Removed;
 use super::upload::Uploader;
 use crate::index::{Attributes, Cursor, Extent, Key, Part, Row, Value};
@@ -42,6 +43,7 @@ pub struct Scan<'a, 'u, 'scope, V> {
     /// False if the parent may lack inodes all the same, because their rows were lost.
     pub is_parent_whole: bool,
     pub removed: Option<&'a Removed>,
+    pub read_ahead: ReadAhead,
     pub uploader: &'u mut Uploader<'scope, 'a, V>,
 }
 
@@ -181,6 +183,7 @@ impl<V: View + Sync> Scan<'_, '_, '_, V> {
                 keeps_all = false;
                 continue;
             }
+            self.read_ahead.interrupt();
             if !keeps_all {
                 self.upload(id, done..offset)?;
             }
@@ -206,7 +209,7 @@ impl<V: View + Sync> Scan<'_, '_, '_, V> {
 
     fn upload(&mut self, id: InodeId, span: Range<u64>) -> Result<()> {
         let mut joined: Vec<DataRange> = Vec::new();
-        for_each_range(self.snapshot, id, span, |range| {
+        self.read_ahead.for_each(self.snapshot, id, span, |range| {
             if let Some((first, last)) = joined.first().zip(joined.last())
                 && (last.span.end < range.span.start
                     || range.span.end - first.span.start > JOINED_MAX)
