@@ -38,6 +38,7 @@ pub const SUMMARY_KEYS: u8 = b'o';
 pub const FORMAT: &[u8] = b"f";
 pub const COPIES: Range<&[u8]> = b"c"..b"d";
 pub const SPARE_COPIES: Range<&[u8]> = b"z"..b"{";
+pub const CHANGE_LOGS: Range<&[u8]> = b"l"..b"m";
 pub const PACKS: Range<&[u8]> = b"p"..b"q";
 /// The staged batches and the volumes.
 pub const WITH_BLOBS: Range<&[u8]> = b"s"..b"w";

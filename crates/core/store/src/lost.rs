@@ -236,6 +236,53 @@ pub struct Gap {
 /// [`Damage::Store`] if too little is left to say what each copy holds.
 pub fn record_gaps(medium: &impl Medium, gaps: &[Gap]) -> Result<(), Fault> {
     let (view, mut batch) = (medium.view(), medium.batch());
+    mark_lost(&view, &mut batch, gaps, |_| {})?;
+    let format: Option<u32> = view.get(key::FORMAT, |value| key::decode(value))?.transpose()?;
+    let has_packs = format != Some(FORMAT) && cold::recount(&view, &mut batch)?;
+    if format.is_none() {
+        batch.put(key::FORMAT, &key::encode(&if has_packs { FORMAT_WITH_PACKS } else { FORMAT }));
+    }
+    batch.commit()
+}
+
+/// Whether [`record_spliced_gaps`] can deal with the loss of these keys: no row among them accounts for space.
+pub fn is_spliceable(keys: Range<&[u8]>) -> bool {
+    keys.start >= key::VOLUMES.start
+        || (keys.start >= key::CHANGE_LOGS.start && keys.end <= key::CHANGE_LOGS.end)
+}
+
+/// As [`record_gaps`], if all that was lost [is spliceable](is_spliceable). It reads the extents of only
+/// those volumes that have packs and have lost some.
+pub fn record_spliced_gaps(medium: &impl Medium, gaps: &[Gap]) -> Result<(), Fault> {
+    let (view, mut batch, mut volumes) = (medium.view(), medium.batch(), Vec::new());
+    mark_lost(&view, &mut batch, gaps, |volume| volumes.push(volume))?;
+    volumes.into_iter().try_for_each(|volume| cold::recount_volume(&view, &mut batch, volume))?;
+    batch.commit()
+}
+
+/// Whether any row names a blob in `segment`, to which only these `owners` have written.
+pub fn is_segment_named(view: &impl View, segment: u64, owners: &[Owner]) -> Result<bool, Damage> {
+    let extents = owners.iter().map(|&Owner { volume, inode, offset, len }| {
+        Extent::keys(volume, inode, &(offset..offset + u64::from(len)))
+    });
+    for keys in extents.chain([key::WITH_BLOBS.start.into()..key::VOLUMES.start.into()]) {
+        let mut rows = view.scan(key::borrow(&keys));
+        while let Some((key, value)) = rows.next()? {
+            if blobs_of(key, value)?.iter().any(|(address, _)| address.segment == segment) {
+                return Ok(true);
+            }
+        }
+    }
+    Ok(false)
+}
+
+/// Adds the gaps to each copy's lost ranges, and tells `loses_extents` of the copies that do.
+fn mark_lost(
+    view: &impl View,
+    batch: &mut impl Batch,
+    gaps: &[Gap],
+    mut loses_extents: impl FnMut(VolumeId),
+) -> Result<(), Damage> {
     let covered = |key: &Vec<u8>| {
         // The medium may have left out a row of its own.
         view.get(key, |value| covered_by(key, value))?.unwrap_or_else(|| covered_by(key, &[]))
@@ -249,10 +296,10 @@ pub fn record_gaps(medium: &impl Medium, gaps: &[Gap]) -> Result<(), Fault> {
     let is_whole = |keys: &Range<&[u8]>| !unread.overlaps(&(keys.start.into()..keys.end.into()));
     let copies =
         [key::COPIES, key::SPARE_COPIES].into_iter().find(is_whole).ok_or(Damage::Store)?;
-    for (volume, mut copy) in CopyRow::read_all(&view, copies)? {
+    for (volume, mut copy) in CopyRow::read_all(view, copies)? {
         let staged_batches = key::staged_rows(volume, 0)..key::staged_rows(volume, u64::MAX);
         if copy.stored.staged == Some(Staged::Whole) && !is_whole(&key::borrow(&staged_batches)) {
-            return Err(Damage::Store.into());
+            return Err(Damage::Store);
         }
         // Staged batches may be missing, and so may the records of their damaged blocks.
         copy.stored.resume = None;
@@ -260,14 +307,13 @@ pub fn record_gaps(medium: &impl Medium, gaps: &[Gap]) -> Result<(), Fault> {
         for table in key::tables(volume).iter().filter(|_| !is_planted(Bug::ForgetLostRows)) {
             unread.within(table).for_each(|(keys, ())| copy.lost.add(&keys, stamp));
         }
-        copy.write(&mut batch, volume);
+        copy.write(batch, volume);
+        let [.., extents] = key::tables(volume);
+        if unread.overlaps(&extents) {
+            loses_extents(volume);
+        }
     }
-    let format: Option<u32> = view.get(key::FORMAT, |value| key::decode(value))?.transpose()?;
-    let has_packs = format != Some(FORMAT) && cold::recount(&view, &mut batch)?;
-    if format.is_none() {
-        batch.put(key::FORMAT, &key::encode(&if has_packs { FORMAT_WITH_PACKS } else { FORMAT }));
-    }
-    batch.commit()
+    Ok(())
 }
 
 /// The blobs that a row keeps in use, with their owners. A medium that has lost rows recomputes its

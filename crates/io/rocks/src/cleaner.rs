@@ -14,13 +14,13 @@
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
-use emberfs_store::{Address, Medium, Move, Owner, Step};
+use emberfs_store::{Address, Batch, Fault, Medium, Move, Owner, Step, is_segment_named};
 use emberfs_types::StoreEvent;
 
-use crate::lock;
 use crate::maintenance::{STEP, TICK, housekeeping, report, succeeded};
 use crate::segments::Usage;
 use crate::service::Shared;
+use crate::{lock, splice};
 
 /// A segment is worth cleaning if at least `1 / GARBAGE_SHARE` of it is garbage, or `1 /
 /// TIGHT_GARBAGE_SHARE` while space is tight.
@@ -122,19 +122,38 @@ pub fn empty(shared: &Shared, segment: u64, is_tight: bool) {
 fn empty_slowly(shared: &Shared, segment: u64, is_tight: bool, per_byte: Duration) {
     match shared.disk.owners(segment) {
         Err(damage) => shared.report(StoreEvent::Damaged(damage)),
-        Ok(owners) => relocate(shared, segment, owners, is_tight, per_byte),
+        Ok(owners) => {
+            relocate(shared, segment, &owners, is_tight, per_byte);
+            if shared.disk.index_path().parent().is_some_and(splice::has_happened) {
+                succeeded(shared, free_if_unnamed(shared, segment, &owners));
+            }
+        }
     }
+}
+
+/// Frees what a segment still counts as live, if the rows that named it have all been lost. No row can
+/// come to name a closed segment that none names.
+fn free_if_unnamed(shared: &Shared, segment: u64, owners: &[Owner]) -> Result<(), Fault> {
+    if is_segment_named(&shared.disk.snapshot(), segment, owners)? {
+        return Ok(());
+    }
+    let _writer = lock(&shared.writer);
+    let mut batch = shared.disk.batch();
+    for (_, usage) in shared.disk.closed_segments().into_iter().filter(|it| it.0 == segment) {
+        batch.free(Address { segment, offset: 0 }, usage.used.try_into().unwrap_or(u32::MAX));
+    }
+    batch.commit()
 }
 
 /// Moves the owners' extents out of a segment, a step at a time, unless a step fails.
 fn relocate(
     shared: &Shared,
     segment: u64,
-    owners: Vec<Owner>,
+    owners: &[Owner],
     mut is_tight: bool,
     per_byte: Duration,
 ) {
-    let (mut owners, mut last_housekeeping) = (owners.into_iter(), Instant::now());
+    let (mut owners, mut last_housekeeping) = (owners.iter().copied(), Instant::now());
     let leaving = |address: Address| address.segment == segment;
     loop {
         let started = Instant::now();

@@ -29,7 +29,7 @@ use crate::freeing::HeldTables;
 use crate::non_blocking::InMemory;
 use crate::segments::{Pin, Segments, SnapshotPin, Usage};
 use crate::spare_manifest::SpareManifest;
-use crate::{OpenError, lock, spare_tables, summary, sys};
+use crate::{OpenError, damaged_tables, lock, spare_tables, summary, sys};
 
 /// The directory of the index, within that of the store.
 pub const INDEX: &str = "index";
@@ -518,6 +518,7 @@ fn is_full(error: &rocksdb::Error) -> bool {
 
 pub fn open_error(error: rocksdb::Error) -> OpenError {
     if is_damage(&error) {
+        damaged_tables::note(&error);
         OpenError::Damaged(error.into_string())
     } else {
         io::Error::other(error).into()
@@ -531,6 +532,7 @@ pub fn is_damage(error: &rocksdb::Error) -> bool {
 
 pub fn damage(error: &rocksdb::Error) -> Damage {
     tracing::error!(%error, "cannot read the index of the shared area");
+    damaged_tables::note(error);
     Damage::Store
 }
 

@@ -4,33 +4,40 @@
 //! are copied to a new index, and the places that could not be read are recorded there as lost, to
 //! be repaired from other copies. The segments stay as they are. If the error was a passing one,
 //! every row is read, and nothing is lost.
+//!
+//! Of a large index, only the keys of the damaged tables are [copied](crate::splice), if those are known.
 
 use std::collections::BTreeMap;
-use std::path::Path;
+use std::io::Write;
+use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 use emberfs_store::{
     Address, Fault, Gap, MEDIUM_KEYS, Medium, Owner, SUMMARY_KEYS, blobs_of, record_gaps,
+    record_spliced_gaps,
 };
-use rocksdb::{DB, DBRawIterator, Options, ReadOptions, WriteBatch, WriteOptions};
+use rocksdb::{DB, Options, WriteBatch};
 use rustix::fs::{CWD, RenameFlags, renameat_with};
 
 use crate::config::{Config, Sizes, index_options};
-use crate::disk::{INDEX, is_damage, open_error, put_usage};
+use crate::disk::{INDEX, open_error, put_usage};
+use crate::salvage::{self, BATCH_BYTES};
 use crate::segments::Usage;
-use crate::{Disk, OpenError, next_aside, spare_manifest, spare_tables, summary, sync_parent};
+use crate::{
+    Disk, OpenError, damaged_tables, next_aside, spare_manifest, spare_tables, splice, summary,
+    sync_parent,
+};
 
-/// While this file exists, the index must be rebuilt before it is used.
+/// While this file exists, the index must be rebuilt before it is used. It names the tables that have failed.
 const REQUEST: &str = "rebuild-index";
 const DRAFT: &str = "index.new";
 
-/// An index with more gaps than this is given up, and its copies are imported whole.
-const GAPS_MAX: usize = 1024;
-const BATCH_BYTES: usize = 4 << 20;
-
 /// Has the index in `dir` rebuilt when the store is next started.
 pub fn request_rebuild(dir: &Path) -> io::Result<()> {
-    fs::File::create(dir.join(REQUEST)).map(drop)
+    let mut request = fs::File::create(dir.join(REQUEST))?;
+    // The disk may be too full for the names.
+    _ = request.write_all(damaged_tables::take(&dir.join(INDEX)).as_bytes());
+    Ok(())
 }
 
 /// Whether the index in `dir` is still to be rebuilt.
@@ -40,6 +47,11 @@ pub fn is_rebuild_requested(dir: &Path) -> bool {
 
 /// Replaces the index of a closed store. If rows were lost, the old one is kept for the operator.
 pub fn rebuild(dir: &Path, config: &Config, sizes: Sizes) -> Result<(), OpenError> {
+    match splice_index(dir, config, sizes) {
+        Ok(true) => return Ok(()),
+        Ok(false) => {}
+        Err(error) => tracing::warn!(%error, "cannot splice the index, so all of it is copied"),
+    }
     match copy_index(dir, config, sizes) {
         Err(OpenError::Damaged(why)) if spare_manifest::roll_back(&dir.join(INDEX))? => {
             tracing::warn!(
@@ -52,22 +64,63 @@ pub fn rebuild(dir: &Path, config: &Config, sizes: Sizes) -> Result<(), OpenErro
     }
 }
 
+/// Says whether a splice was possible.
+fn splice_index(dir: &Path, config: &Config, sizes: Sizes) -> Result<bool, OpenError> {
+    let (index, options) = (dir.join(INDEX), tolerant_options(config, sizes)?);
+    let requested = fs::read_to_string(dir.join(REQUEST)).unwrap_or_default();
+    let names = requested + &damaged_tables::take(&index);
+    let names: Vec<_> = names.lines().collect();
+    let Some(gaps) = splice::draft(&index, &no_draft(dir)?, &names, options, sizes)? else {
+        return Ok(false);
+    };
+    if let Some(old) = install_draft(dir, config, sizes, &gaps, record_spliced_gaps)? {
+        splice::unlink_shared(&old, &index)?;
+    }
+    Ok(true)
+}
+
 fn copy_index(dir: &Path, config: &Config, sizes: Sizes) -> Result<(), OpenError> {
-    let (index, draft) = (dir.join(INDEX), dir.join(DRAFT));
+    let (index, draft) = (dir.join(INDEX), no_draft(dir)?);
+    spare_tables::restore(&index, |_| true)?;
+    let mut copier =
+        Copier::create(index_options(config, sizes).map_err(io::Error::other)?, &draft)?;
+    let old = DB::open_for_read_only(&tolerant_options(config, sizes)?, &index, false);
+    let all = vec![0]..vec![u8::MAX];
+    let gaps =
+        salvage::read_rows(&old.map_err(open_error)?, &all, |key, row| copier.add(key, row))?;
+    copier.finish(dir)?;
+    install_draft(dir, config, sizes, &gaps, record_gaps)?;
+    splice::forget(dir);
+    Ok(())
+}
+
+/// With these, a table that cannot be opened fails only the reads that reach it.
+fn tolerant_options(config: &Config, sizes: Sizes) -> io::Result<Options> {
     let mut options = index_options(config, sizes).map_err(io::Error::other)?;
+    options.set_paranoid_checks(false);
+    Ok(options)
+}
+
+/// Removes the draft of an earlier attempt, and returns its path.
+fn no_draft(dir: &Path) -> io::Result<PathBuf> {
+    let draft = dir.join(DRAFT);
     if draft.exists() {
         fs::remove_dir_all(&draft)?;
     }
-    // A table that cannot be opened then fails only the reads that reach it.
-    options.set_paranoid_checks(false);
-    spare_tables::restore(&index)?;
+    Ok(draft)
+}
 
-    let mut copier =
-        Copier::create(index_options(config, sizes).map_err(io::Error::other)?, &draft)?;
-    let gaps = read_rows(&options, &index, |key, value| copier.add(key, value))?;
-    copier.finish(dir)?;
+/// Records the draft's gaps, and makes it the index. Returns where the old one is, if that is kept.
+fn install_draft(
+    dir: &Path,
+    config: &Config,
+    sizes: Sizes,
+    gaps: &[Gap],
+    record: fn(&Disk, &[Gap]) -> Result<(), Fault>,
+) -> Result<Option<PathBuf>, OpenError> {
+    let (index, draft) = (dir.join(INDEX), dir.join(DRAFT));
     let disk = Disk::open(dir, DRAFT, config, sizes)?;
-    record_gaps(&disk, &gaps).and_then(|()| disk.make_durable()).map_err(|fault| match fault {
+    record(&disk, gaps).and_then(|()| disk.make_durable()).map_err(|fault| match fault {
         Fault::Full => OpenError::Io(io::ErrorKind::StorageFull.into()),
         Fault::Damaged(_) => {
             OpenError::Damaged("its index no longer says what each copy holds".into())
@@ -81,92 +134,12 @@ fn copy_index(dir: &Path, config: &Config, sizes: Sizes) -> Result<(), OpenError
         gaps = gaps.len(),
         "the index is rebuilt; what lay in its gaps comes from the peers"
     );
-    if gaps.is_empty() { fs::remove_dir_all(draft) } else { fs::rename(draft, next_aside(dir)) }?;
+    let aside = (!gaps.is_empty()).then(|| next_aside(dir));
+    aside.as_ref().map_or_else(|| fs::remove_dir_all(&draft), |it| fs::rename(&draft, it))?;
     if is_rebuild_requested(dir) {
         fs::remove_file(dir.join(REQUEST))?;
     }
-    Ok(())
-}
-
-/// Shows `visit` every row that can be read, and returns the gaps between them.
-fn read_rows(
-    options: &Options,
-    index: &Path,
-    mut visit: impl FnMut(&[u8], &[u8]) -> Result<(), OpenError>,
-) -> Result<Vec<Gap>, OpenError> {
-    let index = DB::open_for_read_only(options, index, false).map_err(open_error)?;
-    let seek = |key: &[u8]| {
-        let mut options = ReadOptions::default();
-        options.set_total_order_seek(true);
-        options.fill_cache(false);
-        let mut rows = index.raw_iterator_opt(options);
-        rows.seek(key);
-        rows
-    };
-    let (mut rows, mut last, mut gaps) = (seek(&[]), None::<Vec<u8>>, Vec::new());
-    loop {
-        while let Some((key, value)) = rows.item() {
-            visit(key, value)?;
-            key.clone_into(last.get_or_insert_default());
-            rows.next();
-        }
-        if !has_failed(&rows)? {
-            return Ok(gaps);
-        }
-        // One more try, in case the error was a passing one.
-        rows = seek(&last.as_ref().map_or(Vec::new(), |last| [last, &[0][..]].concat()));
-        if !has_failed(&rows)? {
-            continue;
-        }
-        let before = first_after_gap(last.as_deref().unwrap_or(&[0]), seek)?;
-        gaps.push(Gap { after: last.clone(), before: before.clone() });
-        match before {
-            _ if gaps.len() > GAPS_MAX => {
-                return Err(OpenError::Damaged("its index is ruined".into()));
-            }
-            Some(key) => rows = seek(&key),
-            None => return Ok(gaps),
-        }
-    }
-}
-
-/// The key of the first row that can be read beyond the damage which follows the key `last`.
-fn first_after_gap<'a>(
-    last: &[u8],
-    seek: impl Fn(&[u8]) -> DBRawIterator<'a>,
-) -> Result<Option<Vec<u8>>, OpenError> {
-    // Seeks go further and further beyond `last`, until one lands past the damage.
-    let further = (0..last.len())
-        .rev()
-        .flat_map(|at| (last[at]..u8::MAX).map(move |byte| [&last[..at], &[byte + 1]].concat()));
-    for target in further {
-        let mut rows = seek(&target);
-        if has_failed(&rows)? {
-            continue;
-        }
-        // It may have passed over sound rows, which reading backward finds.
-        if !rows.valid() {
-            rows.seek_to_last();
-        }
-        let mut first = None;
-        while let Some(key) = rows.key().filter(|&key| key > last) {
-            first = Some(key.to_vec());
-            rows.prev();
-        }
-        // Reading forward must be possible from there, or this would never end.
-        return Ok(first
-            .filter(|key| seek(key).valid())
-            .or_else(|| seek(&target).key().map(Into::into)));
-    }
-    Ok(None)
-}
-
-/// Whether an iterator has met damage. Any other error, such as a shortage, must not cost rows.
-fn has_failed(rows: &DBRawIterator<'_>) -> Result<bool, OpenError> {
-    match rows.status() {
-        Err(error) if !is_damage(&error) => Err(open_error(error)),
-        status => Ok(status.is_err()),
-    }
+    Ok(aside)
 }
 
 /// Writes the new index. The rows that describe the segments are worked out afresh from the others.
@@ -209,9 +182,7 @@ impl Copier {
             summary::add(&mut self.batch, place, &std::mem::take(owners));
         }
         self.batches += 1;
-        let mut options = WriteOptions::default();
-        options.disable_wal(true);
-        self.index.write_opt(std::mem::take(&mut self.batch), &options).map_err(io::Error::other)
+        salvage::write(&self.index, &mut self.batch)
     }
 
     fn finish(mut self, dir: &Path) -> io::Result<()> {

@@ -86,7 +86,7 @@ pub fn restore(index: &Path) -> io::Result<()> {
         return Ok(());
     }
     overwrite(&index.join(&name), 0, &bytes)?;
-    overwrite(&index.join("CURRENT"), 0, format!("{name}\n").as_bytes())
+    overwrite(&index.join("CURRENT"), 0, format!("{name}\n").as_bytes()).map(drop)
 }
 
 /// Makes the copy the index's manifest, even if it is older. Returns false if there is no copy. The

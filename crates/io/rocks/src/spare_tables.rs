@@ -31,7 +31,7 @@ use crate::writeback;
 pub const SPARES: &str = "spare";
 
 /// The extension of the copy of the rest of a recent table.
-const START: &str = "start";
+pub const START: &str = "start";
 
 /// Such copies are kept only while this share of the disk is free, or this many bytes.
 const FREE_SHARE: u64 = 3;
@@ -100,28 +100,33 @@ pub fn write_spare(index: &Path, name: impl AsRef<Path>, bytes: &[u8]) -> io::Re
     fs::rename(draft, index.join(SPARES).join(name))
 }
 
-/// Writes each sound copy over its table, if they differ. The index must be closed.
-pub fn restore(index: &Path) -> io::Result<()> {
+/// Writes each sound copy of a table whose name is `wanted` over that table, if they differ. Returns the
+/// names of those that did. The index must be closed.
+pub fn restore(index: &Path, wanted: impl Fn(&str) -> bool) -> io::Result<Vec<String>> {
+    let mut restored = Vec::new();
     for spare in fs::read_dir(index.join(SPARES)).into_iter().flatten() {
         let spare = spare?;
-        let contents = fs::read(spare.path()).unwrap_or_default();
-        if let Some((offset, bytes)) = parse(&contents)
-            && spare.file_name() != SPARE_MANIFEST
+        let table = Path::new(&spare.file_name()).with_extension("sst").display().to_string();
+        if spare.file_name() != SPARE_MANIFEST
+            && wanted(&table)
+            && let Some((offset, bytes)) = parse(&fs::read(spare.path()).unwrap_or_default())
+            && overwrite(&index.join(&table), offset, bytes)?
         {
-            overwrite(&index.join(spare.file_name()).with_extension("sst"), offset, bytes)?;
+            restored.push(table);
         }
     }
-    Ok(())
+    Ok(restored)
 }
 
-/// Makes a file hold `bytes` at `offset`, and creates it if need be.
-pub fn overwrite(path: &Path, offset: u64, bytes: &[u8]) -> io::Result<()> {
+/// Makes a file hold `bytes` at `offset`, and creates it if need be. Says whether it had to write.
+pub fn overwrite(path: &Path, offset: u64, bytes: &[u8]) -> io::Result<bool> {
     let file = File::options().read(true).write(true).create(true).truncate(false).open(path)?;
     let mut found = vec![0; bytes.len()];
-    if file.read_exact_at(&mut found, offset).is_err() || found != bytes {
+    let differs = file.read_exact_at(&mut found, offset).is_err() || found != bytes;
+    if differs {
         file.write_all_at(bytes, offset)?;
     }
-    Ok(())
+    Ok(differs)
 }
 
 fn parse(spare: &[u8]) -> Option<(u64, &[u8])> {

@@ -1,9 +1,10 @@
 //! The row that describes a pack.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use crc_fast::{CrcAlgorithm, Digest};
-use emberfs_types::{Damage, Timestamp};
+use emberfs_types::{Damage, Timestamp, VolumeId};
 use serde::{Deserialize, Serialize};
 
 use crate::{Batch, PackId, PackName, Rows, ShelfId, View, blobs_of, key};
@@ -74,16 +75,44 @@ impl PackHash {
 /// Counts the live bytes of packs afresh in an index that has been rebuilt, and gives a row to each
 /// pack that has lost its own. Returns whether there are any packs.
 pub fn recount(view: &impl View, batch: &mut impl Batch) -> Result<bool, Damage> {
+    count(view, batch, Pack::read_all(view)?, &[key::WITH_BLOBS])
+}
+
+/// As [`recount`], for the packs of one volume, none of which has lost its row.
+pub fn recount_volume(
+    view: &impl View,
+    batch: &mut impl Batch,
+    volume: VolumeId,
+) -> Result<(), Damage> {
     let mut packs = Pack::read_all(view)?;
+    packs.retain(|_, pack| pack.name.volume == volume);
+    if !packs.is_empty() {
+        let staged = key::staged_rows(volume, 0)..key::staged_rows(volume, u64::MAX);
+        let [.., extents] = key::tables(volume);
+        count(view, batch, packs, &[key::borrow(&staged), key::borrow(&extents)])?;
+    }
+    Ok(())
+}
+
+/// Writes the `packs` with the live bytes that the rows in `ranges` name.
+fn count(
+    view: &impl View,
+    batch: &mut impl Batch,
+    mut packs: BTreeMap<PackId, Pack>,
+    ranges: &[Range<&[u8]>],
+) -> Result<bool, Damage> {
     for pack in packs.values_mut() {
         pack.live = 0;
     }
-    let mut rows = view.scan(key::WITH_BLOBS);
-    while let Some((key, value)) = rows.next()? {
-        for (address, owner) in blobs_of(key, value)? {
-            let Some(id) = address.pack() else { continue };
-            let lost = || Pack::unwritten(PackName { volume: owner.volume, id }, ShelfId::UNKNOWN);
-            packs.entry(id).or_insert_with(lost).live += u64::from(owner.len);
+    for keys in ranges {
+        let mut rows = view.scan(keys.clone());
+        while let Some((key, value)) = rows.next()? {
+            for (address, owner) in blobs_of(key, value)? {
+                let Some(id) = address.pack() else { continue };
+                let name = PackName { volume: owner.volume, id };
+                let lost = || Pack::unwritten(name, ShelfId::UNKNOWN);
+                packs.entry(id).or_insert_with(lost).live += u64::from(owner.len);
+            }
         }
     }
     for pack in packs.values() {

@@ -1,0 +1,129 @@
+//! Damage to one table of a large index has only that table's keys rewritten.
+
+mod rig;
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use emberfs_rocks::request_rebuild;
+use emberfs_types::{Damage, InodeId, Kind, Name, StoreEvent};
+use rand::SeedableRng;
+use rand::rngs::SmallRng;
+use rig::support::{History, VOLUME};
+use rig::{MIB, Mounted, Store, eventually, files, flip};
+
+/// A closed store with a dozen tables, and newer ones that replace and delete some of their rows.
+struct Large {
+    disk: Mounted,
+    history: History,
+    files: Vec<InodeId>,
+}
+
+impl Large {
+    fn new() -> Self {
+        let (disk, mut history) = (Mounted::tmpfs(512 * MIB), History::default());
+        let (mut store, dir) = (start(&disk), history.create(Kind::Directory));
+        let name = |file: InodeId| Name::new(format!("{:0200}", file.0).as_bytes()).unwrap();
+        let mut files = Vec::new();
+        for _ in 0..16_000 {
+            let file = history.create(Kind::File);
+            history.append(file, 600);
+            history.link(dir, name(file), file);
+            files.push(file);
+        }
+        store.digest(&history);
+        store.checkpoint();
+        drop(store);
+        let mut options = rocksdb::Options::default();
+        options.set_target_file_size_base(MIB as u64 / 2);
+        let index = rocksdb::DB::open(&options, disk.path().join("shared/index")).unwrap();
+        index.compact_range(None::<&[u8]>, None::<&[u8]>);
+        drop(index);
+
+        let mut store = start(&disk);
+        for file in files.extract_if(.., |file| file.0 % 200 == 0) {
+            history.unlink(dir, name(file));
+            history.remove(file);
+        }
+        files.iter().step_by(50).for_each(|&file| history.write(file, 100, 600));
+        store.digest(&history);
+        store.checkpoint();
+        Self { disk, history, files }
+    }
+
+    fn tables(&self) -> Vec<PathBuf> {
+        files(&self.disk.path(), "index", ".sst")
+    }
+
+    /// Lets a store find damage in a table, and restarts it as the daemon would.
+    fn damage(&self, table: &Path, at: u64, is_passing: bool) -> Store {
+        flip(table, at);
+        start(&self.disk).wait_for(&StoreEvent::Damaged(Damage::Store));
+        if is_passing {
+            flip(table, at);
+        }
+        request_rebuild(&self.disk.path().join("shared")).unwrap();
+        start(&self.disk)
+    }
+}
+
+/// With this cache and disk, nothing is compacted before there are five new tables.
+fn start(disk: &Mounted) -> Store {
+    Store::with_cache(&disk.path(), 64 * MIB).unwrap()
+}
+
+/// The tables are in the order of their keys: names, inodes and extents.
+fn check_splice(choose: fn(&[PathBuf]) -> &PathBuf, at: u64, is_passing: bool) {
+    let (mut large, other) = (Large::new(), Mounted::tmpfs(512 * MIB));
+    let mut source = start(&other);
+    source.digest(&large.history);
+    let mut old = large.tables();
+    old.retain(|table| fs::metadata(table).unwrap().len() >= MIB as u64 / 2);
+
+    let mut store = large.damage(choose(&old), at, is_passing);
+    assert!(large.disk.path().join("shared/spliced").exists(), "the whole index was copied");
+    if !is_passing {
+        let [replaced] =
+            files(&large.disk.path(), "../shared.damaged-1", ".sst").try_into().unwrap();
+        assert_eq!(replaced.file_name(), choose(&old).file_name());
+    }
+    assert_eq!(store.stored[&VOLUME].has_lost_rows, !is_passing);
+    for &file in &large.files {
+        let (inode, mut bytes) = (store.reader.inode(VOLUME, file), [0; 8]);
+        let read = store.reader.read(VOLUME, file, 0, &mut bytes);
+        assert!(inode != Ok(None) && (read.is_err() || bytes != [0; 8]), "{file} seems absent");
+    }
+    assert!(store.repair_from(&mut source, &[]) < 300_000);
+    store.check(&large.history);
+
+    // No older row comes back in a compaction, and no segment is kept for a lost row.
+    large.history.grow(&mut SmallRng::seed_from_u64(at), 200);
+    large.history.remove_everything();
+    store.digest(&large.history);
+    store.checkpoint();
+    store.service.expire_deleted().unwrap();
+    eventually(|| store.service.expired_before().is_some());
+    eventually(|| files(&large.disk.path(), "segments", "").is_empty());
+    drop(store);
+    start(&large.disk).check(&large.history);
+}
+
+#[test]
+fn a_block_of_names_is_spliced_out() {
+    check_splice(|tables| &tables[2], 100_000, false);
+}
+
+#[test]
+fn a_tables_first_block_is_spliced_out() {
+    check_splice(|tables| tables.last().unwrap(), 10, false);
+}
+
+#[test]
+fn a_block_of_extents_is_spliced_out() {
+    check_splice(|tables| tables.last().unwrap(), 450_000, false);
+}
+
+#[test]
+fn an_error_that_has_passed_costs_a_splice_no_row() {
+    check_splice(|tables| &tables[4], 100_000, true);
+}
