@@ -110,6 +110,8 @@ One page for each decision: the problem, what was tried with its numbers, and wh
 - [What a local user could do, and what the kernel lets us refuse](local-users.md)
 - [Noticing a restore of etcd without asking etcd (V8)](watermarks.md)
 - [The trash, and sets of backups](trash.md)
+- [A backup visits what changed](logged-backups.md)
+- [Splicing a damaged index](splicing.md)
 - [Erasing a user](erasure.md)
 - [Settings, `du`, and the speed of a restore](operators-day.md)
 - [Experiments at scale, before release 0.3](scale-experiments.md)

@@ -45,7 +45,7 @@ The cryptography is AWS-LC's, which TLS already links. S3 is `object_store`'s.
 ## How the hard cases go away
 
 - **No state outside the repository.** A backup streams its parent's index beside the snapshot. So a takeover, a move or a
-  crash cannot force a full backup. The cost is that each backup downloads that index.
+  crash cannot force a full backup. The cost was that each backup downloaded that index, [until it used the change log](logged-backups.md).
 - **No repacking.** A pack that is less than half in use is simply not reused, and the next backup uploads what is
   left of it from the replica. The same rule replaces a lost pack. `prune` only ever deletes whole objects.
 - **No exclusive lock.** A running backup leaves a marker that names its parent, and counts only if the marker is still

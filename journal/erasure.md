@@ -8,7 +8,7 @@
 
 ## The options
 
-None but the chosen ones was built.
+Only the chosen ones and the full backup were built.
 
 | question | option | outcome |
 | --- | --- | --- |
@@ -21,8 +21,9 @@ None but the chosen ones was built.
 | | Free single files, and leave the log alone. | Chosen. The purge already passes over a file that is gone. |
 | The backups | Rewrite the old ones. | Objects are immutable, and `prune` needs no lock because of that. |
 | | A full backup for each erasure. | A volume of 20,000 users may have one a day, which would multiply the repository by 30. |
-| | Stop sharing only old packs that have dead bytes. | It uploads less, and spreads the work. But once the first backup after an erasure has been pruned, nothing says which packs preceded it, so `--status` could not be exact. |
-| | A full backup once the last is 28 days old. | Chosen. At worst it doubles the repository. |
+| | A full backup once the last is 28 days old. | Built first. It doubles the repository, and takes a day for a terabyte on a slow disk. |
+| | Replace only the packs that hold the erased files. | No row says which packs hold the mail that the user expunged earlier. |
+| | A *purge* once in 28 days: a new index, which shares only the packs that have no dead byte. | Chosen. One backup replaces them all, so `--status` stays exact. |
 | A restore | Refuse the path for ever. | The next user at that path would have no backups. |
 | | Hide it in the backups that lack the entry. | Chosen. It is hidden in the index, so the search for moved files cannot find it either. |
 
@@ -32,6 +33,7 @@ None but the chosen ones was built.
 - A removed file that is still open goes into the next backup, and dies after the round. So the command waits for its files to be closed before it records anything.
 - The first backup after an erasure still has the log of its removals. A restore would have put shared mail under the user's name in `EMBERFS-MAYBE-MOVED`, and called the backup damaged for lacking the rest.
 - If another user has removed a link to the same message, the trash keeps the file for whichever removal came last. Freeing it would have cost that user's undo, so it stays.
+- A purge goes by its parent's counts of live bytes. If the erasure came after the parent, its packs would look wholly in use. So a purge answers only for the erasures that its parent has.
 
 ## A wrong guess
 
@@ -42,8 +44,7 @@ Both are now zeroed. That copies half a page on average, into a page that is flu
 ## What remains
 
 - The journal is overwritten only by later writes, and the change log is trimmed only by later records. So neither has a bound in time, and the command says that.
-- A full backup of a volume whose mail is on a slow disk takes a seek for each file, or about a day for a terabyte. A node takes one backup at a time, so its other volumes wait.
-  A fleet that erases users from every volume every month needs backups that read in the order of the packs, or the option that shares fewer packs.
+- A purge also replaces the packs in which other users have expunged mail. If those are spread evenly over old mail, it comes close to a full backup. We have no real trace to say.
 - A new copy of a volume that has ever had an erasure costs its node a round, although only seeded packs can bring it dead bytes.
 - A node that gave up its copy before the erasure never hears of it.
 - No test erases mail that lies in packs. That part of the bound rests on the lap's own tests.
