@@ -56,7 +56,9 @@ fn segments(cluster: &Cluster, node: u32) -> PathBuf {
 fn wait_for_repair(cluster: &Cluster, node: u32, bytes: &[u8]) {
     let dir = segments(cluster, node);
     wait_for("the repair", || find(&dir, bytes).pop()).unwrap();
-    assert!(status(cluster, node).store.imported_bytes > 0);
+    // A patch is counted only after its bytes have been written.
+    wait_for("the count", || (status(cluster, node).store.imported_bytes > 0).then_some(()))
+        .unwrap();
 }
 
 #[test]
