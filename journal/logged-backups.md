@@ -31,4 +31,6 @@ These are single runs of `scripts/large-server`, with files of 32 bytes. They co
 | after ten deliveries: the log, and no least share of 16 MiB for checking old objects | 500 | 1.1 to 1.4 |
 | a full backup: one scan for the extents of a thousand files | 35,600 | 179 |
 
+The count includes the scrub and the cleaner. Soon after a heavy load, two small backups seemed to read 106 and 567 MB, and later 1.1 and 10.8. We did not trace those reads.
+
 Of the 500 bytes, 95 were that least share. The second row was a surprise. A snapshot's scans fill no cache, so each file's scan read its blocks of the index, and their filters, again.
