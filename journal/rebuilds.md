@@ -26,6 +26,8 @@ These are single runs of `scripts/rebuild`, with four nodes and 1,667 writes a s
 | old | 37 | 0.36, 1.6, 0.41 | 132 | 0.97, 1.9, 0.36 |
 | new, with that wrong guess | 297 | 2.6, 4.3, 0.66 | 578 | 0.56, 3.9, 2.6 |
 | the same with `SCHED_BATCH` for background threads | 294 | 0.77, 8.3, 5.2 | 507 | 0.81, 2.5, 0.77 |
+| new | 296 | 0.94, 6.3, 3.0 | 465 | 3.5, 5.9, 0.94 |
+| new | 261 | 3.6, 8.2, 5.4 | 563 | 6.7, 4.2, 3.6 |
 
 The p99 at rest varies tenfold, so this cannot judge a factor of 1.2, and we did not time the changes one by one. A trace of context switches showed what delays mail there.
 Polling engines and the load take five of the eight cores, and a background thread that wakes takes one of theirs for 0.7 ms on average.
@@ -47,6 +49,8 @@ It waits for an absent source as long as that has been sending, and at most ten 
 We first kept an unfinished copy for 15 minutes, whatever happened. The random tests demand that a healed cluster frees such space within seconds, and failed for up to 3% of their seeds.
 So a primary with three sound copies now says that it has no use for it.
 
+On real nodes, the primary was reloaded after sending 162 of 428 MB. The rebuild went on 5 s later, and took 438 MB in all.
+
 The source is remembered only in memory. A new node that restarts after the primary has changed asks the wrong copy, and gets all packs again.
 
 ## Reads that queue
@@ -57,4 +61,9 @@ A timer on the primary would have been simpler, but would also have prolonged th
 ## 100,000 packs
 
 [scale.md](../docs/scale.md#a-node-with-100000-packs) has the figures. One was bad: with a dead disk the daemon used 27% of a core, in place of 5%, to search all packs for those that were unreachable.
-It did so under a lock that digests need. The table is now indexed by disk.
+It did so under a lock that digests need. The table is now indexed by disk, which made that 12%.
+
+## The design's fault tests
+
+Thirteen of its seventeen exist under their own names, or names that begin so, and `twelve_busy_disks_move_nothing` now does too.
+The hung disk is `a_hung_disk_holds_up_no_fsync_and_no_reload`, and the storm is `a_site_that_returns_slowly…`. The last concerns the repair of the index, and not packs.
