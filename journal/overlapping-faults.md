@@ -27,6 +27,12 @@ With `--virtualized --contended` it failed at 7ae4163a, and has moved since. Not
   A guest that has been alone for 250 ms now claims only after a further round trip. Doing so always would slow every handover. With only this change, the seed passes at 7ae4163a. A pause in the last moment before a claim remains, as a case of K7.
 - That node had no session left, and a new primary announced itself only to sessions. So its route went on failing calls at once until it next asked, up to 100 ms later. A candidate now remembers who has asked.
 
+## A lost update, in seed 8012149
+
+One of about 40,000 fresh seeds failed, with `--killing --straddling` at e95674f7. A holder's write to another volume was queued, because its node was cut off from the lock's primary and could get no tag.
+The holder was killed. Its unlock was held for that write, and after a second the route answered it and forgot the holder. The write then seemed to rely on no lock, and was sent without a tag,
+after the lock had passed on. The route now remembers a holder for as long as it has a change pending in another volume.
+
 ## The 37 errors
 
 Only one run's tapes were kept, so we grouped the others by the summaries' calls and durations.

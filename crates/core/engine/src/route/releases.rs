@@ -181,7 +181,14 @@ impl Route {
                 }
                 let id = pending.id.take().expect("it has just been checked");
                 shared.answer(id, Ok(Reply::Done));
-                self.forget_holder(&pending, writers);
+                // A change that is still queued in another volume needs the record, or it would go unguarded.
+                let (process, changes) = (pending.call.caller.process, &shared.pending_changes);
+                let is_far = |it: &PendingChange| {
+                    (it.process == process || it.is_abandoned) && it.volume != self.volume
+                };
+                if !changes.any(ChangeNumber::default()..changes.next(), is_far) {
+                    self.forget_holder(&pending, writers);
+                }
             }
             self.queued.push_back(pending);
         }

@@ -323,3 +323,21 @@ fn a_node_without_a_session_fails_no_call_once_a_new_primary_serves() {
         assert!(rig.call(top, Op::GetAttr).is_ok(), "{phase:?}");
     }
 }
+
+/// The simulator's seed 8012149, with `--killing --straddling`.
+#[test]
+fn a_change_that_waits_for_its_tag_stays_guarded_after_its_unlock_has_been_answered() {
+    let mut locks = Rig::new();
+    let mut data = locks.second_shard();
+    let holder = locks.create(D);
+    let writer = Open { pid: holder.pid, ..data.create(D) };
+    locks.call(holder, flock(holder, LockMode::Exclusive)).unwrap();
+    isolate(&mut locks, &[D]);
+    data.begin(writer, write("late"));
+    data.run(SECOND / 10);
+    locks.call(holder, flock(holder, LockMode::Unlocked)).unwrap();
+    locks.run(3 * SECOND);
+    assert!(!is_locked(&mut locks, holder.file));
+    data.run(5 * SECOND);
+    assert_contents(&mut data, writer.file, "");
+}
