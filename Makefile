@@ -14,6 +14,9 @@ export PATH := $(CURDIR)/.tools/bin:$(PATH):$(or $(CARGO_HOME),$(HOME)/.cargo)/b
 
 PROGRAMS := --locked -p emberfs -p emberfs-lab -p emberfs-preload
 ALL := --locked --workspace
+# Profile-guided optimization. scripts/train writes the profile.
+GUIDED := --config 'build.rustflags = ["-Cprofile-use=$(CURDIR)/packaging/emberfs.profdata", \
+	"-Cllvm-args=-disable-vp", "-Cllvm-args=-no-pgo-warn-mismatch"]'
 
 # Cargo would take the jobs of `test` for its own limit.
 unexport MAKEFLAGS MFLAGS
@@ -32,7 +35,7 @@ rocksdb:
 	@scripts/build-rocksdb
 
 build: rocksdb
-	cargo build --release $(ALL)
+	cargo build --release $(ALL) $(GUIDED)
 
 build-tests: rocksdb
 	cargo test $(ALL) --no-run
@@ -58,7 +61,7 @@ deb: build
 	@packaging/build-deb target/release target/debian
 
 planted: build
-	cargo build --release $(ALL) --example planted \
+	cargo build --release $(ALL) $(GUIDED) --example planted \
 		--config profile.release.package.emberfs-types.debug-assertions=true
 	install -D target/release/examples/planted target/planted/emberfs
 	install -t target/planted target/release/emberfs-lab target/release/libemberfs_preload.so

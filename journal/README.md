@@ -8,6 +8,7 @@ One page for each decision: the problem, what was tried with its numbers, and wh
 - [A benchmark of a server's whole load](server-load.md)
 - [Where the tail of a server's load comes from](server-tail.md)
 - [The tail of a commit on disk](disk-tail.md)
+- [Profile-guided optimization, and huge pages](guided-optimization.md)
 - [Spreading shards early, and short time slices](spreading-early.md)
 - [Covering for an engine thread](covering-for-a-thread.md)
 - [What many volumes cost, and what limits a burst](many-volumes-cost.md)
