@@ -33,6 +33,8 @@ One of about 40,000 fresh seeds failed, with `--killing --straddling` at e95674f
 The holder was killed. Its unlock was held for that write, and after a second the route answered it and forgot the holder. The write then seemed to rely on no lock, and was sent without a tag,
 after the lock had passed on. The route now remembers a holder for as long as it has a change pending in another volume.
 
+Seed 9103086 then lost an update too, but there the simulator was wrong. It answered a drain after 20 µs, whether or not every shard had taken the dead process's calls. The daemon waits for all of them, and the simulator now does.
+
 ## The 37 errors
 
 Only one run's tapes were kept, so we grouped the others by the summaries' calls and durations.

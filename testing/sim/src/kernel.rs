@@ -161,6 +161,14 @@ impl Kernel {
         })
     }
 
+    /// Whether any shard has yet to take a call that a process has made through the library.
+    pub fn has_undrained_call(&self, process: ProcessId) -> bool {
+        self.requests.iter().flatten().any(|it| {
+            matches!(it, Request::Call(id, call)
+                if call.caller.process == process && self.through_library.contains(id))
+        })
+    }
+
     pub fn is_unanswered(&self, id: CallId) -> bool {
         self.unanswered.contains_key(&id)
     }
