@@ -30,7 +30,8 @@ back a second before that. These margins now shrink with the term, as do the int
 ## One second, measured
 
 `scripts/lose-site --nodes 6 --led 8 --lease-term 1s` killed two nodes, on a machine with a load of 100 to 200. Their 16 volumes were served 0.01 to 0.04 s after expiry, and the longest call took 0.94 s.
-No survivor's fsync failed, and none was lost. That is one run. How often a real fleet would take over in vain has not been measured.
+No survivor's fsync failed, and none was lost. The audit's `sites`, with six nodes in network namespaces and TLS, served a dead node's 32 volumes within 0.08 s of expiry, and its longest call took 1.01 s.
+How often a real fleet would take over in vain has not been measured.
 
 The audit's `lease-term.plan` pauses, cuts off and powers down servers under that term, and just after each change. One run of 200,000 calls kept every promise, though its judge allows the waits of the default term.
 
