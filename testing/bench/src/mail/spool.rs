@@ -276,3 +276,22 @@ fn in_parallel<T: Sync>(
     progress("");
     result
 }
+
+#[test]
+fn a_file_is_expunged_only_if_it_holds_its_mail() {
+    use clap::{Args, Command, FromArgMatches};
+
+    let dir = tempfile::tempdir().unwrap();
+    let words = ["mail", "--burst-live=10", "--burst-kb=0", "--dir", dir.path().to_str().unwrap()];
+    let matches = Options::augment_args(Command::new("mail")).get_matches_from(words);
+    let spool = Spool { run: 1, options: Options::from_arg_matches(&matches).unwrap() };
+    let id = |sequence| Id { run: 1, writer: spool.options.processes, sequence };
+    let (per_file, path) = (spool.messages_per_file(id(0).writer), spool.path(spool.target(id(0))));
+    let mail: Vec<_> = (0..per_file).flat_map(|sequence| id(sequence).mail()).collect();
+    for (bytes, is_right) in [(&mail[1..], false), (&vec![0; mail.len()], false), (&mail, true)] {
+        fs::write(&path, bytes).unwrap();
+        spool.expunge_before(id(LIVE_FILES * per_file - 1)).unwrap();
+        assert_eq!(spool.expunge_before(id(LIVE_FILES * per_file)).is_ok(), is_right);
+        assert_eq!(path.exists(), !is_right);
+    }
+}
