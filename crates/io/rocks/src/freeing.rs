@@ -10,30 +10,27 @@ use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 const STEP: u64 = 512 << 10;
 
-/// The pause between steps while little waits to be freed. It is longer than a commit, so none meets two.
-pub const EASY_PAUSE: Duration = Duration::from_millis(2);
-
 /// Deletes a file, and frees it [gradually](free_gradually).
-pub fn remove_gradually(path: &Path, pause_min: Duration) -> io::Result<()> {
+pub fn remove_gradually(path: &Path) -> io::Result<()> {
     let file = File::options().write(true).open(path);
     fs::remove_file(path)?;
-    file.map_or(Ok(()), |file| free_gradually(&file, pause_min))
+    file.map_or(Ok(()), |file| free_gradually(&file))
 }
 
-/// Shrinks a file that has lost its last name, and leaves the disk idle for at least two thirds of the time.
+/// Shrinks a file that has lost its last name, and leaves the disk idle for two thirds of the time.
 /// A file that still has a name, such as one that a backup has linked to, is left as it is.
-fn free_gradually(file: &File, pause_min: Duration) -> io::Result<()> {
+fn free_gradually(file: &File) -> io::Result<()> {
     let found = file.metadata()?;
     let mut len = if found.nlink() == 0 { found.len() } else { 0 };
     while len > STEP {
         let began = Instant::now();
         len -= STEP;
         file.set_len(len)?;
-        std::thread::sleep(pause_min.max(2 * began.elapsed()));
+        std::thread::sleep(2 * began.elapsed());
     }
     Ok(())
 }
@@ -57,7 +54,7 @@ impl HeldTables {
                 self.0.insert(name, file);
             }
         }
-        unlinked.iter().try_for_each(|(_, file)| free_gradually(file, Duration::ZERO))
+        unlinked.iter().try_for_each(|(_, file)| free_gradually(file))
     }
 
     /// Lets go of every table, so that deleting one gives its room back at once.

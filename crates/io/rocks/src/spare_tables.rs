@@ -19,7 +19,6 @@ use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
-use std::time::Duration;
 
 use emberfs_store::checksum;
 use rocksdb::{DB, LiveFile};
@@ -70,7 +69,7 @@ pub fn refresh(index: &DB, bytes_min: usize) -> io::Result<()> {
         let spare = spare?;
         let name = spare.file_name();
         if name != SPARE_MANIFEST && missing.remove(Path::new(&name)).is_none() {
-            remove_gradually(&spare.path(), Duration::ZERO)?;
+            remove_gradually(&spare.path())?;
         }
     }
     let has_new = !missing.is_empty();
