@@ -8,6 +8,7 @@ One page for each decision: the problem, what was tried with its numbers, and wh
 - [A benchmark of a server's whole load](server-load.md)
 - [Where the tail of a server's load comes from](server-tail.md)
 - [The tail of a commit on disk](disk-tail.md)
+- [Background work in the tail of a commit](background-io.md)
 - [Profile-guided optimization, and huge pages](guided-optimization.md)
 - [Spreading shards early, and short time slices](spreading-early.md)
 - [Covering for an engine thread](covering-for-a-thread.md)
@@ -39,6 +40,7 @@ One page for each decision: the problem, what was tried with its numbers, and wh
 - [Bursts, and pacing](bursts.md)
 - [Three throttles, or one fair queue](throttles.md)
 - [A burst that outlasts the disk](sustained-bursts.md)
+- [A burst of small deliveries](small-bursts.md)
 - [Cold mailboxes, and what the core does for a call](cold-mailboxes.md)
 - [Speed before release 0.3, and the targets that it missed](performance-figures.md)
 

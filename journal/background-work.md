@@ -1,42 +1,45 @@
-# Background work in the tail of a commit
+# Background work that follows the size of the node
 
-> - **Problem.** Under `bench server` with journals on disk, runs of 5 s had a p99 of about 2 ms, and runs of 20 to 36 s up to 4.2. The scrub and the cleaner begin after about 10 s.
-> - **Decision.** A busy store is scrubbed slowly. The cleaner's copies, trims and the spare copies of tables are spread out.
-> - **Result.** @RESULT@
+Three constants suited a small disk and failed on a large one. Timings are from the quick build on a busy machine, on tmpfs.
 
-The scripts are in `trial/` at b482b2a9. Runs are on an idle machine with 32 processors and three nodes on its one disk, and measure 10 s after 9 s of warm-up.
+## The cleaner
 
-## What the nodes send to the disk
+Nothing was cleaned until garbage was 3/8 of the live data, or only a few GiB were left. So a disk that was over 73% full of mail
+filled up. With 36 GiB on 48 it reached 97%, and a backup failed after 21 s.
 
-This is from the block layer's tracepoints, for each second. The disk has one queue, so a request is charged from the end of the one before it.
+One option was to cap garbage at a fixed share of the room beside the live data. That ignores what cleaning costs, and would
+soon take segments that are 15/16 live. Instead a segment is cleaned once its share of garbage reaches the share of the disk
+that is available. These figures are from the model in `cleaner.rs`. It replaces files uniformly, which is the worst case.
 
-| sender | requests | MB | ms of the disk | afterwards: requests / MB / ms |
-| --- | ---: | ---: | ---: | --- |
-| the journals' writes | 7,898 | 98 | 298 | @1@ |
-| cache flushes, of which about 40 are not the journals' | 7,430 | | 282 | @2@ |
-| writeback of segments, with the cleaner's copies | 398 | 103 | 44 | @3@ |
-| the scrub | 988 | 10 | 31 | @4@ |
-| inodes | 361 | 1 | 15 | @5@ |
-| trims | 62 | 30 | 9 | @6@ |
-| flushes and compactions of the index, and spare copies | 23 | 8 | 4 | @7@ |
+| live data | available | bytes cleaned for each byte written |
+| --- | --- | --- |
+| 50% | 31% | 0.9 |
+| 75% | 18% | 4.5 |
+| 85% | 10% | 8.4 |
 
-We had suspected checkpoints and compactions, and they are the smallest row. The scrub reads 2 MiB/s, but each blob is a direct read, and they came in clumps of about 40.
+So a full disk pays for its room with writes. Cleaning under a snapshot takes room until the snapshot ends, so it may now use only
+1/32 of what is available.
 
-In single runs, the p99 was 2.65 ms as it was, and 2.11 with the scrub and the spare copies in small steps. With no trims either it was 1.74, and with **no trims, scrub or cleaning 1.22**. That is the bound for this page.
+That alone did not save the backup. We replaced 7 GiB in 16 s, and 10 s later the cleaner had only brought the disk from 91% to
+89%. The backup then gave up with about 2 GiB still available, because that was half of what it began with. It now also waits
+until under 1% of the disk, or 512 MiB, is available.
 
-## The changes
+## The scrub
 
-Their p99s were not measured one by one, since runs differ by more than each could gain.
+At 2 MiB/s a pass over 10 TB took 55 days, and each reload began it again. The rate is now at least the store's size over 14 days.
+The position is saved once a minute in a file of its own. A row in the index would have needed the writer's lock and room on a
+full disk, and a position that is lost only repeats some reading.
 
-- **The scrub** reads 16 KB at a time. While the store digests faster than the scrub reads, it goes at an eighth of its rate. A pass still ends in 14 days, so a store of over 2.5 TB gains only the small steps.
-- **The cleaner** moves 33 MB/s while that keeps up. It used to copy a segment's remains in about 0.1 s.
-- **The cleaner judged the disk by its whole size.** With 27 of 252 GB available it cleaned as on a full disk, although the store had 1 GB. It now counts only the store and what is available.
-  On that disk, writeback fell from 150 to 99 MB/s, with the slower cleaner.
-- **A table's spare copy** was written and trimmed in one piece of some megabytes. Both now go in steps.
-- **Trims** of a segment are 2 ms apart, unless another segment waits.
+## Rebuilds
 
-## What lost
+A new copy was received at 32 MB/s, even on an idle cluster. That is now the floor. Each node compares the p99 of its commits and
+flushes with their p99 without a transfer, and once a second halves the rate or raises it by a quarter. The sender and the
+receiver both pace, so no message had to change. Mail changes during a long rebuild, so the transfer rests for one second in
+thirty to measure again. A p99 of few samples is noisy, which errs toward the floor.
 
-**Reusing emptied segments** (c31798c4) should remove trims altogether. We blanked each file with `FALLOC_FL_ZERO_RANGE`, believing that this only marks its extents as unwritten.
-It does, but this kernel also trims them, up to 56 MB in one request. Without blanking, erased mail would live on under a new segment's name, and a write that ends within
-an uncached page would first read it. We did not build that.
+We expected that to be enough, but an idle cluster reached only 143 MB/s. Chunks for a new copy had 32 KB, because
+[larger ones delayed mail](placement.md), and four are in flight. A chunk now holds a millisecond's worth at the rate that the
+transfer reaches. The same gigabyte then took 252 MB/s, from the command to a healthy replica. Each figure is from one run, and the
+machine's load differed between them.
+
+We have not measured mail's p99 during a paced rebuild on real nodes. Over a round trip of more than 4 ms the chunks do not grow.
