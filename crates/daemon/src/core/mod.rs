@@ -13,6 +13,7 @@
 //! decides how many of them run ([`balance`]). The coordinator has its own thread, and may block.
 
 mod balance;
+mod burst;
 mod completion;
 mod coordinator;
 mod dispatcher;
