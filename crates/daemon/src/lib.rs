@@ -74,10 +74,3 @@ pub fn run(config: &Path) -> Result<(), Error> {
         None => supervisor::main(config),
     }
 }
-
-/// Whether a trial's letter is in `V`.
-pub(crate) fn trial(letter: char) -> bool {
-    static V: std::sync::LazyLock<String> =
-        std::sync::LazyLock::new(|| std::env::var("V").unwrap_or_default());
-    V.contains(letter)
-}

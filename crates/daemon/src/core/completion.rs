@@ -113,7 +113,6 @@ fn run(queue: &Queue) {
     if let Err(error) = rustix::process::nice(NICE) {
         tracing::debug!(%error, "cannot raise a completion thread's priority");
     }
-    if crate::trial('c') { super::polling::shorten_time_slice(0); }
     while let Some(reply) = queue.next() {
         reply.deliver();
     }
@@ -125,7 +124,7 @@ impl Queue {
         let mut state = emberfs_spin::lock(&self.state);
         if state.replies.is_empty() && !std::mem::replace(&mut state.is_polled, true) {
             drop(state);
-            emberfs_spin::poll(SPIN, if crate::trial('y') { thread::yield_now } else { std::hint::spin_loop }, || {
+            emberfs_spin::poll(SPIN, std::hint::spin_loop, || {
                 self.has_replies.load(Relaxed).then_some(())
             });
             state = emberfs_spin::lock(&self.state);

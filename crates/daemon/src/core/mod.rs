@@ -13,7 +13,6 @@
 //! decides how many of them run ([`balance`]). The coordinator has its own thread, and may block.
 
 mod balance;
-mod burst;
 mod completion;
 mod coordinator;
 mod dispatcher;

@@ -79,7 +79,7 @@ pub const fn busy_poll_limit(is_volatile: bool) -> Duration {
 
 /// The number of completion threads.
 pub fn completion_threads(polling: Polling) -> usize {
-    if helpers_may_poll(polling) { if crate::trial('m') { 8 } else { COMPLETION_THREADS } } else { 0 }
+    if helpers_may_poll(polling) { COMPLETION_THREADS } else { 0 }
 }
 
 fn cores() -> usize {
@@ -119,8 +119,8 @@ impl Poller {
     }
 
     /// Ends a pass of the loop that found nothing to do.
-    pub fn idle(&self, now: Instant, is_in_burst: bool) {
-        if is_in_burst || now < self.policy.convoy_ends
+    pub fn idle(&self, now: Instant) {
+        if now < self.policy.convoy_ends
             || self.flusher.as_ref().is_some_and(Flusher::needs_processor)
         {
             yield_now();

@@ -101,12 +101,7 @@ impl Worker {
 
     /// Serves until it is told to stop, or until the daemon cannot go on.
     pub fn run(mut self, polling: Polling, flusher: Option<Flusher>) -> Result<(), Error> {
-        if self.dispatcher.is_none()
-            && let Err(error) = rustix::process::nice(if crate::trial('b') { 0 } else { BURST_NICE })
-        {
-            tracing::debug!(%error, "cannot raise an engine thread's priority");
-        }
-        polling::shorten_time_slice(0);
+        polling::prioritize(rustix::thread::gettid());
         emberfs_alloc::keep_freed_blocks();
         let mut poller = Poller::new(polling, flusher);
         let outcome = self.serve(&mut poller);
@@ -158,7 +153,7 @@ impl Worker {
                 journal.start_flush();
             }
             if !was_busy {
-                poller.idle(clock, self.common.library.is_in_burst() && crate::trial('a'));
+                poller.idle(clock);
             }
             if clock - self.period_began >= balance::PERIOD {
                 self.end_period(clock, poller.has_spare_core(clock));

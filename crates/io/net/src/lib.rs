@@ -31,10 +31,3 @@ pub use query::{Querier, Query};
 pub use revocations::{Revocations, Serial};
 pub use tls::{CredentialsError, KeyStatus, Tls};
 pub use version::{ClusterVersion, VersionError};
-
-/// Whether a trial's letter is in `V`.
-pub(crate) fn trial(letter: char) -> bool {
-    static V: std::sync::LazyLock<String> =
-        std::sync::LazyLock::new(|| std::env::var("V").unwrap_or_default());
-    V.contains(letter)
-}

@@ -38,7 +38,7 @@ const SPARES: usize = 4;
 
 /// Whether a batch is worth a send worker, if the last such batch was `gap` ago.
 pub fn is_bulk(len: usize, gap: impl FnOnce() -> Duration) -> bool {
-    len >= BULK || (len >= BULK_CONTINUED && !crate::trial('e') && gap() < CONTINUED_WITHIN)
+    len >= BULK || (len >= BULK_CONTINUED && gap() < CONTINUED_WITHIN)
 }
 
 pub struct SendWorker {
@@ -94,7 +94,7 @@ struct Thread {
 
 impl Thread {
     fn run(mut self, queue: &Receiver<Outbox>, emptied: &SyncSender<Outbox>) {
-        for mut batch in emberfs_spin::jobs(queue, SPIN, if crate::trial('y') { thread::yield_now } else { hint::spin_loop }) {
+        for mut batch in emberfs_spin::jobs(queue, SPIN, hint::spin_loop) {
             if batch.pending().chunks(PIECE).try_for_each(|piece| self.send(piece)).is_err() {
                 // The connection's owner hears of it as a hangup.
                 _ = self.socket.shutdown(Shutdown::Both);

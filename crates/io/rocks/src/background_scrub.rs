@@ -58,7 +58,7 @@ impl Position {
     fn step(&mut self, shared: &Shared) -> (usize, bool) {
         match self {
             Self::Volumes(sweep) => {
-                let step = sweep.scrub(&shared.disk.uncached_snapshot(), if crate::trial('O') { 256 << 10 } else { STEP });
+                let step = sweep.scrub(&shared.disk.uncached_snapshot(), STEP);
                 lock(&shared.counters).scrubbed_bytes += step.bytes as u64;
                 report(shared, &step);
                 if step.ended {
@@ -107,7 +107,7 @@ pub fn run(shared: &Shared, config: &Config) {
 
 /// Bytes a second, for a store of so many bytes.
 fn rate(config: &Config, stored: u64, is_busy: bool) -> u64 {
-    let share = if is_busy && !crate::trial('O') { BUSY_SHARE } else { 1 };
+    let share = if is_busy { BUSY_SHARE } else { 1 };
     config.scrub_bytes_per_second.div_ceil(share).max(stored / PASS_TIME.as_secs())
 }
 

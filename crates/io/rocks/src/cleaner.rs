@@ -111,7 +111,7 @@ fn candidates(
 /// The least time that cleaning a byte should take, for a store whose segments have `all` together.
 fn time_per_byte(all: Usage, segment_bytes: u64, available: f64) -> Duration {
     let keeps_up = all.garbage() <= all.used / 5 * 2 + 4 * segment_bytes;
-    if keeps_up && !crate::trial('O') && available * GARBAGE_SHARE as f64 >= 1.0 { EASY_PER_BYTE } else { Duration::ZERO }
+    if keeps_up && available * GARBAGE_SHARE as f64 >= 1.0 { EASY_PER_BYTE } else { Duration::ZERO }
 }
 
 /// Moves all that it can out of a segment.

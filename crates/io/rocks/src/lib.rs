@@ -121,10 +121,3 @@ fn sync_parent(path: &Path) -> io::Result<()> {
 fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().expect("a panic has stopped the node")
 }
-
-/// Whether a trial's letter is in `V`.
-pub(crate) fn trial(letter: char) -> bool {
-    static V: std::sync::LazyLock<String> =
-        std::sync::LazyLock::new(|| std::env::var("V").unwrap_or_default());
-    V.contains(letter)
-}

@@ -144,7 +144,7 @@ impl Writeback {
 /// Fills a new file, and sends all but its last step to the disk, with pauses for the journal.
 pub fn write_in_steps(file: &File, bytes: &[u8]) -> io::Result<()> {
     file.write_all_at(bytes, 0)?;
-    for end in (STEP..bytes.len() as u64).step_by(STEP as usize).filter(|_| !crate::trial('O')) {
+    for end in (STEP..bytes.len() as u64).step_by(STEP as usize) {
         sys::write_back(file, &(end - STEP..end))?;
         std::thread::sleep(PAUSE);
     }

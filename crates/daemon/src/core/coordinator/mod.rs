@@ -154,7 +154,6 @@ impl Coordinator {
     /// Serves until the node has finished stopping, and then tells the engine threads to end.
     pub(super) fn run(mut self) {
         let mut processors = emberfs_host::IdleProcessors::default();
-        let mut bursts = super::burst::BurstMeter::default();
         let mut tick_at = now();
         loop {
             self.wait(if self.stopping.is_some() {
@@ -190,8 +189,6 @@ impl Coordinator {
                 tick_at = now + TICK;
                 self.common.record_wait(None);
                 self.common.library.set_spare_processors(processors.were_spare());
-                let digested = self.common.store.counters().digested_bytes;
-                self.common.library.set_burst(bursts.note(digested, now));
                 self.continue_probes(now);
                 self.ask_for_version();
                 self.ask_for_map_checks();
