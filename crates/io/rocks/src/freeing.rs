@@ -15,22 +15,24 @@ use std::time::Instant;
 const STEP: u64 = 512 << 10;
 
 /// Deletes a file, and frees it [gradually](free_gradually).
-pub fn remove_gradually(path: &Path) -> io::Result<()> {
+pub fn remove_gradually(path: &Path, is_hurried: bool) -> io::Result<()> {
     let file = File::options().write(true).open(path);
     fs::remove_file(path)?;
-    file.map_or(Ok(()), |file| free_gradually(&file))
+    file.map_or(Ok(()), |file| free_gradually(&file, is_hurried))
 }
 
-/// Shrinks a file that has lost its last name, and leaves the disk idle for two thirds of the time.
+/// Shrinks a file that has lost its last name. Unless hurried, it leaves the disk idle for two thirds of the time.
 /// A file that still has a name, such as one that a backup has linked to, is left as it is.
-fn free_gradually(file: &File) -> io::Result<()> {
+fn free_gradually(file: &File, is_hurried: bool) -> io::Result<()> {
     let found = file.metadata()?;
     let mut len = if found.nlink() == 0 { found.len() } else { 0 };
     while len > STEP {
         let began = Instant::now();
         len -= STEP;
         file.set_len(len)?;
-        std::thread::sleep(2 * began.elapsed());
+        if !is_hurried {
+            std::thread::sleep(2 * began.elapsed());
+        }
     }
     Ok(())
 }
@@ -54,7 +56,7 @@ impl HeldTables {
                 self.0.insert(name, file);
             }
         }
-        unlinked.iter().try_for_each(|(_, file)| free_gradually(file))
+        unlinked.iter().try_for_each(|(_, file)| free_gradually(file, false))
     }
 
     /// Lets go of every table, so that deleting one gives its room back at once.

@@ -69,7 +69,7 @@ pub fn refresh(index: &DB, bytes_min: usize) -> io::Result<()> {
         let spare = spare?;
         let name = spare.file_name();
         if name != SPARE_MANIFEST && missing.remove(Path::new(&name)).is_none() {
-            remove_gradually(&spare.path())?;
+            remove_gradually(&spare.path(), false)?;
         }
     }
     let has_new = !missing.is_empty();
