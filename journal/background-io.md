@@ -45,3 +45,4 @@ an uncached page would first read it. We did not build that.
 **Trims 2 ms apart** (7c6c0f30), unless another segment waits. The same thread cleans, so it took 0.3 s longer for each segment, and none was ever waiting.
 In [a burst](small-bursts.md) with 1 GB of live mail, the store grew to 5 GB in about 25 s.
 Without those pauses it still got there, in about 30 s of large writes on 8 processors. So while segments fill faster than two a second, they are now freed with no pause at all.
+It then took about 50 s, so **reclaiming still falls behind there**. We suspect that the cleaner, at nice 10, gets too little of saturated processors. It has not been measured on 32.
