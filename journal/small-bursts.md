@@ -38,7 +38,7 @@ In a trace of the second row, light callers waited for a processor for over 300 
 
 ## Variants in which callers poll
 
-These are in the commit "Trial: callers poll and everybody yields in a burst". Runs of 3 s.
+These are in 8c26c683. Runs of 3 s.
 
 | | MB/s | mail's p99, ms |
 | --- | --- | --- |
