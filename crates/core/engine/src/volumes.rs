@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use emberfs_types::{
-    Call, Damage, Epoch, Event, Journal, MapEvent, NodeId, Placement, RecoveryTable, ShardId,
-    SharedArea, StoreEvent, VolumeId,
+    Call, Damage, Epoch, Event, FileId, Journal, MapEvent, NodeId, Placement, RecoveryTable,
+    ShardId, SharedArea, StoreEvent, VolumeId,
 };
 
 use crate::{Engine, Output, Refusal, primary};
@@ -55,9 +55,10 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
 
     fn learn(&mut self, placement: &Placement) {
         let is_first = !self.namespace.is_attached(placement.volume);
+        let top = self.namespace.attributes(FileId::ROOT);
         self.namespace.learn(placement);
         self.shared.dentry_generation += 1;
-        if is_first || placement.is_removed() {
+        if is_first || placement.is_removed() || top != self.namespace.attributes(FileId::ROOT) {
             self.shared.revoke_all();
         }
         if let Some((dir, _)) = placement.junction.as_ref().filter(|_| is_first)

@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
+use emberfs_cache::{Batch, Cache, Generations, Loggers, OwnWrites, Validator};
 use emberfs_types::{
-    Ancestor, Epoch, FileId, Handle, InodeId, Name, NodeId, Op, Placement, Reply, Timestamp,
-    VolumeId,
+    Ancestor, Caller, Epoch, FileId, Handle, InodeId, Name, NodeId, Op, Placement, Reply,
+    Timestamp, VolumeId,
 };
 
 use crate::rig::{A, B, C, D, Open, Rig};
@@ -82,4 +83,27 @@ fn a_node_does_not_found_a_volume_that_it_knows_to_be_held_by_others() {
     rig.map_is_up = false;
     rig.run(Duration::from_millis(100));
     assert_eq!(rig.status(D).replication.volumes, []);
+}
+
+#[test]
+fn a_new_mode_of_the_top_directory_revokes_what_processes_have_cached() {
+    let set_top = |rig: &mut Rig, mode, seconds| {
+        let time = Timestamp { seconds, nanos: 0 };
+        let way = vec![Ancestor { dir: FileId::ROOT, mode, uid: 0, gid: 0, time }];
+        rig.tell(D, Placement { way, ..rig.entry() });
+        rig.run(Duration::from_millis(10));
+    };
+    let (mut rig, generations) = (Rig::new(), Generations::private(&[0; _]));
+    let (loggers, caller, own_writes) = <(Loggers, Caller, OwnWrites)>::default();
+    set_top(&mut rig, 0o755, 1);
+    let mut batch = Batch::new(rig.caching(D, generations.clone()), &loggers, &caller, None, 1000);
+    batch.add_after(FileId::ROOT, &Op::GetAttr);
+    let mut cache = Cache::boxed();
+    cache.insert(&batch.finish(), own_writes.count());
+    for (mode, seconds, cached) in [(0o755, 1, Some(0o755)), (0o700, 2, None)] {
+        set_top(&mut rig, mode, seconds);
+        let validator =
+            Validator { counters: generations.counters(), own_writes: &own_writes, now: rig.now() };
+        assert_eq!(cache.attributes(validator, FileId::ROOT).map(|it| it.mode), cached);
+    }
 }
