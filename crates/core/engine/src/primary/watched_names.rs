@@ -25,6 +25,8 @@ use super::watchers::{Changed, Subscribers, WatchNumber};
 
 /// Beyond this many files and names, the files that have been known for longest are forgotten.
 const SIZE_MAX: usize = 1 << 15;
+/// A file with more links is reported only by sweeps, since each of its writes would hold up the shard.
+const LINKS_MAX: usize = 256;
 /// Beyond this many unfinished searches, a directory gets a rescan instead.
 const SEARCHES_MAX: usize = 64;
 /// A search or a sweep rests after so many pages, which holds it to about 50,000 names a second.
@@ -55,6 +57,14 @@ struct KnownFile {
     to_sweep: WatchNumber,
     /// The changes to report under each further name, with the node whose kernel has seen them.
     unreported: BTreeSet<(Changed, Option<NodeId>)>,
+    /// Whether the next sweep must find its known names too.
+    sweeps_afresh: bool,
+}
+
+impl KnownFile {
+    fn awaits_sweep(&self) -> bool {
+        self.swept < self.to_sweep || self.sweeps_afresh
+    }
 }
 
 struct PacedSearch {
@@ -108,6 +118,13 @@ impl WatchedNames {
     ) {
         let is_directory = inode.kind == Kind::Directory;
         let links = if is_directory { inode.links.min(1) } else { inode.links } as usize;
+        if links > LINKS_MAX {
+            let known = self.file(file);
+            known.unreported.insert(change);
+            (known.to_sweep, known.sweeps_afresh) = (watches.last(), true);
+            self.unswept.insert(file);
+            return self.make_room(watches);
+        }
         let known = || self.files.get(&file).into_iter().flat_map(|it| &it.places);
         self.events
             .extend(known().map(|it| (changed.event(Subject::Named(it.clone())), own_kernel)));
@@ -171,13 +188,15 @@ impl WatchedNames {
             if let Some(unfinished) = self.searches.remove(&file) {
                 self.rescan(unfinished.search.into_dirs());
             }
-            if known.swept < known.to_sweep {
+            if known.awaits_sweep() {
                 // The sweeps have fallen behind. One rescan of everything stands in for all of them.
                 self.rescan(watches.after(WatchNumber::default()));
                 let mut waiting = std::mem::take(&mut self.unswept);
                 waiting.extend(self.sweep.take().into_iter().flat_map(|it| it.files));
                 for file in waiting {
-                    self.files.entry(file).and_modify(|it| it.to_sweep = it.swept);
+                    self.files
+                        .entry(file)
+                        .and_modify(|it| (it.to_sweep, it.sweeps_afresh) = (it.swept, false));
                     self.settle(file);
                 }
             }
@@ -192,7 +211,7 @@ impl WatchedNames {
     /// Forgets a file's changes, unless a name may yet be found for them.
     fn settle(&mut self, file: InodeId) {
         if let Some(known) = self.files.get_mut(&file)
-            && known.to_sweep <= known.swept
+            && !known.awaits_sweep()
             && !self.searches.contains_key(&file)
         {
             known.unreported.clear();
@@ -243,6 +262,12 @@ impl WatchedNames {
 
     fn begin_sweep(&mut self, watches: &Subscribers) -> Option<Sweep> {
         let files = std::mem::take(&mut self.unswept);
+        for file in &files {
+            if let Some(known) = self.files.get_mut(file).filter(|it| it.sweeps_afresh) {
+                self.places -= std::mem::take(&mut known.places).len();
+                (known.swept, known.sweeps_afresh) = Default::default();
+            }
+        }
         let swept = files.iter().filter_map(|it| self.files.get(it)).map(|it| it.swept).min()?;
         let search = NameSearch::new(watches.after(swept).collect(), None).into();
         Some(Sweep { search, files, up_to: watches.last() })

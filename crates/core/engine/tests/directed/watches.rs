@@ -292,3 +292,22 @@ fn nothing_is_sent_before_version_3() {
     rig.set_version(Version::V3);
     assert_eq!(heard(rig, D), [URGENT]);
 }
+
+#[test]
+fn writes_to_a_file_with_hundreds_of_names_share_a_sweep_and_each_name_hears_of_the_last() {
+    let rig = &mut Rig::large();
+    let top = Open { file: FileId::ROOT, ..rig.create(A) };
+    let (log, names) = (make(rig, top, "m0"), || (0..600).map(|it| format!("m{it}")));
+    for name in names().skip(1) {
+        rig.call(top, Op::Link { name: place(&name).name, target: log.file.inode }).unwrap();
+    }
+    watch_top(rig, D, A);
+    // The first write begins a sweep, which has passed some names when the others come.
+    for (writes, sweeps) in [(1, 1), (5, 2)] {
+        (0..writes).for_each(|_| _ = rig.begin(log, write("line")));
+        let events = heard(rig, D);
+        for event in names().map(|it| written(&it)) {
+            assert_eq!(events.iter().filter(|&it| *it == event).count(), sweeps, "{event:?}");
+        }
+    }
+}
