@@ -12,13 +12,22 @@ use emberfs_types::{InodeId, WatchEvent};
 const EVENTS_MAX: usize = 4096;
 /// So does a rename between directories that has waited this long for the echoes of others.
 const MOVING_MAX: Duration = Duration::from_secs(1);
+/// And any event that has waited this long for echoes of any kind.
+const ECHOING_MAX: Duration = Duration::from_secs(10);
+
+/// How long echoes have taken in all.
+#[derive(Clone, Copy, Default)]
+struct EchoTime {
+    all: Duration,
+    /// Those of renames between directories.
+    moving: Duration,
+}
 
 #[derive(Default)]
 pub struct Backlog {
-    /// Each with what `moving` was when it came.
-    events: VecDeque<(WatchEvent, Duration)>,
-    /// How long the echoes of renames between directories have taken in all.
-    moving: Duration,
+    /// Each with what `spent` was when it came.
+    events: VecDeque<(WatchEvent, EchoTime)>,
+    spent: EchoTime,
     /// Those of the events that need not be queued twice.
     idempotent: BTreeSet<WatchEvent>,
     /// The inodes whose rescans are not urgent.
@@ -46,15 +55,17 @@ impl Backlog {
 
     fn queue(&mut self, event: WatchEvent) {
         if !event.is_idempotent() || self.idempotent.insert(event.clone()) {
-            self.events.push_back((event, self.moving));
+            self.events.push_back((event, self.spent));
         }
     }
 
     pub fn pop(&mut self) -> Option<WatchEvent> {
         loop {
-            let (event, moving_before) = self.events.pop_front()?;
+            let (event, before) = self.events.pop_front()?;
             self.idempotent.remove(&event);
-            if !changes_directory(&event) || self.moving < moving_before + MOVING_MAX {
+            let is_late = self.spent.all >= before.all + ECHOING_MAX
+                || (changes_directory(&event) && self.spent.moving >= before.moving + MOVING_MAX);
+            if !is_late || matches!(event, WatchEvent::Rescan { .. }) {
                 return Some(event);
             }
             self.rescan_instead(&event);
@@ -62,8 +73,9 @@ impl Backlog {
     }
 
     pub fn note_echo(&mut self, event: &WatchEvent, took: Duration) {
+        self.spent.all += took;
         if changes_directory(event) {
-            self.moving += took;
+            self.spent.moving += took;
         }
     }
 
@@ -89,7 +101,7 @@ fn a_backlog_that_overflows_ends_in_one_rescan() {
 }
 
 #[test]
-fn slow_echoes_of_renames_between_directories_give_way_to_a_rescan() {
+fn slow_echoes_give_way_to_a_rescan_and_those_of_renames_between_directories_sooner() {
     let (new, name) = (InodeId(7), emberfs_types::Name::new(b"mail").unwrap());
     let at = emberfs_types::Place { dir: new, name };
     let moved = |from| WatchEvent::Moved { from, to: Some(at.clone()), is_directory: false };
@@ -102,5 +114,7 @@ fn slow_echoes_of_renames_between_directories_give_way_to_a_rescan() {
     };
     assert_eq!(echoed(moved(None), 400)[3..], [WatchEvent::Rescan { inode: new, is_urgent: true }]);
     assert_eq!(echoed(moved(None), 1).len(), 100);
-    assert_eq!(echoed(moved(Some(at.clone())), 400).len(), 100);
+    assert_eq!(echoed(moved(Some(at.clone())), 100).len(), 100);
+    let late = echoed(moved(Some(at.clone())), 400);
+    assert_eq!(late[25..], [WatchEvent::Rescan { inode: new, is_urgent: true }]);
 }
