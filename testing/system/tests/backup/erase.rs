@@ -45,9 +45,9 @@ fn wait_for_remains(path: &Path, phrases: &[&str]) {
     assert!(outcome.is_ok(), "expected {phrases:?}, not {last:?}");
 }
 
-/// Whether any file below `top` has the marker.
-fn has_marker(top: &Path) -> bool {
-    Command::new("grep").args(["-rqsaF", MARKER]).arg(top).status().unwrap().success()
+/// Whether `grep` with these options finds the marker in any file below `top`.
+fn has_marker(top: &Path, options: &[&str]) -> bool {
+    Command::new("grep").args(options).args(["-rqsaF", MARKER]).arg(top).status().unwrap().success()
 }
 
 /// The runbook's commands for erasing a user, with this mount.
@@ -80,8 +80,9 @@ fn an_erased_marker_is_nowhere_after_the_runbooks_commands() {
     );
     shell(&volume, &mail);
     repo.run(&volume);
-    let is_on = |node| cluster.disk(node).iter().any(|dir| has_marker(dir));
-    wait_for("three copies", || cluster.nodes().all(is_on).then_some(())).unwrap();
+    let is_on = |node, options| cluster.disk(node).iter().any(|dir| has_marker(dir, options));
+    let is_digested = |node| is_on(node, &["--exclude=journal"]);
+    wait_for("three copies", || cluster.nodes().all(is_digested).then_some(())).unwrap();
     let others_mail = shell(&volume, "cksum bob/*");
 
     let said = shell(&mount, &format!("echo ada | {erase}"));
@@ -98,7 +99,7 @@ fn an_erased_marker_is_nowhere_after_the_runbooks_commands() {
     // RocksDB unlinks the old tables on another thread, and only later writes clear a journal.
     let is_gone = || {
         shell(&mount, "dd if=/dev/zero of=later bs=50k count=170 oflag=sync status=none");
-        (!cluster.nodes().any(is_on)).then_some(())
+        (!cluster.nodes().any(|node| is_on(node, &[]))).then_some(())
     };
     wait_for("the marker to go", is_gone).unwrap();
     assert_eq!(shell(&volume, "cksum bob/*"), others_mail);
@@ -132,7 +133,7 @@ fn nothing_brings_an_erased_user_back_but_the_next_at_that_path_is_restored() {
         let into = repo.path(name);
         let report = repo.ok(&[&"restore", &"/", &"--into", &into]);
         assert_eq!(report["maybe_moved"][0]["whole"], true);
-        assert!(!has_marker(&into));
+        assert!(!has_marker(&into, &[]));
         assert_eq!(shell(&into, "cd from; cat a/adam/3 EMBERFS-MAYBE*/*/a/adam/5"), "3\n5\n");
         shell(&into, "find . -path '*/ada/*'")
     };
