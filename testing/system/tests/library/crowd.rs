@@ -324,16 +324,16 @@ fn after_a_reload_a_poller_waits_for_its_turn_and_mail_does_not() {
 fn a_poll_whose_turn_is_late_ends_in_five_seconds() {
     check_alone_with(LAZY, builder(), |cluster| {
         let (mount, sleepers) = (cluster.mount(1), sleepers(&cluster.mount(1)));
-        let mut poller = poller(|| drop(fs::metadata(mount.join("none"))));
+        let mut poller = poller(|| {
+            let began = std::time::Instant::now();
+            assert_eq!(errno(fs::metadata(mount.join("none"))), libc::ENOENT);
+            assert!(began.elapsed() < emberfs_types::TIMING.promised_wait(), "the poll is late");
+        });
         cluster.reload(1).and_then(|()| cluster.wait_until_healthy()).unwrap();
         let turns = take_over_turns(cluster);
-        let has_ended = thread::scope(|scope| {
-            let (poll, _turns) = (scope.spawn(|| poller.act()), turns);
-            thread::sleep(emberfs_types::TIMING.promised_wait());
-            poll.is_finished()
-        });
+        poller.act();
+        turns.set_nonblocking(true).and_then(|()| turns.accept()).expect("the poll never queued");
         poller.dismiss();
         sleepers.dismiss();
-        in_child(|| assert!(has_ended, "the poll is still waiting"));
     });
 }

@@ -292,6 +292,7 @@ fn the_doctor_refuses_settings_that_leave_out_a_disk_with_old_mail() {
 #[test]
 fn a_daemon_that_refuses_its_file_keeps_the_disks_that_were_added_since_the_last_reload() {
     let cluster = small_cluster().under("/dev/shm").start().unwrap();
+    cluster.wait_until_healthy().unwrap();
     let dir = cluster.dir().join("added");
     fs::create_dir(&dir).unwrap();
     disk(&cluster, 2, &format!("add --force {}", dir.display())).unwrap();
@@ -343,9 +344,11 @@ fn reads_that_queue_for_a_slow_disk_do_not_fail() {
     cluster.wait_until_healthy().unwrap();
     cluster.move_volume(&cluster.mount(2), 2).unwrap();
     let read = |it| fs::read(cluster.mount(2).join(format!("{it}/1"))).is_ok();
+    let began = std::time::Instant::now();
     let succeeded: Vec<_> = thread::scope(|scope| {
         let readers: Vec<_> = (0..paths.len()).map(|it| scope.spawn(move || read(it))).collect();
         readers.into_iter().map(|reader| reader.join().unwrap()).collect()
     });
     assert!(!succeeded.contains(&false), "old mail gave an error");
+    assert!(began.elapsed() > emberfs_types::WAIT_MAX, "the queue was too short to fail a read");
 }
