@@ -17,9 +17,11 @@ import statistics
 import subprocess
 import threading
 import time
-from collections.abc import Collection, Iterable
+from collections.abc import Collection, Iterable, Iterator
 from concurrent.futures import ProcessPoolExecutor
+from contextlib import contextmanager
 from dataclasses import dataclass
+from itertools import zip_longest
 from pathlib import Path
 from typing import Any, TextIO
 
@@ -130,14 +132,45 @@ def load(mount: Path, records: Path, doomed: Collection[int], seconds: int, rate
         (records / "facts").write_text(json.dumps(facts))
 
 
+def read_tape(tape: Path) -> list[list[Any]]:
+    return [json.loads(line) for line in tape.read_text().splitlines()]
+
+
+def check(calls: list[list[Any]]) -> Json:
+    """Reads the probes' files back. A synced message counts as lost unless it is there once, and in its turn."""
+    synced: dict[str, list[bytes]] = {}
+    for path, number, _, _, is_synced in calls:
+        if is_synced:
+            synced.setdefault(path, []).append(message(number))
+    lost = 0
+    for path, expected in synced.items():
+        kept = filter(set(expected).__contains__, Path(path).read_bytes().splitlines(keepends=True))
+        lost += sum(one != other for one, other in zip_longest(expected, kept))
+    return {"fsyncs": len(calls), "failed": sum(not call[4] for call in calls), "lost": lost}
+
+
+@contextmanager
+def probing(paths: Iterable[Path], tape: Path) -> Iterator[None]:
+    """Keeps a probe running on each of these files."""
+    with tape.open("w") as file:
+        stop = threading.Event()
+        threads = [threading.Thread(target=Probe(0, 0, path).run, args=[file, stop], daemon=True) for path in paths]
+        for thread in threads:
+            thread.start()
+        try:
+            yield
+        finally:
+            stop.set()
+            for thread in threads:
+                thread.join()
+
+
 def report(records: Path) -> Json:
     """Checks one node's probes. A doomed node does so once it is back. Times are in seconds of the wall clock."""
     facts: Json = json.loads((records / "facts").read_text())
-    calls = [json.loads(line) for line in (records / "tape").read_text().splitlines()]
+    calls = read_tape(records / "tape")
     synced = [call[:4] for call in calls if call[4]]
-    kept = {path: set(Path(path).read_bytes().splitlines(keepends=True)) for path in {call[0] for call in synced}}
-    lost = sum(message(number) not in kept[path] for path, number, _, _ in synced)
-    facts |= {"fsyncs": len(calls), "failed": len(calls) - len(synced), "lost": lost, "p99": [], "takeovers": []}
+    facts |= check(calls) | {"p99": [], "takeovers": []}
     if facts["is_doomed"]:
         return facts
     for probed, expiry in facts.pop("expiries").items():
