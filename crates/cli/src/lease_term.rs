@@ -65,7 +65,7 @@ fn store(cluster: &Cluster, term: LeaseTerm) -> Result<()> {
 #[test]
 fn a_term_is_given_in_seconds_or_milliseconds() {
     for text in ["1.5", "1.5s", "1500ms", "1.5 s"] {
-        assert_eq!(parse(text), Ok(LeaseTerm::from(1500)), "{text}");
+        assert_eq!(parse(text), LeaseTerm::try_from(1500), "{text}");
     }
     for text in ["", "s", "0", "-1", "999ms", "3.1", "1000", "1m", "NaN", "inf"] {
         assert!(parse(text).is_err(), "{text}");

@@ -27,7 +27,8 @@ impl LeaseTerms {
                 let period = now.as_millis() as u64 / [70, 900, 4000][(seed % 3) as usize];
                 let mut rng = SmallRng::seed_from_u64(seed << 32 ^ period << 8 ^ u64::from(node.0));
                 // Half of these are out of range, and give the extremes.
-                LeaseTerm::from(rng.random_range(0..4000u16))
+                let [least, most] = [LeaseTerm::SHORTEST, LeaseTerm::LONGEST].map(u16::from);
+                rng.random_range(0..4000u16).clamp(least, most).try_into().expect("it is in range")
             }
         }
     }

@@ -15,7 +15,7 @@ use crate::{LEASE_TERM, Member, Timing};
 
 /// How long a lease promise or a session lasts after its renewal.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-#[serde(from = "u16", into = "u16")]
+#[serde(try_from = "u16", into = "u16")]
 pub struct LeaseTerm(u16);
 
 impl LeaseTerm {
@@ -57,10 +57,12 @@ impl Default for LeaseTerm {
     }
 }
 
-/// Takes milliseconds, and gives the nearest term that is allowed.
-impl From<u16> for LeaseTerm {
-    fn from(millis: u16) -> Self {
-        Self(millis).clamp(Self::SHORTEST, Self::LONGEST)
+/// Takes milliseconds. No term is rounded, since a promise must last as long as its primary believes.
+impl TryFrom<u16> for LeaseTerm {
+    type Error = &'static str;
+
+    fn try_from(millis: u16) -> Result<Self, Self::Error> {
+        Self::new(Duration::from_millis(millis.into())).ok_or("the lease term is out of range")
     }
 }
 
