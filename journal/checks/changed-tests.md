@@ -1158,3 +1158,30 @@ That tester then changed these, so **they need another's verdict**:
 | 2d5e287a | Stricter: it demands exactly two tables. |
 | c0a1d703 | Slightly looser: one or more deferrals in place of exactly one. It now forbids bounces, and the inbox stays exact. |
 | 38e662a3 | The same assertions, now only for streams, and a new test for messages. No test shows a throttled writer becoming a stream. |
+
+## Verdicts on the changes since ae5a5603
+
+A tester who wrote none of them read every hunk that removes or changes a line of a test, a rig, a checker or a benchmark.
+
+| change | verdict |
+| --- | --- |
+| `emberfs check` times a slow `opendir` apart from its listing | Right, since promise 5 is about each call. Either part still fails at 5 s, and a listing must be fresh as of its later start. That the one failure was two calls is inferred. **But it was looser than it had to be, and is restored:** it opened the directory again, so no stream that had been opened through a takeover was ever read. |
+| The simulator's drain waits for every shard | As strict as the daemon needs. `Shard::drain` answers after the last shard, so the old order could not happen. The mount's drain names no process, and is as prompt as before. No rule has changed. The simulator cannot show that the daemon keeps that order. |
+| The simulator's invalidator makes a lookup | Stricter. It showed Y10. |
+| The simulator's `is_whole` | Stricter. It wants the same five sixths of a lease, and no more than the term. |
+| `bench server --idle` draws its arrivals before the run, and reports after it | As strict. The polls, their times and their errors are the same, and only the benchmark's own work has gone. Figures from before and after cannot be compared, unless both runs use the new benchmark. |
+| `bench mail --burst-live` | Nothing changes without it. With it, an expunged file has only its size and one message checked, as its help says. Light mail and the files that remain are checked whole. |
+| `an_erased_marker_is_nowhere…` searches the journals | Stricter at its end. **Looser at its start, and restored:** a marker in a journal counted as a copy, so the erasure could begin before a shared area had anything to erase. |
+| The same test waits twice for its first backups | As strict. That is set-up, and the schedule does rest for as long as one wait. What set it back is not known. |
+| `wait_for_repair` waits for its count | As strict. The demand is the same, and the count follows the bytes. |
+| `an_erased_marker_is_nowhere_once…` | Stricter: an idle backup must upload nothing. |
+| `a_poll_whose_turn_is_late…`, once an expected failure | **Looser, and restored.** Only a poll that had queued could fail, but any poll could pass. It must now queue, and give the right answer. The poller times its own call, so a late thread of the test cannot fail it. |
+| `reads_that_queue_for_a_slow_disk…`, likewise | **Looser, and restored.** Its seeks were shortened, and nothing showed that the queue still outlasts a call's deadline. That is now demanded. |
+| `a_joining_node_that_keeps_losing_power…`, likewise | As strict at version 3. **But I1 stays open at version 2, and had lost its test**, which is back. |
+| `a_directorys_watch_hears_of_a_file…`, likewise | Stricter. The same body must now pass. |
+| `scripts/lose-site` | **Looser, and restored.** Its load ended before the site came back, so no call met the handovers. It also looked for each message anywhere in its file, so a repeated or misplaced one passed. |
+| `chunks_are_large_only…` | **Looser, because the product is.** A chunk holds 8 ms in place of 1, so it is no longer of the least size at the least rate. |
+| The map's example `site` | A lighter load, because the product's is: its new delays are those of `pre_vote.rs`. |
+| `scripts/rebuild`, `bench floor` | As strict. The first measures another load, so its older figures cannot be compared. |
+
+The restorations only add demands.
