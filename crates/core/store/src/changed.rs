@@ -186,3 +186,18 @@ pub fn since(
     let inodes = window.places.into_keys().map(|place| place.inode).collect();
     Ok(Some(Changed { inodes, next: window.end.map(|place| place.inode) }))
 }
+
+/// Whether the log shows that the record at `index` changed a file's bytes. It may not if a later one did too.
+pub fn has_written(
+    view: &impl View,
+    volume: VolumeId,
+    index: Index,
+    file: InodeId,
+) -> Result<bool, Damage> {
+    let keys = changes::rows(volume, Index(index.0.saturating_sub(1)), Index(u64::MAX));
+    let mut rows = view.scan(key::borrow(&keys));
+    let Some((_, value)) = rows.next()? else { return Ok(false) };
+    let is_write =
+        |it: &Logged| it.index == index && matches!(it.target, Target::Bytes(id, ..) if id == file);
+    Ok(key::decode::<Row>(value)?.changes.iter().any(is_write))
+}

@@ -96,6 +96,11 @@ impl<V: View> VolumeSnapshot<V> {
         changed::since(&self.view, self.volume, earlier.index..self.position.index, first, limit)
     }
 
+    /// Whether a file is known to have got its present `version` from a change to its bytes.
+    pub fn was_written_at(&self, file: InodeId, version: Index) -> Result<bool, Damage> {
+        changed::has_written(&self.view, self.volume, version, file)
+    }
+
     /// The last record that the snapshot includes.
     pub fn position(&self) -> Position {
         self.position

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use chrono::TimeDelta;
 use emberfs_store::{View, VolumeSnapshot};
-use emberfs_types::{Index, InodeId, Position};
+use emberfs_types::{Index, InodeId, Kind, Position, Timestamp};
 
 use crate::Result;
 use crate::index::Value;
@@ -48,12 +48,12 @@ pub fn since<V: View>(
     position: Position,
     parent: &Seen,
 ) -> Result<Option<BTreeSet<InodeId>>> {
-    // Positions repeat after a whole cluster has gone back in time. But if an inode has the same version
-    // and the same `ctime` in both histories, they agree up to that version. So only what either has
-    // changed since can differ.
+    // Positions repeat after a whole cluster has gone back in time. But if one record has given an inode the
+    // same `ctime` in both histories, they agree up to that record. So only what either has changed since
+    // can differ.
     let mut inodes: BTreeSet<_> = parent.to_revisit.iter().copied().collect();
     for &(version, id, ctime) in parent.last_changed.iter().rev() {
-        if snapshot.inode(id)?.is_none_or(|(ours, inode)| (ours, inode.ctime) != (version, ctime)) {
+        if !was_stamped(snapshot, id, version, ctime)? {
             inodes.insert(id);
             continue;
         }
@@ -64,6 +64,21 @@ pub fn since<V: View>(
         return Ok(changed.map(|changed| changed.into_iter().chain(inodes).collect()));
     }
     Ok(None)
+}
+
+/// Whether an inode is at `version`, and that record is known to have set its `ctime`.
+fn was_stamped<V: View>(
+    snapshot: &VolumeSnapshot<V>,
+    id: InodeId,
+    version: Index,
+    ctime: Timestamp,
+) -> Result<bool> {
+    let same = snapshot.inode(id)?.filter(|(ours, inode)| (*ours, inode.ctime) == (version, ctime));
+    match same {
+        // The lease that comes with a lock gives a file a new version, and leaves its `ctime`.
+        Some((_, inode)) if inode.kind == Kind::File => Ok(snapshot.was_written_at(id, version)?),
+        other => Ok(other.is_some()),
+    }
 }
 
 /// Notes what the snapshot's last records have done, as far back as its log reaches.

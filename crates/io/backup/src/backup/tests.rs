@@ -175,6 +175,25 @@ fn a_history_that_repeats_the_parents_positions_is_not_taken_for_the_parents() {
 }
 
 #[test]
+fn a_lock_at_the_same_position_does_not_pass_for_a_shared_history() {
+    let (mut history, mut twin) = (History::new(1, 100), Site::new());
+    // The lease that comes with a lock gives a file a new version, and leaves its `ctime`.
+    let lock = Edit::of([Change::PutInode(InodeId(6), history.site.file(0))]);
+    history.site.digest(&lock);
+    let image = (history.site.disk.fork(), history.site.records);
+    history.deliver();
+    history.site.digest(&lock);
+    history.site.back_up();
+    (history.site.disk, history.site.records) = image;
+    history.deliver();
+    history.site.digest(&lock);
+    history.site.back_up_with(|it| it.same_history_only = false).unwrap();
+    twin.disk = history.site.disk.clone();
+    twin.back_up();
+    assert!(contents(&history.site) == contents(&twin), "the backup has the other history's mail");
+}
+
+#[test]
 fn a_mount_point_that_has_not_changed_is_still_seen() {
     let mut history = History::new(1, 10);
     let mount_point = Inode { device: 7, ..Inode::empty(Kind::Directory, 0o755, history.site.now) };
