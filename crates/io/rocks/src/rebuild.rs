@@ -13,8 +13,8 @@ use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 use emberfs_store::{
-    Address, Fault, Gap, MEDIUM_KEYS, Medium, Owner, SUMMARY_KEYS, blobs_of, record_gaps,
-    record_spliced_gaps,
+    Address, Fault, Gap, MEDIUM_KEYS, Medium, Owner, SUMMARY_KEYS, Tiered, Writer, blobs_of,
+    record_gaps, record_spliced_gaps,
 };
 use rocksdb::{DB, Options, WriteBatch};
 use rustix::fs::{CWD, RenameFlags, renameat_with};
@@ -126,7 +126,9 @@ fn install_draft(
             OpenError::Damaged("its index no longer says what each copy holds".into())
         }
     })?;
-    drop(disk);
+    // A splice has read only the tables that were known to be bad, and a store that cannot be opened is given up.
+    let medium = Tiered::open(disk).map_err(emberfs_store::OpenError::from)?;
+    drop(Writer::open(medium)?);
 
     renameat_with(CWD, &draft, CWD, &index, RenameFlags::EXCHANGE).map_err(io::Error::from)?;
     sync_parent(&index)?;

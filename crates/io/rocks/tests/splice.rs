@@ -4,8 +4,11 @@ mod rig;
 
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
 
-use emberfs_rocks::request_rebuild;
+use emberfs_rocks::{Config, Order, request_rebuild};
+use emberfs_store::{MemoryShelf, Shelf, ShelfId};
 use emberfs_types::{Damage, InodeId, Kind, Name, StoreEvent};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
@@ -15,14 +18,20 @@ use rig::{MIB, Mounted, Store, eventually, files, flip};
 /// A closed store with a dozen tables, and newer ones that replace and delete some of their rows.
 struct Large {
     disk: Mounted,
+    shelves: Vec<Arc<dyn Shelf>>,
     history: History,
     files: Vec<InodeId>,
 }
 
 impl Large {
     fn new() -> Self {
+        Self::with_shelves(Vec::new())
+    }
+
+    /// The old contents are in packs, if there is a slow disk.
+    fn with_shelves(shelves: Vec<Arc<dyn Shelf>>) -> Self {
         let (disk, mut history) = (Mounted::tmpfs(512 * MIB), History::default());
-        let (mut store, dir) = (start(&disk), history.create(Kind::Directory));
+        let (mut store, dir) = (start(&disk, &shelves), history.create(Kind::Directory));
         let name = |file: InodeId| Name::new(format!("{:0200}", file.0).as_bytes()).unwrap();
         let mut files = Vec::new();
         for _ in 0..16_000 {
@@ -32,6 +41,11 @@ impl Large {
             files.push(file);
         }
         store.digest(&history);
+        if !shelves.is_empty() {
+            store.service.cold().allow_packs();
+            let mut ageing = store.service.cold().order(Order::AgeAll);
+            ageing.wait(Duration::from_secs(90)).unwrap().unwrap();
+        }
         store.checkpoint();
         drop(store);
         let mut options = rocksdb::Options::default();
@@ -40,7 +54,7 @@ impl Large {
         index.compact_range(None::<&[u8]>, None::<&[u8]>);
         drop(index);
 
-        let mut store = start(&disk);
+        let mut store = start(&disk, &shelves);
         for file in files.extract_if(.., |file| file.0 % 200 == 0) {
             history.unlink(dir, name(file));
             history.remove(file);
@@ -48,37 +62,43 @@ impl Large {
         files.iter().step_by(50).for_each(|&file| history.write(file, 100, 600));
         store.digest(&history);
         store.checkpoint();
-        Self { disk, history, files }
+        Self { disk, shelves, history, files }
     }
 
-    fn tables(&self) -> Vec<PathBuf> {
-        files(&self.disk.path(), "index", ".sst")
+    fn old_tables(&self) -> Vec<PathBuf> {
+        let mut tables = files(&self.disk.path(), "index", ".sst");
+        tables.retain(|table| fs::metadata(table).unwrap().len() >= MIB as u64 / 2);
+        tables
     }
 
     /// Lets a store find damage in a table, and restarts it as the daemon would.
     fn damage(&self, table: &Path, at: u64, is_passing: bool) -> Store {
         flip(table, at);
-        start(&self.disk).wait_for(&StoreEvent::Damaged(Damage::Store));
+        self.start().wait_for(&StoreEvent::Damaged(Damage::Store));
         if is_passing {
             flip(table, at);
         }
         request_rebuild(&self.disk.path().join("shared")).unwrap();
-        start(&self.disk)
+        self.start()
+    }
+
+    fn start(&self) -> Store {
+        start(&self.disk, &self.shelves)
     }
 }
 
 /// With this cache and disk, nothing is compacted before there are five new tables.
-fn start(disk: &Mounted) -> Store {
-    Store::with_cache(&disk.path(), 64 * MIB).unwrap()
+fn start(disk: &Mounted, shelves: &[Arc<dyn Shelf>]) -> Store {
+    let (shelves, lap) = (shelves.into(), Duration::from_secs(1 << 50));
+    Store::with_config(&disk.path(), Config { shelves, lap, ..rig::config(64 * MIB) }).unwrap()
 }
 
 /// The tables are in the order of their keys: names, inodes and extents.
 fn check_splice(choose: fn(&[PathBuf]) -> &PathBuf, at: u64, is_passing: bool) {
     let (mut large, other) = (Large::new(), Mounted::tmpfs(512 * MIB));
-    let mut source = start(&other);
+    let mut source = start(&other, &[]);
     source.digest(&large.history);
-    let mut old = large.tables();
-    old.retain(|table| fs::metadata(table).unwrap().len() >= MIB as u64 / 2);
+    let old = large.old_tables();
 
     let mut store = large.damage(choose(&old), at, is_passing);
     assert!(large.disk.path().join("shared/spliced").exists(), "the whole index was copied");
@@ -105,7 +125,7 @@ fn check_splice(choose: fn(&[PathBuf]) -> &PathBuf, at: u64, is_passing: bool) {
     eventually(|| store.service.expired_before().is_some());
     eventually(|| files(&large.disk.path(), "segments", "").is_empty());
     drop(store);
-    start(&large.disk).check(&large.history);
+    large.start().check(&large.history);
 }
 
 #[test]
@@ -126,4 +146,44 @@ fn a_block_of_extents_is_spliced_out() {
 #[test]
 fn an_error_that_has_passed_costs_a_splice_no_row() {
     check_splice(|tables| &tables[4], 100_000, true);
+}
+
+#[test]
+fn packs_keep_their_mail_through_a_splice_and_go_with_the_last_of_it() {
+    let (slow, other) = (Arc::new(MemoryShelf::new(ShelfId(1))), Mounted::tmpfs(512 * MIB));
+    let (mut large, mut source) = (Large::with_shelves(vec![slow.clone()]), start(&other, &[]));
+    source.digest(&large.history);
+    let mut store = large.damage(large.old_tables().last().unwrap(), 450_000, false);
+    assert!(large.disk.path().join("shared/spliced").exists(), "the whole index was copied");
+    let lacks_extents = |&file: &InodeId| {
+        store.reader.inode(VOLUME, file).is_ok()
+            && store.reader.read(VOLUME, file, 0, &mut [0; 8]) == Err(Damage::Rows(VOLUME))
+    };
+    assert!(large.files.iter().any(lacks_extents) && !slow.list().unwrap().is_empty());
+    store.repair_from(&mut source, &[]);
+    store.check(&large.history);
+
+    large.history.remove_everything();
+    store.digest(&large.history);
+    eventually(|| slow.list().unwrap().is_empty());
+}
+
+#[test]
+fn a_second_bad_table_that_only_opening_finds_does_not_cost_the_whole_store() {
+    let (large, other) = (Large::new(), Mounted::tmpfs(512 * MIB));
+    let (mut source, old) = (start(&other, &[]), large.old_tables());
+    source.digest(&large.history);
+    flip(&old[4], 100_000);
+    large.start().wait_for(&StoreEvent::Damaged(Damage::Store));
+    request_rebuild(&large.disk.path().join("shared")).unwrap();
+    // Opening looks for the rows of packs, which would lie just before the first name.
+    let first_name = fs::read(&old[0]).unwrap().windows(100).position(|it| it == [b'0'; 100]);
+    for before in [0, 200] {
+        flip(&old[0], first_name.unwrap() as u64 - before);
+    }
+
+    let mut store = large.start();
+    assert!(large.files.iter().all(|&it| store.reader.read(VOLUME, it, 0, &mut [0; 8]).is_ok()));
+    store.repair_from(&mut source, &[]);
+    store.check(&large.history);
 }

@@ -44,14 +44,7 @@ impl Store {
     }
 
     pub fn with_cache(dir: &Path, cache_bytes: usize) -> Result<Self, OpenError> {
-        let config = Config {
-            cache_bytes,
-            log_bytes: 4 * MIB,
-            scrub_bytes_per_second: 50 << 20,
-            scrub_rest: Duration::from_millis(100),
-            ..Config::default()
-        };
-        Self::with_config(dir, config)
+        Self::with_config(dir, config(cache_bytes))
     }
 
     pub fn with_config(dir: &Path, config: Config) -> Result<Self, OpenError> {
@@ -147,6 +140,17 @@ impl Store {
 
     pub fn check(&self, history: &History) {
         history.check(&self.reader, self.submitted);
+    }
+}
+
+/// Settings with which the scrub soon finds any damage.
+pub fn config(cache_bytes: usize) -> Config {
+    Config {
+        cache_bytes,
+        log_bytes: 4 * MIB,
+        scrub_bytes_per_second: 50 << 20,
+        scrub_rest: Duration::from_millis(100),
+        ..Config::default()
     }
 }
 
