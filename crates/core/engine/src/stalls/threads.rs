@@ -47,6 +47,8 @@ pub(super) struct Thread {
 enum Sequel {
     Nothing,
     Anything,
+    /// The kernel checks the mode of a file that it has just created, and that ends the `open`.
+    ModeCheck,
     /// The next piece of a long read, write or listing.
     Piece(std::mem::Discriminant<Op>, Option<Handle>),
 }
@@ -59,6 +61,11 @@ impl Sequel {
             }
             _ if matches!(call.caller.task, Task::Walk(_)) => Self::Anything,
             Op::Lookup(_) | Op::LookupLink { .. } | Op::GetAttr | Op::GetXattr(_) => Self::Anything,
+            Op::Create(_)
+                if call.handle.is_some() && matches!(call.caller.task, Task::Thread(_)) =>
+            {
+                Self::ModeCheck
+            }
             Op::Read { .. } if call.handle.is_none() => Self::Anything,
             Op::Read { .. } | Op::List { .. } => Self::piece(call),
             Op::Write(_) if is_full_piece(&call.op) => Self::piece(call),
@@ -78,19 +85,26 @@ impl Thread {
 
     /// A short read passes on only its own wait, which is not known until it has been answered.
     pub fn arriving(
+        last: Option<Self>,
         id: CallId,
         call: &Call,
         (stall, alone): (Option<Stall>, Option<Stall>),
         now: Instant,
     ) -> Self {
         let thread = Self { alone, ..Self::new(id, call, stall, now) };
-        if is_short_read(call) { Self { sequel: Sequel::Nothing, ..thread } } else { thread }
+        let ends = is_short_read(call) || last.is_some_and(|it| it.is_checked_by(call));
+        if ends { Self { sequel: Sequel::Nothing, ..thread } } else { thread }
+    }
+
+    fn is_checked_by(self, next: &Call) -> bool {
+        self.sequel == Sequel::ModeCheck && next.op == Op::GetAttr
     }
 
     /// What the system call of the thread's next request may have waited through.
     pub fn stall_before(self, id: CallId, next: &Call, now: Instant) -> Option<Stall> {
-        let goes_on =
-            id == self.id || [Sequel::Anything, Sequel::piece(next)].contains(&self.sequel);
+        let goes_on = id == self.id
+            || self.is_checked_by(next)
+            || [Sequel::Anything, Sequel::piece(next)].contains(&self.sequel);
         self.stall.filter(|stall| goes_on && stall.is_within(STEP_GAP, now))
     }
 

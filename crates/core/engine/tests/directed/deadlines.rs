@@ -599,3 +599,47 @@ fn known_bug_a_write_just_after_a_slow_one_has_its_own_deadline() {
     delayed(&mut rig, open, durable(), 3000).unwrap();
     delayed(&mut rig, open, durable(), 3000).expect("the second write has failed");
 }
+
+/// The steps are those of a descriptor's upgrade on a busy node. None but the first is late, and a loop of
+/// `stat` would make the same requests.
+#[test]
+#[should_panic(expected = "it took")]
+fn known_bug_a_call_whose_slow_steps_outlast_its_deadline_gets_no_second() {
+    let mut rig = Rig::new();
+    let open = rig.create(D);
+    let top = Open { file: FileId::ROOT, ..open };
+    _ = delayed(&mut rig, top, lookup("absent"), 3800);
+    for _ in 0..8 {
+        rig.run(Duration::from_millis(150));
+        rig.call_as(PageCacheRole::Uncached, open, Op::GetAttr).unwrap();
+    }
+    let overdue = rig.now();
+    _ = delayed(&mut rig, open, Op::Sync, 3000);
+    assert!(rig.now() - overdue < Duration::from_secs(1), "it took {:?}", rig.now() - overdue);
+}
+
+/// A thread's `open` that has waited 3 s to create its file, whose mode the kernel has yet to check.
+fn create_late(rig: &mut Rig) -> Open {
+    rig.task = emberfs_types::Task::Thread(1);
+    let top = Open { node: D, pid: 1, file: FileId::ROOT, handle: rig.new_handle() };
+    let Ok(Reply::Found(file, _)) = delayed(rig, top, create("new"), 3000) else { panic!() };
+    Open { file, ..top }
+}
+
+#[test]
+fn the_kernels_check_of_a_new_file_shares_the_deadline_of_its_create() {
+    let mut rig = Rig::new();
+    let began = rig.now();
+    let open = create_late(&mut rig);
+    rig.lose(|from, _, _| from == D);
+    assert_eq!(rig.call_as(PageCacheRole::Uncached, open, Op::GetAttr), Err(Errno::EIO));
+    assert_in_time(&rig, began);
+}
+
+#[test]
+fn the_first_write_after_a_late_create_has_its_own_deadline() {
+    let mut rig = Rig::new();
+    let open = create_late(&mut rig);
+    rig.call_as(PageCacheRole::Uncached, open, Op::GetAttr).unwrap();
+    delayed(&mut rig, open, durable(), 3000).unwrap();
+}
