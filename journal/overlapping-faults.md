@@ -35,6 +35,24 @@ after the lock had passed on. The route now remembers a holder for as long as it
 
 Seed 9103086 then lost an update too, but there the simulator was wrong. It answered a drain after 20 µs, whether or not every shard had taken the dead process's calls. The daemon waits for all of them, and the simulator now does.
 
+## The rest of that class
+
+A change gets its guard when it is sent, from what the node then knows of its process's locks. So we went through each place that forgets a lock, with a change still queued. Each row failed in
+the engine's `directed/unsent.rs`. The simulator had found none: its processes inherit no locks, and its far locks are not lock files.
+
+| what was forgotten | now |
+| --- | --- |
+| A lock file's shard heard of the exit first. Another shard then made a logged or throttled write. | An exited process's locks stay listed until every shard has heard. |
+| The session ended between those two moments, and fenced nobody. | It fences such a process too. |
+| A dying heir closed the lock's descriptor, before or after the loss, so no inspection could find it. | Its pending changes become *void*, and are never sent. |
+| An inspection came too late, and the change got a tag of the next session. | The same |
+| The mount abandoned a queued change of names. That error counted as the report of the lost lock. | The same |
+| A held unlock was answered, while a write that was logged after the expiry waited for news of the session. | A holder whose session had lapsed is not forgotten. |
+
+One test hung. After a late inspection, a route and a primary on one node passed a refused change back and forth within one turn, whose clock never moves. The route now keeps a change that its primary would refuse.
+
+We did not give each change its guard on arrival instead. A throttled write has not arrived, a logged one has no guard, and nobody is known to be an heir yet.
+
 ## The 37 errors
 
 Only one run's tapes were kept, so we grouped the others by the summaries' calls and durations.
@@ -91,8 +109,15 @@ These ran on a development build, at a load average of 130 to 170. No rule on da
 | its first faults again, without the crash, and two more reloads | 3 | 6.00 |
 
 Many of those calls succeeded slowly, also beside no fault, which is starvation (Y2). But two seem to have had a second whole deadline (Y11). The `fsync` came in
-`4 on 4 reload; 8 on 1 signal KILL daemon; 11 oneway 2 1,3,4,5; 13.8 heal`. We suspect that the upgrade of its descriptor met the first outage, and that the call itself was not charged for it.
-The create's next step may have come after its stall had been forgotten.
+`4 on 4 reload; 8 on 1 signal KILL daemon; 11 oneway 2 1,3,4,5; 13.8 heal`.
+
+**The create of 7.6 s** had succeeded: its file is in the last scan, with an inode number from just after the takeover. Yet its `open` failed when the route gave up in the second fault.
+The kernel checks a new file's mode within the `open`, and we had taken a create for the end of its system call. A directed test with those steps took 7.05 s. That check now shares the create's deadline, and the first write does not.
+
+**The `fsync` of 6 s** is inferred, since no log shows a call's steps. The node's other upgrades on that volume took 4.4 to 4.7 s, and this call ended as the second lost node's session expired.
+So its last step probably came after the stall had been forgotten. Keeping a stall for as long as its thread makes requests would charge a loop of `stat` for ever. This remains as Y11.
+
+The `unheard` events were late, by up to 72 s. The three watchers that we followed were still hearing names when their tapes ended, so those tapes cannot show that none was lost.
 
 ## Outages that stay
 

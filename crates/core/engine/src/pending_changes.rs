@@ -5,6 +5,9 @@
 //! (`route/releases.rs`). Changes are numbered in the order in which they reach the node's engines,
 //! which tells the route which of them began while the lock was held.
 //!
+//! A change gets its guard and meets its fence only when it is sent. Whatever removes their grounds before
+//! that makes the change *void*: if it has not been sent, it never is.
+//!
 //! A write that has returned is not here, because other calls on its file wait for it (R8, R9).
 
 use std::collections::BTreeMap;
@@ -25,6 +28,7 @@ pub(crate) struct PendingChange {
     may_outlive_process: bool,
     /// Its process has exited, or has closed a file whose lock it shared.
     pub is_abandoned: bool,
+    is_void: bool,
     /// The locked files that its process has closed since.
     closed: Vec<FileId>,
     /// The pids of its process's ancestors, if they are known.
@@ -32,6 +36,11 @@ pub(crate) struct PendingChange {
 }
 
 impl PendingChange {
+    /// Whether its process has since closed a locked file of this volume.
+    pub fn has_closed_in(&self, volume: VolumeId) -> bool {
+        self.closed.iter().any(|it| it.volume == volume)
+    }
+
     /// Whether its process may have relied on a lock on `file`, which is that of `holders`. It may if
     /// it shared the lock's descriptor, or if one of them started it.
     pub fn may_rely_on(&self, file: FileId, holders: &[ProcessId]) -> bool {
@@ -75,6 +84,7 @@ impl PendingChanges {
             volume,
             may_outlive_process,
             is_abandoned: false,
+            is_void: false,
             closed,
             ancestors,
         };
@@ -101,6 +111,15 @@ impl PendingChanges {
             let closed = closed.filter(|file| !change.closed.contains(file));
             change.closed.extend(closed);
         }
+    }
+
+    /// Keeps some changes from being sent. Those that have been sent go on.
+    pub fn void(&self, is_chosen: impl Fn(&PendingChange) -> bool) {
+        self.lock().changes.values_mut().for_each(|it| it.is_void |= is_chosen(it));
+    }
+
+    pub fn is_void(&self, number: ChangeNumber) -> bool {
+        self.lock().changes.get(&number).is_some_and(|it| it.is_void)
     }
 
     pub fn knows_ancestors(&self, process: ProcessId) -> bool {

@@ -149,6 +149,8 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
     /// The locks that it may have relied on do not pass on until the change has ended.
     pub fn handle_abandoned(&mut self, process: ProcessId, volume: VolumeId) {
         self.shared.pending_changes.abandon(process, None);
+        // That error counts as the report of any loss, so no fence would stop a change of names.
+        self.shared.pending_changes.void(|it| (it.process, it.volume) == (process, volume));
         self.shared.find_ancestors(process);
         self.writers.fence_in_doubt(process, volume);
         self.shared.note_fences(1);
@@ -157,6 +159,7 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
     /// Forgets a process that has exited.
     pub fn handle_exit(&mut self, process: ProcessId) {
         self.shared.pending_changes.abandon(process, None);
+        self.shared.pending_changes.void(|it| it.process == process);
         self.shared.pending_changes.remove_log(process, self.shared.config.shard);
         for route in self.routes.values_mut().filter(|route| route.has_calls()) {
             route.refuse_fenced_writes(process, &mut self.writers, &mut self.shared);
@@ -187,6 +190,11 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
 
     /// Takes those open files of an [`Output::Inspect`] that its process has a descriptor for.
     pub fn handle_inspected(&mut self, inspection: &Inspection, found: &[Handle]) {
+        if inspection.was_too_late
+            && self.shared.lock_holders.may_have_lost_any(inspection.volume, self.shared.now)
+        {
+            self.shared.pending_changes.void(|it| it.process == inspection.process);
+        }
         if self.writers.inspected(inspection, found) {
             self.shared.note_fences(1);
         }

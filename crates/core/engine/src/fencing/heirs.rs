@@ -45,7 +45,7 @@ pub struct Inspection {
     pub locks: Vec<LostLock>,
     /// For the inspector to set: the process had already lost its descriptors, so it may have had any of them.
     pub was_too_late: bool,
-    pub(super) volume: VolumeId,
+    pub(crate) volume: VolumeId,
     /// The number of the latest lock that this covers.
     pub(super) upto: u64,
 }
@@ -118,6 +118,12 @@ impl<L: RecoveryTable> Writers<L> {
             self.heirs.left.insert(handle, slot);
             self.lock_holders.note_left(volume, handle);
         }
+    }
+
+    /// Whether a call is on an open file that has lost its lock, and its process has had no error for a loss.
+    pub fn is_unaware_heir(&self, call: &Call) -> bool {
+        call.handle.is_some_and(|it| self.heirs.lost.contains_key(&(call.file.volume, it)))
+            && !self.lock_holders.is_told(call.caller.process)
     }
 
     pub(super) fn close_lost_lock(&mut self, volume: VolumeId, handle: Handle) {

@@ -47,6 +47,8 @@ struct Table {
     serial: u64,
     /// The file of each lock that each process has in each volume, and the directory of each lock file.
     held: BTreeMap<(ProcessId, VolumeId), SmallVec<[InodeId; 4]>>,
+    /// The entries of `held` that stay after their process's exit, until every shard has taken its last calls.
+    of_exited: Vec<(ProcessId, FileId)>,
     /// The number of each volume's session, and until when it is sure to last.
     sessions: BTreeMap<VolumeId, (u64, Instant)>,
     tags: BTreeMap<VolumeId, Tags>,
@@ -127,6 +129,22 @@ impl Table {
         self.serial
     }
 
+    fn remove(&mut self, (process, file): (ProcessId, FileId)) {
+        let files = self.held.get_mut(&(process, file.volume)).expect("every lock is listed");
+        files.swap_remove(
+            files.iter().rposition(|&it| it == file.inode).expect("every lock is listed"),
+        );
+        if files.is_empty() {
+            self.held.remove(&(process, file.volume));
+        }
+    }
+
+    /// Notes a loss for which the process has no fence yet.
+    fn add_loser(&mut self, process: ProcessId, newest: Handle) {
+        let (number, upto) = (self.take_number(), Some(newest));
+        self.losers.insert(process, Loser { number, upto, is_told: false, fenced_in: None });
+    }
+
     fn permits(&self, shard: ShardId) -> MutexGuard<'_, Permits> {
         self.permits[shard.index()].lock().expect("a panic ends the daemon")
     }
@@ -194,15 +212,15 @@ impl LockHolders {
         self.lock().held.entry((process, file.volume)).or_default().push(file.inode);
     }
 
-    pub fn remove(&self, (process, file): (ProcessId, FileId)) {
-        let held = &mut self.lock().held;
-        let files = held.get_mut(&(process, file.volume)).expect("every lock is listed");
-        files.swap_remove(
-            files.iter().rposition(|&it| it == file.inode).expect("every lock is listed"),
-        );
-        if files.is_empty() {
-            held.remove(&(process, file.volume));
-        }
+    pub fn remove(&self, holder: (ProcessId, FileId)) {
+        self.lock().remove(holder);
+    }
+
+    /// Goes on listing a lock of a process that has exited, until that process is [forgotten](Self::forget).
+    pub(super) fn keep_after_exit(&self, (process, file): (ProcessId, FileId)) {
+        let mut table = self.lock();
+        table.held.entry((process, file.volume)).or_default().push(file.inode);
+        table.of_exited.push((process, file));
     }
 
     /// Whether a process has taken a lock or a lock file in any volume, or has been found to share one.
@@ -297,8 +315,24 @@ impl LockHolders {
         }
     }
 
+    /// Until when a volume's session is sure to last.
+    pub fn session_lasts_until(&self, volume: VolumeId) -> Instant {
+        self.read().session(volume).1
+    }
+
+    /// Whether any inheritable lock of a volume has passed on, or may have.
+    pub fn may_have_lost_any(&self, volume: VolumeId, now: Instant) -> bool {
+        let table = self.read();
+        table.shareable.get(&volume).is_some_and(|it| it.lost > 0 || now >= table.session(volume).1)
+    }
+
     pub fn end_session(&self, volume: VolumeId) {
         let mut table = self.lock();
+        for (process, file) in table.of_exited.clone() {
+            if file.volume == volume {
+                table.add_loser(process, self.newest());
+            }
+        }
         table.sessions.remove(&volume);
         table.tags.remove(&volume);
         table.renewed.remove(&volume);
@@ -385,8 +419,7 @@ impl LockHolders {
         (state.upto, state.is_under_way) = (upto, false);
         state.was_too_late = inspection.was_too_late;
         if is_heir {
-            let (number, upto) = (table.take_number(), Some(self.newest()));
-            table.losers.insert(process, Loser { number, upto, is_told: false, fenced_in: None });
+            table.add_loser(process, self.newest());
         }
         is_heir
     }
@@ -422,10 +455,18 @@ impl LockHolders {
         }
     }
 
+    pub(super) fn is_told(&self, process: ProcessId) -> bool {
+        self.read().losers.get(&process).is_some_and(|it| it.is_told)
+    }
+
     /// Forgets a process that has exited.
     pub fn forget(&self, process: ProcessId) {
         let mut table = self.lock();
         table.losers.remove(&process);
+        while let Some(at) = table.of_exited.iter().rposition(|it| it.0 == process) {
+            let holder = table.of_exited.swap_remove(at);
+            table.remove(holder);
+        }
         table.inspected.extract_if(all_of(process), |_, _| true).for_each(drop);
     }
 }

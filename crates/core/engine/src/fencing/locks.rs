@@ -7,7 +7,7 @@ use emberfs_types::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::{KeptLock, KeptLockFile, LostLock, RecoveryEntry, Scope, Slot, Writers};
+use super::{KeptLock, KeptLockFile, LockHolders, LostLock, RecoveryEntry, Scope, Slot, Writers};
 
 /// Who took a lock, and through which handle.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -46,7 +46,10 @@ impl Locks {
         self.files.keys().any(|(dir, ..)| dir.volume == volume)
     }
 
-    pub fn forget(&mut self, process: ProcessId) {
+    pub fn forget(&mut self, process: ProcessId, node: &LockHolders) {
+        for &(holder, _) in self.holders.values().filter(|((it, _), _)| *it == process) {
+            node.keep_after_exit(holder);
+        }
         for (locker, _) in self.by_owner.values_mut() {
             locker.process.take_if(|taker| *taker == process);
         }

@@ -119,6 +119,6 @@ impl<L: RecoveryTable> Writers<L> {
             self.remove_fence(scope);
         }
         self.changes.forget(process);
-        self.locks.forget(process);
+        self.locks.forget(process, &self.lock_holders);
     }
 }

@@ -92,6 +92,10 @@ impl Route {
             || shared.lock_holders.guard(process, self.volume, is_change(op), &mut wait.last_lock);
         let Some(guard) = needs_guard.then(guard).flatten() else { return Ok(None) };
         if self.checks_locally(shared) {
+            // The primary would turn it back within this turn, again and again.
+            if shared.now >= shared.lock_holders.held_until(&guard) {
+                return Err(NotYet);
+            }
             let reliance = Reliance::Local(guard.clone().into());
             return Ok(Some(Guarded { guard, reliance, reading: None }));
         }

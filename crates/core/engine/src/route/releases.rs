@@ -49,6 +49,15 @@ pub(super) fn is_close(call: &Call, role: PageCacheRole) -> bool {
         && (mode, start, end) == (LockMode::Unlocked, 0, Lock::END)
 }
 
+/// Marks the changes of a process that is closing a file whose lock it shares, or did until that was lost.
+fn abandon_at_close<L: RecoveryTable>(close: &Call, writers: &Writers<L>, shared: &Shared) {
+    let process = close.caller.process;
+    shared.pending_changes.abandon(process, Some(close.file));
+    if writers.is_unaware_heir(close) {
+        shared.pending_changes.void(|it| it.process == process);
+    }
+}
+
 impl Route {
     /// The tenure that a call would end, if it is a release.
     pub fn tenure_ended_by(&self, call: &Call, is_routes_own: bool) -> Option<Tenure> {
@@ -66,12 +75,18 @@ impl Route {
     }
 
     /// Decides what a new call must wait for, and numbers it if it is a change.
-    pub(super) fn note_arrival(&mut self, pending: &mut Pending, shared: &mut Shared) {
+    pub(super) fn note_arrival<L: RecoveryTable>(
+        &mut self,
+        pending: &mut Pending,
+        writers: &Writers<L>,
+        shared: &mut Shared,
+    ) {
         let Pending { id, ref call, role, .. } = *pending;
         let (process, changes) = (call.caller.process, &shared.pending_changes);
         let tenure = self.tenure_ended_by(call, id.is_none());
         let shares_lock = is_close(call, role)
-            && call.handle.is_some_and(|it| self.holdings.has_lock_through(call.file.inode, it));
+            && (call.handle.is_some_and(|it| self.holdings.has_lock_through(call.file.inode, it))
+                || writers.is_unaware_heir(call));
         let may_be_dying =
             shares_lock || (tenure.is_some() && (id.is_none() || is_close(call, role)));
         if may_be_dying && changes.has_log(process) {
@@ -86,7 +101,7 @@ impl Route {
             pending.hold = Some(Hold::Draining(drain.id, tenure));
         } else {
             if shares_lock {
-                changes.abandon(process, Some(call.file));
+                abandon_at_close(call, writers, shared);
             }
             pending.hold = tenure.map(|tenure| Hold::Changes(tenure, changes.next()));
         }
@@ -112,7 +127,7 @@ impl Route {
         let Some(Hold::Draining(_, tenure)) = self.queued[at].hold else { return };
         let Pending { ref call, role, .. } = self.queued[at];
         if is_close(call, role) {
-            shared.pending_changes.abandon(drain.process, Some(call.file));
+            abandon_at_close(call, writers, shared);
         }
         let next = shared.pending_changes.next();
         self.queued[at].hold = tenure.map(|tenure| Hold::Changes(tenure, next));
@@ -186,7 +201,10 @@ impl Route {
                 let is_far = |it: &PendingChange| {
                     (it.process == process || it.is_abandoned) && it.volume != self.volume
                 };
-                if !changes.any(ChangeNumber::default()..changes.next(), is_far) {
+                // So does a write that was logged after the lock may have passed on.
+                let had_lapsed =
+                    pending.arrived >= shared.lock_holders.session_lasts_until(self.volume);
+                if !had_lapsed && !changes.any(ChangeNumber::default()..changes.next(), is_far) {
                     self.forget_holder(&pending, writers);
                 }
             }

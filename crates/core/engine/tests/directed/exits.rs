@@ -201,6 +201,7 @@ fn a_lock_outlasts_its_killed_holders_write_to_a_volume_of_another_shard() {
     let (holder, next) = holder_and_next(&mut locks);
     let bystander = locks.create(D);
     locks.call(bystander, lock(3, false)).unwrap();
+    data.get_tag(&mut locks, holder);
     let (_, write) = begin_delayed_append(&mut data, holder);
     let closing = close(&mut locks, holder, 1);
     assert_eq!(locks.finish(closing), Ok(Reply::Done));
@@ -382,7 +383,7 @@ fn the_late_release_of_a_dead_owners_lock_spares_a_later_process_with_the_same_o
 }
 
 /// Runs two shards side by side.
-fn run_both(locks: &mut Rig, data: &mut Rig, span: Duration) {
+pub fn run_both(locks: &mut Rig, data: &mut Rig, span: Duration) {
     let until = locks.now().max(data.now()) + span;
     while locks.now().min(data.now()) < until {
         let behind = if locks.now() < data.now() { &mut *locks } else { &mut *data };
