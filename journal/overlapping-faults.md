@@ -34,6 +34,7 @@ The holder was killed. Its unlock was held for that write, and after a second th
 after the lock had passed on. The route now remembers a holder for as long as it has a change pending in another volume.
 
 Seed 9103086 then lost an update too, but there the simulator was wrong. It answered a drain after 20 µs, whether or not every shard had taken the dead process's calls. The daemon waits for all of them, and the simulator now does.
+Seed 18493189, with `--virtualized --heavy` too, showed the same gap for throttled writes, which the daemon admits in a drain.
 
 ## The rest of that class
 

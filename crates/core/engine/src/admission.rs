@@ -158,6 +158,11 @@ impl Admission {
         self.admit_all(|held| held.caller.process == process);
     }
 
+    /// Whether any write of a process is being held.
+    pub fn holds_write_of(&self, process: ProcessId) -> bool {
+        self.held.iter().any(|it| it.call.caller.process == process)
+    }
+
     fn admit_all(&mut self, wanted: impl Fn(&Call) -> bool) {
         while let Some(at) = self.held.iter().position(|held| wanted(&held.call)) {
             self.admitted.extend(self.held.remove(at).map(|it| Admitted::Call(it.id, it.call)));
