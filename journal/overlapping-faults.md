@@ -54,6 +54,9 @@ One test hung. After a late inspection, a route and a primary on one node passed
 
 We did not give each change its guard on arrival instead. A throttled write has not arrived, a logged one has no guard, and nobody is known to be an heir yet.
 
+One more is suspected from reading, and has not been reproduced. A parent kills and reaps its child, and unlocks before the node has heard of that exit. The unlock waits for the child's pending changes,
+but a write that is still throttled is not among them.
+
 ## The 37 errors
 
 Only one run's tapes were kept, so we grouped the others by the summaries' calls and durations.
