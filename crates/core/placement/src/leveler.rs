@@ -6,6 +6,10 @@
 //!
 //! The node that is short asks, because thirty peers that each pushed a volume would overshoot. It has
 //! one request under way and the peer knows its own count, so every handover narrows a gap, and they end.
+//!
+//! A handover leaves a volume's clients in another site than its primary, which makes their calls several
+//! times slower. So the volumes that were taken over go first, since their clients have lost their node
+//! anyway (`journal/sites.md`).
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -30,15 +34,18 @@ pub struct Leveler {
     ask_at: Instant,
     last_asked: Option<NodeId>,
     give_at: Instant,
-    /// The volumes that it led at the last poll, the longest led first. An operator's move is the
-    /// last to be undone.
+    /// The volumes that it led at the last poll, those that it took over first, and then the longest
+    /// led. An operator's move is the last to be undone.
     led: Vec<Led>,
     /// The peers of which some replica here is not in sync.
     lagging: BTreeSet<NodeId>,
+    /// The peers that are short, and were refused once because they can take no volume that was taken over.
+    put_off: BTreeSet<NodeId>,
 }
 
 struct Led {
     volume: VolumeId,
+    is_taken_over: bool,
     /// The replicas that could take it now.
     successors: Vec<NodeId>,
 }
@@ -46,9 +53,10 @@ struct Led {
 impl Leveler {
     /// `grace` is that of the [`Planner`](crate::Planner). A node never waits longer than that to ask.
     pub fn new(node: NodeId, grace: Duration) -> Self {
-        let (caught_up_since, ask_at, last_asked, give_at, led, lagging) = Default::default();
+        let (caught_up_since, ask_at, last_asked, give_at, led, lagging, put_off) =
+            Default::default();
         let settle = SETTLE.min(grace);
-        Self { node, settle, caught_up_since, ask_at, last_asked, give_at, led, lagging }
+        Self { node, settle, caught_up_since, ask_at, last_asked, give_at, led, lagging, put_off }
     }
 
     /// The peer to ask for a volume now, if any, and how many this node leads. To be called a few
@@ -84,24 +92,32 @@ impl Leveler {
     fn observe(&mut self, fleet: &Fleet, copies: &[VolumeStatus]) {
         let is_led = |it: &&VolumeStatus| it.role == RoleName::Primary && it.handing_to.is_none();
         let mut led: Vec<_> = copies.iter().filter(is_led).collect();
-        led.sort_by_key(|copy| copy.promoted);
+        led.sort_by_key(|copy| (!copy.is_taken_over, copy.promoted));
         let replicas = led.iter().flat_map(|copy| &copy.replicas);
         self.lagging = replicas.filter(|it| !is_sound(it)).map(|it| it.node).collect();
         self.led.extend(led.into_iter().map(|copy| {
             let is_free = copy.joining.is_none() && copy.waiting_for.is_none();
             let replicas = copy.replicas.iter().map(|replica| replica.node);
             let successors = replicas.filter(|&node| is_free && fleet.is_active(node)).collect();
-            Led { volume: copy.volume, successors }
+            Led { volume: copy.volume, is_taken_over: copy.is_taken_over, successors }
         }));
     }
 
     /// The volume to hand to a peer that has asked for one, and leads `leads`.
     pub fn spare(&mut self, now: Instant, asker: NodeId, leads: u32) -> Option<VolumeId> {
-        let is_short = self.led.len() >= leads as usize + 2;
-        if !is_short || now < self.give_at || self.lagging.contains(&asker) {
+        if self.led.len() < leads as usize + 2 {
+            self.put_off.remove(&asker);
+            return None;
+        }
+        if now < self.give_at || self.lagging.contains(&asker) {
             return None;
         }
         let place = self.led.iter().position(|it| it.successors.contains(&asker))?;
+        // By its next request, the asker has tried all its other peers for such a volume.
+        if self.led[0].is_taken_over && !self.led[place].is_taken_over && self.put_off.insert(asker)
+        {
+            return None;
+        }
         self.give_at = now + PACE;
         Some(self.led.remove(place).volume)
     }

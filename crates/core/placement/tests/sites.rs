@@ -51,6 +51,8 @@ struct World {
     down: BTreeSet<NodeId>,
     /// The nodes that answer, and have not caught up.
     behind: BTreeSet<NodeId>,
+    /// The volumes whose last change of primary was a takeover.
+    taken_over: BTreeSet<VolumeId>,
     replaced: Vec<(NodeId, NodeId)>,
     handovers: usize,
     /// The most messages that one node has sent in a second.
@@ -61,10 +63,21 @@ impl World {
     fn new(members: &[Member]) -> Self {
         let (fleet, count) = (Fleet::new(members), members.len() as u32);
         let start = |node| (node, (Planner::new(node, GRACE), Leveler::new(node, GRACE)));
-        let (now, down, behind, replaced, handovers, sent_max) = Default::default();
+        let (now, down, behind, taken_over, replaced, handovers, sent_max) = Default::default();
         let (placements, nodes) =
             (populate(&fleet, count, count * LED), fleet.active().map(start).collect());
-        Self { now, fleet, placements, nodes, down, behind, replaced, handovers, sent_max }
+        Self {
+            now,
+            fleet,
+            placements,
+            nodes,
+            down,
+            behind,
+            taken_over,
+            replaced,
+            handovers,
+            sent_max,
+        }
     }
 
     /// Which replica takes over depends on its log, and so is arbitrary.
@@ -75,6 +88,7 @@ impl World {
             let rank =
                 |node: &&NodeId| (placement.volume.0 ^ (node.0 << 16)).wrapping_mul(0x9e37_79b9);
             placement.primary = *up.max_by_key(rank).unwrap();
+            self.taken_over.insert(placement.volume);
         }
     }
 
@@ -97,6 +111,7 @@ impl World {
             role: if leads { RoleName::Primary } else { RoleName::Replica },
             primary: Some(placement.primary),
             trusted: !self.behind.contains(&node),
+            is_taken_over: leads && self.taken_over.contains(&placement.volume),
             replicas: placement
                 .copies
                 .iter()
@@ -143,6 +158,7 @@ impl World {
             if let Some(volume) = self.nodes.get_mut(&peer).unwrap().1.spare(self.now, asker, leads)
             {
                 take(&mut self.placements[volume.0 as usize], Step::HandOver(asker));
+                self.taken_over.remove(&volume);
                 self.handovers += 1;
             }
         }
@@ -254,6 +270,19 @@ fn a_lost_site_starts_no_rebuild_and_its_volumes_spread_and_return_with_the_same
         assert_eq!((world.handovers, world.replaced.len(), world.sent_max), (0, 0, 17));
         println!("{nodes}: {taken_over:?}, {spread:?} in {leveling}, {back:?} in {returning}");
     }
+}
+
+#[test]
+fn the_survivors_are_leveled_mostly_with_the_volumes_of_the_lost_site() {
+    let mut world = World::new(&members(240));
+    world.run(GRACE);
+    let homes: Vec<_> = world.placements.iter().map(|it| it.primary).collect();
+    world.lose(|node| site(node) == 0);
+    world.run(2 * GRACE);
+    let own = world.placements.iter().zip(&homes).filter(|(_, home)| site(**home) != 0);
+    let moved = own.filter(|(it, home)| it.primary != **home).count();
+    println!("{moved} of the survivors' own volumes moved, in {} handovers", world.handovers);
+    assert!(moved < world.handovers / 3);
 }
 
 #[test]

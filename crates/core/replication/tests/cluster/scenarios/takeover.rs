@@ -68,6 +68,20 @@ fn the_replica_with_more_records_takes_over() {
 }
 
 #[test]
+fn the_status_tells_a_takeover_from_a_first_election_and_a_handover() {
+    let mut world = running();
+    assert!(!status(&world, A).is_taken_over);
+    world.crash(A);
+    expect_primary(&mut world, &[B, C], LEASE_TERM + ms(400));
+    let (heir, other) = if world.primary(V) == Some(B) { (B, C) } else { (C, B) };
+    assert!(status(&world, heir).is_taken_over);
+    world.run(ms(1000));
+    world.act(heir, |core, now| core.hand_over(now, V, other)).unwrap().unwrap();
+    expect_primary(&mut world, &[other], ms(1000));
+    assert!(!status(&world, heir).is_taken_over && !status(&world, other).is_taken_over);
+}
+
+#[test]
 fn a_primary_that_cannot_hear_is_replaced() {
     let mut world = running();
     world.cuts.extend([(B, A), (C, A)]);
