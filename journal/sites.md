@@ -40,8 +40,8 @@ These are from `tests/sites.rs` in `placement`, which runs every node's planner 
 | volumes that a node leads | 48 nodes | 1,200 nodes |
 | --- | --- | --- |
 | after the takeovers alone | 40 to 53 | 38 to 60 |
-| two minutes later; handovers for each survivor | 47 to 49; 2.0 | 47 to 49; 2.4 |
-| after the site's return; handovers for each volume that it had lost | 31 to 33; 1.18 | 31 to 33; 1.20 |
+| two minutes later; handovers for each survivor | 47 to 49; 2.2 | 47 to 49; 2.4 |
+| after the site's return; handovers for each volume that it had lost | 32; 1.15 | 31 to 33; 1.17 |
 | copies rebuilt | 0 | 0 |
 | a node's messages a second for this: at rest; without the site | 1; 17 | 1; 17 |
 
@@ -84,6 +84,45 @@ With real round trips and three members of etcd under TLS, of which one is lost 
 
 One machine cannot tell, since its nodes share their cores, and the survivors inherit those of the lost site. Groups share nothing but etcd, so one group of 48 is the smallest cluster that can.
 [The audit's `sites`](../scripts/audit/README.md#a-site) has the steps. It also times the main job beside a floor that pays the same round trip, and one server's rebuild.
+
+## 48 machines
+
+The answers are yes, no, and 6 to 8% of a loaded daemon's processor time. [scale.md](../docs/scale.md#a-lost-site) has the method. We lost the site five times, each time with etcd's leader.
+None of 5.9 million fsyncs on the survivors failed or was lost, nor any of the 126,000 that were recorded on the lost site. Every probe's file held its messages once and in order.
+
+| run, in order | served after expiry: median, worst | over 0.5 s | median p99 before, and 10 to 20 s after | survivors whose p99 was then over 1 s | longest delivery |
+| --- | --- | --- | --- | --- | --- |
+| 1. guests | 0.09, 0.44 s | 0 | 25.7, 44.0 ms: 1.71 | 4 | 12.7 s |
+| 2. guests, a term of 1 s | 0.13, 0.51 s | 1 | 27.0, 43.1 ms: 1.60 | 4 | 13.6 s |
+| 3. leases | 0.05, 0.94 s | 15 | 20.1, 16.2 ms | 1 | 12.7 s |
+| 4. leases | 0.04, 0.73 s | 25 | 11.7, 19.4 ms: 1.66 | 1 | 4.7 s |
+| 5. guests, the new leveler, `opt-level` 2, no ballast | 0.11, 0.44 s | 0 | 23.5, 37.8 ms: 1.61 | 0 | 0.8 s |
+
+Run 3's p99s mean nothing. We had reloaded all 48 nodes at once to change the setting, which left the shares uneven, and 120 primaries moved every ten seconds until just before the loss.
+For the same reason, only 416 of its volumes had a probe. A delivery's time counts from when it was due, so the long ones are queues and not single calls.
+The term of 1 s caused no needless takeover in its two minutes.
+
+**The leveler moved the wrong volumes.** In run 1, some nodes' p99 rose to seconds about 8 s after the loss. We first suspected slow replicas. But the logs showed that these nodes had just given away their busiest volume.
+The leveler chose the volume that it had led longest, and so one of the survivor's own. The benchmark does not follow a primary, so its calls then crossed sites, and could not keep up. Real sessions would have to move, or be as slow.
+
+A node now gives away what it took over. If the asker can take none of those, it is refused once, and so tries its other peers first. In run 5, one of 79 handovers moved a survivor's own volume, against 70 of 83 in run 1.
+In the model of 240 nodes it is 10 of 358, against 209 of 368. The price is a slower return: 93 s against 74 to 78.
+The return still moves busy volumes, as it must. Clients that stayed on the survivors saw their p99 go from 15 to 90 ms during the first one, at 200 deliveries a second, and no call failed.
+
+**That did not cure the median.** With three copies a commit waits for the faster replica, and with two for the only one. In run 5, the hosts took over a core from five survivors.
+The 14 nodes that had a copy of one of their three busiest volumes on those had p99s of 42 to 332 ms, and the other 18 had 17 to 42 ms. So machines of even speed may meet the target, but we have not shown it.
+All the late takeovers of runs 3 and 4 had a copy on one machine, which was losing 2.7 of its four cores. The worst of the others took 0.24 s.
+
+The load does not move the lost site's mail to the survivors. A separate run did, a minute after the first loss: their median p99 was 40 ms at 700 deliveries a second, and 38 ms at 1,050. The worst node's was 1.0 and 7.2 s.
+Their heaps had by then grown from 380 to 780 MiB, where `doctor` expects 768. They shrank after the return. A longer absence under load has not been tried.
+
+**Peers cost packets at rest.** Against copies in fixed threes, 32 peers add 8,000 to 10,500 segments a second and 0.03 to 0.06 cores of the daemon, at any of the three loads.
+These are single runs, twenty minutes apart, and only the one with 32 peers had ballast.
+A silent site costs more than a live one: an idle daemon used 0.15 cores against 0.09. Each link dials again every 0.1 s and keeps each attempt for 2 s, so one node had 1,390 half-open sockets.
+We have not changed that. Dialling less often after some seconds would remove most of it.
+
+A first set of runs of the main job as a guest, with 32 peers, is not in scale.md, since we kept only its last round. That had a p50 and p99 of 12.2 and 31 ms, against the floor's 5.6 and 15.
+The set that is shown ran among the fixed threes.
 
 ## Giving up a site
 
