@@ -150,6 +150,7 @@ test and its cost. An id is the letter of the review's area and a number. [The k
 - [An attack on fsync, locks, the mount and descriptors](checks/calls-after-release-0.3.md)
 - [An attack on guests, watches, mappings and sites](checks/guests-watches-and-sites.md)
 - [A check of provisional opens, cached names and polls](checks/provisional-opens-and-cached-names.md)
+- [A check of renewed entries, a short lease term, hard links, V24 and V1](checks/renewed-entries-and-hard-links.md)
 - [An attack on channels, and on the upgrade from 0.3's library](checks/channels.md)
 - [A check of slow disks](checks/slow-disks.md)
 - [What the fixes cost in speed](cost-of-the-fixes.md)
