@@ -153,6 +153,7 @@ test and its cost. An id is the letter of the review's area and a number. [The k
 - [A check of renewed entries, a short lease term, hard links, V24 and V1](checks/renewed-entries-and-hard-links.md)
 - [An attack on channels, and on the upgrade from 0.3's library](checks/channels.md)
 - [A check of slow disks](checks/slow-disks.md)
+- [A check of logged backups, purges, splices and the cleaner](checks/logged-backups-and-splices.md)
 - [What the fixes cost in speed](cost-of-the-fixes.md)
 - [C1. While one server is dead, a restart of a second stops the volume](bugs/c1-restart-beside-dead-node.md)
 - [C2. A reload during a rebuild did not hand over](bugs/c2-reload-during-rebuild.md)

@@ -22,6 +22,9 @@ shows that they agree up to that version. So a manifest lists what its last reco
 Our first version listed only the inodes that the parent had. A test of forks failed at once: the parent's last record had *removed* a file that the other history kept, and the
 backup lacked it. The list now comes from the log, and has the removals too.
 
+We also took every new version to come with a new `ctime`, but [a lock's does not](checks/logged-backups-and-splices.md). A regular file now counts only if the log shows that this record changed its bytes.
+Comparing the last writer too would not help, since a session's id is an index, and repeats. Trusting only directories would cost a volume of appends a whole scan each time.
+
 ## What each change gained
 
 These are single runs of `scripts/large-server`, with files of 32 bytes. They count all that the three daemons read, in the store and in the repository.

@@ -24,4 +24,4 @@ Lost rows that count space need the whole count. A disk that rots everywhere wou
 
 ## What is not tested
 
-No test cuts the power during a splice, or splices an index that has packs.
+No test cuts the power during a splice. [A check](checks/logged-backups-and-splices.md) did so once, at each step.
