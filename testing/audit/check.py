@@ -38,7 +38,7 @@ def load_tape(path):
 def may_be_reclaimed(call):
     """Whether a failed step read a file that was already open, and of a kind that loses its name."""
     lasts = "/log/" in call.args[0] or "/cell/" in call.args[0] or call.args[0].endswith(".big") if call.args else True
-    return call.verb in ("read", "reread") and call.answer != ["in-open"] and not lasts
+    return call.verb in ("read", "reread", "spool") and call.answer != ["in-open"] and not lasts
 
 
 class Machines:
@@ -103,6 +103,8 @@ class Volume:
         self.lost_appends, self.covering = collections.defaultdict(list), collections.defaultdict(list)  # by log
         self.lease_uses, self.failed_fsyncs = collections.defaultdict(list), {}  # the first by log; the second gives a call's log and its opening
         self.watchers, self.arrivals = [], {}  # The second gives the link or rename that made a name, and whether it survived.
+        self.listings, self.spools = [], []
+        self.comings, self.goings = collections.defaultdict(dict), {}  # of names in Maildirs: when each change began, and by when all must see it
         if not self.load_scans(run):
             return
         for path in tapes(run, number):
@@ -111,7 +113,7 @@ class Volume:
             self.breach("prefix", f"the scan has data of {writer}, which has no tape")
         for path, reads in self.reads.items():
             (self.log_reads if path in self.logs else self.private_reads)(path, reads)
-        self.exclusion(), self.far_exclusion(), self.availability(), self.coverage(), self.events()
+        self.exclusion(), self.far_exclusion(), self.availability(), self.coverage(), self.events(), self.names(), self.rotations(), self.backups(run)
 
     def breach(self, rule, text):
         self.found.append((rule, text[:600]))
@@ -161,7 +163,7 @@ class Volume:
         if head[2] == "watcher" and calls:
             self.watchers.append((node, who, calls))
             calls = [call for call in calls if call.verb != "heard"]
-        if head[2] in ("browser", "poller"):
+        if head[2] in ("browser", "poller", "scanner", "stepper"):
             self.count[f"reads by {head[2]}s"] += len(calls)
         for index, call in enumerate(calls):
             self.count[f"calls through the {head[3]}"] += 1
@@ -173,7 +175,7 @@ class Volume:
             if call.outcome not in ("ok", "killed") and (call.verb, call.outcome) != ("read", "ENOENT") and call.verb != "refsync":
                 self.failure(node, head, who, call, int(call.args[1]) if call.verb == "reread" else call.began if call.verb == "read" else sure, calls[0].began, target)
             target = call.args[0] if call.verb not in ("fsync", "refsync") else target
-            if call.verb in ("fsync", "claim", "list", "unlock") and call.outcome == "ok" and (call.verb != "unlock" or len(changes) <= (synced or [(0, 0)])[-1][1]):
+            if call.verb in ("fsync", "claim", "list", "unlock", "names", "browse", "rotate", "spool", "shed") and call.outcome == "ok" and (call.verb != "unlock" or len(changes) <= (synced or [(0, 0)])[-1][1]):
                 sure = call.began  # A fence from before this call would have shown.
             if call.outcome == "killed" and call.verb != "read":
                 self.count["kills within a change" if call.verb in CHANGES else "kills within a wait for a lock" if call.verb.endswith("lock") else "kills within another call"] += 1
@@ -213,23 +215,31 @@ class Volume:
                 synced.append((call.ended, max(int(call.args[0]), (synced or [(0, 0)])[-1][1])))
             elif call.answer[:1] == ["differs"] or call.verb == "list" and call.answer[0] != call.answer[1]:
                 self.breach({"steady": "shared", "reread": "intact", "list": "listing"}[call.verb], f"{who}: {call.line}")
+            elif call.verb in ("names", "rotate", "spool"):
+                (self.listings if call.verb == "names" else self.spools).append((who, call))
             elif call.verb == "claim":
                 self.claims[call.args[0]].append((call.answer[0], f"{me}.{len(changes)}*1"))
             elif call.verb == "lock":
                 held = call
             elif call.verb == "append" and held:
                 self.holds[call.args[0]].append((held.ended, call.began, me, len(changes)))
-        if head[2] in ("reader", "sender", "browser", "poller", "watcher", "claimer", "lister", "tenant", "intruder", "hoarder"):
+        if head[2] in ("reader", "sender", "browser", "poller", "watcher", "claimer", "lister", "tenant", "intruder", "hoarder", "spooler", "scanner", "stepper", "shedder"):
             return
         if head[2] == "spanner":
             self.after_error(me, node, who, changes)
         self.synced[me], self.issued[me] = Floor(synced), [change.began for change in changes]
         needed = synced[-1][1] if synced else 0
-        survived = (self.appends if head[2] in ("appender", "locker", "ranger", "crowder", "dotter", "drifter", "straddler") else self.replay)(me, who, changes, synced)
+        survived = (self.appends if head[2] in ("appender", "locker", "ranger", "crowder", "dotter", "drifter", "straddler", "trickler") else self.replay)(me, who, changes, synced)
         self.survived[me] = survived
         self.arrivals.update((change.args[1], (change, k <= survived)) for k, change in enumerate(changes, 1) if change.verb in ("link", "rename") and "/new/" in change.args[1])
         # What must be seen without an fsync: every change through the mount, and names and attributes through the library.
         for k, change in enumerate(changes[:survived], 1):
+            if change.verb in ("link", "rename", "unlink"):
+                times = change.began, change.ended if change.outcome == "ok" else NEVER
+                if "/new/" in change.args[0]:
+                    self.goings[change.args[0]] = times
+                elif "/new/" in change.args[-1]:
+                    self.comings[os.path.dirname(change.args[1])][os.path.basename(change.args[1])] = times
             if change.outcome == "ok" and (head[3] == "mount" or change.verb not in ("put", "append", "punch", "zero", "grow", "truncate")):
                 if change.verb == "append":
                     self.returned[change.args[0]].append((change.ended, self.history[me][k][1]))
@@ -312,6 +322,43 @@ class Volume:
                         self.count["deliveries heard by name" if named else "deliveries heard by a rescan"] += 1
                     else:
                         self.breach("unheard", f"{when} beside {self.machines.faults.during(change.began, sound[last])}, {who} missed {change.line}")
+
+    def names(self) -> None:
+        """A listing of a Maildir, or a lookup in it, gives each name that is there throughout, and none that is absent throughout."""
+        for who, call in self.listings:
+            comings, given = self.comings[call.args[0]], collections.Counter(call.answer)
+            for name in call.args[1:] or comings.keys() | given.keys():
+                may_come, has_come = comings.get(name, (NEVER, NEVER))
+                may_go, has_gone = self.goings.get(f"{call.args[0]}/{name}", (NEVER, NEVER))
+                if not (has_come < call.began and call.ended < may_go) <= given[name] <= (may_come <= call.ended and call.began <= has_gone):
+                    self.misread("names", who, call, f"got {name} {given[name]} times, which came by {has_come} and went by {has_gone}")
+
+    def rotations(self) -> None:
+        """An open for appending does not give a working descriptor of a file that had lost its name before."""
+        made = {call.answer[0]: call for _, call in self.spools if call.verb == "rotate"}
+        newest = Floor((call.ended, call.began) for call in made.values())
+        for who, call in self.spools:
+            if call.answer[0] in made and made[call.answer[0]].ended < newest.at(call.began):
+                self.misread("names", who, call, "opened a file that had been replaced")
+
+    def backups(self, run: str) -> None:
+        """A restored backup has a prefix of each writer's changes and of each mailbox, with all that was fsynced before it began."""
+        for file in glob.glob(f"{run}/*-{self.name}.restored"):
+            began, got = int(os.path.basename(file).split("-")[0]), {words[0]: words[2] for words in map(str.split, open(file))}
+            ended = int(got.pop(self.name).removeprefix("END-"))
+            self.count.update({"backups restored": 1, "files restored": len(got)})
+            wrong = [path for path in got if path not in self.logs and path not in self.history and "/claim/" not in path]
+            for path, log in self.logs.items():
+                records = got[path].split(",") if got.get(path, EMPTY) != EMPTY else []
+                if path not in got or records != list(log.values())[:len(records)] or list(log)[len(records)] < Floor(self.log_floor[path]).at(began):
+                    wrong.append(path)
+            prefixes = {me: range(self.synced[me].at(began), min(k, bisect.bisect(self.issued[me], ended)) + 1) for me, k in self.survived.items()}
+            for path, history in self.history.items():
+                if "/" in path and prefixes[me := os.path.basename(path).split(".")[0]]:
+                    prefixes[me] = [k for k in prefixes[me] if history[bisect.bisect(history, (k + 1,)) - 1][1] == got.get(path, ABSENT)]
+                    wrong += [path] * (not prefixes[me])
+            if wrong:
+                self.breach("backup", f"+{(began - self.machines.start) / 1e6:06.2f} {os.path.basename(file)} is wrong in {wrong}")
 
     def far_fault(self, node, a, b):
         self.far_outages = self.far_outages or self.machines.faults.outages(self.far_name, self.machines.start, self.machines.end)
@@ -475,9 +522,13 @@ class Volume:
                 return self.misread("visible", who, call, f"{why} {needed}, but saw {newest}")
 
     def private_reads(self, path, reads):
+        path, _, block = path.partition("#")
         writer, history = reads[0][2].args[1], self.history.get(path)
         if not history:
             return self.breach("unproven", f"{path} was read, but its writer has no tape")
+        if block:
+            states = ((k, content if content == ABSENT else (content.split(",")[int(block):] or [EMPTY])[0]) for k, content in history)
+            history = [next(same) for _, same in itertools.groupby(states, lambda state: state[1])]
         spans, good = collections.defaultdict(list), []
         for (k, content), (until, _) in zip(history, history[1:] + [(NEVER, "")]):
             if k <= self.survived[writer]:
@@ -572,7 +623,9 @@ def check(run):
             found.append(("heals", f"{who} {verb} {' '.join(args)}"))
         if verb == "sought" and args[1] != "0":
             found.append(("hidden", f"node {who} cannot read {args[0]}, which was fsynced"))
-        if verb == "said" and args[:2] == ["volume", "set"] and args[3] != "0:":
+        if verb in ("stocked", "restored", "erased") and args[1] != "0":
+            found.append(("intact" if verb == "stocked" else "backup", f"{who} {verb} {' '.join(args)}"))
+        if verb == "said" and (args[:2] in (["volume", "set"], ["lease-term", "--set"]) and args[3] != "0:" or (args[0], args[3]) == ("fsck", "2:")):
             found.append(("unproven", f"{who} {verb} {' '.join(args)}"))
         if verb == "doctor" and args != ["0"] or verb == "said" and args[0] == "finalize" and args[3] != "0:":
             found.append(("upgrade", f"{who} {verb} {' '.join(args)}"))

@@ -93,13 +93,39 @@ volumes() {  # Volume N is led by node N, with replicas on the next two, so that
     for v in ${MAIL:+1 2 3}; do
         timeout 60 emberfs volume create --primary $v --replicas $((v + 1)),$((v + 2)) $MOUNT/mail$v && mkdir -m 777 $MOUNT/mail$v/homes || return
     done
-    timeout 120 recorder prepare $MOUNT "$VOLUMES"
+    timeout 120 recorder prepare $MOUNT "$VOLUMES" || return
+    for v in ${STOCK:+$(seq "$VOLUMES")}; do stock make "$v" || return; done
 }
+stock() { timeout 100 emberfs exec -- python3 /mnt/rig/stock.py "$1" "$MOUNT/v$2/list/stock" "${STOCK%x*}" "${STOCK#*x}"; }
 trash() { for v in $(seq "$VOLUMES"); do admin volume set $MOUNT/v$v --keep-deleted "$1"; done; }
 scan() { (for v; do timeout 120 recorder scan $MOUNT "v$v" >"$TAPES/end-n$NODE-v$v.scan" & done; wait); }
 verify() {  # A second try is allowed, since the first repairs what it finds.
     timeout 100 emberfs fsck --rate-mb 1000 "$MOUNT/v$1" >"$HOME/fsck$1" 2>&1 || { sleep 5; timeout 100 emberfs fsck --rate-mb 1000 "$MOUNT/v$1" >>"$HOME/fsck$1" 2>&1; }
     note "$NODE verified v$1 $?"
+    [ -z "${STOCK:-}" ] || { stock compare "$1"; note "$NODE stocked v$1 $?"; }
+}
+
+# ---- Backups, as in docs/backup.md
+REPO=(--repo $WORK/repo --key-file $WORK/backup.key)
+keep_backing_up() {  # the volumes with these numbers, in turn. Each backup is restored and scanned at once.
+    mkdir $WORK/repo && emberfs backup init "${REPO[@]}" || return
+    while [ "$EPOCHSECONDS" -lt "$(cat $WORK/until)" ]; do
+        for v; do
+            local began=${EPOCHREALTIME/./}
+            timeout 30 emberfs backup run --json "${REPO[@]}" "$MOUNT/v$v" || continue
+            rm -rf "$HOME/restored" && mkdir "$HOME/restored" && emberfs backup restore "${REPO[@]}" "/v$v" --into "$HOME/restored/v$v" &&
+                recorder scan "$HOME/restored" "v$v" >"$HOME/scan" && mv "$HOME/scan" "$TAPES/$began-v$v.restored"
+            note "$NODE restored v$v $?"
+        done
+        sleep 1
+    done &
+}
+erase() {  # Backs up a user of this volume, and erases them. Some SECONDS later, that backup must restore all but them.
+    local list=$MOUNT/v$1/list at
+    restores() { rm -rf "$HOME/list" && emberfs backup restore "${REPO[@]}" "/v$1/list/homes" --at "$at" --into "$HOME/list" && [ "$(ls -m "$HOME/list")" = "$2" ]; }
+    (   mkdir -p "$list"/homes/{ada,bob} && echo mail | tee "$list"/homes/{ada,bob}/mail && emberfs backup run "${REPO[@]}" "$list" && sleep 1 && at=$(date -u +%FT%TZ) &&
+            restores "$1" "ada, bob" && emberfs erase --yes "${REPO[@]}" "$list/homes/ada" && sleep "$2" && restores "$1" bob && [ "$(ls "$list/homes")" = bob ]
+        note "$NODE erased v$1 $?") &
 }
 
 # ---- A node with an old map. `settle` tries to put a directory of its own where a volume has been made, and delivers there.
@@ -164,6 +190,8 @@ reload() { note "$NODE reload"; kill $(pgrep --parent "$(supervisor)"); }  # the
 signal() { note "$NODE signal $*"; kill "-$1" $(pid_of "$2"); }  # KILL, STOP or CONT; daemon, supervisor, invalidator or etcd-leader
 admin() { note "$NODE admin $*"; (said=$(timeout 120 emberfs "$@" 2>&1); note "$NODE said $1 $2 gave $?: $(echo $said | cut -c-400)") & }
 home() { admin volume move $MOUNT/v$NODE --to "$NODE"; }
+splices() { note "$NODE splices $(cat $STATE/store/spliced | wc -l) with $(du -xsm $STATE/store/index | cut -f1) MB of index"; }
+rebuilds() { while sleep 1; [ "$EPOCHSECONDS" -lt "$(cat $WORK/until)" ]; do note "$NODE rebuilds $(timeout 5 emberfs status --cluster --config "$CONFIG" | grep -i rebuil | xargs -d '\n')"; done & }
 health() { note "$NODE status $(timeout 10 emberfs status $MOUNT 2>&1 | sed '/^node  /,$d' | tr -s ' \n' ' ' | cut -c-600)" & }
 
 set -f

@@ -6,6 +6,7 @@
 #include <fcntl.h>
 #include <ftw.h>
 #include <grp.h>
+#include <linux/capability.h>
 #include <mntent.h>
 #include <netdb.h>
 #include <poll.h>
@@ -22,6 +23,7 @@
 #include <sys/mman.h>
 #include <sys/sendfile.h>
 #include <sys/stat.h>
+#include <sys/syscall.h>
 #include <sys/uio.h>
 #include <sys/wait.h>
 #include <sys/xattr.h>
@@ -227,6 +229,27 @@ static void appender(void) {  // O_APPEND to mailboxes that other machines appen
         else if (synced) commit(fds[i]), tell(paths[i], 1);
         if (!keep_open) close_file(fds[i]), fds[i] = -1;
         if (pick(2)) rest();
+    }
+}
+static void trickler(void) {  // appends so seldom to each mailbox that its pollers' entries outlast a lease term
+    for (Path path; now() < until; rest()) {
+        int fd = (sprintf(path, "v%d/log/%d", volume, pick(LOGS)), open_taped(path, O_WRONLY | O_APPEND));
+        append(fd, path, -1, 2), commit(fd), close_file(fd);
+    }
+}
+static void spooler(void) {  // appends to a name that every machine now and then replaces, and tapes the inode that it got
+    Path path, temporary;
+    char inode[32];
+    struct stat st;
+    sprintf(path, "v%d/list/spool", volume), sprintf(temporary, "v%d/list/%u.spool", volume, me), umask(0);
+    for (int rotates = 1; now() < until; rotates = !pick(20), usleep(pick(400000))) {
+        begin("%s %s", rotates ? "rotate" : "spool", path);
+        int fd = must(CALL(open, full(rotates ? temporary : path), O_WRONLY | O_APPEND | (rotates ? O_CREAT | O_EXCL : 0), 0666));
+        if (pick(2)) usleep(pick(5000));
+        if (rotates || pick(2)) must(CALL(write, fd, "mail", 4)), must(CALL(fsync, fd));
+        must(CALL(fstat, fd, &st)), close(fd);
+        if (rotates) must(CALL(rename, full(temporary), full(path)));
+        sprintf(inode, "%lu", st.st_ino), end(0, inode);
     }
 }
 static void crowder(void) {  // many on one file, through the mount
@@ -518,6 +541,35 @@ static void hoarder(void) {  // takes as many locks on its own file as it may, a
         end(0, ""), close(fd);
     }
 }
+static void set_capabilities(struct __user_cap_data_struct *sets) {  // On x86-64, the library does not see this.
+    struct __user_cap_header_struct header = {_LINUX_CAPABILITY_VERSION_3, 0};
+    long result = SYS_capset;
+#ifdef __x86_64__
+    __asm__ volatile("syscall" : "+a"(result) : "D"(&header), "S"(sets) : "rcx", "r11", "memory");
+#else
+    result = syscall(SYS_capset, &header, sets);
+#endif
+    if (result) exit(2);
+}
+static void shedder(void) {  // a busy process of root's, which now and then gives up its right to the tenant's directory
+    Path home, mail;
+    struct stat st;
+    struct __user_cap_data_struct all[2], none[2];
+    syscall(SYS_capget, &(struct __user_cap_header_struct){_LINUX_CAPABILITY_VERSION_3, 0}, all);
+    memcpy(none, all, sizeof all), none[0].effective = none[1].effective = 0;
+    sprintf(home, "v%d/users/%u", volume, me), sprintf(mail, "v%d/users/%u/cur", volume, me), begin("lodge %s", home);
+    must(CALL(mkdir, full(home), 0700)), must(CALL(mkdir, full(mail), 0700)), done(CALL(chown, full(home), TENANT, TENANT));
+    for (; now() < until; usleep(pick(400000))) {
+        int by_libc = pick(2), allowed = 0;
+        begin("shed %s %s", mail, by_libc ? "seteuid" : "capset");
+        for (int n = 30 + pick(40); n--; usleep(500)) must(CALL(stat, full(mail), &st));
+        if (!by_libc) set_capabilities(none); else if (seteuid(INTRUDER)) exit(2);
+        for (int64_t counts = now() + (by_libc ? 0 : 10000), asked; (asked = now()) < counts + 15000; usleep(500))
+            allowed |= !refused(CALL(stat, full(mail), &st)) && asked >= counts;
+        if (!by_libc) set_capabilities(all); else if (seteuid(0)) exit(2);
+        end(0, allowed ? "allowed" : "refused");
+    }
+}
 
 typedef struct { Notice notice; int fd; off_t end; } Known;
 static Sector seen[LARGEST + 1] __attribute__((aligned(4096)));
@@ -615,14 +667,67 @@ static void browser(void) {  // reads any part of a mailbox, and so what has age
         if (fd >= 0) close(fd);
     }
 }
-static void poller(void) {  // only asks for a mailbox's size, as an idle IMAP process does. That is taped as an empty read at its end.
-    Path path;
+static void poll_size(const char *path) {  // That is taped as an empty read at the mailbox's end.
+    struct stat st;
     char text[80];
-    sprintf(path, "v%d/log/%d", volume, pick(LOGS));
-    for (struct stat st; now() < until; usleep(pick(1000000))) {
-        begin("read %s 0 0", path);
-        if (CALL(stat, full(path), &st)) end(errno, "");
-        else sprintf(text, "%1$ld %1$ld %1$ld empty", st.st_size), end(0, text);
+    begin("read %s 0 0", path);
+    if (CALL(stat, full(path), &st)) end(errno, "");
+    else sprintf(text, "%1$ld %1$ld %1$ld empty", st.st_size), end(0, text);
+}
+static void poller(void) {  // only asks for a mailbox's size, as an idle IMAP process does
+    Path path;
+    for (sprintf(path, "v%d/log/%d", volume, pick(LOGS)); now() < until; usleep(pick(1000000))) poll_size(path);
+}
+
+enum { LISTED = 8192 };
+static char listed[LISTED][24];
+static int list_names(const char *path) {
+    DIR *directory = (DIR *)CALL((long)opendir, full(path));
+    int n = must(directory ? 0 : -1);
+    for (struct dirent *d; errno = 0, n < LISTED && (d = (struct dirent *)CALL((long)readdir, directory));)
+        if (d->d_name[0] != '.') sprintf(listed[n++], "%.23s", d->d_name);
+    return must(-errno), closedir(directory), n;
+}
+static void scanner(void) {  // lists a Maildir and looks for its names again, or lists the mailboxes and asks for their sizes
+    static char text[sizeof listed + 1];
+    Path directory, path;
+    for (; now() < until; usleep(pick(100000))) {
+        if (!pick(4)) {
+            sprintf(directory, "v%d/log", volume), begin("browse %s", directory);
+            int n = list_names(directory), in_order = pick(2);
+            end(0, "");
+            for (int i = 0; i < 16; i++, usleep(pick(2000))) sprintf(path, "%.30s/%s", directory, listed[in_order ? i : pick(n)]), poll_size(path);
+            continue;
+        }
+        sprintf(directory, "v%d/box%d/new", volume, pick(BOXES)), begin("names %s", directory);
+        int n = list_names(directory), length = text[0] = 0;
+        for (int i = 0; i < n; i++) length += sprintf(text + length, "%s ", listed[i]);
+        end(0, text);
+        for (int i = 0; n && i < 2; i++, usleep(pick(50000))) {
+            const char *name = listed[pick(n)];
+            sprintf(path, "%.30s/%s", directory, name), begin("names %s %s", directory, name);
+            long absent = CALL(access, full(path), F_OK);
+            must(errno == ENOENT && mounted() ? 0 : absent), end(0, absent ? "" : name);
+        }
+    }
+}
+static void stepper(void) {  // slowly reads a file block by block, while its owner overwrites what may have been read ahead
+    Path directory, path;
+    char text[1024];
+    for (sprintf(directory, "v%d/cell", volume); now() < until; usleep(pick(100000))) {
+        begin("browse %s", directory);
+        int n = list_names(directory), fd;
+        if (end(0, ""), !n) continue;
+        const char *name = listed[pick(n)];
+        for (int tries = 9; tries-- && atoi(strchr(name, '.') + 1) > 2;) name = listed[pick(n)];  // The first files are the busy ones.
+        sprintf(path, "%.30s/%s", directory, name), fd = open_taped(path, !geteuid() && pick(2) ? O_RDWR : O_RDONLY);
+        for (int step = 0; step < 2 * CELL_BLOCKS && now() < until; step++, usleep(pick(80000))) {
+            begin("read %s#%d %ld 0", path, step % CELL_BLOCKS, atol(name));
+            long size = must(CALL(pread, fd, seen, BLOCK * SECTOR, step % CELL_BLOCKS * BLOCK * SECTOR));
+            FILE *out = fmemopen(text, sizeof text, "w");
+            fputs("0 0 ", out), describe(out, seen, size, 0, 0), fclose(out), end(0, text);
+        }
+        close(fd);
     }
 }
 static void watcher(void) {  // tapes the names that inotify reports in the Maildirs
@@ -650,6 +755,8 @@ static struct { const char *name; void (*run)(void); int count, everywhere; } ro
     {"dotter", dotlocker, 3, 0},   {"burster", burster, 0, 0},       {"drifter", drifter, 0, 0},     {"straddler", straddler, 0, 1},
     {"spanner", spanner, 0, 0},    {"tenant", tenant, 0, 1},         {"intruder", intruder, 0, 0},   {"hoarder", hoarder, 0, 0},
     {"postman", postman, 3, 0},    {"browser", browser, 0, 1},       {"poller", poller, 0, 0},       {"watcher", watcher, 0, 0},
+    {"trickler", trickler, 0, 1},  {"spooler", spooler, 0, 1},       {"scanner", scanner, 0, 0},     {"stepper", stepper, 0, 0},
+    {"shedder", shedder, 0, 0},
 };
 enum { ROLES = sizeof roles / sizeof *roles, PACED = 40 };
 
@@ -678,6 +785,7 @@ static void supervise(char **argv, const char *library) {
             slots[n] = (typeof(slots[0])){r, v % volumes + 1, (n + node) % 2, 0, 0, 0};
             if (roles[r].run == tenant && slots[n].volume != node && slots[n].volume != node % volumes + 1) slots[n].due = INT64_MAX;
             if (roles[r].run == crowder) slots[n].volume = 1, slots[n].preload = setting("CROWD_LIBRARY");
+            if (roles[r].run == poller) slots[n].preload |= setting("CROWD_LIBRARY");
         }
     me = new_id(), open_tape("pulse"), say("%d\n", node);
     for (int alive = 1; now() < until || (alive && now() < until + 30000000); usleep(20000)) {
@@ -765,7 +873,7 @@ int main(int argc, char **argv) {
         srandom(me), udp = socket(AF_INET, SOCK_DGRAM, 0), open_tape("tape");
         say("%d %d %s %s\n", node, volume, roles[role].name, getenv("LD_PRELOAD") ? "library" : "mount");
         void (*run)(void) = roles[role].run;
-        int is_user = run == tenant || run == intruder || run == hoarder, reads = run == reader || run == sender || run == lister || run == browser || run == poller || run == watcher;
+        int is_user = run == tenant || run == intruder || run == hoarder || run == shedder, reads = run == reader || run == sender || run == lister || run == browser || run == poller || run == watcher;
         if (!is_user && run != spanner && setting("USERS")) become(ORDINARY + pick(setting("USERS")));
         if (!is_user && !reads && setting("KILLS") && (run == drifter || pick(100) < setting("KILLS")))
             mortal = !timer_create(CLOCK_MONOTONIC, &(struct sigevent){.sigev_notify = SIGEV_SIGNAL, .sigev_signo = SIGKILL}, &killer);

@@ -1,6 +1,6 @@
 """selftest.py RUN: proves that check.py can fail. RUN must pass; each mutation of a copy of it must break its rule.
 
-A run of 0-calm.plan gets MUTATIONS, and a run of 0-calm-all.plan gets MORE_MUTATIONS."""
+A run of 0-calm.plan gets MUTATIONS, one of 0-calm-all.plan MORE_MUTATIONS, and one of backups.plan BACKUP_RUN_MUTATIONS."""
 import glob, json, os, re, shutil, sys, tempfile
 import check
 
@@ -200,13 +200,32 @@ MORE_MUTATIONS = [
     ("expunge", "a message outlives its EXPUNGE", expunge_in_vain),
 ]
 
+
+def stale_backup(run: str) -> None:
+    first, *_, last = sorted(glob.glob(run + "/*-v1.restored"))
+    shutil.copy(first, last)
+
+
+BACKUP_RUN_MUTATIONS = [
+    ("backup", "a backup is an earlier one", stale_backup),
+    ("backup", "a backup lacks a message", lambda run: edit(run, "*.restored", r"^v1/box\d/new/.*\n", "", True)),
+    ("backup", "a backup has an overwritten block", lambda run: edit(run, "*.restored", r"^(v1/cell/\S+\d 0 \d+)\.\d+", r"\1.1", True)),
+    ("backup", "an erased user is restored", noted("5 erased v1 1")),
+    ("intact", "old mail has changed", noted("1 stocked v1 1")),
+    ("names", "a listing lacks its names", tape(r"(names \S+ \| \d+ ok - )(\S+ ){9,}$", r"\1")),
+    ("names", "a listing repeats a name", tape(r"(names \S+ \| \d+ ok - )(\S+ )", r"\1\2\2")),
+    ("names", "a replaced file is opened", tape(r"(rotate .* ok - (\d+)\n(?:.*\n){60,}?\d+ spool .* ok - )\d+", r"\1\2")),
+    ("fresh", "a block that was read ahead is stale", lambda run: edit(run, "*.tape", r"(read \S+#0 .* ok - 0 0 0 )\S+", r"\1empty", True)),
+    ("private", "a dropped capability still counts", tape(r"(shed .* ok - )refused", r"\1allowed")),
+]
+
 if __name__ == "__main__":
     breaches = lambda run: {breach for result in check.check(run)[1] for breach in result[0]}
     before = breaches(sys.argv[1])
     assert {rule for rule, _ in before} <= set(os.environ.get("IGNORE", "").split(",")), "the run must pass as it is"
     rules = lambda run: {rule for rule, _ in breaches(run) - before}
     missed = 0
-    for rule, what, mutate in MORE_MUTATIONS if os.path.exists(sys.argv[1] + "/mail.record") else MUTATIONS:
+    for rule, what, mutate in MORE_MUTATIONS if os.path.exists(sys.argv[1] + "/mail.record") else BACKUP_RUN_MUTATIONS if glob.glob(sys.argv[1] + "/*.restored") else MUTATIONS:
         with tempfile.TemporaryDirectory() as run:
             shutil.copytree(sys.argv[1], run, dirs_exist_ok=True)
             mutate(run)
