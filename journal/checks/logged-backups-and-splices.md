@@ -5,7 +5,7 @@ The tester had written none of this code. It was read first, and release builds 
 ## Found and fixed
 
 **A lock passed for a shared history.** We stopped a cluster and copied its disks. We then made a file, locked another, and took a backup. After putting the copies back, we did the same with a second name.
-In 8 of 8 volumes, the restore had the first file and lacked the second. Without the lock, none did. A [logged backup](../logged-backups.md) trusted any inode with its parent's version and `ctime`,
+In 8 of 8 volumes, the restore had the first file and lacked the second. Without the lock none did, and none does since the fix. A [logged backup](../logged-backups.md) trusted any inode with its parent's version and `ctime`,
 but the lease that comes with a lock changes only the version. The test is `a_lock_at_the_same_position`.
 
 **Two bad tables cost a node its whole store.** A [splice](../splicing.md) mended the table that was known. If opening then met a second, the start failed as damaged, at which a daemon sets its store aside.
