@@ -33,6 +33,15 @@ The p99 at rest varies tenfold, so this cannot judge a factor of 1.2, and we did
 Polling engines and the load take five of the eight cores, and a background thread that wakes takes one of theirs for 0.7 ms on average.
 `SCHED_IDLE` would prevent that. We did not try it, since those threads hold the store's writer, and a busy server would starve them.
 
+Three alternating runs on an idle machine of 32 cores, with 3 GB and the first 3 s of each job, show that a lack of cores is not the whole cause:
+
+| | p99 at rest, ms | rebuild, MB/s | p99 | ageing, MB/s | p99 |
+| --- | --- | --- | --- | --- | --- |
+| old | 0.42 to 0.68 | 36, 39, 38 | 0.72, 0.89, 0.63 | 122, 122, 121 | 0.88, 0.91, 0.98 |
+| new | 0.47 to 0.72 | 514, 476, 515 | 2.6, 2.3, 2.5 | 707, 628, 677 | 2.8, 3.3, 2.8 |
+
+So the new pacer did not protect mail, and we have not found why. Its usual p99 may include the benchmark's own setup, or commits may not show the delay.
+
 With no mail, 1 GB of large files was rebuilt at 740 MB/s.
 
 ## Resuming
