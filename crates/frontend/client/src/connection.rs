@@ -407,7 +407,7 @@ impl Connection {
         let began = now();
         HISTORY.note(request, began);
         let polled = if was_slow.load(Relaxed) { None } else { self.poll(waiter, began) };
-        polled.unwrap_or_else(|| {
+        let outcome = polled.unwrap_or_else(|| {
             let outcome = if waits_for_lock {
                 self.sleep_for_lock(waiter, request)
             } else {
@@ -415,7 +415,11 @@ impl Connection {
             };
             was_slow.store(now() - began > SLOW * self.poll_limit(BUSY_POLL_MAX), Relaxed);
             outcome
-        })
+        });
+        if is_sync {
+            self.sender.set_sync_time(now() - began);
+        }
+        outcome
     }
 
     /// Whether the log is open. Closes it if the daemon is dead, or if the socket is needed and the

@@ -1,6 +1,7 @@
 //! What the server asks of its shard.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use emberfs_shm::Wakeup;
 use emberfs_types::{Call, CallId, FileId, ProcessId};
@@ -27,6 +28,8 @@ pub enum Output {
     RaiseSize(CallId, FileId, u64),
     /// Wake a process that has a reply.
     Wake(Wakeup),
+    /// Tell the pacer of rebuilds how long processes say that their fsyncs took.
+    SyncTimes(Vec<Duration>),
 }
 
 /// Outputs in the order in which they arose, except that a loss goes ahead of every call (R6), and that

@@ -5,6 +5,7 @@
 //!          │ tail            the process publishes here │
 //!        8 │ generation      the node revokes here      │
 //!       16 │ attached        the process has mapped it  │
+//!       24 │ sync time       how long its fsync took    │
 //!       64 │ taken, freed    the node's progress        │
 //!      128 │ counters        the process's own counts   │
 //!      256 │ 8 × slot: a state and an outcome         │
@@ -26,6 +27,8 @@ pub const TAIL: usize = 0;
 pub const GENERATION: usize = 8;
 /// Zero until a library has accepted the handshake. That of release 0.3 never sets it.
 pub const ATTACHED: usize = 16;
+/// The nanoseconds that the process waited for its last fsync, until the node has read them.
+pub const SYNC_TIME: usize = 24;
 /// Records before this place may have been acted on.
 pub const TAKEN: usize = 64;
 /// Every logged write before this place has been answered, and the space can be used again.
@@ -226,6 +229,7 @@ fn golden() {
         .text("slot states", &format!("{:?}", [Slot::WAITING, Slot::ASLEEP, Slot::ANSWERED]))
         .text("doubt", &Slot(1).doubt().to_string())
         .text("attached", &ATTACHED.to_string())
+        .text("sync time", &SYNC_TIME.to_string())
         .text("socket", crate::SOCKET)
         .check();
 }

@@ -12,7 +12,8 @@ use rustix::thread::futex::{self, Timespec};
 
 use crate::layout::{
     self, ATTACHED, Counter, FREED, GENERATION, Generation, Header, LOG_BYTES, OUTCOME_MAX,
-    READ_MAX, REQUEST_MAX, RING_BYTES, RING_START, SLOTS, Slot, TAIL, TAKEN, Tail, WRITE_MAX,
+    READ_MAX, REQUEST_MAX, RING_BYTES, RING_START, SLOTS, SYNC_TIME, Slot, TAIL, TAKEN, Tail,
+    WRITE_MAX,
 };
 use crate::memory::Memory;
 use crate::{ControlView, Outcome, Request, liveness};
@@ -95,6 +96,11 @@ impl Sender {
         claim.state().store(Slot::WAITING, Relaxed);
         let published = self.publish(request, payload, Some(claim.slot), |_, _| true)?;
         Ok(Waiter { claim, published })
+    }
+
+    /// Tells the node how long an fsync took.
+    pub fn set_sync_time(&self, time: Duration) {
+        self.memory.u64(SYNC_TIME).store(time.as_nanos() as u64, Relaxed);
     }
 
     /// A waiter for a call that fails without having been published.

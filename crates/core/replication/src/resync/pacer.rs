@@ -4,6 +4,9 @@
 //! flushes take, with and without a transfer. After each interval it lowers the rate if their p99 has risen
 //! too far, and otherwise raises it. A node without mail sets no limit that matters.
 //!
+//! A transfer also keeps mail's processes waiting for a processor, which no commit shows. So the library's
+//! own times for its fsyncs are judged too, and the worse verdict counts. False times cannot hide slow commits.
+//!
 //! One interval's p99 is noisy: up to half of them look bad with no transfer at all. So a step down is no
 //! larger than a step up, unless several intervals in a row are bad, or one is far off.
 
@@ -23,11 +26,11 @@ const SLOWDOWN_MAX: f64 = 1.2;
 /// The factor by which the rate changes in an interval.
 const STEP: f64 = 1.25;
 
-/// So many bad intervals in a row are no accident, and halve the rate. Until the first such run, it doubles.
+/// So many bad intervals in a row are no accident, and halve the rate. Until it is first halved, it doubles.
 const BAD_RUN: u32 = 3;
 
 /// A p99 of so many times the usual halves the rate at once.
-const SLOWDOWN_SEVERE: u32 = 2;
+const SLOWDOWN_SEVERE: f64 = 2.0;
 
 /// A transfer also stops for its disk, so the rate may be this many times what it reaches.
 const HEADROOM: f64 = 3.0;
@@ -75,15 +78,50 @@ struct Account {
     bytes: usize,
 }
 
+/// One measure of mail's latency.
+#[derive(Debug, Default)]
+struct Latencies {
+    of_interval: Vec<Duration>,
+    /// The latest p99s without a transfer.
+    at_rest: VecDeque<Duration>,
+}
+
+impl Latencies {
+    fn extend(&mut self, latencies: &[Duration]) {
+        self.of_interval.extend(latencies.iter().take(SAMPLES_MAX - self.of_interval.len()));
+    }
+
+    fn p99(&mut self) -> Option<Duration> {
+        let count = self.of_interval.len();
+        (count >= SAMPLES_MIN).then(|| *self.of_interval.select_nth_unstable(count * 99 / 100).1)
+    }
+
+    fn note_rest(&mut self) {
+        if let Some(p99) = self.p99() {
+            self.at_rest.push_front(p99);
+            self.at_rest.truncate(USUAL_INTERVALS);
+        }
+    }
+
+    /// The interval's p99 as a multiple of the usual, if both are known.
+    fn slowdown(&mut self) -> Option<f64> {
+        let mut sorted = Vec::from(self.at_rest.clone());
+        sorted.sort_unstable();
+        let (p99, usual) = (self.p99()?, *sorted.get(sorted.len() / 2)?);
+        // On tmpfs, a replica's flushes take no time at all.
+        Some(if p99 <= usual { 1.0 } else { p99.div_duration_f64(usual) })
+    }
+}
+
 #[derive(Debug, Default)]
 pub(crate) struct RebuildPacer {
     rate: f64,
     floor: Option<f64>,
     accounts: BTreeMap<Direction, Account>,
     interval_began: Instant,
-    latencies: Vec<Duration>,
-    /// The latest p99s without a transfer.
-    at_rest: VecDeque<Duration>,
+    /// Commits and flushes, as the node has timed them.
+    commits: Latencies,
+    fsyncs: Latencies,
     since_rest: Duration,
     /// When the last interval with both mail and a transfer ended.
     last_transfer: Option<Instant>,
@@ -100,19 +138,24 @@ impl RebuildPacer {
         self.floor.unwrap_or(RATE_MIN)
     }
 
+    pub fn note_fsyncs(&mut self, latencies: &[Duration]) {
+        self.fsyncs.extend(latencies);
+    }
+
     /// Takes in the latencies that a shard has measured, and sets the rate if an interval has ended.
     pub fn observe(&mut self, now: Instant, latencies: &[Duration]) {
-        self.latencies.extend(latencies.iter().take(SAMPLES_MAX - self.latencies.len()));
+        self.commits.extend(latencies);
         let span = now - self.interval_began;
         let may_end_early = || {
             span >= INTERVAL_MIN
-                && self.latencies.len() >= SAMPLES_ENOUGH
+                && self.commits.of_interval.len() >= SAMPLES_ENOUGH
                 && self.accounts.values().any(|it| it.bytes > 0 || it.paid_at > now)
         };
         if span >= INTERVAL || may_end_early() {
             let most = self.accounts.values_mut().map(|it| std::mem::take(&mut it.bytes)).max();
             self.rate = self.next_rate(now, most.unwrap_or(0) as f64 / span.as_secs_f64());
-            self.latencies.clear();
+            self.commits.of_interval.clear();
+            self.fsyncs.of_interval.clear();
             self.interval_began = now;
         }
     }
@@ -130,19 +173,17 @@ impl RebuildPacer {
 
     /// The rate after an interval in which transfers have `reached` that many bytes a second.
     fn next_rate(&mut self, now: Instant, reached: f64) -> f64 {
-        let count = self.latencies.len();
-        if count < SAMPLES_MIN {
+        if self.commits.of_interval.len() < SAMPLES_MIN {
             return f64::INFINITY;
         }
-        let p99 = *self.latencies.select_nth_unstable(count * 99 / 100).1;
         let is_resting = reached < self.floor().min(RATE_MIN) / 4.0;
         let has_ended = is_resting && self.last_transfer.is_none_or(|at| now - at > 4 * INTERVAL);
         if has_ended || self.rate.is_infinite() {
             (self.rate, self.has_found_limit) = (self.floor(), false);
         }
         if is_resting {
-            self.at_rest.push_front(p99);
-            self.at_rest.truncate(USUAL_INTERVALS);
+            self.commits.note_rest();
+            self.fsyncs.note_rest();
             self.since_rest = Duration::ZERO;
             return self.rate;
         }
@@ -155,23 +196,20 @@ impl RebuildPacer {
                     account.paid_at.max(now + 2 * (now - self.interval_began).min(INTERVAL));
             }
         }
-        let is_good = self.usual().is_some_and(|usual| p99 <= usual.mul_f64(SLOWDOWN_MAX));
-        self.bad_intervals = if is_good { 0 } else { self.bad_intervals + 1 };
-        let is_severe = self.usual().is_none_or(|usual| p99 > usual * SLOWDOWN_SEVERE);
-        self.has_found_limit |= self.bad_intervals >= BAD_RUN;
-        let factor = match self.bad_intervals {
-            0 if self.has_found_limit => STEP,
-            0 => 2.0,
-            run if is_severe || run >= BAD_RUN => 0.5,
-            _ => 1.0 / STEP,
+        let slowdown = self.commits.slowdown().unwrap_or(f64::INFINITY);
+        let slowdown = slowdown.max(self.fsyncs.slowdown().unwrap_or(1.0));
+        self.bad_intervals = if slowdown <= SLOWDOWN_MAX { 0 } else { self.bad_intervals + 1 };
+        let halves = slowdown > SLOWDOWN_SEVERE || self.bad_intervals >= BAD_RUN;
+        self.has_found_limit |= halves;
+        let rate = self.rate.min(reached * HEADROOM);
+        let next = match self.bad_intervals {
+            0 if self.has_found_limit => rate * STEP,
+            0 => rate * 2.0,
+            // Taking away only headroom would not slow the transfer.
+            _ if halves => reached.min(rate / 2.0),
+            _ => rate / STEP,
         };
-        (self.rate.min(reached * HEADROOM) * factor).max(self.floor())
-    }
-
-    fn usual(&self) -> Option<Duration> {
-        let mut sorted = Vec::from(self.at_rest.clone());
-        sorted.sort_unstable();
-        sorted.get(sorted.len() / 2).copied()
+        next.max(self.floor())
     }
 }
 
@@ -250,6 +288,33 @@ mod tests {
         assert!(rate_beside(|_| Some(500)) > 800);
         assert!((200..400).contains(&rate_beside(|rate| Some(500 + rate / 4))));
         assert!((30..34).contains(&rate_beside(|rate| Some(500 + rate * 10))));
+    }
+
+    /// The mean MB/s of a transfer, given the microseconds that commits and fsyncs take with and without it.
+    fn rate_given(at_rest: [u64; 2], during: [u64; 2]) -> u64 {
+        let (mut node, mut total) = (Node::default(), 0);
+        for ms in 0..20_000 {
+            let (now, has_begun) = (Instant(0) + Duration::from_millis(ms), ms > 10_000);
+            if has_begun && node.next_chunk <= now {
+                node.next_chunk = node.pacer.book(now, Direction::Sent, 1_000_000);
+                total += 1;
+            }
+            let [commit, fsync] = if has_begun { during } else { at_rest };
+            node.pacer.note_fsyncs(&[Duration::from_micros(fsync)]);
+            node.pacer.observe(now, &[Duration::from_micros(commit)]);
+        }
+        total / 10
+    }
+
+    #[test]
+    fn a_delay_that_only_processes_see_slows_a_transfer() {
+        assert!(rate_given([100, 500], [100, 500]) > 800);
+        assert_eq!(rate_given([100, 500], [100, 2500]), 32);
+    }
+
+    #[test]
+    fn processes_cannot_hide_a_delay_of_commits() {
+        assert_eq!(rate_given([100, u64::MAX], [500, 1]), 32);
     }
 
     #[test]
