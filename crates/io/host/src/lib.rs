@@ -3,6 +3,7 @@
 //! The mount and the library's server both build on this crate, so that they give one name to each
 //! process and each open file. Nothing here waits for a process, which may itself be waiting for the node.
 
+mod bulk_processors;
 mod clock;
 mod fail_stop;
 mod handles;
@@ -13,6 +14,7 @@ mod processes;
 mod requirements;
 mod sys;
 
+pub use bulk_processors::keep_to_bulk_processors;
 pub use clock::now;
 pub use fail_stop::FailStop;
 pub use handles::Handles;

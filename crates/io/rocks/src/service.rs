@@ -202,7 +202,10 @@ impl Service {
         })?;
         self.spawn("checkpoint", 0, move |it| workers::checkpoint(it, &checkpoints))?;
         self.spawn("writeback", 0, |it| it.disk.segments().writeback.run())?;
-        self.spawn("export", 5, move |it| workers::export(it, &exports))?;
+        self.spawn("export", 5, move |it| {
+            emberfs_host::keep_to_bulk_processors();
+            workers::export(it, &exports);
+        })?;
         self.spawn("fsck", 10, move |it| scrubs::read(it, &snapshots))?;
         let preload = config.cache_bytes / 2;
         self.spawn("warm", 10, move |it| {

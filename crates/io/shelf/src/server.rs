@@ -18,6 +18,7 @@ pub fn serve() -> io::Result<()> {
     rustix::thread::set_name(c"emberfs-disk")?;
     // It copies megabytes at a time, and whoever waits for it waits for a seek anyway.
     emberfs_host::lower_priority(5);
+    emberfs_host::keep_to_bulk_processors();
     rustix::process::set_parent_process_death_signal(Some(rustix::process::Signal::KILL))?;
     let Some(mut probes) = wire::accept_lane(io::stdin()) else { return Ok(()) };
     let directory: &Directory = match Directory::enter(wire::receive(&mut probes)?) {

@@ -92,6 +92,7 @@ struct Thread {
 impl Thread {
     fn run(mut self) {
         emberfs_host::lower_priority(5);
+        emberfs_host::keep_to_bulk_processors();
         let (mut ready, mut arrived) = (Ready::default(), Vec::new());
         loop {
             for order in self.inbox.take() {

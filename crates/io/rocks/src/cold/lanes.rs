@@ -69,9 +69,10 @@ impl Lanes {
                 reads.take_while(|_| shared.sleep(Duration::ZERO)).for_each(|read| read(shared));
             })?);
         }
-        state
-            .threads
-            .push(shared.spawn("cold-export", 5, move |it| workers::export(it, &to_export))?);
+        state.threads.push(shared.spawn("cold-export", 5, move |it| {
+            emberfs_host::keep_to_bulk_processors();
+            workers::export(it, &to_export);
+        })?);
         let lane = Lane {
             disk: Arc::clone(&disk),
             reads,
@@ -81,7 +82,10 @@ impl Lanes {
             report: Arc::default(),
         };
         let report = Arc::clone(&lane.report);
-        let repack = move |it: &Shared| Repacker::new(it, &*disk, &report).run(&to_do);
+        let repack = move |it: &Shared| {
+            emberfs_host::keep_to_bulk_processors();
+            Repacker::new(it, &*disk, &report).run(&to_do);
+        };
         shared.medium.packs().attach(Arc::clone(&lane.disk));
         state.lanes.push(lane);
         state.threads.push(shared.spawn("repack", 10, repack)?);

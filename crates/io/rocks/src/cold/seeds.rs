@@ -70,6 +70,7 @@ impl Seeds {
         let volumes = Mutex::new(volumes);
         let work = || {
             emberfs_host::lower_priority(5);
+            emberfs_host::keep_to_bulk_processors();
             for volume in std::iter::from_fn(|| lock(&volumes).recv().ok()) {
                 while self.step(shared, volume) {}
             }
