@@ -188,7 +188,7 @@ impl Coordinator {
             } else if now >= tick_at {
                 tick_at = now + TICK;
                 self.common.record_wait(None);
-                self.common.library.set_spare_processors(processors.were_spare() && !std::env::var("TWEAK").is_ok_and(|it| it.contains("noyield")));
+                self.common.library.set_spare_processors(processors.were_spare());
                 self.continue_probes(now);
                 self.ask_for_version();
                 self.ask_for_map_checks();

@@ -134,7 +134,6 @@ impl Shard {
                     session.page_cache().raise_size(id, file, size, self.is_polling);
                     mount::report_invalidations(&mut session, &self.common.mailboxes);
                 }
-                Output::SyncTimes(_) if std::env::var("TWEAK").is_ok_and(|it| it.contains("blind")) => {}
                 Output::SyncTimes(times) => self.common.node_state.totals().note_fsyncs(&times),
                 Output::Wake(wakeup) => self.replies.extend([Reply::Library(wakeup)].into_iter()),
             }
