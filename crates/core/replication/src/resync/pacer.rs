@@ -1,16 +1,16 @@
 //! Sets the rate at which a node sends and receives new copies, and writes packs to its slow disks.
 //!
 //! A rebuild shares threads, disks and links with mail. So each node measures how long its commits and
-//! flushes take, with and without a transfer. After each interval it lowers the rate if their p99 has risen
+//! flushes take, with and without a transfer. Once a second it halves the rate if their p99 has risen
 //! too far, and otherwise raises it. A node without mail sets no limit that matters.
 //!
 //! A transfer also keeps mail's processes waiting for a processor, which no commit shows. So the library's
 //! own times for its fsyncs are judged too, and the worse verdict counts. False times cannot hide slow commits.
 //!
-//! One interval's p99 is noisy: up to half of them look bad with no transfer at all. So a step down is no
-//! larger than a step up, unless several intervals in a row are bad, or one is far off.
+//! Noise makes many seconds look bad, so beside mail the rate stays near its floor. A pacer that tolerated
+//! noise also tolerated harm (`journal/rebuilds.md`).
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use emberfs_types::{Index, Instant, Wanted};
@@ -23,26 +23,10 @@ const RATE_MAX: f64 = 4e9;
 /// How far the p99 may exceed its value without a transfer.
 const SLOWDOWN_MAX: f64 = 1.2;
 
-/// The factor by which the rate changes in an interval.
-const STEP: f64 = 1.25;
+/// The factor by which the rate grows in each interval.
+const GROWTH: f64 = 1.25;
 
-/// So many bad intervals in a row are no accident, and halve the rate. Until it is first halved, it doubles.
-const BAD_RUN: u32 = 3;
-
-/// A p99 of so many times the usual halves the rate at once.
-const SLOWDOWN_SEVERE: f64 = 2.0;
-
-/// A transfer also stops for its disk, so the rate may be this many times what it reaches.
-const HEADROOM: f64 = 3.0;
-
-/// An interval lasts this long. During a transfer it ends once it has enough samples for a p99. At other
-/// times that would let one burst pass for the usual.
 const INTERVAL: Duration = Duration::from_secs(1);
-const INTERVAL_MIN: Duration = Duration::from_millis(200);
-const SAMPLES_ENOUGH: usize = 600;
-
-/// The usual p99 is the median of so many intervals without a transfer.
-const USUAL_INTERVALS: usize = 7;
 
 /// A node with fewer commits and flushes in an interval has no mail. A new copy causes a few by itself.
 const SAMPLES_MIN: usize = 8;
@@ -50,8 +34,8 @@ const SAMPLES_MIN: usize = 8;
 /// The most latencies that are kept of one interval.
 pub(crate) const SAMPLES_MAX: usize = 1 << 14;
 
-/// Mail changes during a rebuild of hours. So after this long with both, transfers rest for two intervals.
-const BETWEEN_RESTS: Duration = Duration::from_secs(30);
+/// Mail changes during a rebuild of hours. So after this many intervals with both, transfers rest for one.
+const INTERVALS_BETWEEN_RESTS: u32 = 30;
 
 /// A transfer that was late may make up for this much time.
 const BURST: Duration = Duration::from_millis(4);
@@ -82,8 +66,8 @@ struct Account {
 #[derive(Debug, Default)]
 struct Latencies {
     of_interval: Vec<Duration>,
-    /// The latest p99s without a transfer.
-    at_rest: VecDeque<Duration>,
+    /// The p99 without a transfer.
+    usual: Option<Duration>,
 }
 
 impl Latencies {
@@ -98,18 +82,13 @@ impl Latencies {
 
     fn note_rest(&mut self) {
         if let Some(p99) = self.p99() {
-            self.at_rest.push_front(p99);
-            self.at_rest.truncate(USUAL_INTERVALS);
+            self.usual = Some(self.usual.map_or(p99, |usual| (usual + p99) / 2));
         }
     }
 
-    /// The interval's p99 as a multiple of the usual, if both are known.
-    fn slowdown(&mut self) -> Option<f64> {
-        let mut sorted = Vec::from(self.at_rest.clone());
-        sorted.sort_unstable();
-        let (p99, usual) = (self.p99()?, *sorted.get(sorted.len() / 2)?);
-        // On tmpfs, a replica's flushes take no time at all.
-        Some(if p99 <= usual { 1.0 } else { p99.div_duration_f64(usual) })
+    /// `None` unless both this interval's p99 and the usual one are known.
+    fn is_slow(&mut self) -> Option<bool> {
+        Some(self.p99()? > self.usual?.mul_f64(SLOWDOWN_MAX))
     }
 }
 
@@ -122,11 +101,7 @@ pub(crate) struct RebuildPacer {
     /// Commits and flushes, as the node has timed them.
     commits: Latencies,
     fsyncs: Latencies,
-    since_rest: Duration,
-    /// When the last interval with both mail and a transfer ended.
-    last_transfer: Option<Instant>,
-    bad_intervals: u32,
-    has_found_limit: bool,
+    intervals_since_rest: u32,
 }
 
 impl RebuildPacer {
@@ -146,12 +121,7 @@ impl RebuildPacer {
     pub fn observe(&mut self, now: Instant, latencies: &[Duration]) {
         self.commits.extend(latencies);
         let span = now - self.interval_began;
-        let may_end_early = || {
-            span >= INTERVAL_MIN
-                && self.commits.of_interval.len() >= SAMPLES_ENOUGH
-                && self.accounts.values().any(|it| it.bytes > 0 || it.paid_at > now)
-        };
-        if span >= INTERVAL || may_end_early() {
+        if span >= INTERVAL {
             let most = self.accounts.values_mut().map(|it| std::mem::take(&mut it.bytes)).max();
             self.rate = self.next_rate(now, most.unwrap_or(0) as f64 / span.as_secs_f64());
             self.commits.of_interval.clear();
@@ -174,42 +144,26 @@ impl RebuildPacer {
     /// The rate after an interval in which transfers have `reached` that many bytes a second.
     fn next_rate(&mut self, now: Instant, reached: f64) -> f64 {
         if self.commits.of_interval.len() < SAMPLES_MIN {
-            return f64::INFINITY;
+            return RATE_MAX;
         }
-        let is_resting = reached < self.floor().min(RATE_MIN) / 4.0;
-        let has_ended = is_resting && self.last_transfer.is_none_or(|at| now - at > 4 * INTERVAL);
-        if has_ended || self.rate.is_infinite() {
-            (self.rate, self.has_found_limit) = (self.floor(), false);
-        }
-        if is_resting {
+        if reached < self.floor().min(RATE_MIN) / 4.0 {
             self.commits.note_rest();
             self.fsyncs.note_rest();
-            self.since_rest = Duration::ZERO;
-            return self.rate;
+            let has_rested = std::mem::take(&mut self.intervals_since_rest) > 0;
+            return if has_rested { self.rate } else { self.floor() };
         }
-        self.last_transfer = Some(now);
-        self.since_rest += now - self.interval_began;
-        if self.since_rest >= BETWEEN_RESTS {
-            self.since_rest = Duration::ZERO;
+        self.intervals_since_rest += 1;
+        if self.intervals_since_rest.is_multiple_of(INTERVALS_BETWEEN_RESTS) {
             for account in self.accounts.values_mut() {
-                account.paid_at =
-                    account.paid_at.max(now + 2 * (now - self.interval_began).min(INTERVAL));
+                account.paid_at = account.paid_at.max(now + INTERVAL);
             }
         }
-        let slowdown = self.commits.slowdown().unwrap_or(f64::INFINITY);
-        let slowdown = slowdown.max(self.fsyncs.slowdown().unwrap_or(1.0));
-        self.bad_intervals = if slowdown <= SLOWDOWN_MAX { 0 } else { self.bad_intervals + 1 };
-        let halves = slowdown > SLOWDOWN_SEVERE || self.bad_intervals >= BAD_RUN;
-        self.has_found_limit |= halves;
-        let rate = self.rate.min(reached * HEADROOM);
-        let next = match self.bad_intervals {
-            0 if self.has_found_limit => rate * STEP,
-            0 => rate * 2.0,
-            // Taking away only headroom would not slow the transfer.
-            _ if halves => reached.min(rate / 2.0),
-            _ => rate / STEP,
-        };
-        next.max(self.floor())
+        match (self.commits.is_slow(), self.fsyncs.is_slow()) {
+            (Some(false), Some(false) | None) => reached * GROWTH,
+            // Mail has just begun.
+            _ if self.rate >= RATE_MAX => self.floor(),
+            _ => reached / 2.0,
+        }
     }
 }
 
@@ -308,7 +262,7 @@ mod tests {
 
     #[test]
     fn a_delay_that_only_processes_see_slows_a_transfer() {
-        assert!(rate_given([100, 500], [100, 500]) > 800);
+        assert!(rate_given([100, 500], [100, 500]) > 90);
         assert_eq!(rate_given([100, 500], [100, 2500]), 32);
     }
 
@@ -325,34 +279,6 @@ mod tests {
             node.run(5, 0, sensitive);
             assert!((floor * 9 / 10..=floor).contains(&node.run(100, 1000, sensitive)));
         }
-    }
-
-    /// The mean MB/s of a transfer that could reach 1,000, and that stops for its disk during a part of each 100 ms.
-    fn rate_with(stopped_ms: u64, mut latency_us: impl FnMut(u64) -> u64) -> u64 {
-        let (mut node, mut total) = (Node::default(), 0);
-        for ms in 0..300_000 {
-            let now = Instant(0) + Duration::from_millis(ms);
-            if ms >= 10_000 && ms % 100 >= stopped_ms && node.next_chunk <= now {
-                node.next_chunk = node.pacer.book(now, Direction::Sent, 1_000_000);
-                total += 1;
-            }
-            node.pacer.observe(now, &[Duration::from_micros(latency_us(ms))]);
-        }
-        total / 290
-    }
-
-    #[test]
-    fn a_p99_that_varies_by_itself_does_not_hold_a_rebuild_back() {
-        use rand::{Rng, SeedableRng};
-        let of_period = |ms| rand::rngs::SmallRng::seed_from_u64(ms / 600).random_range(300..900);
-        let rate = rate_with(0, |ms| if ms % 600 < 300 { of_period(ms) } else { 100 });
-        assert!(rate > 600, "{rate}");
-    }
-
-    #[test]
-    fn a_transfer_that_stops_for_its_disk_keeps_its_rate() {
-        let rate = rate_with(50, |_| 500);
-        assert!(rate > 450, "{rate}");
     }
 
     #[test]
