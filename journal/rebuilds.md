@@ -2,11 +2,13 @@
 
 > - **Problem.** Beside mail, a rebuild stayed at its floor of 32 MB/s, and still raised mail's p99. A change of primary threw hours of it away.
 > - **Options.** A higher floor, smaller chunks, or taking the bytes off the engine threads. Storing a rebuild in the map, or having the new copy report itself.
-> - **Decision.** Chunks have their own connections and threads, the pacer tolerates noise, and the new copy reports itself.
+> - **Decision.** Chunks have their own connections and threads, on a quarter of the processors. The pacer sees callers' own times, and stays strict, so 500 MB/s beside mail is missed. The new copy reports itself.
 
 ## Why it was slow
 
-| cause | now |
+The first three changes made the *fast pacer* (77eaafd2, 61165479), which we [removed again](#what-delays-mail).
+
+| cause | change |
 | --- | --- |
 | The pacer halved the rate in a second whose p99 was over 1.2 times the usual, and otherwise added a quarter. That sinks if a quarter of all seconds look bad, which noise alone can do. | The steps are equal. It halves only for three bad intervals in a row, or for twice the usual. |
 | Each step began from the rate that had been *reached*. A seed stops to read each pack back, so it lost speed even in good seconds once it was stopped for a fifth of the time. | The rate may be three times what is reached. |
@@ -40,9 +42,37 @@ Three alternating runs on an idle machine of 32 cores, with 3 GB and the first 3
 | old | 0.42 to 0.68 | 36, 39, 38 | 0.72, 0.89, 0.63 | 122, 122, 121 | 0.88, 0.91, 0.98 |
 | new | 0.47 to 0.72 | 514, 476, 515 | 2.6, 2.3, 2.5 | 707, 628, 677 | 2.8, 3.3, 2.8 |
 
-So the new pacer did not protect mail, and we have not found why. Its usual p99 may include the benchmark's own setup, or commits may not show the delay.
-
 With no mail, 1 GB of large files was rebuilt at 740 MB/s.
+
+## What delays mail
+
+We traced the scheduler for one second of each job, on the idle machine. Over 20 processors were idle, but this kernel queues a thread that wakes behind one that runs.
+Callers waited over 400 µs for a processor about 600 times behind ageing's threads, and 900 times behind a rebuild's, although those have a low priority and a long time slice.
+No engine thread was among the seven largest entries. **So the delay is in the caller, and the pacer timed only commits.** We had also suspected locks, page faults and a drifting baseline, and needed none of them.
+
+We made two changes. Threads that copy in bulk are [confined](../crates/io/host/src/bulk_processors.rs) to a quarter of the processors, and the library reports how long each fsync took.
+Each row is one run with the fast pacer: 2.2 GB, `opt-level` 2, and the first 3 s of each job. The first and third were traced. The trial is "Try ways to keep a rebuild's threads from delaying mail".
+
+| | p99 at rest, ms | rebuild, MB/s | p99 | ageing, MB/s | p99 |
+| --- | --- | --- | --- | --- | --- |
+| neither | 0.40 | 572 | 2.5 | 638 | 2.9 |
+| neither, and callers never yield | 0.54 | 484 | 1.2 | 668 | 1.4 |
+| confined | 0.47 | 476 | 1.1 | 684 | 1.2 |
+| confined, with all other threads and callers kept off those processors | 0.52 | 427 | 1.2 | 702 | 0.79 |
+| fsyncs are reported | 0.56 | 40 | 0.72 | 178 | 1.2 |
+| both | 0.43 | 62 | 0.69 | 418 | 1.8 |
+| both | 0.78 | 42 | 0.55 | 567 | 1.4 |
+
+Confinement cut those waits to about 80 and 20. The digest thread, which is not confined, then caused most of a rebuild's. No variant met both targets.
+With both changes the fast pacer gained a rebuild little, and still let ageing raise the p99 above the old pacer's 0.9 ms. The p99 matters more, so we kept both changes and returned to the old pacer's rules.
+
+Still open:
+
+- That combination has not been timed, nor has any job beyond its first 3 s.
+- A backup is confined too, and has the long time slice. It is untimed, and keeps its fixed rate.
+- Callers could stop yielding during a transfer. We did not try that together with confinement.
+- Reading a pack back is not paced, and the pacer can take that time for rest.
+- Calls through the bare mount report no times.
 
 ## Resuming
 
