@@ -51,7 +51,7 @@ Callers waited over 400 µs for a processor about 600 times behind ageing's thre
 No engine thread was among the seven largest entries. **So the delay is in the caller, and the pacer timed only commits.** We had also suspected locks, page faults and a drifting baseline, and needed none of them.
 
 We made two changes. Threads that copy in bulk are [confined](../crates/io/host/src/bulk_processors.rs) to a quarter of the processors, and the library reports how long each fsync took.
-Each row is one run with the fast pacer: 2.2 GB, `opt-level` 2, and the first 3 s of each job. The first and third were traced. The trial is "Try ways to keep a rebuild's threads from delaying mail".
+Each row is one run with the fast pacer: 2.2 GB, `opt-level` 2, and the first 3 s of each job. The first and third were traced. The trial is in 4c62a994.
 
 | | p99 at rest, ms | rebuild, MB/s | p99 | ageing, MB/s | p99 |
 | --- | --- | --- | --- | --- | --- |
