@@ -1183,5 +1183,9 @@ A tester who wrote none of them read every hunk that removes or changes a line o
 | `chunks_are_large_only…` | **Looser, because the product is.** A chunk holds 8 ms in place of 1, so it is no longer of the least size at the least rate. |
 | The map's example `site` | A lighter load, because the product's is: its new delays are those of `pre_vote.rs`. |
 | `scripts/rebuild`, `bench floor` | As strict. The first measures another load, so its older figures cannot be compared. |
+| `a_lock_outlasts_its_killed_holders_write…` first gets its tag | As strict. The assertions are the same, and the write is now really on its way. |
+| The simulator's drain waits for throttled writes | It now has the daemon's order, and no rule has changed. The daemon admits those writes at once, where the simulator waits for them. |
+| `slow_echoes_give_way…` | **Looser, because the product is.** Any event that is ten seconds behind becomes a rescan. The test demands that exact point. |
+| Two new tests of the pacer | Gone with the faster pacer that they tested. |
 
 The restorations only add demands.
