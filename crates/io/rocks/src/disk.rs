@@ -292,7 +292,7 @@ struct Latest<'a> {
 }
 
 /// How many tombstones this thread's scans have stepped over.
-fn tombstones_passed() -> u64 {
+pub fn tombstones_passed() -> u64 {
     thread_local!(static COUNTS: PerfContext = PerfContext::default());
     COUNTS.with(|counts| counts.metric(PerfMetric::InternalDeleteSkippedCount))
 }

@@ -12,15 +12,16 @@ use emberfs_store::{Address, NonBlockingRead, Rows, View};
 use emberfs_types::Damage;
 use rocksdb::{DB, ErrorKind, ReadOptions, ReadTier};
 
-use crate::disk::{Scan, damage};
+use crate::disk::{Scan, damage, tombstones_passed};
 use crate::segments::{Pin, Segments};
 
 /// The work that one non-blocking read may do, counted in bytes copied. It is a few times what
 /// handing it to another thread would cost the engine thread.
 const EFFORT: usize = 256 << 10;
 
-/// The cost of a row, and of loading a blob with a system call.
+/// The least cost of a row, the cost of a deleted one, and that of loading a blob with a system call.
 const ROW: usize = 1 << 10;
+const TOMBSTONE: usize = ROW / 2;
 const LOAD: usize = 4 << 10;
 
 /// The most tombstones to step over between one row and the next.
@@ -75,7 +76,8 @@ impl View for InMemory<'_> {
     }
 
     fn scan(&self, keys: Range<&[u8]>) -> impl Rows {
-        Bounded { view: self, scan: Scan::new(self.index, without_io(), keys) }
+        let tombstones = tombstones_passed();
+        Bounded { view: self, tombstones, scan: Scan::new(self.index, without_io(), keys) }
     }
 
     /// A blob that cannot be read at all is left for a fetch to report.
@@ -89,6 +91,8 @@ impl View for InMemory<'_> {
 
 struct Bounded<'a> {
     view: &'a InMemory<'a>,
+    /// [`tombstones_passed`], when they were last paid for.
+    tombstones: u64,
     scan: Scan<'a>,
 }
 
@@ -97,6 +101,41 @@ impl Rows for Bounded<'_> {
         if !self.view.spend(ROW) {
             return Err(Damage::Store);
         }
-        self.scan.step().map_err(|error| self.view.failure(&error))
+        let row = self.scan.step().map_err(|error| self.view.failure(&error))?;
+        let Some((_, value)) = row else { return Ok(None) };
+        let passed = tombstones_passed() - self.tombstones;
+        self.tombstones += passed;
+        let extra = value.len().saturating_sub(ROW) + passed as usize * TOMBSTONE;
+        if self.view.spend(extra) { Ok(row) } else { Err(Damage::Store) }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Whether a scan gives up on so many rows of this size, each of which follows some deleted ones.
+    fn gives_up(rows: u8, len: usize, deleted: u8) -> bool {
+        let dir = tempfile::tempdir().unwrap();
+        let index = DB::open_default(dir.path().join("index")).unwrap();
+        let segments = Segments::open(&dir.path().join("segments")).unwrap();
+        for row in 0..rows {
+            (0..deleted).for_each(|number| index.delete([row, number]).unwrap());
+            index.put([row, deleted], vec![0; len]).unwrap();
+        }
+        let view = InMemory::new(&index, &segments);
+        let (mut scan, mut found) = (view.scan(&[0][..]..&[u8::MAX][..]), 0);
+        while let Ok(Some(_)) = scan.next() {
+            found += 1;
+        }
+        assert_eq!(view.gave_up(), found < rows);
+        view.gave_up()
+    }
+
+    #[test]
+    fn long_rows_and_deleted_rows_count_towards_the_effort() {
+        assert!(!gives_up(250, 60, 0) && !gives_up(100, 2048, 0) && !gives_up(8, 2048, 33));
+        assert!(gives_up(200, 2048, 0));
+        assert!(gives_up(30, 2048, 33));
     }
 }
