@@ -2,7 +2,8 @@
 //! extents.
 //!
 //! Bytes that are overwritten or punched before the change is applied never reach the medium.
-//! Stored extents are read only under the ranges that were cleared, so an append reads nothing.
+//! Stored extents are read only under the ranges that were cleared, and to merge small rows, so most
+//! appends read nothing.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -11,7 +12,7 @@ use bytes::Bytes;
 use emberfs_types::{Damage, Index, InodeId, VolumeId};
 
 use crate::extent::{EXTENT_MAX, Extent};
-use crate::{Batch, Rows, View, key};
+use crate::{Batch, Rows, View, key, merge};
 
 #[derive(Default)]
 pub struct Contents {
@@ -69,8 +70,7 @@ impl Contents {
         }
     }
 
-    /// Merges adjacent spans, and gives the result the later stamp. Stored extents are never
-    /// merged, so a stamp is too late by at most one digest, and an export resends at most one
+    /// Merges adjacent spans, and gives the result the later stamp. An export may then resend one
     /// digest's data needlessly.
     pub fn coalesce(&mut self) {
         if self.spans.len() < 2 {
@@ -115,6 +115,21 @@ impl Contents {
         Ok(())
     }
 
+    /// Adds to `batch` a [`merge`] of the small rows before the last new bytes, if one is due. It spares
+    /// the rows that [`Self::apply`] changes.
+    pub fn merge_stored(
+        &self,
+        view: &impl View,
+        batch: &mut impl Batch,
+        file: (VolumeId, InodeId),
+    ) -> Result<(), Damage> {
+        let Some((&start, last)) = self.spans.last_key_value() else { return Ok(()) };
+        let is_unchanged = |span: &Range<u64>| {
+            self.cleared.range(..span.end).next_back().is_none_or(|(_, &to)| to <= span.start)
+        };
+        merge::after_write(view, batch, file, start..start + last.bytes.len() as u64, is_unchanged)
+    }
+
     /// Takes the cleared ranges out of the stored extents.
     fn cut(
         &self,
@@ -145,7 +160,7 @@ impl Contents {
                 let mut lost = span.end - span.start;
                 for kept in self.outside_cleared(&span) {
                     let len = kept.end - kept.start;
-                    let remains = extent.narrow(kept.start - span.start, len);
+                    let remains = extent.narrow(kept.start - span.start, len).trimmed();
                     batch.put(&key_at(kept.end), &key::encode(&remains));
                     lost -= len;
                 }

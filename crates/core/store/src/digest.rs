@@ -98,6 +98,7 @@ impl Digest {
         for (inode, mut contents) in self.files {
             contents.coalesce();
             contents.apply(view, batch, self.volume, inode)?;
+            contents.merge_stored(view, batch, (self.volume, inode))?;
         }
         Ok(())
     }

@@ -23,7 +23,8 @@ pub const EXTENT_MAX: usize = 64 << 10;
 const CHECKSUM_SPAN: usize = 4 << 10;
 
 /// A blob this small lives in its row. Mail indexes grow by such writes, and are read back many at
-/// a time, which then costs one scan and no loads.
+/// a time, which then costs one scan and no loads. They stay in a row when they are
+/// merged.
 pub const INLINE_MAX: usize = 512;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -70,19 +71,35 @@ impl<'a> Extent<'a> {
 
     /// An extent that holds `bytes`. Unless they fit in its row, `place` says where they are.
     pub fn new(stamp: Index, bytes: &'a [u8], place: impl FnOnce() -> Address) -> Self {
-        let len = bytes.len() as u32;
-        let blob = if bytes.len() <= INLINE_MAX {
-            Blob::Inline(bytes)
-        } else {
-            Blob::Stored { address: place(), len }
-        };
+        let mut extent = Self::inline(stamp, bytes);
+        if bytes.len() > INLINE_MAX {
+            extent.blob = Blob::Stored { address: place(), len: extent.len };
+        }
+        extent
+    }
+
+    /// An extent that holds `bytes` in its row.
+    pub fn inline(stamp: Index, bytes: &'a [u8]) -> Self {
         Self {
             stamp,
             skip: 0,
-            len,
+            len: bytes.len() as u32,
             checksums: bytes.chunks(CHECKSUM_SPAN).map(checksum::of).collect(),
-            blob,
+            blob: Blob::Inline(bytes),
         }
+    }
+
+    /// The window's bytes, if the blob is in the row and passes its checksums.
+    pub fn sound_inline_bytes(&self) -> Option<&'a [u8]> {
+        let Blob::Inline(blob) = self.blob else { return None };
+        let checksums = blob.chunks(CHECKSUM_SPAN).map(checksum::of);
+        let window = &blob[self.skip as usize..][..self.len as usize];
+        checksums.eq(self.checksums.iter().copied()).then_some(window)
+    }
+
+    /// Drops the inline bytes outside the window, which each part of a split row would otherwise repeat.
+    pub fn trimmed(self) -> Self {
+        self.sound_inline_bytes().map(|bytes| Self::inline(self.stamp, bytes)).unwrap_or(self)
     }
 
     /// A row's extent, and the bytes of the file that it covers.

@@ -31,6 +31,7 @@ mod key;
 mod lost;
 mod medium;
 mod memory;
+mod merge;
 mod patch;
 mod ranges;
 mod reader;
