@@ -42,6 +42,7 @@ One page for each decision: the problem, what was tried with its numbers, and wh
 - [A burst that outlasts the disk](sustained-bursts.md)
 - [A burst of small deliveries](small-bursts.md)
 - [Cold mailboxes, and what the core does for a call](cold-mailboxes.md)
+- [Logs that grew by small appends](aged-logs.md)
 - [Speed before release 0.3, and the targets that it missed](performance-figures.md)
 
 ## The two ways in

@@ -88,8 +88,8 @@ which a handover, a reload and every fence (R6) would have to recall from a proc
 
 ## What is left
 
-- **The shared area never merges small appends.** The primary caches 16 MB of contents by default, which is the logs of a few hundred mailboxes. A delivery to any other reads two or three rows for each of its messages on the engine thread, which was
-  about 0.4 ms for 1,000. Merging them in the digest would remove that.
+- **The shared area did not merge small appends.** The primary caches 16 MB of contents by default, which is the logs of a few hundred mailboxes. A delivery to any other reads two or three rows for each of its messages on the engine thread, which was
+  about 0.4 ms for 1,000. The digest [now merges them](aged-logs.md).
 - **A delivery that lasts over 10 ms** outlives its check of credentials, and makes one or two more round trips.
 - **A login** spends about 2 ms before its first answer: two connections, and a probe with a scan of the mounts. The second connection is 0.6 to 0.8 ms of that.
 - **`tar`** still waits for one open of each file, in which RocksDB's seek and the look at `/proc` for the directory are the largest parts.
