@@ -10,7 +10,7 @@ Meanwhile, readers of the code found wrong answers in the same commit that no ru
 
 ## The runs
 
-All had the release build. The last two random plans also had the new clients.
+All had the release build. The last two random plans also had the new clients. The counts leave out two later runs of `1-short`: the untrusted one passed, and the trusted one gave finding 6.
 
 | plan | clock | calls | fsyncs | faults | longest call, s | rules broken, and how often |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -62,7 +62,7 @@ The ids are those of [the list](../../testing/audit/promises.md), in which D113 
 | D44, D100, **D118: rebuilds** | **Not as documented** | Finding 4. Rebuilds did resume after changes of primary and a killed daemon, and all 750 MB were right. |
 | **D80, D123: inotify** | **Late** | Finding 3. No event is known to be lost, and none named a change that was lost. |
 | **B6, D24, D68: five seconds** | **Broken** | Finding 1, only for renames |
-| **D26, D69, D71** | **Broken** by needless errors | Finding 2 |
+| **D26, D58, D69, D71** | **Broken** by needless errors | Findings 2 and 6 |
 | All others, among them D122, D124 and D125 | Not checked | No run had slow disks, sites or a burst, or lasted until a purge. |
 
 ## Findings
@@ -75,3 +75,5 @@ The ids are those of [the list](../../testing/audit/promises.md), in which D113 
 4. **A rebuild started afresh when its new node paused for 5 s.** The runbook promised that it would outlast a reboot of ten minutes. The planner [waits only a tenth of the time spent](../rebuilds.md#resuming), which was 30 s. The runbook now says so.
 5. **An `APPEND` gave a `UIDVALIDITY` of 0, before any fault.** Five sessions were making one new mdbox. One got `EDEADLK` and panicked, and Dovecot then rebuilt the indexes. That is Dovecot's own race:
    on tmpfs without emberfs, with each lock delayed by up to 20 ms, 2 of 66 new mailboxes gave that answer and two others that panic. It is now among [the known issues](../../docs/known-issues.md#smaller-limitations).
+6. **Two fsyncs failed needlessly after one pause (Y12).** The paused node had last written the file 1.7 s before, and had read it through the primary 0.8 s before. `LeaseTable::grant` counts a holder's read as a use of its write lease,
+   so the primary had not yet recalled that as idle. We found this in the tapes and the code, and have not repeated it. `make test` runs that plan, and so can fail by chance until this is fixed.
