@@ -1187,5 +1187,6 @@ A tester who wrote none of them read every hunk that removes or changes a line o
 | The simulator's drain waits for throttled writes | It now has the daemon's order, and no rule has changed. The daemon admits those writes at once, where the simulator waits for them. |
 | `slow_echoes_give_way…` | **Looser, because the product is.** Any event that is ten seconds behind becomes a rescan. The test demands that exact point. |
 | Two new tests of the pacer | Gone with the faster pacer that they tested. |
+| The audit excuses an fsync's error after a lost lease under `confirm_within_ms` (3fec377b) | **Looser without its cause, and restored.** Such a node keeps no file leases: `take_grants` returns them all, as on any guest. The one error that it excused is unexplained. The node may have been paused before it could return one. |
 
 The restorations only add demands.
