@@ -59,3 +59,48 @@ That run also found [the collapse beside busy cores](polling-when-busy.md).
 | on disk, with an untrusted clock | 255, 293, 293 | **451**, 732, 670 | | 0.35 of ext4 |
 | 1,667 appends a second on the bare mount, p99 in ms | 4.6, 5.3, 4.9 | 5.6, 5.9, 5.4 | 1.1, 0.9, 1.1 | |
 | 1,667 writes + fsyncs a second in one volume, p99 in ms (`scripts/compare --seconds 4 write`) | 1.12, 0.82, 0.90 | **1.58, 1.32, 1.38** | | the floor's: 0.93, 0.74, 0.84 |
+
+## After the work on the tail on disk (7983b5b1 and 927005e5)
+
+The second table is for 1,667 a second in one volume. In the third, the host was busy in the first two runs of 927005e5, and in the second of release 0.3.
+
+| | release 0.3 | 7983b5b1 | ext4 beside 7983b5b1 | target |
+| --- | --- | --- | --- | --- |
+| write + fsync, p99 in ms: journals on disk | 3.5, 4.4, 3.9 | **1.8, 2.6, 2.2** | 1.4, 1.5, 3.5 | 0.7 of ext4 |
+| journals on tmpfs | 1.5, 1.7, 1.7 | **0.52, 0.59, 0.54** | | 0.5 |
+| on disk, with an untrusted clock | 4.7, 4.5, 4.2 | 3.3, 3.4, 4.5 | | |
+| the floor's p99 in ms: on disk; on tmpfs | | 0.99, 1.05, 1.11; 0.06, 0.06, 0.06 | | |
+| the primary's cores, on disk | 3.3, 3.5, 3.1 | 4.2, 4.2, 4.2 | | |
+| Dovecot's deliveries a second: journals on disk | 1,246, 1,218, 1,348 | **1,561, 1,536, 1,482** | 1,677, 1,748, 1,537 | 1.0 of ext4 |
+| journals on tmpfs | 1,624, 1,692, 1,560 | **2,051, 2,038, 1,951** | | 1.5 of ext4 |
+| on disk, with an untrusted clock | 273, 272, 262 | 781, 697, 812 | | 0.35 of ext4 |
+| 1,667 appends a second on the bare mount, p99 in ms | 5.9, 4.7, 6.7 | 4.8, 5.4, 5.1 | 1.3, 1.0, 1.0 | |
+
+| p99 in ms | release 0.3 | 7983b5b1 | the floor beside 7983b5b1 | target |
+| --- | --- | --- | --- | --- |
+| write + fsync | 1.16, 2.71, 1.26 | **1.02, 0.96, 1.02** | 0.74, 0.86, 0.93 | the floor's |
+| open, append, fsync, close | 1.12, 1.31, 1.47 | **1.08, 1.06, 1.09** | | 1.1 times that |
+
+| | release 0.3 | 927005e5 | target |
+| --- | --- | --- | --- |
+| appends flat out, over ext4 | 0.99, 0.84, 0.90 | **0.89, 1.19, 1.07** | 1.5 |
+| the Maildir mix flat out, over ext4 | 0.32, 0.45, 0.40 | **0.35, 0.48, 0.33** | 1.0 |
+| write + fsync on tmpfs, p99 over the floor's | 4.9, 7.1, 5.6 | **8.5, 6.1, 6.1** | 2 |
+| a delivery on disk with an untrusted clock, p99 over the floor's | 4.8, 3.0, 3.1 | **1.5**, 1.2, **2.0** | 1.4 |
+| 5 s of small deliveries to 32 volumes, all on tmpfs, MB/s | 313, 261, 382 | **148, 304, 346** | 400 for a minute |
+| mail beside that burst: p99, ms | 3.8, 12, 3.9 | **12, 2.9, 2.1** | 1 |
+| its worst second, ms | 77, 109, 26 | **24**, 4.9, 4.1 | 5 |
+
+## With a profile-guided build (ff418afa), on a busy host
+
+These runs came first. We repeated them for [the manual](../docs/performance.md), because in five of the six our processors had waited 97 to 808 s for the host's.
+The exception, the last run of ff418afa, met every target here. None of the three later runs met those on disk, although their host was as quiet, so one run proves little.
+
+| | release 0.3 | ff418afa | ext4 beside ff418afa |
+| --- | --- | --- | --- |
+| write + fsync, p99 in ms: journals on disk | 16, 30, 12 | 6.8, 5.5, 1.26 | 7.0, 58, 1.99 |
+| journals on tmpfs | 7.1, 2,525, 1.9 | 3.9, 2.9, 0.42 | |
+| on disk, with an untrusted clock | 5,394, 1,085, 72 | 12, 12, 1.37 | |
+| Dovecot's deliveries a second: journals on disk | 458, 915, 742 | 1,156, 1,036, 1,958 | 614, 599, 1,295 |
+| journals on tmpfs | 769, 288, 1,285 | 1,324, 910, 2,399 | |
+| on disk, with an untrusted clock | 112, 85, 62 | 392, 406, 1,026 | |
