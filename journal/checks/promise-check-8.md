@@ -76,4 +76,4 @@ The ids are those of [the list](../../testing/audit/promises.md), in which D113 
 5. **An `APPEND` gave a `UIDVALIDITY` of 0, before any fault.** Five sessions were making one new mdbox. One got `EDEADLK` and panicked, and Dovecot then rebuilt the indexes. That is Dovecot's own race:
    on tmpfs without emberfs, with each lock delayed by up to 20 ms, 2 of 66 new mailboxes gave that answer and two others that panic. It is now among [the known issues](../../docs/known-issues.md#smaller-limitations).
 6. **Two fsyncs failed needlessly after one pause (Y12).** The paused node had last written the file 1.7 s before, and had read it through the primary 0.8 s before. `LeaseTable::grant` counts a holder's read as a use of its write lease,
-   so the primary had not yet recalled that as idle. We found this in the tapes and the code, and have not repeated it. `make test` runs that plan, and so can fail by chance until this is fixed.
+   so the primary had not yet recalled that as idle. We found this in the tapes and the code, and have not repeated it. Since this check, a read no longer counts.

@@ -49,7 +49,7 @@ pub enum GrantReason {
 struct Lease {
     number: GrantNumber,
     write: bool,
-    /// When it was last granted or written under.
+    /// When it was last granted for a write or a lock, or written under.
     used: Instant,
 }
 
@@ -117,7 +117,7 @@ impl LeaseTable {
         self.written.iter().copied().filter(move |inode| self.leases[inode].contains_key(&session))
     }
 
-    /// The same files, each with when the lease was last granted or written under.
+    /// The same files, each with when the lease was last used for a write or a lock.
     pub fn last_writes_of(&self, session: SessionId) -> Vec<(InodeId, Instant)> {
         self.written_by(session).map(|it| (it, self.leases[&it][&session].used)).collect()
     }
@@ -196,7 +196,8 @@ impl LeaseTable {
             write,
             used: now,
         });
-        *lease = Lease { number, write: lease.write || write, used: now };
+        let used = if write { now } else { lease.used };
+        *lease = Lease { number, write: lease.write || write, used };
         self.written.extend(write.then_some(inode));
         Some((number, lease.write))
     }
@@ -284,6 +285,16 @@ mod tests {
         assert!(table.clear(START, FILE, A, Access::LeasedWrite));
         assert_eq!(table.grant(START, FILE, B, GrantReason::Read), None);
         assert!(!table.clear(START, FILE, B, Access::Read));
+    }
+
+    #[test]
+    fn a_holders_read_does_not_keep_its_write_lease_from_being_idle() {
+        let (mut table, later) = (LeaseTable::default(), START + COOLING);
+        table.grant(START, FILE, A, GrantReason::Write).unwrap();
+        table.grant(later, FILE, A, GrantReason::Read).unwrap();
+        assert_eq!(table.last_writes_of(A), [(FILE, START)]);
+        table.grant(later, FILE, A, GrantReason::Lock).unwrap();
+        assert_eq!(table.last_writes_of(A), [(FILE, later)]);
     }
 
     #[test]
