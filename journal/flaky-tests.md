@@ -44,3 +44,9 @@ Four property tests drew a new seed for each run. They now have a fixed one, and
 
 `known_bug_a_recent_table_without_its_spare_copy…` passed, and so failed, in 3 of 150 runs on crowded cores. Its disk was so small that a second table started a compaction. If that ended
 before the store stopped, the test damaged a small table, which has a whole spare. Its disk is now larger, and it asserts that there are exactly two tables. It then behaved in 113 runs of 113.
+
+## Case U5: a node missed a new era
+
+After etcd went back, `confirm-map` waited for ever for node 3. That happened in one full run, and in one of ten simultaneous runs of the case. Node 1 had begun the new era just as node 3 started.
+A watch looked up the era first, and then chose the revision to follow from, so an announcement between the two was never seen. We inferred that from the logs and the code.
+The watch now looks again once it has its revision. No test forces the race yet.

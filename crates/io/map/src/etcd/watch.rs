@@ -79,6 +79,10 @@ impl Watcher {
     pub fn start(map: &Etcd, node: Option<NodeId>) -> Result<Self, Error> {
         let era = map.look_for_restore()?;
         let everyone = Bookmark::read(map, &map.news_for_all(), 0)?;
+        // The watch would never be told of an era that was announced just before the bookmark.
+        if map.look_for_restore()? != era {
+            return Err(Error::NoHistory);
+        }
         let listed_at = everyone.revision;
         let own = node.map(|node| Bookmark::read(map, &map.key(NEWS, node.0), listed_at));
         let bookmarks: Vec<_> = [everyone].into_iter().chain(own.transpose()?).collect();
