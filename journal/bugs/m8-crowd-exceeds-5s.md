@@ -12,7 +12,7 @@ The kernel lets one such call at a time reach the daemon. The queue was two seco
 
 ## Fix
 
-The mount works out from each request how long those behind it can have waited (`fuse/src/crowds.rs`). If 16 threads share the lock, a call has met a silent primary or
+The mount works out from each request how long those behind it can have waited (`fuse/src/inode_queues.rs`). If 16 threads share the lock, a call has met a silent primary or
 has waited 2.25 s, and the oldest may have waited 4.6 s, they all get `EIO`. The call that holds the lock is failed only towards the kernel, so the session and the
 node's other processes are not affected. If it is a change, it may yet be made. So its process is fenced first, and its locks do not pass on until the outcome is known.
 A file that it opens is closed. After a write, the file takes no other until the kernel has been told its size.

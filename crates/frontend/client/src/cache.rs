@@ -14,9 +14,9 @@ use emberfs_types::{Cookie, Errno, FileId, Inode, Instant, Kind};
 use rustix::process::{getegid, getgid, getuid};
 
 use crate::connection::Connection;
-use crate::crowd::HISTORY;
 use crate::surroundings::{Checked, Surroundings};
 use crate::sys::PrivateMemory;
+use crate::turns::HISTORY;
 use crate::{Served, settings};
 
 /// The cache of one connection. It ends with the connection, and so with the daemon that filled it.
@@ -88,9 +88,9 @@ impl Connection {
         Before { writes: self.cache.own_writes.count(), is_on_path, surroundings }
     }
 
-    /// Reading them takes a descriptor and six system calls, which only a crowd earns back.
+    /// Reading them takes a descriptor and six system calls, which pays only on a node with many channels.
     fn surroundings(&self) -> Option<Surroundings> {
-        self.is_in_crowd().then(Surroundings::read)?
+        self.is_one_of_many().then(Surroundings::read)?
     }
 
     /// The process's surroundings, if they are still those in which the node last checked it.

@@ -28,19 +28,19 @@ use rustix::thread::nanosleep;
 
 use crate::Served;
 use crate::cache::ProcessCache;
-use crate::crowd::{HISTORY, Turn};
 use crate::hidden::{Hidden, LOCK_OWNERS, SOCKETS};
 use crate::mounts::{MOUNTS_MAX, MountId};
 use crate::process::Process;
 use crate::surroundings::Surroundings;
 use crate::sys;
+use crate::turns::{HISTORY, Turn};
 
 /// A call fails when its node has not run for this long (R11).
 const NODE_TIMEOUT: Duration = WAIT_MAX;
 /// How often a sleeping waiter makes sure that its node is still there.
 const CHECK_EVERY: Duration = Duration::from_millis(50);
-/// The same for a poll in a crowd. After a stall, the checks of thousands would take the node's cores.
-const CHECK_IN_CROWD_EVERY: Duration = NODE_TIMEOUT.checked_div(5).expect("it is not zero");
+/// The same for a poll on a node with many channels. After a stall, the checks of thousands would take the node's cores.
+const CHECK_AMONG_MANY_EVERY: Duration = NODE_TIMEOUT.checked_div(5).expect("it is not zero");
 /// How often a wait for a lock looks for signals.
 const SIGNALS_EVERY: Duration = Duration::from_millis(20);
 /// On a busy machine a waiter never yields its core, because it might not get it back for milliseconds,
@@ -535,8 +535,8 @@ impl Connection {
     fn sleep(&self, waiter: &Waiter, request: &Request) -> Outcome {
         // The timeout counts checks, not clock time, so that it excludes any time that this process
         // spends frozen.
-        let gives_way = request.is_poll() && self.polls_in_crowd();
-        let step = if gives_way { CHECK_IN_CROWD_EVERY } else { CHECK_EVERY };
+        let gives_way = request.is_poll() && self.polls_among_many();
+        let step = if gives_way { CHECK_AMONG_MANY_EVERY } else { CHECK_EVERY };
         let (mut heartbeat, mut stalled_for, mut check_at) = (None, Duration::ZERO, now() + step);
         let deadline = request.is_poll().then(Turn::deadline).flatten().unwrap_or(Instant::NEVER);
         loop {

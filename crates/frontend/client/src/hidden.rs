@@ -29,7 +29,7 @@ const FIRST_NUMBER: u64 = 512;
 pub static TEMPLATE: Hidden = Hidden::none();
 /// A descriptor that is closed when an upgrade finds no other number free.
 pub static SPARE: Hidden = Hidden::none();
-/// The socket on which the process waits for its [turn](crate::crowd::Turn).
+/// The socket on which the process waits for its [turn](crate::turns::Turn).
 pub static TURN: Hidden = Hidden::none();
 /// The descriptor that reports changes to a poller's [mounts](crate::surroundings).
 pub static MOUNT_TABLE: Hidden = Hidden::none();

@@ -26,7 +26,6 @@
 
 mod cache;
 mod connection;
-mod crowd;
 mod descriptors;
 mod directory;
 mod file;
@@ -51,6 +50,7 @@ mod syncing;
 mod sys;
 mod table;
 mod threads;
+mod turns;
 mod upgrade;
 mod watching;
 

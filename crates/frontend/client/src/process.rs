@@ -16,11 +16,11 @@ use rustix::mm::{Advice, MapFlags, ProtFlags, madvise, mmap_anonymous, munmap};
 use rustix::process::{Pid, getpid};
 
 use crate::connection::{CHANNELS_MAX, ChannelSlot};
-use crate::crowd::TurnHolder;
 use crate::hidden::TEMPLATE;
 use crate::locks::LockedFiles;
 use crate::mounts::Mounts;
 use crate::table::Table;
+use crate::turns::TurnHolder;
 
 const EMPTY: u8 = 0;
 const FILLING: u8 = 1;

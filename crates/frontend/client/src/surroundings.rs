@@ -1,4 +1,4 @@
-//! Lets a process in a crowd go on using its cached names after the node's check of it has expired (R16).
+//! Lets one of many pollers go on using its cached names after the node's check of it has expired (R16).
 //!
 //! That check lasts 10 ms, so each poll would need the node although its entries are still valid. A *plain*
 //! process has one user, one group and no capability, and so cannot change its credentials. It reads its own

@@ -2,7 +2,7 @@
 //!
 //! Renames between directories take one lock of the mount, and no signal or reply ends a wait for it. If a step of a
 //! rename is answered late, a younger rename may have taken that lock meanwhile. So when the older one's time
-//! is up, and it is still in the kernel, the younger ones' requests are [abandoned](crate::crowds).
+//! is up, and it is still in the kernel, the younger ones' requests are [abandoned](crate::inode_queues).
 //!
 //! The older one may also have spent the first fault asleep for that lock. Every rename makes a request before it
 //! sleeps there, so its last one shows its age.

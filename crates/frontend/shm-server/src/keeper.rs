@@ -24,8 +24,8 @@ use rustix::net::{
 };
 use tracing::warn;
 
+use crate::channel_pool::DESCRIPTORS_RESERVED;
 use crate::logs::{create_intents, read_leftover};
-use crate::roster::DESCRIPTORS_RESERVED;
 
 /// Every call waits while the logs are closed, so a further thread helps for each so many.
 const LOGS_PER_THREAD: usize = 2048;

@@ -173,21 +173,21 @@ impl Server {
         let rest = Duration::from_micros((share % SWEEP_PERIOD.as_micros()) as u64 / bells as u64);
         self.polling.sweep =
             ((first + count) % bells, Instant(self.now.0 - rest.as_nanos() as u64));
-        let is_crowded = self.node.roster.is_crowded();
+        let is_nearly_full = self.node.channel_pool.is_nearly_full();
         for index in (first..first + count).map(|index| index % bells) {
             if let Some(id) = self.polling.by_bell[index] {
-                self.visit(id, is_crowded);
+                self.visit(id, is_nearly_full);
             }
         }
     }
 
-    fn visit(&mut self, id: ChannelId, is_crowded: bool) {
+    fn visit(&mut self, id: ChannelId, is_nearly_full: bool) {
         let channel: &mut Channel =
             self.channels.get_mut(&id).expect("a bell goes with its channel");
         if channel.needs_waking() {
             return self.wake(id);
         }
-        if is_crowded {
+        if is_nearly_full {
             channel.note_cache_hits(self.now);
         }
         let unused = self.now - channel.used;
@@ -199,7 +199,7 @@ impl Server {
             channel.log.intents.remove();
         }
         // Most processes have a channel to the root's shard only because they asked it the way.
-        let is_spare = match (channel.has_only_redirected(), is_crowded) {
+        let is_spare = match (channel.has_only_redirected(), is_nearly_full) {
             (true, true) => channel.is_idle(),
             (true, false) | (false, true) => unused >= UNUSED_AFTER,
             (false, false) => false,

@@ -92,7 +92,7 @@ impl Registrar {
         let listener = Arc::new(UnixListener::bind(&path)?);
         // A channel allows nothing until the kernel has identified its process.
         protect(listener.as_fd(), &path, 0o666)?;
-        // The roster bounds this queue.
+        // The channel pool bounds this queue.
         let ((shard, channels), own) = (mpsc::channel(), listener.clone());
         thread::Builder::new().name("registrar".into()).spawn(move || self.run(&own, &shard))?;
         Ok(Arrivals { channels, listener: Some(listener) })
@@ -164,15 +164,16 @@ impl Registrar {
         tenant: Tenant,
         shard: &mpsc::Sender<Box<Channel>>,
     ) -> Result<(), Fallback> {
-        let seat = self.node.roster.take(self.shard, tenant).ok_or(Fallback::Channels)?;
+        let reservation =
+            self.node.channel_pool.take(self.shard, tenant).ok_or(Fallback::Channels)?;
         // Each process has a socket of its own, so that none can shut another's down.
         let waker = UnixDatagram::unbound().map_err(shortage)?;
         waker.connect(&self.waker).map_err(shortage)?;
-        let (log, file) = self.logs.create(process, seat.id).map_err(shortage)?;
+        let (log, file) = self.logs.create(process, reservation.id).map_err(shortage)?;
         let (version, fail_stop) = ((self.node.version)(), self.fail_stop.covers(process.pid));
-        let (id, bell, now) = (seat.id, seat.bell, emberfs_shm::now());
+        let (id, bell, now) = (reservation.id, reservation.bell, emberfs_shm::now());
         let (authenticator, is_new) = self.node.authenticators.of(process, pidfd, tenant);
-        let mut channel = Box::new(Channel::new(process, seat, log, authenticator, now));
+        let mut channel = Box::new(Channel::new(process, reservation, log, authenticator, now));
         channel.program = program_name(process.pid);
         channel.ancestors = is_new.then(|| emberfs_host::ancestors(process.pid)).flatten();
         if shard.send(channel).is_ok() {

@@ -130,7 +130,7 @@ impl Server {
         let mut total = Counts::default();
         programs.0.values().for_each(|&counts| total.add(counts));
         let ((channels, channels_max), fallbacks) =
-            (self.node.roster.occupancy(), self.node.fallbacks.report());
+            (self.node.channel_pool.occupancy(), self.node.fallbacks.report());
         processes.sort_by_key(|process| process.pid);
         Status { processes, programs: programs.0, total, channels, channels_max, fallbacks }
     }

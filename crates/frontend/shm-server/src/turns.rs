@@ -1,7 +1,7 @@
 //! Admission control for the processes that only poll, when they reconnect after a restart.
 //!
 //! They queue in the backlog of a socket. A few at a time are sent a byte, and hang up once their first
-//! call has its answer. So the crowd returns as fast as the node can take it, and mail never finds more than
+//! call has its answer. So the pollers return as fast as the node can take them, and mail never finds more than
 //! those few ahead of it. A turn grants nothing, and a process that gets none goes on without it.
 
 use std::os::fd::AsFd;

@@ -23,7 +23,7 @@ use crate::{Bell, fd_passing};
 /// The name of the first shard's socket in a node's runtime directory. Each other shard adds its
 /// [suffix](emberfs_types::ShardId::suffix).
 pub const SOCKET: &str = "channel.sock";
-/// The suffix of the socket on which a crowd queues to reconnect. It is no longer than a shard's.
+/// The suffix of the socket on which pollers queue to reconnect. It is no longer than a shard's.
 pub const TURNS_SUFFIX: &str = ".t";
 
 /// How long a process waits for each message.

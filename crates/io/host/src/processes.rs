@@ -169,7 +169,7 @@ pub fn raise_descriptor_limit() -> io::Result<usize> {
     Ok(files.map_or(usize::MAX, |files| files as usize))
 }
 
-/// Makes room for a crowd's descriptors in the kernel's table. Do this before starting any thread. After
+/// Makes room for thousands of descriptors in the kernel's table. Do this before starting any thread. After
 /// that, each doubling of the table waits for an RCU grace period, and so does whoever else needs the room.
 pub fn grow_descriptor_table() -> io::Result<()> {
     const DESCRIPTORS: usize = 1 << 15;

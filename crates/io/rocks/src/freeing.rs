@@ -15,22 +15,22 @@ use std::time::Instant;
 const STEP: u64 = 512 << 10;
 
 /// Deletes a file, and frees it [gradually](free_gradually).
-pub fn remove_gradually(path: &Path, is_hurried: bool) -> io::Result<()> {
+pub fn remove_gradually(path: &Path, is_urgent: bool) -> io::Result<()> {
     let file = File::options().write(true).open(path);
     fs::remove_file(path)?;
-    file.map_or(Ok(()), |file| free_gradually(&file, is_hurried))
+    file.map_or(Ok(()), |file| free_gradually(&file, is_urgent))
 }
 
-/// Shrinks a file that has lost its last name. Unless hurried, it leaves the disk idle for two thirds of the time.
+/// Shrinks a file that has lost its last name. Unless it is urgent, it leaves the disk idle for two thirds of the time.
 /// A file that still has a name, such as one that a backup has linked to, is left as it is.
-fn free_gradually(file: &File, is_hurried: bool) -> io::Result<()> {
+fn free_gradually(file: &File, is_urgent: bool) -> io::Result<()> {
     let found = file.metadata()?;
     let mut len = if found.nlink() == 0 { found.len() } else { 0 };
     while len > STEP {
         let began = Instant::now();
         len -= STEP;
         file.set_len(len)?;
-        if !is_hurried {
+        if !is_urgent {
             std::thread::sleep(2 * began.elapsed());
         }
     }

@@ -164,14 +164,14 @@ fn must_follow_imports(job: &StoreJob) -> Option<VolumeId> {
     }
 }
 
-/// Imports the chunks that wait for no slow disk, and all those of a `hurried` copy.
+/// Imports the chunks that wait for no slow disk, and all those of an `urgent` copy.
 fn import(
     shared: &Shared,
     imports: &mut WaitingImports,
-    hurried: Option<VolumeId>,
+    urgent: Option<VolumeId>,
     once_durable: &Sender<StoreEvent>,
 ) -> Result<(), Stopped> {
-    while let Some((volume, chunk, own)) = imports.pop(shared, hurried) {
+    while let Some((volume, chunk, own)) = imports.pop(shared, urgent) {
         let bytes = chunk.body.len() as u64;
         let event =
             with_room(shared, bytes, || lock(&shared.writer).import_with(volume, &chunk, &own))?;

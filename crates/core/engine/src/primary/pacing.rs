@@ -45,7 +45,7 @@ const PAUSE_MAX_PER_MIB: Duration = Duration::from_secs(3);
 
 /// With this many large writers, their writes take turns from this pressure on. A round of turns
 /// then grows to 3 s at a pressure of 0.8, at which ordinary mail is not yet paced.
-const CROWD: usize = 16;
+const MANY_WRITERS: usize = 16;
 const SPACED_FROM: f64 = 0.5;
 const ROUND_PER_PRESSURE: Duration = Duration::from_secs(10);
 
@@ -79,7 +79,7 @@ impl Pacer {
     pub fn spaces_large_writes(&self, now: Instant, pressure: f64) -> bool {
         pressure > SPACED_FROM && {
             let debts = self.0.lock().expect("a panic has stopped the node");
-            debts.large.len() >= CROWD && now < debts.next_large
+            debts.large.len() >= MANY_WRITERS && now < debts.next_large
         }
     }
 

@@ -20,7 +20,7 @@ pub const BINS: u8 = 28;
 /// A folder takes a seek for each generation of its bin. Beyond this many, they are merged.
 pub const GENERATIONS_MAX: usize = 6;
 
-/// On a crowded disk, a pack is rewritten early once `1 / GARBAGE_SHARE` of it is dead.
+/// On a nearly full disk, a pack is rewritten early once `1 / GARBAGE_SHARE` of it is dead.
 const GARBAGE_SHARE: u64 = 8;
 
 pub fn bin_of(dir: InodeId) -> u8 {
@@ -36,7 +36,7 @@ pub struct Lap {
     /// How long a whole lap takes.
     pub period: Duration,
     /// Whether the disk is short of room.
-    pub is_crowded: bool,
+    pub is_nearly_full: bool,
 }
 
 impl Lap {
@@ -55,7 +55,7 @@ impl Lap {
             due.extend(packs.into_iter().filter(|pack| {
                 self.has_had_turn_since(pack)
                     || generations.len() > GENERATIONS_MAX && Some(pack.written) != spared
-                    || self.is_crowded
+                    || self.is_nearly_full
                         && pack.len.saturating_sub(pack.live) > pack.len / GARBAGE_SHARE
             }));
         }

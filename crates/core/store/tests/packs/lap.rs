@@ -10,8 +10,8 @@ use crate::node::{DAY, Node, deliver, name_of};
 use crate::support::History;
 
 /// Does what is due, and returns the bins.
-pub fn take_turns(node: &mut Node, is_crowded: bool) -> Vec<u8> {
-    let lap = Lap { now: node.now, period: Duration::from_hours(28 * 24), is_crowded };
+pub fn take_turns(node: &mut Node, is_nearly_full: bool) -> Vec<u8> {
+    let lap = Lap { now: node.now, period: Duration::from_hours(28 * 24), is_nearly_full };
     let due = lap.due(&node.packs());
     let rewrite = |(_, choice)| {
         let Choice::Rewrite { bin, .. } = choice else { panic!("{choice:?}") };

@@ -50,7 +50,7 @@ pub struct Volumes {
     /// For each volume whose removal is in doubt, where its parent's answer will come.
     doubted: BTreeMap<VolumeId, Receiver<Outcome>>,
     /// When the parent of such a volume last answered that no removal has begun.
-    vouched: BTreeMap<VolumeId, Instant>,
+    denied: BTreeMap<VolumeId, Instant>,
     /// For each volume that is being started, its parent and where the answer will come.
     starting: BTreeMap<VolumeId, (VolumeId, Receiver<Outcome>)>,
     /// For each volume whose loss has been accepted, until when it is tried to start it, and where the
@@ -66,13 +66,13 @@ pub struct Volumes {
 
 impl Volumes {
     fn hear_parents(&mut self, now: Instant) {
-        self.vouched.retain(|_, heard| now - *heard < KEEP_DENIALS);
+        self.denied.retain(|_, heard| now - *heard < KEEP_DENIALS);
         self.doubted.retain(|&volume, answer| {
             let answer = answer.try_recv();
             if let Ok(Ok(Response::VolumeAdmin(Ok(Reply::Junction(Some(junction)))))) = &answer
                 && junction.stage <= JunctionStage::Live
             {
-                self.vouched.insert(volume, now);
+                self.denied.insert(volume, now);
             }
             matches!(answer, Err(TryRecvError::Empty))
         });
@@ -205,7 +205,7 @@ impl Coordinator {
     /// shows a removal for which no node has an order, such as one at version 1.
     fn is_mounted_in_parent(&mut self, entry: &Placement) -> bool {
         let (volume, Some((dir, _))) = (entry.volume, &entry.junction) else { return false };
-        let is_known = self.volumes.vouched.contains_key(&volume);
+        let is_known = self.volumes.denied.contains_key(&volume);
         if !is_known && !self.volumes.doubted.contains_key(&volume) {
             let report = AdminOp::Advance(volume, JunctionStage::Creating);
             let answer = self.call_top(dir.volume, report);

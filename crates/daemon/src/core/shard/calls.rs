@@ -242,11 +242,11 @@ impl Shard {
             return;
         }
         let mut session = self.common.mount.session();
-        let crowds_due =
+        let queues_due =
             session.abandon_overdue(self.id, self.now, &mut EngineStalls(&mut self.engine));
         let (next, again) = session.tick(self.now, &EngineCallbacks(&self.engine, self.id));
         mount::report_invalidations(&mut session, &self.common.mailboxes);
-        self.tend_at = next.min(crowds_due);
+        self.tend_at = next.min(queues_due);
         drop(session);
         for (id, call) in again {
             self.hand_in_from_mount(id, call);

@@ -1,4 +1,4 @@
-//! Fails the requests that keep others waiting in the kernel's queues, as [`crate::crowds`] and
+//! Fails the requests that keep others waiting in the kernel's queues, as [`crate::inode_queues`] and
 //! [`crate::rename_queue`] decide. Their calls go on, and the answers are dropped.
 
 use emberfs_host::now;
@@ -9,8 +9,8 @@ use emberfs_types::{
 
 use super::{Awaits, Session, Unanswered};
 use crate::abi;
-use crate::crowds::Use;
 use crate::encode::ReplyKind;
+use crate::inode_queues::Use;
 use crate::page_cache::{Tracked, is_renaming};
 
 /// What the mount needs of the engine to bound the kernel's queues.
@@ -31,7 +31,7 @@ pub(super) struct Holder {
 
 impl Session {
     /// Returns false if a call has queued in the kernel for too long, and must fail.
-    pub(super) fn admit_to_crowd(
+    pub(super) fn admit_to_queue(
         &mut self,
         id: CallId,
         header: &abi::InHeader,
@@ -50,7 +50,7 @@ impl Session {
             Holder { caller, is_change: op.mutates(), is_write: matches!(op, Op::Write(_)) };
         let now = now();
         self.renames.note_request(id, file, header.pid, (header.opcode, holder.clone()), now);
-        self.crowds.admit(id, file, header.pid, (Use::of(header.opcode), holder), now)
+        self.inode_queues.admit(id, file, header.pid, (Use::of(header.opcode), holder), now)
     }
 
     /// Fails a shard's calls that have kept others waiting in the kernel for too long. They still need
@@ -61,10 +61,11 @@ impl Session {
         now: Instant,
         engine: &mut impl StallView,
     ) -> Instant {
-        let (overdue, due) = self.crowds.overdue(shard, now, |volume| engine.is_silent(volume));
+        let (overdue, due) =
+            self.inode_queues.overdue(shard, now, |volume| engine.is_silent(volume));
         let (renames, renames_due) = self.renames.overdue(shard, now, is_renaming);
         for (id, file, holder) in overdue.into_iter().chain(renames) {
-            if self.crowds.is_abandoned(id) {
+            if self.inode_queues.is_abandoned(id) {
                 continue;
             }
             // These do not wait for the engine, and have deadlines of their own.
@@ -81,16 +82,16 @@ impl Session {
             self.directories.note_answer(unique, tid, &Err(errno));
             self.fail_stop.before_error(tid, errno);
             self.device.reply(unique, Err(errno));
-            self.crowds.note_reply(id, tid, now);
+            self.inode_queues.note_reply(id, tid, now);
             self.renames.note_reply(id, now, |_| false);
-            self.crowds.abandon(id, holder.is_write.then_some(file), holder);
+            self.inode_queues.abandon(id, holder.is_write.then_some(file), holder);
         }
         due.min(renames_due)
     }
 
     /// Takes the answer to an abandoned call. Returns a further call if that has opened a file.
     pub(super) fn finish_abandoned(&mut self, id: CallId, answer: &Answer) -> Option<Call> {
-        let (written, holder) = self.crowds.finish(id, now());
+        let (written, holder) = self.inode_queues.finish(id, now());
         let Unanswered { tracked, awaits } = self.take(id);
         self.page_cache.untracked.end_request(tracked.unique);
         self.page_cache.answer_late(&tracked, &mut Err(Errno::EIO));

@@ -40,7 +40,7 @@ impl Session {
         call: Call,
         callbacks: &impl CallbackView,
     ) -> Option<Call> {
-        if self.crowds.is_abandoned(id) {
+        if self.inode_queues.is_abandoned(id) {
             return self.finish_abandoned(id, &Err(Errno::EIO));
         }
         let request = self.unanswered.get_mut(&id).expect("the call is unanswered");
@@ -52,7 +52,7 @@ impl Session {
     /// same id, and its answer must come here too.
     #[must_use = "the caller waits for ever unless the further call is made"]
     pub fn answer(&mut self, id: CallId, mut answer: Answer) -> Option<Call> {
-        if self.crowds.is_abandoned(id) {
+        if self.inode_queues.is_abandoned(id) {
             return self.finish_abandoned(id, &answer);
         }
         let request = self.unanswered.get_mut(&id).expect("a request is answered once");
@@ -139,7 +139,7 @@ impl Session {
         };
         let answer = answer.and_then(|reply| reply_kind.fit(reply));
         let now = now();
-        self.crowds.note_reply(id, tid, now);
+        self.inode_queues.note_reply(id, tid, now);
         self.renames.note_reply(id, now, |tid| answer.is_ok() && is_renaming(tid));
         if let Some(name) = self.directories.asked(unique) {
             self.inotify.note_answer(unique, name, &answer);

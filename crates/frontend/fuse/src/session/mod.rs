@@ -21,10 +21,10 @@ use emberfs_types::{
 };
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use crate::crowds::Crowds;
 use crate::device::{Device, PendingReply};
 use crate::directories::Directories;
 use crate::encode::ReplyKind;
+use crate::inode_queues::InodeQueues;
 use crate::inotify::Inotify;
 use crate::link_counts::LinkCounts;
 use crate::lookups::Lookups;
@@ -67,7 +67,7 @@ pub struct Session {
     lookups: Lookups,
     inotify: Inotify,
     link_counts: LinkCounts,
-    crowds: Crowds<Holder>,
+    inode_queues: InodeQueues<Holder>,
     renames: RenameQueue<Holder>,
     /// Answers that got [`Defer`](crate::page_cache::Next::Defer), each with its deadline.
     deferred: Vec<(CallId, Answer, Instant)>,
@@ -118,7 +118,7 @@ impl Session {
             lookups: Lookups::default(),
             inotify: Inotify::default(),
             link_counts: LinkCounts::default(),
-            crowds: Crowds::default(),
+            inode_queues: InodeQueues::default(),
             renames: RenameQueue::default(),
             device,
             reply: Vec::new(),

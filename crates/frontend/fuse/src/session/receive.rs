@@ -116,7 +116,7 @@ impl Session {
         }
         if let Request::Call(_, call) = &request
             && is_new
-            && !self.admit_to_crowd(id, &header, call)
+            && !self.admit_to_queue(id, &header, call)
         {
             self.reply(id, Err(EioCause::Timeout.report(call.file, header.pid)));
             self.take_replies().for_each(PendingReply::deliver);

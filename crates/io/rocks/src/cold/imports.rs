@@ -33,15 +33,15 @@ impl WaitingImports {
         self.0.entry(volume).or_default().chunks.push_back(chunk);
     }
 
-    /// The next chunk that can be imported. Those of a `hurried` copy wait no longer.
+    /// The next chunk that can be imported. Those of an `urgent` copy wait no longer.
     pub fn pop(
         &mut self,
         shared: &Shared,
-        hurried: Option<VolumeId>,
+        urgent: Option<VolumeId>,
     ) -> Option<(VolumeId, Chunk, OwnBytes)> {
         let next = self.0.iter_mut().find_map(|(&volume, queue)| {
             let own =
-                queue.own_bytes(shared).or((hurried == Some(volume)).then(OwnBytes::default))?;
+                queue.own_bytes(shared).or((urgent == Some(volume)).then(OwnBytes::default))?;
             queue.read = None;
             Some((volume, queue.chunks.pop_front()?, own))
         });

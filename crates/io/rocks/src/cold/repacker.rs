@@ -30,8 +30,8 @@ const SURVEY_EVERY: Duration = Duration::from_mins(10);
 /// The longest pause between two steps. A step that only computes is followed by a pause as long.
 const PAUSE_MAX: Duration = Duration::from_millis(2);
 
-/// A disk is crowded with less than `1 / CROWDED_SHARE` free.
-const CROWDED_SHARE: u64 = 10;
+/// A disk is nearly full with less than `1 / NEARLY_FULL_SHARE` free.
+const NEARLY_FULL_SHARE: u64 = 10;
 
 /// How long a pack that could not be emptied is left alone. It doubles each time.
 const RETRY_MIN: Duration = Duration::from_secs(2);
@@ -121,8 +121,11 @@ impl<'a> Repacker<'a> {
         packs.retain(|pack| has_rested(pack.name.id));
         let (state, ShelfSpace { total, free }) =
             (lock(&shared.cold.homes).state(here), self.disk.space());
-        let lap =
-            Lap { now: now(), period: shared.cold.lap, is_crowded: free < total / CROWDED_SHARE };
+        let lap = Lap {
+            now: now(),
+            period: shared.cold.lap,
+            is_nearly_full: free < total / NEARLY_FULL_SHARE,
+        };
         // A disk that was given up, but answers after all, is drained too.
         let moves = if state == ShelfState::Active { Vec::new() } else { rewrites_of(&packs) };
         let to_move =

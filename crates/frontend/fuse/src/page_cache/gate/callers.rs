@@ -25,7 +25,7 @@ use crate::sys;
 /// How many threads may be looking into one user's processes. The lower limit applies once twice the
 /// higher has been reached in all, since one person can have many user ids.
 const LOOKING_MAX: usize = 1024;
-const LOOKING_MAX_IF_CROWDED: usize = 8;
+const LOOKING_MAX_IF_BUSY: usize = 8;
 
 /// How long a caller is given to fall asleep. Until then it has had no processor, and so loses nothing by waiting.
 const FALLING_ASLEEP: Duration = Duration::from_mins(1);
@@ -64,9 +64,9 @@ impl Looking {
     fn begin(tid: u32) -> Option<Self> {
         let uid = fs::metadata(format!("/proc/{tid}")).map_or(u32::MAX, |it| it.uid());
         let mut looking = LOOKING.lock().expect("no thread panics");
-        let is_crowded = looking.values().sum::<usize>() >= 2 * LOOKING_MAX;
+        let is_busy = looking.values().sum::<usize>() >= 2 * LOOKING_MAX;
         let count = looking.entry(uid).or_default();
-        (*count < if is_crowded { LOOKING_MAX_IF_CROWDED } else { LOOKING_MAX }).then(|| {
+        (*count < if is_busy { LOOKING_MAX_IF_BUSY } else { LOOKING_MAX }).then(|| {
             *count += 1;
             Self(uid)
         })
@@ -86,15 +86,15 @@ impl Drop for Looking {
     }
 }
 
-/// Repeats an attempt for up to `patience`. What `pause` returns is kept during the next attempt.
+/// Repeats an attempt for up to `timeout`. What `pause` returns is kept during the next attempt.
 fn retry<T, P>(
-    patience: Duration,
+    timeout: Duration,
     mut attempt: impl FnMut() -> Option<T>,
     pause: impl Fn(Duration) -> P,
 ) -> Option<T> {
     let began = now();
     let mut outcome = attempt();
-    while outcome.is_none() && now() - began < patience {
+    while outcome.is_none() && now() - began < timeout {
         let _kept = pause((now() - began) / 4);
         outcome = attempt();
     }
@@ -212,11 +212,11 @@ fn borrow(tid: u32, source: RawFd) -> Option<OwnedFd> {
 }
 
 /// Whether a thread that waits for a lock may have counted its range from the end of the file. Waits
-/// for at most `patience`.
-pub fn may_lock_from_end(tid: u32, patience: Duration) -> bool {
+/// for at most `timeout`.
+pub fn may_lock_from_end(tid: u32, timeout: Duration) -> bool {
     let Some(looking) = Looking::begin(tid) else { return true };
     let read_whence = move || {
-        let (number, registers) = retry(patience, || inspection::registers(tid), thread::sleep)?;
+        let (number, registers) = retry(timeout, || inspection::registers(tid), thread::sleep)?;
         number.filter(|it| *it == libc::SYS_fcntl || of_32_bits(&[55, 221]).contains(it))?;
         let (address, mut whence) = (registers.get(2)?, [0; 2]);
         let address = address.checked_add(std::mem::offset_of!(libc::flock, l_whence) as u64)?;
@@ -228,7 +228,7 @@ pub fn may_lock_from_end(tid: u32, patience: Duration) -> bool {
         _ = sender.send(read_whence());
         drop(looking);
     });
-    !matches!(whence.recv_timeout(patience), Ok(Some(libc::SEEK_SET | libc::SEEK_CUR)))
+    !matches!(whence.recv_timeout(timeout), Ok(Some(libc::SEEK_SET | libc::SEEK_CUR)))
 }
 
 /// Nothing in `/proc` counts the copies of an open file (M5s).

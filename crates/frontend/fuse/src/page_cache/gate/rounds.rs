@@ -67,12 +67,12 @@ impl Rounds {
         }
     }
 
-    /// Waits until a round is about to be sent, but for at most `patience`.
-    pub fn await_turn(&self, patience: Duration) -> Option<Turn<'_>> {
+    /// Waits until a round is about to be sent, but for at most `timeout`.
+    pub fn await_turn(&self, timeout: Duration) -> Option<Turn<'_>> {
         let mut state = self.state();
         let last = state.round;
         state.waiting += 1;
-        let waited = self.turns_begin.wait_timeout_while(state, patience, |it| it.round == last);
+        let waited = self.turns_begin.wait_timeout_while(state, timeout, |it| it.round == last);
         state = waited.expect("no thread panics").0;
         state.waiting -= usize::from(state.round == last);
         (state.round != last).then(|| Turn(self, last + 1))
@@ -90,8 +90,8 @@ impl Rounds {
             return state;
         }
         self.turns_begin.notify_all();
-        let patience = delay(state.turns).max(DELAY_MIN);
-        let waited = self.turns_end.wait_timeout_while(state, patience, |it| it.turns > 0);
+        let timeout = delay(state.turns).max(DELAY_MIN);
+        let waited = self.turns_end.wait_timeout_while(state, timeout, |it| it.turns > 0);
         waited.expect("no thread panics").0
     }
 

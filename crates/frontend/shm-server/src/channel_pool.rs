@@ -34,16 +34,16 @@ pub fn limit(descriptors: usize) -> io::Result<usize> {
 }
 
 /// The right to one channel, with its names. Dropping it gives all that back.
-pub struct Seat {
+pub struct Reservation {
     pub id: ChannelId,
     pub bell: Bell,
     pub tenant: Tenant,
-    roster: Roster,
+    pool: ChannelPool,
 }
 
 /// Clones share the table.
 #[derive(Clone)]
-pub struct Roster(Arc<Mutex<Table>>);
+pub struct ChannelPool(Arc<Mutex<Table>>);
 
 struct Table {
     limit: usize,
@@ -54,14 +54,14 @@ struct Table {
     bells: [(usize, Vec<Bell>); ShardId::COUNT],
 }
 
-impl Roster {
+impl ChannelPool {
     pub fn new(limit: usize) -> io::Result<Self> {
         let ((held, ids, bells), last_id) = (Default::default(), ChannelId::random()?);
         Ok(Self(Arc::new(Table { limit, held, ids, last_id, bells }.into())))
     }
 
     /// `None` if the tenant has had its share.
-    pub fn take(&self, shard: ShardId, tenant: Tenant) -> Option<Seat> {
+    pub fn take(&self, shard: ShardId, tenant: Tenant) -> Option<Reservation> {
         let table = &mut *emberfs_spin::lock(&self.0);
         let held = table.held.get(&tenant).copied().unwrap_or(0);
         (held < HELD_PER_FREE * (table.limit - table.ids.len())).then_some(())?;
@@ -72,7 +72,7 @@ impl Roster {
         }
         let (used, free) = &mut table.bells[shard.index()];
         let bell = free.pop().unwrap_or_else(|| Bell::new(std::mem::replace(used, *used + 1)));
-        Some(Seat { id: table.last_id, bell, tenant, roster: self.clone() })
+        Some(Reservation { id: table.last_id, bell, tenant, pool: self.clone() })
     }
 
     /// How many channels there are, and how many there may be.
@@ -82,15 +82,15 @@ impl Roster {
     }
 
     /// Whether channels that are not in use should make room.
-    pub fn is_crowded(&self) -> bool {
+    pub fn is_nearly_full(&self) -> bool {
         let (channels, limit) = self.occupancy();
         channels > limit / 4 * 3
     }
 }
 
-impl Drop for Seat {
+impl Drop for Reservation {
     fn drop(&mut self) {
-        let mut table = emberfs_spin::lock(&self.roster.0);
+        let mut table = emberfs_spin::lock(&self.pool.0);
         table.ids.remove(&self.id);
         table.bells[ShardId::of_number(self.id.0.into()).index()].1.push(self.bell);
         match table.held.get_mut(&self.tenant).expect("a holder is counted") {
@@ -106,9 +106,9 @@ mod tests {
 
     #[test]
     fn each_user_that_takes_all_it_can_leaves_some_for_the_next() {
-        let roster = Roster::new(1280).unwrap();
+        let pool = ChannelPool::new(1280).unwrap();
         let hoard = |user| -> Vec<_> {
-            std::iter::from_fn(|| roster.take(ShardId::FIRST, Tenant::User(user))).collect()
+            std::iter::from_fn(|| pool.take(ShardId::FIRST, Tenant::User(user))).collect()
         };
         let hoards = [1, 2, 3, 4, 5].map(hoard);
         assert_eq!(hoards.each_ref().map(Vec::len), [1120, 140, 18, 2, 0]);

@@ -1,6 +1,6 @@
 //! Lets the processes that handle mail go first, on a node that has thousands which only poll.
 //!
-//! A restart of the daemon closes every channel. If a whole crowd then queued on the mount, or asked for
+//! A restart of the daemon closes every channel. If all those pollers then queued on the mount, or asked for
 //! new channels at once, mail would wait behind it for seconds. So the next poll of a process that has
 //! lately done nothing else waits for its *turn*, which the new daemon gives to a few at a time
 //! (`journal/reload-in-a-crowd.md`). No other call waits. A poll whose turn is late goes on without
@@ -25,8 +25,8 @@ use crate::process::Process;
 use crate::surroundings::Surroundings;
 use crate::sys;
 
-/// Fewer channels than this are no crowd.
-const CROWD_MIN: u32 = 512;
+/// On a node with fewer channels than this, no process waits for a turn.
+const MANY_CHANNELS: u32 = 512;
 /// The pause before asking for a turn again, while there is no daemon or its queue is full.
 const RETRY_AFTER: Duration = Duration::from_secs(1);
 /// After this long a poll goes on without a turn. It then has a second to connect before its deadline.
@@ -73,12 +73,12 @@ impl History {
 }
 
 impl Connection {
-    pub fn polls_in_crowd(&self) -> bool {
-        HISTORY.is_poller() && self.is_in_crowd()
+    pub fn polls_among_many(&self) -> bool {
+        HISTORY.is_poller() && self.is_one_of_many()
     }
 
-    pub fn is_in_crowd(&self) -> bool {
-        self.control.channels() >= CROWD_MIN
+    pub fn is_one_of_many(&self) -> bool {
+        self.control.channels() >= MANY_CHANNELS
     }
 }
 
@@ -142,10 +142,10 @@ impl Process {
         self.reconnect_in_turn(key)
     }
 
-    /// If a restart has closed a crowd's channels: whether the old daemon has ended, and when it last ran.
+    /// If a restart has closed many channels: whether the old daemon has ended, and when it last ran.
     fn last_daemon(&self, key: ChannelKey) -> Option<(bool, Instant)> {
         self.with_old_connection(key, |it| {
-            ((it.control.is_stopping() || it.control.is_dead()) && it.is_in_crowd())
+            ((it.control.is_stopping() || it.control.is_dead()) && it.is_one_of_many())
                 .then(|| (it.control.is_dead(), it.control.heartbeat()))
         })
     }

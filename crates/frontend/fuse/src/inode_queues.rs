@@ -6,7 +6,7 @@
 //!
 //! A request does not say when its system call began. But the queue is nearly first come, first served,
 //! and a thread joined it after our last reply to that thread. So each *turn* at the lock shows a time
-//! before which nobody who still waits has begun. If a crowd has met a stall, and that time is too long
+//! before which nobody who still waits has begun. If a convoy has met a stall, and that time is too long
 //! ago, the call that holds the lock is *abandoned*: its caller gets `EIO`, while the engine goes on
 //! with it. The calls behind it are refused. A timeout in the engine would instead end the session.
 //!
@@ -23,7 +23,7 @@ use crate::abi::opcode;
 /// A lock that is free for this long has no waiters.
 const IDLE: Duration = Duration::from_millis(50);
 /// With fewer threads, the engine's deadlines are enough.
-const CROWD: usize = 16;
+const CONVOY_MIN: usize = 16;
 /// A request has met a stall once it has waited this long and the primary is silent.
 const LATE: Duration = Duration::from_millis(250);
 /// After this long it has met one in any case, since it may be waiting for a holder's lease to expire.
@@ -70,7 +70,7 @@ impl Use {
 
 /// The kernel's queues, as far as requests show them. A `T` is kept for each call that may hold a lock.
 #[derive(Debug)]
-pub struct Crowds<T> {
+pub struct InodeQueues<T> {
     holders: FxHashMap<CallId, (FileId, T)>,
     queues: FxHashMap<FileId, Queue>,
     threads: FxHashMap<u32, Thread>,
@@ -78,7 +78,7 @@ pub struct Crowds<T> {
     abandoned: FxHashMap<CallId, (Option<FileId>, T)>,
 }
 
-impl<T> Default for Crowds<T> {
+impl<T> Default for InodeQueues<T> {
     fn default() -> Self {
         Self {
             holders: FxHashMap::default(),
@@ -109,7 +109,7 @@ struct Queue {
     /// When the present [`PERIOD`] began, and for how long the lock has been held in it.
     period: (Instant, Duration),
     window: Window,
-    /// Up to [`CROWD`] of the threads that have had a turn.
+    /// Up to [`CONVOY_MIN`] of the threads that have had a turn.
     threads: FxHashSet<u32>,
     /// The requests that may hold the lock, and when they arrived.
     holders: FxHashMap<CallId, (Use, Instant)>,
@@ -133,9 +133,9 @@ impl Window {
 }
 
 impl Queue {
-    /// Whether a crowd has met a stall, and some of it may have waited for too long.
+    /// Whether a convoy has met a stall, and some of it may have waited for too long.
     fn must_fail(&self, now: Instant) -> bool {
-        self.threads.len() == CROWD
+        self.threads.len() == CONVOY_MIN
             && self.last_stall > self.oldest
             && now >= self.oldest + WAIT_MAX
     }
@@ -149,7 +149,7 @@ impl Queue {
     }
 
     fn note_turn(&mut self, tid: u32, began: Instant, now: Instant) {
-        if self.threads.len() < CROWD {
+        if self.threads.len() < CONVOY_MIN {
             self.threads.insert(tid);
         }
         let (since, held) = self.period;
@@ -169,7 +169,7 @@ impl Queue {
     }
 }
 
-impl<T> Crowds<T> {
+impl<T> InodeQueues<T> {
     /// Notes a request. Returns false if it must be refused.
     pub fn admit(
         &mut self,
@@ -252,7 +252,11 @@ impl<T> Crowds<T> {
         self.queues.retain(|_, it| {
             !it.is_idle(
                 now,
-                if it.threads.len() == CROWD || it.last_stall > it.oldest { LONG } else { IDLE },
+                if it.threads.len() == CONVOY_MIN || it.last_stall > it.oldest {
+                    LONG
+                } else {
+                    IDLE
+                },
             )
         });
         let (mut overdue, mut due) = (Vec::new(), Instant::NEVER);
@@ -314,7 +318,7 @@ mod tests {
         rest: Duration,
         has_takeover: bool,
     ) -> (Duration, u32) {
-        let (mut crowds, start) = (Crowds::default(), Instant::default() + WAIT_MAX * 10);
+        let (mut queues, start) = (InodeQueues::default(), Instant::default() + WAIT_MAX * 10);
         let outage = start + MILLISECOND * 12_000..start + MILLISECOND * 12_000 + TAKEOVER;
         let mut queue: VecDeque<_> =
             (0..threads).map(|it| (it, start + rest * it / threads)).collect();
@@ -325,7 +329,7 @@ mod tests {
             let succeeds = (0..=steps).all(|step| {
                 id.0 += 1;
                 let usage = if step < steps { Use::Step } else { Use::Turn };
-                if !crowds.admit(id, FILE, tid, (usage, ()), now) {
+                if !queues.admit(id, FILE, tid, (usage, ()), now) {
                     now = now + MILLISECOND / 10;
                     return false;
                 }
@@ -338,13 +342,13 @@ mod tests {
                     now + hold
                 };
                 while now < end {
-                    let (overdue, due) = crowds.overdue(ShardId::FIRST, now, |_| is_stalled);
+                    let (overdue, due) = queues.overdue(ShardId::FIRST, now, |_| is_stalled);
                     if !overdue.is_empty() {
                         return false;
                     }
                     now = end.min(due);
                 }
-                crowds.note_reply(id, tid, now);
+                queues.note_reply(id, tid, now);
                 true
             });
             (longest, failed) = (longest.max(now - began), failed + u32::from(!succeeds));
@@ -352,8 +356,8 @@ mod tests {
                 // The next call walks its path before it queues.
                 for dir in [FileId::from_number(2), FILE] {
                     id.0 += 1;
-                    assert!(crowds.admit(id, dir, tid, (Use::Step, ()), now));
-                    crowds.note_reply(id, tid, now);
+                    assert!(queues.admit(id, dir, tid, (Use::Step, ()), now));
+                    queues.note_reply(id, tid, now);
                 }
             }
             queue.push_back((tid, now + rest));
@@ -387,7 +391,7 @@ mod tests {
         }
     }
 
-    /// Their last replies are seconds old, as those of a crowd are, but they have been asleep.
+    /// Their last replies are seconds old, as those of a convoy are, but they have been asleep.
     #[test]
     fn threads_that_rest_between_their_calls_wait_for_a_takeover() {
         for rest in [1500, 2000, 4000, 6000] {
@@ -403,14 +407,14 @@ mod tests {
     #[test]
     #[should_panic(expected = "a rename has waited for")]
     fn known_bug_a_crowd_of_renames_between_directories_is_not_failed() {
-        let (mut crowds, start) = (Crowds::default(), Instant::default() + WAIT_MAX);
+        let (mut queues, start) = (InodeQueues::default(), Instant::default() + WAIT_MAX);
         let mut now = start;
         for tid in 0..300 {
             let (id, dir) = (CallId(tid.into()), FileId::from_number(tid.into()));
-            if crowds.admit(id, dir, tid, (Use::Turn, ()), now) {
+            if queues.admit(id, dir, tid, (Use::Turn, ()), now) {
                 now = now + if tid == 100 { TAKEOVER } else { MILLISECOND * 9 };
-                crowds.overdue(ShardId::FIRST, now, |_| true);
-                crowds.note_reply(id, tid, now);
+                queues.overdue(ShardId::FIRST, now, |_| true);
+                queues.note_reply(id, tid, now);
             }
         }
         assert!(now - start < MILLISECOND * 5000, "a rename has waited for {:?}", now - start);
