@@ -7,7 +7,6 @@ pub mod backup;
 pub mod certificate;
 mod client;
 mod config;
-mod config_error;
 pub mod disks;
 mod dovecot;
 pub mod health;
@@ -22,8 +21,7 @@ pub mod usage;
 
 pub use certificate::load_tls;
 pub use client::{Error, ask, ask_async, ask_at, connect, locate, tell_at};
-pub use config::{Config, LogFormat, Polling, TlsFiles};
-pub use config_error::ConfigError;
+pub use config::{Config, ConfigError, LogFormat, Polling, TlsFiles};
 pub use dovecot::{DOVECOT, DovecotSettings};
 pub use emberfs_engine::resolve_paths;
 pub use emberfs_journal::FlushMethod;
