@@ -186,14 +186,7 @@ pub fn summarize(
 /// equals the first, for the reason that [`densest`] gives.
 fn cover(mut ranges: Vec<Range<Key>>) -> Vec<Range<Key>> {
     ranges.retain(|it| !it.is_empty());
-    ranges.sort_unstable_by(|a, b| a.start.cmp(&b.start));
-    ranges.dedup_by(|next, last| {
-        let touches = next.start <= last.end;
-        if touches && last.end < next.end {
-            last.end.clone_from(&next.end);
-        }
-        touches
-    });
+    let ranges = key::coalesce(ranges);
     let shared = |at: usize| common_prefix(&ranges[at - 1].end, &ranges[at].start);
     let mut starts: Vec<_> = (1..ranges.len()).map(|at| (shared(at), at)).collect();
     starts.sort_unstable();

@@ -186,6 +186,19 @@ pub fn only(key: &[u8]) -> Range<Key> {
     key.into()..following(key)
 }
 
+/// The same keys, as disjoint ranges in order.
+pub fn coalesce<K: Ord + Clone>(mut ranges: Vec<Range<K>>) -> Vec<Range<K>> {
+    ranges.sort_unstable_by(|a, b| a.start.cmp(&b.start));
+    ranges.dedup_by(|next, last| {
+        let touches = next.start <= last.end;
+        if touches && last.end < next.end {
+            last.end.clone_from(&next.end);
+        }
+        touches
+    });
+    ranges
+}
+
 pub fn borrow(keys: &Range<Key>) -> Range<&[u8]> {
     &keys.start..&keys.end
 }

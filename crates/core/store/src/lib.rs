@@ -52,7 +52,7 @@ pub use cold::{
 };
 pub use export::Exports;
 pub use extent::INLINE_MAX;
-pub use key::{GROUP_PREFIX, MEDIUM_KEYS, SUMMARY_KEYS, keys_of};
+pub use key::{GROUP_PREFIX, MEDIUM_KEYS, SUMMARY_KEYS, coalesce, keys_of};
 pub use lost::{Gap, blobs_of, is_segment_named, is_spliceable, record_gaps, record_spliced_gaps};
 pub use medium::{Address, Batch, Fault, Medium, NonBlockingRead, Owner, Rows, View};
 pub use memory::MemoryMedium;

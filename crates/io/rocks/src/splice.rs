@@ -13,7 +13,7 @@ use std::ops::Range;
 use std::path::Path;
 use std::time::Duration;
 
-use emberfs_store::{Gap, is_spliceable};
+use emberfs_store::{Gap, coalesce, is_spliceable};
 use rocksdb::{DB, LiveFile, Options, WriteBatch};
 
 use crate::OpenError;
@@ -60,7 +60,7 @@ pub fn draft(
     };
     let old = DB::open_for_read_only(&options, index, false).map_err(open_error)?;
     let tables = old.live_files().map_err(open_error)?;
-    let ranges = joined(tables.iter().filter(is_damaged).map(keys).collect());
+    let ranges = coalesce(tables.iter().filter(is_damaged).map(keys).collect());
     let overlaps = |table: &&LiveFile| {
         let keys = keys(table);
         ranges.iter().any(|range| range.start < keys.end && keys.start < range.end)
@@ -134,19 +134,6 @@ fn keys(table: &LiveFile) -> Range<Vec<u8>> {
 
 fn last_key(keys: &Range<Vec<u8>>) -> &[u8] {
     &keys.end[..keys.end.len() - 1]
-}
-
-/// The same keys, as disjoint ranges in order.
-fn joined(mut ranges: Vec<Range<Vec<u8>>>) -> Vec<Range<Vec<u8>>> {
-    ranges.sort_unstable_by(|a, b| a.start.cmp(&b.start));
-    ranges.dedup_by(|next, last| {
-        let touches = next.start <= last.end;
-        if touches && last.end < next.end {
-            last.end.clone_from(&next.end);
-        }
-        touches
-    });
-    ranges
 }
 
 /// Durably counts a splice, and returns how long its series is.

@@ -26,6 +26,11 @@ impl Locker {
     pub const fn new(process: Option<ProcessId>, handle: Option<Handle>) -> Self {
         Self { process, handle, is_own: false, owner: None }
     }
+
+    const fn of(call: &Call, owner: LockOwner, is_own: bool) -> Self {
+        let owner = if let LockOwner::Range(owner) = owner { Some(owner) } else { None };
+        Self { process: Some(call.caller.process), handle: call.handle, is_own, owner }
+    }
 }
 
 /// A lock file's holder, the file unless another process has taken it as a lock since, and its entry.
@@ -61,15 +66,9 @@ impl<L: RecoveryTable> Writers<L> {
         // The library leaves open-file-description locks to the mount.
         let is_own = (role == PageCacheRole::Bypassed && matches!(owner, LockOwner::Range(_)))
             || self.heirs.owners.get(&call.caller.process) == Some(&owner);
-        let range = if let LockOwner::Range(owner) = owner { Some(owner) } else { None };
-        let locker = Locker {
-            process: Some(call.caller.process),
-            handle: call.handle,
-            is_own,
-            owner: range,
-        };
+        let locker = Locker::of(call, owner, is_own);
         let volume = call.file.volume;
-        let entry = match range {
+        let entry = match locker.owner {
             Some(_) if is_own => RecoveryEntry::OwnLock(volume, locker),
             Some(owner) => RecoveryEntry::RangeLock(volume, locker, owner),
             None => RecoveryEntry::Lock(volume, locker),
@@ -80,18 +79,12 @@ impl<L: RecoveryTable> Writers<L> {
 
     /// Notes a lock whose entry is in `slot` already.
     pub fn track_lock(&mut self, slot: Slot, call: &Call, owner: LockOwner, is_own: bool) {
-        let range = if let LockOwner::Range(owner) = owner { Some(owner) } else { None };
-        let locker = Locker {
-            process: Some(call.caller.process),
-            handle: call.handle,
-            is_own,
-            owner: range,
-        };
+        let locker = Locker::of(call, owner, is_own);
         let shareable = call.handle.filter(|_| !is_own).map(|handle| LostLock {
             handle,
             file: call.file,
             taker: locker.process,
-            owner: range,
+            owner: locker.owner,
         });
         self.add_holder(&slot, call, shareable);
         self.record_locked_handle(call);

@@ -148,23 +148,11 @@ impl Tracked {
     }
 
     /// For one step of an `open`. `found` says that the kernel has looked the file up already.
-    pub const fn open_step(unique: u64, tid: u32, call: &Call, reads: bool, found: bool) -> Self {
+    pub fn open_step(unique: u64, tid: u32, call: &Call, reads: bool, found: bool) -> Self {
         let opens = matches!(call.op, Op::Open { .. } | Op::Create(_));
         let role = if opens { PageCacheRole::Cached } else { PageCacheRole::Uncached };
         let purpose = Purpose::Open { reads, found };
-        Self {
-            unique,
-            tid,
-            file: call.file,
-            role,
-            lock_owner: None,
-            only_asks: false,
-            purpose,
-            inspecting: None,
-            is_nonblocking: false,
-            resizes: None,
-            awaited_rights: None,
-        }
+        Self { role, purpose, ..Self::plain(unique, tid, call.file) }
     }
 
     /// Notes that a signal has reached the caller. The engine knows of a wait for a lock only once it
