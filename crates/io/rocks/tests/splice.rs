@@ -13,7 +13,7 @@ use emberfs_types::{Damage, InodeId, Kind, Name, StoreEvent};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use rig::support::{History, VOLUME};
-use rig::{MIB, Mounted, Store, eventually, files, flip};
+use rig::{MIB, Mounted, Store, eventually, files, files_in, flip};
 
 /// A closed store with a dozen tables, and newer ones that replace and delete some of their rows.
 struct Large {
@@ -104,7 +104,7 @@ fn check_splice(choose: fn(&[PathBuf]) -> &PathBuf, at: u64, is_passing: bool) {
     assert!(large.disk.path().join("shared/spliced").exists(), "the whole index was copied");
     if !is_passing {
         let [replaced] =
-            files(&large.disk.path(), "../shared.damaged-1", ".sst").try_into().unwrap();
+            files_in(&large.disk.path().join("shared.damaged-1"), ".sst").try_into().unwrap();
         assert_eq!(replaced.file_name(), choose(&old).file_name());
     }
     assert_eq!(store.stored[&VOLUME].has_lost_rows, !is_passing);

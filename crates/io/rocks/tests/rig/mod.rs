@@ -194,7 +194,12 @@ pub fn run(command: &mut Command) {
 
 /// The files in one of a store's directories whose names contain `part`, in order.
 pub fn files(dir: &Path, sub: &str, part: &str) -> Vec<PathBuf> {
-    let all = fs::read_dir(dir.join("shared").join(sub)).unwrap().map(|file| file.unwrap());
+    files_in(&dir.join("shared").join(sub), part)
+}
+
+/// The files in `dir` whose names contain `part`, in order.
+pub fn files_in(dir: &Path, part: &str) -> Vec<PathBuf> {
+    let all = fs::read_dir(dir).unwrap().map(|file| file.unwrap());
     let named = all.filter(|file| file.file_name().to_str().unwrap().contains(part));
     let mut files: Vec<_> = named.map(|file| file.path()).collect();
     files.sort();
