@@ -1,0 +1,142 @@
+//! The thread that watches the map, and passes its changes on as events.
+//!
+//! A volume is reported only after the mount points inside it are known. Otherwise a lookup could
+//! find a directory that another volume covers. After each listing, the service writes back the
+//! node's [known entries](crate::KnownEntries) that the map has lost.
+
+use std::cmp::Reverse;
+use std::sync::atomic::Ordering::Relaxed;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use emberfs_types::{MapEvent, Member, NodeId};
+use tracing::{info, warn};
+
+use super::{RETRY_PAUSE, Shared};
+use crate::watermark::WatermarkWriter;
+use crate::{Entry, Error, Watch};
+
+/// How soon the watcher notices that the service was dropped, or must now watch all volumes.
+const WATCH_SLICE: Duration = Duration::from_millis(250);
+
+impl Shared {
+    pub(super) fn follow(&self) {
+        let mut watch = None;
+        while !self.lock().stopped {
+            let Err(error) = self.relay_news(&mut watch) else { continue };
+            if !self.is_down.swap(true, Relaxed) {
+                warn!("{error}; reads and fsyncs go on, but takeovers and moves wait for the map");
+            }
+            // A thief must not be able to hide the list by spoiling the other entries.
+            self.relay_revocations(self.map.revocations());
+            thread::sleep(RETRY_PAUSE);
+        }
+    }
+
+    /// Passes on what a watch reports, until it fails or is no longer the one wanted.
+    fn relay_news(&self, last: &mut Option<Box<dyn Watch>>) -> Result<(), Error> {
+        let watches_all = self.scope.is_watching_all();
+        if watches_all || !last.as_mut().map_or(Ok(false), |watch| watch.resume())? {
+            *last = None;
+        }
+        let watch = match last {
+            Some(resumed) => resumed,
+            None => last.insert(self.list((!watches_all).then_some(self.node))?),
+        };
+        self.withdraw_give_up();
+        self.lock().open = true;
+        self.submitted.notify_all();
+        if self.is_down.swap(false, Relaxed) {
+            info!("the map answers again");
+        }
+        while !self.lock().stopped && self.scope.is_watching_all() == watches_all {
+            let news = watch.next(WATCH_SLICE);
+            self.relay_revocations(watch.take_revocations());
+            self.relay(news?);
+            self.withdraw_give_up();
+            // The watch is kept if this fails. A node whose user has just been deleted could start
+            // no other, and would never learn that it is revoked.
+            if let Some((stale, latest)) = { self.lock().write_back.take() }
+                && self.map.set_revocations(Some(&stale), &latest).is_err()
+            {
+                self.lock().write_back.get_or_insert((stale, latest));
+            }
+        }
+        Ok(())
+    }
+
+    /// A node that has returned takes part in commits, so a later recovery must wait for it again (R13).
+    fn withdraw_give_up(&self) {
+        const RETRY_AFTER: Duration = Duration::from_secs(5);
+        if self.lock().withdraw_at.take_if(|at| *at <= Instant::now()).is_none() {
+            return;
+        }
+        let withdrawn = self.map.members().and_then(|members| {
+            let own = members.iter().find(|it| it.node == self.node && it.is_given_up);
+            own.map_or(Ok(()), |own| {
+                info!("this node was given up, and has returned");
+                self.map
+                    .set_member(&Member { is_given_up: false, ..own.clone() }.replacing(Some(own)))
+            })
+        });
+        if let Err(error) = withdrawn {
+            warn!("the map still has this node as given up: {error}");
+            self.lock().withdraw_at = Some(Instant::now() + RETRY_AFTER);
+        }
+    }
+
+    /// Starts a watch, and passes on its listing. That comes in pages, and is never whole in memory.
+    fn list(&self, node: Option<NodeId>) -> Result<Box<dyn Watch>, Error> {
+        let (mut watch, mut gaps) = (self.map.watch(node)?, self.known.gaps());
+        loop {
+            let mut page = watch.next(WATCH_SLICE)?;
+            self.relay_revocations(watch.take_revocations());
+            gaps.strike_out(&mut page);
+            self.relay(page);
+            if !watch.is_listing() {
+                gaps.fill(&*self.map)?;
+                if !self.known.lacks_journal {
+                    self.map.check_in(self.node)?;
+                }
+                self.watermark.as_ref().map(WatermarkWriter::raise);
+                return Ok(watch);
+            }
+        }
+    }
+
+    fn relay_revocations(&self, lists: impl IntoIterator<Item = Vec<u8>>) {
+        for revocations in lists {
+            if self.revocations.send(revocations).is_ok() {
+                (self.wake)();
+            }
+        }
+    }
+
+    fn relay(&self, entries: Vec<Entry>) {
+        let (mut members, mut placements) = (Vec::new(), Vec::new());
+        for entry in entries {
+            match entry {
+                Entry::Member(member) => members.push(member),
+                Entry::Placement(placement) => placements.push(placement),
+            }
+        }
+        self.known.keep_members(&mut members);
+        if members.iter().any(|it| it.node == self.node && it.is_given_up) {
+            self.lock().withdraw_at = Some(Instant::now());
+        }
+        if !members.is_empty() && self.members.send(members).is_ok() {
+            (self.wake)();
+        }
+        for entry in &placements {
+            self.known.removals.keep_seen(entry);
+            self.lock().queue.note_entry(entry);
+        }
+        if !placements.is_empty() {
+            self.submitted.notify_one();
+        }
+        placements.sort_by_key(|placement| Reverse(placement.path.len()));
+        for placement in placements {
+            self.emit(MapEvent::Seen(placement));
+        }
+    }
+}
