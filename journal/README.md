@@ -1,6 +1,7 @@
 # The journal
 
 One page for each decision: the problem, what was tried with its numbers, and what we got wrong.
+The code, its reviews and these pages are the work of language models. An *independent* review or check was made by one that had not written what it examined.
 
 ## The fsync
 

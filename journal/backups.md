@@ -111,7 +111,7 @@ Three attempts to measure this on a busy machine told us nothing: the p99 withou
   removed the monthly backups that the site's rules keep. It now keeps everything unless it is given a rule.
 - One user's path of more than 4,096 bytes made the restore of a whole volume fail.
 
-A review by someone who had written none of it found these. Each is now a test in `crates/cli/tests/backup`.
+An independent review found these. Each is now a test in `crates/cli/tests/backup`.
 
 - We told clusters apart by name, but `emberfs init` gives every cluster the name `mail`. So the schedule of a rebuilt
   cluster backed up its empty root volume, and a restore then took all other volumes for removed. A scheduled backup now

@@ -51,7 +51,7 @@ first reproduced on local ext4 with no emberfs.
 | mdbox: `Resource deadlock avoided`, with no fault. I suspected our deadlock detection. | None for 228 new users; but 25 for 128 with locks and syncs slowed by 2 ms | Makes the inboxes first. The example also turns off the list index, on which they deadlocked. |
 | A worker on the lost node crashed after `EIO`: an assertion, or a null pointer inside `libdovecot-storage` | See below | Allows a crash on that node alone. |
 
-## A soak, and a review by someone who did not write the drill
+## A soak, and an independent review
 
 Failures, with four clusters at once on a busy machine. The demos ran with `--messages 15`. No run
 lost or damaged an accepted letter, and none logged `Append with UID` again.
@@ -81,7 +81,7 @@ cluster did not start, in the second in which a build replaced the command.
   it fences a process that has looked for one before. A worker's very first try, and its first after
   the daemon restarts, are still not covered.
 
-Issue 7 asks that every accepted message is there once and intact, and that Dovecot logs no index
+The requirement is that every accepted message is there once and intact, and that Dovecot logs no index
 corruption. None of the five changes excuses a lost or damaged letter. But:
 
 | change | as strict? | on ext4, again |

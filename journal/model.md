@@ -7,7 +7,7 @@
 
 **Problem.** The simulator samples schedules, and some that matter need four epochs and a lost disk
 in just the right order. `crates/model` specifies the volume protocol and the file leases, and
-stateright visits every state. They were written from the code, by someone who had not written it.
+stateright visits every state. They were written from the code, by an independent review.
 
 **Result.** No property fails at any size below. Times are from a busy machine. The rows marked
 *test* are part of `make test`, and take 23 s together on two cores. Any row can be run with

@@ -75,7 +75,7 @@ lines the product went from 32,585 to 48,150, which is also 48%.
 
 ### Looking for lines to remove
 
-The features were written in parallel, so we expected to find the same things written several times. One engineer read
+The features were written in parallel, so we expected to find the same things written several times. One review read
 most of the product, and ran a clone detector and a search for dead code across crates. The links, the map's backends,
 and parts of replication and backup were not read.
 

@@ -1,6 +1,6 @@
 # Figures for takeover, rejoin and a hot file
 
-> - **Problem.** The brief limits how long a takeover may take, and forbids stale reads after a
+> - **Problem.** The requirements limit how long a takeover may take, and forbid stale reads after a
 >   rejoin.
 > - **Result.** On commit b745aa6, the worst of ten takeovers served its first fsync 116 ms after
 >   the lease expired. A node with a million stale blocks gave no stale read, and caught up in 26 s.

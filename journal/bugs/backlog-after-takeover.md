@@ -1,6 +1,6 @@
 # Calls failed just after a takeover, while the new primary was answering
 
-Found by the tester who made [the second check of the promises](../checks/promise-check-2.md).
+Found by [the second check of the promises](../checks/promise-check-2.md).
 
 ## How it showed
 
@@ -26,5 +26,5 @@ If the new primary does not answer such a call, it fails up to 0.6 s later than 
 
 ## Attack
 
-A tester ran 160 threads on two real nodes, which created, locked, wrote and fsynced files, on five cores of a busy machine. The primary was frozen twice in each clock mode. About 30,000 files met no error, and the longest call took 3.2 s,
+A review ran 160 threads on two real nodes, which created, locked, wrote and fsynced files, on five cores of a busy machine. The primary was frozen twice in each clock mode. About 30,000 files met no error, and the longest call took 3.2 s,
 so no backlog was long enough to need the fix. The new primary was then frozen too, just after each takeover. Calls failed, as they may, but none took over 4.6 s, and no fsynced file was lost.

@@ -29,5 +29,5 @@ None.
 
 ## Attack
 
-A tester read the change, and ran three processes that each kept opening and closing 900 files beside up to four that copied. None of 34,000 calls of `copy_file_range` failed, and no expiry was logged.
+A review read the change, and ran three processes that each kept opening and closing 900 files beside up to four that copied. None of 34,000 calls of `copy_file_range` failed, and no expiry was logged.
 The old build passed these runs of 8 s too, so they show only that the fix did no harm there.

@@ -61,7 +61,7 @@ One checksum of 24 bytes for each flush, and 1 MiB of memory. It needs version 2
 
 ## Attack
 
-A second engineer ran the history above against the exclusion, lost a record, and took the exclusion out.
+A second review ran the history above against the exclusion, lost a record, and took the exclusion out.
 
 The proof held. On real nodes, one replica was down while mail was fsynced, and then the primary went down too. The other replica's daemon then started with an older data directory,
 journal or shared area, without its journal or its shared area, with a damaged record, or with a damaged index. Its directory and its journal were also replaced while it was paused.

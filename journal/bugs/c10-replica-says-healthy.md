@@ -24,4 +24,4 @@ None.
 
 ## Attack
 
-A second engineer restarted the primary beside a dead replica and beside a paused one, and then both survivors. Every node with a copy said that the volume was unavailable. A node with no copy says so only after one of its calls has failed.
+A second review restarted the primary beside a dead replica and beside a paused one, and then both survivors. Every node with a copy said that the volume was unavailable. A node with no copy says so only after one of its calls has failed.

@@ -33,5 +33,5 @@ thousand accepted losses, and after one its numbers need over 32 bits. The secon
 
 ## Attack
 
-A tester emptied two real disks while the third copy was partway through an import, and accepted the loss. The volume served that copy's old state, `fsck` passed, and none of 20 new files had an old inode number.
+A review emptied two real disks while the third copy was partway through an import, and accepted the loss. The volume served that copy's old state, `fsck` passed, and none of 20 new files had an old inode number.
 One lost disk then returned. Its copy was kept and reported, also after a loss of power, and its node's mount read the new history. That was one run. The fix for an unreadable copy was not tried.

@@ -25,4 +25,4 @@ All of a node's volumes leave a slow disk together.
 
 ## Attack
 
-A second engineer found by reading that the shards cannot prolong the verdict for each other.
+A second review found by reading that the shards cannot prolong the verdict for each other.

@@ -25,4 +25,4 @@ In that case the volume has no primary for one lease term.
 
 ## Attack
 
-A second engineer made 40 handovers on four nodes, with appends from all of them, to see whether an ordinary request could depose a primary. No call failed, and the epoch rose by exactly 40.
+A second review made 40 handovers on four nodes, with appends from all of them, to see whether an ordinary request could depose a primary. No call failed, and the epoch rose by exactly 40.

@@ -1,6 +1,6 @@
 # C15. A handover restarted the wait for an unreachable node
 
-Found by the engineer who [made the simulator explain every error](../mending-the-checkers.md).
+Found while [making the simulator explain every error](../mending-the-checkers.md).
 
 ## How it showed
 
@@ -27,4 +27,4 @@ A handover adds one small record for each silent session. It needs version 2.
 
 ## Attack
 
-A tester cut off or froze a node that had a file open, wrote to the file elsewhere, and handed the volume over 1 to 2.5 s later. All four writes succeeded in 2.9 s, where the build before the fix failed three of the four after 4.4 s. The absent node's `sendfile` then gave the new bytes or `EIO`, never the old ones. A handover that comes to nothing was only read.
+A review cut off or froze a node that had a file open, wrote to the file elsewhere, and handed the volume over 1 to 2.5 s later. All four writes succeeded in 2.9 s, where the build before the fix failed three of the four after 4.4 s. The absent node's `sendfile` then gave the new bytes or `EIO`, never the old ones. A handover that comes to nothing was only read.

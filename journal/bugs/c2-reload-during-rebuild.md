@@ -26,4 +26,4 @@ replacement the handover is still refused, so a stopping node now waits, and ord
 
 ## Attack
 
-A second engineer ran the case again, and read the change. Nothing broke. A handover that is later abandoned still costs the rebuild its progress.
+A second review ran the case again, and read the change. Nothing broke. A handover that is later abandoned still costs the rebuild its progress.

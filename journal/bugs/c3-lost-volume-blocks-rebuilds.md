@@ -24,4 +24,4 @@ A node can run a second rebuild beside one that is stuck.
 
 ## Attack
 
-A second engineer ran the case again, and tried no variant.
+A second review ran the case again, and tried no variant.

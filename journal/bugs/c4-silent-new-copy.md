@@ -24,4 +24,4 @@ None.
 
 ## Attack
 
-A second engineer found by reading that a new copy which is slow, but answers, is kept.
+A second review found by reading that a new copy which is slow, but answers, is kept.

@@ -1,6 +1,6 @@
 # C5 again. A late call outlasted its lock if a primary and its replica were paused together
 
-Found by the developer who fixed [C5](c5-paused-clock.md).
+Found while fixing [C5](c5-paused-clock.md).
 
 ## How it showed
 
@@ -41,10 +41,10 @@ waits for its lock's next renewal and a resend, which take up to about 400 ms.
 
 ## Attack
 
-A tester who did not write the fix ran the case on six real nodes. The three copies were frozen with their clocks stopped, and a relay held the write until the lock's next holder had read the file.
+An independent review ran the case on six real nodes. The three copies were frozen with their clocks stopped, and a relay held the write until the lock's next holder had read the file.
 Before the fix, the file then changed under that holder's lock in every run. With the fix it never did, and the writer got `EIO`.
 
-The tester also ran the audit twice, with guests whose uptimes differed and were reset by reboots, and with clients that write under a lock in another volume. The runs had reloads, a killed daemon, a pause, and losses of power on one server and on all.
+The review also ran the audit twice, with guests whose uptimes differed and were reset by reboots, and with clients that write under a lock in another volume. The runs had reloads, a killed daemon, a pause, and losses of power on one server and on all.
 One began with release 0.2 and was upgraded and finalized under load. No lock was broken, and no confirmed write was lost.
 
 Neither run passed in full, on four cores that had other work too. In each, one call succeeded only after 5.0 to 5.2 s. The upgraded run also had one append fail as a takeover ended, with the cause `lease_expiring`.

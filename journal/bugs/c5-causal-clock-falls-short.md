@@ -1,6 +1,6 @@
 # C5 again. The causal clock fell short after a restart or a leap
 
-Found by reading, by the developer who added [the causal clock](c5-all-clocks-stop.md).
+Found by reading, while adding [the causal clock](c5-all-clocks-stop.md).
 
 ## How it showed
 
@@ -36,5 +36,5 @@ At version 2, a new primary's first renewals wait for one round trip to a replic
 
 ## Attack
 
-A tester who did not write the fix looked for needless errors on real nodes that did not trust their clocks. Four processes each held a lock in one volume and wrote to another, while a fifth node was restarted three times, each time with a date that was a further minute ahead.
+An independent review looked for needless errors on real nodes that did not trust their clocks. Four processes each held a lock in one volume and wrote to another, while a fifth node was restarted three times, each time with a date that was a further minute ahead.
 None of 1,675 rounds of a write, an `fsync` and a creation failed, and the slowest took 0.5 s. The audit's `u-leases` passed, with 14 takeovers that ended within 0.2 s of the lease's end. Nothing was found. The two orders that the fix is for were not run on real nodes.

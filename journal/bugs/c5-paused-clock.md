@@ -30,7 +30,7 @@ We considered appending a record for each batch of reads, which needs a flush an
 
 ### A lock in another volume
 
-The developer of the first fix found by reading that such a lock still rested on the clock in three ways. Each now has its own fix.
+After the first fix, we found by reading that such a lock still rested on the clock in three ways. Each now has its own fix.
 
 - **A process that inherited the lock.** A change waits for a renewal of each other volume in which its process has a lock. While the node has a lock that can be inherited, any other process is
   inspected once for it, and an heir then waits like the taker. An inspection does not depend on that volume, so a stranger goes on while it is unreachable.
@@ -41,7 +41,7 @@ The developer of the first fix found by reading that such a lock still rested on
 
 ### `copy_file_range` (case C5b)
 
-A second engineer found that the kernel still cut this call short at an old size. The gate asked the daemon whether that size was in doubt as the call arrived, and the daemon knew of no pause yet.
+A second review found that the kernel still cut this call short at an old size. The gate asked the daemon whether that size was in doubt as the call arrived, and the daemon knew of no pause yet.
 The gate now asks again after its `fstat`, which a guest's primary must answer. By then the primary has reported each file that may have missed a change, and a guest takes that report as a doubt. The call then gets `EPERM`, as on bare metal.
 
 ### If the replica's clock stops too
@@ -78,11 +78,11 @@ three nodes on loopback and the data on tmpfs.
 
 ## Attack
 
-A tester attacked the fix for `copy_file_range`. Case C5b passed. The paused guest was then in turn the primary, a replica and a node with no copy, and its files grew during the pause.
+A review attacked the fix for `copy_file_range`. Case C5b passed. The paused guest was then in turn the primary, a replica and a node with no copy, and its files grew during the pause.
 Nine copies all gave `EPERM`, including those of a file that had been copied before the pause. `sendfile`, `SEEK_END` and `RWF_APPEND` gave the right answer on the former primary, and `EIO` on the others.
-That tester did not attack the other fixes on this page.
+That review did not attack the other fixes on this page.
 
-Another tester attacked the fixes for a lock in another volume, on real nodes with the preloaded clock. Case C5 passed. A guest was paused while 40 processes had or had inherited a lock, and woke cut off from the lock's primary. They read,
+Another review attacked the fixes for a lock in another volume, on real nodes with the preloaded clock. Case C5 passed. A guest was paused while 40 processes had or had inherited a lock, and woke cut off from the lock's primary. They read,
 called `fstat`, wrote, truncated or unlinked in another volume, with and without the library. In three runs, the guest led that volume or did not, and the calls began during or after the pause. Each time 35 got `EIO`. The other five were children that the library forked
 after the pause, which [is a bug with any clock](e10a-heir-closes-before-inspection.md#attack). With the nodes told to trust their clocks, 13 read or removed the next holder's data.
 

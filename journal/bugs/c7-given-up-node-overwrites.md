@@ -27,4 +27,4 @@ None that a test shows. Two full journals now rely on the room that is kept for 
 
 ## Attack
 
-A second engineer read the change, and found that the new rule is only stricter. Nobody has searched for full journals beside a given-up node that now wait.
+A second review read the change, and found that the new rule is only stricter. Nobody has searched for full journals beside a given-up node that now wait.

@@ -27,5 +27,5 @@ One new message, so it needs version 2.
 
 ## Attack
 
-A second engineer added cuts from the map and daemon restarts to the random faults, and 1,500 seeds lost nothing. Reading found no way for a repeated or late claim to
+A second review added cuts from the map and daemon restarts to the random faults, and 1,500 seeds lost nothing. Reading found no way for a repeated or late claim to
 let one node win an epoch twice: a candidate gives up an epoch that it has already sealed.

@@ -26,5 +26,5 @@ A claim can be 200 ms later for each pre-vote that is lost.
 
 ## Attack
 
-A second engineer read the change. It only delays claims and renewals, so safety does not rest on it. Fresh seeds found no stall: 2,700 of each random replication test
+A second review read the change. It only delays claims and renewals, so safety does not rest on it. Fresh seeds found no stall: 2,700 of each random replication test
 but the slowest, and 12,900 of the simulator. It was not attacked on real nodes.

@@ -1,10 +1,10 @@
 # Commands act on the wrong volume through a symbolic link, or for a mistyped path
 
-Found by a tester of the operator's tools.
+Found by a review of the operator's tools.
 
 ## How it showed
 
-A tester of the operator's tools found it. With a link `ada -> mail/a/ada` at the top of the mount, `backup run`, `fsck`, `volume set` and `locate` on `ada/message` acted on the root volume, and succeeded.
+A review of the operator's tools found it. With a link `ada -> mail/a/ada` at the top of the mount, `backup run`, `fsck`, `volume set` and `locate` on `ada/message` acted on the root volume, and succeeded.
 So the message was not backed up or checked, and the quota landed on the root volume. `volume set` also took a mistyped path for the volume above.
 
 ## Cause
@@ -29,7 +29,7 @@ Given a path below the top of a volume that is down, these commands can wait 5 s
 
 ## Attack
 
-A second tester gave `locate`, `fsck` and `backup run` 20 paths, and compared the volumes with `realpath`. They had relative, absolute, chained, looping and dangling links, links into and out of the mount, and `..` after a link. No command acted
+A second review gave `locate`, `fsck` and `backup run` 20 paths, and compared the volumes with `realpath`. They had relative, absolute, chained, looping and dangling links, links into and out of the mount, and `..` after a link. No command acted
 on a wrong volume. Two valid paths, which had several `..` after a link, were refused as missing. `volume create` and `volume remove` refused links.
 
 While the volume that holds a link is down, the link still stands for that volume, and so does a mistyped name. `accept-loss` then offers to accept that volume's loss, although it does print the volume's path.

@@ -1,6 +1,6 @@
 # `O_CREAT` gave `ESTALE` if users on several machines shared a lock file
 
-Found by a tester of the mount and the library.
+Found by a review of the mount and the library.
 
 ## How it showed
 
@@ -20,7 +20,7 @@ And the primary could misjudge a caller that cannot be inspected, or that has fi
 
 ## Test
 
-`a_create_opens_another_users_file_if_the_primary_judges_the_caller` in `fuse/src/opening.rs`. The test after it has the three cases that remain. The tester's script now passes.
+`a_create_opens_another_users_file_if_the_primary_judges_the_caller` in `fuse/src/opening.rs`. The test after it has the three cases that remain. The review's script now passes.
 
 ## Cost
 
@@ -28,6 +28,6 @@ An open that loses such a race makes one more call, for the directory's mode.
 
 ## Attack
 
-A tester raced about 51,000 `O_CREAT` opens against another user's files of modes 600, 640, 604 and 622 on another machine, with eight sets of flags.
+A review raced about 51,000 `O_CREAT` opens against another user's files of modes 600, 640, 604 and 622 on another machine, with eight sets of flags.
 The callers were a stranger, members by a group or by their gid, root without capabilities, a process with a changed fsuid, and one in a user namespace.
 Nobody got an access that the mode forbids, no protected file was truncated, and no `EACCES` was needless. 57 opens gave `ESTALE`, and the run included callers and flags for which the page admits that.

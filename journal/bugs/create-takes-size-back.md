@@ -26,5 +26,5 @@ Another machine's write waits for up to 500 ms for such a caller that gets no pr
 
 ## Attack
 
-A tester made 3,800 opens with `O_CREAT` while two other nodes kept giving that name to an open file and removing it, and one appended. None of 447,000 calls of `FIONREAD` and 2,800 of `copy_file_range` missed an append that had returned, and no call failed or took over 60 ms.
+A review made 3,800 opens with `O_CREAT` while two other nodes kept giving that name to an open file and removing it, and one appended. None of 447,000 calls of `FIONREAD` and 2,800 of `copy_file_range` missed an append that had returned, and no call failed or took over 60 ms.
 The old build passed the same run, so this shows only that the fix did no harm there.

@@ -1,10 +1,10 @@
 # One damaged object stops the restore of intact volumes, even with `--keep-going`
 
-Found by a tester of the operator's tools.
+Found by a review of the operator's tools.
 
 ## How it showed
 
-A tester of the operator's tools found it. One bit was flipped in the root volume's only index table. `restore / --keep-going` then restored nothing, and nor did the restore of one mailbox in a volume whose backup was good.
+A review of the operator's tools found it. One bit was flipped in the root volume's only index table. `restore / --keep-going` then restored nothing, and nor did the restore of one mailbox in a volume whose backup was good.
 A damaged or lost manifest of any one volume did the same.
 
 ## Cause
@@ -26,5 +26,5 @@ With `--keep-going` and damage above it, a volume that had been removed can come
 
 ## Attack
 
-A second tester backed up four volumes, which were nested up to three deep, and then flipped a bit in each object of the repository in turn, or deleted it. Of 146 restores of `/`, with and without `--keep-going`, none succeeded with a wrong
+A second review backed up four volumes, which were nested up to three deep, and then flipped a bit in each object of the repository in turn, or deleted it. Of 146 restores of `/`, with and without `--keep-going`, none succeeded with a wrong
 tree. With `--keep-going`, at most one of the four volumes' sample files was missing, unless the repository's own `config` was hit. Damage to several objects at once was not tried.

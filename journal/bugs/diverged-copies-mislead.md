@@ -1,10 +1,10 @@
 # Two diverged disks make `drain` hang, and a diverged copy vanishes from `status`
 
-Found by a tester of the operator's tools.
+Found by a review of the operator's tools.
 
 ## How it showed
 
-A tester of the operator's tools gave both as leads, and the tests below reproduce them.
+A review of the operator's tools gave both as leads, and the tests below reproduce them.
 
 1. Two disks returned together after their loss had been accepted. Both copies had diverged, so the volume was down. The runbook said to drain such a node, and that command never ended.
 2. Once a diverged node had left the volume, its `status` was healthy, although it had the only copy of confirmed writes. If it had been replaced before it returned, `status` never mentioned them.

@@ -31,6 +31,6 @@ None.
 
 ## Attack
 
-A second engineer found no gap. But a logged write that failed after its process had exited left that process fenced until the next restart,
+A second review found no gap. But a logged write that failed after its process had exited left that process fenced until the next restart,
 as it did in 0.2. The fence is needed while the process has later writes queued, and is now lifted after the last of them:
 `exits::a_logged_write_that_fails_after_its_process_has_exited_leaves_no_process_fenced`.

@@ -1,10 +1,10 @@
 # E10a again. An heir's logged write was made after its lock had passed on
 
-Found by a tester of faults under load.
+Found by a review of faults under load.
 
 ## How it showed
 
-A tester ran a program under `flock` and the library, with the lock in one volume and its data in another. The node was cut off from the lock's primary, and the next holder wrote and fsynced the data. The program
+A review ran a program under `flock` and the library, with the lock in one volume and its data in another. The node was cut off from the lock's primary, and the next holder wrote and fsynced the data. The program
 then wrote to the same file and closed the lock's descriptor. Its write overwrote the next holder's, and nobody got an error.
 
 ## Cause
@@ -24,7 +24,7 @@ The shards now record the permits that they have published. A session that has l
 
 ## Test
 
-`no_write_is_logged_while_a_lock_that_could_be_inherited_has_lapsed_or_is_lost`, in the engine's `directed/fences.rs`. The tester's script now passes.
+`no_write_is_logged_while_a_lock_that_could_be_inherited_has_lapsed_or_is_lost`, in the engine's `directed/fences.rs`. The review's script now passes.
 
 ## Cost
 
@@ -32,7 +32,7 @@ Small writes on that node are slower during a takeover of a volume with such a l
 
 ## Attack
 
-A second tester ran the script, in which the heir now got `EIO` before its last write. That tester then tried 24 relatives on real nodes, with the lock's primary cut off. The process was the taker of an `fcntl` lock, or the heir of a `flock` or of an
+A second review ran the script, in which the heir now got `EIO` before its last write. That review then tried 24 relatives on real nodes, with the lock's primary cut off. The process was the taker of an `fcntl` lock, or the heir of a `flock` or of an
 open-file-description lock, with or without the library. It read, or it wrote and then at once closed the lock, exited or called `exec`. All got `EIO`. Without the fix, the heir of a `flock` under the library overwrote the file in all three ways.
 
 One relative, which needs no logged write, was not covered. Under the library, a process lost its `flock` while its daemon was frozen, and forked only afterwards. The upgrade of the lock's descriptor failed, because the parent was fenced.
@@ -44,7 +44,7 @@ The test is `a_child_that_is_started_after_its_parent_has_lost_a_flock_cannot_wr
 We first tried to upgrade a file at its first `flock`. That also passed the test, but it sent every locked delivery through the kernel, which five other tests forbid.
 The child of a process that has lost a *shared* `flock` on a lazy descriptor is still not fenced, because `the_walks_of_hidden_upgrades…` expects such a `fork` to succeed.
 
-A third tester attacked the repair on real nodes. The script that showed the bug passed. **Two ways round the repair are open, and in both the child overwrote the next holder's fsynced data with no error.**
+A third review attacked the repair on real nodes. The script that showed the bug passed. **Two ways round the repair are open, and in both the child overwrote the next holder's fsynced data with no error.**
 Each showed in both clock modes, and neither on the bare mount.
 
 - The process calls `exec` after it has lost the lock, and the new program forks. That showed in three runs of three, with `sh` as the program, and also before the repair. By reading, `exec` ignores the failed upgrade, and the new program knows nothing of the lock.
@@ -75,17 +75,17 @@ The tests are case V6, and in `library/exits.rs` `every_child_of_a_process_that_
 
 ## A later attack
 
-A tester had holders of lost exclusive and shared `flock`s and open-file-description locks start 105 children under the library, by `fork`, by `SYS_fork` and as orphans. All were fenced and none changed the guarded files; before the fix, children of a shared holder did.
+A review had holders of lost exclusive and shared `flock`s and open-file-description locks start 105 children under the library, by `fork`, by `SYS_fork` and as orphans. All were fenced and none changed the guarded files; before the fix, children of a shared holder did.
 One small new bug was found: after a program has lowered its limit and closed every number below it, the library can take the program's own `O_PATH | O_NOFOLLOW` descriptor for its spare, and close it. The spare also takes one of the numbers below a lowered limit.
 The wait for other shards' permits was read, and its race was not provoked.
 
 ## Repairs
 
-Found by a tester of V6's fix: once the spare had moved below a lowered limit, a program could close it and reuse its number, and the library later closed that descriptor.
+Found by a review of V6's fix: once the spare had moved below a lowered limit, a program could close it and reuse its number, and the library later closed that descriptor.
 `close` and `close_range` now make the library forget the spare. In case it was closed behind libc's back, the library also checks that the descriptor is in `/proc` before closing it. The test is case V6b.
 
 With a limit under 32 the library keeps no spare, so a pipe in `bash` works again at `ulimit -n 6`. Such a process opens its files through the kernel, which is slower.
 
 ## Attack on the repair
 
-A tester ran 50 rounds each of eleven ways to start a child, close descriptors or change their limit, and no descriptor leaked. `flock`, `cp`, `diff` and `tar` worked under the library at limits of 8, 16, 31, 32 and 33. Nothing was found.
+A review ran 50 rounds each of eleven ways to start a child, close descriptors or change their limit, and no descriptor leaked. `flock`, `cp`, `diff` and `tar` worked under the library at limits of 8, 16, 31, 32 and 33. Nothing was found.

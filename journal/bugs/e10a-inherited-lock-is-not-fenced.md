@@ -38,7 +38,7 @@ by `flock -o`, shares no lock and is not fenced. The taker and the owner are kep
 
 ## Attack
 
-A second engineer found three faults on real nodes.
+A second review found three faults on real nodes.
 
 - An heir was missed if the taker had closed the lock's file and opened it again. A taker that has closed a descriptor of that
   open file now counts as gone.
@@ -53,7 +53,7 @@ The promise check then found that the fix fenced readers who had opened the file
 `an_inspection_leaves_out_a_process_lock_and_distrusts_a_taker_that_has_closed_its_file` in `writers/tests.rs` tests the
 first and the last. At version 1, a daemon that restarts after the loss no longer looks for heirs.
 
-Another engineer attacked the prober on real nodes.
+Another review attacked the prober on real nodes.
 
 - One user kept a file with a lost lock open, and forked 1,000 children. Their probers filled the shard's one queue, and other users' first calls failed with `EIO` after 3.8 s.
   So did 100 children with very many descriptors, which was so before the prober too. Each user now has a queue for listing descriptors and another for probers
@@ -64,12 +64,12 @@ Another engineer attacked the prober on real nodes.
 - A user who swapped the descriptor for a file on a FUSE mount of their own left 3 of 14 probers hanging for good, each with a thread of the daemon. The node now starts none while 256 hang,
   and falls back to fencing whoever may share the lock. That limit has no test.
 
-A tester found the repair incomplete. Beside 200 heirs with 15,000 descriptors each, another user still got `EIO` for 0.3 s in three runs of three, and in another directory.
+A review found the repair incomplete. Beside 200 heirs with 15,000 descriptors each, another user still got `EIO` for 0.3 s in three runs of three, and in another directory.
 By reading, an heir whose inspection ends just before its deadline is refused as fenced, and that is taken for a timeout of everybody's queue. With 600 heirs that had few descriptors, none of 2,773 calls of other users failed.
 
 ## Repairs
 
-Found by a tester of the last fix: an heir whose inspection ended just before its deadline was refused as fenced, and the node took that for a timeout, which failed every user's calls for 0.3 s.
+Found by a review of the last fix: an heir whose inspection ended just before its deadline was refused as fenced, and the node took that for a timeout, which failed every user's calls for 0.3 s.
 A late failure now counts as its user's own if the call spent at least half its time waiting for the inspection. The test is `an_inspection_that_ends_just_before_its_deadline_fails_no_call_of_another_user`. It costs nothing.
 
 ## Attack on the repair

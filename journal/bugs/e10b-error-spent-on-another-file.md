@@ -31,4 +31,4 @@ so in a cluster at version 1 it is kept only in memory, and a restart of the dae
 
 ## Attack
 
-A second engineer read the fix, and found nothing.
+A second review read the fix, and found nothing.

@@ -1,6 +1,6 @@
 # E10c again. A lost leased write went unreported after another change, or to a node that was away
 
-Found by the engineer who fixed [E10c](e10c-fsync-passes-lost-leased-write.md).
+Found while fixing [E10c](e10c-fsync-passes-lost-leased-write.md).
 
 ## How it showed
 
@@ -36,7 +36,7 @@ whose session has ended, and rewrites its entry of lost leases when a node first
 
 ## Attack
 
-A tester who did not write the fix killed one of four real nodes with leased writes, after which a second node changed the files. Older descriptors on the primary's node, and on a node that had been cut off, each got one `EIO`. Before the fix they got none.
+An independent review killed one of four real nodes with leased writes, after which a second node changed the files. Older descriptors on the primary's node, and on a node that had been cut off, each got one `EIO`. Before the fix they got none.
 A read or a shared `flock` did not end the report. A `chmod` on the descriptor's own node did, which is the first case of what remains.
 
 A new descriptor got no error if its node had first written, appended, truncated, allocated, renamed, or changed the mode or times. On the primary's node, one that had changed nothing got one needless `EIO`, although that node had closed the file before the lease was given.

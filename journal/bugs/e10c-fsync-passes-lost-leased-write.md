@@ -20,8 +20,8 @@ from another node that waited for such a lease fails. If none waited, the next o
 changed since. So does the first from each other node that had the file open, and that node then fails one for each of its
 processes that uses an older descriptor (`engine/src/writers/owed_errors.rs`).
 
-A metadata entry passes those files on to later primaries. A tester found that a handover just after a takeover forgot the holders that had yet to answer, so a handover now waits until they have answered or expired.
-The same tester found that a session which was closing for lack of use counted as such a holder, so a takeover failed the `fsync`s of its files needlessly. The primary now records that a session has been closed with no write lease
+A metadata entry passes those files on to later primaries. A review found that a handover just after a takeover forgot the holders that had yet to answer, so a handover now waits until they have answered or expired.
+The same review found that a session which was closing for lack of use counted as such a holder, so a takeover failed the `fsync`s of its files needlessly. The primary now records that a session has been closed with no write lease
 (`a_takeover_fails_no_fsync_for_a_session_that_was_closing…`). If a holder is lost together with the primary, an `fsync` waits for it, and
 then every file that it was the last to change counts as leased.
 
@@ -33,7 +33,7 @@ processes from logging writes to the file, and waits for what they have logged. 
 
 The documents promise that an `fsync` commits every completed change to the file, by any process, and all earlier changes in the volume. Three cases fell short of those words.
 
-| case | the customer's promises | outcome |
+| case | the promises | outcome |
 | --- | --- | --- |
 | A lease was lost while several processes had the file open, and only the first `fsync` failed. | The primary knew of the loss, and let an `fsync` confirm a file that lacked a completed write. Linux tells every open descriptor. | Fixed. |
 | The descriptor was opened after the writer's machine had been lost. | None is broken. A crash may take a writer's unsynced tail (promise 2), the writer is fenced, and nobody has read the write. | Open, against the documents' wording. |
@@ -44,7 +44,7 @@ In the two open cases no surviving machine has heard of the write. A run in whic
 Either it fails after every takeover, which breaks the promise that calls go on, or no write returns before a replica has heard of it.
 
 We tried the second way, by letting no change be unstable. Both expected failures then stop showing, because their write no longer returns. But `a_write_returns_before_its_commit_again…` fails, as do ten more directed
-tests, most of which need a write that returns before its commit. The brief asks for just that: writes go to a local log, and are replicated on `fsync`. So we undid the change. A mark that is committed before a file's first
+tests, most of which need a write that returns before its commit. The requirements ask for just that: writes go to a local log, and are replicated on `fsync`. So we undid the change. A mark that is committed before a file's first
 change has the same cost for every delivery, and would fail calls after takeovers that lost nothing. We did not build that.
 
 A lost lease was also not reported once the file had been changed again, nor to a node that had no session when the lease was lost. Both have [since been narrowed](e10c-changed-again-or-away.md).
@@ -70,16 +70,16 @@ None of this was measured. Two messages, one request of the library and the meta
 
 ## Attack
 
-A second engineer killed all three of the holder's processes, after the writer had exited, and had the node back within
+A second review killed all three of the holder's processes, after the writer had exited, and had the node back within
 the lease term. The recovery table had been discarded, so the waiting `fsync` succeeded. The table is now kept while it
 has a leased write (`a_new_mount_reports_the_leased_writes_that_were_lost_with_the_old_one`). A machine that reboots
 within 3 s would still say nothing.
 
-Another engineer cut a primary off under busy writers, while another node had the file or the directory open. That was done 16 times on real nodes, with and without the library on each side, and no
+Another review cut a primary off under busy writers, while another node had the file or the directory open. That was done 16 times on real nodes, with and without the library on each side, and no
 `fsync` succeeded over a loss. The fix for a handover was only read. The documents had been narrowed to excuse what is left, which is no fix, and so
 it is a known issue again.
 
-A tester attacked the later fixes on real nodes. The script for a handover just after a takeover passed. A holder then died with a leased write while four processes on another node had the file open. All four got `EIO` when they
+A review attacked the later fixes on real nodes. The script for a handover just after a takeover passed. A holder then died with a leased write while four processes on another node had the file open. All four got `EIO` when they
 called `fsync` in turn, with and without the library, and also across a reload of their node. As the fix was first made, only one was told in each of these cases, which showed in two runs of two:
 
 - They called `fsync` within one round trip, under the library. The route looked for an owed error only before it sent a call.
@@ -88,7 +88,7 @@ called `fsync` in turn, with and without the library, and also across a reload o
 
 The fix for a session that was closing was not in the programs under test.
 
-A later tester attacked that fix with sessions that end at a stop or a crash. Closing for lack of use was only read. A lease holder was stopped or its daemon was killed, in some runs while it was cut off, and the primary was then frozen.
+A later review attacked that fix with sessions that end at a stop or a crash. Closing for lack of use was only read. A lease holder was stopped or its daemon was killed, in some runs while it was cut off, and the primary was then frozen.
 The write was lost in two of those runs, and all four processes that had the file open got `EIO`.
 
 **A needless error remained.** If the holder's node is stopped in good order and the primary is frozen just afterwards, those `fsync`s give `EIO` although the write is there. That showed in three runs of three, and also before the fix.
@@ -102,4 +102,4 @@ The expected failure is `known_bug_a_descriptor_that_is_opened_between_a_loss_an
 
 ## Attack on the repair
 
-A tester made one file lose a leased write six times in a row, three times together with its primary. All three processes that had it open got `EIO` each time. The needless error that is still open was only read.
+A review made one file lose a leased write six times in a row, three times together with its primary. All three processes that had it open got `EIO` each time. The needless error that is still open was only read.

@@ -1,6 +1,6 @@
 # E10c. An fsync on a node that had been away succeeded over a lost write
 
-Found by the engineer who fixed [E10c](e10c-fsync-passes-lost-leased-write.md).
+Found while fixing [E10c](e10c-fsync-passes-lost-leased-write.md).
 
 ## How it showed
 
@@ -33,7 +33,7 @@ While that table is over half full, a restart of the daemon can forget these err
 
 ## Attack
 
-A tester cut a node off, lost a returned write with the primary, and let the node return. In nine runs all its processes got `EIO`, also with crashes or reloads of its daemon in five of them. An absence during a handover, an absence after a takeover, and a reload of all nodes at once gave no error. **One gap was found**: after an upgrade from 0.2, a session from before `finalize` has no entry in the recovery table until its volume's next epoch, so a restart during the absence let the `fsync` succeed, in three runs of three.
+A review cut a node off, lost a returned write with the primary, and let the node return. In nine runs all its processes got `EIO`, also with crashes or reloads of its daemon in five of them. An absence during a handover, an absence after a takeover, and a reload of all nodes at once gave no error. **One gap was found**: after an upgrade from 0.2, a session from before `finalize` has no entry in the recovery table until its volume's next epoch, so a restart during the absence let the `fsync` succeed, in three runs of three.
 
 ## Repairs
 

@@ -1,6 +1,6 @@
 # E10c again. Some processes were still not told of a lost leased write
 
-Found by a tester who attacked the fix for [E10c](e10c-fsync-passes-lost-leased-write.md).
+Found while attacking the fix for [E10c](e10c-fsync-passes-lost-leased-write.md).
 
 ## How it showed
 
@@ -28,7 +28,7 @@ An `fsync` that succeeds takes one more lookup in a map that is usually empty.
 
 ## Attack
 
-A second tester reran the three cases on real nodes, and all four processes got `EIO` in each. They also did with simultaneous `fsync`s after each of two losses, across a reload of their node, and when the primary's daemon was killed before or after the first `fsync`.
+A second review reran the three cases on real nodes, and all four processes got `EIO` in each. They also did with simultaneous `fsync`s after each of two losses, across a reload of their node, and when the primary's daemon was killed before or after the first `fsync`.
 
 **One case was left**, and [has since been fixed](v7-crash-forgets-owed-errors.md). If their own node's daemon is killed after the first process has been told, the `fsync`s of the other three succeed over the lost write, on descriptors that were open all along.
 That showed in three runs of three, with and without the library, and also before this fix. By reading, `OwedErrors` is lost in a crash, and the primary counts the node as told.

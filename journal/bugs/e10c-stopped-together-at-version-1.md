@@ -1,6 +1,6 @@
 # E10c. An fsync fails once after nodes at version 1 have stopped together
 
-Found by a tester of upgrades. **It is open, and no fix has been tried.**
+Found by a review of upgrades. **It is open, and no fix has been tried.**
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # E10c again. A neighbour's change, a handover or a takeover still ended the report of a lost leased write
 
-Found by the engineer who [last narrowed E10c](e10c-changed-again-or-away.md).
+Found while [narrowing E10c](e10c-changed-again-or-away.md).
 
 ## How it showed
 
@@ -46,7 +46,7 @@ An `fsync` that follows no write of its own can fail needlessly in more cases. I
 
 ## Attack
 
-A tester who did not write the fix ran it on real nodes, and found two bugs. Both were open when this was written.
+An independent review ran it on real nodes, and found two bugs. Both were open when this was written.
 
 1. **A regression: the table of lost files can fill, and then `fsync` fails again and again.** A node made 65,536 files, and was killed together with the primary. Another node removed them. After that, all ten `fsync`s of one more file, which the lost node had
    committed, gave `EIO`. Before the fix, or with 1,000 files, each node got one error. `name_suspects` names every file that an edit touches, even one that is being removed, and a full table cannot record that a node has been told.
@@ -59,7 +59,7 @@ The audit's `u-leases` passed, and so did `r-dovecot` with mdbox. `q-upgrade` fr
 
 ## Repair
 
-Suspects now fill at most half of the table, which ends the regression. Case E10t is the tester's script, and fails without this repair. It is heavy, so it runs only by its id.
+Suspects now fill at most half of the table, which ends the regression. Case E10t is the review's script, and fails without this repair. It is heavy, so it runs only by its id.
 The cost is that the loss goes unreported for a file that is changed after 32,768 others of the lost node, where it was 65,536.
 
 The refused write is open, with the expected failure E10u.

@@ -28,4 +28,4 @@ A rename holds two slots of the recovery table until it is committed.
 
 ## Attack
 
-A second engineer read the fix, and found nothing.
+A second review read the fix, and found nothing.

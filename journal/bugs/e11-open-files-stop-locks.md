@@ -31,4 +31,4 @@ greatest handle is a new entry, at version 2.
 
 ## Attack
 
-A second engineer read the fix, and found nothing.
+A second review read the fix, and found nothing.

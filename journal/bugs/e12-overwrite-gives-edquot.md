@@ -25,5 +25,5 @@ Such a call reads the index. A file can still count for more than its data after
 
 ## Attack
 
-A second engineer made random writes, punches and truncations to twelve sparse files from two machines, with pauses for digestion. In 8,400 comparisons `st_blocks` was never below the data.
+A second review made random writes, punches and truncations to twelve sparse files from two machines, with pauses for digestion. In 8,400 comparisons `st_blocks` was never below the data.
 That run had no quota and no fault.

@@ -27,5 +27,5 @@ Small writes and reads are not counted.
 
 ## Attack
 
-A second engineer saw the case fail without the fix (1,569 MiB), and pass with it. Two hundred threads of one user, each writing 1 MiB at once, got no error, with or without the library.
+A second review saw the case fail without the fix (1,569 MiB), and pass with it. Two hundred threads of one user, each writing 1 MiB at once, got no error, with or without the library.
 Where all mail runs as one user, 513 large writes that wait for one takeover would get `ENOMEM`. That was only read.

@@ -30,6 +30,6 @@ A removed file that is still open keeps a lease for at most 200 ms, so most call
 
 ## Attack
 
-A second engineer noted a cost. If another process removes a lock file, its maker counts as a holder until it exits, and
+A second review noted a cost. If another process removes a lock file, its maker counts as a holder until it exits, and
 is fenced if the session ends first. We kept that, because a maker whose lock was overridden still believes that it
 holds it.

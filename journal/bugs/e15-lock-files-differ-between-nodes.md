@@ -27,4 +27,4 @@ It needs version 2. Where the lists differ, a dead holder's lock file stays unti
 
 ## Attack
 
-A second engineer read the fix, and found nothing.
+A second review read the fix, and found nothing.

@@ -30,4 +30,4 @@ emptied only with the table. In a cluster at version 1 it is kept only in memory
 
 ## Attack
 
-A second engineer read the fix, and found nothing.
+A second review read the fix, and found nothing.

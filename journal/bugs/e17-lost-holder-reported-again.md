@@ -1,6 +1,6 @@
 # E17. Each later primary reported a lost lease holder again
 
-Found by the engineer who [made the simulator explain every error](../mending-the-checkers.md). The fix of [E10c](e10c-fsync-passes-lost-leased-write.md) had caused it.
+Found while [making the simulator explain every error](../mending-the-checkers.md). The fix of [E10c](e10c-fsync-passes-lost-leased-write.md) had caused it.
 
 ## How it showed
 
@@ -33,9 +33,9 @@ The entry's format has changed within the unreleased version 2. It is written ag
 
 ## Attack
 
-A tester attacked the fix on real nodes, with one run of each case, and found nothing. A lease holder died with a write, and one process was told. The volume was then handed over twice, or its primary's daemon was killed, and three processes on another node still got `EIO`.
+A review attacked the fix on real nodes, with one run of each case, and found nothing. A lease holder died with a write, and one process was told. The volume was then handed over twice, or its primary's daemon was killed, and three processes on another node still got `EIO`.
 After two more handovers, none of the four got a second error. A holder that is lost together with the primary was not followed through later handovers, and the limits of 2,048 files and eight nodes were only read.
 
-A tester lost the last writer of 2,600 files together with the primary, and synced 2,500 of them on another node, each with `EIO`. After two handovers exactly the other 100 failed, and after a further takeover none did. That was one run. The limit of eight untold nodes was only read.
+A review lost the last writer of 2,600 files together with the primary, and synced 2,500 of them on another node, each with `EIO`. After two handovers exactly the other 100 failed, and after a further takeover none did. That was one run. The limit of eight untold nodes was only read.
 
-A tester closed a file after its loss was reported, cut the primary off at once, and opened the file again. The error was not repeated, in three runs of three.
+A review closed a file after its loss was reported, cut the primary off at once, and opened the file again. The error was not repeated, in three runs of three.

@@ -30,5 +30,5 @@ tens of thousands of volumes. `volume create` makes one more commit. Until a clu
 
 ## Attack
 
-A second engineer ran 134 creations and removals on four nodes, killing the commands and the daemons at random, and upgraded a cluster of 0.2. No fsynced file was
+A second review ran 134 creations and removals on four nodes, killing the commands and the daemons at random, and upgraded a cluster of 0.2. No fsynced file was
 missing, and nothing stayed pinned.

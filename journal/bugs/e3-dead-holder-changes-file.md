@@ -59,7 +59,7 @@ No format has changed.
 
 ## Attack
 
-A second engineer killed about 7,000 lock holders on real nodes with no fault, and found nothing. Directed tests found four things.
+A second review killed about 7,000 lock holders on real nodes with no fault, and found nothing. Directed tests found four things.
 
 - A held disowning did not keep an idle session alive, so a lock file that had been held for 30 s passed on. Now any queued call keeps it:
   `a_lock_file_that_was_held_for_long_keeps_its_session_while_its_release_is_held`.
@@ -68,9 +68,9 @@ A second engineer killed about 7,000 lock holders on real nodes with no fault, a
 - A held downgrade gave `EAGAIN`. It now gives `ENOLCK`.
 - A killed stranger's stalled change delayed unlocks, and failed the removal of a lock file if it timed out. The node now tells a stranger from the holder's descendants:
   `a_killed_strangers_stalled_change_does_not_fail_the_removal_of_a_lock_file` and `a_killed_process_delays_only_the_locks_of_its_ancestors_and_those_that_it_shared`.
-  Another engineer read that repair. It misses a descendant that shares no descriptor with the holder, and had lost its parent before it first used the library. That was not run.
+  Another review read that repair. It misses a descendant that shares no descriptor with the holder, and had lost its parent before it first used the library. That was not run.
 
-The same engineer then tried the first three repairs, and found nothing more.
+The same review then tried the first three repairs, and found nothing more.
 
 Our own run killed workers for 40 s while a link failed every second and a half, with the lock and the data in different volumes. In 2,033 critical
 sections no file changed under its holder, and no call failed. Release 0.2 had three such changes.

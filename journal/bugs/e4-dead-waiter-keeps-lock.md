@@ -31,7 +31,7 @@ A thread that waits for a lock loses its place in the queue if another thread cl
 
 ## Attack
 
-A second engineer read the fix, and killed about 7,000 workers on real nodes. No lock was stuck.
+A second review read the fix, and killed about 7,000 workers on real nodes. No lock was stuck.
 
 The fix did make `a_signal_ends_a_wait_and_leaves_no_lock_behind` hang under the library. Another thread's close moved the wait to the mount, and the
 signal's handler ran between the two waits. Since the fix of L12 a process with threads waits in the kernel from the start, and the test passes. A

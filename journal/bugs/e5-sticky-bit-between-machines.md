@@ -44,12 +44,12 @@ that root does not own. Its first `fchmod`, `fchown` or `futimens` of a director
 
 ## Attack
 
-A second engineer broke the first version with root that has no capabilities, as in a container that drops them all.
+A second review broke the first version with root that has no capabilities, as in a container that drops them all.
 User 0 was still exempt, and destroyed 56 of 136 files. Root is now exempt only if it has every file capability over
 every id. The attack then destroyed none of 139, and
 `root_without_capabilities_cannot_change_a_directory_that_it_has_ceased_to_own` keeps it so. Each such call of root's
 now reads `/proc/TID/uid_map`. A plain user under the library destroyed nothing. With 65,536 groups a call took 30 to 40
 ms on a busy machine.
 
-A tester ran a cluster in a pid namespace of its own. Root outside it made 120 attempts to change the mode, owner, times or `user.` attributes of open files and directories that another machine had just given away.
+A review ran a cluster in a pid namespace of its own. Root outside it made 120 attempts to change the mode, owner, times or `user.` attributes of open files and directories that another machine had just given away.
 Without capabilities it never succeeded. With them it did, on a directory after one `ESTALE`. Before open directories had callbacks ([M4](m4-stale-owner.md)), that error came at every try. The race for a name in a sticky directory was not repeated.

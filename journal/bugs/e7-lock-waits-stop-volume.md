@@ -32,7 +32,7 @@ We keep that bound, because every reply goes through all the waits that poll.
 
 ## Attack
 
-A second engineer read the fix, and found nothing. A tester attacked the polling on real nodes. Case E7 passed. With nine users waiting, five processes kept a counter under a lock, and lost no update.
+A second review read the fix, and found nothing. A review attacked the polling on real nodes. Case E7 passed. With nine users waiting, five processes kept a counter under a lock, and lost no update.
 
 As the polling was first made, about a hundred such waits stopped the volume on their node. The daemon used a whole core from the eleventh user on. With 14 users, another user's `touch` took 11 to 12 s in three runs of three, and 0.2 s before waits could poll.
 By reading, each poll goes through all the route's waits several times.
@@ -42,12 +42,12 @@ By reading, each poll goes through all the route's waits several times.
 A profile showed another cause. At each tick and each reply, the route compared every wait that polls with all 3,072 sent calls (`follows_raced_request`), even if its poll was not due. Such a wait is now passed over first.
 Besides, a route makes only about 50 polls a second, not 500, and at most 128 of its waits poll. Those two limits alone were not enough, and left the daemon at a whole core.
 
-The tester's script is the timed case E7b. Its `touch` took 10.5 s without the repair, and 0.2 s with it. With 30 users it also took 0.2 s, and the shard used 29% of a core.
+The review's script is the timed case E7b. Its `touch` took 10.5 s without the repair, and 0.2 s with it. With 30 users it also took 0.2 s, and the shard used 29% of a core.
 `locks::waits_that_poll_are_few_and_ask_seldom_however_many_users_wait` tests the two limits, and failed without them.
 
 ## Attack on the repair
 
-A second tester reran the script with 14 users on real nodes. The `touch` took 0.2 s, and the bystander kept its lock. Beyond that the repair was only read, and nothing was found.
+A second review reran the script with 14 users on real nodes. The `touch` took 0.2 s, and the bystander kept its lock. Beyond that the repair was only read, and nothing was found.
 
 ## An attempt at what remains
 

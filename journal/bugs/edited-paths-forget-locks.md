@@ -1,6 +1,6 @@
 # V3. A daemon that restarted after its paths were edited forgot every lock
 
-Found by a tester of the operator's tools.
+Found by a review of the operator's tools.
 
 ## How it showed
 
@@ -17,7 +17,7 @@ if no supervisor's socket is in its runtime directory.
 
 ## Test
 
-The case V3, which is the tester's script. The refusal has no test.
+The case V3, which is the review's script. The refusal has no test.
 
 ## Cost
 
@@ -25,7 +25,7 @@ Under a supervisor of 0.2, such a node gives `EIO` until the edit is undone or t
 
 ## Attack
 
-A second tester held a lock, edited the file, killed the daemon, and took the lock on another node. The edits changed `runtime_dir`, `data_dir`, `log_dir` or `mount`, removed `runtime_dir`, named a copy of the runtime
+A second review held a lock, edited the file, killed the daemon, and took the lock on another node. The edits changed `runtime_dir`, `data_dir`, `log_dir` or `mount`, removed `runtime_dir`, named a copy of the runtime
 directory, or changed `journal_mb` and `engine_threads`. Each of the seven ran once under this supervisor, and once under one of release 0.2. The first holder was fenced every time, and the second's write survived.
 
 Under the supervisor of 0.2, the daemon refused the three edits of `runtime_dir`, and served again once they were undone. The copied directory passed the new check, since it had a copy of the socket, but the daemon then

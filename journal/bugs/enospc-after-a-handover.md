@@ -29,7 +29,7 @@ When disks really fill up, the first `ENOSPC` comes up to 3 s later. On the moun
 
 ## Attack
 
-A tester filled three real nodes' disks of 700 MiB again and again under eight writers, with removals and handovers in between. Without a fault, `ENOSPC` was the only error, the slowest file took 4.3 s to write and sync,
+A review filled three real nodes' disks of 700 MiB again and again under eight writers, with removals and handovers in between. Without a fault, `ENOSPC` was the only error, the slowest file took 4.3 s to write and sync,
 and twelve files were removed in under 0.4 s. All 4,263 files that had been synced in two runs were intact. Writes under the library were not tried.
 
 **The fix had a regression.** A parked change spent its deadline waiting for room, so too little was left for a takeover. If the primary was paused 2 s into the wait, a write on a healthy node got `EIO` after 4.4 s,
@@ -41,7 +41,7 @@ The route then sends the change again, as it does to a new primary. If the time 
 
 That takes one more message in version 2, and a change that has waited is sent twice. A logged write still waits at the primary, which is on its own node. If the primary fails just as a change is sent again, late in its wait, the change can still get `EIO`.
 
-A tester made three disks report full 29 times under twelve appenders on three nodes, half under the library, with handovers, pauses of the primary and reloads, and ten of those times before `finalize`. Every file held exactly the writes that had succeeded, of about 35,000 tried, and no call took over 3.0 s. The write of a lock holder that was killed during its wait never landed under the next holder (six cases). The only `EIO` came from a reload of the writer's node during the wait, which also fences that node's lock holders, as it did before the repair.
+A review made three disks report full 29 times under twelve appenders on three nodes, half under the library, with handovers, pauses of the primary and reloads, and ten of those times before `finalize`. Every file held exactly the writes that had succeeded, of about 35,000 tried, and no call took over 3.0 s. The write of a lock holder that was killed during its wait never landed under the next holder (six cases). The only `EIO` came from a reload of the writer's node during the wait, which also fences that node's lock holders, as it did before the repair.
 
 ## Repairs
 
@@ -50,7 +50,7 @@ The test is `a_change_that_waits_for_room_gets_enospc_before_its_daemon_has_stop
 
 ## Attack on the repair
 
-A tester reloaded a node seven times while four appenders waited for room, and every file held exactly the writes that had succeeded. On a client or a replica (five times) the only error was `ENOSPC`, and the lock holder kept its lock. On the primary (twice) the appenders also got `EIO` and the holder was fenced, as before the repair; that happens even if no change is waiting.
+A review reloaded a node seven times while four appenders waited for room, and every file held exactly the writes that had succeeded. On a client or a replica (five times) the only error was `ENOSPC`, and the lock holder kept its lock. On the primary (twice) the appenders also got `EIO` and the holder was fenced, as before the repair; that happens even if no change is waiting.
 
-A tester who did not write that repair reloaded a writer's node five times while three disks were full. The append got `ENOSPC` and changed nothing, or succeeded once room came, and the node's lock holder was never fenced.
+An independent review reloaded a writer's node five times while three disks were full. The append got `ENOSPC` and changed nothing, or succeeded once room came, and the node's lock holder was never fenced.
 That is weak evidence, because in this setting a change was refused after about a second even before the reload.

@@ -33,13 +33,13 @@ its next change. No format changed.
 
 ## Attack
 
-A second engineer found that under the library a `fork` used up the error, because the library ignores a failed upgrade.
+A second review found that under the library a `fork` used up the error, because the library ignores a failed upgrade.
 A failure through the kernel therefore no longer spares the process's next call through the library
 (`a_failed_upgrade_before_a_fork_does_not_use_up_the_error_of_a_reader_under_the_library`). Reading found two more gaps: after such a `fork` a read through the kernel succeeded, and two threads whose revalidations failed at the same
 moment used up the error unseen. Each call now says who gets its error first (`a_failed_upgrade_does_not_use_up_the_error_of_a_read_through_the_kernel`,
-`two_hidden_failures_do_not_use_up_the_error_of_a_reader_on_the_mount`). Another engineer read that repair and reran the review's case, and found nothing.
+`two_hidden_failures_do_not_use_up_the_error_of_a_reader_on_the_mount`). Another review read that repair and reran the original case, and found nothing.
 
-A third engineer found that the gap was still open on real nodes, because an upgrade makes more calls than the one that was marked. A process that had lost a lock read on without an error in three cases.
+A third review found that the gap was still open on real nodes, because an upgrade makes more calls than the one that was marked. A process that had lost a lock read on without an error in three cases.
 
 | hidden step | repair |
 | --- | --- |
@@ -50,7 +50,7 @@ A third engineer found that the gap was still open on real nodes, because an upg
 `the_walks_of_hidden_upgrades_do_not_use_up_the_error_of_a_lost_lock` (`library`) failed in all three before. By reading, a walk can still use up the error of a lock that is lost during it,
 or of a change of names that was lost in a volume above the file's own.
 
-A tester attacked these repairs with 132 processes that had lost a shared lock in a crash of their daemon. Each held a lazy file, a directory, a volume's top directory or a removed directory, and then forked, spawned a program,
+A review attacked these repairs with 132 processes that had lost a shared lock in a crash of their daemon. Each held a lazy file, a directory, a volume's top directory or a removed directory, and then forked, spawned a program,
 changed its user, looked at `/proc/self/fd` or passed the descriptor on. Every one still got `EIO` from its next `stat`. The two gaps that were found by reading were not tried.
 
 ## Repair of the last two gaps
@@ -68,5 +68,5 @@ go on failing until one of the process's changes has been refused, or another th
 
 ## A later attack
 
-A tester had 294 processes under the library lose a lock in a freeze, a cut or a crash of their daemon, and then fork, set a limit, poll or do nothing before their next call. For 98 of them the lock was lost while that step was under way.
+A review had 294 processes under the library lose a lock in a freeze, a cut or a crash of their daemon, and then fork, set a limit, poll or do nothing before their next call. For 98 of them the lock was lost while that step was under way.
 Each got the same answer as its twin on the bare mount, and no upgrade used up an error. The lost change of names in a volume above was only read.

@@ -1,12 +1,12 @@
 # F10. A takeover once failed an `fgetxattr` under the library
 
-Found by the tester who made [the first check of the promises](../checks/promise-check-1.md).
+Found by [the first check of the promises](../checks/promise-check-1.md).
 
 **It has since been reproduced on a very busy machine, and [what made the correction late](restores-delay-calls-after-outage.md) has been fixed.** The rest of this page is from before that.
 
 ## How it showed
 
-An engineer saw it once, in [the first check of the promises](../checks/promise-check-1.md), in the plan `f-map`. On a sound node the call gave `EIO` after 4 s, with the cause `lease_expiring`.
+A review saw it once, in [the first check of the promises](../checks/promise-check-1.md), in the plan `f-map`. On a sound node the call gave `EIO` after 4 s, with the cause `lease_expiring`.
 
 ## The likely cause
 

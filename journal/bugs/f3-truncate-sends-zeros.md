@@ -27,11 +27,11 @@ Such a `sendfile`, or a fault on a mapping's last page, waits as long as the tru
 
 ## Attack
 
-A second engineer still got zeros from a mapped file, beside a loop of `ftruncate` and `pwrite`. That was before the gate, which ends it.
+A second review still got zeros from a mapped file, beside a loop of `ftruncate` and `pwrite`. That was before the gate, which ends it.
 
 ## Repairs
 
-Found by a tester of the takeover fixes: the refusal with `EAGAIN` killed the reader of a private mapping with `SIGBUS`, at a byte that was always in the file. It took only a truncation on its machine and an append on another.
+Found by a review of the takeover fixes: the refusal with `EAGAIN` killed the reader of a private mapping with `SIGBUS`, at a byte that was always in the file. It took only a truncation on its machine and an append on another.
 
 Behind the gate, `sendfile` uses no cached pages, and in a mapping the rest of the last page is zeros in any case. So a read that is short by less than 4 KiB is now answered at once. A longer readahead is still refused, and the kernel then asks for the one page.
 The test is `a_fault_on_the_last_page_of_a_file_that_is_being_truncated_is_not_refused`, in the crate `fuse`.
@@ -41,6 +41,6 @@ The expected failure is `known_bug_a_fault_on_the_last_page…`. The `sendfile` 
 
 ## Attack on the repair
 
-A tester raced about 8,100 truncations with appends, at seven sizes, beside readers of a mapping, `sendfile` and `splice`. No reader got `SIGBUS`, the mapping equalled `pread` after every round, and none of about 60,000 transfers had zeros. That was all behind the gate.
+A review raced about 8,100 truncations with appends, at seven sizes, beside readers of a mapping, `sendfile` and `splice`. No reader got `SIGBUS`, the mapping equalled `pread` after every round, and none of about 60,000 transfers had zeros. That was all behind the gate.
 
-A tester who did not write that repair made 14,000 private mappings of a file's last page, beside 3,600 truncations on that machine and 3,900 appends on another. No reader got `SIGBUS`, and none of 19,700 calls of `sendfile` and `splice` gave zeros, a short result or an error.
+An independent review made 14,000 private mappings of a file's last page, beside 3,600 truncations on that machine and 3,900 appends on another. No reader got `SIGBUS`, and none of 19,700 calls of `sendfile` and `splice` gave zeros, a short result or an error.

@@ -24,4 +24,4 @@ None. If the supervisor is killed too, the bytes still go stale ([M5](m5-stale-p
 
 ## Attack
 
-A second engineer read the change, and found nothing.
+A second review read the change, and found nothing.

@@ -24,4 +24,4 @@ None.
 
 ## Attack
 
-A second engineer ran the review's case and read the change, and found nothing.
+A second review ran the original case and read the change, and found nothing.

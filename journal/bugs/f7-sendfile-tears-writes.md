@@ -24,7 +24,7 @@ A transfer of over 32 KiB maps and unmaps a buffer. One to a socket that takes o
 
 ## Attack
 
-A second engineer read the fix, and found nothing. No attack was run.
+A second review read the fix, and found nothing. No attack was run.
 
 ## Across a restart (M5t)
 

@@ -45,7 +45,7 @@ Callers outside the daemon's pid namespace cannot be told apart, so several at o
 
 ## Attack
 
-A second engineer moved 300 directories on real nodes, and then opened, locked and entered each, with and without the fix.
+A second review moved 300 directories on real nodes, and then opened, locked and entered each, with and without the fix.
 
 - **Mended.** With no rename under way, a call that ended at one moved directory, such as a `mkdir` of it, was taken for a failed lookup. For a second the thread then got substitutes for every other moved directory,
   so its `getcwd` gave `ENOENT` where it had been right before. Now it must first come back to a name that it has just looked up (`a_call_that_ends_at_one_moved_directory`). The stress run still gives no `ESTALE`.
@@ -63,7 +63,7 @@ the kernel's two tries. So we take that for the cause, although those two calls 
 
 The library now refuses `flock` on a directory with `ENOLCK` (`a_lock_on_a_directory_is_refused`). An `fcntl` lock on a directory can only be a read lock, which conflicts with nothing, so that is left alone.
 The cost is that a program which locks a directory on one machine only must now run without the library, or lock a file.
-A tester got `ENOLCK` for a lazy directory, for one that was opened from the working directory, for the top directory, and from the `flock` command. A directory of another file system could still be locked.
+A review got `ENOLCK` for a lazy directory, for one that was opened from the working directory, for the top directory, and from the `flock` command. A directory of another file system could still be locked.
 
 We looked at serving the call instead. The node can lock a lazy directory's handle, but a directory becomes real at any `fork`, and the library cannot register a real one, since that takes a lock request which the kernel never sends.
 A lock would thus stop working half way. On the bare mount the daemon hears nothing of the call, so it can neither serve nor refuse it.

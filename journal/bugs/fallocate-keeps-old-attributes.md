@@ -1,6 +1,6 @@
 # Beside a loop of `fallocate`, `access` and locks went by an old mode and size
 
-Found by testers of the mount, in their attacks on [two](late-reply-takes-size-back.md#beside-fallocate) [earlier](written-file-keeps-old-mode.md) fixes.
+Found by reviews of the mount, in their attacks on [two](late-reply-takes-size-back.md#beside-fallocate) [earlier](written-file-keeps-old-mode.md) fixes.
 
 ## How it showed
 
@@ -35,7 +35,7 @@ With no `fallocate`, the first call that sees a new mode of an open file can tak
 
 ## Attack
 
-A tester who did not write the fix ran it on three real nodes. Beside the loop, another machine grew or shrank the file 240 times in each of two runs, and no lock from the end had a wrong range. Before the fix, 68 of 240 did. Locks worked again once the loop had ended.
+An independent review ran it on three real nodes. Beside the loop, another machine grew or shrank the file 240 times in each of two runs, and no lock from the end had a wrong range. Before the fix, 68 of 240 did. Locks worked again once the loop had ended.
 
 Six kinds of writer then ran beside another machine's `chmod` and `chown`, or its truncations and appends. `access`, `stat`, `open` and `link` never failed. Nor did any lock beside `FALLOC_FL_KEEP_SIZE`, in a writer that imitated mdbox.
 Two SQLite writers got no error, but that build of SQLite made no `fallocate` call. Dovecot and fsx themselves were not run.

@@ -1,6 +1,6 @@
 # A restore that was finished after interruptions kept partial files, and the wrong owner on top
 
-Found by a tester of the operator's tools.
+Found by a review of the operator's tools.
 
 ## How it showed
 
@@ -28,5 +28,5 @@ A repeated restore lists each directory that exists already.
 
 ## Attack
 
-A second tester killed 55 attempts at 21 small restores at random moments, and then finished each. None kept a temporary file or a marker, or lacked a file, and the first tester's script passes.
+A second review killed 55 attempts at 21 small restores at random moments, and then finished each. None kept a temporary file or a marker, or lacked a file, and the first review's script passes.
 By reading, the only files of a user's that it can delete are one with a valid temporary name, and an empty one with the marker's name that the restoring user owns. Restores by users other than root were not tried.

@@ -1,6 +1,6 @@
 # `/healthz` gave 503 behind requests that waited for the map
 
-Found by the reviewers of 3d6dfa5, as a flaky test.
+Found by the review of 3d6dfa5, as a flaky test.
 
 ## How it showed
 
@@ -26,4 +26,4 @@ None.
 
 ## Attack
 
-A second engineer found by reading that the old wait remains if the coordinator's queue is not empty at any of the checks, which come every millisecond for 400 ms.
+A second review found by reading that the old wait remains if the coordinator's queue is not empty at any of the checks, which come every millisecond for 400 ms.

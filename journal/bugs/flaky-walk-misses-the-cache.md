@@ -1,6 +1,6 @@
 # A walk over many files missed the cache when the cluster was on tmpfs
 
-Found by the reviewers of 3d6dfa5, as a flaky test.
+Found by the review of 3d6dfa5, as a flaky test.
 
 ## How it showed
 
@@ -26,4 +26,4 @@ An engine thread can wait for a page of tmpfs that has been swapped out.
 
 ## Attack
 
-A second engineer read the change, and found only that cost.
+A second review read the change, and found only that cost.

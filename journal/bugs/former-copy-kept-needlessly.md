@@ -1,10 +1,10 @@
 # A former member kept its copy for ever after an accepted loss
 
-Found by the developers, in fresh seeds of the random tests of replication.
+Found in fresh seeds of the random tests of replication.
 
 ## How it showed
 
-The developers ran fresh seeds of the random storms. Seed 20470 of `random_faults_lose_nothing_when_daemons_restart_with_their_proofs` failed with "node 1 keeps a copy of volume 1". Nothing was lost, but the space was never freed,
+We ran fresh seeds of the random storms. Seed 20470 of `random_faults_lose_nothing_when_daemons_restart_with_their_proofs` failed with "node 1 keeps a copy of volume 1". Nothing was lost, but the space was never freed,
 and nothing said why.
 
 ## Cause
@@ -26,4 +26,4 @@ None beyond the message that [U5](u5b-fork-erased-silently.md) adds.
 
 ## Attack
 
-A tester only read this fix, and found no case in which it erases a confirmed write that the volume lacks.
+A review only read this fix, and found no case in which it erases a confirmed write that the volume lacks.

@@ -1,10 +1,10 @@
 # A former member that had lost its shared area filled its journal for good
 
-Found by the developers, in fresh seeds of the random tests of replication.
+Found in fresh seeds of the random tests of replication.
 
 ## How it showed
 
-The developers ran fresh seeds of the random storms. Seed 32322 of `random_faults_jam_no_journals_for_good` failed with "no progress". Over half of one node's journal was still taken 16 s after the last fault, so every volume
+We ran fresh seeds of the random storms. Seed 32322 of `random_faults_jam_no_journals_for_good` failed with "no progress". Over half of one node's journal was still taken 16 s after the last fault, so every volume
 with a copy there had its writers slowed. Nothing was lost.
 
 ## Cause
@@ -25,7 +25,7 @@ None.
 
 ## Attack
 
-A tester cut a real primary's power just after 8 MiB of writes, drained it, deleted its shared area and started it again. Its journal was under 1% full within 4 s, in both runs, and the volume's files were right.
+A review cut a real primary's power just after 8 MiB of writes, drained it, deleted its shared area and started it again. Its journal was under 1% full within 4 s, in both runs, and the volume's files were right.
 By reading, a former primary whose last record was never committed can still be told to keep its copy, and its records then stay in the journal. The second run tried for that, and did not reach it. A directed test has since shown it.
 
 ## A former primary's uncommitted records
@@ -46,6 +46,6 @@ asks again only after a restart. The copy also waits until the volume's log is a
 
 ## A later attack
 
-A second tester killed a real primary whose last records were uncommitted, drained it and deleted its shared area: its journal was freed in two runs of two, and the volume's files were right.
+A second review killed a real primary whose last records were uncommitted, drained it and deleted its shared area: its journal was freed in two runs of two, and the volume's files were right.
 In four runs its journal had the last copy of confirmed writes, twice after the members had gone back to older disks (once with two handovers since) and twice after a second copy had lost its data and the first was given up.
 It kept its records each time, and nothing was found.

@@ -32,4 +32,4 @@ That is needed for promise 5, since the slow call may be one step of a system ca
 
 ## Attack
 
-A second engineer ran 22 reloads under load, also with 0.2's supervisor and with a rollback at every other one. No call failed.
+A second review ran 22 reloads under load, also with 0.2's supervisor and with a rollback at every other one. No call failed.

@@ -35,6 +35,6 @@ a node that ran 0.2 gets this fix at its next restart, and not at a reload.
 
 ## Attack
 
-A second engineer broke the fix twice. A lock from `SEEK_END` on a spared file was counted from its old size, which reopened [M6](m6-lock-from-poisoned-end.md). And after a restart of the daemon a file stayed spared
+A second review broke the fix twice. A lock from `SEEK_END` on a spared file was counted from its old size, which reopened [M6](m6-lock-from-poisoned-end.md). And after a restart of the daemon a file stayed spared
 when its appender had gone. The invalidator now forgets the appenders when a daemon connects, and the daemon learns of each again from its next write
 (`a_file_is_poisoned_again_once_an_appender_from_before_a_restart_has_closed_it`).

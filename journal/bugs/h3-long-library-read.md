@@ -31,4 +31,4 @@ A separate call that follows such a piece within 750 ms is taken for the next pi
 
 ## Attack
 
-A second engineer read the fix, and found nothing. Twelve calls of `writev` with buffers of random lengths, from none to 1 MiB, gave the right file. No fault was injected. A tester only read the fix for two holders, and found nothing. The review's case passed again.
+A second review read the fix, and found nothing. Twelve calls of `writev` with buffers of random lengths, from none to 1 MiB, gave the right file. No fault was injected. A review only read the fix for two holders, and found nothing. The review's case passed again.

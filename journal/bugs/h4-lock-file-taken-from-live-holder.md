@@ -30,6 +30,6 @@ when a session ends, and is left to its program's own timeout.
 
 ## Attack
 
-The first fix recorded only the session, and any later name cleared it. Two engineers found that `cp -al` could then take a lock from its holder.
+The first fix recorded only the session, and any later name cleared it. Two reviews found that `cp -al` could then take a lock from its holder.
 The repairs for that made a lasting file count as a lock only the first time that it was linked, and could leave it marked as disowned for good.
-All of these came from tying the holder to the file instead of to one of its names. Another engineer read the mark that names the lock, for renames, exchanges and late disowning, reran the review's cases, and found nothing.
+All of these came from tying the holder to the file instead of to one of its names. Another review read the mark that names the lock, for renames, exchanges and late disowning, reran the original cases, and found nothing.

@@ -52,4 +52,4 @@ kernel with `FUSE_HAS_SYNCFS`, so does every `sync` on the machine. Beside a dae
 
 ## Attack
 
-A second engineer read the fix, and found nothing.
+A second review read the fix, and found nothing.

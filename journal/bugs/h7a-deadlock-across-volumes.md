@@ -18,10 +18,10 @@ of such a node share the probe, and pass it on along that owner's own waits. A w
 At first a probe was dropped after 16 steps, so that it could not go round a cycle of other waits for ever. A cycle of over 17 waits was therefore not found. Now each wait passes each probe on only once, and the steps are not counted
 (`a_deadlock_of_eighteen_waits…`, which was an expected failure). A node still keeps at most 4,096 probes at a time.
 
-A tester also found that the fair queue could *cause* a deadlock over two volumes, in a program that has none on a local disk. A reader may overtake a waiting writer if it holds a lock, but the primary knew only of its own volume's.
+A review also found that the fair queue could *cause* a deadlock over two volumes, in a program that has none on a local disk. A reader may overtake a waiting writer if it holds a lock, but the primary knew only of its own volume's.
 The request now says whether its process has taken a lock or a lock file in any volume. A process that has only inherited a `flock` still queued, until [a later fix](#inherited-locks).
 
-A second engineer found by reading that a wait that was being cancelled as deadlocked gave `EINTR`, with no signal, if its session ended just then. It now gives `EDEADLK`.
+A second review found by reading that a wait that was being cancelled as deadlocked gave `EINTR`, with no signal, if its session ended just then. It now gives `EDEADLK`.
 `a_deadlocked_wait_whose_session_ends_does_not_report_a_signal` failed before that repair, which has not been attacked yet.
 
 ## Test
@@ -35,7 +35,7 @@ A wait can fail needlessly if a signal ends another wait of its cycle while the 
 
 ## Attack
 
-A tester looked for a false `EDEADLK` on real nodes. Twelve processes on four nodes took ranges in three volumes in a fixed order, with and without the library, in both clock modes, and in four of six runs through handovers and frozen primaries.
+A review looked for a false `EDEADLK` on real nodes. Twelve processes on four nodes took ranges in three volumes in a fixed order, with and without the library, in both clock modes, and in four of six runs through handovers and frozen primaries.
 About 1,600 such transactions got no error, and no range changed under its holder. Six more processes took locks in any order, and got `EDEADLK` 172 times in five runs. In the sixth run they hung. The script for the fair queue passed.
 
 The fix, as it was first made, missed some deadlocks on the primary's own node. Three processes there, with two locks in one volume and one in another, were still waiting after 15 s in two runs of two. Of 24 placements of a deadlock of two processes,
@@ -43,7 +43,7 @@ only that with both on the primary's node and both volumes in one shard hung. By
 
 **Repair.** A wait now also takes the probes that arrived at that instant. `one_wait_of_a_deadlock_over_two_volumes…` has a case with both processes on the primary's node, which failed before.
 
-A second tester attacked that repair on real nodes, and found nothing. The script with three processes passed. Then 56 cycles of two to five `fcntl` locks ran over two to four volumes, on the primary's node and on others, with and without the library.
+A second review attacked that repair on real nodes, and found nothing. The script with three processes passed. Then 56 cycles of two to five `fcntl` locks ran over two to four volumes, on the primary's node and on others, with and without the library.
 Each gave exactly one `EDEADLK`, and 56 like chains without a cycle gave none. The change that gives a deadlocked wait no `EINTR` when its session ends was only read.
 
 ## Inherited locks
@@ -60,9 +60,9 @@ if those take over 500 ms. An heir that is waiting for a held lock goes to the e
 
 ## A later attack
 
-A tester made cycles of 2, 18, 24, 40 and 70 waits over three volumes and four nodes, some under the library, and with reloads or handovers in two of them. In each of the six, exactly one wait got `EDEADLK` and all the others ended. Chains of 23 and 39 waits without a cycle gave no error. Nothing was found.
+A review made cycles of 2, 18, 24, 40 and 70 waits over three volumes and four nodes, some under the library, and with reloads or handovers in two of them. In each of the six, exactly one wait got `EDEADLK` and all the others ended. Chains of 23 and 39 waits without a cycle gave no error. Nothing was found.
 
 ## A later attack
 
-A tester ran the deadlock of an heir on real nodes in four placements. It ended after 2.2 s in each, and hung before the fix. Heirs that were found only after a wait of 7 s got their locks, and cycles of `fcntl` locks among heirs gave one `EDEADLK` each.
+A review ran the deadlock of an heir on real nodes in four placements. It ended after 2.2 s in each, and hung before the fix. Heirs that were found only after a wait of 7 s got their locks, and cycles of `fcntl` locks among heirs gave one `EDEADLK` each.
 Eighteen processes, twelve of them heirs, took 5,360 locks with signals, 62 `volume move` commands and 5 faults of the primary. No lock had two holders, no wait hung, and no `EBUSY` reached a program.

@@ -32,7 +32,7 @@ one, can answer the kernel, so ending those would take a supervisor that kills a
 
 ## Attack
 
-The first fix failed changes too. A second engineer showed that such a write got `EIO` with no fence, so that a later `fsync` confirmed
+The first fix failed changes too. A second review showed that such a write got `EIO` with no fence, so that a later `fsync` confirmed
 a hole, as in P2. A change now fails only with a fence, and `a_write_beside_a_frozen_daemon_does_not_fail_without_a_fence` guards that.
 The retiring of slots has not been attacked yet.
 

@@ -25,4 +25,4 @@ A false end of file at an exact multiple of 1 MiB is noticed only if the next re
 
 ## Attack
 
-A second engineer read the change. It follows docs/semantics.md, where only a count of 0 means the end of a file. One run of the command above reported no breach.
+A second review read the change. It follows docs/semantics.md, where only a count of 0 means the end of a file. One run of the command above reported no breach.

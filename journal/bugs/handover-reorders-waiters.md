@@ -1,6 +1,6 @@
 # A change of primary reorders the waiters for a lock
 
-Found by the tester who made [the third check of the promises](../checks/promise-check-3.md).
+Found by [the third check of the promises](../checks/promise-check-3.md).
 
 **Fixed in part.** No data is lost, and no lock gets two holders.
 
@@ -36,5 +36,5 @@ There is one new message. For 250 ms after a change of primary that met waiters,
 
 ## Attack
 
-A tester who did not write the fix queued 9 to 13 waiters on up to five nodes, about half of them under the library, for `fcntl` and `flock` locks. They were served in order after one handover, after three, with new waiters between two, and after a kill, a pause or a reload of the primary.
+An independent review queued 9 to 13 waiters on up to five nodes, about half of them under the library, for `fcntl` and `flock` locks. They were served in order after one handover, after three, with new waiters between two, and after a kill, a pause or a reload of the primary.
 Fifteen processes then took shared and exclusive locks on one counter through 74 handovers, with signals that interrupted their waits. None of the 2,857 updates was lost, and no wait took over 0.3 s. Nothing was found.

@@ -1,6 +1,6 @@
 # A waiter that had inherited a lock lost its place in the queue
 
-Found by a tester of the promises, who wrote none of the code.
+Found by a review of the promises, who wrote none of the code.
 
 ## How it showed
 
@@ -16,7 +16,7 @@ The node resends the same request as a holder's, and the primary marks the waite
 
 ## Test
 
-`a_waiter_that_has_inherited_a_flock_keeps_its_place_in_the_queue`, in the engine's directed tests, fails without the fix. The tester's script now has the right order in five rounds of five.
+`a_waiter_that_has_inherited_a_flock_keeps_its_place_in_the_queue`, in the engine's directed tests, fails without the fix. The review's script now has the right order in five rounds of five.
 
 ## Cost
 
@@ -24,7 +24,7 @@ None.
 
 ## Attack
 
-A tester who did not write the fix ran 34 cases at once on three nodes, with `flock` and `fcntl` locks, and with the inherited lock in the same volume or another. Eight were queues of heirs and plain waiters, sixteen would deadlock unless an heir
+An independent review ran 34 cases at once on three nodes, with `flock` and `fcntl` locks, and with the inherited lock in the same volume or another. Eight were queues of heirs and plain waiters, sixteen would deadlock unless an heir
 overtook a writer, and in ten an heir was killed as it waited. They ran with no fault, with a short pause of the primary, with a pause of 3.5 s, and with a crash and a reload of its daemon.
 No wait was lost, none deadlocked, and every queue kept its order. Without the fix, all eight queues were out of order with no fault.
 

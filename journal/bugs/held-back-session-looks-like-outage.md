@@ -1,6 +1,6 @@
 # A node that held back its next session took a sound primary for unreachable
 
-Found by a tester of the promises.
+Found by a review of the promises.
 
 ## How it showed
 
@@ -26,5 +26,5 @@ Such calls wait for up to 3 s instead of failing. One that arrives within 100 ms
 
 ## Attack
 
-A tester ran the finder's plan once on each build, with five rounds of two faults. The rule `available` broke four times before the fix, and never after it in 530,000 calls, in which no rule about data or locks broke either.
+A review ran the finder's plan once on each build, with five rounds of two faults. The rule `available` broke four times before the fix, and never after it in 530,000 calls, in which no rule about data or locks broke either.
 Calls of over 5 s on the restarted node remain in both builds: four of up to 6.3 s after the fix, and seven of up to 7.0 s before it.

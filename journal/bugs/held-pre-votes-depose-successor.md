@@ -1,6 +1,6 @@
 # A former primary deposed its successor as a cut ended
 
-Found by the engineer who [made the simulator explain every error](../mending-the-checkers.md).
+Found while [making the simulator explain every error](../mending-the-checkers.md).
 
 ## How it showed
 
@@ -32,14 +32,14 @@ In the replication tests, `a_former_primary_does_not_depose_its_successor_on_pre
 ## Cost
 
 Where messages take over 150 ms, a claim can come a round trip and up to 200 ms later. A takeover claims a second before it needs to.
-A tester measured no change in a takeover's time with up to 200 ms of delay each way. With 300 ms it took 5.1 s instead of 4.8 s, and with 400 ms it took 7.9 s instead of 5.3 s, probably because the first candidacy then times out.
+A review measured no change in a takeover's time with up to 200 ms of delay each way. With 300 ms it took 5.1 s instead of 4.8 s, and with 400 ms it took 7.9 s instead of 5.3 s, probably because the first candidacy then times out.
 A copy that does not hear a candidate can no longer overtake it, and waits until it has won or given up, as the copies that hear it always did. A voter of release 0.2 does not follow the last rule.
 
 ## Attack
 
-In the audit, a tester kept a real primary from hearing its replicas nine times, for 2.8 to 4.3 s each. Each cut led to one takeover, within 0.25 s of the lease's end, and no former primary claimed an epoch as its cut ended.
+In the audit, a review kept a real primary from hearing its replicas nine times, for 2.8 to 4.3 s each. Each cut led to one takeover, within 0.25 s of the lease's end, and no former primary claimed an epoch as its cut ended.
 That was before the last two rules. The runs were not repeated without the fix, so they do not show that the pre-votes came in the order that it is for.
 
-A tester ran 13 rounds of one-way cuts that changed while an election was under way. The volume was down for 3.0 to 3.2 s in twelve and for 4.0 s in one, against 3.0 to 3.4 s before the last two rules.
+A review ran 13 rounds of one-way cuts that changed while an election was under way. The volume was down for 3.0 to 3.2 s in twelve and for 4.0 s in one, against 3.0 to 3.4 s before the last two rules.
 With up to 200 ms of delay each way on every link, a takeover took as long as before, and with 350 ms it took 0.5 s longer.
 With 400 ms it took 7.9 s instead of 5.3 s in all four runs, which is more than the cost that this page gives.

@@ -1,10 +1,10 @@
 # I1. An import starts afresh after each restart
 
-Found by the tester who made [the first check of the promises](../checks/promise-check-1.md).
+Found by [the first check of the promises](../checks/promise-check-1.md).
 
 ## How it showed
 
-A tester found it in [a check of the promises](../checks/promise-check-1.md). There node 4's disk was emptied, and all nodes then lost power five times in 54 s. Node 4 was still reported as
+A review found it in [a check of the promises](../checks/promise-check-1.md). There node 4's disk was emptied, and all nodes then lost power five times in 54 s. Node 4 was still reported as
 empty when node 5's disk was emptied too, so two volumes waited for `accept-loss`.
 
 ## Cause
@@ -46,12 +46,12 @@ What has changed during an interruption is staged twice. Speed was not measured.
 
 ## Attack
 
-A tester broke off 42 imports 182 times on three real nodes, and found no wrong byte. The importer lost power, or was killed or paused, or its source was killed, which often changed the source and the primary.
+A review broke off 42 imports 182 times on three real nodes, and found no wrong byte. The importer lost power, or was killed or paused, or its source was killed, which often changed the source and the primary.
 Some importers began empty and some were behind. Between attempts, files were overwritten, truncated, punched, renamed, removed and created. In eight imports the disk was nearly filled too, which made some copies forfeit their old state.
-After each import `fsck` passed, and the importer became the primary and served the names and bytes of the tester's model. The losses of power were shutdowns of ext4, which drop what is unflushed but tear no sector.
+After each import `fsck` passed, and the importer became the primary and served the names and bytes of the review's model. The losses of power were shutdowns of ext4, which drop what is unflushed but tear no sector.
 
 Four more imports, each broken off three times, had damaged blocks on both sources, including some that only the importer had sound. Every file was read correctly afterwards.
 `accept-loss` on a copy with a staged part served its old state, with nothing of that part. A joining node that lost power gave back the space. Lost rows of the index were only read about, not tried.
 
-A tester killed a real node 24 times in three runs while it imported about 400 MB, with its disk held low on space or changing between ample, low and full, and with files overwritten, truncated, renamed and removed between the kills.
+A review killed a real node 24 times in three runs while it imported about 400 MB, with its disk held low on space or changing between ample, low and full, and with files overwritten, truncated, renamed and removed between the kills.
 On the disk that stayed low, the import went on from where it was. In each run `fsck` agreed in the end, and all 280 files were right when that node led, so nothing was found.

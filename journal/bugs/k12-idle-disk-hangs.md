@@ -1,6 +1,6 @@
 # K12. A shared area that hangs while it is idle delays one call
 
-Found by the developers, who listed it among the known issues of 0.2. It is still open.
+Found in development, and listed among the known issues of 0.2. It is still open.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # K2. A replaced replica was not asked for what the others had lost
 
-Found by the developers, who listed it among the known issues of 0.2.
+Found in development, and listed among the known issues of 0.2.
 
 ## How it showed
 
@@ -25,12 +25,12 @@ While a volume has blocks that are lost everywhere, a former member catches up a
 
 At first, a node whose disk was slow or short of space was not asked. It now is, and its disk never slows the volume's writers (`a_former_member_that_is_short_of_space…`, which was an expected failure).
 Its import may then use up the rest of its space. A node whose disk is completely full cannot import, and is asked only once space has been freed (`known_bug_a_former_member_whose_disk_is_full…`).
-A tester damaged ten blocks on all three real members, and started a former member that was short of space. The files could be read after 4 s, and again after all members had lost power. No small write failed or took over 40 ms.
+A review damaged ten blocks on all three real members, and started a former member that was short of space. The files could be read after 4 s, and again after all members had lost power. No small write failed or took over 40 ms.
 When the import did not fit, it filled that disk, and the blocks came 42 s after space had been freed. A slow disk was not tried.
 
 ## Attack
 
-A second engineer ran the case on four real nodes. Two files that were damaged on every member could be read 5 s after the former member started, and `fsck` then passed.
+A second review ran the case on four real nodes. Two files that were damaged on every member could be read 5 s after the former member started, and `fsck` then passed.
 1,500 random storms with moves, and with a block damaged on every copy, lost no record and stopped no volume. Nothing was found.
 
 ## A failed attempt at the full disk

@@ -1,6 +1,6 @@
 # K24. The library's ARM64 trampoline had never run
 
-Found by the developers, who listed it among the known issues of 0.2.
+Found in development, and listed among the known issues of 0.2.
 
 ## How it showed
 
@@ -26,4 +26,4 @@ None.
 
 ## Attack
 
-A second engineer ran the script. Neither `make test` nor CI calls it, so they need no emulator.
+A second review ran the script. Neither `make test` nor CI calls it, so they need no emulator.

@@ -1,6 +1,6 @@
 # K27. Restoring the map brings back the top directory's old owner and mode
 
-Found by the developers, who listed it among the known issues of 0.2.
+Found in development, and listed among the known issues of 0.2.
 
 ## How it showed
 
@@ -24,4 +24,4 @@ None. A node that starts between the restore and the correction shows the old se
 
 ## Attack
 
-A second engineer read the change, and found nothing.
+A second review read the change, and found nothing.

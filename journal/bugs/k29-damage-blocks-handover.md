@@ -1,6 +1,6 @@
 # K29 and K30. Damage kept a volume from being handed over
 
-Found by the developers, who listed it among the known issues of 0.2.
+Found in development, and listed among the known issues of 0.2.
 
 ## How it showed
 
@@ -25,4 +25,4 @@ The replacement or move must be begun again.
 
 ## Attack
 
-A second engineer read the change, and ran 1,500 random storms with moves and with a block damaged on every copy. Nothing was found. It was not tried on real nodes.
+A second review read the change, and ran 1,500 random storms with moves and with a block damaged on every copy. Nothing was found. It was not tried on real nodes.

@@ -1,10 +1,10 @@
 # K31. A primary whose reads hung failed calls for 2 s
 
-Found by the developers, who listed it among the known issues of 0.2.
+Found in development, and listed among the known issues of 0.2.
 
 ## How it showed
 
-The developers of release 0.2 listed it as a known issue. A primary's reads hung while another node had a write lease. Calls failed until a takeover, 5.5 s later.
+Release 0.2 listed it as a known issue. A primary's reads hung while another node had a write lease. Calls failed until a takeover, 5.5 s later.
 
 ## Cause
 
@@ -28,7 +28,7 @@ One inode in memory for each write lease, and for each open file whose writes ma
 
 ## Attack
 
-A tester read the fix, and found no way for a pinned inode to go stale. The audit passed with leases on and one primary's disk hung for 8 s. That run did not force a leased inode out of the cache, so it may not have reached the fix.
+A review read the fix, and found no way for a pinned inode to go stale. The audit passed with leases on and one primary's disk hung for 8 s. That run did not force a leased inode out of the cache, so it may not have reached the fix.
 
-A tester attacked the fix for logged writes by appending through the library to 12 files that stayed open, while three nodes changed their sizes, modes, owners and links, and 70,000 new files pressed on the primary's cache.
+A review attacked the fix for logged writes by appending through the library to 12 files that stayed open, while three nodes changed their sizes, modes, owners and links, and 70,000 new files pressed on the primary's cache.
 In one run of 4,362 steps with 10 handovers, no attribute was stale and all contents were right. The hung disk itself was not tried, and the run did not count how many writes were logged.

@@ -1,6 +1,6 @@
 # K4. A takeover failed calls that were already slow
 
-Found by the developers, who listed it among the known issues of 0.2.
+Found in development, and listed among the known issues of 0.2.
 
 ## How it showed
 
@@ -25,4 +25,4 @@ If no takeover comes, such a call fails up to 0.6 s later than it did, and so do
 
 ## Attack
 
-A second engineer read the fix, and found nothing. No call took over 3 s in a takeover under nine writers on real nodes, but none of those was slow beforehand.
+A second review read the fix, and found nothing. No call took over 3 s in a takeover under nine writers on real nodes, but none of those was slow beforehand.

@@ -1,6 +1,6 @@
 # K42 and S9d. A node whose `identity.toml` is deleted forgets the cluster version, and one whose file is damaged cannot start
 
-Found by the developers, who listed it among the known issues of 0.2.
+Found in development, and listed among the known issues of 0.2.
 
 ## How it showed
 
@@ -29,4 +29,4 @@ release. Deleting the file mends that. If both files are deleted, a cluster with
 
 ## Attack
 
-A second engineer read the change, and found nothing.
+A second review read the change, and found nothing.

@@ -1,6 +1,6 @@
 # K43. A damaged block of a recent table cost rows that were sound
 
-Found by the developers, who listed it among the known issues of 0.2.
+Found in development, and listed among the known issues of 0.2.
 
 ## How it showed
 
@@ -26,7 +26,7 @@ Recent tables are written twice, which lengthens checkpoints, and the index take
 
 ## Attack
 
-A second engineer read the change, and added the expected failure. Nothing was found, and checkpoints were not timed.
+A second review read the change, and added the expected failure. Nothing was found, and checkpoints were not timed.
 
 ## What else could save those rows
 

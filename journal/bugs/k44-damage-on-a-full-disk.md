@@ -1,6 +1,6 @@
 # K44. A node with a damaged journal or index does not start on a full disk
 
-Found by the developers, who listed it among the known issues of 0.2.
+Found in development, and listed among the known issues of 0.2.
 
 ## How it showed
 
@@ -25,4 +25,4 @@ None.
 
 ## Attack
 
-A second engineer read the fix, and found nothing.
+A second review read the fix, and found nothing.

@@ -1,6 +1,6 @@
 # K45. Rows that every copy has lost stop all backups of their volume
 
-Found by the developers, who listed it among the known issues of 0.2.
+Found in development, and listed among the known issues of 0.2.
 
 ## How it showed
 
@@ -32,6 +32,6 @@ It needs version 2, because a restore by release 0.2 would not notice the mark o
 
 ## Attack
 
-A second engineer read the fix, and ran nothing. Lost rows of extended attributes, of symbolic links and of an unchanged directory were followed through the code, and none gives a restore that seems whole.
+A second review read the fix, and ran nothing. Lost rows of extended attributes, of symbolic links and of an unchanged directory were followed through the code, and none gives a restore that seems whole.
 
 A third read the backup of a lost top directory, and found nothing.

@@ -1,6 +1,6 @@
 # K49. A reload fences a process that keeps a lock
 
-Found by the developers, who listed it among the known issues of 0.2.
+Found in development, and listed among the known issues of 0.2.
 
 ## How it showed
 
@@ -42,7 +42,7 @@ There is a new file in the runtime directory. The messages are unchanged.
 
 ## Attack
 
-A second engineer found two new bugs. Both are mended, and each has a test in `upgrade` that failed first.
+A second review found two new bugs. Both are mended, and each has a test in `upgrade` that failed first.
 
 - The old daemon's file leases stayed in the session, where nobody would return them. If the node died at any later time, an `fsync` of such a file on another node
   failed although nothing was lost (`a_session_that_is_kept_through_a_reload_keeps_no_write_lease`).
@@ -55,23 +55,23 @@ Then 24 holders incremented counters under `flock` and `fcntl` locks, with and w
 plain, slow, with either daemon killed, and with a peer frozen. No increment was lost and no lock was left. A lock was also kept at a primary of 0.2.
 A rollback to 0.2 fenced its holder, and the stale file misled no later daemon.
 
-A tester later broke it again. An upgrade of a lazy descriptor ends with the close of a temporary one, which the daemon knows to ignore. If a reload came in between, the next daemon took that close
-for a real one, and dropped the process's `fcntl` lock without a fence. In the tester's loop that happened in one reload of ten. The shard's sessions are now not handed on in that case, so the holder is fenced
+A review later broke it again. An upgrade of a lazy descriptor ends with the close of a temporary one, which the daemon knows to ignore. If a reload came in between, the next daemon took that close
+for a real one, and dropped the process's `fcntl` lock without a fence. In the review's loop that happened in one reload of ten. The shard's sessions are now not handed on in that case, so the holder is fenced
 (`a_reload_in_the_middle_of_an_upgrade_drops_no_lock_without_a_fence`, in `library`). In 36 reloads of that loop the lock was then kept 33 times, and its holder was fenced 3 times.
 
-A second tester reran that loop for 80 reloads, and made 30 more with upgrades by way of `/proc/self/fd`. No lock was dropped without a fence. **But the repair covered only a process that already held its lock.**
+A second review reran that loop for 80 reloads, and made 30 more with upgrades by way of `/proc/self/fd`. No lock was dropped without a fence. **But the repair covered only a process that already held its lock.**
 If one thread asked for an `fcntl` lock during the restart, while another was upgrading a descriptor of the same file, another machine could take that lock although its holder went on writing. That happened to 11 of 228 such processes in reloads,
 to 4 of 324 in crashes, and to none of 240 that made no upgrade. By reading, the next daemon granted the lock, and then took the upgrade's close for a real one.
 
-The same tester took 88 lock files through reloads, on the primary's node and on another, with and without the library. Holders were killed before, between and after the two daemons, and files were removed, renamed and overridden, or had their directory moved.
+The same review took 88 lock files through reloads, on the primary's node and on another, with and without the library. Holders were killed before, between and after the two daemons, and files were removed, renamed and overridden, or had their directory moved.
 Some reloads were followed by a second one, a crash or a pause. No live holder lost its file without a fence, and no file outlived its holder.
 
 **Repair of the dropped lock.** Each shard now records its last 1,024 upgrades in the runtime directory, each with the id of its close (`shm-server/src/upgrade_records.rs`). The next daemon ignores such a close, also if the kernel sends it again after a crash.
 That costs two small stores for each upgrade. The test is `the_next_daemon_knows_the_close_that_ends_an_upgrade…`, which covers only the records.
 
-A third tester reran the script for that repair through 60 reloads and 60 crashes, and no lock was dropped without a fence. In as many more, 480 holders then closed their file, to see whether a leftover record would hide a real close. Every lock was released.
+A third review reran the script for that repair through 60 reloads and 60 crashes, and no lock was dropped without a fence. In as many more, 480 holders then closed their file, to see whether a leftover record would hide a real close. Every lock was released.
 Eight of those holders, all in reloads, had lost their lock, and each was fenced. More than 1,024 unfinished upgrades, and a runtime directory with no room for the records, were not tried.
 
-A tester reloaded four nodes 30 times, half of them before `finalize`, while 24 processes contended for `flock`, `fcntl` and open-file locks, half under the library, and signals ended about 1,070 waits. No call failed, no lock had two holders, and all 920 increments were there. Of 96 waiters, the 80 that were killed during a reload all ended, the others went on waiting, and a bystander kept its lock. In 15 reloads between 0.2 and this build, one holder was fenced as its node went back to 0.2, and no increment was lost.
+A review reloaded four nodes 30 times, half of them before `finalize`, while 24 processes contended for `flock`, `fcntl` and open-file locks, half under the library, and signals ended about 1,070 waits. No call failed, no lock had two holders, and all 920 increments were there. Of 96 waiters, the 80 that were killed during a reload all ended, the others went on waiting, and a bystander kept its lock. In 15 reloads between 0.2 and this build, one holder was fenced as its node went back to 0.2, and no increment was lost.
 
-A tester found two more ways to lose a lock in a reload, neither of them new. A node without a copy of any volume does not stay for a takeover, and a primary whose replicas' disks are both full leaves without handing over. Both have [since been fixed](k49-takeovers-and-full-disks.md).
+A review found two more ways to lose a lock in a reload, neither of them new. A node without a copy of any volume does not stay for a takeover, and a primary whose replicas' disks are both full leaves without handing over. Both have [since been fixed](k49-takeovers-and-full-disks.md).

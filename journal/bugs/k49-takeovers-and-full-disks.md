@@ -1,6 +1,6 @@
 # K49. A reload fenced the holders of locks during a takeover, or beside full disks
 
-Testers found the first two cases while they attacked [the fix of K49](k49-reload-fences-lock-holders.md) and [the stay for a takeover](reload-during-takeover.md). The engineer who fixed those found the third.
+Reviews found the first two cases while they attacked [the fix of K49](k49-reload-fences-lock-holders.md) and [the stay for a takeover](reload-during-takeover.md). The third was found while fixing those.
 
 ## How it showed
 
@@ -45,7 +45,7 @@ A primary whose replicas are all slow or behind still leaves without a handover,
 
 ## Attack
 
-A tester who did not write the fix held a lock on real nodes, while a rival on another node kept asking for it. The holder's node had no copy, and was reloaded between 0.1 and 3.2 s after the primary was frozen, with and without a waiting call.
+An independent review held a lock on real nodes, while a rival on another node kept asking for it. The holder's node had no copy, and was reloaded between 0.1 and 3.2 s after the primary was frozen, with and without a waiting call.
 The holder's node was also reloaded as the primary beside two full disks. Each was tried with trusted clocks and with guests.
 
 The holder kept its lock in all 18 trials, and the rival never got it. Before the fix, 3 of 9 trials fenced the holder. A holder that was cut off during its reload was fenced, as it must be.

@@ -1,6 +1,6 @@
 # K52 and K54. A new node finalizes its peers, and an old command drops fields of the map
 
-Found by the developers, who listed it among the known issues of 0.2.
+Found in development, and listed among the known issues of 0.2.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # K53. A node that is refused for its release does not say so
 
-Found by the developers, who listed it among the known issues of 0.2.
+Found in development, and listed among the known issues of 0.2.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # K56 and K60. Undecodable metadata is not reported, and the list of revocations never shrinks
 
-Found by the developers, who listed it among the known issues of 0.2.
+Found in development, and listed among the known issues of 0.2.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # K59. Nodes with conflicting lists of revocations each accept a revoked certificate
 
-Found by the developers, who listed it among the known issues of 0.2.
+Found in development, and listed among the known issues of 0.2.
 
 ## How it showed
 
@@ -33,6 +33,6 @@ CRL in it.
 
 ## Attack
 
-A second engineer found by reading that a node keeps the unsigned blocks of a text whose list is genuine. So whoever
+A second review found by reading that a node keeps the unsigned blocks of a text whose list is genuine. So whoever
 first delivers a list can pad it, up to etcd's limit. That is left as it is, because during a rotation a block may be
 signed by a key that the node does not trust yet. It revokes nothing, and the authority's next list replaces it.

@@ -1,6 +1,6 @@
 # K7. A fault that ends just as an election begins costs a second lease term
 
-Found by the developers, who listed it among the known issues of 0.2.
+Found in development, and listed among the known issues of 0.2.
 
 ## How it showed
 
@@ -31,7 +31,7 @@ If etcd is down and a primary returns after 2 to 3 s, its lease now lapses for u
 
 ## Attack
 
-A second engineer read the change. It only delays claims and renewals, so safety does not rest on it. Fresh seeds found no stall: 2,700 of each random replication test
+A second review read the change. It only delays claims and renewals, so safety does not rest on it. Fresh seeds found no stall: 2,700 of each random replication test
 but the slowest, and 12,900 of the simulator. It was not attacked on real nodes.
 
 ## Attempts at what remains

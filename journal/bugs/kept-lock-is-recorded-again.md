@@ -1,6 +1,6 @@
 # A reload overwrote the record of each lock that it kept
 
-Found by the engineer who [made the simulator explain every error](../mending-the-checkers.md).
+Found while [making the simulator explain every error](../mending-the-checkers.md).
 
 ## How it showed
 
@@ -27,5 +27,5 @@ None.
 
 ## Attack
 
-A tester took shared and exclusive `fcntl` ranges through a reload, with and without the library, and followed it with a second reload, a takeover or a crash. The ranges and their modes were kept until the close.
+A review took shared and exclusive `fcntl` ranges through a reload, with and without the library, and followed it with a second reload, a takeover or a crash. The ranges and their modes were kept until the close.
 The crash fenced the holder, and not its child. Lock files that had been kept were also fenced by a later crash. A crash in the middle of the new daemon's start was not tried.

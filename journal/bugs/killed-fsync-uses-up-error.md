@@ -1,6 +1,6 @@
 # A killed process's fsync used up the error for a lost write
 
-Found by an engineer who was attacking the fix of E10c.
+Found while attacking the fix of E10c.
 
 ## How it showed
 
@@ -25,7 +25,7 @@ None. A process that dies just as its `fsync` fails still counts as told, as it 
 
 ## Attack
 
-A tester cut a real primary off with unsynced appends, and killed processes in `fsync` at three moments of the outage, with and without the library. In all 12 tries, a new process's `fsync` got `EIO` after the node had rejoined.
+A review cut a real primary off with unsynced appends, and killed processes in `fsync` at three moments of the outage, with and without the library. In all 12 tries, a new process's `fsync` got `EIO` after the node had rejoined.
 That was not run without the fix, so it may have missed the moment that matters.
 
 **One case was left.** The fix did not cover an `fsync` that has reached a primary on another machine. A process under the library was killed while its call waited there for a lost write lease. That used up the error for the first `fsync` afterwards,

@@ -36,4 +36,4 @@ None. inotify still shows when an upgraded file is used.
 
 ## Attack
 
-A second engineer read the fix, and found nothing. No attack was run.
+A second review read the fix, and found nothing. No attack was run.

@@ -33,7 +33,7 @@ frozen daemon. Every hooked call changes a counter twice. A thread that has left
 
 ## Attack
 
-In 6,000 rotations of several kinds, a second engineer saw no record lost or misplaced. But a call that needed an upgrade gave `EBADF` in 179 of 1,200 rotations, as it did before
+In 6,000 rotations of several kinds, a second review saw no record lost or misplaced. But a call that needed an upgrade gave `EBADF` in 179 of 1,200 rotations, as it did before
 the fix: the handler ran just after the upgrade, and opened a lazy file under the same number. An upgrade now checks the number again. The test is `a_call_that_is_upgraded_never_finds_the_placeholder…`.
 The counting of nested calls has not been attacked yet.
 

@@ -31,4 +31,4 @@ The control page gains a word in space that was zero, which older libraries neve
 
 ## Attack
 
-A second engineer read the fix, and found nothing. No attack was run.
+A second review read the fix, and found nothing. No attack was run.

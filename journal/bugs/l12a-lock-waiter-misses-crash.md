@@ -26,4 +26,4 @@ that has 0.2's library. The present library looks at its daemon every 20 ms by i
 
 ## Attack
 
-A second engineer reran the review's case, which passed.
+A second review reran the original case, which passed.

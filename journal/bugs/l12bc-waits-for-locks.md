@@ -27,4 +27,4 @@ A signal takes up to 20 ms longer to end a wait, and each waiter wakes 50 times 
 
 ## Attack
 
-In 600 jumps out of `flock`, with and without threads, the lock was never kept. The second engineer found a relative: a thread that only wrote to a mount could not be cancelled. Reads and writes are now cancellation points (`a_thread_that_keeps_writing_can_be_cancelled`).
+In 600 jumps out of `flock`, with and without threads, the lock was never kept. The second review found a relative: a thread that only wrote to a mount could not be cancelled. Reads and writes are now cancellation points (`a_thread_that_keeps_writing_can_be_cancelled`).

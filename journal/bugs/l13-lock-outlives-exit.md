@@ -34,7 +34,7 @@ Its end, its `exec` and those of its children wait for the daemon, as they would
 
 ## Attack
 
-A second engineer read the fix for exits, and found nothing. The fix for kills had a new bug. Its unlock looked like one of a live process, so the node did not first
+A second review read the fix for exits, and found nothing. The fix for kills had a new bug. Its unlock looked like one of a live process, so the node did not first
 drain that process's logs. A rename that the killed holder had begun was then made under the lock's next holder. The engine now takes that unlock for the kernel's close.
 `a_killed_holders_rename_is_not_begun_under_the_next_holder_of_its_fcntl_lock` failed first.
 

@@ -28,5 +28,5 @@ Process logs can now reach the documented 5.7 GiB. A user who fills a shard's bu
 
 ## Attack
 
-A second engineer found, by reading, that the limit does not count a staged write once it has been handed to the engine. A forger can have
+A second review found, by reading, that the limit does not count a staged write once it has been handed to the engine. A forger can have
 eight of those on each channel, until they are answered or time out. That is a burst of memory, and it is not bounded here.

@@ -53,7 +53,7 @@ Under `--real-descriptors`, each `open` walks its path through the mount too. Ea
 
 ## Attack
 
-A second engineer read the fix, and found nothing. The later fix for root's writes was only read. An upgrade by path kept the file and both kinds of lock,
+A second review read the fix, and found nothing. The later fix for root's writes was only read. An upgrade by path kept the file and both kinds of lock,
 also after another file had taken the name.
 
 ## A second attempt at the last row
@@ -73,12 +73,12 @@ A file that was renamed, or opened relative to a descriptor, still has no path. 
 
 ## A later attack
 
-A tester forked 7,098 times with locked lazy files whose names had been removed, replaced, turned into symbolic links or given mode 0, through 12 reloads and 18 `volume move` commands. No child got the wrong file, and no lock was lost or left behind.
+A review forked 7,098 times with locked lazy files whose names had been removed, replaced, turned into symbolic links or given mode 0, through 12 reloads and 18 `volume move` commands. No child got the wrong file, and no lock was lost or left behind.
 One new cost was found. A relative path is walked from the present directory, so after a `chdir` into another volume a `fork` waited 3 to 4 s for that volume's outage.
 
 ## Repairs
 
-Found by a tester of the third attempt: a relative kept path was walked from the present directory, so after a `chdir` a `fork` could wait for an outage of an unrelated volume.
+Found by a review of the third attempt: a relative kept path was walked from the present directory, so after a `chdir` a `fork` could wait for an outage of an unrelated volume.
 `chdir` and `fchdir` now drop the relative kept paths. Case L16d shows it. The cost is that such a file has no path in `/proc`, even if the process returns to the directory or the `chdir` fails.
 
 The walk of a kept path can still wait for the volumes on the way to the file, as its `open` did. It also starts at the wrong directory if that was changed without those two functions, as by `nftw`.
@@ -105,7 +105,7 @@ For a lazy file the node would have to find the new name, but it keeps no map fr
 
 ## Attack on the fourth attempt
 
-A tester who did not write it opened 300 files by four kinds of path, and locked them. Renames, exchanges and symbolic links, made through two nodes, then put other files under their paths. Every upgrade reached the right file and kept its lock.
+An independent review opened 300 files by four kinds of path, and locked them. Renames, exchanges and symbolic links, made through two nodes, then put other files under their paths. Every upgrade reached the right file and kept its lock.
 
 The attempt had two faults in programs with threads, both because a `rename` took a reference to each lazy file.
 

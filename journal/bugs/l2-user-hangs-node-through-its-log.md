@@ -49,7 +49,7 @@ daemon and library in turn, across an upgrade and a rollback, and each fenced it
 
 ## Attack
 
-A second engineer ran six writers under the library, which went on after errors, through kills and freezes of the daemon, also with 0.2's supervisor
+A second review ran six writers under the library, which went on after errors, through kills and freezes of the daemon, also with 0.2's supervisor
 and library. None of 105 files was wrong. An empty intent file did not stop a start. Reading for punched holes, seals, leases and forged marks found nothing.
 One new test was flaky, because it started the node before the killed one had released its directory. It now waits for that.
 The lease on old logs was only read. Its test fails when the lease is ignored.

@@ -35,4 +35,4 @@ None.
 
 ## Attack
 
-A second engineer ran three writers beside `fclose` of a copy, `dup2` over a copy and from one, `system`, and `syscall(SYS_close)`. Nothing was lost.
+A second review ran three writers beside `fclose` of a copy, `dup2` over a copy and from one, `system`, and `syscall(SYS_close)`. Nothing was lost.

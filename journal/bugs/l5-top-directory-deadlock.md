@@ -26,4 +26,4 @@ The invalidator's protocol has a new command. A node that ran 0.2 gets this fix 
 
 ## Attack
 
-A second engineer brought the deadlock back with a loop of `mkdir` on the directory's name, whose `ENOENT` made the kernel forget it. Every caller now finds the name, and cannot remove or rename it. The test tries all three.
+A second review brought the deadlock back with a loop of `mkdir` on the directory's name, whose `ENOENT` made the kernel forget it. Every caller now finds the name, and cannot remove or rename it. The test tries all three.

@@ -36,7 +36,7 @@ Dovecot's and Postfix's deliveries still make no FUSE request with the example s
 
 ## Attack
 
-A second engineer followed `..` from a removed lazy directory by `fstatat`, `fchdir` and `/proc/self/fd`. Those gave errors, and no call reached another file.
+A second review followed `..` from a removed lazy directory by `fstatat`, `fchdir` and `/proc/self/fd`. Those gave errors, and no call reached another file.
 
-A tester compared the upgrade of a removed directory with a local file system in 27 cases, through `fchdir`, `fork` and `/proc/self/fd`. The directory was removed on either machine, replaced, made again, opened twice,
+A review compared the upgrade of a removed directory with a local file system in 27 cases, through `fchdir`, `fork` and `/proc/self/fd`. The directory was removed on either machine, replaced, made again, opened twice,
 or left under a parent that had moved. `getcwd`, `..`, listings and `mkdir` gave the local answers in all of them, also for a user other than root.

@@ -27,4 +27,4 @@ None. As before, each process can pass a quota by what its log holds when the pe
 
 ## Attack
 
-A second engineer read the fix, and confirmed that no honest write can follow a revocation.
+A second review read the fix, and confirmed that no honest write can follow a revocation.

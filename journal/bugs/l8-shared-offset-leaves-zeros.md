@@ -36,7 +36,7 @@ A plain `write` goes through the mount on every real descriptor: redirected outp
 For the present fix, a writer alternated logged `pwrite`s with plain `write`s on real descriptors, in three files and over the same bytes. It or its daemon was killed, six times in all,
 and what was left was always a prefix of its calls.
 
-Against the first fix, a second engineer killed eight writers 250 times in each of several mixes. `write` beside `writev` and `pwritev2` held. Two things broke, and both are mended, with tests in the same file.
+Against the first fix, a second review killed eight writers 250 times in each of several mixes. `write` beside `writev` and `pwritev2` held. Two things broke, and both are mended, with tests in the same file.
 
 - `dprintf` and `syscall(SYS_write)` passed the lock, and left zeros in 3 of 500 files.
 - A write whose buffer faulted, and whose handler left by `siglongjmp`, kept the lock, and other threads hung. The library now touches each page of the buffer before it takes the lock.

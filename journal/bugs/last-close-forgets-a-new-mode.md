@@ -1,11 +1,11 @@
 # A file's last close forgets that its mode has changed
 
-Found by a tester's reading of [an earlier repair](written-file-keeps-old-mode.md#repair-do-not-take-the-kernels-word-after-a-change). This bug is open, and nobody has shown it on a real mount.
+Found by a review's reading of [an earlier repair](written-file-keeps-old-mode.md#repair-do-not-take-the-kernels-word-after-a-change). This bug is open, and nobody has shown it on a real mount.
 
 ## How it would show
 
 Beside a writer, the kernel discards a mode that another machine has set, and passes an `open` by the old one. The writer then closes the file, and the daemon sees that close before the request of that `open`.
-If the caller has borrowed an id, or is outside the node's pid namespace, the daemon takes the kernel's word and lets it in. A tester who killed the writers during 50 rounds of such opens did not get in.
+If the caller has borrowed an id, or is outside the node's pid namespace, the daemon takes the kernel's word and lets it in. A review that killed the writers during 50 rounds of such opens did not get in.
 
 ## Cause
 

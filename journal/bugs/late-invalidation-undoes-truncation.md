@@ -1,6 +1,6 @@
 # A slow invalidation took back the truncation of a mapped file
 
-Found by an engineer who ran the tests on a very busy machine.
+Found while running the tests on a very busy machine.
 
 ## How it showed
 
@@ -28,5 +28,5 @@ An invalidator that gets no processor for over a second can still raise the size
 
 ## Attack
 
-A tester truncated a mapped file without the gate while another node appended, mostly with a starved invalidator. `sendfile` was wrong after 26 of 9,046 truncations before the fix, and after 2 of 27,063 with it; those two were not examined. No truncation took over 0.06 s.
+A review truncated a mapped file without the gate while another node appended, mostly with a starved invalidator. `sendfile` was wrong after 26 of 9,046 truncations before the fix, and after 2 of 27,063 with it; those two were not examined. No truncation took over 0.06 s.
 The refusal with `EAGAIN` kills a process that reads the mapping with `SIGBUS`, although its byte is always in the file. That happened in about one truncation in seven, with or without the gate, and as often before this fix, but not in release 0.2.

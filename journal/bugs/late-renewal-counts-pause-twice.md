@@ -25,4 +25,4 @@ None.
 
 ## Attack
 
-A tester paused a primary 14 times for 1.2 to 2.8 s, under locks, appends and reads on three other nodes. No call failed or took over 3.0 s, and none of 14,323 confirmed changes was lost. The simulator's exact race was not shown to have occurred.
+A review paused a primary 14 times for 1.2 to 2.8 s, under locks, appends and reads on three other nodes. No call failed or took over 3.0 s, and none of 14,323 confirmed changes was lost. The simulator's exact race was not shown to have occurred.

@@ -1,10 +1,10 @@
 # A late reply to `chmod` or `link` took the kernel's size back
 
-Found by a tester of the mount and the library.
+Found by a review of the mount and the library.
 
 ## How it showed
 
-A tester found this on the bare mount, with no fault. A process with little processor time called `chmod` or `link` on a file while another machine appended to it and fsynced. On the first machine,
+A review found this on the bare mount, with no fault. A process with little processor time called `chmod` or `link` on a file while another machine appended to it and fsynced. On the first machine,
 `copy_file_range` then gave a false end of file, mappings showed zeros, and `RWF_APPEND` overwrote the fsynced record in 5 of 40 rounds.
 
 ## Cause
@@ -26,7 +26,7 @@ as soon as it has its reply. We found these by reading. Only the first has a tes
 
 ## Test
 
-`the_reply_to_a_chmod_has_any_size_that_was_reported_before_it` and `an_invalidation_waits_until_the_reply_to_a_chmod_has_been_taken` in `page_cache/tracker.rs`, and the case M5r. The tester's scripts for `chmod`, `link` and `RWF_APPEND` now pass.
+`the_reply_to_a_chmod_has_any_size_that_was_reported_before_it` and `an_invalidation_waits_until_the_reply_to_a_chmod_has_been_taken` in `page_cache/tracker.rs`, and the case M5r. The review's scripts for `chmod`, `link` and `RWF_APPEND` now pass.
 
 ## Cost
 
@@ -34,8 +34,8 @@ Another machine's write or `fsync` waits for up to 500 ms for a process here tha
 
 ## Attack
 
-A second tester reran the scripts, which passed. A fuzzer then grew and truncated files from other machines, beside slow callers of ten kinds, and made 2,130 checks by `FIONREAD`, `SEEK_END`, `copy_file_range`, mappings and `RWF_APPEND`.
-No data was lost. A slow `open` with `O_CREAT` was also overtaken by another machine's append 90 times, and its caller never saw an old size afterwards. Other processes were not watched during that `open`. The tester found two smaller faults, which need no failure of a node.
+A second review reran the scripts, which passed. A fuzzer then grew and truncated files from other machines, beside slow callers of ten kinds, and made 2,130 checks by `FIONREAD`, `SEEK_END`, `copy_file_range`, mappings and `RWF_APPEND`.
+No data was lost. A slow `open` with `O_CREAT` was also overtaken by another machine's append 90 times, and its caller never saw an old size afterwards. Other processes were not watched during that `open`. The review found two smaller faults, which need no failure of a node.
 
 - **The fix added a needless error.** After a truncation elsewhere had crossed such a reply, `copy_file_range` gave `EPERM`. Beside a loop of `fchmod` that happened in about 70 of 100 rounds, and before the fix in none.
 - **`fallocate` has a like gap, which is older.** While a process repeated it, `FIONREAD` gave the size from before another machine's fsynced truncation, in 100 of 100 rounds. The size was right again once those calls had ended.
@@ -43,9 +43,9 @@ No data was lost. A slow `open` with `O_CREAT` was also overtaken by another mac
 **Repair of the first.** The gate now doubts the size only if a crossed reply gave a smaller one than had been reported, since a greater one cannot cut a copy short. The test is `a_crossed_reply_puts_the_size_in_doubt_only_if…`.
 The gap beside `fallocate` is open, and no fix was tried.
 
-Another engineer also tried to overwrite a record with `RWF_APPEND` after a slow `O_CREAT` of a new file, and could not. We wrote a change that follows those replies too, and left it out, since no case failed without it.
+Another review also tried to overwrite a record with `RWF_APPEND` after a slow `O_CREAT` of a new file, and could not. We wrote a change that follows those replies too, and left it out, since no case failed without it.
 
-A third tester attacked that repair on real nodes. The script for `EPERM` had none in 100 rounds, and that for `RWF_APPEND` lost none of 40 records. Another machine then truncated and grew files at random, beside loops of `fchmod` and `futimens`.
+A third review attacked that repair on real nodes. The script for `EPERM` had none in 100 rounds, and that for `RWF_APPEND` lost none of 40 records. Another machine then truncated and grew files at random, beside loops of `fchmod` and `futimens`.
 All 448 calls with `RWF_APPEND` added their byte at the end. Of 472 calls of `copy_file_range`, 462 gave the right length and none a wrong one. The other 10 still gave `EPERM`, with no fault. By reading, that is the refusal which the repair keeps for a file that has grown.
 `known_bug_a_copy_beside_a_chmod…` shows it. The kernel has cut the copy short before the gate sees the call, so without the refusal it could give a false end of file.
 

@@ -1,6 +1,6 @@
 # `status` and `doctor` saw nothing wrong with a node whose mount was gone (W9)
 
-Found by a tester of the operator's tools, who wrote none of the code.
+Found by a review of the operator's tools, who wrote none of the code.
 
 ## How it showed
 
@@ -24,7 +24,7 @@ Each request for a node's status reads the mount table. A reload of such a node 
 
 ## Attack
 
-A tester who did not write the fix found no false alarm, before or after a reload, with symbolic links, `..`, white space, commas or backslashes in the paths, with a relative or default runtime directory, or with the node in a private mount namespace.
+An independent review found no false alarm, before or after a reload, with symbolic links, `..`, white space, commas or backslashes in the paths, with a relative or default runtime directory, or with the node in a private mount namespace.
 Nor was there one with the command in such a namespace, after `mount` was edited, or in about 3,800 requests while other mounts came and went. With 16,000 mounts, `/readyz` took about 30 ms. A lazy unmount was reported until the node was restarted.
 The packaged unit was only read, and makes no mount namespace. A node that does not run as root was not tried.
 

@@ -1,6 +1,6 @@
 # `link` gave `ENOENT` beside the removal of another link
 
-Found by a tester of the mount and the library.
+Found by a review of the mount and the library.
 
 ## How it showed
 
@@ -29,5 +29,5 @@ A lookup or `stat` of a file with several links can wait for a few milliseconds 
 
 ## Attack
 
-A tester linked one file, and removed or renamed over those links, from nine processes on three nodes, and none of about 18,000 rounds gave `ENOENT`, against 569 errors before the fix. The first tester's script had none in 32,713 calls.
+A review linked one file, and removed or renamed over those links, from nine processes on three nodes, and none of about 18,000 rounds gave `ENOENT`, against 569 errors before the fix. The first review's script had none in 32,713 calls.
 Beside a remover that went to sleep after each `unlink`, none of 230,000 calls of `stat` took over 7 ms. The remainders were not tried.

@@ -1,6 +1,6 @@
 # A killed process could get a lock that nobody would release
 
-Found by the engineer who [made the simulator explain every error](../mending-the-checkers.md).
+Found while [making the simulator explain every error](../mending-the-checkers.md).
 
 ## How it showed
 
@@ -26,5 +26,5 @@ None. If one thread of a live process asks for a lock while another's unlock tim
 
 ## Attack
 
-A tester cut a real node off from its primary for 2.5 to 7 s, and killed processes at random moments after they had asked for a `flock` or an `fcntl` lock, waiting or not, mostly under the library. In both clock modes, all 96 locks
+A review cut a real node off from its primary for 2.5 to 7 s, and killed processes at random moments after they had asked for a `flock` or an `fcntl` lock, waiting or not, mostly under the library. In both clock modes, all 96 locks
 were free afterwards. The cut delayed messages and lost none, and the test was not run without the fix, so it may have missed the seed's order of events.

@@ -1,6 +1,6 @@
 # A logged write used up the error for a lost lock
 
-Found by a tester of the core.
+Found by a review of the core.
 
 ## How it showed
 
@@ -18,7 +18,7 @@ Only a call that is still waiting counts as told (`finish_in_doubt` in `engine/s
 
 ## Test
 
-`a_logged_write_that_is_in_doubt_does_not_count_as_the_report_of_a_lost_lock` in the engine's `directed/fences.rs`. The tester's script, on real nodes, now gets `EIO`.
+`a_logged_write_that_is_in_doubt_does_not_count_as_the_report_of_a_lost_lock` in the engine's `directed/fences.rs`. The review's script, on real nodes, now gets `EIO`.
 
 ## Cost
 
@@ -26,6 +26,6 @@ None.
 
 ## Attack
 
-A second tester ran the script, which passed, and looked for other errors that nobody sees. By reading, a logged write that a fence refuses does not count as a report either. On real nodes, 32 processes lost a `flock` or an `fcntl` lock
+A second review ran the script, which passed, and looked for other errors that nobody sees. By reading, a logged write that a fence refuses does not count as a report either. On real nodes, 32 processes lost a `flock` or an `fcntl` lock
 while their daemon was frozen. Each then called `fork`, `system`, `exec` or none of them, and read or wrote a file in the lock's volume or another. All got `EIO`, under the library and again on the bare mount.
 A child that is forked after the loss [did not](e10a-heir-closes-before-inspection.md#attack).

@@ -1,10 +1,10 @@
 # The kernel trusted its lookups in `rename` and `rmdir`, although another machine had changed the names
 
-Found by a tester of the mount and the library.
+Found by a review of the mount and the library.
 
 ## How it showed
 
-A tester found two wrong answers, each with no fault.
+A review found two wrong answers, each with no fault.
 
 - One machine removed or replaced a directory while another moved it away. Both calls rightly succeeded. The moved directory then listed as empty on the first machine, and its
   files gave `ENOENT`, for as long as anything there kept it in use.
@@ -27,7 +27,7 @@ On that error the kernel repeats the system call with fresh lookups.
 ## Test
 
 `a_rename_fails_if_another_machine_makes_it_between_its_lookups` and `a_directory_that_is_moved_away_just_before…` in `fuse/tests/mount/moves.rs`, and
-`no_call_succeeds_whose_kernel_would_take_a_live_directory_for_removed` among the engine's directed tests. The tester's scripts now pass.
+`no_call_succeeds_whose_kernel_would_take_a_live_directory_for_removed` among the engine's directed tests. The review's scripts now pass.
 
 ## Cost
 
@@ -37,7 +37,7 @@ the call (`known_bug_a_caller_outside_the_pid_namespace…`). It also remains fo
 
 ## Attack
 
-A second tester reran the scripts, which passed. Two or three machines then raced 250 times in each of ten ways. These included renames of directories, of files with two links and over a target, `RENAME_NOREPLACE`, `RENAME_EXCHANGE`, `link` against `rename`,
+A second review reran the scripts, which passed. Two or three machines then raced 250 times in each of ten ways. These included renames of directories, of files with two links and over a target, `RENAME_NOREPLACE`, `RENAME_EXCHANGE`, `link` against `rename`,
 and two renames that would make a cycle. No call succeeded wrongly. One of 1,500 exchanges gave `ESTALE`, and changed nothing.
 
 **The fix caused a new bug.** A write also changes a file's time. So a rename between two links of one file gave `ESTALE` while another machine was writing to it, although no name had changed.
@@ -45,7 +45,7 @@ and two renames that would make a cycle. No call succeeded wrongly. One of 1,500
 
 **A repair that we undid.** The kernel starts again after that error. If the source then still named the file, which the target had named in between, we took the two for links and let the rename succeed.
 
-A third tester reran both scripts on real nodes. All 200 calls of `ln -f` succeeded, and 1,000 contested files had one winner each.
+A third review reran both scripts on real nodes. All 200 calls of `ln -f` succeeded, and 1,000 contested files had one winner each.
 
 **That repair let a file with a second link have two winners again.** Three machines passed a token on the bare mount by `rename("free", "held")` and back, with no fault. The file had another link, as `cp -al` makes.
 In three runs of three, 455 to 668 of the 7,759 to 12,137 winners got `ENOENT` when they gave the token back. No winner got an error without the other link (8,860 wins), or before the repair (11,967 wins).
@@ -69,5 +69,5 @@ The two lookups of a rename cannot be told from two callers' lookups, and other 
 
 ### Attack on the repair of `rmdir`
 
-A tester who did not write it ran three real nodes in a pid namespace of their own, with two other callers making lookups throughout. One machine removed a directory while another exchanged it with a second one.
+An independent review ran three real nodes in a pid namespace of their own, with two other callers making lookups throughout. One machine removed a directory while another exchanged it with a second one.
 The surviving directory stayed usable in all 639 races. Before the repair it gave `ENOENT` in 110 of 567. Five ways of replacing a remembered directory, each made 150 times, gave no needless error.

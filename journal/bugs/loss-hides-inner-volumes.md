@@ -1,6 +1,6 @@
 # V1. After `accept-loss`, listings and restores left out the volumes inside
 
-Found by a tester of the operator's tools.
+Found by a review of the operator's tools.
 
 ## How it showed
 
@@ -24,7 +24,7 @@ If the loss reaches back before a `volume remove`, that volume's closed director
 
 ## Test
 
-The cases V1a to V1e, which are the testers' scripts, and `an_entry_that_covers_no_directory_pins_nothing` in the engine. `a_lost_way_to_a_volume…` and `renames_on_the_way_to_a_volume…` are in the `fs` crate.
+The cases V1a to V1e, which are the reviews' scripts, and `an_entry_that_covers_no_directory_pins_nothing` in the engine. `a_lost_way_to_a_volume…` and `renames_on_the_way_to_a_volume…` are in the `fs` crate.
 The script for a takeover during the mending needs 300 volumes and a race, so it was rerun, and is not among the tests.
 
 ## Cost
@@ -33,7 +33,7 @@ The directories are made again only at protocol version 2. That version gains a 
 
 ## Attack
 
-A second tester attacked the first form of this fix on six real nodes, and broke it in five ways. Each repeated, and passed with its trigger left out.
+A second review attacked the first form of this fix on six real nodes, and broke it in five ways. Each repeated, and passed with its trigger left out.
 
 1. **Another cluster's backup.** A new cluster kept a former volume's mail in a plain directory, and backed it up to the same repository. A restore of one mailbox then gave the lost cluster's older mail, and succeeded. The fix caused this.
 2. **A loss that reaches back before a rename.** `mend` left the directory under its earlier name. So it had two names, the map hid a surviving directory for good, and a restore of the path left the volume out and succeeded.
@@ -45,9 +45,9 @@ A second tester attacked the first form of this fix on six real nodes, and broke
 These held: a loss that reached back before `mkdir`, with older files and directories in the way; 300 volumes without a takeover; a takeover after the mending; and two total losses in a row of two nested volumes.
 A daemon that was killed within 0.3 s of `accept-loss` forgot the consent, and the volume asked for it again. A loss at protocol version 1 was not tried.
 
-All five are mended as described above, except that a removed volume's directory still returns. An entry is now adopted only if it covers a closed directory. The tester's scripts pass.
+All five are mended as described above, except that a removed volume's directory still returns. An entry is now adopted only if it covers a closed directory. The review's scripts pass.
 
-A third tester attacked the repairs on six real nodes, and found three bugs, which are mended now. Each showed in at least two runs, and not with its trigger left out.
+A third review attacked the repairs on six real nodes, and found three bugs, which are mended now. Each showed in at least two runs, and not with its trigger left out.
 
 1. **An entry that arrives after the mending has ended is never mended.** The root volume's disks were emptied, and etcd was restored from a snapshot older than `/mail/a`. That volume's nodes were started 13 s after `accept-loss`.
    Its files could be read by name, but `ls /mail` gave `ESTALE`, no listing led to them, and `status` was healthy. The first form of the fix mended this, so it is a regression.
@@ -87,7 +87,7 @@ If no node that had the order is left, nothing can tell the removal from a forge
 
 ## A later attack
 
-A fourth tester accepted a loss that reached back before five removals, one of them nested and one with a successor at its path. In three runs, two of them with a daemon killed just afterwards, every directory opened, the live volumes kept their files, and four nodes listed the same.
+A fourth review accepted a loss that reached back before five removals, one of them nested and one with a successor at its path. In three runs, two of them with a daemon killed just afterwards, every directory opened, the live volumes kept their files, and four nodes listed the same.
 Twenty volumes that returned late were all listed on six nodes, with the right owner and mode above them, and a directory made meanwhile was displaced with its file (two runs, one with the root's primary killed). Nothing was found. A loss that 0.2 accepted was not tried.
 
 ## Repair: two histories claim one name

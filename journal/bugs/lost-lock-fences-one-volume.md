@@ -1,6 +1,6 @@
 # A lost lock fenced its holder only in the volume of the lock
 
-Found by the tester who made [the first check of the promises](../checks/promise-check-1.md).
+Found by [the first check of the promises](../checks/promise-check-1.md).
 
 ## How it showed
 
@@ -35,10 +35,10 @@ Each call takes a node-wide mutex a few times, which was not measured. At versio
 
 ## Attack
 
-A second engineer found that a holder's exit let its waiting logged write through, after the lock had passed. The exit
+A second review found that a holder's exit let its waiting logged write through, after the lock had passed. The exit
 now refuses such a write (`the_logged_write_of_a_holder_that_exits_is_not_made_after_its_lock_has_passed`). They also found that
 one refused change in any volume counted as the report for all the others.
 
-Another engineer had six holders and three other processes write to one directory of a second volume, on real nodes. A takeover of either volume, and a cut of 2.2 s, failed no call and fenced nobody.
+Another review had six holders and three other processes write to one directory of a second volume, on real nodes. A takeover of either volume, and a cut of 2.2 s, failed no call and fenced nobody.
 A cut of 9 s from the locks' primary failed the *other* processes' creates on the bare mount, because each holder in turn kept the directory locked in the kernel for its 2 s. Now only the first waits
 (`lock_holders_on_the_mount_wait_only_once_for_a_volume_that_stays_unreachable`), and in two more runs the others had no error.

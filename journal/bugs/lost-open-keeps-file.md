@@ -1,6 +1,6 @@
 # After a daemon's crash, a removed file that nobody has open is not freed
 
-Found by a tester of the mount and the library.
+Found by a review of the mount and the library.
 
 ## How it showed
 
@@ -28,5 +28,5 @@ The recovery table has one more kind of entry in version 2. A daemon keeps the i
 
 ## Attack
 
-A tester who did not write the fix killed the daemons of four nodes 24 times, under 16 processes that opened 40 files about 160,000 times, four of them under the library. No `open` failed, and the descriptors that were still held could read their files after those had been removed. Once they were closed, every file was freed.
+An independent review killed the daemons of four nodes 24 times, under 16 processes that opened 40 files about 160,000 times, four of them under the library. No `open` failed, and the descriptors that were still held could read their files after those had been removed. Once they were closed, every file was freed.
 When the kills came so fast that the supervisor failed the waiting calls, eight files were not freed, which fits what remains above.

@@ -36,7 +36,7 @@ of its name in `/proc`, and each with `O_NONBLOCK` an inspection.
 
 ## Attack
 
-A second engineer found that `select` and `poll` still work, and confirmed their cost: beside a paused daemon, a `select` outlasts its timeout. What remains has no expected-failure test, because Linux 7.3 does not have the fault.
+A second review found that `select` and `poll` still work, and confirmed their cost: beside a paused daemon, a `select` outlasts its timeout. What remains has no expected-failure test, because Linux 7.3 does not have the fault.
 
 ## Linked requests
 

@@ -41,9 +41,9 @@ leaves a disconnected mount when it stops.
 The check of the promises found a gap of about 2 ms, while a new supervisor had removed a dead mount and not yet made
 its own. Root then got `ENOENT` for fsynced files. The new mount now goes beneath the dead one, which is then removed.
 That needs root and Linux 6.5, and otherwise the gap remains.
-`no_file_is_missing_while_a_new_supervisor_replaces_a_dead_mount` fails at 3d6dfa5. A second engineer read the fix, and
+`no_file_is_missing_while_a_new_supervisor_replaces_a_dead_mount` fails at 3d6dfa5. A second review read the fix, and
 found nothing else.
 
-A third engineer read the repair that puts the new mount beneath the dead one, and found nothing.
+A third review read the repair that puts the new mount beneath the dead one, and found nothing.
 
 A fourth read the refusal. A node that refuses leaves the directory uncovered, so root can go on delivering there until the operator acts. No mount then hides those files.

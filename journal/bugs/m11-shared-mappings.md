@@ -25,4 +25,4 @@ Cyrus needs shared mappings, and is no longer supported. A node of 0.2 that has 
 
 ## Attack
 
-A second engineer read the change, and found nothing.
+A second review read the change, and found nothing.

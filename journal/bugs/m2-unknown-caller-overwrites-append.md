@@ -35,5 +35,5 @@ and so can its first ones after a restart of the daemon. `OnlyAtEnd` is an addit
 
 ## Attack
 
-A second engineer found no way to lose an append, beside 0.2's invalidator too, and before and after finalizing. But a loop device lost a write at a former end of its file, with no race. The writes of the kernel's own threads, and the plain calls of
+A second review found no way to lose an append, beside 0.2's invalidator too, and before and after finalizing. But a loop device lost a write at a former end of its file, with no race. The writes of the kernel's own threads, and the plain calls of
 32-bit x86 programs, are now trusted (`a_loop_device_writes_at_a_former_end_of_its_file`). A node in a pid namespace cannot see those threads, so there the loop device still gets the error. No test makes those 32-bit calls. None shows the remainder at version 1 either, which we found by reading.

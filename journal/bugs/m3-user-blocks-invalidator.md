@@ -25,6 +25,6 @@ An `io_submit` with `RWF_APPEND` that races with another machine's append gives 
 
 ## Attack
 
-A second engineer ran the review's case and read the change, and found nothing.
+A second review ran the original case and read the change, and found nothing.
 
 Beside a machine that appends without a pause, a caller that tried again after each `EAGAIN` needed about five tries for each append, on a busy machine.

@@ -38,6 +38,6 @@ needs version 2, as in E5.
 Root without capabilities could still change a directory that it had ceased to own. That is mended with
 [E5](e5-sticky-bit-between-machines.md).
 
-A tester attacked the callbacks for directories on real nodes, and found nothing. After each of 495 `chown`s on another machine, the new owner's `fchmod` succeeded and the former owner's gave `EPERM`.
+A review attacked the callbacks for directories on real nodes, and found nothing. After each of 495 `chown`s on another machine, the new owner's `fchmod` succeeded and the former owner's gave `EPERM`.
 The directories included a volume's top, moved and removed ones, and ones that another process kept changing. Three stayed open through a reload, a crash and a handover.
 While a node that had the directory open was frozen, a `chown` elsewhere took 3 s, and a `chmod` or a new file was not delayed. A cluster with nodes of 0.2 was not tried.

@@ -65,9 +65,9 @@ Every read on the bare mount takes an event, an `OPEN` and a `RELEASE`. On a bus
 
 ## Attack
 
-Of the refusal: a second engineer could not fill the cache with `fadvise`, `readahead` or `finit_module`, but got zeros from a file that had been mapped.
+Of the refusal: a second review could not fill the cache with `fadvise`, `readahead` or `finit_module`, but got zeros from a file that had been mapped.
 
-Of the gate: a second engineer found three faults, and mended them.
+Of the gate: a second review found three faults, and mended them.
 
 | fault | cause | repair | test in `promises/gate.rs` |
 | --- | --- | --- | --- |
@@ -78,7 +78,7 @@ Of the gate: a second engineer found three faults, and mended them.
 These gave the same results as on 0.2: `cp`, `cat`, `rsync`, `ETXTBSY`, `dlopen`, mappings, a loop device, `fio` with `libaio` and `splice`, a caller in user and pid namespaces, `strace`, inotify, read leases, locks,
 and unaligned calls after `sendfile`. Write leases differ, as described above.
 
-A tester then sent crowds of 300 and 1,500 threads through the gate with `pread`, `sendfile`, `splice` and `copy_file_range`. The smaller crowd also met a reload, a crash of the daemon, and repeated stops of its own process.
+A review then sent crowds of 300 and 1,500 threads through the gate with `pread`, `sendfile`, `splice` and `copy_file_range`. The smaller crowd also met a reload, a crash of the daemon, and repeated stops of its own process.
 All of about 79,000 calls gave the right count, and none failed. On four busy cores the longest took 0.4 s among 300 threads, and 5.0 s among 1,500.
 
 **The gate could undo another thread's `F_SETFL`.** It reads a descriptor's flags and then sets them with `O_DIRECT` added, which is not atomic. A thread that set `O_APPEND` just then lost the flag, and its next write overwrote fsynced data.

@@ -1,6 +1,6 @@
 # M5f. The gate can undo another thread's `F_SETFL`
 
-Found by a tester, on the bare mount and with no fault. [A later page](m5-gate-flags-and-holder.md) has the fix.
+Found by a review, on the bare mount and with no fault. [A later page](m5-gate-flags-and-holder.md) has the fix.
 
 ## How it showed
 

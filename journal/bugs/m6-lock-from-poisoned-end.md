@@ -27,6 +27,6 @@ With the gate, a lock takes one more round trip just after an outage or a restar
 
 ## Attack
 
-A second engineer got two holders again, on a file that [H2](h2-append-fails-in-takeover.md)'s fix spares from poisoning. A request does not say that its range was counted from the end. So when such a file's lease is running out,
+A second review got two holders again, on a file that [H2](h2-append-fails-in-takeover.md)'s fix spares from poisoning. A request does not say that its range was counted from the end. So when such a file's lease is running out,
 the daemon asks for the true size before any lock on part of it, and gives `EIO` unless that is the kernel's size
 (`a_lock_is_not_counted_from_the_old_end_of_a_file_that_is_open_for_appending`). A lock that was counted from the start can get that error needlessly.

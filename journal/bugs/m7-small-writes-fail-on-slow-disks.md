@@ -33,7 +33,7 @@ Digestion pauses during each sync of the segments. A change whose messages are l
 
 ## Attack
 
-A tester ran case M7 once on a busy machine. None of 13,179 small calls failed, and the longest took 1.6 s. Of 656 large calls, 41 failed.
+A review ran case M7 once on a busy machine. None of 13,179 small calls failed, and the longest took 1.6 s. Of 656 large calls, 41 failed.
 The audit also passed with every disk held to 300 or 400 requests a second, while first one server and then all lost power. Its longest call took 3.9 s.
 
 ## A failed attempt at the rest

@@ -39,7 +39,7 @@ that has waited for 250 ms fails with them.
 
 ## Attack
 
-A second engineer found a false alarm in ordinary use. 200 processes each appended to a log and synced it every 4 s, so no call waited for long. In a takeover of 3 s, 146 calls failed, none later than 1.05 s after it began.
+A second review found a false alarm in ordinary use. 200 processes each appended to a log and synced it every 4 s, so no call waited for long. In a takeover of 3 s, 146 calls failed, none later than 1.05 s after it began.
 A thread's sleep had been taken for a wait whenever the lock was held an eighth of the time. Now the queue counts as empty in any 400 ms in which the lock was free for a third, and a thread whose last reply is older than that has slept.
 `threads_that_rest_between_their_calls_wait_for_a_takeover` fails without this, and no call of that run fails any more.
 

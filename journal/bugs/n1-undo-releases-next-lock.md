@@ -33,4 +33,4 @@ through the library. The second gets `EIO` if the first waits for over 3.8 s.
 
 ## Attack
 
-A second engineer read the fix, with a request that is queued, requeued or cancelled in a takeover, and with a late release. Nothing was found.
+A second review read the fix, with a request that is queued, requeued or cancelled in a takeover, and with a late release. Nothing was found.

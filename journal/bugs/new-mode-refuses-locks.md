@@ -1,6 +1,6 @@
 # Beside `fallocate`, another machine's `chmod` made locks fail
 
-Found by a tester who wrote none of the code, in an attack on [the fix that brought it](fallocate-keeps-old-attributes.md#attack).
+Found by an independent review, in an attack on [the fix that brought it](fallocate-keeps-old-attributes.md#attack).
 
 ## How it showed
 
@@ -29,7 +29,7 @@ We have not tried to narrow this, since the alternative is a lock on the wrong r
 ## Test
 
 `a_missed_refresh_puts_the_size_in_doubt_only_after_a_truncation` in `fuse/src/page_cache/requests.rs` and `a_kernel_is_told_whether_new_attributes_may_include_a_truncation` in the engine's `directed/callbacks.rs` fail without the fix.
-The tester's script is statistical, so it is not kept. It had 47% of its locks refused without the fix, and none in four runs with it, two of them from the end.
+The review's script is statistical, so it is not kept. It had 47% of its locks refused without the fix, and none in four runs with it, two of them from the end.
 
 ## Cost
 
@@ -37,7 +37,7 @@ None is known.
 
 ## Attack
 
-A tester who did not write the fix ran it on four real nodes. One machine truncated, grew, `chown`ed and `chmod`ed three files in random orders. Another locked each from the end, and the first read the lock's range back.
+An independent review ran it on four real nodes. One machine truncated, grew, `chown`ed and `chmod`ed three files in random orders. Another locked each from the end, and the first read the lock's range back.
 One file had a tight loop of `fallocate`, one had a loop with pauses, and one was mapped and had its bytes compared.
 
 With this build's invalidator no range was wrong and no page was old. That also held when the locker's daemon or the primary was reloaded or killed before, between or after those changes.
@@ -45,6 +45,6 @@ With only growth by writes and changes of mode and owner, none of 910 locks besi
 The mapped file also showed no old page under a daemon or an invalidator of 0.2.
 
 **With an invalidator of 0.2, a lock can still get the wrong range.** That is the state after an upgrade by reloads, and it was so before this fix too. Beside the loop and another machine's truncations, the true end had two holders in 17 and 24 of 300 rounds, and in 20 and 29 before the fix.
-It did not without the loop, or once the node had been restarted. By the tester's reading, that invalidator cannot inspect a lock, so the daemon grants it if the file has the last size that the kernel was told, although the kernel has discarded that size.
+It did not without the loop, or once the node had been restarted. By the review's reading, that invalidator cannot inspect a lock, so the daemon grants it if the file has the last size that the kernel was told, although the kernel has discarded that size.
 
 Callers outside the node's pid namespace and the library were not tried.

@@ -1,6 +1,6 @@
 # A new node of a finalized cluster stayed at version 1 (W8)
 
-Found by a tester of the operator's tools, who wrote none of the code.
+Found by a review of the operator's tools, who wrote none of the code.
 
 ## How it showed
 
@@ -20,7 +20,7 @@ A process whose library connects before the first answer still keeps to version 
 
 ## Test
 
-The cases W8a and W8b fail without the fix. The tester's script, which has release 0.2 found the cluster, now passes too.
+The cases W8a and W8b fail without the fix. The review's script, which has release 0.2 found the cluster, now passes too.
 
 ## Cost
 
@@ -28,5 +28,5 @@ Before `finalize`, those two commands need the root volume to be available, and 
 
 ## Attack
 
-A tester who did not write the fix started a new node while every other node was down, and again while etcd was down too. It started each time, and learned the version once the others were back.
-While they were down, `volume remove` on it failed and removed nothing. Among nodes of release 0.2, and after their upgrade but before `finalize`, a new node could make and remove volumes. The tester found nothing.
+An independent review started a new node while every other node was down, and again while etcd was down too. It started each time, and learned the version once the others were back.
+While they were down, `volume remove` on it failed and removed nothing. Among nodes of release 0.2, and after their upgrade but before `finalize`, a new node could make and remove volumes. The review found nothing.

@@ -1,10 +1,10 @@
 # A clock that is ahead makes a new volume look removed to a restore
 
-Found by a tester of the operator's tools.
+Found by a review of the operator's tools.
 
 ## How it showed
 
-A tester of the operator's tools found it by reading, and the test below reproduces it. The root volume was backed up by a node whose clock was ahead. A volume was then made and backed up, with an earlier date.
+A review of the operator's tools found it by reading, and the test below reproduces it. The root volume was backed up by a node whose clock was ahead. A volume was then made and backed up, with an earlier date.
 A restore left it out as removed, and succeeded.
 
 ## Cause
@@ -27,7 +27,7 @@ Each backup reads its parent's manifest once more. A first backup's date can be 
 
 ## Attack
 
-A second tester read the fix, and saw no fault in it. The tester ran nothing against it.
+A second review read the fix, and saw no fault in it. The review ran nothing against it.
 
 ## Repair: a snapshot that is older than its date
 
@@ -43,5 +43,5 @@ A volume that is made after that answer finds the lock, and is dated later. Vers
 
 ## A later attack
 
-A third tester made 172 backups during handovers and killed daemons, 68 of them while volumes were being made and backed up, and each restore had the last write and every volume that had a backup. Backups also succeeded with etcd down, a node down, and one to three disks full.
+A third review made 172 backups during handovers and killed daemons, 68 of them while volumes were being made and backed up, and each restore had the last write and every volume that had a backup. Backups also succeeded with etcd down, a node down, and one to three disks full.
 Beside a loop that made about ten volumes a second, `backup run` took up to 11 s, and failed after its ten attempts in three of four trials. With four a second, all 98 succeeded. [That is mended](o13f-new-volumes-starve-a-backup.md).

@@ -42,4 +42,4 @@ A finalized cluster could be given an id and a key, and then refuse them. That n
 
 ## Attack
 
-A second engineer read the change, and found nothing.
+A second review read the change, and found nothing.

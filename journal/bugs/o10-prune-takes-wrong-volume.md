@@ -28,4 +28,4 @@ A path inside a volume costs a lookup in that volume's backups, from the newest 
 
 ## Attack
 
-A second engineer reran the case and read the change, and found nothing.
+A second review reran the case and read the change, and found nothing.

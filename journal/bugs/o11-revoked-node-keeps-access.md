@@ -28,4 +28,4 @@ peer one small message a second.
 
 ## Attack
 
-A second engineer reran the case and read the change, and found nothing.
+A second review reran the case and read the change, and found nothing.

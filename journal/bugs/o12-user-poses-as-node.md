@@ -36,6 +36,6 @@ A node that an ordinary user runs can be asked only by that user's commands. Roo
 
 ## Attack
 
-A second engineer reran both cases, and found by reading that a configuration which had been deleted passed the check of
+A second review reran both cases, and found by reading that a configuration which had been deleted passed the check of
 its owner. That is now refused. A user who can write to the directory that holds the configuration can still exchange it
 between the check and the read.

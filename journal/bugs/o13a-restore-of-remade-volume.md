@@ -28,4 +28,4 @@ None.
 
 ## Attack
 
-A second engineer read the fix, and ran nothing. Nothing was found.
+A second review read the fix, and ran nothing. Nothing was found.

@@ -35,7 +35,7 @@ each volume's index about three more times.
 
 ## Attack
 
-A second engineer found two gaps, and both are mended (`a_mailbox_that_was_moved_out_of_a_volume_before_its_removal_is_restored`). A volume that was emptied into another and then removed was not searched,
+A second review found two gaps, and both are mended (`a_mailbox_that_was_moved_out_of_a_volume_before_its_removal_is_restored`). A volume that was emptied into another and then removed was not searched,
 so its mailboxes were in no restore until the other's next backup. And an earlier backup whose manifest was lost was passed over with no warning.
 
 By reading only: if a new volume at the same path already has a backup, those of the removed one are not searched. If the target fills up while it takes these files, the warning blames the earlier backup.

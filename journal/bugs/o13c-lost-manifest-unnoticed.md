@@ -29,6 +29,6 @@ One more request for each backup and for each that is pruned, and more listings 
 
 ## Attack
 
-A second engineer read the fix, and ran nothing. The receipts of nested volumes do not delete each other, and the loss of a volume's only manifest fails the restore at its mount point.
+A second review read the fix, and ran nothing. The receipts of nested volumes do not delete each other, and the loss of a volume's only manifest fails the restore at its mount point.
 
-A third engineer read the receipts of older backups against a `prune` that races with a backup, and found nothing.
+A third review read the receipts of older backups against a `prune` that races with a backup, and found nothing.

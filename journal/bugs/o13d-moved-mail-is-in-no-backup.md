@@ -1,10 +1,10 @@
 # O13d. A moved mailbox comes back without its newest mail
 
-Found by a tester of the operator's tools.
+Found by a review of the operator's tools.
 
 ## How it showed
 
-A tester of the operator's tools found it. `/a` was backed up, a message was delivered to `/a/ada`, and `/b` was backed up. The mailbox then moved to `/b`, and `/a` was
+A review of the operator's tools found it. `/a` was backed up, a message was delivered to `/a/ada`, and `/b` was backed up. The mailbox then moved to `/b`, and `/a` was
 backed up again. A restore succeeded without the message. The same order could occur inside one `backup run`, which promises all that was written before it began.
 
 ## Cause
@@ -16,7 +16,7 @@ The message was in no volume at the moment of that volume's snapshot. [The searc
 `backup run` on several volumes now takes two rounds, and the second begins when the first has ended. A file that left its source before the source's first snapshot is in the destination's second.
 One that left later is in the source's first, where the restore looks for it. A file that moves twice during one run can still be missed.
 
-**The tester's own order, with separate commands or the schedule, is not fixed.** No restore can mend it, since the repository has no byte of the message. Nor can the source's backup, since the message is gone from there.
+**The review's own order, with separate commands or the schedule, is not fixed.** No restore can mend it, since the repository has no byte of the message. Nor can the source's backup, since the message is gone from there.
 Only a backup of the destination can, and `mv` does not tell the file system which volume that is. So each backup of a volume that has lost a file would have to back up all the others, and a mail volume always has lost one.
 The schedule closes the gap within one interval. The restore now says since when a file that was made and then moved may be missing, and the README lists the bug.
 
@@ -31,9 +31,9 @@ The schedule closes the gap within one interval. The restore now says since when
 
 ## Attack
 
-A second tester moved 40 files back and forth between two volumes during 12 runs, each into a new repository. One restore lacked three files, as is possible for a file that moves twice, and it printed the note. The others lacked none.
+A second review moved 40 files back and forth between two volumes during 12 runs, each into a new repository. One restore lacked three files, as is possible for a file that moves twice, and it printed the note. The others lacked none.
 
-The tester also found a cost. `prune` counts both backups of a run, so `--keep-last 2` kept only the newest run, and deleted the one before it, which it had kept before this fix. [That is mended](v5-prune-counts-a-run-twice.md).
+The review also found a cost. `prune` counts both backups of a run, so `--keep-last 2` kept only the newest run, and deleted the one before it, which it had kept before this fix. [That is mended](v5-prune-counts-a-run-twice.md).
 
 ## What else was considered
 

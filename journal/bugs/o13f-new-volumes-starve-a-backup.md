@@ -1,6 +1,6 @@
 # O13f. A backup fails while volumes keep being made inside its own
 
-Found by a tester who attacked [an earlier fix](new-volume-looks-removed.md#a-later-attack).
+Found while attacking [an earlier fix](new-volume-looks-removed.md#a-later-attack).
 
 ## How it showed
 
@@ -34,5 +34,5 @@ A node that dies meanwhile leaves two locks instead of one, and `prune` removes 
 
 ## Attack
 
-A tester who did not write the fix made 582 volumes in 35 s, in the root volume and in one below it. Two loops backed up the newest, and another backed up both volumes above and ran `prune --keep-last 1`.
+An independent review made 582 volumes in 35 s, in the root volume and in one below it. Two loops backed up the newest, and another backed up both volumes above and ran `prune --keep-last 1`.
 All 75 further backups of the root volume succeeded, and no restore's plan left out a volume that had a backup. `verify` passed, and no lock was left. The nodes' clocks agreed, and no node failed. Nothing was found.

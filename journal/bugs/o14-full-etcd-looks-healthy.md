@@ -27,4 +27,4 @@ Two small requests to etcd from each node every ten seconds.
 
 ## Attack
 
-A second engineer read the fix, and ran nothing. If etcd refuses the status request itself, a node ignores that and `doctor` fails. Only etcd 3.4 has been tried.
+A second review read the fix, and ran nothing. If etcd refuses the status request itself, a node ignores that and `doctor` fails. Only etcd 3.4 has been tried.

@@ -36,4 +36,4 @@ None.
 
 ## Attack
 
-A second engineer read the fix, and ran nothing. Nothing was found in the changes to `fsck`, the temporary name and the version. The other three were not read.
+A second review read the fix, and ran nothing. Nothing was found in the changes to `fsck`, the temporary name and the version. The other three were not read.

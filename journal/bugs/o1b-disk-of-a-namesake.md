@@ -28,7 +28,7 @@ A disk without a list is still accepted. That concerns clusters without TLS, or 
 
 ## Attack
 
-A tester who did not write the fix founded a cluster with release 0.2, and rotated its authority as the runbook says. Nodes were upgraded after `keys rotate`, once they trusted both keys, and after `keys retire`, and one was rolled back in between.
+An independent review founded a cluster with release 0.2, and rotated its authority as the runbook says. Nodes were upgraded after `keys rotate`, once they trusted both keys, and after `keys retire`, and one was rolled back in between.
 A second rotation and `finalize` followed. Every node that had been up during the rotations started.
 
 A node that was down throughout a rotation, and was revoked and enrolled again as the runbook says, was refused until its file was deleted. That is the cost above, which the runbook's steps did not mention. Outside authorities were not tried.

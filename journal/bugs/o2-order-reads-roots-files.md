@@ -30,5 +30,5 @@ out `--repo`.
 
 ## Attack
 
-A second engineer reran the case, and found by reading no other spelling that passes the list, and no way to read a
+A second review reran the case, and found by reading no other spelling that passes the list, and no way to read a
 file. An order can still name any directory as its repository, or any URL. `SECURITY.md` says so.

@@ -29,4 +29,4 @@ None.
 
 ## Attack
 
-A second engineer reran the case and read the change, and found nothing.
+A second review reran the case and read the change, and found nothing.

@@ -65,7 +65,7 @@ follow that path into the wrong directory until the entry is removed, unless the
 
 ## Attack
 
-A second engineer broke the first fix in three ways, on real nodes.
+A second review broke the first fix in three ways, on real nodes.
 
 1. An epoch of 2^64 - 2 was believed, and the election after the next had no epoch left. An entry is now refused as damaged if its epoch exceeds a limit that grows with the
    clock (`an_entry_that_would_use_up_the_epochs_is_refused`). Like any damaged entry, it stops takeovers until it is written again.
@@ -76,10 +76,10 @@ A second engineer broke the first fix in three ways, on real nodes.
 
 Forged removals with all nodes down, swapped paths, and nodes forged as forgotten lost nothing.
 
-A third engineer read these repairs, and ran replication's scenarios and random tests at version 2, which they do not use by default. Of 143, only the two that remove a volume
+A third review read these repairs, and ran replication's scenarios and random tests at version 2, which they do not use by default. Of 143, only the two that remove a volume
 through the map alone failed, which version 2 refuses on purpose.
 
-A tester started a real node of a sealed cluster without `seal_key`, without `cluster_id`, and without both. It refused to start each time. Without both and with an empty disk it started, but it served nothing, and
+A review started a real node of a sealed cluster without `seal_key`, without `cluster_id`, and without both. It refused to start each time. Without both and with an empty disk it started, but it served nothing, and
 `volume create` on it was refused. The other nodes were not disturbed. Each case ran once.
 
 ## Attempts at what remains

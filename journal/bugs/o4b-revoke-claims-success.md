@@ -34,6 +34,6 @@ ever been revoked.
 
 ## Attack
 
-A second engineer read the fix, and ran nothing. The command asks only the members whose URLs were given to `init`, and does not list etcd's members. So it can still succeed while
+A second review read the fix, and ran nothing. The command asks only the members whose URLs were given to `init`, and does not list etcd's members. So it can still succeed while
 another member, or one behind a shared address, accepts the certificate. The command now lists the members, and also asks each that no given URL has led to, at the URL that it advertises.
 The same test covers that. A member whose advertised URL cannot be reached counts as unconfirmed.

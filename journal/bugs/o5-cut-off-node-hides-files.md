@@ -28,5 +28,5 @@ While any node is away, the directories above a removed volume cannot be renamed
 
 ## Attack
 
-A second engineer ran 134 creations and removals on four nodes, killing the commands and the daemons at random, and upgraded a cluster of 0.2. No fsynced file was
+A second review ran 134 creations and removals on four nodes, killing the commands and the daemons at random, and upgraded a cluster of 0.2. No fsynced file was
 missing, and nothing stayed pinned.

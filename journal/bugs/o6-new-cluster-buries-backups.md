@@ -27,4 +27,4 @@ If every manifest of a volume is damaged, its schedule stops and is reported as 
 
 ## Attack
 
-A second engineer read the change, and found nothing.
+A second review read the change, and found nothing.

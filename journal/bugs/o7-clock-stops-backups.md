@@ -29,7 +29,7 @@ that has changed meanwhile fails, and says why.
 
 ## Attack
 
-A second engineer read the fix, and ran nothing. While the ids follow a wrong future date, their times hardly advance. O9's turns are counted from those times, so they paused too.
+A second review read the fix, and ran nothing. While the ids follow a wrong future date, their times hardly advance. O9's turns are counted from those times, so they paused too.
 They now go by the store's date of the parent meanwhile. Since then the turns have gone, and every backup reads every object (`objects_are_read_while_the_ids_are_dated_in_the_future`).
 
 Another found by reading that a store whose clock is behind would date backups too early, so that `--at` could restore

@@ -26,4 +26,4 @@ One such error on a local disk now ends the restore too.
 
 ## Attack
 
-A second engineer read the fix, and ran nothing. Nothing was found.
+A second review read the fix, and ran nothing. Nothing was found.

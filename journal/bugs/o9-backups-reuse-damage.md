@@ -33,9 +33,9 @@ The repository gains `damaged/`, which release 0.2 ignores.
 
 These attacks were on the first fix.
 
-A second engineer read the fix, and ran nothing. The turns paused while a volume's ids were dated in the future, which is mended ([O7](o7-clock-stops-backups.md#attack)).
+A second review read the fix, and ran nothing. The turns paused while a volume's ids were dated in the future, which is mended ([O7](o7-clock-stops-backups.md#attack)).
 
 A third saw that mend's test fail without it, and ran `backup run` 82 times beside a writer. Nothing was found.
 
-A tester changed, shortened and deleted a pack under scheduled backups, and changed one at a low `rate_mb` with two handovers, and each time the latest backup could be restored exactly three backups later.
+A review changed, shortened and deleted a pack under scheduled backups, and changed one at a low `rate_mb` with two handovers, and each time the latest backup could be restored exactly three backups later.
 A pack that gave `EIO`, as on a bad sector, was not replaced, which [is now mended](o9b-unreadable-object-stops-backups.md). It failed every backup of its volume until `backup run --full`, in two runs of two. Before this fix, the scheduled backups succeeded and could not be restored.

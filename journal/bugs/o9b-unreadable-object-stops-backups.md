@@ -1,6 +1,6 @@
 # O9b. An object that gives `EIO` stops a volume's backups
 
-Found by a tester who attacked [the fix for O9](o9-backups-reuse-damage.md#attack).
+Found while attacking [the fix for O9](o9-backups-reuse-damage.md#attack).
 
 ## How it showed
 
@@ -30,5 +30,5 @@ A volume whose manifest gives `EIO` is not pruned until the operator deletes tha
 
 ## Attack
 
-A tester who did not write the fix took three rounds of backups of two volumes, and made each of the 20 manifests, tables and packs give `EIO` in turn. `prune`, a restore, a backup, another restore and `prune` then ran.
+An independent review took three rounds of backups of two volumes, and made each of the 20 manifests, tables and packs give `EIO` in turn. `prune`, a restore, a backup, another restore and `prune` then ran.
 Each backup succeeded, and so did the restore after it. No restore succeeded with wrong files, and `verify` passed once the error had gone. Nothing was found.

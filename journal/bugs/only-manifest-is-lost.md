@@ -1,6 +1,6 @@
 # A restore leaves out a volume whose manifests are all lost (W3)
 
-Found by a tester of the operator's tools, who wrote none of the code. It is a gap in [the fix of O13c](o13c-lost-manifest-unnoticed.md).
+Found by a review of the operator's tools, who wrote none of the code. It is a gap in [the fix of O13c](o13c-lost-manifest-unnoticed.md).
 
 ## How it showed
 
@@ -16,7 +16,7 @@ It now also stops the restore if the volume has no later backup that is old enou
 
 ## Test
 
-Case W3, which is the tester's script. It fails without the fix.
+Case W3, which is the review's script. It fails without the fix.
 
 ## Cost
 
@@ -24,9 +24,9 @@ If the volume whose manifests are lost had been removed, the restore needs `--ke
 
 ## Attack
 
-A tester who did not write the fix lost a volume's only manifest. Restores of that volume, of a file in it and of `/` stopped, also after `prune`. Those of other volumes, of an earlier time, and after the volume's next backup succeeded.
+An independent review lost a volume's only manifest. Restores of that volume, of a file in it and of `/` stopped, also after `prune`. Those of other volumes, of an earlier time, and after the volume's next backup succeeded.
 
-The tester found one gap. If a removed volume once had the same path and still has a backup, that counted as another backup of the new volume. The restore then exited with 0, and said that the volume had been removed.
-Now only a later backup makes up for a lost one. Case W3b is that tester's script, and fails without this repair.
+The review found one gap. If a removed volume once had the same path and still has a backup, that counted as another backup of the new volume. The restore then exited with 0, and said that the volume had been removed.
+Now only a later backup makes up for a lost one. Case W3b is that review's script, and fails without this repair.
 
-A second tester attacked the repair. A lost manifest stopped a restore if it was the newest of its volume, or the newest at the time given. It did not stop one of a volume beside or below it, or one after the volume's next backup. That tester found nothing.
+A second review attacked the repair. A lost manifest stopped a restore if it was the newest of its volume, or the newest at the time given. It did not stop one of a volume beside or below it, or one after the volume's next backup. That review found nothing.

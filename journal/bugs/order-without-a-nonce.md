@@ -1,6 +1,6 @@
 # A volume that was removed while the map lacked it came back, and hid confirmed files (W7)
 
-Found by a tester who wrote none of the code, in an attack on [the nonces](volume-number-given-twice.md#repair-an-order-names-a-nonce), which had caused it.
+Found by an independent review, in an attack on [the nonces](volume-number-given-twice.md#repair-an-order-names-a-nonce), which had caused it.
 
 ## How it showed
 
@@ -29,13 +29,13 @@ A line of `removed.jsonl` has one more field.
 
 ## Attack
 
-A tester who did not write the fix made new volumes after such an order, one of them at the same path. Both kept their files through another restore of etcd, the return of the forgotten nodes and a restart of every node.
+An independent review made new volumes after such an order, one of them at the same path. Both kept their files through another restore of etcd, the return of the forgotten nodes and a restart of every node.
 
-The tester found that the new advice was dangerous. `status` and the runbook gave it even if a new volume had the removed one's path. The command takes only a path, so it then erased the new volume and its confirmed files.
+The review found that the new advice was dangerous. `status` and the runbook gave it even if a new volume had the removed one's path. The command takes only a path, so it then erased the new volume and its confirmed files.
 
-That advice has been withdrawn, and both now say to drain the node and empty its disk. Case W7c is the tester's script, and fails without this repair.
+That advice has been withdrawn, and both now say to drain the node and empty its disk. Case W7c is the review's script, and fails without this repair.
 
-A tester who did not write that repair followed the new advice on all three nodes, with a new volume at the old path. The cluster became healthy, and the new volume kept its file.
+An independent review followed the new advice on all three nodes, with a new volume at the old path. The cluster became healthy, and the new volume kept its file.
 
 ## Repair: the covered directory knows the nonce
 

@@ -1,6 +1,6 @@
 # A takeover just after an orderly stop failed fsyncs although nothing was lost
 
-Found by a tester of the fix for [E10c](e10c-fsync-passes-lost-leased-write.md).
+Found by a review of the fix for [E10c](e10c-fsync-passes-lost-leased-write.md).
 
 ## How it showed
 
@@ -29,4 +29,4 @@ Version 2 has one more message. A stop adds one small record to each volume that
 
 ## Attack
 
-A tester stopped a writer's node in good order and then froze the primary. None of eight `fsync`s on another node failed, and the write was there. A session that went on through a reload, and then lost a leased write together with the primary, still gave all four processes their `EIO`. Each case ran once, and nothing was found.
+A review stopped a writer's node in good order and then froze the primary. None of eight `fsync`s on another node failed, and the write was there. A session that went on through a reload, and then lost a leased write together with the primary, still gave all four processes their `EIO`. Each case ran once, and nothing was found.

@@ -1,6 +1,6 @@
 # `restore --overwrite` deletes a file that it then cannot replace (W2)
 
-Found by a tester of the operator's tools, who wrote none of the code.
+Found by a review of the operator's tools, who wrote none of the code.
 
 ## How it showed
 
@@ -18,7 +18,7 @@ A file that stands where the backup has a directory is still removed first, sinc
 
 ## Test
 
-Case W2, which is the tester's script. It fails without the fix.
+Case W2, which is the review's script. It fails without the fix.
 
 ## Cost
 
@@ -26,5 +26,5 @@ Each such replacement takes one call more.
 
 ## Attack
 
-A tester who did not write the fix restored hard links, symbolic links and FIFOs over themselves, and over files of other kinds. Owners, modes, times and link counts were right, and no temporary name was left.
+An independent review restored hard links, symbolic links and FIFOs over themselves, and over files of other kinds. Owners, modes, times and link counts were right, and no temporary name was left.
 A live directory in the place of a link was reported and kept with its file, and the restore succeeded once it had been removed. Nothing was found.

@@ -40,5 +40,5 @@ A supervisor of 0.2 leaves no record until it is restarted.
 
 ## Attack
 
-A second engineer ran six writers under the library, which went on after errors, through kills and freezes of the daemon, also with 0.2's supervisor
+A second review ran six writers under the library, which went on after errors, through kills and freezes of the daemon, also with 0.2's supervisor
 and library. None of 105 files was wrong. The first fix of H7b opened the hole again, and [was mended](h7b-library-hangs-on-frozen-daemon.md).

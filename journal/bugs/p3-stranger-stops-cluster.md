@@ -27,5 +27,5 @@ None. A node already refused a certificate that needed an intermediate, after th
 
 ## Attack
 
-A second engineer reran the case and read the change, and found nothing. A flood of about 1,100 plain handshakes a
+A second review reran the case and read the change, and found nothing. A flood of about 1,100 plain handshakes a
 second at each of two nodes failed no call. Nothing limits their rate.

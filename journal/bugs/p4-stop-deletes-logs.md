@@ -30,5 +30,5 @@ None. The supervisor is not replaced by a reload, so the fix takes effect when t
 
 ## Attack
 
-A second engineer ran six writers under the library, which went on after errors, through kills and freezes of the daemon, also with 0.2's supervisor
+A second review ran six writers under the library, which went on after errors, through kills and freezes of the daemon, also with 0.2's supervisor
 and library. None of 105 files was wrong.

@@ -26,4 +26,4 @@ None.
 
 ## Attack
 
-A second engineer read the fix, and found nothing.
+A second review read the fix, and found nothing.

@@ -24,4 +24,4 @@ None.
 
 ## Attack
 
-A second engineer ran 22 reloads under load, also with 0.2's supervisor and with a rollback at every other one. No call failed.
+A second review ran 22 reloads under load, also with 0.2's supervisor and with a rollback at every other one. No call failed.

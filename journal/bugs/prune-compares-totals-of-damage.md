@@ -1,6 +1,6 @@
 # `prune` can remove the last backup that has a file
 
-Found by a tester who wrote none of the code, by reading. The test below confirmed it.
+Found by an independent review, by reading. The test below confirmed it.
 
 ## How it showed
 
@@ -25,5 +25,5 @@ While a volume's backups lack something, `prune` reads two indexes for each comp
 
 ## Attack
 
-A tester who did not write the fix read it, and found no case in which `prune` now removes a backup that it used to keep. On a real cluster, sound backups still expired, and those that remained could be restored.
-The tester did not damage a real cluster's volumes.
+An independent review read it, and found no case in which `prune` now removes a backup that it used to keep. On a real cluster, sound backups still expired, and those that remained could be restored.
+The review did not damage a real cluster's volumes.

@@ -1,10 +1,10 @@
 # A node that rebooted within 3 s ended its old sessions too early (E10c, U1)
 
-Found by a tester of faults under load.
+Found by a review of faults under load.
 
 ## How it showed
 
-A tester crashed a node, and started it again at once with an empty runtime directory, as a small virtual machine or a container can. That showed two bugs.
+A review crashed a node, and started it again at once with an empty runtime directory, as a small virtual machine or a container can. That showed two bugs.
 
 - The node had held a file's write lease, and had lost a write. An `fsync` on another node, which waited for that lease, returned 0.
 - A process on the node had held a lock in one volume, and its write to another volume was parked there. The lock passed on at once, and the write landed under the next holder.
@@ -14,7 +14,7 @@ A tester crashed a node, and started it again at once with an empty runtime dire
 A new daemon replaces its predecessor's sessions. Only the recovery table tells it that it must first wait for guarded changes ([U1](u1-lock-in-another-volume.md)), or report lost
 leased writes ([E10c](e10c-fsync-passes-lost-leased-write.md)). A reboot empties that table, and an empty table was taken to mean that nothing had been under way.
 
-By reading, the tester also found that a daemon kept the report of lost leased writes only in memory. So a second crash, before the next session was opened, lost it too.
+By reading, the review also found that a daemon kept the report of lost leased writes only in memory. So a second crash, before the next session was opened, lost it too.
 
 ## Fix
 
@@ -32,7 +32,7 @@ A session that was opened at version 1 has no id, and still depends on the super
 ## Test
 
 In the engine's directed tests, `an_fsync_on_another_node_fails_if_the_holder_of_a_leased_write_reboots_at_once` and `a_lock_does_not_pass_early_because_its_holders_machine_has_rebooted`.
-In `writers/tests.rs`, `a_lost_leased_write_is_remembered_through_restarts…`. On real nodes, `a_daemon_is_told_if_its_node_has_crashed…`. The tester's two scripts now pass.
+In `writers/tests.rs`, `a_lost_leased_write_is_remembered_through_restarts…`. On real nodes, `a_daemon_is_told_if_its_node_has_crashed…`. The review's two scripts now pass.
 The simulator's reboots now take this path. The id is tested by `a_second_start_during_a_takeover…`, which was an expected failure, and `a_lock_does_not_pass_early_because_its_holders_node_starts_again…`.
 
 ## Cost
@@ -42,7 +42,7 @@ can fail once, as it already did after a slower reboot. A start flushes `data_di
 
 ## Attack
 
-A second tester ran both scripts on real nodes, and they passed. So did the case of the lock when the new daemon was killed or reloaded just after the reboot. Two relatives broke the fix, as it was first made.
+A second review ran both scripts on real nodes, and they passed. So did the case of the lock when the new daemon was killed or reloaded just after the reboot. Two relatives broke the fix, as it was first made.
 
 - **A stop in good order.** A node that was cut off from a primary got `SIGTERM`, gave up after 2 or 3 s, and came back at once with an empty runtime directory. It counted as stopped in good order, although its recovery table was still needed.
   A waiting `fsync` succeeded over a lost write, and a write landed under a lock's next holder. Each showed in two runs of two, and neither did if the directory was kept.
@@ -57,12 +57,12 @@ A second tester ran both scripts on real nodes, and they passed. So did the case
 | An emptied `data_dir` | A stop renames `running` to `stopped`. A node that has neither file and no table tells its first daemon that the table is lost. A new node has no old sessions, so it waits for none. | `a_daemon_is_told_if_its_node_has_lost_both…` |
 | A second mount | The end of a mount dropped the pending report of a lost leased write. It is now kept. | `a_lost_leased_write_is_remembered_through_several_mounts` |
 
-A third tester attacked the repairs on four real nodes. These held, in one run each: a stop while cut off; a second start after a stop, after a kill, and after a second emptying of the runtime directory;
+A third review attacked the repairs on four real nodes. These held, in one run each: a stop while cut off; a second start after a stop, after a kill, and after a second emptying of the runtime directory;
 and an emptied `data_dir` after a stop and after a kill. A cluster of 0.2 with 151 volumes was also upgraded, rolled back and upgraded again, and listed the same files each time. The repair for a second mount was only read.
 
-**A rollback to 0.2 defeated the repair.** A supervisor of 0.2 does not remove the file `stopped`, so the node's next crash counts as a stop in good order. The tester stopped a node of this release, started 0.2 on it,
+**A rollback to 0.2 defeated the repair.** A supervisor of 0.2 does not remove the file `stopped`, so the node's next crash counts as a stop in good order. The review stopped a node of this release, started 0.2 on it,
 upgraded it with a reload, and finalized the cluster. The node was then cut off, killed, and started at once with an empty runtime directory. An `fsync` on another node succeeded over a lost write in two runs of two,
 and a write landed under a lock's next holder in one run of one. Neither happened to a node of 0.2 that had never been rolled back.
-Each daemon now removes that file as it starts (`a_daemon_removes_the_note_of_a_stop…`), and the tester's script passes in both forms. This last repair has not been attacked.
+Each daemon now removes that file as it starts (`a_daemon_removes_the_note_of_a_stop…`), and the review's script passes in both forms. This last repair has not been attacked.
 
-A tester cut off a lease holder and its primary, killed the holder's node, removed its runtime directory, started it, and killed its daemon again 3.3 s later. All four processes on another node got one `EIO` for the lost write. That was one run, and it did not establish that the old session was still alive at the second start. The early passing of locks was only read.
+A review cut off a lease holder and its primary, killed the holder's node, removed its runtime directory, started it, and killed its daemon again 3.3 s later. All four processes on another node got one `EIO` for the lost write. That was one run, and it did not establish that the old session was still alive at the second start. The early passing of locks was only read.

@@ -1,6 +1,6 @@
 # At a volume's quota, calls waited for 8 s and bystanders lost their locks
 
-Found by a tester of the promises.
+Found by a review of the promises.
 
 ## How it showed
 
@@ -29,7 +29,7 @@ During those 2 s, a write that follows a removal can get `EDQUOT`, although the 
 
 ## Attack
 
-**A tester found a regression in plain use**. One process removed and rewrote a file of 1 MB under a quota of 1.5 MB, and got `EDQUOT` in 24 of 30 rounds, or in 4 of 30 with a second between rounds. Before the fix all 30 succeeded, in 0.4 s each. Waits that end with room count towards the 2 s too, so it takes no queue and no file that stays open.
+**A review found a regression in plain use**. One process removed and rewrote a file of 1 MB under a quota of 1.5 MB, and got `EDQUOT` in 24 of 30 rounds, or in 4 of 30 with a second between rounds. Before the fix all 30 succeeded, in 0.4 s each. Waits that end with room count towards the 2 s too, so it takes no queue and no file that stays open.
 
 ## Repairs
 
@@ -41,4 +41,4 @@ The primary cannot tell such a queue from one process that writes after each rem
 
 ## Attack on the repair
 
-A tester removed and rewrote a file over 100 times with no error, and up to 30 appenders over the quota waited for 2.0 s at most. One fault was found in plain use: 30 s after another node last used the volume, its idle session stops reclaiming until it expires, and writes that follow a removal get `EDQUOT` for about 4 s. Release 0.2 does that too, but the 2 s of immediate refusals now make it last longer. It has [since been fixed](unused-session-holds-up-reclaiming.md).
+A review removed and rewrote a file over 100 times with no error, and up to 30 appenders over the quota waited for 2.0 s at most. One fault was found in plain use: 30 s after another node last used the volume, its idle session stops reclaiming until it expires, and writes that follow a removal get `EDQUOT` for about 4 s. Release 0.2 does that too, but the 2 s of immediate refusals now make it last longer. It has [since been fixed](unused-session-holds-up-reclaiming.md).

@@ -1,6 +1,6 @@
 # Machines that race to move a directory get `ESTALE`
 
-Found by a tester of the mount and the library. **This is open, and no fix was tried.**
+Found by a review of the mount and the library. **This is open, and no fix was tried.**
 
 ## How it showed
 
@@ -9,7 +9,7 @@ It did not happen on one node, or under the library.
 
 ## Cause
 
-The tester's runs were not traced. One cause is known: the daemon gives `ESTALE` to make the kernel repeat a rename [whose lookups have misled it](lookup-before-rename-or-rmdir.md), and the kernel repeats a call only once.
+The review's runs were not traced. One cause is known: the daemon gives `ESTALE` to make the kernel repeat a rename [whose lookups have misled it](lookup-before-rename-or-rmdir.md), and the kernel repeats a call only once.
 That does not explain `mkdir`. There the kernel has probably failed twice to [move its dentry](f8-moved-directory-estale.md).
 
 ## Test

@@ -1,6 +1,6 @@
 # A primary that was reloaded beside a silent lease holder left with its lease
 
-Found by the tester who made [the fourth check of the promises](../checks/promise-check-4.md).
+Found by [the fourth check of the promises](../checks/promise-check-4.md).
 
 ## How it showed
 
@@ -21,7 +21,7 @@ A holder that was silent before the handover began always expires in time, since
 
 ## Test
 
-Case K49r is the tester's script, and fails without the fix. So does `a_stopping_primary_stays_until_a_silent_holders_lease_has_expired_and…` in the daemon's `stopping.rs`, beside which a test checks the limits.
+Case K49r is the review's script, and fails without the fix. So does `a_stopping_primary_stays_until_a_silent_holders_lease_has_expired_and…` in the daemon's `stopping.rs`, beside which a test checks the limits.
 Two tests in the engine's `directed/leases.rs` check the rule with a holder that is cut off, is a replica, can only send, or is alive and hears no recall. The simulator's stop follows the same rule.
 
 Case K49r passed ten runs of ten with the fix. The read took 2.7 s in the one whose times we noted. We also kept a lock on the primary's node, which makes the stop wait a second for it, and froze the lease holder
@@ -34,7 +34,7 @@ If the holder falls silent during a full wait for locks, the stop can last 4.2 s
 
 ## Attack
 
-A tester who did not write the fix ran 18 rounds on five real nodes and three volumes, each with and without the fix. They had one or two silent holders, a holder that is a replica or comes back, a primary that is itself cut off, and lock holders on the reloaded node.
+An independent review ran 18 rounds on five real nodes and three volumes, each with and without the fix. They had one or two silent holders, a holder that is a replica or comes back, a primary that is itself cut off, and lock holders on the reloaded node.
 In the eleven rounds in which a read had got `EIO` and only holders were silent, it now took at most 3.0 s. No call took over 4.6 s. A primary that was cut off stayed up to 1.3 s longer, and no more of its clients failed. `random-plan 90402 150 all` passed, with 4.63 s as its longest call.
 
 The last cost above is real. With a holder frozen 0.97 s into the stop and a restart that was delayed by 0.5 s, lock holders in a volume that another node leads were fenced in both runs, and in neither without the fix.

@@ -1,6 +1,6 @@
 # A reload during a takeover makes calls take over 5 s
 
-Found by the tester who made [the first check of the promises](../checks/promise-check-1.md).
+Found by [the first check of the promises](../checks/promise-check-1.md).
 
 ## How it showed
 
@@ -17,7 +17,7 @@ It could also leave without voting, or win the election and leave without handin
 A daemon that is told to stop serves on while one of its volumes has just lost its primary, or while its calls wait for a silent one, and for half a second more. That takes 4 s at most, and
 a node that hears no peer does not wait. While it stops, it looks for volumes to hand over every 200 ms (`coordinator/stopping.rs`).
 
-A primary that fails within the 0.6 s before a stop, or during it, is noticed only once the stop has begun. A tester of the promises found that this could cost two lease terms. The stop waited 1 s for locks and
+A primary that fails within the 0.6 s before a stop, or during it, is noticed only once the stop has begun. A review of the promises found that this could cost two lease terms. The stop waited 1 s for locks and
 2 s for calls, which is just one term. So the node won the election, and left at once with a new lease. A stopping node now stays for any takeover that it has seen for 200 ms, and for half a second
 after it, in which it hands over what it has won. It leaves at the latest 4 s after it has stopped accepting calls.
 
@@ -26,7 +26,7 @@ A node with no call under way can still leave before it notices the failure. The
 ## Test
 
 `a_replica_that_is_told_to_stop_during_a_takeover_finishes_it_first` fails without the fix. In one run of the plan after the fix, the longest call took 4.08 s.
-`a_stopping_node_stays_for_a_takeover…`, in `stopping.rs`, fails without the second part. So did the tester's case, which kills a primary and reloads a replica at once, and which now passes.
+`a_stopping_node_stays_for_a_takeover…`, in `stopping.rs`, fails without the second part. So did the review's case, which kills a primary and reloads a replica at once, and which now passes.
 
 ## Cost
 
@@ -34,15 +34,15 @@ A reload or a stop can take 4 s longer, and another 2 s if a primary fails durin
 
 ## Attack
 
-A second engineer stopped three nodes at once, in turn, and both replicas during a takeover. The stops took 0.2 to 3.4 s, and the supervisor had to kill no daemon. Nothing was found.
+A second review stopped three nodes at once, in turn, and both replicas during a takeover. The stops took 0.2 to 3.4 s, and the supervisor had to kill no daemon. Nothing was found.
 
-A tester froze a primary at six times from 0.4 s before to 1.05 s after a replica's reload. No call failed or took over 4.7 s, whereas four of those rounds had errors before the fix; the plans `y-reloads` and `n-kills` passed, and nine reloads of one to four nodes without a fault were no slower.
+A review froze a primary at six times from 0.4 s before to 1.05 s after a replica's reload. No call failed or took over 4.7 s, whereas four of those rounds had errors before the fix; the plans `y-reloads` and `n-kills` passed, and nine reloads of one to four nodes without a fault were no slower.
 But if no takeover can follow, as when only the stopping node's link to the primary is cut, its reads took 8 s instead of 3.6 s, and a lock in a sound volume took 5.2 s, in all five runs.
 The longer stop can also outlast the sessions that it hands on, and then fences the node's holders of locks in sound volumes: it did in four of seven runs, and in none of four before.
 
 ## Repairs
 
-A tester found two faults in the stay for a late takeover. If the takeover was stuck, the stop took 5 s, which is longer than the next daemon charges waiting calls for, so a read failed only after 8 s.
+A review found two faults in the stay for a late takeover. If the takeover was stuck, the stop took 5 s, which is longer than the next daemon charges waiting calls for, so a read failed only after 8 s.
 And sessions were handed on only until 3.8 s after the stop began, so nearly every stay fenced the node's lock holders, in sound volumes too.
 
 The stay now ends 4.2 s after the stop began, which includes the wait for locks. Sessions are handed on until 4.55 s, since no call is refused before 4.6 s.
@@ -52,6 +52,6 @@ The cost is that a node no longer sees out a takeover that ends later than that.
 
 ## Attack on the repair
 
-A tester reloaded a node and froze a primary up to 1.3 s later, 14 times under load. No call took over 4.4 s, no confirmed write was lost, no lock had two holders, and a reloaded replica kept its locks in all nine cases. A node that has no copy of any volume does not stay, since it hears no peer: in all five cases its `fsync` failed and its idle lock holders were fenced, as happened before the repair. That has [since been fixed](k49-takeovers-and-full-disks.md).
+A review reloaded a node and froze a primary up to 1.3 s later, 14 times under load. No call took over 4.4 s, no confirmed write was lost, no lock had two holders, and a reloaded replica kept its locks in all nine cases. A node that has no copy of any volume does not stay, since it hears no peer: in all five cases its `fsync` failed and its idle lock holders were fenced, as happened before the repair. That has [since been fixed](k49-takeovers-and-full-disks.md).
 
-A tester who did not write these repairs reloaded a replica at five moments after its primary had been paused, twice with etcd paused too. No call took over 3.7 s, and a lock in another volume was kept each time. None of these runs was seen to reach the limit of 4.2 s.
+An independent review reloaded a replica at five moments after its primary had been paused, twice with etcd paused too. No call took over 3.7 s, and a lock in another volume was kept each time. None of these runs was seen to reach the limit of 4.2 s.

@@ -1,6 +1,6 @@
 # A borrowed id got past a `chmod` if its `open` crossed a reload
 
-Found by a tester who wrote none of the code, in an attack on [an earlier repair](written-file-keeps-old-mode.md#attack-on-that-repair).
+Found by an independent review, in an attack on [an earlier repair](written-file-keeps-old-mode.md#attack-on-that-repair).
 
 ## How it showed
 
@@ -21,7 +21,7 @@ The daemon now takes the mode of each of those to have changed, until its last w
 ## Test
 
 `the_kernels_mode_of_a_file_that_was_written_under_the_last_daemon_is_in_doubt`, in `fuse/src/page_cache/mod.rs`, fails without the fix. The expected failure beside it has no gate.
-The tester's script is a race, so it is not kept. It let the stranger in during its first round without the fix, and in none of 30 with it.
+The review's script is a race, so it is not kept. It let the stranger in during its first round without the fix, and in none of 30 with it.
 
 ## Cost
 
@@ -29,7 +29,7 @@ After a restart of the daemon, callers that cannot be inspected get `EACCES` for
 
 ## Attack
 
-A tester who did not write the fix had 16 strangers open a file through overlays, on a mount with the gate. They got in during 5 of 21 rounds without the fix, and during none of 75 with it. Those rounds had a reload, two reloads,
+An independent review had 16 strangers open a file through overlays, on a mount with the gate. They got in during 5 of 21 rounds without the fix, and during none of 75 with it. Those rounds had a reload, two reloads,
 a killed daemon, or writers that were killed during a reload or without one. The race with the last writer's close did not show.
 
 The owner, root and members of the file's group then opened a file that stayed open across a reload, from inside and outside the node's pid namespace. The only wrong refusal was the one that the cost names: a caller outside that needs a supplementary group.

@@ -1,6 +1,6 @@
 # After a reload from 0.2, `sendfile` could send part of a write
 
-Found by the tester who made [the second check of the promises](../checks/promise-check-2.md).
+Found by [the second check of the promises](../checks/promise-check-2.md).
 
 ## How it showed
 
@@ -28,5 +28,5 @@ Without the gate, `sendfile` from a file that was mapped gives `EINVAL` after ea
 
 ## Attack
 
-A tester sent a file under a real node of 0.2, reloaded that node, and sent the file again beside another node's writes. Before the fix 395 of 1,056 answers mixed two writes, and with it all 95,906 calls gave `EINVAL`.
+A review sent a file under a real node of 0.2, reloaded that node, and sent the file again beside another node's writes. Before the fix 395 of 1,056 answers mixed two writes, and with it all 95,906 calls gave `EINVAL`.
 A shell that had been started from the mount before the reload ran on, and the file could still be mapped.

@@ -1,6 +1,6 @@
 # `volume remove` destroys another volume than its path leads to (W4)
 
-Found by a tester of the operator's tools, who wrote none of the code.
+Found by a review of the operator's tools, who wrote none of the code.
 
 ## How it showed
 
@@ -18,7 +18,7 @@ Both refuse a path with `..` after a name. A path may still begin with `..`. For
 
 ## Test
 
-Case W4, which is the tester's script with two more steps. It fails without the fix.
+Case W4, which is the review's script with two more steps. It fails without the fix.
 
 ## Cost
 
@@ -26,9 +26,9 @@ A harmless path such as `mail/01/../02` is refused too.
 
 ## Attack
 
-A tester who did not write the fix tried paths that begin with `..` or `./..`, that have `..` further on, and that lead through a link. No other volume was removed, and `backup run --recursive` still takes such paths.
+An independent review tried paths that begin with `..` or `./..`, that have `..` further on, and that lead through a link. No other volume was removed, and `backup run --recursive` still takes such paths.
 
-The tester found that the fix had caused a needless error. A restore in place makes its volumes with the same code, so it failed midway if `--into` had `..` after a name. Nothing was lost.
-The restore now resolves those paths first. Case W4b is that tester's script, and fails without this repair.
+The review found that the fix had caused a needless error. A restore in place makes its volumes with the same code, so it failed midway if `--into` had `..` after a name. Nothing was lost.
+The restore now resolves those paths first. Case W4b is that review's script, and fails without this repair.
 
-A second tester attacked the repair with a target that did not exist yet and lay behind a link, and with one that ended in `..`. Both restores succeeded and made their volumes.
+A second review attacked the repair with a target that did not exist yet and lay behind a link, and with one that ended in `..`. Both restores succeeded and made their volumes.

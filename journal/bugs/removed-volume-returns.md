@@ -1,6 +1,6 @@
 # A removed volume came back with its forgotten nodes
 
-Found by a tester of the operator's tools.
+Found by a review of the operator's tools.
 
 ## How it showed
 
@@ -31,7 +31,7 @@ During a forged removal, the volume's copies send a few more small messages. The
 
 ## Attack
 
-A tester revived the volume for good when no node had the order: after a removal at version 1, which has no orders, and after each node with the order had had a new disk.
+A review revived the volume for good when no node had the order: after a removal at version 1, which has no orders, and after each node with the order had had a new disk.
 
 ## Repair: ask the parent too
 
@@ -42,6 +42,6 @@ A forged removal now lasts for as long as the parent is unavailable. Without an 
 
 ## Attack on the repair
 
-A third tester reran the second one's script after a removal at version 1 and with rebuilt nodes, and the volume stayed removed. In three runs, forged removals of 5 or 80 volumes, three of them nested, were all undone,
+A third review reran the second one's script after a removal at version 1 and with rebuilt nodes, and the volume stayed removed. In three runs, forged removals of 5 or 80 volumes, three of them nested, were all undone,
 with the nodes running, across a restart, and after two restores of a snapshot that had the forgeries; in two of those runs 0.2 had made the volumes, and the third needed `confirm-map` for its unsealed entries.
 A volume also came back when every disk went back to before its removal, and a forged removal beside a dead node lasted until that node was forgotten, as the cost says, and ended within a second of that.

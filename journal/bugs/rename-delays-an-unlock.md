@@ -1,6 +1,6 @@
 # Under the library, a rename keeps another thread's `flock` past its close (V26)
 
-Found by a tester who attacked [the fix of the paths in `/proc`](l16-small-differences.md), which caused it.
+Found while attacking [the fix of the paths in `/proc`](l16-small-differences.md), which caused it.
 
 ## How it showed
 
@@ -16,7 +16,7 @@ A kept path is only a hint, and the table's memory is never freed. So a rename o
 
 ## Test
 
-Case V26, which is the tester's script. It is a race, and failed without the fix.
+Case V26, which is the review's script. It is a race, and failed without the fix.
 
 ## Cost
 
@@ -24,7 +24,7 @@ None.
 
 ## Attack
 
-A tester who did not write the fix found that case V26 passes, and by reading found no harm in a path that is changed without a reference.
+An independent review found that case V26 passes, and by reading found no harm in a path that is changed without a reference.
 
 The same delay remains in the calls that upgrade every descriptor, since they still hold a reference. With one of these in place of the rename, over 80% of the calls of `flock` were refused:
 `syscall(SYS_getppid)`, `access` of `/proc/self/fd`, and an `open` of a loop of links. The last is new with [the fix of V25](v25-library-differs-from-the-mount.md), and on the bare mount it caused no refusal.

@@ -1,10 +1,10 @@
 # A restore does not sync a volume in the target that the backup lacks
 
-Found by a tester of the operator's tools.
+Found by a review of the operator's tools.
 
 ## How it showed
 
-A tester of the operator's tools found it by reading, and a trace of the system calls confirms it. Where the backup has a plain directory and the target has a volume, or a mount of another file system, the restore wrote
+A review of the operator's tools found it by reading, and a trace of the system calls confirms it. Where the backup has a plain directory and the target has a volume, or a mount of another file system, the restore wrote
 files there and never synced them. It then removed its marker and succeeded, although a crash could still lose those files.
 
 ## Cause
@@ -25,4 +25,4 @@ One more sync for each such volume.
 
 ## Attack
 
-A second tester read the fix, and saw no fault in it. The tester ran nothing against it.
+A second review read the fix, and saw no fault in it. The review ran nothing against it.

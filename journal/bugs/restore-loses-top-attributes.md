@@ -1,10 +1,10 @@
 # A restore of the whole cluster loses the top directory's mode, group and attributes
 
-Found by a tester of the operator's tools.
+Found by a review of the operator's tools.
 
 ## How it showed
 
-A tester of the operator's tools found it. After `volume set-top --mode 750 --gid 9`, a restore into a new cluster gave a top directory of root's with mode 755, which every local user could enter.
+A review of the operator's tools found it. After `volume set-top --mode 750 --gid 9`, a restore into a new cluster gave a top directory of root's with mode 755, which every local user could enter.
 The directories above volumes also lost their extended attributes. The command succeeded.
 
 ## Cause
@@ -29,6 +29,6 @@ A few lookups for each directory above a volume. A restore into volumes that wer
 
 ## Attack
 
-A second tester restored nested volumes below directories with sticky and setgid bits, mode 500 and extended attributes, after a `set-top`. The result was the same as the original in a new cluster, and with `--overwrite` in both clusters.
+A second review restored nested volumes below directories with sticky and setgid bits, mode 500 and extended attributes, after a `set-top`. The result was the same as the original in a new cluster, and with `--overwrite` in both clusters.
 
 One case got worse. An accepted loss took the `chown` and `chmod` of a directory above a volume, so the map and the directory's own volume disagreed. `stat` showed the map's owner and mode 700. The restore now preferred the volume's, and gave root and 755.

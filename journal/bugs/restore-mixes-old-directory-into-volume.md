@@ -1,6 +1,6 @@
 # A restore mixed a directory's old files into the volume that had taken its place
 
-Found by a tester of the operator's tools.
+Found by a review of the operator's tools.
 
 ## How it showed
 
@@ -26,15 +26,15 @@ One more lookup in the index for each volume. The report in JSON has a new field
 
 ## Attack
 
-A second tester restored 42 random trees in which files, links and directories had been replaced by volumes, some nested, and compared each with a model. All were exact, with 93 displaced paths, and the first tester's script passes.
+A second review restored 42 random trees in which files, links and directories had been replaced by volumes, some nested, and compared each with a model. All were exact, with 93 displaced paths, and the first review's script passes.
 A restore that is repeated after one more volume has had its first backup numbers the directories anew, and so mixes two users' files in one. Nothing says which path a displaced directory came from.
 
 ## Repair: a repeated restore chose other names
 
-A tester repeated a restore with `--overwrite` after one more mailbox had become a volume. `N` was a count, so a displaced directory got the name that another had had, and two users' mail was mixed.
+A review repeated a restore with `--overwrite` after one more mailbox had become a volume. `N` was a count, so a displaced directory got the name that another had had, and two users' mail was mixed.
 `N` is now the inode's number in the backup. The case V2n fails without that, and the repair costs nothing. The restore still does not say which path each displaced directory came from.
 
 ## Attack on that repair
 
-A tester who did not write it replaced directories, a file, a symbolic link and four hard links of one file by volumes, one at a time and in eight random orders. After each, the tester restored into a new directory and, with `--overwrite`, into the same one. Every restore into a new directory succeeded.
+An independent review replaced directories, a file, a symbolic link and four hard links of one file by volumes, one at a time and in eight random orders. After each, the review restored into a new directory and, with `--overwrite`, into the same one. Every restore into a new directory succeeded.
 In the four orders whose names were compared, each displaced name always had the same contents, and none held two users' files.

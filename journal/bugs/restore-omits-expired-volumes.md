@@ -1,6 +1,6 @@
 # `restore --at` leaves out volumes whose backups of that time have expired
 
-Found by a tester who wrote none of the code, by reading. The test below confirmed it.
+Found by an independent review, by reading. The test below confirmed it.
 
 ## How it showed
 
@@ -25,6 +25,6 @@ Nothing then says whether the volume existed at that time. So a site that does n
 
 ## Attack
 
-A tester who did not write the fix restored nested volumes as of a time when only the innermost had a backup. The restore of `/` failed and wrote nothing. With `--allow-missing-volumes` it named each missing volume.
+An independent review restored nested volumes as of a time when only the innermost had a backup. The restore of `/` failed and wrote nothing. With `--allow-missing-volumes` it named each missing volume.
 If the only volume without a backup is the one that holds the path, the restore still succeeds with a warning.
 Following the error's advice in a rebuilt cluster led to [a bug of another fix](w1-rebuilt-cluster-revives-volumes.md#attack).

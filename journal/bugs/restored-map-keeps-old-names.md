@@ -1,6 +1,6 @@
 # V2. After etcd was restored, nodes sent one path to different directories
 
-Found by a tester of the operator's tools.
+Found by a review of the operator's tools.
 
 ## How it showed
 
@@ -20,7 +20,7 @@ At first a node still believed the old entry until one of the volume's own nodes
 
 ## Test
 
-`the_names_and_modes_of_an_entry_that_a_restored_map…` and `a_volume_gets_its_path_back…` in the engine's `directed/junctions.rs`. The tester's script, on five real nodes, now passes.
+`the_names_and_modes_of_an_entry_that_a_restored_map…` and `a_volume_gets_its_path_back…` in the engine's `directed/junctions.rs`. The review's script, on five real nodes, now passes.
 
 ## Cost
 
@@ -28,7 +28,7 @@ None that we measured. A fixed directory takes a few more bytes on each node.
 
 ## Attack
 
-A second tester removed 24 volumes after the snapshot, one of them nested. The tester then renamed, inverted and changed the owner or mode of their directories, and made 14 volumes, most of them at old paths. Six real nodes were
+A second review removed 24 volumes after the snapshot, one of them nested. The review then renamed, inverted and changed the owner or mode of their directories, and made 14 volumes, most of them at old paths. Six real nodes were
 started in random order after the restore. In four runs, every node showed the same inodes, owners and modes as before the restore.
 
 Two things broke when the removed volume's three nodes were down, and the operator went on with `confirm-map --without` and `give-up`.
@@ -39,7 +39,7 @@ Two things broke when the removed volume's three nodes were down, and the operat
 The second is mended, since a primary now adopts an entry only if it covers a closed directory. So is the lasting part of the first: `volume create` compares each name on its way with a listing, and refuses if
 they differ (the case V2b).
 
-A second tester attacked these repairs, and found that **`volume create` checks the names on its way, but not their owners and modes.** After a volume below `/mail` had been removed, `/mail` was given a new owner and the mode 700.
+A second review attacked these repairs, and found that **`volume create` checks the names on its way, but not their owners and modes.** After a volume below `/mail` had been removed, `/mail` was given a new owner and the mode 700.
 Then etcd was restored, and a volume was created in `/mail` while the removed volume's nodes were down. With every node up again, `/mail` still had its old owner and the mode 755, another user could read a file in it, and `status` was healthy.
 That showed in two runs of two, and also before the repair. It did not show without the new volume, or with a current snapshot.
 
@@ -67,5 +67,5 @@ Those nodes must then all have lost or never written that file, while the operat
 
 ## A later attack
 
-A third tester made and removed volumes, forgot nodes and took backups on five nodes under load, through 11 restores of etcd, 4 emptied disks and 3 crashes of all nodes. The checker found nothing wrong after 18,221 confirmed writes, and the cases V1h, V2c and V2d passed.
+A third review made and removed volumes, forgot nodes and took backups on five nodes under load, through 11 restores of etcd, 4 emptied disks and 3 crashes of all nodes. The checker found nothing wrong after 18,221 confirmed writes, and the cases V1h, V2c and V2d passed.
 A volume could be removed with all three disks full, and every node had the order on its disk once there was room. A rebuilt node never regains the order itself, which lets a removed volume revive.

@@ -1,6 +1,6 @@
 # Refreshing the kernel's sizes after an outage made calls on sound nodes fail
 
-Found by the tester who made [the second check of the promises](../checks/promise-check-2.md), as its findings 2 and 3. It can also cause finding 4.
+Found by [the second check of the promises](../checks/promise-check-2.md), as its findings 2 and 3. It can also cause finding 4.
 
 ## How it showed
 
@@ -54,7 +54,7 @@ A node that is too starved to make those within a second can still fail other no
 
 ## Attack
 
-A tester cut off or froze a node or its primary 23 times, while another node appended to, truncated, regrew and changed the owners of 28 files that the first had open beside 1,500 to 3,000 others.
+A review cut off or froze a node or its primary 23 times, while another node appended to, truncated, regrew and changed the owners of 28 files that the first had open beside 1,500 to 3,000 others.
 About 6,950 calls on the old descriptors, 2,100 of them within 1.5 s of an outage's end, gave no stale size, false end, zeros or misplaced append, also with a starved invalidator or without trust in the clock.
 After 200 changes of owner during five cuts, the new owner's `fchmod` worked within 0.8 s of the cut's end, and the former owner's never did.
 The runs do not show that any read waited the 0.9 s of the third change, and they were all behind the gate.

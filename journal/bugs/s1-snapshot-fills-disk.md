@@ -32,5 +32,5 @@ A copy cannot finish catching up from a source that is nearly full, for as long 
 
 ## Attack
 
-A second engineer replaced 7,800 files on disks of 250 MB, under 82 backups and 77 runs of `fsck`. None failed, and no read missed a segment. Reading found no order of events in which a segment goes while a view or a snapshot can reach it.
+A second review replaced 7,800 files on disks of 250 MB, under 82 backups and 77 runs of `fsck`. None failed, and no read missed a segment. Reading found no order of events in which a segment goes while a view or a snapshot can reach it.
 Each of the first two tests fails when its part of the fix is taken out.

@@ -28,4 +28,4 @@ With `msync`, a restart reads the whole journal from the disk, as `direct` alway
 
 ## Attack
 
-A second engineer ran the case again, and found by reading that the file's lock outlasts a dead daemon's mapping, so no page is left mapped. Segment files do not have the fault: a failed write of one stops the daemon before any durable row points to it, and the next start trims the file.
+A second review ran the case again, and found by reading that the file's lock outlasts a dead daemon's mapping, so no page is left mapped. Segment files do not have the fault: a failed write of one stops the daemon before any durable row points to it, and the next start trims the file.

@@ -29,7 +29,7 @@ Up to about 6 MB of memory for each damaged copy.
 
 ## Attack
 
-A second engineer ran case S3b on four cores. Alone it passed four times, with a longest read of 1.0 to 1.6 s. With a build or a second cluster on the same cores it failed five times in six, with up to 28 `EIO`s and no wrong byte.
+A second review ran case S3b on four cores. Alone it passed four times, with a longest read of 1.0 to 1.6 s. With a build or a second cluster on the same cores it failed five times in six, with up to 28 `EIO`s and no wrong byte.
 No failed read had waited for as long as a call may. The mount takes consecutive large reads of one file for one system call, and adds up their waits (`engine/src/stalls.rs`).
 A patch also held only 1 MiB, in the order of keys, which is half of what that case's readers wait for at once.
 S4 was only read.
@@ -51,5 +51,5 @@ With all five, the case passed five runs of five beside 8 or 10 busy loops on it
 
 **Cost.** A patch is up to 4 MiB. The kernel also cuts a `readv` into short requests if it has over 256 small buffers. With over 512, and two outages within the one call, it could now wait for more than 5 s.
 
-**Attack.** A tester damaged 5 to 150 blocks on two real copies, read them, and cut the primary's power just after the repair, seven times. In two of those, it still counted as damaged at the last look before the cut.
+**Attack.** A review damaged 5 to 150 blocks on two real copies, read them, and cut the primary's power just after the repair, seven times. In two of those, it still counted as damaged at the last look before the cut.
 Every later read was right, and `fsck` passed, once only at the second try. Case S3b passed on a busy machine, with a longest read of 0.36 s. The sums of waits were not attacked.

@@ -32,7 +32,7 @@ A program that goes on filling the disk takes each step of the reserve that it c
 
 ## Attack
 
-A second engineer had another program fill the primary's disk under three writers. It handed over, and no call failed or took over 0.6 s. With the map down too, calls gave `EIO` and then `ENOSPC`, within 3.8 s.
+A second review had another program fill the primary's disk under three writers. It handed over, and no call failed or took over 0.6 s. With the map down too, calls gave `EIO` and then `ENOSPC`, within 3.8 s.
 Both times the node recovered, with every confirmed file intact. `a_whole_journal_is_digested_on_a_disk_that_something_else_has_filled` fails without the reserve.
 
 By reading only: release 0.2 does not know `reserve`, so delete that file after a rollback.
@@ -43,5 +43,5 @@ On a busy machine that case failed in about one run in fifteen, and the node sta
 New contents must leave half a ballast free, so the reserve was then too small for the journal.
 
 The reserve now includes that half (`a_whole_journal_is_digested_although…`). And the node keeps its ballast for a second after the disk has filled, unless a job needs it. The case is unchanged, and then passed 48 runs of 48 on busy cores.
-A second engineer read the repairs, and saw that the delay kept the ballast from a node that starts on a full disk. `deleting_works_on_a_disk_that_something_else_has_filled` showed that too, and a start now has no delay.
+A second review read the repairs, and saw that the delay kept the ballast from a node that starts on a full disk. `deleting_works_on_a_disk_that_something_else_has_filled` showed that too, and a start now has no delay.
 They have not been attacked on real nodes.

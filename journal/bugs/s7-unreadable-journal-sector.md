@@ -27,7 +27,7 @@ A start with lost entries takes 3 s longer, and keeps a second journal file. If 
 
 ## Attack
 
-A second engineer found that the fix lost fsynced mail which 0.2 keeps. If the unreadable page lay in the body of a record, or a later record of the volume was readable, the copy kept its mark.
+A second review found that the fix lost fsynced mail which 0.2 keeps. If the unreadable page lay in the body of a record, or a later record of the volume was readable, the copy kept its mark.
 The later start took that for a copy that had caught up, gave nothing back, and deleted the kept file, which had the only copy. This was shown on three nodes.
 Such a copy now gets its records back if its mark still ends where the kept journal does, and a kept file is deleted only when all of it was given back
 (`a_journal_that_can_be_read_again_fills_the_gap…`). By reading: a start failed once if the error passed just after the last reread. That is mended too.

@@ -41,6 +41,6 @@ and so up to about 50 MB for each volume. Speed was not measured.
 
 ## Attack
 
-A second engineer ran 3,000 more random histories of 70 steps, with small writes and denser damage, and found no stale row or byte. On three real nodes, a replica was killed between two deliveries, and the second was damaged
+A second review ran 3,000 more random histories of 70 steps, with small writes and denser damage, and found no stale row or byte. On three real nodes, a replica was killed between two deliveries, and the second was damaged
 on both other nodes in the block that the two share. The first could be read after the import, and could not before the fix. Forks and mixed versions were only read.
 By reading, there is one more limit. If an inode's row is lost and has changed, nothing says how long the file is, and the importer drops all of it.

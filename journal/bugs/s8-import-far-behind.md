@@ -1,6 +1,6 @@
 # S8 again. An import that was far behind dropped every lost row
 
-Found by the developer who fixed [S8](s8-import-drops-last-version.md).
+Found while fixing [S8](s8-import-drops-last-version.md).
 
 ## How it showed
 
@@ -28,6 +28,6 @@ One more kind of entry in the log, in version 2. Once a copy is that far behind,
 
 ## Attack
 
-A tester who did not write the fix kept a real replica down for 700,000 records of small overwrites, truncations and removals. Most files changed only in the first 32,000, which lie beyond the exact log. The replica returned and became the primary,
+An independent review kept a real replica down for 700,000 records of small overwrites, truncations and removals. Most files changed only in the first 32,000, which lie beyond the exact log. The replica returned and became the primary,
 and all 240 files matched a model. No copy was damaged in that run, so the stamps that a summary gives to lost rows were only read, and seemed right.
 No change log is written before version 2, and the audit's `q-upgrade` took three nodes back to 0.2 without a loss. Nothing was found.

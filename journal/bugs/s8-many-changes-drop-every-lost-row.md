@@ -1,6 +1,6 @@
 # S8 again. A few thousand changes made an import drop every lost row
 
-Found by a developer who tried a change log without a bound for [S8](s8-import-drops-last-version.md).
+Found while trying a change log without a bound for [S8](s8-import-drops-last-version.md).
 
 ## How it showed
 
@@ -33,6 +33,6 @@ An export from a damaged copy now works through the whole log. With 175,000 deli
 
 ## Attack
 
-A tester who did not write the fix kept one of three real nodes down for 7,500 creations, removals and overwrites, and then damaged the same part of the index on both others. With four different parts, each of 9,300 names gave its right contents, a right `ENOENT` or `EIO`.
+An independent review kept one of three real nodes down for 7,500 creations, removals and overwrites, and then damaged the same part of the index on both others. With four different parts, each of 9,300 names gave its right contents, a right `ENOENT` or `EIO`.
 No old version came back. But the programs from before the fix saved about the same files in each case, so these runs do not show the gain. With two of the parts, even the top directory gave `EIO`, with or without the fix.
 By reading, a span that is given up gets its old stamps back after the whole log has been replayed, so a later change inside it cannot leave a stamp that is too early.

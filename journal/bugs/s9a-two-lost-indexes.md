@@ -26,7 +26,7 @@ One more small journal entry after an import. An acknowledgement that rests on a
 
 ## Attack
 
-A second engineer ran the random storms with shared areas lost on any number of nodes and with jammed journals, and checked at each confirmation that at most one journal vouches for less than that record.
+A second review ran the random storms with shared areas lost on any number of nodes and with jammed journals, and checked at each confirmation that at most one journal vouches for less than that record.
 One of 1,500 failed. A copy that was being refilled did not note its checkpoints, and a record that every copy has flushed is committed even then. To lose it, all three copies would have had to lose it at once.
 Such a copy now notes them (`a_copy_that_is_being_refilled_never_vouches…`).
 

@@ -25,4 +25,4 @@ From protocol version 2 on, it then proves that its disk has not gone back (C1),
 
 ## Attack
 
-A second engineer ran the case with the other replica paused for 9 s, so that the primary restarted without a handover. It won the next election 3 s later, with the third node still down. A leased write was not tried.
+A second review ran the case with the other replica paused for 9 s, so that the primary restarted without a handover. It won the next election 3 s later, with the third node still down. A leased write was not tried.

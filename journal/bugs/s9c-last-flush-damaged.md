@@ -30,7 +30,7 @@ Under a light load each flush is followed by another, of one page. An fsync that
 
 ## Attack
 
-A second engineer killed all nodes 0, 11 and 500 ms after an fsync, and changed between 0.2 and this release at each start, on a disk and on tmpfs. Nothing was lost, and no damage was reported.
+A second review killed all nodes 0, 11 and 500 ms after an fsync, and changed between 0.2 and this release at each start, on a disk and on tmpfs. Nothing was lost, and no damage was reported.
 A crash in the middle of a marker's write was only read.
 
 The cost was measured with one writer and random pauses of 12 ms on average, which is near the worst case. On this disk the mean fsync rose from 1.5 to 1.8 ms, with all other changes included. With 5 ms added to each flush, the median rose from 6.5 to 6.8 ms,

@@ -25,4 +25,4 @@ A block of a file that is in the page cache is compared with the disk. If they d
 
 ## Attack
 
-A second engineer ran `fsck` 12 times in 70 s, beside three writers that kept the index flushing and compacting. No false damage was reported.
+A second review ran `fsck` 12 times in 70 s, beside three writers that kept the index flushing and compacting. No false damage was reported.

@@ -1,10 +1,10 @@
 # The library forgets a descriptor that another thread has just opened (V27)
 
-Found by a tester who attacked the library's fixes, and wrote none of them.
+Found while attacking the library's fixes, and wrote none of them.
 
 ## How it showed
 
-One thread began a `posix_spawn`, while another closed a file, and then opened and locked a second. A write to the second gave `EBADF`, and another machine got its lock. The tester delayed one system call with a seccomp filter, as a busy processor could.
+One thread began a `posix_spawn`, while another closed a file, and then opened and locked a second. A write to the second gave `EBADF`, and another machine got its lock. The review delayed one system call with a seccomp filter, as a busy processor could.
 
 ## Cause
 
@@ -18,7 +18,7 @@ By reading, the race remained if the other thread gave the number to the same op
 
 ## Test
 
-Case V27, which is the tester's script. It fails without the fix.
+Case V27, which is the review's script. It fails without the fix.
 
 ## Cost
 
@@ -26,5 +26,5 @@ None.
 
 ## Attack
 
-A tester who did not write the fix found that case V27 passes, and then tried the race with `dup`. With the same two delays, a thread closed a copy of a descriptor, made the copy again and locked it.
+An independent review found that case V27 passes, and then tried the race with `dup`. With the same two delays, a thread closed a copy of a descriptor, made the copy again and locked it.
 Its write gave `EBADF`, and another machine got the lock. That also happens without this fix, and does not happen without the delays.

@@ -1,10 +1,10 @@
 # Under the library, readers that shared an offset skipped records
 
-Found by a tester of the mount and the library.
+Found by a review of the mount and the library.
 
 ## How it showed
 
-A tester found it, with no fault. Four forked workers read small records from one inherited descriptor while their parent appended. Of 1,000 records, 630 were never read, and no call failed. Threads on a lazy descriptor skipped records too.
+A review found it, with no fault. Four forked workers read small records from one inherited descriptor while their parent appended. Of 1,000 records, 630 were never read, and no call failed. Threads on a lazy descriptor skipped records too.
 
 ## Cause
 
@@ -17,7 +17,7 @@ as it has made a plain `write` since [L8](l8-shared-offset-leaves-zeros.md).
 
 ## Test
 
-`readers_that_share_an_offset_get_each_record_once` (`library`). The tester's script now reads each record once.
+`readers_that_share_an_offset_get_each_record_once` (`library`). The review's script now reads each record once.
 
 ## Cost
 
@@ -25,5 +25,5 @@ A plain `read` on a real descriptor goes through the mount and its gate, and doe
 
 ## Attack
 
-A second tester reran the script, which read each of 1,000 records once. Four threads then read growing files through one descriptor, with `read` and `readv`, while it was upgraded, inherited by a fifth reader, or replaced by `dup2`.
+A second review reran the script, which read each of 1,000 records once. Four threads then read growing files through one descriptor, with `read` and `readv`, while it was upgraded, inherited by a fifth reader, or replaced by `dup2`.
 In 241 rounds of 300 records, with the writer on either machine and with 11 reloads, no record was skipped or repeated and no call failed.

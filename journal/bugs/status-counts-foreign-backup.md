@@ -1,6 +1,6 @@
 # `status` takes another cluster's backup for a volume's last good one
 
-Found by a developer, from a test that failed on a very busy machine.
+Found from a test that failed on a very busy machine.
 
 ## How it showed
 
@@ -27,5 +27,5 @@ Each node reads one manifest for each of its volumes every 15 minutes, and one m
 
 ## Attack
 
-A tester who did not write the fix started the schedule on three backed-up volumes, and found no wrong answer. An untouched one kept its backup's time. One that had been removed and made again showed no backup, and its primary showed the refusal.
+An independent review started the schedule on three backed-up volumes, and found no wrong answer. An untouched one kept its backup's time. One that had been removed and made again showed no backup, and its primary showed the refusal.
 One whose newest manifest was damaged got a new backup at once. If a volume's only manifest is damaged, the schedule refuses, and its message blames an earlier volume or another cluster.

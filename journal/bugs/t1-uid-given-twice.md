@@ -35,5 +35,5 @@ none of this.
 
 ## Attack
 
-A second engineer noted, by reading, that whoever may make and remove `NAME.lock` can now change the modification time
+A second review noted, by reading, that whoever may make and remove `NAME.lock` can now change the modification time
 of another user's `NAME`, even in a sticky directory. That holds only for the names in `lock_files`.

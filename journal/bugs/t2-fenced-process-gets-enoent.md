@@ -27,4 +27,4 @@ As for F1.
 
 ## Attack
 
-A second engineer read the fix, and found nothing.
+A second review read the fix, and found nothing.

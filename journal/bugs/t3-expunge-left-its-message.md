@@ -15,7 +15,7 @@ Unknown. Dovecot first writes a request to its index log, and then removes the f
 That would happen if the write to the log was lost without an error, or if two processes held the log's lock at once. 3d6dfa5 had such bugs around a restart
 (P1, P2, E3 and N1), and they are fixed. This is a guess: we have no record that ties T3 to any of them.
 
-A tester has since seen it once with those fixes, two seconds after its node's cut had ended, and that run refutes the guess. The request was in the index log. A later sync moved the log's tail past it, and left the file.
+A review has since seen it once with those fixes, two seconds after its node's cut had ended, and that run refutes the guess. The request was in the index log. A later sync moved the log's tail past it, and left the file.
 So that sync skipped the request, or its `unlink` failed. The run had discarded Dovecot's error messages, and the fault may be Dovecot's own. It did not recur in about 29,000 further IMAP operations under faults.
 
 ## Fix

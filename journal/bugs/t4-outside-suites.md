@@ -28,4 +28,4 @@ None.
 
 ## Attack
 
-A second engineer read the fix, and found nothing. No attack was run.
+A second review read the fix, and found nothing. No attack was run.

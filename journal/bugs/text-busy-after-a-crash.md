@@ -1,6 +1,6 @@
 # After a daemon's crash, a program that nobody had open gave `ETXTBSY`
 
-Found by a tester of the mount and the library.
+Found by a review of the mount and the library.
 
 ## How it showed
 
@@ -20,7 +20,7 @@ Each entry now has the id of its request. If the kernel sends that request again
 
 ## Test
 
-`an_open_whose_reply_was_lost_with_a_daemon…` in `fuse/src/page_cache/mod.rs`. The tester's script races with the kill, so it is not among the cases.
+`an_open_whose_reply_was_lost_with_a_daemon…` in `fuse/src/page_cache/mod.rs`. The review's script races with the kill, so it is not among the cases.
 
 ## Cost
 
@@ -28,5 +28,5 @@ Two messages between the daemon and the invalidator have one more field. Release
 
 ## Attack
 
-A tester killed the daemon 20 times beside 16 processes that kept opening programs for writing, and no program stayed busy, against 11 of 32 before the fix. The first tester's script passed in 6 runs of 6. A file that was really open for writing, or running, still gave `ETXTBSY` after every kill.
+A review killed the daemon 20 times beside 16 processes that kept opening programs for writing, and no program stayed busy, against 11 of 32 before the fix. The first review's script passed in 6 runs of 6. A file that was really open for writing, or running, still gave `ETXTBSY` after every kill.
 What remains is easy to reach: with the daemon down for over 3 s, as it is from the third crash in a row, a program stayed busy in 3 of 4 runs.

@@ -1,6 +1,6 @@
 # Three waits of 7 to 8 s
 
-Testers found each of these. None loses data. The first two have [since been fixed](#later-repairs).
+Reviews found each of these. None loses data. The first two have [since been fixed](#later-repairs).
 
 ## A daemon that is slow to die
 

@@ -45,5 +45,5 @@ A guarded change takes a node-wide mutex three more times, which was not measure
 
 ## Attack
 
-See E3 for releases. A second engineer killed a holder's daemon on real nodes while its write to another volume was parked behind a lease. In four runs the file never changed under the next holder.
+See E3 for releases. A second review killed a holder's daemon on real nodes while its write to another volume was parked behind a lease. In four runs the file never changed under the next holder.
 The lock passed after under a second, or after 3.2 s when the node was also cut off from the file's primary. Other processes of that node waited as long, in any volume, and had no error.

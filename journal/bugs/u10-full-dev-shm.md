@@ -35,20 +35,20 @@ Setting `runtime_dir` remains the complete remedy. Release 0.2 does not know the
 
 ## Attack
 
-A second engineer read the fix for bytes, and found nothing. The fix for inodes was only read. Its test used the machine's own `/run`, so the directory of its first round served the other two.
+A second review read the fix for bytes, and found nothing. The fix for inodes was only read. Its test used the machine's own `/run`, so the directory of its first round served the other two.
 Each round now has a `/run` of its own.
 
-A tester filled `/dev/shm` at various moments of 40 starts. All 20 succeeded when the bytes were taken, but 2 of 20 failed when the inodes were. **There was no second start if the invalidator was the first to find no room**,
+A review filled `/dev/shm` at various moments of 40 starts. All 20 succeeded when the bytes were taken, but 2 of 20 failed when the inodes were. **There was no second start if the invalidator was the first to find no room**,
 because the supervisor then saw only that its socket had closed. With the supervisor held after its look, that happened whenever exactly one inode was left.
 
 ## Repair
 
 An invalidator that cannot make its socket now sends the supervisor the error's number, so that start is made again too. `a_node_starts_although_a_user_fills_dev_shm_just_after_it_has_looked` has a third round, which leaves one inode.
-The tester's script failed with one inode left before the repair, and now passes with none to seven.
+The review's script failed with one inode left before the repair, and now passes with none to seven.
 
 ## Attack on the repair
 
-A second tester reran that script, and all eight starts succeeded. Beyond that the repair was only read, and nothing was found.
+A second review reran that script, and all eight starts succeeded. Beyond that the repair was only read, and nothing was found.
 
-A tester ended a node by `SIGTERM`, by killing its supervisor and by killing all its processes, and started it beside a full `/dev/shm`. Each was done three times, of which the first made the copy and the others ran on the new tmpfs.
+A review ended a node by `SIGTERM`, by killing its supervisor and by killing all its processes, and started it beside a full `/dev/shm`. Each was done three times, of which the first made the copy and the others ran on the new tmpfs.
 The node started every time, all 18 holders of lost locks got `EIO`, and a reader under the library saw every later write. No logged write was outstanding in a crash, so the copy of the intent files was only read.

@@ -26,4 +26,4 @@ None. At version 1, only a closed top directory is reported.
 
 ## Attack
 
-A second engineer found that `status --cluster` still said that all mail could be read while a volume's top was closed. It no longer does.
+A second review found that `status --cluster` still said that all mail could be read while a volume's top was closed. It no longer does.

@@ -30,8 +30,8 @@ three seconds more. At version 1 there is no record, so the creation can only be
 
 ## Attack
 
-A second engineer ran 134 creations and removals on four nodes, killing the commands and the daemons at random, and upgraded a cluster of 0.2. No fsynced file was
+A second review ran 134 creations and removals on four nodes, killing the commands and the daemons at random, and upgraded a cluster of 0.2. No fsynced file was
 missing, and nothing stayed pinned. But `volume remove --destroy-files` and a `volume create` inside that volume could both succeed, which left a volume with no parent.
 The outer volume's stream now admits only one of the two (`a_volume_is_not_destroyed_while_another_is_being_made_inside_it`).
 
-A third engineer read that repair, and found nothing.
+A third review read that repair, and found nothing.

@@ -24,4 +24,4 @@ The later rounds can take more of both nodes' time from mail.
 
 ## Attack
 
-A second engineer wrote at 70 MB/s, and killed and restarted the new copy's node in the middle. The copy was whole 16 s later.
+A second review wrote at 70 MB/s, and killed and restarted the new copy's node in the middle. The copy was whole 16 s later.

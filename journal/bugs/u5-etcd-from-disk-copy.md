@@ -42,5 +42,5 @@ Version 2 has two more messages, and version 1 keeps the bug.
 
 ## Attack
 
-A second engineer cut the power to six real nodes, and left some of those without a copy dead. With one or two dead, the volume was back in 3.1 s. With three it waited, `status` named them, and `give-up` of one ended the wait at once.
+A second review cut the power to six real nodes, and left some of those without a copy dead. With one or two dead, the volume was back in 3.1 s. With three it waited, `status` named them, and `give-up` of one ended the wait at once.
 The three copies could then restart in turn. The erasure of a fork had no test, and the README did not mention it. It has since been mended.

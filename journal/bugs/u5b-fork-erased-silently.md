@@ -1,10 +1,10 @@
 # U5. A fork's confirmed writes were erased without a report
 
-Found by an engineer who was attacking the first fix of U5.
+Found while attacking the first fix of U5.
 
 ## How it showed
 
-A second engineer found it while attacking [the first fix of U5](u5-etcd-from-disk-copy.md). A volume had forked while its true copies were down. When those returned, the fork's copies were former members,
+A second review found it while attacking [the first fix of U5](u5-etcd-from-disk-copy.md). A volume had forked while its true copies were down. When those returned, the fork's copies were former members,
 and the true primary let them erase themselves. A node that was a member in both histories followed the true primary on top of the fork's state.
 
 ## Cause
@@ -37,9 +37,9 @@ A volume with a forked member has two copies until the operator drains that node
 
 ## Attack
 
-A tester made a fork on five real nodes. The member and both former members kept and reported it, also after a restart, and every mount showed the true history.
+A review made a fork on five real nodes. The member and both former members kept and reported it, also after a restart, and every mount showed the true history.
 
-**The tester found that the verdict did not last.** It was worked out afresh from the last 64 epochs, and was not stored. After 70 handovers, the forked member followed the true primary on top of the fork's state, without any restart.
+**The review found that the verdict did not last.** It was worked out afresh from the last 64 epochs, and was not stored. After 70 handovers, the forked member followed the true primary on top of the fork's state, without any restart.
 `status` said that the cluster was healthy, `fsck` said that the copies differed, and the volume listed files of both histories once that node led it. The former members erased the fork at their next start. That showed in three runs of three, and not after 20 handovers.
 
 There was no false alarm in an upgrade from 0.2 with `finalize` amid faults, in a second run of the audit with takeovers and losses of power, or in three runs of 90 epochs in which a copy was away for over 64.
@@ -50,11 +50,11 @@ The comparison of the ids now has a third answer, "unknown", which changes nothi
 or when the volume is removed. After a restart, a marked member may vote until it hears from a primary, as it could before. Otherwise a fork that had won one election would shut the true copies out for good.
 The mark takes one byte, and only on a forked copy.
 
-`a_fork_that_has_been_reported_is_not_forgotten_after_many_epochs` fails without the repair, and the tester's script now passes on real nodes. `true_copies_that_have_the_mark_of_a_fork…` shows that a wrong mark goes.
+`a_fork_that_has_been_reported_is_not_forgotten_after_many_epochs` fails without the repair, and the review's script now passes on real nodes. `true_copies_that_have_the_mark_of_a_fork…` shows that a wrong mark goes.
 
 ## Attack on the repair
 
-A second tester attacked the repair on five real nodes, after 70 handovers, and could not make the fork serve or be erased. Each of these ran once or twice:
+A second review attacked the repair on five real nodes, after 70 handovers, and could not make the fork serve or be erased. Each of these ran once or twice:
 
 - Every node was killed, and the primary came back last. The volume waited for it, and then all three nodes reported their fork.
 - One true copy was emptied and the other was down, and the forked member was restarted. The volume waited, also after `give-up`, and had every true file when the other copy returned.

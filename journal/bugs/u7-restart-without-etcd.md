@@ -31,6 +31,6 @@ The supervisor holds up to twice the map as JSON, and the coordinator makes one 
 
 ## Attack
 
-On real nodes, a second engineer removed one volume with a node's confirmation, and created one and removed another while its daemon was down. The daemon then started twice without etcd.
+On real nodes, a second review removed one volume with a node's confirmation, and created one and removed another while its daemon was down. The daemon then started twice without etcd.
 It served the first directory, gave `EIO` inside the other two and `EBUSY` above them, and hid nothing once etcd was back. The review's case fails without the fix.
 A listing that fails half way, and the revocations, were only read.

@@ -29,7 +29,7 @@ one whose watch skipped the first entry. A fix for that was built and taken out 
 
 ## Attack
 
-A second engineer read the change, and forged an entry in epoch 0, which founded nothing.
+A second review read the change, and forged an entry in epoch 0, which founded nothing.
 
 ## Why the rest is a limit
 

@@ -37,7 +37,7 @@ Large writers get less while digestion lags. Their longest write with its `fsync
 
 ## Attack
 
-A tester ran case U9 once, on six cores of a busy machine. No call failed and no file was wrong, but a small delivery ended 1.02 s after it arrived, and the case allows 1 s. So it has still not been seen to pass.
+A review ran case U9 once, on six cores of a busy machine. No call failed and no file was wrong, but a small delivery ended 1.02 s after it arrived, and the case allows 1 s. So it has still not been seen to pass.
 
 ## A failed attempt at the rest
 

@@ -1,6 +1,6 @@
 # An unused session kept removed files, so writes at a quota failed
 
-Found by the tester who attacked [the repair of the waits at a quota](quota-waits-add-up.md#attack-on-the-repair).
+Found while attacking [the repair of the waits at a quota](quota-waits-add-up.md#attack-on-the-repair).
 
 ## How it showed
 
@@ -31,5 +31,5 @@ Before `finalize` the bug remains, and `known_bug_an_unused_session_does_not_hol
 
 ## Attack
 
-A tester who did not write the fix had a node return to 24 volumes, at moments from 29.7 to 33.4 s after its last use of each. It opened a file, which another node removed at once. In four of the volumes it had also kept a file open all along.
+An independent review had a node return to 24 volumes, at moments from 29.7 to 33.4 s after its last use of each. It opened a file, which another node removed at once. In four of the volumes it had also kept a file open all along.
 Every file could still be read 8 s later. Writes at a quota got `EDQUOT` in 15 of 109 rounds before the fix, and in none of 101 with it. Nothing was found.

@@ -1,6 +1,6 @@
 # After a daemon's crash, a library call waited out two outages in turn
 
-Found by the tester who made [the third check of the promises](../checks/promise-check-3.md), as its finding 5.
+Found by [the third check of the promises](../checks/promise-check-3.md), as its finding 5.
 
 The first fix was partial and brought a worse bug, so it was [undone](#why-it-was-undone). There is [a second](#the-second-fix).
 
@@ -52,7 +52,7 @@ The same finding has calls of 8 s, beside a killed daemon that could not exit un
 
 ## Why it was undone
 
-A tester had a process wait out a single takeover, fork, and stay idle for 1.5 s, while flushes took 0.4 s. Its next change got `EIO` after 0.25 s, and so did later ones on that descriptor. Without the fix they succeeded in 0.8 s.
+A review had a process wait out a single takeover, fork, and stay idle for 1.5 s, while flushes took 0.4 s. Its next change got `EIO` after 0.25 s, and so did later ones on that descriptor. Without the fix they succeeded in 0.8 s.
 An error after one fault is worse than a call that succeeds after 6 s and two faults. A narrower fix would charge only the upgrades that follow a daemon's death, and has not been tried.
 
 `a_change_after_one_takeover_and_a_fork_has_time_for_a_slow_flush`, in the same file of tests, guards against that error. It gets `EIO` if the undone fix is applied again.

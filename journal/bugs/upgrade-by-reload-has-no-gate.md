@@ -1,12 +1,12 @@
 # After an upgrade from 0.2 by reloads, the bare mount refuses `sendfile`
 
-Found by the tester who made [the second check of the promises](../checks/promise-check-2.md).
+Found by [the second check of the promises](../checks/promise-check-2.md).
 
 **Open.** A restart of the node's unit ends it.
 
 ## How it showed
 
-An engineer found it in [the second check of the promises](../checks/promise-check-2.md). After the reload, `sendfile` and `splice` on the bare mount gave `EINVAL`, and `doctor` reported nothing.
+A review found it in [the second check of the promises](../checks/promise-check-2.md). After the reload, `sendfile` and `splice` on the bare mount gave `EINVAL`, and `doctor` reported nothing.
 
 ## Cause
 
@@ -35,5 +35,5 @@ We judged these from the code and from the trials of M5, and built none of them.
 
 ## Attack
 
-A tester reloaded one node of a real cluster of 0.2 into this build. `doctor` gave no warning about the gate before the reload. Afterwards it gave the warning and exited with 0, while `sendfile` gave `EINVAL`, and `cat` and `cp` worked.
+A review reloaded one node of a real cluster of 0.2 into this build. `doctor` gave no warning about the gate before the reload. Afterwards it gave the warning and exited with 0, while `sendfile` gave `EINVAL`, and `cat` and `cp` worked.
 After a restart of the cluster the warning was gone, and `sendfile` worked.

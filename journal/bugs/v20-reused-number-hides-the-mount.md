@@ -1,6 +1,6 @@
 # V20. Under the library, `syncfs` did not wait if its descriptor's number had been used before
 
-Found by a tester who wrote none of the code.
+Found by an independent review.
 
 ## How it showed
 
@@ -26,7 +26,7 @@ ignores only the errors by which others refuse the attribute's name.
 
 ## Test
 
-Case V20a is the tester's script. Case V20b reuses numbers through `closedir`, `mkstemp` and `setmntent`, and checks `syncfs`, `flock`, `copy_file_range` and the close.
+Case V20a is the review's script. Case V20b reuses numbers through `closedir`, `mkstemp` and `setmntent`, and checks `syncfs`, `flock`, `copy_file_range` and the close.
 All of those failed before the fix.
 
 ## Cost
@@ -40,6 +40,6 @@ So does `syncfs` if that mount's daemon is of release 0.2.
 
 ## Attack
 
-A tester who did not write the fix read each remaining use of the mark, and found nothing. `syncfs` gave the same answer with and without the library, for root and for another user,
+An independent review read each remaining use of the mark, and found nothing. `syncfs` gave the same answer with and without the library, for root and for another user,
 on files in `/proc` (also of a dead process), `/sys`, `/dev` and tmpfs, on a pipe, a socket, a memfd, an eventfd, a pidfd and a namespace, and on a removed file and directory of the mount.
 Cases V20a and V20b passed. NFS and other FUSE file systems were not tried.

@@ -1,6 +1,6 @@
 # V21. Over 64 upgrades at once dropped `fcntl` locks
 
-Found by a tester who wrote none of the code.
+Found by an independent review.
 
 ## How it showed
 
@@ -19,7 +19,7 @@ An entry goes when its file is closed or upgraded.
 
 ## Test
 
-Case V21 is the tester's script. Before the fix it lost 136 of 200 locks.
+Case V21 is the review's script. Before the fix it lost 136 of 200 locks.
 
 ## Cost
 
@@ -32,8 +32,8 @@ while that many others were made, and the daemon then restarted before the close
 
 ## Attack
 
-A tester who did not write the fix read how entries join and leave the list, and found nothing. Case V21 passed, as did [the races of V22's attack](v22-upgrade-drops-a-later-lock.md#attack).
+An independent review read how entries join and leave the list, and found nothing. Case V21 passed, as did [the races of V22's attack](v22-upgrade-drops-a-later-lock.md#attack).
 
-A second tester tried the limit of 1,024 records, and lost a lock. A seccomp filter held one thread before its temporary close, another process made 1,100 upgrades in half a second, and the daemon was reloaded or killed.
+A second review tried the limit of 1,024 records, and lost a lock. A seccomp filter held one thread before its temporary close, another process made 1,100 upgrades in half a second, and the daemon was reloaded or killed.
 A second thread then locked the same file, and the first thread's close dropped that lock. Another machine got it, while its holder wrote and synced without an error.
 The lock held with 900 upgrades, and without the restart. A lock that was taken before the restart was not lost silently.

@@ -1,6 +1,6 @@
 # V21, V22. A restart in the middle of an upgrade dropped a later `fcntl` lock
 
-Found by a tester who wrote none of the code. What remained was later fixed with [one lock for each lazy file](../lazy-file-locks.md).
+Found by an independent review. What remained was later fixed with [one lock for each lazy file](../lazy-file-locks.md).
 
 ## How it showed
 
@@ -19,11 +19,11 @@ A daemon records its upgrades, so that the next one can tell their closes from r
 1. A slot whose close is due is passed over, unless its process has gone. So dead processes cannot fill the table.
 2. A record also names the thread that opened the temporary descriptor, and only that thread's close matches. The thread blocks signals, and closes no other descriptor of the file until the upgrade has ended.
 
-The library is unchanged. The tester suggested that it could hold back locks during an upgrade, but that would not cover a wait for a lock that had begun earlier.
+The library is unchanged. The review suggested that it could hold back locks during an upgrade, but that would not cover a wait for a lock that had begun earlier.
 
 ## Test
 
-Cases V21b and V21c show the first cause, with a reload and with a crash, and V22b and V22c show the second. They are the tester's script, and each fails without the fix. `upgrade_records.rs` has a unit test for each cause.
+Cases V21b and V21c show the first cause, with a reload and with a crash, and V22b and V22c show the second. They are the review's script, and each fails without the fix. `upgrade_records.rs` has a unit test for each cause.
 
 ## Cost
 
@@ -36,7 +36,7 @@ A lock is then dropped only if the daemon also restarts in the middle of the vic
 
 ## Attack
 
-A tester who did not write the fix ran up to 40 processes at once on real nodes. In each, one thread was delayed before its temporary close, for up to 2.5 s, while another opened and closed a stream, copied descriptors and locked the file.
+An independent review ran up to 40 processes at once on real nodes. In each, one thread was delayed before its temporary close, for up to 2.5 s, while another opened and closed a stream, copied descriptors and locked the file.
 In half of them a third thread forked and spawned. After each round, a second node checked that the lock held, and that a real close released it.
 About 16,500 rounds, with 42 reloads, 16 crashes and 184 killed processes, had no hang, and no lock was dropped or kept without a fence. Without the fix, the runs with long delays dropped 231 locks in about 3,300 rounds.
 

@@ -1,6 +1,6 @@
 # V22. The close that ends an upgrade dropped a lock that another thread had taken
 
-Found by a tester who wrote none of the code.
+Found by an independent review.
 
 ## How it showed
 
@@ -20,7 +20,7 @@ The temporary descriptor is closed by a system call, since the library's own hoo
 
 ## Test
 
-Case V22 holds the upgrading thread at its close with a seccomp filter, so it needs no race. It failed before the fix. The tester's script, which races for 25 s, passes too.
+Case V22 holds the upgrading thread at its close with a seccomp filter, so it needs no race. It failed before the fix. The review's script, which races for 25 s, passes too.
 
 ## Cost
 
@@ -32,12 +32,12 @@ A daemon that took over in the middle of an upgrade knew only its process and fi
 
 ## Attack
 
-A tester who did not write the fix had up to six threads open, lock, write, read and close files. Up to eight others forked, upgraded every descriptor or changed directory, and in some runs a signal handler opened files every 3 ms.
+An independent review had up to six threads open, lock, write, read and close files. Up to eight others forked, upgraded every descriptor or changed directory, and in some runs a signal handler opened files every 3 ms.
 About 90,000 rounds had no hang, error or lost lock. Dovecot under the library lost no mail in four failovers of `emberfs-lab demo`, and the audit's plan `x-expunges` passed.
 
 Reading found an older race nearby, which those rounds did not hit. A thread that looks at every descriptor, as for a `fork`, could see that a number had been closed, and then forget the file that another thread had since opened under it.
 With a seccomp filter that delayed one `fcntl` before and after, that file gave `EBADF`, and another machine got its lock. It shows without this fix too.
 That race is V27, which [has since been fixed](scan-forgets-a-new-descriptor.md), also [where `dup` gives the number to the same file again](v27-scan-forgets-a-new-copy.md).
 
-A second tester showed the fault under "What remains". One thread was held before its temporary close while the daemon was reloaded or killed. Another then opened and closed a stream on that file, opened the file again and locked it.
+A second review showed the fault under "What remains". One thread was held before its temporary close while the daemon was reloaded or killed. Another then opened and closed a stream on that file, opened the file again and locked it.
 The new daemon took the stream's close for the upgrade's, so the upgrade's own close dropped the lock, and its holder was not fenced. The lock held without the stream, and without the restart.

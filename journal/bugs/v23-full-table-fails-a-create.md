@@ -1,6 +1,6 @@
 # V23. With 16,384 lazy files open, an exclusive create made its file and gave `EEXIST`
 
-Found by a tester who wrote none of the code.
+Found by an independent review.
 
 ## How it showed
 
@@ -17,7 +17,7 @@ An open with `O_CREAT` or `O_TRUNC` takes its place first, as it does its descri
 
 ## Test
 
-Case V23 is the tester's script. It failed before the fix.
+Case V23 is the review's script. It failed before the fix.
 
 ## Cost
 
@@ -25,5 +25,5 @@ None.
 
 ## Attack
 
-A tester who did not write the fix found nothing. After 17,000 creates that failed, the next file was still lazy, so they leak no place. With 16,500 files open, in one volume or in three,
+An independent review found nothing. After 17,000 creates that failed, the next file was still lazy, so they leak no place. With 16,500 files open, in one volume or in three,
 exclusive creates and opens with `O_TRUNC` gave the right answers while other files were closed in between.

@@ -1,6 +1,6 @@
 # V24. A listing skipped a name whose cookie was that of the one before
 
-Found by a tester who wrote none of the code.
+Found by an independent review.
 
 ## How it showed
 
@@ -24,7 +24,7 @@ and any buffer that can hold them gets them all. No format changes, and director
 ## Test
 
 `no_page_ends_between_names_that_share_a_cookie`, in `emberfs-fs`, puts each name in the shared area or the tail, and tries every limit up to 35.
-Case V24a extends the tester's script to the library, and to buffers of 100 bytes, 2 KiB and 32 KiB. Both failed before the fix.
+Case V24a extends the review's script to the library, and to buffers of 100 bytes, 2 KiB and 32 KiB. Both failed before the fix.
 
 ## Cost
 
@@ -37,7 +37,7 @@ A position has no bit to spare, so the cure would be to refuse the second name. 
 
 ## Attack
 
-A tester who did not write the fix made and removed random names of up to about 250 bytes, and the two that collide, until the directory had about 2,500. Each of 4,278 listings was exact,
+An independent review made and removed random names of up to about 250 bytes, and the two that collide, until the directory had about 2,500. Each of 4,278 listings was exact,
 on two nodes, with and without the library, and `rm -r` then removed the directory. Three or more names with one cookie were not tried.
 
 ## An offset for each name

@@ -1,6 +1,6 @@
 # V25. Four calls did something else under the library than on the mount
 
-Found by a tester who wrote none of the code.
+Found by an independent review.
 
 ## How it showed
 
@@ -43,7 +43,7 @@ We tried no fix for either of these.
 
 ## Attack
 
-A tester who did not write the fix compared 69 results with and without the library. They covered links to `/dev/fd` on the mount and outside it, creates and truncations through such links,
+An independent review compared 69 results with and without the library. They covered links to `/dev/fd` on the mount and outside it, creates and truncations through such links,
 socket addresses of odd lengths, and transfers of 1 to 70,000 bytes on a stack of 16 KiB. No data or lock was lost. These calls [still differ from the mount](v25-three-more-differences.md), as they did before the fix:
 
 - Through such a link, `open` with `O_PATH` gives the placeholder, and `fstatat` and `statx` with `AT_EMPTY_PATH` give its attributes.

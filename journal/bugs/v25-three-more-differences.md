@@ -1,6 +1,6 @@
 # V25. Three more calls do something else under the library than on the mount
 
-Found by a tester who wrote none of the code. They are open, and were there before [the fix of V25](v25-library-differs-from-the-mount.md).
+Found by an independent review. They are open, and were there before [the fix of V25](v25-library-differs-from-the-mount.md).
 
 ## How they showed
 

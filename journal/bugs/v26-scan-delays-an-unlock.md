@@ -1,6 +1,6 @@
 # V26. A look at every descriptor keeps another thread's `flock` past its close
 
-Found by a tester who wrote none of the code. It was later fixed by [one lock for each lazy file](../lazy-file-locks.md).
+Found by an independent review. It was later fixed by [one lock for each lazy file](../lazy-file-locks.md).
 
 ## How it showed
 

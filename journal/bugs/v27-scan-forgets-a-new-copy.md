@@ -1,6 +1,6 @@
 # V27. The library forgot a descriptor that another thread had just made again with `dup`
 
-Found by a tester who wrote none of the code. What remained was later fixed with [one lock for each lazy file](../lazy-file-locks.md).
+Found by an independent review. What remained was later fixed with [one lock for each lazy file](../lazy-file-locks.md).
 
 ## How it showed
 
@@ -19,7 +19,7 @@ The looking thread holds a reference, so the file's place in the table cannot pa
 
 ## Test
 
-Case V27b is the tester's script. It fails without the fix.
+Case V27b is the review's script. It fails without the fix.
 
 ## Cost
 
@@ -31,7 +31,7 @@ The count wraps. The race would return if one open file were copied an exact mul
 
 ## Attack
 
-A tester who did not write the fix read every use of an entry's state, and found none that takes the new bits for part of the file's index.
+An independent review read every use of an entry's state, and found none that takes the new bits for part of the file's index.
 In the rounds of [another attack](v22-restart-forgets-an-upgrade.md#attack), one thread closed and copied descriptors while others upgraded, forked and spawned. None gave `EBADF`, hung or lost a lock.
 
 The wrap under "What remains" shows on real nodes. With 65,534 more copies added to case V27b, which makes 65,536 in all, the write gave `EBADF` and another machine got the lock. With one copy more or fewer, the case passed. Case V27c is that expected failure.

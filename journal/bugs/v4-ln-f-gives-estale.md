@@ -1,6 +1,6 @@
 # V4. `ln -f` gave `ESTALE` while another machine wrote to the file
 
-Found by a tester of [the fix for racing renames](lookup-before-rename-or-rmdir.md#attack).
+Found by a review of [the fix for racing renames](lookup-before-rename-or-rmdir.md#attack).
 
 ## How it showed
 
@@ -32,5 +32,5 @@ Such a rename takes one more round trip. The call is new in version 2, so a clus
 
 ## Attack
 
-A tester renamed one link over another 4,595 times on two nodes, beside an appender on a third, with no error. Before the fix each process failed within its first five calls.
+A review renamed one link over another 4,595 times on two nodes, beside an appender on a third, with no error. Before the fix each process failed within its first five calls.
 Five processes on three nodes contended for a token with a second link, and none of 6,091 winners was false. Of 34,604 attempts 143 gave `ESTALE`, as a call that loses twice may. Version 1 was only read.

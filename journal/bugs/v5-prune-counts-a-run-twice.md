@@ -1,6 +1,6 @@
 # V5. `prune --keep-last` counted one `backup run` twice
 
-Found by a tester who was attacking [the fix of O13d](o13d-moved-mail-is-in-no-backup.md#attack).
+Found while attacking [the fix of O13d](o13d-moved-mail-is-in-no-backup.md#attack).
 
 ## How it showed
 
@@ -26,5 +26,5 @@ A kept run takes the room of both its backups, of which the second holds only th
 
 ## Attack
 
-A second tester made eight runs on three volumes, killing a daemon during two, and pruned to 8, 5, 3, 2 and 1. Each time exactly the last runs could be restored, and `verify` passed, both with this release and with 0.2.
+A second review made eight runs on three volumes, killing a daemon during two, and pruned to 8, 5, 3, 2 and 1. Each time exactly the last runs could be restored, and `verify` passed, both with this release and with 0.2.
 Five recursive runs during 19 upgrades and rollbacks of single nodes, with a schedule that pruned, also restored correctly. Nothing was found. The daily and monthly rules were only read.

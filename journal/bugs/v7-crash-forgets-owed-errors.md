@@ -1,6 +1,6 @@
 # V7. A daemon's crash forgot the errors that its other processes were owed
 
-Found by a tester of the fix for [E10c](e10c-some-processes-are-not-told.md). Two of E10c's remainders had the same cause.
+Found by a review of the fix for [E10c](e10c-some-processes-are-not-told.md). Two of E10c's remainders had the same cause.
 
 ## How it showed
 
@@ -38,6 +38,6 @@ While the recovery table is over half full, a restart can tell a process a secon
 
 ## Attack
 
-A tester lost a leased write while four processes on another node had the file open, two of them under the library. With two reloads of their daemon, or with the primary lost too and four handovers, each process got one `EIO` and no second (one run each). Before `finalize` only the first process is told. A crash between the errors was tried only for a missed takeover, and lost replies and killed callers were only read.
+A review lost a leased write while four processes on another node had the file open, two of them under the library. With two reloads of their daemon, or with the primary lost too and four handovers, each process got one `EIO` and no second (one run each). Before `finalize` only the first process is told. A crash between the errors was tried only for a missed takeover, and lost replies and killed callers were only read.
 
-A tester made one file lose a leased write six times, and had it closed after each report. The remembered acknowledgement never hid the next loss (18 of 18 `fsync`s failed), and no new descriptor got the error again.
+A review made one file lose a leased write six times, and had it closed after each report. The remembered acknowledgement never hid the next loss (18 of 18 `fsync`s failed), and no new descriptor got the error again.

@@ -1,6 +1,6 @@
 # V9. overlayfs could not copy up a file for a root without capabilities
 
-Found by a tester, in the attack on [a fix](written-file-keeps-old-mode.md#attack) that caused it.
+Found by a review, in the attack on [a fix](written-file-keeps-old-mode.md#attack) that caused it.
 
 ## How it showed
 
@@ -29,5 +29,5 @@ None that we know of.
 
 ## Attack
 
-A tester who did not write the fix had root without capabilities use files that another machine had just given mode 000, and an owner of 0, 1 or 1001. It opened them for reading, for writing and with `O_TRUNC`, and read a user attribute.
+An independent review had root without capabilities use files that another machine had just given mode 000, and an owner of 0, 1 or 1001. It opened them for reading, for writing and with `O_TRUNC`, and read a user attribute.
 All 48 calls gave `EACCES`, as on tmpfs. Half of them ran beside a loop of `fallocate`, which keeps the old mode in the kernel. These calls were made on the mount itself, and not through an overlay. By reading, the trust covers only files of user 0, and only reads.

@@ -25,7 +25,7 @@ Each such loss uses up that many of about a million numbers, and as many again f
 
 ## Attack
 
-A tester had a number given twice in three ways: by a second loss from the same snapshot, which skipped to the same number; by older images of the root volume's disks, which need no accepted loss; and in a cluster that 0.2 had founded,
+A review had a number given twice in three ways: by a second loss from the same snapshot, which skipped to the same number; by older images of the root volume's disks, which need no accepted loss; and in a cluster that 0.2 had founded,
 whose emptied nodes start at version 1. A node that had been down then repeated its order to remove the old volume, and all three copies of the new one were erased.
 
 ## Repair: skip a random distance after a restore
@@ -59,7 +59,7 @@ A node that starts from its cache, without etcd, hides a later volume with a rem
 
 ## Attack on the repair
 
-A third tester reran the second one's script in four forms, and no volume was erased. After eight restores with a node down, no number repeated, and volumes with numbers up to 451,634 worked through the mount, the library and a backup, as did those up to 359,425 under 0.2.
+A third review reran the second one's script in four forms, and no volume was erased. After eight restores with a node down, no number repeated, and volumes with numbers up to 451,634 worked through the mount, the library and a backup, as did those up to 359,425 under 0.2.
 **Commands that run at once each make their own skip**: 40 of them during a stall of one second used up nearly all the numbers for good, and 10 to 16 failed, in three runs of three; without a stall, a restore used 11% to 25% when 16 to 100 ran at once.
 
 ## Repair: let concurrent skips overlap
@@ -68,7 +68,7 @@ A command now asks the root volume for its next number, and names the end of its
 
 ## Attack on the nonce and on the overlapping skips
 
-A tester who wrote neither ran 100 commands at once after a restore. They used 4% of the numbers with no fault, and 6% with a stall of one second. With repeated stalls they used 17% if the replicas stalled, and 24% if etcd did.
+An independent review ran 100 commands at once after a restore. They used 4% of the numbers with no fault, and 6% with a stall of one second. With repeated stalls they used 17% if the replicas stalled, and 24% if etcd did.
 Nonces were unchanged after moves, a rebuilt disk, a restore of etcd and an empty etcd, and each of those volumes could then be removed.
 
 **A volume that is removed while a restored map lacks it gets an order without a nonce, even if it was made at version 2.** Such an order is not repeated, and matches no entry that has a nonce.

@@ -1,6 +1,6 @@
 # W1. The restores of a rebuilt cluster bring back volumes that it does not have
 
-Found by a tester who wrote none of the code.
+Found by an independent review.
 
 ## How it showed
 
@@ -27,7 +27,7 @@ A restore that fails or skips anything leaves no record. A volume whose backup i
 
 ## Test
 
-The cases W1a to W1e fail without the fix. W1a is the tester's script. W1d and W1e restore each volume by itself, so W1d depends on `prune` alone.
+The cases W1a to W1e fail without the fix. W1a is the review's script. W1d and W1e restore each volume by itself, so W1d depends on `prune` alone.
 
 ## Cost
 
@@ -42,13 +42,13 @@ It names the cluster of each backup that it uses.
 
 ## Attack
 
-A tester who did not write the fix rebuilt a cluster with nested volumes twice. Each new cluster was backed up before its restore and after it, and the first also after a restore of only one directory.
+An independent review rebuilt a cluster with nested volumes twice. Each new cluster was backed up before its restore and after it, and the first also after a restore of only one directory.
 The repository was pruned between those steps. Every restore of `/` had every volume, `verify` passed, and a dry run left no record.
 
-The tester found that the fix had caused a new bug. A restore with `--allow-missing-volumes` left a record although it had left a volume out.
+The review found that the fix had caused a new bug. A restore with `--allow-missing-volumes` left a record although it had left a volume out.
 After the new cluster's next backup, that volume counted as removed. A restore of its path then exited with 0 and restored nothing, unless it was given `--at`.
 
-A restore that leaves out a volume below its path now leaves no record. Case W1g is the tester's script, and fails without this repair.
+A restore that leaves out a volume below its path now leaves no record. Case W1g is the review's script, and fails without this repair.
 
-A tester who did not write that repair left out a volume two levels down, in restores of `/` and of the volume above it, with `--allow-missing-volumes` and with `--keep-going`.
+An independent review left out a volume two levels down, in restores of `/` and of the volume above it, with `--allow-missing-volumes` and with `--keep-going`.
 After the new cluster's next backup, a restore of that volume's path gave its file each time.

@@ -1,6 +1,6 @@
 # W5. A restore drops a moved message that had a second hard link
 
-Found by a tester who wrote none of the code.
+Found by an independent review.
 
 ## How it showed
 
@@ -18,7 +18,7 @@ Comparing the number of links would miss a file that has gained another name mea
 
 ## Test
 
-The case W5 is the tester's script. It and the two tests named `a_moved_link_is_restored_…` fail without the fix.
+The case W5 is the review's script. It and the two tests named `a_moved_link_is_restored_…` fail without the fix.
 
 ## Cost
 
@@ -31,5 +31,5 @@ The two backups then look exactly as they do after a rename. `known_bug_a_files_
 
 ## Attack
 
-A tester who did not write the fix moved a directory that held two of a file's four names, a name that another file then took, one name of a symbolic link, and both names of a file.
-The moves were spread over two backups of the source. Every moved name was restored, and a directory that had only been renamed was not copied. The tester found nothing.
+An independent review moved a directory that held two of a file's four names, a name that another file then took, one name of a symbolic link, and both names of a file.
+The moves were spread over two backups of the source. Every moved name was restored, and a directory that had only been renamed was not copied. The review found nothing.

@@ -1,6 +1,6 @@
 # W6. `backup run` lacks a write that had returned before the command began
 
-Found by a tester who wrote none of the code.
+Found by an independent review.
 
 ## How it showed
 
@@ -17,7 +17,7 @@ owe writes from before a takeover, and committed its log. It grants no write lea
 
 ## Test
 
-The case W6 is the tester's script, and fails without the fix. Its cut lasts until the backup ends, so it now also accepts a write that is lost with its lease and reported.
+The case W6 is the review's script, and fails without the fix. Its cut lasts until the backup ends, so it now also accepts a write that is lost with its lease and reported.
 The two tests named `settling_…` check the call with a cut that heals, a takeover, a dead holder and a logged write.
 
 ## Cost
@@ -31,18 +31,18 @@ Scheduled backups do not make the call, and nothing promises that they hold unsy
 
 ## Attack
 
-A tester who did not write the fix ran about 35 backups beside 16 writers on four nodes, half of them with the library, and compared each restore with what had returned before the command.
+An independent review ran about 35 backups beside 16 writers on four nodes, half of them with the library, and compared each restore with what had returned before the command.
 The primary was moved, reloaded, paused and killed meanwhile. No daemon panicked. Calls failed only after two kills in quick succession, as they do without the fix.
 The only writes that a backup lacked had been lost with their lease in those kills, and reported.
 
 With the holder cut off for 0.2, 1 or 2 s, the backup had the write, which it lacked before the fix, and another node's `fsync` took at most 7 ms meanwhile.
 The command also outlasted a cut holder with a paused primary, two paused replicas and flushes of 2 s. On full disks it failed as it did before. An ordinary user's `Settle` is refused.
 
-The tester found that the fix had made the command less patient. Once a volume is known to have no primary, `Settle` fails at once, so the ten attempts end after 13 s instead of a minute.
+The review found that the fix had made the command less patient. Once a volume is known to have no primary, `Settle` fails at once, so the ten attempts end after 13 s instead of a minute.
 A run that used to outlast an outage of 20 s then exits with 1, and blames writes in progress although there are none.
-Each such attempt now takes 6 s again, and the message names both causes. Case W6c is the tester's script, and fails without this repair.
+Each such attempt now takes 6 s again, and the message names both causes. Case W6c is the review's script, and fails without this repair.
 
-Case W6b, by the same tester, heals the cut after half a second and demands that the backup has the write.
+Case W6b, by the same review, heals the cut after half a second and demands that the backup has the write.
 
-A tester who did not write that repair killed two of a volume's three nodes. When they returned after 45 s, `backup run --recursive` succeeded after 49 s.
+An independent review killed two of a volume's three nodes. When they returned after 45 s, `backup run --recursive` succeeded after 49 s.
 When they did not return, it backed up the other volume, named the missing one, and exited with 1 after 55 s.

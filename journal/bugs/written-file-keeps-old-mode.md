@@ -1,6 +1,6 @@
 # The mount judged a file that was being written by its old mode
 
-Found by a tester of the mount and the library.
+Found by a review of the mount and the library.
 
 ## How it showed
 
@@ -23,7 +23,7 @@ Before `emberfs finalize`, the kernel's word is still taken for a caller that ha
 ## Test
 
 `a_file_that_is_being_written_is_closed_to_others_by_a_chmod_elsewhere` in `node/owners.rs` fails without the fix. `a_new_mode_of_an_open_file_is_fetched…` in `page_cache/tracker.rs` covers the second part.
-The tester's script now has no wrong verdict in about 160 rounds each with 1, 4 and 16 writers.
+The review's script now has no wrong verdict in about 160 rounds each with 1, 4 and 16 writers.
 
 ## Cost
 
@@ -31,7 +31,7 @@ Each such call reads the caller's status in `/proc`. While a file's mode is chan
 
 ## Attack
 
-A tester compared 3,332 opens, execs, truncations and attribute reads with tmpfs, for 17 kinds of caller, on the mount and under the library. No stranger got in by a plain `open` in over 4,000 rounds beside writers or `fallocate`. The tester found four faults.
+A review compared 3,332 opens, execs, truncations and attribute reads with tmpfs, for 17 kinds of caller, on the mount and under the library. No stranger got in by a plain `open` in over 4,000 rounds beside writers or `fallocate`. The review found four faults.
 
 | fault | repair | test |
 | --- | --- | --- |
@@ -40,20 +40,20 @@ A tester compared 3,332 opens, execs, truncations and attribute reads with tmpfs
 | Before `emberfs finalize`, root of a user namespace with one id could not open its own file against its mode. | Version 1 leaves that call to the kernel. | `version_1_leaves_an_open…` |
 | overlayfs gets `EACCES` when it copies up a file that the caller may not read, if the caller has the mounter's user id and no capabilities. | [Partly repaired](v9-overlay-copy-up.md). The kernel then opens the file with the mounter's capabilities, and neither the request nor `/proc` shows that. We keep the fix, since the old bug was worse. | case V9 |
 
-A tester compared 63 kinds of truncation of a set-id file with tmpfs, on the mount and under the library, at protocol versions 1 and 2, and found no difference. The repair for overlays is incomplete: beside a loop of `fallocate`, a stranger that used its overlay from outside its user namespace still read a file of mode 600, in 200 of 200 rounds. It also brought a needless refusal: a process in a nested user namespace cannot read its own file through a rootless overlay, if that namespace does not map the file's owner or group.
+A review compared 63 kinds of truncation of a set-id file with tmpfs, on the mount and under the library, at protocol versions 1 and 2, and found no difference. The repair for overlays is incomplete: beside a loop of `fallocate`, a stranger that used its overlay from outside its user namespace still read a file of mode 600, in 200 of 200 rounds. It also brought a needless refusal: a process in a nested user namespace cannot read its own file through a rootless overlay, if that namespace does not map the file's owner or group.
 
 ## Repair: do not take the kernel's word after a change
 
 The primary cannot know the groups or capabilities of a caller that is outside the node's pid namespace, or that has borrowed an id. It now takes the kernel's word for such a caller only if the file's mode and owner have not changed elsewhere since this mount
-first opened it. Otherwise it judges the caller by its user and primary group alone. The second tester's two scripts now pass, as does `an_overlay_of_ones_own…`.
+first opened it. Otherwise it judges the caller by its user and primary group alone. The second review's two scripts now pass, as does `an_overlay_of_ones_own…`.
 
 **Cost.** Until the last descriptor of such a file on that mount is closed, these callers get `EACCES` if they need a supplementary group or a capability. So they do after a restart of the daemon, for a file that was open before and is being written.
 
 ## Attack on that repair
 
-A tester who did not write it had strangers with subordinate ids open a file through overlays, after a `chmod 600` elsewhere and beside a loop of `fallocate`. None got in during 55 rounds with no fault, or during 50 in which the writers were killed meanwhile.
+An independent review had strangers with subordinate ids open a file through overlays, after a `chmod 600` elsewhere and beside a loop of `fallocate`. None got in during 55 rounds with no fault, or during 50 in which the writers were killed meanwhile.
 **The repair is incomplete: with a reload of that mount's daemon, a stranger read the file in about one round of five, at version 2.** Only the daemon's memory says that a mode has changed, so the next daemon takes the kernel's word for an `open` that has waited through the restart.
 
-The tester also read a file through a rootless overlay that needed a capability for it, in eleven situations. The only refusals were the two that the cost above names.
+The review also read a file through a rootless overlay that needed a capability for it, in eleven situations. The only refusals were the two that the cost above names.
 
 The fault with a reload [is fixed on a mount that has the gate](reload-forgets-a-new-mode.md).

@@ -4,7 +4,7 @@
 > - **Result.** People who had not written the code read it in search of broken promises. The page
 >   lists what they found, what was fixed, and what is still open.
 
-Someone who had not written `replication`, `engine` or the journal's recovery read them looking for
+An independent review read `replication`, `engine` and the journal's recovery, looking for
 a lost confirmed write, a stale read, a write out of order, an unfenced writer, a lock held twice, a
 call that hangs, a panic, or a volume stuck for good. Reading proves nothing absent:
 [model.md](../model.md) and the simulator are the evidence for what is called safe here.
@@ -78,7 +78,7 @@ Found by reading, and not reproduced. None loses data or gives a wrong answer.
 
 # Attacking the library, and changes of copies
 
-A second reader, who had written none of it, went through `channel`, `server`, `client` and the
+A second independent review went through `channel`, `server`, `client` and the
 hooks for descriptors, and then membership, erasure, the planner and the commands that remove things.
 
 ## Found and fixed
@@ -159,7 +159,7 @@ The first was reproduced. The others were found by reading.
 
 # Attacking blanks, admission and the warden
 
-A third reader, who had written none of it, went through blanks, the holding back of heavy writes,
+A third independent review went through blanks, the holding back of heavy writes,
 the channel's mark and shares, `fail_stop`, watches and the warden, and then tried them on a cluster.
 
 ## Found and fixed
@@ -369,7 +369,7 @@ is then lost (all by reading only); the guesses of `stalls.rs` under two faults;
 
 # Attacking the rules for damage
 
-Someone who had not written R17 to R19 read them, and then damaged about fifty real clusters of three nodes.
+An independent review read R17 to R19, and then damaged about fifty real clusters of three nodes.
 Most held 1,500 fsynced messages, of which the last 20 were only in the journals. The files were read back and
 compared, and `fsck` had to pass. No run gave a wrong byte, an absent file or a panic. Three kinds of damage
 left a volume unavailable although all of its data was there, and repair was far slower than it should be.
@@ -426,7 +426,7 @@ Each has a test that was seen to fail before its fix.
 
 # Attacking lazy descriptors, the cache in the process and the routes to shards
 
-Someone who wrote none of them read the library and its server, and compared small programs on ext4, on the
+An independent review read the library and its server, and compared small programs on ext4, on the
 mount and under the library. The cluster had three nodes and ten volumes. Every fault was in the library's
 handling of libc. None was found in the cache or in the routes.
 
@@ -480,7 +480,7 @@ Not reached: new attacks by a hostile process (the existing ones pass, but use o
 
 # Attacking revocation, renewal and the rotation of the authority
 
-Someone who had not written them listed the promises in SECURITY.md, deploy.md and the runbook, and attacked each on local
+An independent review listed the promises in SECURITY.md, deploy.md and the runbook, and attacked each on local
 clusters with TLS and authentication in etcd 3.4.23.
 
 ## Found and fixed
@@ -522,7 +522,7 @@ The first six have tests in `crates/cli/tests/operating/keys.rs`.
 
 # Attacking upgrades
 
-Someone who wrote none of it listed the promises of R20, the runbook and "Changing a format", and tried to break
+An independent review listed the promises of R20, the runbook and "Changing a format", and tried to break
 them on three local nodes, with the two builds of `make build next`.
 
 The promises are these. Two releases run together, and any node can be rolled back until `finalize`. That command is refused

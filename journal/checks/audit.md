@@ -6,7 +6,7 @@
 >   and bursts on five slow disks failed 27 small calls. Just before, on 225b3df, the longest call took 8.5 s, and some reads of damaged blocks failed.
 >   The one later change, 29d33f0, was not audited, and in a short trial such reads still failed.
 
-Each audit was made by someone who wrote none of the system. The promises are listed in [promises.md](../checks-by-promise.md), and
+Each audit was made by an independent review. The promises are listed in [promises.md](../checks-by-promise.md), and
 [scripts/audit](../../scripts/audit/README.md) has the schedules and the judge.
 
 ## How
@@ -137,7 +137,7 @@ None found a confirmed write lost, or a wrong byte from `read`. This page as it 
 | commit | calls | what it found |
 | --- | --- | --- |
 | 6f96947 | 14.5 million, in nine clusters | Item 1, up to 8.6 s. Item 2, with up to 1,500 failed calls and a write of 5.67 s. One stale `sendfile` on the bare mount, as a paused machine went on. |
-| 7748951, and three commits before it | 27.7 million | A few damaged bytes on two nodes stopped a volume (28a535b). A write lease went back and forth within one node (6f96947). [An overloaded etcd never recovered](../map.md#an-overloaded-etcd-must-recover) (cbe7590). 300 appenders on one mount took 5.58 s through a takeover. This auditor wrote the last two fixes. |
+| 7748951, and three commits before it | 27.7 million | A few damaged bytes on two nodes stopped a volume (28a535b). A write lease went back and forth within one node (6f96947). [An overloaded etcd never recovered](../map.md#an-overloaded-etcd-must-recover) (cbe7590). 300 appenders on one mount took 5.58 s through a takeover. The last two fixes came from this check. |
 | 23a85e2 | 2.2 million | `fsck` repaired only 64 blocks in a run (11a9feb). |
 | b745aa6, the third | 7.3 million | Item 1, up to 7.74 s. 84 stale results of `sendfile` on the bare mount, of which one, as a cut link healed, was never explained. An `open` of 5.02 s on a node with an old disk, which has not recurred. Five faults were fixed (82dcf08, 1eec35c, aa51292, 58e5529, 7ac9e25). It also stepped clocks, restored etcd and killed supervisors. |
 | 38a55b8, the second | 16.5 million | Two races in which `sendfile` ended early (95bdf00, 38a55b8). Listings of up to 6.9 s, and [a node that was not answered for 11 s](../full-journals.md#the-node-that-was-not-answered). 27 calls of over 5 s across two faults. |

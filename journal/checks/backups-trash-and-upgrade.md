@@ -1,6 +1,6 @@
 # An attack on backups, the trash, and the upgrade from release 0.3
 
-The attacker had written none of this code. Each design was read for holes first, and the real programs were then run as an operator runs them.
+This check was independent of the work on the code. Each design was read for holes first, and the real programs were then run as an operator runs them.
 Each find was repeated by a test that failed before its fix. The machine was busy, and nothing here was timed.
 
 ## Found and fixed

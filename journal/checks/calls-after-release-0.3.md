@@ -1,6 +1,6 @@
 # An attack on fsync, locks, the mount and descriptors
 
-A tester who wrote none of them attacked the fixes since release 0.3: numbered losses, locks that wait for writes, durable links, revocation, early release, deadlines,
+An independent review attacked the fixes since release 0.3: numbered losses, locks that wait for writes, durable links, revocation, early release, deadlines,
 refused mappings, the library's descriptors, and locks that end with their close. Each design was read for holes, and then tried on real nodes. The machine was busy, with a load of 20 to 160.
 
 ## What was found and fixed

@@ -68,7 +68,7 @@ else read that change. It is as strict about offsets and contents, which the tes
 about speed: it no longer demands that the first call after a copy of the descriptor was closed is
 served by the library. That is the price of the fix that it came with.
 
-The next two were judged by reading alone, by someone who wrote neither. Nothing was run.
+The next two were judged by reading alone, by an independent review. Nothing was run.
 
 **`a_half_imported_copy_passes_on_the_records_that_only_it_has` (112eecb, 70ab08e): as strict.** A
 small repair no longer leaves a copy half imported, so the old setup could not reach that state. The
@@ -91,7 +91,7 @@ counts as damage.
 
 # The changes since 83694af
 
-Someone who wrote none of them read every change to an existing test, oracle, checker or drill.
+An independent review read every change to an existing test, oracle, checker or drill.
 
 ## Strictness was lost, and has been restored
 
@@ -140,8 +140,7 @@ fault meets each format. That settles what the first check said of it above, but
 
 # The change in 56c0952
 
-**`a_copy_that_has_left_does_not_pin_its_journal`: looser, narrowly.** It was judged by someone who did
-not write it. One volume can no longer fill a journal with uncommitted records, so the test now demands
+**`a_copy_that_has_left_does_not_pin_its_journal`: looser, narrowly.** It was judged by an independent review. One volume can no longer fill a journal with uncommitted records, so the test now demands
 a fill of 0.2 to 0.4 before the cut is healed, where it demanded over 0.8. That had to change, and the
 upper bound checks the new limit. The fault, the times, the seed and the demand for an empty journal
 are the same. But a copy no longer leaves a journal that is nearly full, and several volumes can still
@@ -162,7 +161,7 @@ others. So these two tests stay as they are.
 
 # The changes since dd7c415
 
-Someone who wrote none of them read every change to an existing test, oracle, checker or harness, and what
+An independent review read every change to an existing test, oracle, checker or harness, and what
 each commit changed in the new ones. The first three are looser because the system now does less.
 
 | test | change | verdict |
@@ -186,7 +185,7 @@ each commit changed in the new ones. The first three are looser because the syst
 
 # The changes since be8eff9
 
-Someone who wrote none of them judged these, and the two tightenings that the last check had written itself.
+An independent review judged these, and the two tightenings that the last check had written itself.
 
 | test | change | verdict |
 | --- | --- | --- |
@@ -287,7 +286,7 @@ The library's tests now run twice, with lazy and with real descriptors. The chec
 
 # The check of the changes for damage, sick disks, local users and extended attributes
 
-Someone who wrote none of them read the changes that are listed above under R17 and R18, mappings, the mount
+An independent review read the changes that are listed above under R17 and R18, mappings, the mount
 point, HTTP, R19 and extended attributes.
 
 | test | verdict |
@@ -321,7 +320,7 @@ Nobody has checked these changes yet.
 
 # The check of the library's, the mappings' and the shards' tests
 
-Someone who wrote none of these changes compared each test with its form at 36a99df. The verdicts come from
+An independent review compared each test with its form at 36a99df. The verdicts come from
 reading, and from running the library's tests. No bug was planted to try them.
 
 | test | verdict |
@@ -349,7 +348,7 @@ stricter. On a real descriptor the four make the same calls and assertions as be
 lazy one. They choose libc whenever a raw call fails, so they would not notice a real descriptor that had
 wrongly become lazy. The later fixes to the repair of journals and to `fsck` only added tests, and changed no limit or assertion.
 
-## The journal's three labels, checked by someone who did not write the change
+## The journal's three labels, checked by an independent review
 
 `removing_any_kind_of_flush_is_caught` no longer skips the flush of the label's page. The label is now
 also in both anchor pages, so skipping that flush loses nothing, and the case could not fail. The new test
@@ -367,8 +366,8 @@ Their first runs failed for four reasons that were the scripts' own.
 | `by_sendfile` | Through the mount, the next version's bytes at the old size count as the old version. They are counted, and can still be stale. | The kernel reads the size and the pages separately, on any file system. Any other mixture still fails. |
 | The last IMAP fetches | Each has a second try. | A daemon restarts when it first reads a rotten part of its index, which can be after the load. |
 
-A second auditor, who had written none of them, checked these four changes. Three are as strict. `check_copies` was not:
-it also forgave damage in a run without rot, and now that fails. That auditor made these changes. A third reader has checked them, and each only makes a test stricter:
+A second independent review checked these four changes. Three are as strict. `check_copies` was not:
+it also forgave damage in a run without rot, and now that fails. That review made these changes. A third review has checked them, and each only makes a test stricter:
 
 | test | change | why |
 | --- | --- | --- |
@@ -377,7 +376,7 @@ it also forgave damage in a run without rot, and now that fails. That auditor ma
 | Readers with warm caches | A version that goes back is a breach. | Only fsynced versions were checked, and not that nobody reads what is later lost. |
 | A server's start | The load starts as soon as there is a mount. | It waited for the daemon, so no call met a node that was starting. |
 
-## The journal's tests with shards, checked by someone who did not write the change
+## The journal's tests with shards, checked by an independent review
 
 The tests in `journal/tests/file.rs` keep their assertions, and now run with four ways of flushing instead of two.
 `losing_unflushed_pages_spares_all_that_was_reported_flushed` restores the record of the last flush, which recreates
@@ -386,7 +385,7 @@ the same crash as before. The deleted polling test went with its mechanism. Thes
 The simulator's new shell gives every seed another history. A seed that was kept for one bug may therefore no longer
 reach it, and nobody has checked which still do. The planted bugs are all still caught.
 
-## Changes that came with upgrades and with many volumes, checked by someone who did not write them
+## Changes that came with upgrades and with many volumes, checked by an independent review
 
 The tests of bad connections in `net/tests/links.rs` and `node/bad_input.rs` follow the new hello, and keep every case.
 
@@ -398,13 +397,13 @@ a second fault, and so was looser. The scrub is now faster only while no fault i
 file's name, and a backup every second can rightly fall between the create and the write. The test now renames a finished file into place,
 and still demands its contents from the first backup that has the name.
 
-## The two tests of a block that is lost everywhere, checked by someone who did not write the change
+## The two tests of a block that is lost everywhere, checked by an independent review
 
 Both tests in `node/damage.rs` spoiled one copy after another, and the search for the bytes takes seconds on a busy machine. The scrub
 starts after 10 s, and in 3 runs of 12 it repaired two copies from the third before that was spoiled. The read then rightly gave
 the correct bytes. The tests now find the bytes on all three nodes before they change any. Their assertions are the same, and they are as strict.
 
-## The tests of replacements beside damage, checked by someone who did not write the change
+## The tests of replacements beside damage, checked by an independent review
 
 `a_replica_is_not_replaced_while_it_may_have_the_last_sound_copy_of_a_block` went with its rule in 3eeb739, and its successors are weaker by
 design. It demanded that a replica that is down stays a member. That let one lost block keep a dead replica in place for ever, so the new tests
@@ -424,7 +423,7 @@ exactly the appends that succeeded on both machines. The new `an_append_by_io_su
 | The simulator | Its volumes have no junction in the map. | No process there ever looked one up, and a mounted volume now stays closed until it is started. Every seed keeps its history. |
 | The directed rig's second volume | The same. | The same. |
 
-A second engineer read these changes and those for the cluster's id, and found them as strict. The simulator never meets a closed or pinned directory.
+A second review read these changes and those for the cluster's id, and found them as strict. The simulator never meets a closed or pinned directory.
 
 ## Writes at an offset that other processes share (L8)
 
@@ -448,7 +447,7 @@ the refusal of the mapping and of the setting. The test of the library's refusal
 ## A left-over log is read once, and not served (P1)
 
 `the_next_daemon_finds_exactly_the_writes_that_had_no_answer` mapped the log with a second receiver, which no daemon does any more. It now asks
-`Leftover::close`, which gives files and not offsets, so its three writes go to three files. It demands the same two writes, in the same order. A second engineer found it as strict.
+`Leftover::close`, which gives files and not offsets, so its three writes go to three files. It demands the same two writes, in the same order. A second review found it as strict.
 
 ## `keys revoke` fails until etcd has the list (O4b)
 
@@ -496,7 +495,7 @@ On the bare mount, `sendfile` now gives `EINVAL` until the file has been read th
 `every_eio_is_counted_by_its_cause_and_a_flood_of_them_is_logged_once_a_second` expected one fenced call after its lock was lost. The `stat` with which it waits for the
 node now fails once too. It demands exactly one after that wait, and exactly one more after its `fsync`.
 
-A second engineer read the five tests that were changed for L6, L8 and L12. Each keeps its workload and its demands on results, and drops only a demand that the kernel is not asked.
+A second review read the five tests that were changed for L6, L8 and L12. Each keeps its workload and its demands on results, and drops only a demand that the kernel is not asked.
 
 ## The tests of imports from a damaged source (S8)
 
@@ -507,7 +506,7 @@ The fake disks and the simulator treat the new job as a digest, with the same ch
 ## A replaced copy that must outlast restarts (K2)
 
 `a_replaced_copy_outlasts_restarts_of_the_members…` needs the members to stay damaged. The old copy now repairs them, so the test makes its reads of patches hang. Its faults and demands are the same.
-A second engineer read this change, those for S8, and the helper that K30's test now shares. Each is as strict as before.
+A second review read this change, those for S8, and the helper that K30's test now shares. Each is as strict as before.
 
 ## A damaged recent table (K43)
 
@@ -518,7 +517,7 @@ A second engineer read this change, those for S8, and the helper that K30's test
 `a_copy_that_cannot_be_read_passes_on_the_records…` hangs a job for a random 8 to 24 s, and demanded that the whole import is in place after 24 s. That left no time for the 190 jobs
 that follow the hung one, so it failed for any draw above about 23 s. An acknowledgement that now comes one flush later shifted the random numbers to such a draw.
 
-A first replacement allowed up to 1.5 s more. A second engineer found that looser, and restored the limit of 24 s. The test was indeed wrong: at version 1 its seed draws 23.46 s, and the fake disk itself then needs 1.08 s.
+A first replacement allowed up to 1.5 s more. A second review found that looser, and restored the limit of 24 s. The test was indeed wrong: at version 1 its seed draws 23.46 s, and the fake disk itself then needs 1.08 s.
 A hang that is drawn longer than 22.8 s now ends at 22.8 s, which leaves 0.12 s to spare. Every other draw runs exactly as before.
 
 ## The reproduction of many open files (U4)
@@ -538,7 +537,7 @@ runs with 60,000 files, because the failure with the review's 30,000 lasts only 
 
 ## The check of all the changes since 3d6dfa5
 
-A second engineer, who wrote none of the fixes, read every line that they changed or removed in a test, checker or harness of 3d6dfa5. No limit, timing or seed of those tests was changed.
+An independent review read every line that they changed or removed in a test, checker or harness of 3d6dfa5. No limit, timing or seed of those tests was changed.
 The reproduction of U4 is new, and its workload was doubled so that it keeps failing. A fix must pass with both numbers of files.
 
 Two changes were looser, and have been made strict again. Those two repairs are checked [below](#the-check-of-the-changes-that-had-no-verdict).
@@ -558,7 +557,7 @@ These remain looser.
 ## The loss of the newest manifest (O13c)
 
 `the_loss_of_the_newest_manifest_fails_the_restore_and_the_verification` expected the next backup to end the error of `verify`. The lost backup is now an older one, whose loss also
-shows. So the test demands that a restore works after the next backup, and that `verify` passes after a `prune`. A second engineer agrees that it is as strict.
+shows. So the test demands that a restore works after the next backup, and that `verify` passes after a `prune`. A second review agrees that it is as strict.
 
 ## A removed volume in a restore (O13b)
 
@@ -567,15 +566,15 @@ shows. So the test demands that a restore works after the next backup, and that 
 ## The simulator's stopped clock (C5)
 
 It now stands still during a pause. It used to jump back at the pause's start, and twice if two pauses overlapped. Its setting is now one bit for each node.
-A second engineer read the change. It is as strict: the old test keeps its seeds and faults, and must still find a stale read if the stopped clock is trusted.
+A second review read the change. It is as strict: the old test keeps its seeds and faults, and must still find a stale read if the stopped clock is trusted.
 
 ## The reserve for a full disk (S5)
 
 `jobs_wait_out_a_disk_with_no_room_at_all_and_lose_nothing` now deletes the new file `reserve` before it fills the disk, which otherwise would still have room. Its demands are the same.
-The kept data directory leaves that file out, as it does the ballast. A second engineer agrees with both.
+The kept data directory leaves that file out, as it does the ballast. A second review agrees with both.
 ## Fences and locks
 
-A second engineer has checked these, and `two_hidden_failures_do_not_use_up_the_error_of_a_reader_on_the_mount`, against the promises, and found each as strict.
+A second review has checked these, and `two_hidden_failures_do_not_use_up_the_error_of_a_reader_on_the_mount`, against the promises, and found each as strict.
 `a_restart_fences_the_lock_holders…` now demands an error where it demanded success. That is right, since a process that has lost a lock must get `EIO` and never a silent gap, and the
 old assertion survives for every other process. The replaced test of E10c does not cover all that the promise says, so two expected failures were added for the rest.
 
@@ -591,7 +590,7 @@ old assertion survives for every other process. The replaced test of E10c does n
 ## Made stricter with F8
 
 `random_calls_through_three_mounts_match_a_local_file_system` no longer repeats a `rename` that gave `ESTALE`. The case F8 gave way to the tests in `fuse/tests/mount/moves.rs`.
-A second engineer agrees: those hold the rename open, where the case relied on a race.
+A second review agrees: those hold the rename open, where the case relied on a race.
 ## The gate (M5)
 
 These undo what the refusal of `sendfile` had loosened: fsx is as it was in 3d6dfa5, `emberfs_harness::sendfile` accepts no `EINVAL`, and the audit has lost its rule `refused`, so `EINVAL` breaks `errors`.
@@ -606,7 +605,7 @@ The changes in this table are checked [below](#the-check-of-the-changes-that-had
 ## Plain writes on real descriptors (L8)
 
 The kernel now makes a plain `write` on a real descriptor. Ten tests in `crates/cli/tests/library` needed the library to make it. Their runs with lazy descriptors are unchanged.
-A second engineer read these changes, and found them as strict. But two tests that were not changed, and ran only with real descriptors, no longer reached the library's writes.
+A second review read these changes, and found them as strict. But two tests that were not changed, and ran only with real descriptors, no longer reached the library's writes.
 `a_number_that_is_reused_behind_the_library…` now uses `pwrite`, and `a_signal_handler_can_write_in_the_middle_of_a_write` also runs with lazy descriptors.
 The tests that came from the expected failures of H7b, K49, U10 and root's write demand all that those did.
 
@@ -619,34 +618,34 @@ The tests that came from the expected failures of H7b, K49, U10 and root's write
 ## The pieces of a long `writev` (H3)
 
 The engine's expected failure `known_bug_the_short_pieces…` played the library, which no longer makes short pieces. The library's test `the_pieces_of_a_long_writev_are_full…` replaces it,
-and a new expected failure shows what is left of H3. A second engineer read both. The old test had no library in it, so no fix there could have made it pass.
+and a new expected failure shows what is left of H3. A second review read both. The old test had no library in it, so no fix there could have made it pass.
 
 ## Long reads in the checker (H8)
 
-`read_pieces` also reads on after a read that ends at an exact multiple of 1 MiB, where the library splits it. Every other length is judged as before. A second engineer read it: it is looser only for a short read that docs/semantics.md allows, and the rest of such a read is still judged.
+`read_pieces` also reads on after a read that ends at an exact multiple of 1 MiB, where the library splits it. Every other length is judged as before. A second review read it: it is looser only for a short read that docs/semantics.md allows, and the rest of such a read is still judged.
 ## Two clusters of one name (O4)
 
 `two_clusters_that_are_founded_with_one_name_are_told_apart` gave one cluster the other's whole `map` section, which now names the other's `seal.key`. The test demands that this is refused,
-and then that the other's map is refused as before when the cluster keeps its own key. A second engineer read it, and it only adds a demand.
+and then that the other's map is refused as before when the cluster keeps its own key. A second review read it, and it only adds a demand.
 
 ## Replaced with M8
 
 The cases M8a and M8b were expected failures that judge real time, so they cannot be required to pass on a busy machine. `a_crowd_that_meets_a_takeover_has_its_answers_within_five_seconds`
 has the same 300 callers and the same limit in virtual time, and `fuse/tests/mount/crowds.rs` has the kernel's part.
 
-A second engineer found that less strict, since no real cluster ran and nothing looked for the confirmed appends. The script is back unchanged, and both cases have the new state `timed`.
+A second review found that less strict, since no real cluster ran and nothing looked for the confirmed appends. The script is back unchanged, and both cases have the new state `timed`.
 So `make test` does not run them, and that remains looser than before.
 
 ## Changed with M10
 
 `a_real_node_unmounts_only_a_directory_that_it_has_sealed` kept a node from sealing by putting a directory in its mount point. Such a node no longer starts, so the test
-takes away `CAP_LINUX_IMMUTABLE` instead. It asserts the same. A second engineer agrees.
+takes away `CAP_LINUX_IMMUTABLE` instead. It asserts the same. A second review agrees.
 ## The replication tests run at both versions
 
 They ran only at version 1, and now run at each. `a_volume_that_is_removed_from_the_map_falls_silent` and `a_removed_volume_stays_removed` are
 unchanged at version 1. At version 2, where the map alone removes nothing, they first send the order to the nodes that can be reached.
 
-A second engineer read this change and the next three, and found them as strict. But a test on real nodes that only kills a daemon no longer takes the path for a disk that cannot be trusted.
+A second review read this change and the next three, and found them as strict. But a test on real nodes that only kills a daemon no longer takes the path for a disk that cannot be trusted.
 
 ## A restarted daemon can prove that its disk is current (C1)
 
@@ -670,13 +669,13 @@ It is meant to lose one disk at a time, but took the members from the map, which
 first had been filled again, and the volume rightly waited for `accept-loss`. A node that was chosen to join a volume now stays short of data until it has caught up, or until
 a primary with a lease does without it. The seeds, the schedules and every check are unchanged.
 
-A second engineer agrees. All six seeds fail on release 0.2, and the one that was traced has two of three members without their disks, which no promise covers. Over 200 seeds the change took the disk
+A second review agrees. All six seeds fail on release 0.2, and the one that was traced has two of three members without their disks, which no promise covers. Over 200 seeds the change took the disk
 faults from 226 to 225, and it can only make the final check stricter. But those seeds now pass without the change too, because any change of timing gives a seed another history. So the test that keeps them does not show the change.
 
 ## A check that was left as it is
 
 At 3a6feee8, seed 1054 of `random_faults_lose_nothing_when_daemons_restart_with_their_proofs` failed with "is on 1 of the copies". The check counts the members that the map names, and a new primary had yet to
-correct the map. A second engineer read the disks: two of the three true members had the record, and two of the three former ones had the new membership, so no election could lose it.
+correct the map. A second review read the disks: two of the three true members had the record, and two of the three former ones had the new membership, so no election could lose it.
 The check errs on the strict side, and no later seed has failed it.
 
 | `emberfs bench rejoin` | It pauses all three of the node's processes, and half its reads use `sendfile`. | That is stricter. |
@@ -686,17 +685,17 @@ The check errs on the strict side, and no later seed has failed it.
 ## Two clusters that 0.2 founded (O1)
 
 The expected failure told its two clusters apart by the map's location, which a real pair shares and a single cluster may change. It now uses their authorities. It is split into a passing test, for a finalized disk,
-and an expected failure, for one that was never finalized. A second engineer read both, and together they demand what the old test did.
+and an expected failure, for one that was never finalized. A second review read both, and together they demand what the old test did.
 
 ## A backup whose snapshot fills the disk (S1)
 
 `a_backup_that_waits_for_the_store_gives_way_before_deleted_files_fill_the_disk` replaced one file 128 times, and demanded that the backup give up and that no call fail. A snapshot no longer keeps what was written
 after it, so that backup has no reason to give up. The test now starts with 14 files of 8 MiB, which the snapshot does keep, and replaces those in turn. The bytes, the pace, the disk and both demands are the same.
-A second engineer agrees that it is as strict.
+A second review agrees that it is as strict.
 
 ## The check of the changes that had no verdict
 
-An engineer who wrote none of these changes compared each test with its form at 3d6dfa5. Three had lost something, and have been mended. Those repairs only add demands.
+An independent review compared each test with its form at 3d6dfa5. Three had lost something, and have been mended. Those repairs only add demands.
 
 | test | verdict |
 | --- | --- |
@@ -775,9 +774,9 @@ Directed tests in virtual time show each cause, and what remains of U9.
 `emberfs check` named the root volume by the workload's directory in it, when it asked for the primary or moved the volume. Those commands now
 [follow links](../bugs/commands-ignore-links.md), which would have made them wait out a fault. It gives the mount's top instead, so the faults keep their timing.
 
-## A tester's check of the changes to replication and storage
+## A review's check of the changes to replication and storage
 
-A tester who wrote none of them compared the tests of dd2489f6, 3d18e840, 42455248, 0e4f4a38 and c5a4a94e with their earlier forms. The commits 2778c34b, 4956aabe and 419d854c change no existing test.
+An independent review compared the tests of dd2489f6, 3d18e840, 42455248, 0e4f4a38 and c5a4a94e with their earlier forms. The commits 2778c34b, 4956aabe and 419d854c change no existing test.
 
 | test | verdict |
 | --- | --- |
@@ -790,7 +789,7 @@ A tester who wrote none of them compared the tests of dd2489f6, 3d18e840, 424552
 
 ## The check of the last changes
 
-An engineer who wrote none of these changes read the lines that have been removed from tests and checkers since ad2749f7, and ran nothing. These are the changes that had no verdict.
+An independent review read the lines that have been removed from tests and checkers since ad2749f7, and ran nothing. These are the changes that had no verdict.
 A dagger (†) marks one that had not been recorded.
 
 ### Looser
@@ -823,18 +822,18 @@ A dagger (†) marks one that had not been recorded.
 | Cases C1, U7 and O13b † | Each was replaced by a test on real nodes that must pass. |
 | The engine's rig, and the replication tests' storms † | They can now pause a node or keep a proof. A test that asks for neither runs as before. |
 
-## The tester's script for V2
+## The review's script for V2
 
 The script demanded that `volume create` succeed, as a step towards its bug. That command now refuses, so the script only runs it. Its verdicts are the same, and the argument `lasting` leaves out the first of them.
-A second engineer agrees. Case V2a keeps the first verdict, and V2b the second. V2b would also pass if the command refused for a wrong reason.
+A second review agrees. Case V2a keeps the first verdict, and V2b the second. V2b would also pass if the command refused for a wrong reason.
 
 ## A deadlock on the primary's node (H7a)
 
-`one_wait_of_a_deadlock_over_two_volumes…` has one more placement, with both processes on that node. A second engineer agrees that it is stricter.
+`one_wait_of_a_deadlock_over_two_volumes…` has one more placement, with both processes on that node. A second review agrees that it is stricter.
 
 ## Changes that came with the last repairs
 
-A second engineer found these unrecorded, and read them.
+A second review found these unrecorded, and read them.
 
 | test | verdict |
 | --- | --- |
@@ -851,7 +850,7 @@ A second engineer found these unrecorded, and read them.
 It showed its bug only on a busy machine. On a quiet one, writes and fsyncs mix at random, about half the calls need no commit of their own, and the longest took 4.6 s. Its flushes now take 100 ms in place of 30, its processes
 arrive one by one, and it runs for 15 s in place of 6. The longest calls then take 10 s. The limit is still 5 s, so the case demands more of a fix than it did.
 
-A second engineer read this change and those for V2 and V4. M8c and V2 are as strict, though M8c no longer has a crowd that starts together. V4's test guards less, as an expected failure does.
+A second review read this change and those for V2 and V4. M8c and V2 are as strict, though M8c no longer has a crowd that starts together. V4's test guards less, as an expected failure does.
 
 ## Two links of one file (V4)
 
@@ -869,7 +868,7 @@ The fix asks the volume's primary, which that test does not have. So the test no
 
 ## Verdicts on the tests that changed after the third check
 
-Testers who wrote none of these changes read them.
+Independent reviews read these changes.
 
 - **Two links of one file (V4): stricter.** An expected failure became a regression test. `two_names_count_as_links_only_while…` later came to expect `ENOSYS` in place of `ESTALE` at version 1, which is still one exact error, and `before_version_2…` checks what a program sees.
 - **The expected failure M5f: as strict for this gate, and more reliable.** It showed its bug in three runs of three. It traces only the invalidator's first `F_SETFL`, so a change that moved that call to another process would pass without meeting the race.
@@ -919,7 +918,7 @@ Case V9 is now marked as fixed, with the same steps. Its script gained an argume
 
 ## Verdicts on the tests of storage and backups
 
-A tester who wrote none of these changes read them.
+An independent review read these changes.
 
 - **A former primary's uncommitted records: as strict.** The steps and the demand are the same. It no longer runs at version 1, where the bug remains and now has no test.
 - **A logged write beside a hung disk: as strict.** The assertion is unchanged, and the two new steps are those that a real process makes.
@@ -927,7 +926,7 @@ A tester who wrote none of these changes read them.
 
 ## Verdicts on the tests of opens, lock waiters and upgrades
 
-A tester who wrote none of these changes read them.
+An independent review read these changes.
 
 - **The mount's stand-in for the engine: as strict.** The test still demands `EACCES` and an untouched file. The stand-in lets a call without groups pass, so a mount that had nobody check the call would still fail it.
 - **`an_open_whose_reply_is_lost…`: as strict, taken with the new directed test.** That demands that the file is freed and that another handle stays open. It runs only at version 2, and the bug remains at version 1 without a test.
@@ -945,7 +944,7 @@ No seed, limit, timing or workload has changed, and the same random numbers are 
 
 ## Verdicts on the tests of the causal clock, reloads and replication
 
-A tester who wrote none of these changes read them.
+An independent review read these changes.
 
 - **`a_change_on_its_way…`: stricter.** It must now pass, makes the same demand, and also demands that a change succeeds if its lock is kept. Making the copies different machines takes away an easy way to pass, and the extra second gives a late change more time.
   The primary still hears the former holder in that test. The two new tests cover a primary that hears only the next holder, or nobody.
@@ -965,13 +964,13 @@ The verdict above found this change slightly looser. The test now does what that
 One of its assertions demanded that a missed refresh of the mode alone put the size in doubt, which was [the bug](../bugs/new-mode-refuses-locks.md). It now demands the opposite.
 The old demand has moved to `a_missed_refresh_puts_the_size_in_doubt_only_after_a_truncation`, which makes it for a truncation, alone and in four orders with changes of mode.
 
-**Verdict of a tester who did not write the change: as strict.** The steps and the demands about permissions are the same. The inverted assertion demanded a needless error: on real nodes, no lock had a wrong range after changes of mode and owner without that doubt.
+**Verdict of an independent review: as strict.** The steps and the demands about permissions are the same. The inverted assertion demanded a needless error: on real nodes, no lock had a wrong range after changes of mode and owner without that doubt.
 The demand that matters, a doubt after a missed truncation, is now made with a real truncation, which the old test never had. The new test has a gate and the old one had none, but `may_have_missed_size` does not depend on that.
 Neither checks that a lock is then refused. With an invalidator of 0.2 [it is not](../bugs/new-mode-refuses-locks.md#attack).
 
 ## Verdicts on the tests of lost leases and of copy-up
 
-A tester who wrote none of these changes read them.
+An independent review read these changes.
 
 - **The two `a_lost_leased_write_is_reported…` tests: stricter.** Their shared steps and demands are untouched, and they must now pass. The new name is right, since the write is node B's and the `fsync` is node C's.
 - **Case V9: stricter.** Without an argument its script has the same file, mode, call and control on tmpfs, and it must now pass. Only the text of its complaint has changed. Case V9b is an addition.
@@ -979,7 +978,7 @@ A tester who wrote none of these changes read them.
 
 ## Verdicts on the tests of kept paths, upgrades and listings
 
-A tester who wrote none of these changes read them.
+An independent review read these changes.
 
 - **`the_path_of_a_descriptor_whose_file_has_been_renamed…`: stricter.** It makes the same rename and must now pass. It demands the exact path instead of any, and adds a file with a similar name and a directory's rename.
   The new expected failure forks before its rename, which upgrades the file. So it shows a rename after an upgrade, and no test shows another process's rename of a file that is still lazy.
@@ -998,7 +997,7 @@ It repairs each copy until one round finds nothing, but a round took only one st
 
 ## Verdicts on the tests of rebuilt clusters, removal orders and the unflushed mark
 
-A tester who wrote none of these changes read them.
+An independent review read these changes.
 
 - **The mark that has not been flushed, again: stricter than the first change, and in one corner still looser than the test before that.** `accept-loss` is now given only if the copy lacks its mark after its next crash. The seeds, random draws and demands are the same.
   But the watch does not end when the mark is flushed. So a copy that flushes it, is then moved away, and crashes later counts as having lost it. Ending the watch at the flush would close that.
@@ -1011,9 +1010,9 @@ The second verdict found one corner still looser: a copy that flushed its mark, 
 
 ## Verdicts on cases W6 and W7c, and on the unflushed mark
 
-A tester who wrote none of these changes read them, and ran both cases with and without their fixes.
+An independent review read these changes, and ran both cases with and without their fixes.
 
-- **Case W6: looser than the tester's script.** That script demanded that the write is synced and is in the backup. It had to change, since its cut lasts until the backup ends, and a correct backup outwaits the lease.
+- **Case W6: looser than the review's script.** That script demanded that the write is synced and is in the backup. It had to change, since its cut lasts until the backup ends, and a correct backup outwaits the lease.
   But the case now always takes its new branch, in which the write is lost and the backup has the old bytes. It fails without the fix, but would pass if `backup run` simply ended every lease and dropped its writes.
   Only the engine's tests show that a write is collected. To be as strict, a case would heal the cut from a timer after 0.5 s, and keep the original demands. Such a script passed three times with the fix, and failed twice without it.
 - **Case W7c: as strict.** The steps, the limit and the demand are the same. It waits for the warning instead of the advice, and then follows the advice if it is there. Both are in one message, and the case fails without the repair.
@@ -1032,12 +1031,12 @@ The stricter script that the verdict on W6 asked for is now case W6b.
 `the_next_daemon_knows_the_close_that_ends_an_upgrade_and_no_other` now passes a thread to each call, since [a record names one](../bugs/v22-restart-forgets-an-upgrade.md).
 It keeps all its assertions, and adds that another thread's close does not match.
 
-A tester who did not write the change read it. **It is stricter.** The three earlier assertions keep their order, their ids and their restarts. The new one demands that another thread's close does not match, and the next then shows that it did not use up the record.
+An independent review read it. **It is stricter.** The three earlier assertions keep their order, their ids and their restarts. The new one demands that another thread's close does not match, and the next then shows that it did not use up the record.
 The old test named no thread, so it never demanded that any thread's close matches. This verdict is from reading alone.
 
 ## Verdicts on the tests of warnings, summaries and the causal clock
 
-A tester who wrote none of these changes read them.
+An independent review read these changes.
 
 - **`a_lost_leased_write_is_reported_to_a_node_that_has_changed…`: stricter.** It must now pass, and also demands that the writer gets no error and the other process only one. The new expected failure is a different case.
 - **`a_lost_leased_write_is_reported_to_a_node_that_was_away_since…`: stricter in its demands, but its timing has changed.** It must now pass, with two lengths of absence. Both follow a new wait, so the original order, in which the node falls silent
@@ -1048,7 +1047,7 @@ A tester who wrote none of these changes read them.
 
 ## Verdicts on the tests of the stay for a recall, and of two open remainders
 
-A tester who wrote none of these changes read them.
+An independent review read these changes.
 
 - **The simulator's stop: as strict.** It has the daemon's new rule and limit, and no check, workload or seed has changed. A reload's disturbance lasts until the restart, so it is longer when the node stays, but what it excuses is decided as before.
 - **The tests in the daemon's `stopping.rs`: as strict.** Their setup has moved into a function, with the new field at a value that keeps no node. Their inputs and expected times are the same.
@@ -1060,7 +1059,7 @@ The verdict above noted that the test had gained a wait, so that its original or
 
 ## Verdicts on the changes from 318cf4c3 to 28d0e504
 
-A tester who wrote none of them read every hunk that removes a line of a test, a rig or a checker. Those that are not named here are moves, new signatures, or expected failures that must now pass.
+An independent review read every hunk that removes a line of a test, a rig or a checker. Those that are not named here are moves, new signatures, or expected failures that must now pass.
 
 | change | verdict |
 | --- | --- |
@@ -1093,7 +1092,7 @@ The two weaker engine tests have since got their cases back. These changes came 
 
 ## Verdicts on the changes from ce5f6ec4 to 9e1a2526
 
-Another tester, who wrote none of them, read every hunk that removes or changes a line of a test, a rig or a checker. Those that are not named here are additions, moves or new signatures.
+An independent review read every hunk that removes or changes a line of a test, a rig or a checker. Those that are not named here are additions, moves or new signatures.
 The verdicts are from reading.
 
 | change | verdict |
@@ -1118,7 +1117,7 @@ The verdicts are from reading.
 
 ## Verdicts on the changes since a0bc3571
 
-Another tester, who wrote none of them, read every hunk that removes or changes a line of a test, a rig or a checker. Those that are not named here are additions, moves or new signatures.
+An independent review read every hunk that removes or changes a line of a test, a rig or a checker. Those that are not named here are additions, moves or new signatures.
 
 | change | verdict |
 | --- | --- |
@@ -1143,7 +1142,7 @@ Another tester, who wrote none of them, read every hunk that removes or changes 
 | `an_erased_marker_is_nowhere_after_the_runbooks_commands` | **Looser than first written, because the product is.** It found the marker in the journals, and no longer searches them. The command names that remnant, but no test expects it. |
 | `after_a_reload_a_poller_waits…`, cases C5 and V9, the audit's machines | As strict. Their set-up has moved or gained options. |
 
-That tester then changed these, so **they need another's verdict**:
+That review then changed these, so **they need another's verdict**:
 
 | change | reason |
 | --- | --- |
@@ -1161,7 +1160,7 @@ That tester then changed these, so **they need another's verdict**:
 
 ## Verdicts on the changes since ae5a5603
 
-A tester who wrote none of them read every hunk that removes or changes a line of a test, a rig, a checker or a benchmark.
+An independent review read every hunk that removes or changes a line of a test, a rig, a checker or a benchmark.
 
 | change | verdict |
 | --- | --- |

@@ -1,6 +1,6 @@
 # An attack on channels, and on the upgrade from 0.3's library
 
-A tester who wrote none of it attacked the [rewritten channels](../idle-processes.md), by reading and then on three real nodes. The machine was busy.
+An independent review attacked the [rewritten channels](../idle-processes.md), by reading and then on three real nodes. The machine was busy.
 
 ## Open directories did not survive an upgrade
 

@@ -1,6 +1,6 @@
 # An attack on guests, watches, mappings and sites
 
-A tester who wrote none of them attacked direct answers, the single confirmation of a guest, inotify, read-only shared mappings, nodes without their copies, `ok-to-stop`, `give-up` and batched claims.
+An independent review attacked direct answers, the single confirmation of a guest, inotify, read-only shared mappings, nodes without their copies, `ok-to-stop`, `give-up` and batched claims.
 Each design was read for holes, and then tried on real nodes. The machine was busy, with a load of 10 to 120. Most trials ran once.
 
 ## What was found

@@ -1,6 +1,6 @@
 # A check of logged backups, purges, splices and the cleaner
 
-The tester had written none of this code. It was read first, and release builds were then run. The machine had a load of about 150 on 32 processors, so no time here is a measurement.
+The review had written none of this code. It was read first, and release builds were then run. The machine had a load of about 150 on 32 processors, so no time here is a measurement.
 
 ## Found and fixed
 

@@ -1,6 +1,6 @@
 # The first check of the promises after the review
 
-An engineer who wrote none of the fixes ran [the audit](../../testing/audit/README.md) while they landed, and held its record against
+An independent review ran [the audit](../../testing/audit/README.md) while they landed, and held its record against
 [the list of promises](../../testing/audit/promises.md). **The check did not pass.** In 20 runs, clients made 19,806,035 calls and 1,934,433 fsyncs across 614 faults.
 No scan lacked an fsynced write, and no `read` or `pread` gave old or wrong bytes. But one run ended with two volumes down, so those could not be read back.
 

@@ -1,12 +1,12 @@
 # The second check of the promises after the review
 
 **The last commit that was checked is be07e0c6, and it did not pass.** Of the 82 promises in [the list](../../testing/audit/promises.md), 46 held, 24 were broken and 12 were not checked.
-A tester who wrote none of the code ran [the audit](../../testing/audit/README.md) on it, with nothing in `IGNORE`. In 12 runs, clients made 7,078,450 calls and 774,217 fsyncs across 192 faults.
+An independent review ran [the audit](../../testing/audit/README.md) on it, with nothing in `IGNORE`. In 12 runs, clients made 7,078,450 calls and 774,217 fsyncs across 192 faults.
 
 - **No fsynced write was lost in those runs,** no read was stale, and every volume healed.
 - **Wrong answers showed in the audit only after an upgrade from 0.2 by reloads.** The worst that is due to this release is a `sendfile` that sends part of a write.
 - **Clusters that began on this release had needless errors around takeovers,** and a few calls of just over 5 s.
-- **Other testers' directed cases lost data on the same commit.** They are [listed below](#what-other-testers-found), and the verdicts count them.
+- **Other reviews' directed cases lost data on the same commit.** They are [listed below](#what-other-reviews-found), and the verdicts count them.
 - **Of the review's 149 cases that we ran, 142 pass.** Four show their bug: H5, M12, M8b and U9. Three can no longer set up their case.
 
 "Held" means that nothing in this check broke the promise, which is not a proof. The README's [known issues](../../docs/known-issues.md) break further promises, and some of them lose data.
@@ -78,9 +78,9 @@ We ran the review's own scripts, unchanged, except U6, which needs 20 GB. The fo
 We also ran 17 cases of [testing/reproductions](../../testing/reproductions/README.md). The fixed cases C5, C5b, E10r, E10s, M5r, O4, V1a to V1e, V2b and V3 pass. The open cases M5f, V1f and V2a show their bugs.
 The open case M8c did not show its bug in seven runs, so that expected failure fails. We did not find out why, and do not take it for a fix.
 
-### What other testers found
+### What other reviews found
 
-Other testers attacked the same commit with directed cases. We did not repeat these, and the verdicts name them where they count.
+Other reviews attacked the same commit with directed cases. We did not repeat these, and the verdicts name them where they count.
 
 - A child that is forked after an `exec`, or by the raw system call, is not fenced for its parent's lost `flock`, and can overwrite data.
 - An fsync passes over a lost leased write if the observers' daemon crashes after the first of them was told. So it does after a rollback to 0.2 and a crash, where a write can also land under the next holder of a lock.
@@ -91,7 +91,7 @@ Other testers attacked the same commit with directed cases. We did not repeat th
 
 | id | verdict | evidence |
 | --- | --- | --- |
-| B1 | **broken** | Other testers' fsyncs over a lost leased write, and case H5. `durable` held in every run. The known issues S9 and U5 were not run. |
+| B1 | **broken** | Other reviews' fsyncs over a lost leased write, and case H5. `durable` held in every run. The known issues S9 and U5 were not run. |
 | B2 | held | `prefix`, `once`. Cases E1, L3, L8, P1, P2 and P4 pass. |
 | B3 | held | `fresh`. Cases C5, C5b, E2 and M5a to M5d pass. The known remainders of M5 were not run. |
 | B4 | held | `lost`, `intact`. Only 0.2's daemon sent zeros. |
@@ -108,11 +108,11 @@ Other testers attacked the same commit with directed cases. We did not repeat th
 | D1 | held | `visible` |
 | D2 | held | `prefix`. Case M5f can undo a program's `O_APPEND`, and is counted under D23. |
 | D3 | held | `durable`, `fresh` |
-| D4 | **broken** | Other testers' fsyncs over a lost leased write. `durable` held, and cases E10c and E10r pass. |
+| D4 | **broken** | Other reviews' fsyncs over a lost leased write. `durable` held, and cases E10c and E10r pass. |
 | D5 | held | `prefix` |
 | D6 | **broken** | Finding 1. `torn` held in every cluster that began on this release. |
 | D7 | held | `prefix` |
-| D8 | **broken** | Finding 5, and another tester's racing renames. `prefix` and `visible` held. |
+| D8 | **broken** | Finding 5, and another review's racing renames. `prefix` and `visible` held. |
 | D9 | held | `exclusion`, for `O_EXCL` |
 | D10 | not checked | |
 | D11 | held | `intact`, `errors` |
@@ -120,10 +120,10 @@ Other testers attacked the same commit with directed cases. We did not repeat th
 | D13 | held | `links`, `undivided` |
 | D14 | held | `prefix`, `fresh` |
 | D15 | held | Cases E8, E12 and L7 pass. No run of the audit had a quota. |
-| D16 | **broken** | Other testers' writes under the next holder. `exclusion`, `shared`, `far-lock` and `far-fence` held, and cases E3, E10s, F1, N1 and U1 pass. |
+| D16 | **broken** | Other reviews' writes under the next holder. `exclusion`, `shared`, `far-lock` and `far-fence` held, and cases E3, E10s, F1, N1 and U1 pass. |
 | D17 | **broken** | Finding 2 fences holders on sound nodes. `stuck` held. The order of waiters was not checked. |
 | D18 | held | `stuck`, `prefix`. Cases H4 and E15 pass. |
-| D19 | **broken** | Another tester's child that was not fenced. `gap` and `prefix` held, and cases E10a, E10b and F1 pass. |
+| D19 | **broken** | Another review's child that was not fenced. `gap` and `prefix` held, and cases E10a, E10b and F1 pass. |
 | D20 | held | `once` |
 | D21 | held | No `fail_stop` program saw `EIO` in case F9, but that case no longer reaches an upgrade. The audit had no such program. |
 | D22 | held | Every rule ran both ways. The library's cases pass. |
@@ -150,9 +150,9 @@ Other testers attacked the same commit with directed cases. We did not repeat th
 | D43 | **broken** | Findings 1 and 5, and the other breaches of `q-upgrade`. No reload in `y-reloads` failed a call needlessly. |
 | D44 | held | `durable` and `heals` in `f-map`. Cases C2, C3 and U3 pass. |
 | D45 | not checked | |
-| D46 | **broken** | Case V2a, and another tester's undone rename |
+| D46 | **broken** | Case V2a, and another review's undone rename |
 | D47 | not checked | |
-| D48 | **broken** | Another tester saw `status` healthy beside a volume without a path. Cases O14, O16a, S9e and U11 pass. |
+| D48 | **broken** | Another review saw `status` healthy beside a volume without a path. Cases O14, O16a, S9e and U11 pass. |
 | D49 | held | Cases O8 and O10 pass. No backup ran under the audit's load. |
 | D50 | held | Cases O3, O6, O7, O9 and O13 pass. The known remainders of O9 and O13 were not run. |
 | D51 | held | `mail` and `uid` in `r-dovecot`, with Maildir. Cases T1 and O16b pass. Postfix was not checked. |
@@ -176,7 +176,7 @@ Other testers attacked the same commit with directed cases. We did not repeat th
 
 ## The check of b6aeff64
 
-The same tester checked this commit just before, at a load average of up to 430. In 10 runs, clients made 6,953,354 calls and 726,040 fsyncs across 176 faults. No fsynced write was lost, and the self-test caught all 44 planted mutations.
+The same review checked this commit just before, at a load average of up to 430. In 10 runs, clients made 6,953,354 calls and 726,040 fsyncs across 176 faults. No fsynced write was lost, and the self-test caught all 44 planted mutations.
 
 | plan | clock | calls | fsyncs | faults | longest call, s | rules broken |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -198,7 +198,7 @@ The same tester checked this commit just before, at a load average of up to 430.
 
 ## The check of 8aff6976
 
-A tester who wrote none of the code checked 8aff6976. **The check did not pass.** Of the 82 promises, 38 held, 27 were broken and 17 were not checked.
+An independent review checked 8aff6976. **The check did not pass.** Of the 82 promises, 38 held, 27 were broken and 17 were not checked.
 In 17 runs of the audit, clients made 10,813,474 calls and 1,159,464 fsyncs across 326 faults. No scan lacked an fsynced write, no read was wrong, and every volume healed.
 But cases that were written after reading the code lost data. Fixes for several of them have landed since, and this check does not cover those.
 
@@ -246,7 +246,7 @@ Each showed on unchanged programs in at least two runs of two, and did not show 
 6. **The queue of waiters deadlocks a program that is correct on a local file system,** if its locks are in two volumes. That needs no fault.
 7. **A takeover that loses nothing fails fsyncs on sound nodes,** if some node's session was just being closed for lack of use.
 
-The open cases H5, C5b, M12 and H7a still showed their bugs. Three workloads of the tester's own also ran, on four or five nodes, with handovers, reloads, kills and freezes.
+The open cases H5, C5b, M12 and H7a still showed their bugs. Three workloads of the review's own also ran, on four or five nodes, with handovers, reloads, kills and freezes.
 
 | workload | calls | faults | result |
 | --- | --- | --- | --- |
@@ -256,18 +256,18 @@ The open cases H5, C5b, M12 and H7a still showed their bugs. Three workloads of 
 
 ### The verdicts
 
-"Held" means that nothing here broke the promise, which is not a proof. Two other testers attacked the same commit, and their reports are counted where the evidence names them, although we did not repeat them.
+"Held" means that nothing here broke the promise, which is not a proof. Two other reviews attacked the same commit, and their reports are counted where the evidence names them, although we did not repeat them.
 The README's other known issues were not run.
 
 | id | verdict | evidence |
 | --- | --- | --- |
-| B1 | **broken** | Case H5, findings 3 and 4, and the other testers' overwritten appends. `durable` held in every run. |
+| B1 | **broken** | Case H5, findings 3 and 4, and the other reviews' overwritten appends. `durable` held in every run. |
 | B2 | held | `prefix`, `once` |
-| B3 | **broken** | Case C5b, and the other testers' stale sizes and empty directory. `fresh` held. |
-| B4 | **broken** | Another tester read zeros through a mapping. `lost` and `intact` held. |
+| B3 | **broken** | Case C5b, and the other reviews' stale sizes and empty directory. `fresh` held. |
+| B4 | **broken** | Another review read zeros through a mapping. `lost` and `intact` held. |
 | B5 | **broken** | Case C5b. `rejoin` held, also with stopped clocks. |
 | B6 | **broken** | `deadline` |
-| B7 | **broken** | The other testers' empty directory, and paths after a restore of etcd. `undivided` held. |
+| B7 | **broken** | The other reviews' empty directory, and paths after a restore of etcd. `undivided` held. |
 | B8 | held | The slowest takeover that was timed ended 0.65 s after the lease. The breach of `takeover` in `j-settings` is discussed above. |
 | B9 | not checked | |
 | B10 | held | `cliff`, in one burst. The rate of 400 MB/s was not checked. |
@@ -282,11 +282,11 @@ The README's other known issues were not run.
 | D5 | held | `prefix`, and the comparison with tmpfs |
 | D6 | held | `torn` |
 | D7 | held | `prefix` |
-| D8 | **broken** | Another tester had two racing renames both succeed. `prefix`, `visible` and `moved` held. |
+| D8 | **broken** | Another review had two racing renames both succeed. `prefix`, `visible` and `moved` held. |
 | D9 | held | `exclusion`, for `O_EXCL` |
 | D10 | held | `durable` in `j-settings` |
 | D11 | held | `intact`, and the comparison with tmpfs |
-| D12 | **broken** | Another tester's empty directory. `listing` held. |
+| D12 | **broken** | Another review's empty directory. `listing` held. |
 | D13 | held | `links`, `undivided` |
 | D14 | held | `prefix`, `fresh` |
 | D15 | held | `once` and `errors` in `j-settings`. The excess was not checked. |
@@ -296,7 +296,7 @@ The README's other known issues were not run.
 | D19 | **broken** | Findings 1 and 2. `gap` held. |
 | D20 | held | `once` |
 | D21 | held | `fail-stop` in `j-settings` |
-| D22 | **broken** | Another tester's shared offsets and `SEEK_END`. The comparison with tmpfs held both ways. |
+| D22 | **broken** | Another review's shared offsets and `SEEK_END`. The comparison with tmpfs held both ways. |
 | D23 | **broken** | Finding 6, and cases M12 and H7a. `errors` held. |
 | D24 | **broken** | `deadline` |
 | D25 | held | `available`. None of its breaches followed the loss of a replica alone. |
@@ -316,24 +316,24 @@ The README's other known issues were not run.
 | D39 | held | Every rule of safety held with separate uptimes, and the comparison with tmpfs with stepped dates. |
 | D40 | held | Cuts in one direction and in both. Messages were not repeated or reordered. |
 | D41 | held | `cliff`, as for B10 |
-| D42 | held | `available` in `e-operator`, and the tester's own workloads |
-| D43 | **broken** | A reload fenced a holder of locks (K49), and another tester saw one drop a lock. Upgrades were not checked. |
+| D42 | held | `available` in `e-operator`, and the review's own workloads |
+| D43 | **broken** | A reload fenced a holder of locks (K49), and another review saw one drop a lock. Upgrades were not checked. |
 | D44 | not checked | |
 | D45 | held | `durable` and `heals` in `e-operator` |
-| D46 | **broken** | Another tester's paths after a restore of etcd. One restore in `i-media` held. |
+| D46 | **broken** | Another review's paths after a restore of etcd. One restore in `i-media` held. |
 | D47 | not checked | |
-| D48 | **broken** | Another tester saw `status` exit with 0 beside hidden volumes. |
-| D49 | **broken** | Another tester saw a backup through a symbolic link take the wrong volume. |
-| D50 | **broken** | Another tester saw restores leave out volumes and mail, and exit with 0. |
+| D48 | **broken** | Another review saw `status` exit with 0 beside hidden volumes. |
+| D49 | **broken** | Another review saw a backup through a symbolic link take the wrong volume. |
+| D50 | **broken** | Another review saw restores leave out volumes and mail, and exit with 0. |
 | D51 | held | `mail` and `uid`, with Maildir. Postfix and migration were not checked. |
 | D52 | not checked | |
 | D53 | held | `available`, while `/` had no primary. Racks were not checked. |
 | D54 | not checked | |
-| D55 | **broken** | Another tester saw a mode ignored after a restore of etcd. `private` held in `p-users`. |
+| D55 | **broken** | Another review saw a mode ignored after a restore of etcd. `private` held in `p-users`. |
 | D56 | not checked | |
 | X1 | **broken** | Case C5b. `rejoin-sendfile` held. |
 | X2 | held | `zeros-sendfile`, `torn-sendfile` |
-| X3 | **broken** | Another tester saw `RWF_APPEND` overwrite a record. |
+| X3 | **broken** | Another review saw `RWF_APPEND` overwrite a record. |
 | X4 | **broken** | `deadline` in `w-appenders` |
 | X5 | not checked | `t-disks` has such a burst, but the checker does not record its writers. |
 | X6 | not checked | |
@@ -346,7 +346,7 @@ The README's other known issues were not run.
 
 ## The runs during the first fixes
 
-An engineer who wrote none of the fixes ran [the audit](../../testing/audit/README.md) while the first of them landed, and held its record against
+An independent review ran [the audit](../../testing/audit/README.md) while the first of them landed, and held its record against
 [the list of promises](../../testing/audit/promises.md). **The check did not pass.** In 27 runs, clients made 19,053,936 calls and 2,004,189 fsyncs across 487 faults.
 No scan lacked an fsynced write, and every volume healed. The breaches that stood then were needless errors and long waits.
 

@@ -1,11 +1,11 @@
 # The third check of the promises after the review
 
 **The commit that was checked is 1e4479b7, and it did not pass.** Of the 82 promises in [the list](../../testing/audit/promises.md), 49 held, 32 were broken and 1 was not checked.
-A tester who wrote none of the code ran [the audit](../../testing/audit/README.md) on it, with nothing in `IGNORE`. In 17 runs, clients made 13,081,894 calls and 1,206,589 fsyncs across 337 faults.
+An independent review ran [the audit](../../testing/audit/README.md) on it, with nothing in `IGNORE`. In 17 runs, clients made 13,081,894 calls and 1,206,589 fsyncs across 337 faults.
 
 - **No fsynced write was lost in those runs,** no read was stale, and every volume healed.
 - **Five new findings are outages, needless errors, long calls or a wrong order of waiters.** The worst needs no fault, only a volume at its quota.
-- **The known issues that we ran still show,** and some of them lose data. The verdicts count them, and what other testers found on this commit.
+- **The known issues that we ran still show,** and some of them lose data. The verdicts count them, and what other reviews found on this commit.
 
 "Held" means that nothing in this check broke the promise, which is not a proof. Changes after 1e4479b7 are not covered.
 
@@ -72,7 +72,7 @@ We do not count these breaches against emberfs:
 
 The open cases H5, M8c, M12, V1g, V2a, V2c, V6 and V7 show their bugs. So did our own cases for the known issues E10c, F8, U5 and U7. The fixed cases C5, C5b, S3a, S9b, S9c and U8 pass.
 
-Other testers attacked the same commit, and we did not repeat their cases. A `chmod` is ignored on a node where the file is being written. `link` can give `ENOENT`, and `open` can give `ESTALE` or `ETXTBSY`, needlessly.
+Other reviews attacked the same commit, and we did not repeat their cases. A `chmod` is ignored on a node where the file is being written. `link` can give `ENOENT`, and `open` can give `ESTALE` or `ETXTBSY`, needlessly.
 A restore can bring back deleted files, or leave partial ones, and exit with 0. A destroyed volume can revive when its forgotten nodes return, which hides fsynced files while `status` is healthy.
 
 ## The verdicts
@@ -115,7 +115,7 @@ A restore can bring back deleted files, or leave partial ones, and exit with 0. 
 | D20 | held | `once` |
 | D21 | held | `fail-stop` in `j-settings` |
 | D22 | held | Every rule ran both ways. The known issue L16 was not run. |
-| D23 | **broken** | Finding 1, case M12, and the other testers' needless errors |
+| D23 | **broken** | Finding 1, case M12, and the other reviews' needless errors |
 | D24 | **broken** | Finding 5 |
 | D25 | **broken** | Finding 3 |
 | D26 | **broken** | Finding 2 |
@@ -124,7 +124,7 @@ A restore can bring back deleted files, or leave partial ones, and exit with 0. 
 | D29 | held | `available`, beside one slow disk for 12 s |
 | D30 | held | `available` in `b-full` |
 | D31 | held | `full` in `b-full` |
-| D32 | **broken** | Another tester's `ETXTBSY` after a crash. `prefix` held. |
+| D32 | **broken** | Another review's `ETXTBSY` after a crash. `prefix` held. |
 | D33 | held | `available` and `prefix`, with frozen and killed supervisors and invalidators |
 | D34 | **broken** | The known issue U7. A running node went on. |
 | D35 | held | `intact`, after damage to two nodes |
@@ -141,8 +141,8 @@ A restore can bring back deleted files, or leave partial ones, and exit with 0. 
 | D46 | **broken** | Case V2a. One restore in the audit held. |
 | D47 | held | A directed check |
 | D48 | **broken** | Case V1g, the known issue U5, and the revived volume |
-| D49 | **broken** | Another tester's restore brought back deleted files. Our own backups held. |
-| D50 | **broken** | Another tester's restore left partial files. |
+| D49 | **broken** | Another review's restore brought back deleted files. Our own backups held. |
+| D50 | **broken** | Another review's restore left partial files. |
 | D51 | held | `mail` and `uid` with Maildir and mdbox, and 2,562 expunges. Postfix was not checked. |
 | D52 | held | A directed check |
 | D53 | held | A directed check |

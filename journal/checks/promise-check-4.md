@@ -1,12 +1,12 @@
 # The fourth check of the promises after the review
 
 **The commit that was checked is 1174fa56, and it did not pass.** Of the 82 promises in [the list](../../testing/audit/promises.md), 36 held, 43 were broken and 3 were not checked.
-A tester who wrote none of the code ran [the audit](../../testing/audit/README.md) on it, with nothing in `IGNORE`. In 19 runs, clients made 9,678,567 calls and 920,774 fsyncs across 398 faults.
+An independent review ran [the audit](../../testing/audit/README.md) on it, with nothing in `IGNORE`. In 19 runs, clients made 9,678,567 calls and 920,774 fsyncs across 398 faults.
 
 - **No fsynced write was lost in those runs,** no read was stale, no lock had two holders, and every volume healed. Dovecot's clients compared 29,270 UIDs, and none was wrong.
 - **Two findings are new.** One is an outage with needless errors after a reload, and the other is a wrong order of waiters.
 - **Four of the last check's five findings no longer show.** The fifth, calls of over 5 s after two outages in turn, does.
-- **The known issues that we ran still show,** and some of them lose data. The verdicts count them, and what other testers found on this commit.
+- **The known issues that we ran still show,** and some of them lose data. The verdicts count them, and what other reviews found on this commit.
 
 "Held" means that nothing in this check broke the promise, which is not a proof. Changes after 1174fa56 are not covered.
 
@@ -88,7 +88,7 @@ These breaches are not new findings:
 The open cases H5, M5f, M8c, M12, O13e, V1i, V8 and V9 show their bugs. The fixed cases C5, C5b, H7a, S3a, S9b, S9c, U8, V1g, V2a, V2c, V2e, V2n, V5, V6, V6b and V7 pass.
 We did not run the expected failures that are written in Rust. Where a verdict names a *known issue*, it rests on the README's entry.
 
-Other testers attacked the same commit, and we did not repeat their cases. They found these bugs:
+Other reviews attacked the same commit, and we did not repeat their cases. They found these bugs:
 
 - Under the library, an upgrade in a process with threads can drop an `fcntl` lock with no fence, `syncfs` can return without waiting, and an `O_EXCL` create can make its file and give `EEXIST`. Four smaller calls differ from the mount's.
 - A listing can skip one of two names whose cookies collide. Racing moves of a directory can give `ESTALE`. An `open` that crosses a reload can get past a `chmod`.
@@ -99,7 +99,7 @@ Other testers attacked the same commit, and we did not repeat their cases. They 
 
 | id | verdict | evidence |
 | --- | --- | --- |
-| B1 | **broken** | Cases H5 and M5f, the known issues E10c, S9 and U5, and the other testers' returning volume. `durable` held in every run. |
+| B1 | **broken** | Cases H5 and M5f, the known issues E10c, S9 and U5, and the other reviews' returning volume. `durable` held in every run. |
 | B2 | held | `prefix`, `once` |
 | B3 | **broken** | The returning volume, and the known issue M5. `fresh` held, and cases C5 and C5b pass. |
 | B4 | **broken** | The known issue U5, and X7. `lost` and `intact` held. |
@@ -121,21 +121,21 @@ Other testers attacked the same commit, and we did not repeat their cases. They 
 | D6 | **broken** | The known issue M5, without the gate. `torn` held, except under the library of 0.2. |
 | D7 | held | `prefix` |
 | D8 | **broken** | The known issues F8 and M5. `prefix`, `visible` and the directed races held. |
-| D9 | **broken** | Another tester's `O_EXCL` create. `exclusion` and the directed races held. |
+| D9 | **broken** | Another review's `O_EXCL` create. `exclusion` and the directed races held. |
 | D10 | held | `durable` in `j-settings` |
 | D11 | held | `intact`, `errors` |
-| D12 | **broken** | Another tester's colliding names. `listing` held. |
+| D12 | **broken** | Another review's colliding names. `listing` held. |
 | D13 | held | `links`, `undivided` |
 | D14 | held | `prefix`, `fresh` |
 | D15 | **broken** | The known issue of a needless `EDQUOT` beside an idle session. Our directed checks held. |
-| D16 | **broken** | Another tester's dropped locks, and the known issue F8. `exclusion`, `shared`, `far-lock`, `far-fence` and the directed check held. |
+| D16 | **broken** | Another review's dropped locks, and the known issue F8. `exclusion`, `shared`, `far-lock`, `far-fence` and the directed check held. |
 | D17 | **broken** | Findings 1 and 2 |
 | D18 | held | `stuck`, `prefix` |
-| D19 | **broken** | Another tester's dropped locks. `gap` held, and case V6 passes. |
-| D20 | **broken** | Another tester's `O_EXCL` create. `once` held. |
+| D19 | **broken** | Another review's dropped locks. `gap` held, and case V6 passes. |
+| D20 | **broken** | Another review's `O_EXCL` create. `once` held. |
 | D21 | held | `fail-stop` in `j-settings` |
-| D22 | **broken** | The other testers' findings in the library, and the known issue L16. Every rule ran both ways. |
-| D23 | **broken** | Cases M12 and V9, and another tester's `ESTALE` |
+| D22 | **broken** | The other reviews' findings in the library, and the known issue L16. Every rule ran both ways. |
+| D23 | **broken** | Cases M12 and V9, and another review's `ESTALE` |
 | D24 | **broken** | Finding 3 |
 | D25 | held | `available`, except in the starved runs |
 | D26 | **broken** | The known issue C14, and appends without the gate in `q-upgrade`. Otherwise `available` held after single faults, except in the starved runs. |
@@ -159,15 +159,15 @@ Other testers attacked the same commit, and we did not repeat their cases. They 
 | D44 | held | `durable` and `heals` in `f-map` |
 | D45 | held | A directed check, in which the volume had not stopped |
 | D46 | **broken** | Cases V8 and V1i, and the returning volume. One restore in `i-media` held. |
-| D47 | **broken** | The other testers' findings in `volume remove`. Our directed check held. |
+| D47 | **broken** | The other reviews' findings in `volume remove`. Our directed check held. |
 | D48 | **broken** | The returning volume, and the known issue U5 |
-| D49 | **broken** | Another tester's backup lacked a write that had returned. Our own backups held. |
-| D50 | **broken** | Case O13e, and the other testers' restores |
+| D49 | **broken** | Another review's backup lacked a write that had returned. Our own backups held. |
+| D50 | **broken** | Case O13e, and the other reviews' restores |
 | D51 | held | `mail` and `uid` with Maildir and mdbox, and 2,070 expunges. Postfix was not checked. |
 | D52 | held | A directed check of `events`. `/locate` and `on_move` were not checked. |
 | D53 | held | A directed check |
 | D54 | not checked | No certificate was revoked or rotated. |
-| D55 | **broken** | Another tester's `open` across a reload. `private` held, and case V2c passes. |
+| D55 | **broken** | Another review's `open` across a reload. `private` held, and case V2c passes. |
 | D56 | held | A directed check |
 | X1 | **broken** | The known issue M5. `rejoin-sendfile` held. |
 | X2 | **broken** | The known issue M5, without the gate. `zeros-sendfile` and `torn-sendfile` held on every mount that this commit made. |

@@ -1,6 +1,6 @@
 # The fifth check of the promises
 
-**The commit that was checked is ce5f6ec4. Promises 1 to 4 held, and promise 5 did not.** A tester who wrote none of the code made 13 runs of
+**The commit that was checked is ce5f6ec4. Promises 1 to 4 held, and promise 5 did not.** An independent review made 13 runs of
 [the audit](../../testing/audit/README.md), with 8,427,639 calls and 753,242 fsyncs across 195 faults. No fsynced write was lost, no read was stale, no lock had two holders,
 and every volume healed. Four runs failed the checker, and so did three of seven runs of `emberfs check`. Each breach is traced below, and no failed run was repeated.
 

@@ -1,7 +1,7 @@
 # The sixth check of the promises
 
 **The commit that was checked is 9e1a2526. Promises 1 to 4 held, and promise 5 did not.** Since [the fifth check](promise-check-5.md), walks are answered directly, guests confirm once for each
-system call, channels have been rewritten, and shards spread over more threads. A tester who wrote none of that made 10 runs of [the audit](../../testing/audit/README.md), with 8,306,181 calls and
+system call, channels have been rewritten, and shards spread over more threads. An independent review made 10 runs of [the audit](../../testing/audit/README.md), with 8,306,181 calls and
 763,207 fsyncs across 186 faults. No fsynced write was lost, no read was stale, no lock had two holders, and every volume healed. Four runs failed the checker, by needless errors or late calls.
 Each breach is traced below. No failed run was repeated on the same code.
 
@@ -53,7 +53,7 @@ The audit's nodes do not poll, so they never spread their shards early. The one 
 ### 1. An open directory failed after an upgrade or a rollback
 
 At each of ten reloads that changed the release, one or two listings through the library got `EIO`. None did at the other runs' reloads, nor in the fifth check's upgrade.
-Each release's library was turned away by the other's daemon, and a lazy directory needs a channel to become real. [Another tester](channels.md) found the same, and 0b8e682b fixed it.
+Each release's library was turned away by the other's daemon, and a lazy directory needs a channel to become real. [Another review](channels.md) found the same, and 0b8e682b fixed it.
 We then ran the same plan on a development build of that commit, and it passed, with 2,290,750 calls, 173,172 fsyncs and 28 faults. That run is not among the totals above.
 
 ### 2. A rename can queue behind a younger one

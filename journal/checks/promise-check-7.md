@@ -1,7 +1,7 @@
 # The seventh check of the promises
 
 **The commits that were checked are 049ff79b and 8e363279. Promises 1 to 4 held, and promise 5 did not.** Since [the sixth check](promise-check-6.md) came slow disks, rebuilds from packs, provisional opens, polls in the process, and a third copy that trails.
-A tester who wrote none of that made 13 runs of [the audit](../../testing/audit/README.md), with 7,087,406 calls and 723,745 fsyncs across 226 faults and commands.
+An independent review made 13 runs of [the audit](../../testing/audit/README.md), with 7,087,406 calls and 723,745 fsyncs across 226 faults and commands.
 No fsynced write was lost, no read was stale, no lock had two holders, and every volume healed. inotify missed changes, which is now fixed. No failed run was repeated.
 
 The machine was starved: its 32 cores had a load average of 50 to 140, and briefly over 400. "Held" means that these runs showed no breach, which is not a proof.

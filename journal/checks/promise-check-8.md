@@ -1,7 +1,7 @@
 # The eighth check of the promises
 
 **The commit that was checked is ff418afa. Promises 1 to 4 held, and promise 5 did not.** Since [the seventh check](promise-check-7.md) came renewed cache entries, read-ahead, a shorter lease term, resumed rebuilds, splices and logged backups.
-A tester who wrote none of that made 15 runs of [the audit](../../testing/audit/README.md), with 6,504,612 calls and 563,100 fsyncs across 291 faults and commands.
+An independent review made 15 runs of [the audit](../../testing/audit/README.md), with 6,504,612 calls and 563,100 fsyncs across 291 faults and commands.
 No fsynced write was lost, no lock had two holders, and every volume healed. Reads were stale only where `confirm_within_ms` allows it. No failed run was repeated.
 
 The machine was starved: its 32 cores had a load average of 100 to 170. "Held" means that these runs showed no breach, which is not a proof.

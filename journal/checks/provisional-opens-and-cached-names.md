@@ -1,6 +1,6 @@
 # A check of provisional opens, cached names and polls
 
-A tester who wrote none of them read the changes to the mount, the library and the engine between a0bc3571 and 049ff79b, and tried them on real nodes.
+An independent review read the changes to the mount, the library and the engine between a0bc3571 and 049ff79b, and tried them on real nodes.
 The machine was very busy, so times show only directions. The *earlier build* is one from before those changes.
 
 ## What was found

@@ -1,6 +1,6 @@
 # A check of renewed entries, a short lease term, hard links, V24 and V1
 
-A tester who wrote none of them read the changes to the mount, the library and their caches between ae5a5603 and ff418afa, and tried them on real nodes.
+An independent review read the changes to the mount, the library and their caches between ae5a5603 and ff418afa, and tried them on real nodes.
 The machine's load was about 150 on 32 cores, so times show only directions.
 
 ## What was found

@@ -1,6 +1,6 @@
 # A check of slow disks
 
-A tester who wrote none of it read [packs](../packs.md) and [slow disks](../slow-disks.md), and then tried them on three or four real nodes. Every file was compared with a model,
+An independent review read [packs](../packs.md) and [slow disks](../slow-disks.md), and then tried them on three or four real nodes. Every file was compared with a model,
 with each copy as the primary in turn, and `fsck` was run. The disks were directories on tmpfs. The machine's load was near 100, and a plain fsync's p99 was 50 ms, so only long stalls could show.
 
 No data was lost, no read gave wrong bytes, and no fsync failed.
