@@ -211,7 +211,7 @@ fn rwf_noappend_writes_at_its_offset() {
     assert_eq!(read(&file).unwrap(), "sAVed");
 }
 
-/// The node used to read the control blocks, with one of the invalidator's 256 threads for each caller.
+/// Reading the control blocks would take one of the invalidator's 256 threads for each caller.
 #[test]
 fn callers_whose_memory_cannot_be_read_delay_no_other_machine() {
     let (cluster, silent) = (cluster_with_mappings(3), cluster_with_mappings(3));

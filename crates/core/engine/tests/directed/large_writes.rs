@@ -1,4 +1,4 @@
-//! Bursts on disks that are all slow. They used to fail every call that queued behind them.
+//! Bursts on disks that are all slow. They must not fail the calls that queue behind them.
 
 use std::time::Duration;
 
@@ -128,7 +128,7 @@ fn large_writes_leave_the_last_of_the_journal_to_mail() {
     assert!(burst.failures() > 0, "the journal never filled");
 }
 
-/// Their pauses have a limit, so together they used to raise the price of a byte until mail was paced too.
+/// Their pauses have a limit, so together they could raise the price of a byte until mail is paced too.
 #[test]
 fn a_crowd_of_large_writers_does_not_slow_mail_while_digestion_lags() {
     let written = mail_beside_a_crowd(Duration::from_nanos(40));
