@@ -12,10 +12,6 @@ const READ: Op = Op::Read { offset: 0, len: 100 };
 /// A lease that was renewed just now lasts this long at least.
 const LEASE: Duration = Duration::from_millis(2800);
 
-fn isolate(rig: &mut Rig, node: NodeId) {
-    rig.lose(move |from, to, _| from == node || to == node);
-}
-
 /// Restarts the primary's daemon, and gives the time until a change has been made.
 fn outage(rig: &mut Rig, writer: Open) -> Duration {
     rig.run(MOMENT);
@@ -55,7 +51,7 @@ fn an_early_release_waits_for_file_leases() {
         let writer = rig.create(B);
         let reader = rig.open(D, writer.file);
         rig.call(reader, READ).unwrap();
-        isolate(&mut rig, D);
+        rig.isolate(&[D]);
         rig.restart_with_proof(A);
         let change = rig.begin(writer, write("new"));
         rig.run(MOMENT);
@@ -93,6 +89,6 @@ fn an_early_release_waits_for_callbacks() {
 fn a_restarted_primary_keeps_its_promise_to_a_successor() {
     let mut rig = Rig::new();
     let writer = rig.create(C);
-    isolate(&mut rig, B);
+    rig.isolate(&[B]);
     assert!(outage(&mut rig, writer) > LEASE);
 }

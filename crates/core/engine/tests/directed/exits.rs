@@ -14,10 +14,6 @@ const LOCK_FILE: &str = "dovecot-uidlist.lock";
 const MOMENT: Duration = Duration::from_millis(20);
 const SECOND: Duration = Duration::from_secs(1);
 
-fn isolate(rig: &mut Rig, node: NodeId) {
-    rig.lose(move |from, to, _| from == node || to == node);
-}
-
 fn contents(rig: &mut Rig, reader: Open) -> String {
     let Ok(Reply::Data(data)) = rig.call(reader, Op::Read { offset: 0, len: 100 }) else {
         panic!("the file cannot be read");
@@ -30,7 +26,7 @@ fn a_killed_writers_queued_write_does_not_follow_its_lost_one() {
     let mut rig = Rig::new();
     let writer = rig.create(A);
     rig.call(writer, Op::Sync).unwrap();
-    isolate(&mut rig, A);
+    rig.isolate(&[A]);
     rig.call(writer, append("first ")).unwrap();
     rig.run(Duration::from_millis(3200));
     let second = rig.begin(writer, append("second "));
@@ -66,7 +62,7 @@ fn a_killed_processs_fsync_does_not_use_up_the_error_for_a_lost_write() {
         let writer = rig.create(A);
         let killed = rig.open(A, writer.file);
         rig.call(writer, Op::Sync).unwrap();
-        isolate(&mut rig, A);
+        rig.isolate(&[A]);
         rig.call(writer, append("lost")).unwrap();
         rig.run(if is_sent { 2 * SECOND } else { 7 * SECOND / 2 });
         rig.begin(killed, Op::Sync);
@@ -318,7 +314,7 @@ fn a_killed_process_gets_no_lock_in_the_next_session_after_its_release_has_timed
         rig.lose(|_, _, message| message.contains("Lookup"));
         let earlier = rig.begin(process(D, other.pid), Op::Lookup(name("absent")));
         rig.run(3 * SECOND / 2);
-        isolate(&mut rig, D);
+        rig.isolate(&[D]);
         if !is_sent {
             rig.begin(killed, set(owner, LockMode::Shared, false));
         }
@@ -431,7 +427,7 @@ fn a_change_to_another_volume_is_not_made_after_its_lock_has_been_taken_away() {
         let next = locks.begin(next, flock(next, true));
         let by = if writer == "taker" { taker } else { process(D, 1000) };
         data.inherited.extend((writer == "heir").then_some((by.pid, taker.handle)));
-        isolate(&mut locks, D);
+        locks.isolate(&[D]);
         run_both(&mut locks, &mut data, 2 * SECOND);
         let (open, change) = begin_delayed_append(&mut data, by);
         if writer == "killed heir" {
@@ -455,7 +451,7 @@ fn a_change_that_is_parked_in_another_volume_outlasts_a_takeover_of_its_lock_but
         let mut data = locks.second_shard();
         let (holder, _) = holder_and_next(&mut locks);
         let writer = Open { pid: holder.pid, ..data.create(D) };
-        isolate(&mut locks, lost);
+        locks.isolate(&[lost]);
         run_both(&mut locks, &mut data, SECOND);
         // The change waits for this reader's lease, and no resend reaches the primary meanwhile.
         let reader = data.open(B, writer.file);

@@ -22,10 +22,6 @@ fn process(node: NodeId, pid: u32) -> Open {
     Open { node, pid, file: FileId::ROOT, handle: Handle(pid.into()) }
 }
 
-fn isolate(rig: &mut Rig, node: NodeId) {
-    rig.lose(move |from, to, _| from == node || to == node);
-}
-
 /// Lets the others give up on an isolated node, and then lets it back.
 fn rejoin(rig: &mut Rig) {
     rig.run(LONG);
@@ -48,7 +44,7 @@ fn an_error_on_another_call_does_not_let_a_write_follow_a_lost_one() {
         let mut rig = Rig::new();
         let (writer, other) = (rig.create(A), rig.create(A));
         rig.run(SHORT);
-        isolate(&mut rig, A);
+        rig.isolate(&[A]);
         rig.call(writer, write("lost")).unwrap();
         rig.call(writer, Op::Release).unwrap();
         rejoin(&mut rig);
@@ -70,7 +66,7 @@ fn an_fsync_fails_for_each_file_that_lost_a_write_however_many_did() {
     let mut rig = Rig::new();
     let files: Vec<_> = (0..20).map(|_| rig.create(A)).collect();
     rig.run(SHORT);
-    isolate(&mut rig, A);
+    rig.isolate(&[A]);
     for &file in &files {
         rig.call(file, write("lost")).unwrap();
         rig.call(file, Op::Release).unwrap();
@@ -102,7 +98,7 @@ fn an_fsync_fails_if_a_change_to_the_names_of_its_file_is_lost() {
         let Ok(Reply::Found(file, _)) = rig.call(mover, create("tmp")) else { panic!() };
         let syncer = rig.open(A, file);
         rig.run(SHORT);
-        isolate(&mut rig, A);
+        rig.isolate(&[A]);
         let change = match case {
             0 => rename("tmp", "new"),
             1 => rename("other", "tmp"),
@@ -125,7 +121,7 @@ fn an_fsync_by_a_child_fails_if_the_file_that_it_inherited_was_never_made() {
     let mut rig = Rig::new();
     rig.create(A);
     rig.run(SHORT);
-    isolate(&mut rig, A);
+    rig.isolate(&[A]);
     let child = Open { pid: 999, ..rig.create(A) };
     rejoin(&mut rig);
     assert_eq!(rig.call(child, Op::Sync), Err(Errno::EIO));
@@ -142,7 +138,7 @@ fn a_reader_that_has_lost_its_lock_is_told_by_its_next_call_and_again_by_its_nex
         let (reader, mail) = (rig.create(node), rig.create(B));
         rig.call(reader, lock(LockOwner::Range(1), LockMode::Shared)).unwrap();
         rig.run(SHORT);
-        isolate(&mut rig, node);
+        rig.isolate(&[node]);
         rejoin(&mut rig);
 
         let opener = Open { file: mail.file, handle: Handle(2000), ..reader };
@@ -161,7 +157,7 @@ fn a_process_that_looks_for_the_file_that_it_has_lost_gets_eio_and_not_enoent() 
         let mut rig = Rig::new();
         rig.create(A);
         rig.run(SHORT);
-        isolate(&mut rig, A);
+        rig.isolate(&[A]);
         rig.call(process(A, 1000), create("made")).unwrap();
         rejoin(&mut rig);
         let maker = Open { handle: Handle(2000), ..process(A, 1000) };
@@ -180,7 +176,7 @@ fn whoever_has_inherited_a_lost_lock_is_fenced_even_if_forked_after_the_loss() {
         rig.call(taker, lock(LockOwner::Flock(taker.handle), LockMode::Exclusive)).unwrap();
         rig.exit(taker);
         rig.run(SHORT);
-        isolate(&mut rig, node);
+        rig.isolate(&[node]);
         rejoin(&mut rig);
 
         rig.inherited = [1000, 1002].map(|pid| (pid, taker.handle)).into();
@@ -197,7 +193,7 @@ fn known_bug_a_process_that_is_slow_to_inspect_fails_its_neighbours_in_a_directo
     let mut rig = Rig::new();
     let taker = rig.create(D);
     rig.call(taker, lock(LockOwner::Flock(taker.handle), LockMode::Exclusive)).unwrap();
-    isolate(&mut rig, D);
+    rig.isolate(&[D]);
     rejoin(&mut rig);
     rig.uninspectable.push(1000);
     let mut make = |pid, name| rig.call_as(PageCacheRole::Uncached, process(D, pid), create(name));
@@ -210,7 +206,7 @@ fn a_users_slow_inspection_fails_no_call_of_another_user() {
     let mut rig = Rig::new();
     let taker = rig.create(D);
     rig.call(taker, lock(LockOwner::Flock(taker.handle), LockMode::Exclusive)).unwrap();
-    isolate(&mut rig, D);
+    rig.isolate(&[D]);
     rejoin(&mut rig);
     rig.uninspectable = vec![1000, 1001];
     let mut make = |uid, pid| {
@@ -229,7 +225,7 @@ fn an_inspection_that_ends_just_before_its_deadline_fails_no_call_of_another_use
         let mut rig = Rig::new();
         let taker = rig.create(D);
         rig.call(taker, lock(LockOwner::Flock(taker.handle), LockMode::Exclusive)).unwrap();
-        isolate(&mut rig, D);
+        rig.isolate(&[D]);
         rejoin(&mut rig);
         (rig.uid, rig.uninspectable) = (1, vec![1000]);
         let slow = rig.begin_as(PageCacheRole::Uncached, process(D, 1000), create("a"));
@@ -260,7 +256,7 @@ fn an_fsync_on_another_node_fails_if_a_leased_write_is_lost_with_its_holder() {
     for has_waited in [true, false] {
         let mut rig = Rig::new();
         let (writer, syncer) = lease_holder(&mut rig);
-        isolate(&mut rig, D);
+        rig.isolate(&[D]);
         rig.call(writer, write("new")).unwrap();
         if !has_waited {
             rig.run(LONG);
@@ -281,7 +277,7 @@ fn an_fsync_on_another_node_fails_if_the_holder_of_a_leased_write_reboots_at_onc
     for has_new_primary in [false, true] {
         let mut rig = Rig::new();
         let (writer, syncer) = lease_holder(&mut rig);
-        isolate(&mut rig, D);
+        rig.isolate(&[D]);
         rig.call(writer, write("new")).unwrap();
         rig.reboot(D);
         // A new primary gives the old session a new term, so that it is replaced before it expires.
@@ -331,7 +327,7 @@ fn an_fsync_on_another_node_misses_no_write_that_is_lost_with_the_primary() {
         // This takes back any lease, so that the next write need not wait for the other node.
         rig.call(writer, write("old")).unwrap();
         rig.run(SHORT);
-        isolate(&mut rig, writer.node);
+        rig.isolate(&[writer.node]);
         let lost = rig.begin(writer, write("new"));
         let answer = rig.call(syncer, Op::Sync);
         assert_eq!(rig.call(syncer, READ), Ok(Reply::Data("old".into())));
@@ -350,7 +346,7 @@ fn known_bug_an_fsync_through_a_later_descriptor_misses_a_write_that_was_lost_wi
     let mut rig = Rig::new();
     let writer = rig.create(A);
     rig.run(LONG);
-    isolate(&mut rig, A);
+    rig.isolate(&[A]);
     rig.call(writer, write("lost")).unwrap();
     let syncer = rig.open(B, writer.file);
     let answer = rig.call(syncer, Op::Sync);
@@ -363,9 +359,9 @@ fn an_fsync_on_a_node_that_was_away_misses_no_write_that_was_lost_with_the_prima
     let mut rig = Rig::new();
     let writer = rig.create(A);
     let syncer = rig.open(D, writer.file);
-    isolate(&mut rig, D);
+    rig.isolate(&[D]);
     rig.run(LONG);
-    isolate(&mut rig, A);
+    rig.isolate(&[A]);
     rig.call(writer, write("lost")).unwrap();
     rig.run(LONG);
     let answer = rig.call(syncer, Op::Sync);
@@ -386,7 +382,7 @@ fn a_node_that_was_away_is_told_of_a_takeover_that_it_won_itself_and_did_not_com
     rig.run(Duration::from_secs(4));
     assert_eq!(rig.entry().primary, B);
     rig.deaf_to_map = vec![A];
-    isolate(&mut rig, B);
+    rig.isolate(&[B]);
     rejoin(&mut rig);
     assert!(
         rig.call(syncer, Op::Sync).is_err(),
@@ -402,10 +398,10 @@ fn a_node_that_was_away_fails_one_fsync_on_each_old_descriptor_only_if_it_missed
         let file = rig.create(B).file;
         let (primary, syncers) = (rig.open(A, file), [D; 2].map(|node| rig.open(node, file)));
         if case == "earlier takeover" {
-            isolate(&mut rig, A);
+            rig.isolate(&[A]);
             rejoin(&mut rig);
         }
-        isolate(&mut rig, D);
+        rig.isolate(&[D]);
         rig.run(LONG);
         let has_missed = case.starts_with("takeover");
         if has_missed {
@@ -434,7 +430,7 @@ fn a_node_that_was_away_fails_one_fsync_on_each_old_descriptor_only_if_it_missed
 fn an_fsync_after_another_has_failed_misses_no_write_that_was_lost_with_its_lease() {
     let mut rig = Rig::new();
     let (writer, first) = lease_holder(&mut rig);
-    isolate(&mut rig, D);
+    rig.isolate(&[D]);
     rig.call(writer, write("lost")).unwrap();
     rig.run(LONG);
     assert_eq!(rig.call(first, Op::Sync), Err(Errno::EIO));
@@ -454,7 +450,7 @@ fn each_process_that_had_the_file_open_is_told_once_of_a_write_that_was_lost_wit
         rig.run(SHORT);
     }
     assert!(rig.status(D).counters.leased_writes > leased);
-    isolate(&mut rig, D);
+    rig.isolate(&[D]);
     rig.call(writer, write("lost")).unwrap();
     rig.run(LONG);
     for syncer in [first].into_iter().chain(others) {
@@ -491,7 +487,7 @@ fn lose_leased_write_of(rig: &mut Rig, node: NodeId, file: FileId) {
         rig.run(SHORT);
     }
     assert!(rig.status(node).counters.leased_writes > leased);
-    isolate(rig, node);
+    rig.isolate(&[node]);
     rig.call(writer, write("lost")).unwrap();
 }
 
@@ -527,7 +523,7 @@ fn each_process_is_told_once_of_a_lost_leased_write_although_its_daemon_crashes(
             rig.begin(first, Op::Sync);
             rig.run(SHORT);
             rig.crash(D);
-            isolate(&mut rig, C);
+            rig.isolate(&[C]);
         }
         for syncer in [first, second, third] {
             assert_eq!(rig.call(syncer, Op::Sync), Err(Errno::EIO));
@@ -547,7 +543,7 @@ fn a_lost_leased_write_is_reported_once_although_the_acknowledgement_is_lost() {
     rig.lose(|_, _, message| message.contains("LossNoted"));
     assert_eq!(rig.call(syncer, Op::Sync), Err(Errno::EIO));
     rig.run(SHORT);
-    isolate(&mut rig, A);
+    rig.isolate(&[A]);
     rig.call(syncer, Op::Sync).expect("it has been told");
 }
 
@@ -560,7 +556,7 @@ fn a_report_that_the_primary_has_not_recorded_is_not_repeated_on_a_new_descripto
     rig.run(LONG);
     assert_eq!(rig.call(syncer, Op::Sync), Err(Errno::EIO));
     rig.call(syncer, Op::Release).unwrap();
-    isolate(&mut rig, A);
+    rig.isolate(&[A]);
     let syncer = reopen(&mut rig, syncer, file);
     rig.call(syncer, Op::Sync).expect("it has been told");
 }
@@ -587,7 +583,7 @@ fn an_fsync_of_a_directory_on_another_node_misses_no_name_that_is_lost_with_the_
     rig.call(syncer, Op::Open { access: 4 }).unwrap();
     rig.create(A);
     rig.run(LONG);
-    isolate(&mut rig, A);
+    rig.isolate(&[A]);
     let lost = rig.begin(process(A, 1000), create("lost"));
     rig.call(syncer, Op::Sync).unwrap();
     assert!(rig.finish(lost).is_err(), "the fsync has succeeded over a lost name");
@@ -674,7 +670,7 @@ fn a_lock_holders_change_to_another_volume_waits_for_the_fate_of_its_lock() {
         let (writer, stranger) = (Open { pid: holder.pid, ..data.create(D) }, data.create(D));
         locks.call(holder, lock(LockOwner::Range(1), LockMode::Exclusive)).unwrap();
         data.get_tag(&mut locks, holder);
-        isolate(&mut locks, if is_lost { D } else { A });
+        locks.isolate(&[if is_lost { D } else { A }]);
         data.run(Duration::from_secs(3));
         let change = data.begin(writer, write("new"));
         data.call(stranger, write("fine")).unwrap();
@@ -699,7 +695,7 @@ fn a_guests_change_to_another_volume_waits_until_its_lock_has_been_confirmed() {
         let change = data.begin(writer, write("new"));
         data.run(SHORT);
         assert_eq!(data.answer(change), None);
-        isolate(&mut locks, if is_lost { D } else { B });
+        locks.isolate(&[if is_lost { D } else { B }]);
         rejoin(&mut locks);
         assert_eq!(data.finish(change).is_err(), is_lost);
     }
@@ -713,7 +709,7 @@ fn an_heir_in_a_guest_cannot_write_to_another_volume_after_its_clock_has_stood_s
     locks.call(taker, lock(LockOwner::Flock(taker.handle), LockMode::Exclusive)).unwrap();
     let heir = Open { pid: 1000, ..data.create(D) };
     data.inherited = vec![(heir.pid, taker.handle)];
-    isolate(&mut locks, D);
+    locks.isolate(&[D]);
     assert!(data.call(heir, write("x")).is_err(), "the heir has written without its lock");
 }
 
@@ -774,7 +770,7 @@ fn a_call_that_a_guest_resends_after_a_pause_does_not_outlast_its_lock() {
         data.lose(|from, _, message| from == D && message.contains("Call"));
         let call = data.begin(writer, op);
         run_both(&mut locks, &mut data, SHORT * 4);
-        isolate(&mut locks, D);
+        locks.isolate(&[D]);
         run_both(&mut locks, &mut data, SHORT * 12);
         (locks.paused, data.paused) = (vec![D], vec![D]);
         run_both(&mut locks, &mut data, SHORT * 20);
@@ -796,7 +792,7 @@ fn a_primary_whose_clock_has_stood_still_makes_no_change_whose_lock_has_passed_o
         let change = data.begin(writer, write("late"));
         run_both(&mut locks, &mut data, SHORT * 3);
         if is_lost {
-            isolate(&mut locks, D);
+            locks.isolate(&[D]);
         }
         run_both(&mut locks, &mut data, SHORT * 31);
         data.paused.clear();
@@ -847,7 +843,7 @@ fn a_sync_succeeds_only_once_every_kind_of_write_that_has_returned_is_committed(
             rig.open(D, writer.file);
         }
         if is_cut {
-            isolate(&mut rig, writer.node);
+            rig.isolate(&[writer.node]);
         }
         if kind == "logged" {
             rig.log(writer, write("new"));
@@ -855,7 +851,7 @@ fn a_sync_succeeds_only_once_every_kind_of_write_that_has_returned_is_committed(
             rig.call(writer, write("new")).unwrap();
         }
         assert_eq!(rig.sync(writer.node), !is_cut, "{kind}");
-        isolate(&mut rig, writer.node);
+        rig.isolate(&[writer.node]);
         rig.run(LONG);
         let reader = rig.open(B, writer.file);
         assert_eq!(rig.call(reader, READ) == Ok(Reply::Data("new".into())), !is_cut, "{kind}");
@@ -870,7 +866,7 @@ fn a_process_that_inherited_a_lost_lock_is_fenced_in_other_volumes() {
     locks.call(taker, lock(LockOwner::Flock(taker.handle), LockMode::Exclusive)).unwrap();
     locks.exit(taker);
     let heir = Open { pid: 1000, ..data.create(D) };
-    isolate(&mut locks, D);
+    locks.isolate(&[D]);
     rejoin(&mut locks);
     data.inherited = vec![(heir.pid, taker.handle)];
     assert!(data.call(heir, write("x")).is_err(), "the heir has written without its lock");
@@ -892,7 +888,7 @@ fn no_write_is_logged_while_a_lock_that_could_be_inherited_has_lapsed_or_is_lost
     locks.call(taker, lock(LockOwner::Flock(taker.handle), LockMode::Exclusive)).unwrap();
     run(&mut locks, &mut data, LONG);
     assert!(data.has_permit(A));
-    isolate(&mut locks, A);
+    locks.isolate(&[A]);
     run(&mut locks, &mut data, emberfs_types::LEASE_TERM + SHORT);
     assert!(!data.has_permit(A), "the lock may have passed on");
     run(&mut locks, &mut data, 2 * emberfs_types::LEASE_TERM);
@@ -943,7 +939,7 @@ fn a_failed_upgrade_before_a_fork_does_not_use_up_the_error_of_a_reader_under_th
     let mut rig = Rig::new();
     let reader = rig.create(D);
     rig.call(reader, lock(LockOwner::Range(1), LockMode::Shared)).unwrap();
-    isolate(&mut rig, D);
+    rig.isolate(&[D]);
     rejoin(&mut rig);
     let reader = Open { handle: Handle(2000), ..reader };
     assert_eq!(rig.call_as(PageCacheRole::Uncached, reader, Op::GetAttr), Err(Errno::EIO));
@@ -956,7 +952,7 @@ fn a_failed_upgrade_does_not_use_up_the_error_of_a_read_through_the_kernel() {
     let mut rig = Rig::new();
     let reader = rig.create(D);
     rig.call(reader, lock(LockOwner::Range(1), LockMode::Shared)).unwrap();
-    isolate(&mut rig, D);
+    rig.isolate(&[D]);
     rejoin(&mut rig);
     let reader = Open { handle: Handle(2000), ..reader };
     let answers =
@@ -977,7 +973,7 @@ fn the_walk_of_an_upgrade_does_not_use_up_the_error_of_a_lock_that_is_lost_durin
     let step = |rig: &mut Rig| rig.call_as(PageCacheRole::Uncached, top, Op::GetAttr).is_ok();
     rig.recipient = Recipient::Kernel(crate::rig::UPGRADING);
     assert!(step(&mut rig));
-    isolate(&mut rig, D);
+    rig.isolate(&[D]);
     rejoin(&mut rig);
     assert!(!step(&mut rig));
     rig.recipient = Recipient::Kernel(1);
@@ -995,7 +991,7 @@ fn the_logged_write_of_a_holder_that_exits_is_not_made_after_its_lock_has_passed
         locks.call(holder, lock(LockOwner::Range(1), LockMode::Exclusive)).unwrap();
         let writer = Open { pid: holder.pid, ..data.create(A) };
         data.use_library(writer);
-        isolate(&mut locks, A);
+        locks.isolate(&[A]);
         locks.run(LONG);
         data.run(locks.now() - data.now());
         data.log(writer, write("late"));
@@ -1022,7 +1018,7 @@ fn a_logged_write_that_is_in_doubt_does_not_count_as_the_report_of_a_lost_lock()
     for _ in 0..2 {
         locks.call(reader, READ).unwrap();
     }
-    isolate(&mut locks, A);
+    locks.isolate(&[A]);
     locks.log(holder, write("lost"));
     rejoin(&mut locks);
     data.run(locks.now() - data.now());
@@ -1037,7 +1033,7 @@ fn an_error_in_one_volume_does_not_use_up_the_fence_of_a_lost_lock_in_the_others
     let holder = locks.create(D);
     let writer = Open { pid: holder.pid, ..data.create(D) };
     locks.call(holder, lock(LockOwner::Range(1), LockMode::Exclusive)).unwrap();
-    isolate(&mut locks, D);
+    locks.isolate(&[D]);
     rejoin(&mut locks);
     assert_eq!(locks.call(holder, touch()), Err(Errno::EIO));
     assert!(data.call(writer, write("x")).is_err(), "it has written without its lock");
@@ -1048,7 +1044,7 @@ fn two_hidden_failures_do_not_use_up_the_error_of_a_reader_on_the_mount() {
     let mut rig = Rig::new();
     let reader = rig.create(D);
     rig.call(reader, lock(LockOwner::Range(1), LockMode::Shared)).unwrap();
-    isolate(&mut rig, D);
+    rig.isolate(&[D]);
     rejoin(&mut rig);
     // Two threads revalidate a name, and the kernel then looks it up again for each.
     let top = Open { handle: Handle(2000), ..process(D, reader.pid) };
@@ -1065,7 +1061,7 @@ fn two_hidden_failures_do_not_use_up_the_error_of_a_reader_on_the_mount() {
 fn a_handover_remembers_a_write_lease_that_was_lost_with_its_holder() {
     let mut rig = Rig::new();
     let (writer, syncer) = lease_holder(&mut rig);
-    isolate(&mut rig, D);
+    rig.isolate(&[D]);
     rig.call(writer, write("new")).unwrap();
     rig.run(LONG);
     rig.hand_over(A, B);
@@ -1084,7 +1080,7 @@ fn a_read_in_another_volume_shows_nothing_that_was_written_after_its_lock_had_pa
         let reader = Open { pid: holder.pid, ..data.create(D) };
         let next = data.open(B, reader.file);
         locks.call(holder, lock(LockOwner::Range(1), LockMode::Shared)).unwrap();
-        isolate(&mut locks, D);
+        locks.isolate(&[D]);
         data.lose(|from, _, message| from == D && message.contains("op: Read"));
         data.run(Duration::from_secs(2));
         let early = is_sent_first.then(|| data.begin(reader, READ));
@@ -1103,7 +1099,7 @@ fn a_takeover_fails_no_fsync_for_a_session_that_was_closing_for_lack_of_use() {
     rig.call(writer, write("mail")).unwrap();
     rig.call(writer, Op::Release).unwrap();
     rig.run(Duration::from_secs(31));
-    isolate(&mut rig, A);
+    rig.isolate(&[A]);
     rig.run(LONG);
     let syncer = rig.open(B, writer.file);
     rig.call(syncer, Op::Sync).expect("nothing has been lost");
@@ -1159,7 +1155,7 @@ fn a_killed_fsync_at_another_machines_primary_does_not_use_up_the_error() {
         let mut rig = Rig::new();
         let (writer, killed) = lease_holder(&mut rig);
         rig.use_library(killed);
-        isolate(&mut rig, D);
+        rig.isolate(&[D]);
         rig.call(writer, write("lost")).unwrap();
         let sync = is_syncing.then(|| rig.begin(killed, Op::Sync));
         rig.run(SHORT);
@@ -1238,10 +1234,10 @@ fn a_second_start_during_a_takeover_does_not_hide_a_lost_leased_write() {
     for starts_again in [false, true] {
         let mut rig = Rig::new();
         let (writer, syncer) = lease_holder(&mut rig);
-        isolate(&mut rig, D);
+        rig.isolate(&[D]);
         rig.call(writer, write("lost")).unwrap();
         rig.reboot(D);
-        isolate(&mut rig, A);
+        rig.isolate(&[A]);
         rig.run(emberfs_types::LEASE_TERM + SHORT);
         if starts_again {
             rig.restart_after_reboot(D);
@@ -1275,7 +1271,7 @@ fn assert_lost_lease_is_reported(is_away: bool) {
     let file = rig.create(A).file;
     let (other, syncer) = (rig.open(B, file), rig.open(C, file));
     if is_away {
-        isolate(&mut rig, C);
+        rig.isolate(&[C]);
     }
     lose_leased_write(&mut rig, file);
     rig.lose(move |from, to, _| [from, to].iter().any(|&it| it == D || (is_away && it == C)));
@@ -1312,7 +1308,7 @@ fn a_lost_leased_write_is_reported_to_a_node_that_has_changed_its_file_since() {
             }
             let change = rig.begin(writer, write("new"));
             rig.run(SHORT);
-            isolate(&mut rig, D);
+            rig.isolate(&[D]);
             rig.finish(change).unwrap();
             assert_eq!(rig.call(writer, Op::Sync), Err(Errno::EIO), "{case}");
             let answer = rig.call(syncer, Op::Sync);
@@ -1378,7 +1374,7 @@ fn deliveries_that_waited_for_the_lock_of_a_lost_node_get_an_error_only_if_it_wa
             rig.call(holder, write("old")).unwrap();
         }
         rig.run(if was_writing { SHORT } else { SHORT * 4 });
-        isolate(&mut rig, D);
+        rig.isolate(&[D]);
         for waiter in waiters {
             while rig.call(waiter, flock(waiter, LockMode::Exclusive)).is_err() {
                 rig.run(SHORT);
@@ -1492,7 +1488,7 @@ fn a_route_that_holds_back_its_next_session_does_not_take_the_primary_for_unreac
     run_both(&mut locks, &mut data, SHORT * 10);
     let read = locks.begin(process(D, 1001), Op::Lookup(name("late")));
     run_both(&mut locks, &mut data, SHORT * 30);
-    isolate(&mut data, D);
+    data.isolate(&[D]);
     data.begin(writer, write("guarded"));
     run_both(&mut locks, &mut data, SHORT * 16);
     assert_eq!(
@@ -1530,7 +1526,7 @@ fn a_node_without_a_copy_stays_for_the_takeover_that_its_call_awaits_and_keeps_i
     let (holder, other) = (rig.create(D), rig.create(D));
     rig.call(holder, lock(LockOwner::Flock(holder.handle), LockMode::Exclusive)).unwrap();
     assert!(!rig.stays_for_takeover(D));
-    isolate(&mut rig, A);
+    rig.isolate(&[A]);
     let waiting = rig.begin(other, create("slow"));
     rig.run(Duration::from_secs(1));
     while rig.stays_for_takeover(D) {
@@ -1547,7 +1543,7 @@ fn a_node_that_is_cut_off_stays_for_no_takeover_unless_it_has_no_copy_and_then_n
     for node in [B, D] {
         let mut rig = Rig::new();
         let open = rig.create(node);
-        isolate(&mut rig, node);
+        rig.isolate(&[node]);
         rig.begin(open, create("slow"));
         rig.run(Duration::from_secs(1));
         assert_eq!(rig.stays_for_takeover(node), node == D);
@@ -1565,7 +1561,7 @@ fn a_reload_at_any_moment_of_a_takeover_keeps_an_idle_holders_lock() {
         let holder = rig.create(D);
         let take = |by: Open| lock(LockOwner::Flock(by.handle), LockMode::Exclusive);
         rig.call(holder, take(holder)).unwrap();
-        isolate(&mut rig, A);
+        rig.isolate(&[A]);
         rig.run(wait);
         rig.reload(D);
         assert!(rig.call(holder, READ).is_ok(), "the reload after {wait:?} fenced the holder");
@@ -1586,7 +1582,7 @@ fn a_session_that_is_kept_before_a_new_primary_has_confirmed_it_fences_once_it_h
     rig.call(rival, take(rival)).unwrap();
     assert_ne!(rig.status(D).routes[0].primary, Some(A));
     rig.reload(D);
-    isolate(&mut rig, A);
+    rig.isolate(&[A]);
     assert_eq!(rig.call(holder, write("late")), Err(Errno::EIO));
 }
 
@@ -1665,7 +1661,7 @@ fn sync_after_stopping_together(version: emberfs_types::Version) {
     }
     rig.begin_stopping(D);
     rig.run(SHORT);
-    isolate(&mut rig, A);
+    rig.isolate(&[A]);
     rig.crash(D);
     rig.set_version(version);
     rig.run(LONG);

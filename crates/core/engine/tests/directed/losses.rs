@@ -17,10 +17,6 @@ fn flock(by: Open, mode: LockMode) -> Op {
     Op::Lock { lock, wait: true }
 }
 
-fn isolate(rig: &mut Rig, nodes: &'static [NodeId]) {
-    rig.lose(|from, to, _| nodes.contains(&from) || nodes.contains(&to));
-}
-
 /// Writes often enough to earn a write lease. Returns whether the node has one.
 fn gets_lease(rig: &mut Rig, writer: Open) -> bool {
     let leased = rig.status(writer.node).counters.leased_writes;
@@ -61,7 +57,7 @@ fn a_shared_file_is_leased_only_while_the_stream_can_name_it() {
     for &writer in writers.iter().chain(&writers) {
         rig.call(writer, write("old")).unwrap();
     }
-    isolate(&mut rig, &[A, D]);
+    rig.isolate(&[A, D]);
     let lost: Vec<_> = writers.iter().map(|&it| write_returns(&mut rig, it)).collect();
     assert_eq!(lost.iter().filter(|&&it| it).count(), 32);
     rig.run(LONG);
@@ -78,7 +74,7 @@ fn the_loss_of_a_node_that_has_stopped_writing_fails_no_fsync() {
         rig.run(LONG);
         assert!(gets_lease(&mut rig, writer));
         rig.run(SHORT * 15);
-        isolate(&mut rig, lost);
+        rig.isolate(lost);
         rig.call(syncer, Op::Sync).expect("nothing has been lost");
         rig.run(LONG);
         rig.call(syncer, Op::Sync).expect("nothing has been lost");
@@ -91,7 +87,7 @@ fn an_fsync_that_waited_for_a_lost_holder_fails() {
         let mut rig = Rig::new();
         let syncer = rig.create(node);
         let holder = lock_holder(&mut rig, D, syncer.file);
-        isolate(&mut rig, &[D]);
+        rig.isolate(&[D]);
         assert!(write_returns(&mut rig, holder));
         assert_told_once(&mut rig, syncer);
     }
@@ -111,7 +107,7 @@ fn a_resent_fsync_fails_again() {
         let sync = rig.begin(syncer, Op::Sync);
         rig.run(SHORT * 4);
         assert_eq!(rig.answer(sync), None);
-        isolate(&mut rig, if loses_primary { &[A, D] } else { &[D] });
+        rig.isolate(if loses_primary { &[A, D] } else { &[D] });
         assert_eq!(rig.finish(sync), Err(Errno::EIO));
         rig.call(syncer, Op::Sync).expect("the error was the loss's, and not a timeout");
     }
@@ -122,7 +118,7 @@ fn sync_beside_slow_holder(changes_first: bool) {
     let mut rig = Rig::new();
     let syncer = rig.create(B);
     let holder = lock_holder(&mut rig, D, syncer.file);
-    isolate(&mut rig, &[A, D]);
+    rig.isolate(&[A, D]);
     assert!(write_returns(&mut rig, holder));
     rig.run(SHORT * 32);
     if changes_first {
@@ -132,7 +128,7 @@ fn sync_beside_slow_holder(changes_first: bool) {
     let sync = rig.begin(syncer, Op::Sync);
     rig.run(SHORT * 8);
     assert_eq!(rig.answer(sync), None);
-    isolate(&mut rig, &[A]);
+    rig.isolate(&[A]);
     assert_eq!(rig.finish(sync).is_err(), changes_first);
     let contents = if changes_first { "mid" } else { "new" };
     assert_eq!(rig.call(syncer, READ), Ok(Reply::Data(contents.into())));
@@ -155,7 +151,7 @@ fn an_older_descriptor_hears_of_a_lost_lock_holder() {
         let older = rig.create(B);
         let unrelated = rig.create(B);
         let holder = lock_holder(&mut rig, D, older.file);
-        isolate(&mut rig, lost);
+        rig.isolate(lost);
         assert!(write_returns(&mut rig, holder));
         rig.run(LONG);
         let later = rig.open(B, older.file);
@@ -171,7 +167,7 @@ fn an_open_that_waited_for_a_lost_holder_is_later_than_the_loss() {
         let mut rig = Rig::new();
         let holder = rig.create(D);
         assert!(gets_lease(&mut rig, holder));
-        isolate(&mut rig, &[D]);
+        rig.isolate(&[D]);
         let later = rig.open(node, holder.file);
         rig.call(later, Op::Sync).expect("the descriptor is later than the loss");
     }
@@ -182,7 +178,7 @@ fn a_refused_write_does_not_use_up_the_error() {
     let mut rig = Rig::new();
     let syncer = rig.create(B);
     let holder = lock_holder(&mut rig, D, syncer.file);
-    isolate(&mut rig, &[D]);
+    rig.isolate(&[D]);
     assert!(write_returns(&mut rig, holder));
     rig.run(LONG);
     let Op::Write(data) = write("far") else { unreachable!() };
@@ -210,7 +206,7 @@ fn pass_lock_over_uncommitted_write(opens_first: bool) {
     }
     rig.run(SHORT * 10);
     assert_eq!(rig.answer(wait), None, "the lock has passed on ahead of the write");
-    isolate(&mut rig, &[A]);
+    rig.isolate(&[A]);
     rig.finish(wait).expect("the lock ends with its holder's session");
     let reader = early.unwrap_or_else(|| rig.open(D, writer.file));
     assert_eq!(rig.call(reader, READ), Ok(Reply::Data("".into())));
@@ -245,13 +241,13 @@ fn a_handover_after_a_takeover_waits_for_replays() {
     let mut rig = Rig::new();
     let holder = rig.create(D);
     assert!(gets_lease(&mut rig, holder));
-    isolate(&mut rig, &[A, D]);
+    rig.isolate(&[A, D]);
     assert!(write_returns(&mut rig, holder));
     rig.run(SHORT * 33);
     let successor = rig.entry().primary;
     rig.begin_handing_on();
     rig.run(SHORT * 5);
-    isolate(&mut rig, &[A]);
+    rig.isolate(&[A]);
     rig.run(LONG);
     assert!(![A, successor].contains(&rig.entry().primary), "the handover has not ended");
     assert_eq!(rig.call(holder, READ), Ok(Reply::Data("new".into())));
@@ -273,7 +269,7 @@ fn a_returning_opener_recalls_the_lease() {
     let (holder, syncer) = lease_beside_absent_opener(&mut rig);
     rig.heal();
     rig.run(SHORT * 10);
-    isolate(&mut rig, &[A, D]);
+    rig.isolate(&[A, D]);
     assert!(!write_returns(&mut rig, holder));
     rig.run(LONG);
     rig.call(syncer, Op::Sync).expect("its node was back before the loss");
@@ -284,11 +280,11 @@ fn a_returning_opener_counts_as_away_until_the_lease_is_back() {
     for wait in [SHORT * 35, LONG] {
         let mut rig = Rig::new();
         let (holder, syncer) = lease_beside_absent_opener(&mut rig);
-        isolate(&mut rig, &[D]);
+        rig.isolate(&[D]);
         rig.run(SHORT * 10);
         let later = rig.create(B);
         assert!(write_returns(&mut rig, holder));
-        isolate(&mut rig, &[A, D]);
+        rig.isolate(&[A, D]);
         rig.run(wait);
         assert_told_once(&mut rig, syncer);
         rig.call(later, Op::Sync).expect("it was opened after its node's return");
@@ -325,7 +321,7 @@ fn a_holder_that_takes_over_and_fails_before_its_replay_commits_is_a_loss() {
     rig.run(SHORT * 35);
     assert_eq!(rig.entry().primary, B);
     rig.deaf_to_map = vec![A];
-    isolate(&mut rig, &[B]);
+    rig.isolate(&[B]);
     rig.run(LONG);
     assert_eq!(rig.call(syncer, READ), Ok(Reply::Data("old".into())));
     assert_told_once(&mut rig, syncer);
@@ -342,7 +338,7 @@ fn the_loss_of_a_primary_with_its_own_lock_holder_fails_no_fsync_elsewhere() {
             rig.hand_over(A, B);
         }
         rig.call(holder, write("old")).unwrap();
-        isolate(&mut rig, if has_moved { &[B] } else { &[A] });
+        rig.isolate(if has_moved { &[B] } else { &[A] });
         rig.call(syncer, Op::Sync).expect("nothing has been lost");
     }
 }
@@ -357,7 +353,7 @@ fn a_loss_of_more_files_than_it_can_name_is_reported_and_hides_no_later_one() {
     }
     for lost in [&[A, D][..], &[D]] {
         let holder = lock_holder(&mut rig, D, syncers[0].file);
-        isolate(&mut rig, lost);
+        rig.isolate(lost);
         assert!(write_returns(&mut rig, holder));
         rig.run(LONG);
         let later = rig.create(B);
@@ -393,9 +389,9 @@ fn a_node_that_missed_a_takeover_at_version_2_is_told_before_or_after_the_finali
     for finalizes_first in [false, true] {
         let mut rig = unfinalized();
         let [away, present] = [D, B].map(|node| rig.create(node));
-        isolate(&mut rig, &[D]);
+        rig.isolate(&[D]);
         rig.run(LONG);
-        isolate(&mut rig, &[A, D]);
+        rig.isolate(&[A, D]);
         rig.run(LONG);
         rig.begin_handing_on();
         rig.run(LONG);
@@ -424,7 +420,7 @@ fn a_lease_that_is_lost_with_a_primary_at_version_2_is_reported() {
         rig.run(LONG);
         assert!(gets_lease(&mut rig, holder));
         rig.set_version(Version::V2);
-        isolate(&mut rig, &[A, D]);
+        rig.isolate(&[A, D]);
         assert!(write_returns(&mut rig, holder));
         rig.run(wait);
         rig.call(syncers[0], write("mid")).unwrap();
@@ -443,7 +439,7 @@ fn at_version_2_a_lease_that_was_lost_with_a_primary_is_reported_after_a_handove
         let syncer = rig.create(B);
         let holder = lock_holder(&mut rig, D, syncer.file);
         rig.set_version(Version::V2);
-        isolate(&mut rig, &[A, D]);
+        rig.isolate(&[A, D]);
         assert!(write_returns(&mut rig, holder));
         rig.run(LONG);
         for step in 0..2 {
@@ -465,7 +461,7 @@ fn no_write_is_logged_until_the_end_of_an_openers_session_is_committed() {
     let mut rig = Rig::new();
     let writer = rig.create(A);
     rig.open(D, writer.file);
-    isolate(&mut rig, &[D]);
+    rig.isolate(&[D]);
     rig.run(SHORT * 25);
     rig.hung = vec![B, C];
     rig.run(SHORT * 8);
@@ -502,7 +498,7 @@ fn a_writer_on_the_bare_mount_keeps_no_lease_whose_loss_would_fail_an_fsync() {
     rig.run(LONG);
     rig.recipient = emberfs_types::Recipient::Kernel(1);
     assert!(!gets_lease(&mut rig, writer));
-    isolate(&mut rig, &[D]);
+    rig.isolate(&[D]);
     rig.run(LONG);
     rig.call(syncer, Op::Sync).expect("each write was committed before it returned");
 }

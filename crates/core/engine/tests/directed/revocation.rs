@@ -25,10 +25,6 @@ fn flock(by: Open, wait: bool) -> Op {
     set(by, LockMode::Exclusive, wait)
 }
 
-fn isolate(rig: &mut Rig, node: NodeId) {
-    rig.lose(move |from, to, _| from == node || to == node);
-}
-
 /// Two volumes, and a process that has a file open in each.
 struct Pair {
     locks: Rig,
@@ -122,7 +118,7 @@ impl Pair {
 fn a_change_on_its_way_ends_with_its_lock_although_its_primary_hears_of_no_clock_that_has_run() {
     for locks in [Rig::new(), Rig::of_guests()] {
         let (mut pair, change) = Pair::with_late_write(locks);
-        isolate(&mut pair.locks, D);
+        pair.locks.isolate(&[D]);
         pair.run(EXPIRY);
         pair.assert_late_call_is_refused(D);
         assert_eq!(pair.finish(change), Err(Errno::EIO));
@@ -132,7 +128,7 @@ fn a_change_on_its_way_ends_with_its_lock_although_its_primary_hears_of_no_clock
 #[test]
 fn a_change_on_its_way_that_beats_the_revocation_comes_before_the_next_grant() {
     let (mut pair, change) = Pair::with_late_write(Rig::of_guests());
-    isolate(&mut pair.locks, D);
+    pair.locks.isolate(&[D]);
     pair.run(EXPIRY);
     assert!(!pair.rival_gets_lock(), "the lock has passed on under a change");
     pair.data.paused.clear();
@@ -166,7 +162,7 @@ fn a_change_on_its_way_ends_with_its_lock_although_the_lock_has_a_takeover() {
 #[test]
 fn a_change_on_its_way_ends_with_its_lock_although_all_copies_of_the_lock_have_rebooted() {
     let (mut pair, _) = Pair::with_late_write(Rig::new());
-    isolate(&mut pair.locks, D);
+    pair.locks.isolate(&[D]);
     pair.data.paused.push(D);
     for node in [A, B, C] {
         pair.locks.reboot_copy(node);
@@ -210,7 +206,7 @@ fn an_early_release_passes_no_lock_under_a_guarded_call() {
 fn a_parked_call_does_not_outlast_the_revocation() {
     let mut pair = Pair::on(D, Rig::new());
     pair.call(pair.writer, write("old")).unwrap();
-    isolate(&mut pair.locks, D);
+    pair.locks.isolate(&[D]);
     pair.run(2 * SECOND);
     // The change waits for this reader's lease.
     pair.data.open(B, pair.writer.file);
@@ -226,7 +222,7 @@ fn a_parked_call_does_not_outlast_the_revocation() {
 fn a_call_that_is_parked_on_its_own_node_does_not_outlast_its_lock() {
     let mut pair = Pair::on(B, Rig::new());
     pair.data.hand_over(A, B);
-    isolate(&mut pair.locks, B);
+    pair.locks.isolate(&[B]);
     pair.run(SECOND);
     pair.data.open(D, pair.writer.file);
     pair.data.lose(|from, _, message| from == D && message.contains("Return("));
@@ -260,7 +256,7 @@ fn a_call_waits_for_the_commit_of_its_lock() {
     pair.call(pair.writer, write("old")).unwrap();
     pair.call(pair.holder, set(pair.holder, LockMode::Unlocked, false)).unwrap();
     pair.run(MOMENT);
-    isolate(&mut pair.locks, A);
+    pair.locks.isolate(&[A]);
     pair.call(pair.holder, flock(pair.holder, false)).expect("it is granted ahead of its commit");
     pair.data.delay(|from, _, message| from == A && message.contains("Call"));
     pair.data.begin(pair.writer, write("late"));
@@ -272,7 +268,7 @@ fn a_note_is_not_dropped_under_a_call() {
     let (mut pair, _) = Pair::with_late_write(Rig::new());
     pair.data.paused.push(D);
     pair.run(Duration::from_secs(70));
-    isolate(&mut pair.locks, D);
+    pair.locks.isolate(&[D]);
     pair.run(EXPIRY);
     pair.assert_late_call_is_refused(D);
 }
@@ -287,7 +283,7 @@ fn a_note_ends_with_age_and_its_node_then_gets_another() {
             pair.call(pair.writer, write("new")).unwrap();
         }
         pair.data.paused = vec![A, B, C];
-        isolate(&mut pair.locks, D);
+        pair.locks.isolate(&[D]);
         pair.run(EXPIRY);
         assert_eq!(pair.rival_gets_lock(), !writes_again);
     }
@@ -311,7 +307,7 @@ fn the_next_holders_kernel_knows_of_a_change_that_beat_the_revocation() {
     pair.call(pair.writer, write("old")).unwrap();
     let cached = Open { file: pair.writer.file, ..pair.rival };
     pair.data.call_as(PageCacheRole::Cached, cached, Op::Open { access: 4 }).unwrap();
-    isolate(&mut pair.locks, D);
+    pair.locks.isolate(&[D]);
     pair.run(2 * SECOND);
     pair.data.begin(pair.writer, write("just in time"));
     pair.run(SECOND + SECOND / 2);
@@ -364,7 +360,7 @@ fn a_note_comes_to_cover_the_locks_that_are_taken_after_it() {
         pair.data.paused = vec![A, B, C];
         pair.data.begin(pair.writer, write("late"));
         pair.run(MOMENT);
-        isolate(&mut pair.locks, D);
+        pair.locks.isolate(&[D]);
         pair.run(EXPIRY);
         assert!(!pair.rival_gets_lock(), "the lock has passed on under a change");
         pair.assert_late_call_is_refused(D);
@@ -377,7 +373,7 @@ fn a_call_whose_lock_has_lapsed_fails_alone() {
     let bystander = pair.data.create(D);
     pair.call(pair.writer, write("old")).unwrap();
     pair.call(bystander, flock(bystander, false)).unwrap();
-    isolate(&mut pair.locks, D);
+    pair.locks.isolate(&[D]);
     pair.run(SECOND);
     pair.data.delay(|from, _, message| from == D && message.contains("Call"));
     let change = pair.data.begin(pair.writer, write("late"));
@@ -409,7 +405,7 @@ fn the_change_of_an_heir_that_dies_before_its_inspection_does_not_outlast_the_lo
     pair.run(MOMENT / 10);
     pair.data.end_inspections_too_late();
     pair.run(MOMENT);
-    isolate(&mut pair.locks, D);
+    pair.locks.isolate(&[D]);
     pair.assert_late_call_is_refused(D);
 }
 
@@ -426,7 +422,7 @@ fn at_version_2_a_deadline_stops_a_late_change_and_nothing_new_is_sent() {
             rig.lose(move |_, _, message| message.contains("Tag") && is_new.replace(true));
         }
         pair.call(pair.writer, write("old")).unwrap();
-        isolate(&mut pair.locks, D);
+        pair.locks.isolate(&[D]);
         pair.data.delay(|from, _, message| from == D && message.contains("Call"));
         pair.data.begin(pair.writer, write("late"));
         pair.assert_late_call_is_refused(D);

@@ -8,10 +8,6 @@ use crate::rig::{A, B, C, D, Rig, write};
 
 const MOMENT: Duration = Duration::from_millis(100);
 
-fn isolate(rig: &mut Rig, node: NodeId) {
-    rig.lose(move |from, to, _| from == node || to == node);
-}
-
 /// The primary, and how many epochs have been claimed since `A`'s.
 fn successor(rig: &Rig) -> (NodeId, u64) {
     (rig.entry().primary, rig.entry().epoch.0 - 1)
@@ -75,7 +71,7 @@ fn a_stopping_replica_votes_in_a_takeover_and_does_not_win_it() {
         let open = rig.create(D);
         rig.call(open, Op::Sync).unwrap();
         rig.run(MOMENT);
-        isolate(&mut rig, A);
+        rig.isolate(&[A]);
         rig.begin_stopping(stopping);
         rig.call(open, write("mail")).unwrap();
         assert_eq!(successor(&rig), (staying, 1));
@@ -89,7 +85,7 @@ fn a_stopping_replica_that_alone_has_every_record_wins_in_time_and_hands_over() 
     rig.lose(|from, to, message| from == A && to == C && message.contains("Append"));
     rig.call(open, write("mail")).unwrap();
     rig.call(open, Op::Sync).unwrap();
-    isolate(&mut rig, A);
+    rig.isolate(&[A]);
     let began = rig.now();
     rig.begin_stopping(B);
     rig.call(open, write("more")).unwrap();

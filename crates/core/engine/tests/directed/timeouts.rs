@@ -25,10 +25,6 @@ fn lose(rig: &mut Rig, kind: &'static str) {
     rig.lose(move |_, _, message| message.contains(kind));
 }
 
-fn isolate(rig: &mut Rig, nodes: &'static [NodeId]) {
-    rig.lose(move |from, to, _| nodes.contains(&from) || nodes.contains(&to));
-}
-
 fn is_locked(rig: &mut Rig, file: FileId) -> bool {
     let rival = rig.open(B, file);
     rig.call(rival, flock(rival, LockMode::Exclusive)) == Err(Errno::EAGAIN)
@@ -83,10 +79,10 @@ fn a_parked_change_that_is_cancelled_is_not_made_when_its_wait_ends() {
 fn a_change_with_an_unknown_outcome_fences_only_its_process_however_long_the_volume_is_down() {
     for outage in [0, 20] {
         let (mut rig, open) = beside_a_bystander(Rig::new(), |rig, open| {
-            isolate(rig, &[A, B]);
+            rig.isolate(&[A, B]);
             assert_eq!(rig.call(open, write("late")), Err(Errno::EIO));
             rig.run(outage * SECOND);
-            isolate(rig, &[A]);
+            rig.isolate(&[A]);
             rig.run(2 * SECOND);
         });
         assert_eq!(rig.call(open, write("next")), Err(Errno::EIO));
@@ -141,12 +137,12 @@ fn a_lock_or_a_lock_file_that_is_granted_after_its_timeout_is_given_up() {
 fn an_unlock_that_times_out_succeeds_and_is_made_later() {
     let (mut rig, open) = beside_a_bystander(Rig::new(), |rig, open| {
         rig.call(open, flock(open, LockMode::Exclusive)).unwrap();
-        isolate(rig, &[A, B]);
+        rig.isolate(&[A, B]);
         for _ in 0..10 {
             rig.call(open, flock(open, LockMode::Unlocked)).unwrap();
         }
         assert!(rig.status(D).routes[0].waiting <= 2);
-        isolate(rig, &[A]);
+        rig.isolate(&[A]);
         rig.run(2 * SECOND);
     });
     assert!(!is_locked(&mut rig, open.file));
@@ -183,7 +179,7 @@ fn a_stall_of_the_callers_daemon_counts_only_its_gap() {
     for gap in [1150, 10_000].map(Duration::from_millis) {
         let mut rig = Rig::new();
         let open = rig.create(D);
-        isolate(&mut rig, &[A, B]);
+        rig.isolate(&[A, B]);
         let (began, call) = (rig.now(), rig.begin_mounted(open, write("x")));
         rig.run(Duration::from_millis(3400));
         rig.stall_daemons(gap);
@@ -210,7 +206,7 @@ fn two_lease_holders_that_fail_in_turn_fail_no_call() {
         });
         let second = if is_same_thread { Open { pid: first.pid, ..second } } else { second };
         for (open, holder) in [(first, &[C]), (second, &[D])] {
-            isolate(&mut rig, holder);
+            rig.isolate(holder);
             let began = rig.now();
             let open = Open { handle: emberfs_types::Handle(open.handle.0 + 1000), ..open };
             rig.call_as(role, open, Op::Open { access: 6 }).unwrap();
@@ -243,7 +239,7 @@ fn a_reload_keeps_the_locks_in_a_sound_volume_unless_an_open_change_relies_on_on
         locks.call(holder, crate::locks::lock(1)).unwrap();
         let writer = if is_holders { Open { pid: holder.pid, ..other } } else { other };
         data.get_tag(&mut locks, holder);
-        isolate(&mut data, &[D]);
+        data.isolate(&[D]);
         assert_eq!(data.call(writer, write("late")), Err(Errno::EIO));
         assert_eq!(data.kept_sessions(D), (!is_holders).then_some(0));
         assert_eq!(locks.kept_sessions(D), Some(1));
@@ -257,7 +253,7 @@ fn a_stopping_node_stays_for_its_call_that_waits_for_a_silent_holder() {
     rig.call(holder, flock(holder, LockMode::Exclusive)).unwrap();
     let reader = rig.open(C, writer.file);
     rig.call(reader, READ).unwrap();
-    isolate(&mut rig, &[C]);
+    rig.isolate(&[C]);
     let change = rig.begin(writer, write("mail"));
     rig.begin_stopping(D);
     rig.run(2 * SECOND);
@@ -312,11 +308,11 @@ fn a_node_without_a_session_fails_no_call_once_a_new_primary_serves() {
     for phase in [0, 25, 50, 75].map(Duration::from_millis) {
         let mut rig = Rig::new();
         let (open, other) = (rig.create(D), rig.create(B));
-        isolate(&mut rig, &[D]);
+        rig.isolate(&[D]);
         assert_eq!(rig.call(open, Op::Sync), Err(Errno::EIO));
         rig.lose(|from, to, message| from == A || to == A || message.contains(" Vote("));
         rig.run(3 * SECOND + phase);
-        isolate(&mut rig, &[A]);
+        rig.isolate(&[A]);
         rig.call(other, Op::Sync).unwrap();
         rig.run(SECOND / 100);
         let top = Open { pid: 1000, file: FileId::ROOT, ..open };
@@ -332,7 +328,7 @@ fn a_change_that_waits_for_its_tag_stays_guarded_after_its_unlock_has_been_answe
     let holder = locks.create(D);
     let writer = Open { pid: holder.pid, ..data.create(D) };
     locks.call(holder, flock(holder, LockMode::Exclusive)).unwrap();
-    isolate(&mut locks, &[D]);
+    locks.isolate(&[D]);
     data.begin(writer, write("late"));
     data.run(SECOND / 10);
     locks.call(holder, flock(holder, LockMode::Unlocked)).unwrap();

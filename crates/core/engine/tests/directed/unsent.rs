@@ -27,10 +27,6 @@ fn lookup(name: &str) -> Op {
     Op::Lookup(Name::new(name.as_bytes()).unwrap())
 }
 
-fn isolate(rig: &mut Rig, node: NodeId) {
-    rig.lose(move |from, to, _| from == node || to == node);
-}
-
 /// Two volumes, and a process that has a file open in each.
 struct Pair {
     locks: Rig,
@@ -71,7 +67,7 @@ impl Pair {
 
     fn expire(&mut self) {
         self.run(MOMENT);
-        isolate(&mut self.locks, self.holder.node);
+        self.locks.isolate(&[self.holder.node]);
         self.run(EXPIRY);
     }
 
@@ -137,7 +133,7 @@ fn a_logged_write_does_not_outlast_its_lock_when_a_held_unlock_is_answered() {
     pair.locks.set_lease_term(&[A], LeaseTerm::SHORTEST);
     pair.locks.call(pair.holder, set(LockOwner::Range(1), LockMode::Exclusive)).unwrap();
     pair.run(EXPIRY);
-    isolate(&mut pair.locks, A);
+    pair.locks.isolate(&[A]);
     pair.run(3 * SECOND / 2);
     let rival = pair.locks.open(B, pair.holder.file);
     pair.locks.call(rival, set(LockOwner::Range(2), LockMode::Exclusive)).unwrap();
