@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use emberfs_types::{NodeId, Op, PageCacheRole, Reply, Version};
+use emberfs_types::{Op, PageCacheRole, Reply, Version};
 
 use crate::rig::{A, B, C, D, Open, Rig, append, write};
 

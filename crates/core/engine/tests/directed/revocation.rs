@@ -430,6 +430,23 @@ fn at_version_2_a_deadline_stops_a_late_change_and_nothing_new_is_sent() {
     }
 }
 
+/// C5. The write's deadline is on the clock of its primary, which has stopped.
+#[test]
+#[should_panic(expected = "the change has been made without its lock")]
+fn known_bug_a_late_change_outlasts_its_lock_until_the_cluster_is_finalized() {
+    let mut locks = Rig::new();
+    let mut data = locks.second_shard_with_guests(&[D]);
+    locks.set_version(Version::V2);
+    data.set_version(Version::V2);
+    let mut pair = Pair::of(locks, data, D);
+    pair.data.paused = vec![A, B, C];
+    pair.data.begin(pair.writer, write("late"));
+    pair.run(MOMENT);
+    pair.locks.isolate(&[D]);
+    pair.run(EXPIRY);
+    pair.assert_late_call_is_refused(D);
+}
+
 #[test]
 fn a_change_that_is_on_its_way_as_the_cluster_is_finalized_is_made() {
     let mut pair = Pair::on(D, Rig::new());
