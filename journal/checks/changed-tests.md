@@ -1189,3 +1189,16 @@ An independent review read every hunk that removes or changes a line of a test, 
 | The audit excuses an fsync's error after a lost lease under `confirm_within_ms` (3fec377b) | **Looser without its cause, and restored.** Such a node keeps no file leases: `take_grants` returns them all, as on any guest. The one error that it excused is unexplained. The node may have been paused before it could return one. |
 
 The restorations only add demands.
+
+## An independent review of those restorations
+
+| change | verdict |
+| --- | --- |
+| `slow_echoes_give_way…` (4163d297) | As strict as the product now is. The old case showed that renames within a directory are spared the limit of one second. A queue of 9.9 s still shows that, and the cut at ten seconds is demanded exactly, after 25 events. |
+| The audit's `has_leases` (5c56c71f) | An exact revert, and so as strict as before. |
+| The listing after a slow `opendir` (4940e65f) | Stricter. The stream that was opened during the fault is the one that is judged. |
+| `an_erased_marker_is_nowhere…` (417eae83) | Stricter. The wait leaves out only the file named `journal`, and the final search still includes it. |
+| `a_poll_whose_turn_is_late…`, `reads_that_queue_for_a_slow_disk…` (bc722016) | Stricter. The limit is the same, and a failed assertion in the child fails the test. A poll that never ends is now caught by the runner's timeout. |
+| I1's expected failure (5165aafa) | Added. It shares its steps with the test that must pass at version 3. |
+| `scripts/lose-site` (faf88600) | Stricter. A synced message must be there once and in order, and no fsync may fail while primaries move. |
+| `the_lease_term_changes_under_load…` (71f8334f) | **Looser, narrowly.** After the kill, `lease-term` is repeated until it succeeds. Its first answer must still be right, which is what the test is for. No promise covers an operator's command during a takeover. |
