@@ -1,4 +1,4 @@
-//! `emberfs ok-to-stop` and `emberfs give-up`: what the volumes have left without some nodes.
+//! `emberfs ok-to-stop` and `emberfs give-up`: which copies each volume would have left without the given nodes.
 //!
 //! Both ask every node which copies of the volumes that it serves are sound. A volume whose primary
 //! does not answer has none, so doubt always counts against the operator's request.

@@ -1,4 +1,4 @@
-//! Finds what the trash has of an erased path, and has the volume let go of it.
+//! Finds the files of an erased path in the trash, and has the volume purge them.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::OsStr;

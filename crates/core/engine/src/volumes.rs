@@ -1,4 +1,4 @@
-//! Takes the news of the map and of the disks, and the operator's orders about volumes and nodes.
+//! Handles events from the map and the disks, and the operator's commands about volumes and nodes.
 
 use std::time::Duration;
 

@@ -1,4 +1,4 @@
-//! Lets replicas know that their primary is bare.
+//! Lets replicas know that their primary is *bare*: a slow disk that holds some of its packs has failed.
 //!
 //! Old mail gives `EIO` while a bare primary finds no successor. Only the primary knows that, so it
 //! keeps telling its replicas, whose `status` would otherwise say that the volume can be read.

@@ -1,4 +1,4 @@
-//! Has the volumes on a disk that is filling up give up their oldest removed files.
+//! When a disk is filling up, has its volumes purge their oldest removed files.
 //!
 //! A primary purges its whole trash once a copy's disk is short of room. But by then writers wait, and
 //! volumes move to other nodes. Only this node sees that coming.

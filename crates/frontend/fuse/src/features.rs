@@ -1,4 +1,4 @@
-//! What is settled when a mount is made, and holds until it ends.
+//! The options and kernel features that are fixed for the life of a mount.
 //!
 //! The supervisor tells each process that serves the mount, in a variable of its environment. That is a
 //! list of words. A mount of release 0.3 has none of them, and unknown ones are ignored.

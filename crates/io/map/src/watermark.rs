@@ -1,4 +1,4 @@
-//! Keeps on a node's disk the proof that the map has reached a certain point.
+//! Stores a revision that the map has reached on the node's disk, so that the node can notice a restore.
 //!
 //! A restored etcd can look exactly like one that has only restarted, so the evidence must lie outside
 //! it. Each node writes to a key of its own, and then stores that write's revision on its disk: its

@@ -1,4 +1,4 @@
-//! What a node knows of a session that it is about to replace, which passes that session's locks on.
+//! What a node tells the primary about a session that it replaces, since the replacement releases that session's locks.
 //!
 //! Each session records the id of the recovery table that tracks it, so a primary can tell when a node has
 //! forgotten one.

@@ -1,4 +1,4 @@
-//! The notes of which other volumes each session's locks are relied on in. [`crate::tags`] has the protocol.
+//! Records, for each session, the other volumes in which calls rely on its locks. [`crate::tags`] has the protocol.
 //!
 //! A note is *retired* when its session ends, when its node withdraws it, when it is old, and when the volume
 //! gets a new primary. Its tag is then no longer handed out, and is revoked. Invariant: a note leaves the stream

@@ -1,4 +1,4 @@
-//! The reasons for which the primary cannot execute a call yet. Such a call is parked, and planned
+//! Why the primary cannot execute a call yet. Such a call is parked, and planned
 //! again later.
 
 use emberfs_fs::Miss;

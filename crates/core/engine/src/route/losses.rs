@@ -1,4 +1,4 @@
-//! Takes the primary's news of [losses](crate::losses), and acknowledges it once the descriptors are marked.
+//! Receives the primary's reports of [losses](crate::losses), and acknowledges them once the descriptors are marked.
 
 use std::collections::{BTreeMap, BTreeSet};
 

@@ -1,4 +1,4 @@
-//! Takes the news of the journal, the shared area and the map, and starts reads.
+//! Handles events from the journal, the shared area and the map, and starts reads.
 
 use emberfs_types::{
     Damage, Event, Fetch, Instant, Journal, MapEvent, Placement, StoreEvent, StoreJob, VolumeId,

@@ -1,4 +1,4 @@
-//! Keeps the filling of a new copy from starting afresh. That takes hours, in which any node may restart.
+//! Lets the transfer to a new copy resume. Such a transfer takes hours, in which any node may restart.
 //!
 //! Only its primary knows of a replacement until the new copy is whole, and a handover or a takeover ends it.
 //! So the new copy keeps what it has for a while, and tells all the members. The next primary's planner

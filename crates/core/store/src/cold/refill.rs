@@ -1,4 +1,4 @@
-//! Has the contents of packs that are gone for good repaired from other copies.
+//! Requests the contents of permanently lost packs from other copies.
 //!
 //! That applies to the packs of a disk that the operator has declared lost, and to those that a working
 //! disk says that it lacks. Their blocks are reported as damaged a few thousand at a time, as fast as they

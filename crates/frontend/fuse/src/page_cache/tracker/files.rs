@@ -1,4 +1,4 @@
-//! The tracker's one record for each file. A file has a record only while that says something.
+//! The tracker's one record for each file. An empty record is removed.
 
 use std::collections::BTreeMap;
 
