@@ -54,8 +54,22 @@ One test hung. After a late inspection, a route and a primary on one node passed
 
 We did not give each change its guard on arrival instead. A throttled write has not arrived, a logged one has no guard, and nobody is known to be an heir yet.
 
-One more is suspected from reading, and has not been reproduced. A parent kills and reaps its child, and unlocks before the node has heard of that exit. The unlock waits for the child's pending changes,
-but a write that is still throttled is not among them.
+## An exit that the node has not heard of
+
+A parent kills and reaps its child, and releases a lock. We suspected from reading that the child's throttled write could then land late. Killing a writer at random showed nothing in 70 tries, since the
+report of the exit usually wins. With the node frozen for 150 ms, so that it found the write and the release together, the write landed under the next holder in one try of five after an unlock,
+and in all eight after the removal of a lock file. Our first such test seemed to fail nearly always, but its write had been logged, and so had returned before the kill. There were four gaps.
+
+| gap | now |
+| --- | --- |
+| A change that is throttled, still in its log, or in the middle of its path is not pending, so no release waited for it. | A change is numbered, and then dropped if its process has ended. |
+| The daemon looked for dead writers before an unlock, but not before a `close` or an exit. | The route looks, wherever a release begins to wait. |
+| A downgrade or the removal of a lock file ignored dead writers in other volumes, so that no stranger could fail it. | It waits for those that are known to be the holder's descendants or heirs. |
+| A parent can see its child's pipe end before the child can be reaped, and a pidfd shows only the latter. | After a release by an ancestor, the node reads `/proc` once. |
+
+The first rule costs one `poll` of a pidfd for each change that waits for its answer. A logged write costs nothing: it has returned, and other calls on its file wait for it.
+An unlock got cheaper, since it used to poll every process with a pending change, and now polls only related ones.
+We did not drain the descendants' logs at each release instead. That takes a turn of all nine shards for each descendant, and a server's master has thousands.
 
 ## The 37 errors
 

@@ -8,6 +8,12 @@
 //! A change gets its guard and meets its fence only when it is sent. Whatever removes their grounds before
 //! that makes the change *void*: if it has not been sent, it never is.
 //!
+//! A change through the library can outlive its process, and reach an engine long after: it may have been
+//! throttled, or its path resolved slowly. Whoever has seen that process end may release a lock before the
+//! node hears of the exit. So both sides ask the kernel. A change is *first* numbered, and then dropped if
+//! its process has ended. A release abandons the numbered changes of those that have ended. One of the
+//! two must notice.
+//!
 //! A write that has returned is not here, because other calls on its file wait for it (R8, R9).
 
 use std::collections::BTreeMap;
@@ -17,6 +23,16 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use emberfs_types::{FileId, ProcessId, ShardId, VolumeId};
 use rustc_hash::FxHashMap;
 
+use crate::counts::count_down;
+
+/// Asks the kernel about a process that uses the library.
+pub trait ProcessProbe: Send + Sync {
+    /// Whether its parent can reap it. This is asked for each change, and must be cheap.
+    fn has_exited(&self) -> bool;
+    /// Whether it has let go of its descriptors. That comes earlier, and the reader of its pipe can see it.
+    fn is_exiting(&self) -> bool;
+}
+
 /// A change's place in the order of arrival at the node.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct ChangeNumber(u64);
@@ -24,8 +40,8 @@ pub(crate) struct ChangeNumber(u64);
 pub(crate) struct PendingChange {
     pub process: ProcessId,
     pub volume: VolumeId,
-    /// It came through the library, so its process can die without waiting for it.
-    may_outlive_process: bool,
+    /// Set if it came through the library, so that its process can die without waiting for it.
+    probe: Option<Arc<dyn ProcessProbe>>,
     /// Its process has exited, or has closed a file whose lock it shared.
     pub is_abandoned: bool,
     is_void: bool,
@@ -41,13 +57,18 @@ impl PendingChange {
         self.closed.iter().any(|it| it.volume == volume)
     }
 
-    /// Whether its process may have relied on a lock on `file`, which is that of `holders`. It may if
-    /// it shared the lock's descriptor, or if one of them started it.
-    pub fn may_rely_on(&self, file: FileId, holders: &[ProcessId]) -> bool {
+    /// Whether its process is known to have shared the descriptor of a lock on `file`, or to have been
+    /// started by one of that lock's `holders`.
+    pub fn is_related_to(&self, file: FileId, holders: &[ProcessId]) -> bool {
         let has_holder = |pids: &[u32]| holders.iter().any(|it| pids.contains(&it.pid));
         self.closed.contains(&file)
             || holders.contains(&self.process)
-            || self.ancestors.as_deref().is_none_or(has_holder)
+            || self.ancestors.as_deref().is_some_and(has_holder)
+    }
+
+    /// Whether that cannot be ruled out, so that its process may have relied on the lock.
+    pub fn may_rely_on(&self, file: FileId, holders: &[ProcessId]) -> bool {
+        self.ancestors.is_none() || self.is_related_to(file, holders)
     }
 }
 
@@ -60,10 +81,20 @@ struct Table {
     /// Bounded by the calls in the routes, and by those that have failed in the last few seconds.
     changes: BTreeMap<ChangeNumber, PendingChange>,
     next: ChangeNumber,
-    /// For each process that uses the library, a bit for each shard that has a log of it.
-    logs: FxHashMap<ProcessId, u32>,
-    /// The ancestors of those processes.
-    ancestors: FxHashMap<ProcessId, Arc<[u32]>>,
+    users: FxHashMap<ProcessId, LibraryUser>,
+    /// How many of those descend from each pid.
+    descendants: FxHashMap<u32, u32>,
+}
+
+/// A process that uses the library.
+struct LibraryUser {
+    /// A bit for each shard that has a log of it.
+    shards: u32,
+    probe: Arc<dyn ProcessProbe>,
+    ancestors: Option<Arc<[u32]>>,
+    /// How many locks its ancestors have released, and after how many of them it was last seen not to be exiting.
+    releases: u64,
+    outlived: u64,
 }
 
 impl PendingChanges {
@@ -71,18 +102,22 @@ impl PendingChanges {
         self.0.lock().expect("a panic ends the daemon")
     }
 
+    /// Numbers a change. Returns `None` if its process has ended, and the change must not be made.
     pub fn begin(
         &self,
         process: ProcessId,
         volume: VolumeId,
         may_outlive_process: bool,
-    ) -> ChangeNumber {
+    ) -> Option<ChangeNumber> {
         let mut table = self.lock();
-        let (closed, ancestors) = (Vec::new(), table.ancestors.get(&process).cloned());
+        let user = table.users.get(&process);
+        let (closed, ancestors) = (Vec::new(), user.and_then(|it| it.ancestors.clone()));
+        let probe = user.filter(|_| may_outlive_process).map(|it| Arc::clone(&it.probe));
+        let unchecked = user.filter(|it| it.outlived < it.releases).map(|it| it.releases);
         let change = PendingChange {
             process,
             volume,
-            may_outlive_process,
+            probe: probe.clone(),
             is_abandoned: false,
             is_void: false,
             closed,
@@ -91,7 +126,17 @@ impl PendingChanges {
         let number = table.next;
         table.next.0 += 1;
         table.changes.insert(number, change);
-        number
+        drop(table);
+
+        let Some(probe) = probe else { return Some(number) };
+        if probe.has_exited() || (unchecked.is_some() && probe.is_exiting()) {
+            self.end(number);
+            return None;
+        }
+        if let Some(releases) = unchecked {
+            self.lock().users.entry(process).and_modify(|it| it.outlived = releases);
+        }
+        Some(number)
     }
 
     /// Forgets a change that has been made, or never will be.
@@ -123,16 +168,18 @@ impl PendingChanges {
     }
 
     pub fn knows_ancestors(&self, process: ProcessId) -> bool {
-        self.lock().ancestors.contains_key(&process)
+        self.lock().users.get(&process).is_some_and(|it| it.ancestors.is_some())
     }
 
     pub fn note_ancestors(&self, process: ProcessId, pids: Arc<[u32]>) {
-        let mut table = self.lock();
+        let table = &mut *self.lock();
         for change in table.changes.values_mut().filter(|it| it.process == process) {
             change.ancestors.get_or_insert_with(|| Arc::clone(&pids));
         }
-        if table.logs.contains_key(&process) {
-            table.ancestors.entry(process).or_insert(pids);
+        if let Some(user) = table.users.get_mut(&process).filter(|it| it.ancestors.is_none()) {
+            for &pid in user.ancestors.insert(pids).iter() {
+                *table.descendants.entry(pid).or_default() += 1;
+            }
         }
     }
 
@@ -144,34 +191,50 @@ impl PendingChanges {
         self.lock().changes.range(among).any(|(_, change)| test(change))
     }
 
-    /// The processes that may have died unnoticed during a change that began at `since` or later.
-    pub fn authors(&self, since: ChangeNumber) -> Vec<ProcessId> {
-        let table = self.lock();
-        let changes = table.changes.range(since..).map(|(_, change)| change);
-        changes
-            .filter(|it| it.may_outlive_process && !it.is_abandoned)
-            .map(|it| it.process)
-            .collect()
+    /// Looks for exits that have not been reported, among the processes that may rely on a lock on `file`.
+    /// Its `holders` have had it `since` this change, and are releasing it.
+    pub fn look_for_exits(&self, file: FileId, holders: Option<&[ProcessId]>, since: ChangeNumber) {
+        let mut table = self.lock();
+        for holder in holders.into_iter().flatten() {
+            if table.descendants.contains_key(&holder.pid) {
+                for user in table.users.values_mut() {
+                    let descends =
+                        user.ancestors.as_ref().is_some_and(|it| it.contains(&holder.pid));
+                    user.releases += u64::from(descends);
+                }
+            }
+        }
+        let suspects: BTreeMap<_, _> = (table.changes.range(since..).map(|(_, change)| change))
+            .filter(|it| !it.is_abandoned && holders.is_none_or(|all| it.may_rely_on(file, all)))
+            .filter_map(|it| Some((it.process, it.probe.clone()?)))
+            .collect();
+        drop(table);
+        for (process, probe) in suspects {
+            if probe.has_exited() || (holders.is_some() && probe.is_exiting()) {
+                self.abandon(process, None);
+            }
+        }
     }
 
-    pub fn add_log(&self, process: ProcessId, shard: ShardId) {
-        *self.lock().logs.entry(process).or_default() |= 1 << shard.index();
+    pub fn add_log(&self, process: ProcessId, shard: ShardId, probe: Arc<dyn ProcessProbe>) {
+        let new = LibraryUser { shards: 0, probe, ancestors: None, releases: 0, outlived: 0 };
+        self.lock().users.entry(process).or_insert(new).shards |= 1 << shard.index();
     }
 
     /// Notes that a shard has handled a process's exit, and so will take no more changes from it.
     pub fn remove_log(&self, process: ProcessId, shard: ShardId) {
         let mut table = self.lock();
-        if let Some(shards) = table.logs.get_mut(&process) {
-            *shards &= !(1 << shard.index());
-            if *shards == 0 {
-                table.logs.remove(&process);
-                table.ancestors.remove(&process);
-            }
+        let Some(user) = table.users.get_mut(&process) else { return };
+        user.shards &= !(1 << shard.index());
+        if user.shards == 0
+            && let Some(ancestors) = table.users.remove(&process).and_then(|it| it.ancestors)
+        {
+            ancestors.iter().for_each(|pid| count_down(&mut table.descendants, pid));
         }
     }
 
     /// Whether the process may have begun a change that has not reached an engine yet.
     pub fn has_log(&self, process: ProcessId) -> bool {
-        self.lock().logs.contains_key(&process)
+        self.lock().users.contains_key(&process)
     }
 }

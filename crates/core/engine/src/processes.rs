@@ -1,5 +1,7 @@
 //! Takes the calls of local processes, and what the daemon finds out about those processes.
 
+use std::sync::Arc;
+
 use emberfs_types::{
     Call, CallId, FileId, Handle, Invalidation, Journal, PageCacheRole, ProcessId, RecoveryTable,
     ShardId, SharedArea, VolumeId,
@@ -7,7 +9,7 @@ use emberfs_types::{
 
 use crate::fencing::Unconfirmed;
 use crate::route::Route;
-use crate::{Drain, Engine, Fragment, Inspection, Output, RefusedRead};
+use crate::{Drain, Engine, Fragment, Inspection, Output, ProcessProbe, RefusedRead};
 
 impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
     /// Takes a call by a local process. It gets exactly one answer, often at once, or is
@@ -92,8 +94,8 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
     }
 
     /// Notes that a process makes calls to this shard through the library, until it exits.
-    pub fn handle_process_log(&mut self, process: ProcessId) {
-        self.shared.pending_changes.add_log(process, self.shared.config.shard);
+    pub fn handle_process_log(&mut self, process: ProcessId, probe: Arc<dyn ProcessProbe>) {
+        self.shared.pending_changes.add_log(process, self.shared.config.shard, probe);
         self.shared.find_ancestors(process);
     }
 
@@ -117,17 +119,6 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
             route.handle_drained(drain, &mut self.writers, &mut self.shared);
         }
         self.deliver_loopback();
-    }
-
-    /// Looks for exits that have not been reported yet, if a call that is about to be handed in
-    /// releases a lock. Its caller may have reaped a child that was killed in the middle of a change.
-    pub fn check_exits_before(&mut self, call: &Call, mut is_alive: impl FnMut(ProcessId) -> bool) {
-        let route = self.routes.get(&call.file.volume);
-        let Some(tenure) = route.and_then(|it| it.tenure_ended_by(call, false)) else { return };
-        let changes = &self.shared.pending_changes;
-        for process in changes.authors(tenure.since).into_iter().filter(|&it| !is_alive(it)) {
-            changes.abandon(process, None);
-        }
     }
 
     /// Fences a process that gets `EIO`, from the library or while no daemon ran, for a change that

@@ -218,6 +218,10 @@ impl Authenticator {
         is_alive(&self.pidfd)
     }
 
+    pub fn pidfd(&self) -> Arc<OwnedFd> {
+        self.pidfd.clone()
+    }
+
     /// Closes the process's files in `/proc`, unless they are in use.
     pub fn release_descriptors(&mut self, now: Instant) {
         self.files.take_if(|(.., used)| now - *used >= FILES_KEPT_FOR);

@@ -1,6 +1,8 @@
 //! What the server asks of its shard.
 
 use std::collections::VecDeque;
+use std::os::fd::OwnedFd;
+use std::sync::Arc;
 use std::time::Duration;
 
 use emberfs_shm::Wakeup;
@@ -13,8 +15,8 @@ use crate::Loss;
 pub enum Output {
     /// Tell the engine of a loss.
     Loss(Loss),
-    /// Tell the engine that a process has got a channel.
-    NewProcess(ProcessId),
+    /// Tell the engine that a process has got a channel. The descriptor is its pidfd.
+    NewProcess(ProcessId, Arc<OwnedFd>),
     /// Give the engine a call, and its answer to [`crate::Server::handle_answer`].
     Call(CallId, Call),
     /// Call [`crate::Server::begin_walk`].

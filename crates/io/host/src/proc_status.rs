@@ -47,6 +47,16 @@ impl ProcStatus {
         Self::has_left_its_descriptors(tid) || fs::metadata(format!("/proc/{tid}")).is_err()
     }
 
+    /// Whether that is so for all the threads of a process. Its main thread may end long before the others.
+    pub fn all_lack_descriptors(pid: u32) -> bool {
+        let lacks = |thread: io::Result<fs::DirEntry>| {
+            let tid = thread.ok().and_then(|it| it.file_name().to_str()?.parse().ok());
+            tid.is_some_and(Self::lacks_descriptors)
+        };
+        Self::lacks_descriptors(pid)
+            && fs::read_dir(format!("/proc/{pid}/task")).is_ok_and(|mut threads| threads.all(lacks))
+    }
+
     /// The signals that a thread has blocked. Bit 0 is signal 1.
     pub fn blocked_signals(tid: u32) -> Option<u64> {
         let text = fs::read(format!("/proc/{tid}/status")).ok()?;
@@ -107,6 +117,18 @@ mod tests {
         let mut child = std::process::Command::new("true").spawn().unwrap();
         assert_eq!(ancestors(child.id()).unwrap()[0], std::process::id());
         child.wait().unwrap();
+    }
+
+    #[test]
+    fn a_process_lacks_descriptors_as_soon_as_its_pipe_has_ended() {
+        use std::process::{Command, Stdio};
+        let mut cat =
+            Command::new("cat").stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+        assert!(!ProcStatus::all_lack_descriptors(cat.id()));
+        cat.kill().unwrap();
+        io::read_to_string(cat.stdout.take().unwrap()).unwrap();
+        assert!(ProcStatus::all_lack_descriptors(cat.id()));
+        cat.wait().unwrap();
     }
 
     #[test]

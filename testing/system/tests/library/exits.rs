@@ -119,6 +119,53 @@ fn a_killed_holders_rename_is_not_begun_under_the_next_holder_of_its_fcntl_lock(
     });
 }
 
+/// The node is frozen, so it finds the write, which it throttles, and the unlock before it hears of the exit.
+/// The write's primary is frozen too, and so cannot have made it by the time that the lock has passed on.
+#[test]
+fn a_reaped_childs_write_is_not_made_after_its_parents_unlock() {
+    check_alone_with(LAZY, builder(), |cluster| {
+        let path = |node, name| cluster.mount(node).join(name);
+        for (primary, volume) in [("--primary=1", "locks"), ("--primary=3", "mail")] {
+            cluster.emberfs(&[&"volume", &"create", &primary, &path(1, volume)]).unwrap();
+        }
+        cluster.wait_until_healthy().unwrap();
+        for name in ["locks/guard", "mail/list"] {
+            deliver(&path(1, name), b"").unwrap();
+        }
+        let rival = raw_open(&path(2, "locks/guard"), OFlags::RDWR);
+        let [own, far] = [1, 3].map(|node| cluster.pid(node).unwrap());
+        let (mut ours, mut theirs) = std::os::unix::net::UnixStream::pair().unwrap();
+        let child = Child::fork(|| {
+            // A process's first write to an existing file is not logged, and so does not return.
+            let mut list = File::options().write(true).open(path(1, "mail/list")).unwrap();
+            theirs.read_exact(&mut [0]).unwrap();
+            for pid in [far, own] {
+                signal(pid, Signal::STOP);
+            }
+            theirs.write_all(&[0]).unwrap();
+            _ = list.write(&vec![1; 40 << 10]);
+            sleep(Duration::MAX);
+        });
+        drop(theirs);
+        let guard = File::options().write(true).open(path(1, "locks/guard")).unwrap();
+        guard.lock().unwrap();
+        ours.write_all(&[0]).and_then(|()| ours.read_exact(&mut [0])).unwrap();
+        sleep(Duration::from_millis(100));
+        signal(child.0.as_raw().cast_unsigned(), Signal::KILL);
+        child.wait_for_kill();
+        std::thread::scope(|scope| {
+            scope.spawn(|| guard.unlock().unwrap());
+            sleep(Duration::from_millis(100));
+            signal(own, Signal::CONT);
+        });
+        let taken = rustix::fs::flock(&rival, FlockOperation::LockExclusive);
+        signal(far, Signal::CONT);
+        assert_eq!(taken, Ok(()));
+        let list = wait_for("the file", || fs::read(path(1, "mail/list")).ok()).unwrap();
+        assert!(list.is_empty(), "the write was made under the next holder");
+    });
+}
+
 /// A holder ends while its node is frozen for a moment. Once it has been reaped, the lock must be free.
 fn assert_lock_ends_with_holder(cluster: &Cluster, end: fn()) {
     deliver(&cluster.mount(1).join("guard"), b"").unwrap();

@@ -58,9 +58,25 @@ fn abandon_at_close<L: RecoveryTable>(close: &Call, writers: &Writers<L>, shared
     }
 }
 
+impl Hold {
+    /// Begins a release's wait for changes. Its caller may have seen a child end in the middle of one.
+    fn for_changes(release: &Call, tenure: Tenure, shared: &Shared) -> Self {
+        let (changes, holders) = (&shared.pending_changes, holders(release, tenure));
+        changes.look_for_exits(release.file, holders.as_ref().map(|it| &it[..]), tenure.since);
+        Self::Changes(tenure, changes.next())
+    }
+}
+
+/// The processes whose descendants may rely on a lock, if the node knows them all.
+fn holders(release: &Call, Tenure { taker, opener, .. }: Tenure) -> Option<[ProcessId; 3]> {
+    // Pid 0 stands for all the processes that the node cannot see.
+    let opener = opener.filter(|it| it.pid != 0 && taker.pid != 0)?;
+    Some([opener, taker, release.caller.process])
+}
+
 impl Route {
     /// The tenure that a call would end, if it is a release.
-    pub fn tenure_ended_by(&self, call: &Call, is_routes_own: bool) -> Option<Tenure> {
+    fn tenure_ended_by(&self, call: &Call, is_routes_own: bool) -> Option<Tenure> {
         let inode = call.file.inode;
         match &call.op {
             &Op::Lock { lock, .. } if lock.mode != LockMode::Exclusive => {
@@ -74,13 +90,14 @@ impl Route {
         }
     }
 
-    /// Decides what a new call must wait for, and numbers it if it is a change.
+    /// Decides what a new call must wait for, and numbers it if it is a change. Returns false for a
+    /// change whose process has ended.
     pub(super) fn note_arrival<L: RecoveryTable>(
         &mut self,
         pending: &mut Pending,
         writers: &Writers<L>,
         shared: &mut Shared,
-    ) {
+    ) -> bool {
         let Pending { id, ref call, role, .. } = *pending;
         let (process, changes) = (call.caller.process, &shared.pending_changes);
         let tenure = self.tenure_ended_by(call, id.is_none());
@@ -103,12 +120,14 @@ impl Route {
             if shares_lock {
                 abandon_at_close(call, writers, shared);
             }
-            pending.hold = tenure.map(|tenure| Hold::Changes(tenure, changes.next()));
+            pending.hold = tenure.map(|tenure| Hold::for_changes(call, tenure, shared));
         }
         if id.is_some() && is_change(&call.op) && !matches!(call.arrival, Arrival::Logged(_)) {
             let may_outlive_process = role == PageCacheRole::Bypassed;
-            pending.number = Some(changes.begin(process, self.volume, may_outlive_process));
+            pending.number = changes.begin(process, self.volume, may_outlive_process);
+            return pending.number.is_some();
         }
+        true
     }
 
     /// Takes the daemon's answer to a [`Drain`].
@@ -129,8 +148,7 @@ impl Route {
         if is_close(call, role) {
             abandon_at_close(call, writers, shared);
         }
-        let next = shared.pending_changes.next();
-        self.queued[at].hold = tenure.map(|tenure| Hold::Changes(tenure, next));
+        self.queued[at].hold = tenure.map(|tenure| Hold::for_changes(call, tenure, shared));
         if self.releases_nothing(&self.queued[at].call, writers) {
             let pending = self.queued.remove(at).expect("it was just found");
             self.finish(pending, Ok(Reply::Done), writers, shared);
@@ -255,20 +273,16 @@ impl Route {
 impl Pending {
     /// Whether the call must stay in the queue. A hold that has ended is forgotten.
     pub(super) fn is_held(&mut self, shared: &Shared) -> bool {
-        if let Some(Hold::Changes(Tenure { since, taker, opener }, until)) = self.hold {
-            let call = &self.call;
+        if let Some(Hold::Changes(tenure @ Tenure { since, taker, .. }, until)) = self.hold {
+            let (call, holders) = (&self.call, holders(&self.call, tenure));
             let is_holder = |it: ProcessId| it == taker || it == call.caller.process;
             // Waiting can fail any other call, and a stranger in another volume must not cause that.
             let cannot_fail = is_unlock(call) || self.id.is_none();
             let concerns = |it: &PendingChange| {
-                // Pid 0 stands for all the processes that the node cannot see.
-                let holders = opener
-                    .filter(|it| it.pid != 0 && taker.pid != 0)
-                    .map(|opener| [opener, taker, call.caller.process]);
-                is_holder(it.process)
-                    || (it.is_abandoned
-                        && (cannot_fail || it.volume == call.file.volume)
-                        && holders.is_none_or(|holders| it.may_rely_on(call.file, &holders)))
+                let is_related = holders.is_some_and(|all| it.is_related_to(call.file, &all));
+                let may_be_related = (cannot_fail || it.volume == call.file.volume)
+                    && holders.is_none_or(|all| it.may_rely_on(call.file, &all));
+                is_holder(it.process) || (it.is_abandoned && (is_related || may_be_related))
             };
             if !shared.pending_changes.any(since..until, concerns) {
                 self.hold = None;

@@ -1,10 +1,11 @@
 //! Carries calls from the mount and the library to a shard's engine, and their answers back.
 
+use std::os::fd::OwnedFd;
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::SeqCst;
 
-use emberfs_engine::{Admitted, Drain};
+use emberfs_engine::{Admitted, Drain, ProcessProbe};
 use emberfs_fuse::{CallbackView, StallView};
 use emberfs_shm::now;
 use emberfs_shm_server::{Intercepted, Loss, Output, Server};
@@ -116,7 +117,10 @@ impl Shard {
             had_any |= matches!(output, Output::Call(..) | Output::Walk(_) | Output::Interrupt(_));
             match output {
                 Output::Loss(loss) => fence(loss, &mut self.engine),
-                Output::NewProcess(process) => self.engine.handle_process_log(process),
+                Output::NewProcess(process, pidfd) => {
+                    let probe = KernelProbe { pid: process.pid, pidfd };
+                    self.engine.handle_process_log(process, Arc::new(probe));
+                }
                 // The library then makes the call through the mount.
                 Output::Call(id, call) if self.must_postpone(&call) => {
                     let engine = &mut Counted(&mut self.engine, &mut self.activity);
@@ -143,8 +147,6 @@ impl Shard {
 
     fn admit(&mut self, id: CallId, call: Call) {
         self.activity.begin(id, &call);
-        self.engine
-            .check_exits_before(&call, |process| self.common.mount.processes().watch(process));
         self.admission.push(id, call, self.now);
         self.hand_in_admitted();
     }
@@ -251,6 +253,22 @@ impl Shard {
         for (id, call) in again {
             self.hand_in_from_mount(id, call);
         }
+    }
+}
+
+struct KernelProbe {
+    pid: u32,
+    pidfd: Arc<OwnedFd>,
+}
+
+impl ProcessProbe for KernelProbe {
+    fn has_exited(&self) -> bool {
+        !emberfs_host::is_alive(&self.pidfd)
+    }
+
+    fn is_exiting(&self) -> bool {
+        // Once it has been reaped, its pid can be another's.
+        emberfs_host::ProcStatus::all_lack_descriptors(self.pid) || self.has_exited()
     }
 }
 

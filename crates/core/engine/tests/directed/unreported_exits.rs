@@ -1,0 +1,181 @@
+//! A parent sees its child end in the middle of a change, and releases a lock before the node hears of that exit.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use emberfs_types::{CallId, Errno, FileId, Lock, LockMode, LockOwner, Name, NodeId, Op, Reply};
+
+use crate::exits::run_both;
+use crate::rig::{A, B, C, D, Open, Probe, Rig, append, create};
+
+const SECOND: Duration = Duration::from_secs(1);
+const LOCK_FILE: &str = "dovecot-uidlist.lock";
+const CHILD: u32 = 1000;
+
+#[derive(Clone, Copy, Debug)]
+enum Release {
+    Unlock,
+    Downgrade,
+    Close,
+    UnlinkLockFile,
+    ExitWithLockFile,
+}
+use Release::{Close, Downgrade, ExitWithLockFile, UnlinkLockFile, Unlock};
+
+fn flock(by: Open, mode: LockMode) -> Op {
+    let lock = Lock { owner: LockOwner::Flock(by.handle), mode, start: 0, end: Lock::END, pid: 0 };
+    Op::Lock { lock, wait: false }
+}
+
+fn lock_file() -> Name {
+    Name::new(LOCK_FILE.as_bytes()).unwrap()
+}
+
+/// A parent that has a lock in one shard, and its child that has a file open in another.
+struct Family {
+    locks: Rig,
+    data: Rig,
+    release: Release,
+    parent: Open,
+    child: Open,
+    probe: Arc<Probe>,
+}
+
+impl Family {
+    fn on(node: NodeId, release: Release) -> Self {
+        let mut locks = Rig::new();
+        let mut data = locks.second_shard();
+        let mut parent = locks.create(node);
+        if matches!(release, UnlinkLockFile | ExitWithLockFile) {
+            parent = Open { file: FileId::ROOT, handle: locks.new_handle(), ..parent };
+            locks.call(parent, create(LOCK_FILE)).unwrap();
+        } else {
+            locks.call(parent, flock(parent, LockMode::Exclusive)).unwrap();
+        }
+        let child = Open { pid: CHILD, ..data.create(node) };
+        data.call(child, Op::Sync).unwrap();
+        data.ancestors.insert(CHILD, vec![parent.pid, 999]);
+        let probe = data.use_library(child);
+        let mut family = Self { locks, data, release, parent, child, probe };
+        // This gets the tag of a lock that the child may have inherited.
+        family.data.begin(child, append("first "));
+        family.run();
+        family
+    }
+
+    fn run(&mut self) {
+        run_both(&mut self.locks, &mut self.data, SECOND / 2);
+    }
+
+    fn release(&mut self) {
+        let (locks, parent) = (&mut self.locks, self.parent);
+        match self.release {
+            Unlock => _ = locks.begin(parent, flock(parent, LockMode::Unlocked)),
+            Downgrade => _ = locks.begin(parent, flock(parent, LockMode::Shared)),
+            Close => _ = locks.begin(parent, Op::Release),
+            UnlinkLockFile => {
+                locks.begin(parent, Op::Remove { name: lock_file(), directory: false });
+            }
+            ExitWithLockFile => locks.exit(parent),
+        }
+        self.run();
+    }
+
+    fn is_free(&mut self) -> bool {
+        let parent = self.parent;
+        if parent.file == FileId::ROOT {
+            let found = self.locks.call(Open { node: C, ..parent }, Op::Lookup(lock_file()));
+            return found == Err(Errno::ENOENT);
+        }
+        let rival = self.locks.open(C, parent.file);
+        self.locks.call(rival, flock(rival, LockMode::Shared)).is_ok()
+    }
+
+    fn begin_read(&mut self) -> CallId {
+        let reader = Open { node: C, pid: 2000, handle: self.data.new_handle(), ..self.child };
+        self.data.begin(reader, Op::Read { offset: 0, len: 100 })
+    }
+
+    fn contains(&mut self, text: &'static str) -> bool {
+        let read = self.begin_read();
+        self.data.finish(read) == Ok(Reply::Data(text.into()))
+    }
+}
+
+/// Checks every kind of release, by a parent that has reaped its child or has only seen its pipe end.
+#[track_caller]
+fn check(is_safe: impl Fn(Family, fn(&Probe)) -> bool) {
+    let ends: [(_, fn(&Probe)); 2] = [("reaped", Probe::exit), ("pipe", Probe::close_descriptors)];
+    let mut failures = Vec::new();
+    for release in [Unlock, Downgrade, Close, UnlinkLockFile, ExitWithLockFile] {
+        let unsafe_ends = ends.iter().filter(|it| !is_safe(Family::on(D, release), it.1));
+        failures.extend(unsafe_ends.map(|it| (release, it.0)));
+    }
+    assert!(failures.is_empty(), "{failures:?}");
+}
+
+/// The change was throttled, its path was being resolved, or its shard had yet to read the log.
+#[test]
+fn a_change_that_reaches_its_engine_after_the_release_is_not_made() {
+    check(|mut family, end| {
+        end(&family.probe);
+        family.release();
+        assert!(family.is_free());
+        for _ in 0..2 {
+            family.data.begin(family.child, append("late"));
+        }
+        family.run();
+        family.contains("first ")
+    });
+}
+
+#[test]
+fn a_change_that_has_been_sent_is_made_before_the_lock_passes_on() {
+    check(|mut family, end| {
+        family.data.lose(|_, _, message| message.contains("late"));
+        let top = Open { file: FileId::root_of(family.child.file.volume), ..family.child };
+        let handle = family.data.new_handle();
+        let change = family.data.begin(Open { handle, ..top }, create("late"));
+        end(&family.probe);
+        family.release();
+        let has_passed_early = family.is_free();
+        family.data.heal();
+        family.run();
+        assert!(family.data.answer(change).unwrap().is_ok());
+        family.is_free() && !has_passed_early
+    });
+}
+
+#[test]
+fn a_child_that_lives_on_neither_delays_the_release_nor_loses_its_change() {
+    let mut family = Family::on(D, Unlock);
+    family.data.lose(|_, _, message| message.contains("slow"));
+    family.data.begin(family.child, append("slow "));
+    family.release();
+    assert!(family.is_free());
+    family.data.heal();
+    family.run();
+    family.data.begin(family.child, append("later"));
+    family.run();
+    assert!(family.contains("first slow later"));
+}
+
+/// These writes have returned, so the child may also have exited normally.
+#[test]
+fn the_next_holder_sees_the_logged_writes_of_a_child_that_has_exited() {
+    let mut family = Family::on(A, Unlock);
+    // B's lease parks the write to another file, behind which the child's next one is queued.
+    let other = Open { pid: CHILD, ..family.data.create(A) };
+    family.data.call(other, Op::Sync).unwrap();
+    family.data.open(B, other.file);
+    family.data.lose(|from, _, message| from == B && message.contains("Return("));
+    family.probe.exit();
+    family.data.log(other, append("parked"));
+    family.data.log(family.child, append("logged"));
+    family.release();
+    assert!(family.is_free());
+    let read = family.begin_read();
+    family.run();
+    family.data.heal();
+    assert_eq!(family.data.finish(read), Ok(Reply::Data("first logged".into())));
+}
