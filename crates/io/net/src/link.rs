@@ -87,6 +87,8 @@ pub struct Link {
     /// When the outbox began to wait for a connection.
     pub waiting_since: Option<Instant>,
     pub next_dial: Instant,
+    /// The tokens of the dials that have had no answer, from the oldest on.
+    pub dials: Vec<u64>,
 }
 
 #[derive(Default)]

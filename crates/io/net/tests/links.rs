@@ -2,7 +2,7 @@
 
 use std::io::{ErrorKind, Read, Write};
 use std::net::{SocketAddr, TcpListener, TcpStream};
-use std::os::fd::OwnedFd;
+use std::os::fd::{AsRawFd, OwnedFd};
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
@@ -10,7 +10,7 @@ use bytes::Bytes;
 use emberfs_net::{Authority, Credentials, FRAME_MAX, Lane, Net, Settings, Tls};
 use emberfs_types::{Instant, NodeId};
 use rustix::buffer::spare_capacity;
-use rustix::event::{Timespec, epoll};
+use rustix::event::{PollFd, PollFlags, Timespec, epoll, poll};
 use rustix::time::{ClockId, clock_gettime};
 
 const CLUSTER: &str = "mail";
@@ -55,7 +55,20 @@ impl End {
 
     fn turn(&mut self) {
         let now = Duration::try_from(clock_gettime(ClockId::Boottime)).unwrap();
-        let now = Instant::default() + now;
+        self.turn_at(Instant::default() + now);
+    }
+
+    /// The tokens of its sockets, apart from the listener, from the oldest on.
+    fn sockets(&self) -> Vec<u64> {
+        let path = format!("/proc/self/fdinfo/{}", self.epoll.as_raw_fd());
+        let set = std::fs::read_to_string(path).unwrap();
+        let token = |rest: &str| u64::from_str_radix(rest.split_whitespace().next()?, 16).ok();
+        let mut tokens: Vec<_> = set.split("data:").skip(1).filter_map(token).collect();
+        tokens.sort_unstable();
+        tokens.split_off(1)
+    }
+
+    fn turn_at(&mut self, now: Instant) {
         let mut events = Vec::with_capacity(16);
         let wait = Timespec { tv_sec: 0, tv_nsec: 100_000 };
         epoll::wait(&self.epoll, spare_capacity(&mut events), Some(&wait)).unwrap();
@@ -198,6 +211,37 @@ fn a_peer_that_accepts_but_never_answers_is_dialed_again() {
     assert_eq!(one.net.pop_lookup(), Some((TWO, "mail2:7400".into())));
     introduce(&mut one, &mut two);
     assert_reaches(&mut one, &mut two);
+}
+
+#[test]
+fn a_silent_peer_costs_three_sockets_and_is_reached_a_tenth_of_a_second_after_its_return() {
+    // The kernel ignores dials to a listener whose queue is full.
+    let silent = TcpListener::bind("127.0.0.1:0").unwrap();
+    rustix::net::listen(&silent, 0).unwrap();
+    let _queued = TcpStream::connect(silent.local_addr().unwrap()).unwrap();
+    poll(&mut [PollFd::new(&silent, PollFlags::IN)], None).unwrap();
+
+    let (mut one, mut two) = pair(true);
+    one.net.set_addresses(TWO, vec![silent.local_addr().unwrap()]);
+    let at = |millis| Instant::default() + Duration::from_millis(millis);
+    let mut first = None;
+    for millis in (0..=30_000).step_by(50) {
+        one.send(TWO, "unheard");
+        one.turn_at(at(millis));
+        let sockets = one.sockets();
+        assert!((1..=3).contains(&sockets.len()), "{} sockets at {millis} ms", sockets.len());
+        let has_first = *first.get_or_insert(sockets[0]) == sockets[0];
+        assert!(has_first || millis > 2000, "no dial lasts long enough for a slow network");
+    }
+
+    introduce(&mut one, &mut two);
+    let start = std::time::Instant::now();
+    while !two.inbox.contains(&(ONE, "heard".into())) {
+        assert!(start.elapsed() < Duration::from_secs(30), "it has not dialed again");
+        one.send(TWO, "heard");
+        one.turn_at(at(30_100));
+        two.turn_at(at(30_100));
+    }
 }
 
 #[test]

@@ -32,6 +32,9 @@ const REDIAL: Duration = Duration::from_millis(20);
 /// The wait after a dial that has had no answer. The kernel would take a second to repeat it, so we
 /// dial again beside it, and take whichever connects first.
 const REDIAL_UNANSWERED: Duration = Duration::from_millis(100);
+/// A link keeps this many unanswered dials: the oldest, which a slow network may yet answer, and the
+/// newest ones, which are the first to reach a peer that has come back.
+const DIALS_MAX: usize = 3;
 /// The wait after a refusal, which only an operator can fix.
 const REDIAL_REFUSED: Duration = Duration::from_millis(500);
 /// How long a connection may take to open.
@@ -72,15 +75,21 @@ impl<M: Serialize + DeserializeOwned + Send + 'static> Net<M> {
         }
         let (address, lookup) = (peer.address.pick(), peer.address.lookup_due(now));
         self.lookups.extend(lookup.map(|name| (node, name)));
-        let dialed = address.is_some_and(|address| {
+        let dials = &self.peer(node).link(lane).dials;
+        if dials.len() >= DIALS_MAX {
+            let second_oldest = dials[1];
+            self.close(second_oldest, &Closed::Superseded, now);
+        }
+        let dial = address.and_then(|address| {
             connection::dial(address)
                 .and_then(|socket| self.register(socket, address, Some((node, lane)), now))
                 .inspect_err(|error| tracing::debug!(peer = node.0, "cannot dial: {error}"))
-                .is_ok()
+                .ok()
         });
-        let next_dial = now + if dialed { REDIAL_UNANSWERED } else { REDIAL };
-        self.peer(node).link(lane).next_dial = next_dial;
-        Some(next_dial)
+        let link = self.peer(node).link(lane);
+        link.dials.extend(dial);
+        link.next_dial = now + if dial.is_some() { REDIAL_UNANSWERED } else { REDIAL };
+        Some(link.next_dial)
     }
 
     /// A dial has had its answer.
@@ -90,7 +99,9 @@ impl<M: Serialize + DeserializeOwned + Send + 'static> Net<M> {
             return Err(error.into());
         }
         let (peer, lane) = connection.link.expect("we know whom we dial");
-        if *self.peer(peer).link(lane).connection.get_or_insert(token) != token {
+        let link = self.peer(peer).link(lane);
+        link.dials.retain(|&it| it != token);
+        if *link.connection.get_or_insert(token) != token {
             return Err(Closed::Superseded);
         }
         let tls = self.tls.as_ref().map(|tls| tls.dial(&self.identity.cluster, peer));
@@ -263,6 +274,7 @@ impl<M: Serialize + DeserializeOwned + Send + 'static> Net<M> {
         let Some((peer, lane)) = connection.link else { return };
         let link = self.peer(peer).link(lane);
         link.connection.take_if(|current| *current == token);
+        link.dials.retain(|&it| it != token);
         link.next_dial = now + if why.is_peer_at_fault() { REDIAL_REFUSED } else { REDIAL };
         if was_open {
             // The first frame may be half sent.
