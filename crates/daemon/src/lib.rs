@@ -38,6 +38,7 @@ mod shared_area;
 mod slow_disks;
 mod supervisor;
 mod usage;
+mod watchdog;
 
 use std::path::Path;
 

@@ -22,7 +22,8 @@ use super::shard::Shard;
 use super::shard_pool::ShardPool;
 use crate::Error;
 
-/// The kernel's timeouts stand still while the machine is suspended, and our deadlines do not.
+/// The kernel's timeouts stand still while the machine is suspended, and our deadlines do not. The
+/// [watchdog](crate::watchdog) also relies on this limit.
 const SLEEP_MAX: Duration = Duration::from_secs(1);
 
 /// The thread's own tokens in its set.
@@ -104,7 +105,8 @@ impl Worker {
         polling::prioritize(rustix::thread::gettid());
         emberfs_alloc::keep_freed_blocks();
         let mut poller = Poller::new(polling, flusher);
-        let outcome = self.serve(&mut poller);
+        let runtime_dir = self.common.runtime_dir.clone();
+        let outcome = crate::watchdog::watched(&runtime_dir, || self.serve(&mut poller));
         if outcome.is_err() {
             // Dropping would wait for threads that may be stuck on the very disk that has failed.
             std::mem::forget((self, poller));

@@ -13,6 +13,7 @@ mod proc_status;
 mod processes;
 mod requirements;
 mod sys;
+mod threads;
 
 pub use bulk_processors::keep_to_bulk_processors;
 pub use clock::now;
@@ -24,3 +25,4 @@ pub use proc_status::{ProcStatus, ancestors};
 pub use processes::{Processes, grow_descriptor_table, is_alive, pid, raise_descriptor_limit};
 pub use requirements::{Unsupported, check_kernel, check_privileges};
 pub use sys::{lower_priority, set_time_slice};
+pub use threads::ThreadState;

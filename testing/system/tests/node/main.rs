@@ -18,6 +18,7 @@ mod restart;
 mod shards;
 mod sick_disks;
 mod slow_disks;
+mod watchdog;
 
 use std::fs;
 

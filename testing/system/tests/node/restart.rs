@@ -113,7 +113,7 @@ fn a_mount_fails_calls_while_its_daemon_stays_down_and_then_serves_the_same_desc
 }
 
 /// A healthy cluster whose supervisors restart their daemons, as those of a real one do.
-fn restarting_cluster() -> Cluster {
+pub fn restarting_cluster() -> Cluster {
     let mut cluster = small_cluster().start().unwrap();
     cluster.stop(Signal::INT).unwrap();
     for path in cluster.nodes().map(|node| cluster.node_dir(node).join("config.toml")) {
