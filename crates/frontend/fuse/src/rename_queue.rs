@@ -5,13 +5,14 @@
 //! is up, and it is still in the kernel, the younger ones' requests are [abandoned](crate::inode_queues).
 //!
 //! The older one may also have spent the first fault asleep for that lock. Every rename makes a request before it
-//! sleeps there, so its last one shows its age.
+//! sleeps there, so its last one shows its age. If the queue then drains slowly, the engine has forgotten that fault by
+//! the rename's turn. So a sleeper's own request is abandoned too, if it meets a second fault.
 //!
 //! A lookup does not say that it belongs to a rename. A thread is inspected only once a request is late.
 
 use std::time::Duration;
 
-use emberfs_types::{CALL_DEADLINE, CallId, FileId, Instant, LATE, ShardId, TIMING};
+use emberfs_types::{CALL_DEADLINE, CallId, FileId, Instant, LATE, ShardId, TIMING, WAIT_MAX};
 use rustc_hash::FxHashMap;
 
 use crate::abi::opcode;
@@ -27,14 +28,22 @@ const VANISHED: Duration = Duration::from_secs(2);
 #[derive(Debug)]
 pub struct RenameQueue<T> {
     unanswered: FxHashMap<CallId, Request<T>>,
-    /// The threads whose rename has had a late reply, and when that request arrived.
-    delayed: FxHashMap<u32, Instant>,
+    /// The threads whose rename has had a late reply, or has been found asleep.
+    delayed: FxHashMap<u32, Delayed>,
     /// The other threads whose last request was a step, and when that arrived.
     between_steps: FxHashMap<u32, Instant>,
     /// When those were last gone through.
     swept: Instant,
+    /// Until when renames may still be asleep behind a late request that has been answered.
+    sweeps_until: Instant,
     /// Until when requests get only [`GRACE`].
     drains_until: Instant,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Delayed {
+    began: Instant,
+    has_slept: bool,
 }
 
 #[derive(Debug)]
@@ -42,6 +51,8 @@ struct Request<T> {
     tid: u32,
     file: FileId,
     arrived: Instant,
+    /// When it is abandoned for the sake of its own rename.
+    deadline: Instant,
     is_step: bool,
     holder: T,
 }
@@ -53,6 +64,7 @@ impl<T> Default for RenameQueue<T> {
             delayed: FxHashMap::default(),
             between_steps: FxHashMap::default(),
             swept: Instant::default(),
+            sweeps_until: Instant::default(),
             drains_until: Instant::default(),
         }
     }
@@ -69,22 +81,35 @@ impl<T> RenameQueue<T> {
     ) {
         let is_step = matches!(opcode, opcode::LOOKUP | opcode::GETATTR);
         self.between_steps.remove(&tid);
+        // The engine's own timeout comes first, if it knows of the sleep, since a cancellation may spare a fence.
+        let sleeper = self
+            .delayed
+            .get(&tid)
+            .filter(|it| it.has_slept && arrived < it.began + TIMING.promised_wait());
+        let deadline =
+            sleeper.map_or(Instant::NEVER, |it| (it.began + WAIT_MAX).max(arrived + STALLED));
         if !is_step {
             self.delayed.remove(&tid);
         }
         if is_step || matches!(opcode, opcode::RENAME | opcode::RENAME2) {
-            self.unanswered.insert(id, Request { tid, file, arrived, is_step, holder });
+            self.unanswered.insert(id, Request { tid, file, arrived, deadline, is_step, holder });
         }
     }
 
     pub fn note_reply(&mut self, id: CallId, now: Instant, is_renaming: impl FnOnce(u32) -> bool) {
-        let Some(Request { tid, arrived, is_step: true, .. }) = self.unanswered.remove(&id) else {
+        let Some(Request { tid, arrived, is_step, .. }) = self.unanswered.remove(&id) else {
             return;
         };
-        if now < arrived + LATE {
+        let is_late = now >= arrived + LATE;
+        if is_late {
+            self.sweeps_until = now + VANISHED;
+        }
+        if !is_step {
+            return;
+        } else if !is_late {
             self.between_steps.insert(tid, arrived);
         } else if is_renaming(tid) {
-            self.delayed.entry(tid).or_insert(arrived);
+            self.delayed.entry(tid).or_insert(Delayed { began: arrived, has_slept: false });
         }
         if now >= self.swept + TIMING.promised_wait() {
             self.forget_steps(now);
@@ -102,7 +127,7 @@ impl<T> RenameQueue<T> {
         let vanished = self.between_steps.extract_if(|_, arrived| now >= *arrived + VANISHED);
         for (tid, arrived) in vanished.filter(|&(tid, _)| is_renaming(tid)) {
             // The rename ahead may be as old. Its cancellation then gets time to end it without a fence.
-            self.delayed.entry(tid).or_insert(arrived + GRACE);
+            self.delayed.entry(tid).or_insert(Delayed { began: arrived + GRACE, has_slept: true });
         }
     }
 
@@ -113,31 +138,33 @@ impl<T> RenameQueue<T> {
         now: Instant,
         is_renaming: impl Fn(u32) -> bool,
     ) -> (Vec<(CallId, FileId, T)>, Instant) {
-        self.delayed.retain(|_, began| now < *began + TIMING.promised_wait());
+        self.delayed.retain(|_, it| now < it.began + TIMING.promised_wait());
         let is_ours = |it: &Request<T>| ShardId::of(it.file.volume) == shard;
         let Some(first) =
             self.unanswered.values().filter(|it| is_ours(it)).map(|it| it.arrived).min()
         else {
             return (Vec::new(), Instant::NEVER);
         };
-        if now >= first.max(self.swept) + LATE {
+        if now >= self.swept + LATE && (now >= first + LATE || now < self.sweeps_until) {
             self.find_sleepers(now, &is_renaming);
         }
         let Self { unanswered, delayed, drains_until, .. } = self;
         let due = first + if delayed.is_empty() { LATE } else { GRACE };
-        let is_held_up = |(&tid, &began): (&u32, &Instant)| {
-            now >= began + CALL_DEADLINE
+        let is_held_up = |(&tid, rename): (&u32, &Delayed)| {
+            now >= rename.began + CALL_DEADLINE
                 && unanswered.values().all(|it| it.tid != tid)
                 && is_renaming(tid)
         };
         if now < due {
             return (Vec::new(), due);
-        } else if !delayed.iter().any(is_held_up) {
-            return (Vec::new(), now + GRACE);
         }
+        let is_any_held_up = delayed.iter().any(is_held_up);
         let limit = if now < *drains_until { GRACE } else { STALLED };
+        let holds_up =
+            |it: &Request<T>| is_any_held_up && now >= it.arrived + limit && is_renaming(it.tid);
+        let is_out_of_time = |it: &Request<T>| now >= it.deadline && is_renaming(it.tid);
         let overdue: Vec<_> = unanswered
-            .extract_if(|_, it| is_ours(it) && now >= it.arrived + limit && is_renaming(it.tid))
+            .extract_if(|_, it| is_ours(it) && (holds_up(it) || is_out_of_time(it)))
             .map(|(id, it)| (id, it.file, it.holder))
             .collect();
         if !overdue.is_empty() {
@@ -222,6 +249,39 @@ mod tests {
         let age = sleeper_is_freed_after(opcode::RENAME, &[OLDER, YOUNGER]);
         assert_eq!(age, Some(CALL_DEADLINE + GRACE));
         assert_eq!(sleeper_is_freed_after(opcode::RENAME, &[YOUNGER]), None);
+    }
+
+    /// A rename falls asleep at `began`, behind one that a takeover holds up until 3 s. Eight more take 140 ms
+    /// each. The thread then makes so many prompt renames, and one that gets no answer. Gives the time
+    /// from `began` until that is abandoned.
+    fn own_rename_is_abandoned_after(began: u64, prompt: u64) -> Option<Duration> {
+        let mut queue = RenameQueue::default();
+        let at = |millis| Instant::default() + Duration::from_millis(millis);
+        queue.note_request(CallId(1), FileId::ROOT, OLDER, (opcode::GETATTR, ()), at(began));
+        queue.note_reply(CallId(1), at(began), |_| true);
+        let ahead = [3000].into_iter().chain([140; 8]).map(|takes| (YOUNGER, takes));
+        let own = (0..prompt).map(|_| 10).chain([4000]).map(|takes| (OLDER, takes));
+        let mut now = 0;
+        for (tid, takes) in ahead.chain(own) {
+            queue.note_request(CallId(2), FileId::ROOT, tid, (opcode::RENAME, ()), at(now));
+            for _ in 0..takes {
+                now += 1;
+                if !queue.overdue(ShardId::FIRST, at(now), |_| true).0.is_empty() {
+                    assert_eq!(tid, OLDER);
+                    return Some(at(now) - at(began));
+                }
+            }
+            queue.note_reply(CallId(2), at(now), |_| true);
+        }
+        None
+    }
+
+    #[test]
+    fn a_rename_that_has_slept_in_a_slow_queue_does_not_start_afresh_at_a_second_fault() {
+        for began in [500, 1500] {
+            assert_eq!(own_rename_is_abandoned_after(began, 0), Some(WAIT_MAX + GRACE));
+            assert_eq!(own_rename_is_abandoned_after(began, 1), None, "the next has its own time");
+        }
     }
 
     /// The create holds a directory's lock, for which some rename waits under the mount's.
