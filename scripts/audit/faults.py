@@ -80,9 +80,14 @@ def finalize(site):
 def freeze(site, seconds):
     with span(site, "stopped"):
         pid = daemon(site)
+        # A running supervisor would resume the daemon after 3 s.
+        with open(f"/proc/{pid}/status") as status:
+            supervisor = int(status.read().split("\nPPid:")[1].split()[0])
+        os.kill(supervisor, signal.SIGSTOP)
         os.kill(pid, signal.SIGSTOP)
         time.sleep(float(seconds))
         os.kill(pid, signal.SIGCONT)
+        os.kill(supervisor, signal.SIGCONT)
 
 
 def fill(site, seconds):
