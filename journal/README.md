@@ -92,6 +92,7 @@ The code, its reviews and these pages are the work of language models. An *indep
 - [Figures for takeover, rejoin and a hot file](takeover-figures.md)
 - [One deadline for a system call, and a timeout that fails only that call](one-deadline.md)
 - [Needless errors and long calls when faults overlap](overlapping-faults.md)
+- [A watchdog for a frozen daemon](watchdog.md)
 - [Nodes that stop together](stopping-together.md)
 - [A restarted daemon releases its predecessor's leases](early-release.md)
 - [A catch-up costs what changed](catching-up.md)

@@ -110,6 +110,11 @@ for 2 s since its last step is now inspected once. We take the last two rows abo
 A rename can still wait for a directory whose lock a younger `create` holds. We do not know which directory, and abandoning every late change of names would fence bystanders.
 Nor do we abandon renames that are slow but under 500 ms, since a busy machine would then fail them.
 
+**A sleeper's own request.** In `random-plan 2026901`, a rename succeeded after 6.7 s. It slept through one takeover, the renames ahead of it took another 0.8 s, and its own primary crashed just as its turn came.
+The engine charges a stall only for 750 ms, so the rename had a new deadline. We inferred that from the order in which the renames ended, after first suspecting a directory's lock.
+A longer limit would charge every lookup on the node. But the mount already knows a sleeper's age, so it now abandons that rename's own request at 4.65 s, if that has waited 500 ms.
+It also looks for sleepers for 2 s after a late reply. A unit test has these times. We have not reproduced them on real nodes.
+
 ## A reload beside a cut link (Y3)
 
 A stopping replica stayed for a takeover whenever it had lost its primary and heard the third copy. If that copy has not joined its pre-vote within 400 ms, it still hears the primary, and no takeover will come.
@@ -152,7 +157,7 @@ from a removal that this node confirmed. It takes a quorum that witnesses each d
 
 **H7.** The kernel has no timeout for one request. Another process could answer with `EIO`, but a daemon that wakes may then make a change that it had already read, after the error and with no fence.
 So the daemon must first be killed. A supervisor that does so after 4 s would be safe, and we have not built it. It would turn every long stall of a starved node into a crash, and it does not help
-if the daemon is stuck in a disk's driver, where it cannot die.
+if the daemon is stuck in a disk's driver, where it cannot die. We [later built one](watchdog.md) that spares a starved daemon.
 
 **K49** has two halves. A restart of over 3 s looks like a death to the primary, which must then free the locks for promise 5. For an unanswered change there is a safe design, which we have not built:
 hand it on with the session, for the next daemon to cancel before it releases any lock. That needs a new format, and the library's server must first show that none of its unanswered calls is a close.

@@ -119,7 +119,8 @@ Their heaps had by then grown from 380 to 780 MiB, where `doctor` expects 768. T
 **Peers cost packets at rest.** Against copies in fixed threes, 32 peers add 8,000 to 10,500 segments a second and 0.03 to 0.06 cores of the daemon, at any of the three loads.
 These are single runs, twenty minutes apart, and only the one with 32 peers had ballast.
 A silent site costs more than a live one: an idle daemon used 0.15 cores against 0.09. Each link dials again every 0.1 s and keeps each attempt for 2 s, so one node had 1,390 half-open sockets.
-We have not changed that. Dialling less often after some seconds would remove most of it.
+A link now keeps three attempts instead of 21, which would be about 200 sockets there. The two newest reach a returning peer as soon as before, if the round trip is under 0.2 s. The oldest has its 2 s, for a slower network.
+We did not dial less often, or let one shard dial for all. Either would save the processor time too, but would delay the end of a cut.
 
 A first set of runs of the main job as a guest, with 32 peers, is not in scale.md, since we kept only its last round. That had a p50 and p99 of 12.2 and 31 ms, against the floor's 5.6 and 15.
 The set that is shown ran among the fixed threes.
