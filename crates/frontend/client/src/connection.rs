@@ -168,7 +168,9 @@ impl Retry {
 impl Process {
     /// Ends the pause after a failure to connect.
     pub fn retry_now(&self, key: ChannelKey) {
-        self.channels[key.index()].retry_at.fetch_min(1, Relaxed);
+        if let Some(slot) = self.channels.get(key.index()) {
+            slot.retry_at.fetch_min(1, Relaxed);
+        }
     }
 
     /// Does something with a connection, connecting first if need be.
@@ -177,7 +179,7 @@ impl Process {
         key: ChannelKey,
         act: impl FnOnce(&Connection) -> Option<T>,
     ) -> Option<T> {
-        let slot = &self.channels[key.index()];
+        let slot = self.channels.get_or_init(key.index(), ChannelSlot::default)?;
         let read = || slot.connection.try_read().ok();
         let mut guard = read()?;
         if !guard.as_ref().is_some_and(|it| it.key == key && (it.is_usable() || it.is_frozen())) {
@@ -194,7 +196,7 @@ impl Process {
         key: ChannelKey,
         look: impl FnOnce(&Connection) -> Option<T>,
     ) -> Option<T> {
-        let guard = self.channels[key.index()].connection.try_read().ok()?;
+        let guard = self.channels.get(key.index())?.connection.try_read().ok()?;
         look(guard.as_ref().filter(|it| it.key == key)?)
     }
 
@@ -227,7 +229,7 @@ impl Process {
     #[cold]
     #[inline(never)]
     pub fn reconnect(&self, key: ChannelKey, same: Option<Surroundings>) -> Option<()> {
-        let slot = &self.channels[key.index()];
+        let slot = self.channels.get_or_init(key.index(), ChannelSlot::default)?;
         // A child that was made without the C library may be running in this memory.
         if now() < Instant(slot.retry_at.load(Relaxed)) || self.pid != rustix::process::getpid() {
             return None;

@@ -32,7 +32,7 @@ pub struct Process {
     /// Zero until the process first reads its [surroundings](crate::surroundings).
     pub mount_generation: AtomicU64,
     pub turn: TurnHolder,
-    pub channels: &'static [ChannelSlot; CHANNELS_MAX],
+    pub channels: &'static OnceArray<ChannelSlot, CHANNELS_MAX>,
     pub table: &'static Table,
     pub locked: LockedFiles,
     pub has_threads: AtomicBool,
@@ -42,11 +42,44 @@ pub struct Process {
     pub has_private_descriptors: AtomicBool,
 }
 
+/// Values that are each written on first use, so that the pages of the others stay untouched. All zeros is
+/// an empty one. Unlike a `OnceLock` it never waits, since a signal handler may have interrupted the writer.
+pub struct OnceArray<T, const N: usize> {
+    states: [AtomicU8; N],
+    values: [UnsafeCell<MaybeUninit<T>>; N],
+}
+
+// SAFETY: a value is written by one thread, and only then shared.
+unsafe impl<T: Send + Sync, const N: usize> Sync for OnceArray<T, N> {}
+
+impl<T, const N: usize> OnceArray<T, N> {
+    pub fn get(&self, index: usize) -> Option<&T> {
+        // SAFETY: a value that is `FULL` has been written once and for all.
+        (self.states[index].load(Acquire) == FULL)
+            .then(|| unsafe { (*self.values[index].get()).assume_init_ref() })
+    }
+
+    /// `None` while another call is writing the value.
+    pub fn get_or_init(&self, index: usize, make: impl FnOnce() -> T) -> Option<&T> {
+        self.get(index).or_else(|| self.init(index, make))
+    }
+
+    #[cold]
+    #[inline(never)]
+    fn init(&self, index: usize, make: impl FnOnce() -> T) -> Option<&T> {
+        if self.states[index].compare_exchange(EMPTY, FILLING, AcqRel, Acquire).is_ok() {
+            // SAFETY: only the winner of the exchange gets here, and nobody reads before `FULL`.
+            unsafe { self.values[index].get().write(MaybeUninit::new(make())) };
+            self.states[index].store(FULL, Release);
+        }
+        self.get(index)
+    }
+}
+
 /// All zeros is an empty one.
 struct Pages {
-    state: AtomicU8,
-    process: UnsafeCell<MaybeUninit<Process>>,
-    channels: UnsafeCell<MaybeUninit<[ChannelSlot; CHANNELS_MAX]>>,
+    process: OnceArray<Process, 1>,
+    channels: OnceArray<ChannelSlot, CHANNELS_MAX>,
     table: Table,
 }
 
@@ -60,46 +93,27 @@ impl Process {
         let pages = if pages.is_null() { map()? } else { pages };
         // SAFETY: the mapping is never removed, and is a valid `Pages` from the start.
         let pages = unsafe { &*pages };
-        if pages.state.load(Acquire) != FULL {
-            Self::set_up(pages)?;
-        }
-        // SAFETY: it is `FULL`, and so written once and for all. It is shared through its own locks.
-        let process = unsafe { (*pages.process.get()).assume_init_ref() };
+        let process = pages.process.get_or_init(0, || Self::new(pages))?;
         let is_child = process.lends_memory.load(Relaxed) && process.pid != getpid();
         let is_apart = process.has_private_descriptors.load(Relaxed) && TEMPLATE.number().is_none();
         (!is_child && !is_apart).then_some(process)
     }
 
-    #[cold]
-    #[inline(never)]
-    fn set_up(pages: &'static Pages) -> Option<()> {
-        pages.state.compare_exchange(EMPTY, FILLING, AcqRel, Acquire).ok()?;
+    fn new(pages: &'static Pages) -> Self {
         let (mounts, locked, has_threads, lends_memory, has_private_descriptors) =
             Default::default();
-        // They are written one by one, since all together would not fit a signal handler's stack.
-        // SAFETY: as for the process below. Every slot is written before the reference is made.
-        let channels = unsafe {
-            let first = pages.channels.get().cast::<ChannelSlot>();
-            (0..CHANNELS_MAX).for_each(|index| first.add(index).write(ChannelSlot::default()));
-            (*pages.channels.get()).assume_init_ref()
-        };
-        let (pid, table) = (getpid(), &pages.table);
-        let process = Self {
-            pid,
+        Self {
+            pid: getpid(),
             mounts,
             mount_generation: AtomicU64::new(0),
             turn: TurnHolder::default(),
-            channels,
-            table,
+            channels: &pages.channels,
+            table: &pages.table,
             locked,
             has_threads,
             lends_memory,
             has_private_descriptors,
-        };
-        // SAFETY: only the winner of the exchange gets here, and nobody reads before `FULL`.
-        unsafe { pages.process.get().write(MaybeUninit::new(process)) };
-        pages.state.store(FULL, Release);
-        Some(())
+        }
     }
 }
 
@@ -118,4 +132,16 @@ fn map() -> Option<*mut Pages> {
         let _ = munmap(new, len);
     }
     None
+}
+
+#[test]
+fn a_value_is_written_once_and_a_call_that_interrupts_its_writer_does_not_wait() {
+    // SAFETY: all zeros is an empty array.
+    let array: OnceArray<u32, 2> = unsafe { std::mem::zeroed() };
+    let interrupted = || {
+        assert_eq!(array.get_or_init(1, || 8), None);
+        7
+    };
+    assert_eq!(array.get_or_init(1, interrupted), Some(&7));
+    assert_eq!((array.get(0), array.get_or_init(1, || 9)), (None, Some(&7)));
 }
