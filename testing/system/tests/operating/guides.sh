@@ -117,7 +117,8 @@ for n in 1 2 3; do echo $$ >$work/etcd$n.pid; done
 install -D etcd-ca.pem /etc/etcd/trusted.pem
 systemctl restart etcd
 users=$(echo user{1..12})
-printf '%s:{PLAIN}secret\n' ada bob $users >users
+printf '%s:{PLAIN}secret::::::\n' ada user{1..6} >users
+printf '%s:{PLAIN}secret\n' bob user{7..12} >>users
 
 # deliver SERVER USER SUBJECT
 deliver() {
