@@ -67,7 +67,9 @@ fn live(config: Result<Config, Error>, path: &Path) -> Result<(), (Exit, Error)>
     let _span = tracing::info_span!("daemon", node = config.node.0).entered();
     inherited(PROOF_VARIABLE).map_err(cannot_start)?;
     let since = restart::waiting_since(&config.runtime_dir());
-    let (core, since) = start(&config, path, since).map_err(cannot_start)?;
+    let (core, since) = start(&config, path, since)
+        .inspect_err(|_| crate::settings::record_failed_start(&config))
+        .map_err(cannot_start)?;
     core.run(since).map_err(|error| match error {
         Error::Device(DeviceError::Unmounted) => (Exit::Unmounted, error),
         Error::StoreHasRoom | Error::CopiesAreBack => (Exit::StartAgain, error),

@@ -2,6 +2,7 @@
 //!
 //! The unit checks the file before a reload, but a daemon also starts again after a crash. So each daemon
 //! records the settings with which it came up, and the next one goes back to those if the file cannot be used.
+//! Most faults are found before anything is opened. Any other costs one failed start.
 //! The supervisor records its own too, which shows what a reload could not apply.
 
 use std::fs::{self, File};
@@ -20,6 +21,8 @@ use crate::{Error, check_identities};
 /// In the runtime directory: the settings of the supervisor, and of its last daemon that came up.
 const OF_SUPERVISOR: &str = "supervisor.toml";
 const OF_DAEMON: &str = "daemon.toml";
+/// The changed settings with which the last daemon failed to start.
+const FAILED: &str = "failed.toml";
 
 /// Why this daemon refused the file, if it did, and the settings that await a restart.
 static UNAPPLIED: OnceLock<(Option<String>, Vec<String>)> = OnceLock::new();
@@ -66,6 +69,11 @@ pub fn check_change(old: &Config, new: &Config) -> Result<(), Error> {
             listen("is on loopback".into(), "give an address that the peers can reach").into()
         );
     }
+    if new.plaintext != old.plaintext {
+        let fix = "put it back, or stop every node, change it on all, and start them again";
+        return Err(ConfigError::field("plaintext", "has changed", fix).into());
+    }
+    check_journal_fits(old, new)?;
     emberfs_admin::load_tls(new)?;
     let map = new.open_map()?;
     if new.listen.port() != old.listen.port() {
@@ -76,6 +84,26 @@ pub fn check_change(old: &Config, new: &Config) -> Result<(), Error> {
         Err(Error::File(..)) => Ok(()),
         checked => checked,
     }
+}
+
+/// A larger journal is written beside the old one. The store then wants room for digesting two of them,
+/// and without that it counts its disk as full.
+fn check_journal_fits(old: &Config, new: &Config) -> Result<(), ConfigError> {
+    let journals_by_dir = match &new.log_dir {
+        _ if new.journal_mb <= old.journal_mb => vec![],
+        Some(log_dir) => vec![(log_dir, 1), (&new.data_dir, 2)],
+        None => vec![(&new.data_dir, 3)],
+    };
+    for (dir, journals) in journals_by_dir {
+        // A node does without a disk that has failed.
+        let Ok(disk) = rustix::fs::statvfs(dir) else { continue };
+        let (free, needed) = ((disk.f_bavail * disk.f_frsize) >> 20, journals * new.journal_mb);
+        if free < needed as u64 {
+            let problem = format!("needs {needed} MiB in {}, which has {free}", dir.display());
+            return Err(ConfigError::field("journal_mb", problem, "lower it, or free some space"));
+        }
+    }
+    Ok(())
 }
 
 /// Fails if the map sends the peers to another port than the node's.
@@ -102,15 +130,33 @@ pub(crate) fn choose(path: &Path) -> Result<Config, Error> {
     let Some(runtime_dir) = Config::pinned_runtime_dir() else { return Ok(loaded?) };
     let needs_restart = loaded.iter().flat_map(|it| awaiting_restart(&runtime_dir, it)).collect();
     let new = loaded.map(Config::pinned).map_err(Error::from);
-    let (config, error) = match in_use(&runtime_dir) {
-        None => (new?, None),
-        Some(old) => match new.and_then(|new| check_change(&old, &new).map(|()| new)) {
-            Ok(new) => (new, None),
-            Err(error) => (old.pinned(), Some(error.to_string())),
-        },
-    };
+    let (config, error) = new_or_previous(&runtime_dir, new)?;
     UNAPPLIED.get_or_init(|| (error, needs_restart));
     Ok(config)
+}
+
+/// With the previous settings comes the reason for refusing the new ones.
+fn new_or_previous(
+    runtime_dir: &Path,
+    new: Result<Config, Error>,
+) -> Result<(Config, Option<String>), Error> {
+    let failed = Config::load(&runtime_dir.join(FAILED)).map(Config::pinned).ok();
+    // The failure may have had another cause, so the next reload tries those settings again.
+    _ = fs::remove_file(runtime_dir.join(FAILED));
+    let Some(old) = in_use(runtime_dir) else { return Ok((new?, None)) };
+    let reason = match new.and_then(|new| check_change(&old, &new).map(|()| new)) {
+        Ok(new) if failed.as_ref() != Some(&new) => return Ok((new, None)),
+        Ok(_) => "the last daemon could not start with it, and has logged why".into(),
+        Err(error) => error.to_string(),
+    };
+    Ok((old.pinned(), Some(reason)))
+}
+
+/// Has the next daemon go back to the previous settings, if these are new.
+pub(crate) fn record_failed_start(config: &Config) {
+    if in_use(&config.runtime_dir()).is_some_and(|old| old.pinned() != *config) {
+        record(config, FAILED);
+    }
 }
 
 /// What this daemon has not taken from the file.
@@ -151,5 +197,57 @@ fn record(config: &Config, name: &str) {
     if let Err(error) = written.and_then(|()| fs::rename(&draft, &path)) {
         _ = [draft, path].map(fs::remove_file);
         warn!("cannot record the settings in use: {error}");
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use emberfs_map::Location;
+    use emberfs_types::NodeId;
+
+    use super::*;
+
+    /// The settings of a node that is running in `dir`.
+    fn running_in(dir: &Path) -> Config {
+        let (listen, map) =
+            ("127.0.0.1:7400".parse().unwrap(), Location::Embedded(dir.join("map")));
+        let usual =
+            Config::new("mail".into(), NodeId(1), listen, dir.join("mnt"), dir.join("data"), map);
+        let config = Config { plaintext: true, runtime_dir: Some(dir.join("run")), ..usual };
+        ["run", "data"].into_iter().try_for_each(|it| fs::create_dir(dir.join(it))).unwrap();
+        record(&config, OF_DAEMON);
+        in_use(&config.runtime_dir()).unwrap()
+    }
+
+    fn reload(new: &Config) -> (Config, Option<String>) {
+        new_or_previous(&new.runtime_dir(), Ok(new.clone())).unwrap()
+    }
+
+    #[test]
+    fn a_journal_that_does_not_fit_and_a_change_of_plaintext_are_refused() {
+        let dir = tempfile::tempdir().unwrap();
+        let old = running_in(dir.path());
+        let wrong = [
+            ("journal_mb", Config { journal_mb: 1 << 40, ..old.clone() }),
+            ("plaintext", Config { plaintext: false, ..old.clone() }),
+        ];
+        for (name, new) in wrong {
+            let (chosen, reason) = reload(&new);
+            assert_eq!(chosen, old);
+            assert!(reason.unwrap().starts_with(&format!("the configuration's `{name}`")));
+        }
+    }
+
+    #[test]
+    fn a_failed_start_goes_back_to_the_previous_settings_once() {
+        let dir = tempfile::tempdir().unwrap();
+        let old = running_in(dir.path());
+        record_failed_start(&old);
+        assert_eq!(reload(&old), (old.clone(), None));
+
+        let new = Config { cache_mb: 64, ..old.clone() };
+        record_failed_start(&new);
+        assert!(matches!(reload(&new), (chosen, Some(_)) if chosen == old));
+        assert_eq!(reload(&new), (new, None));
     }
 }

@@ -86,6 +86,8 @@ fn a_wrong_setting_fails_the_doctor_and_does_not_stop_a_daemon_that_starts_again
     doctor(backup("none", "right"), 1, &["FAIL  backup", "not a backup repository"]);
     doctor(with(&format!("http = '{taken_address}'")), 1, &["FAIL  http"]);
     doctor(with("on_move = ['/bin/true now']"), 1, &["FAIL  on_move"]);
+    doctor(with("cache_mb = '4T'"), 1, &["FAIL  memory"]);
+    doctor(with("plaintext = true"), 1, &["FAIL  reload", "stop every node"]);
     doctor(
         with(&format!("listen = '{}'", free.address())),
         1,
