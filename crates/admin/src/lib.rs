@@ -31,4 +31,4 @@ pub use protocol::{
     Verdict, line,
 };
 pub use status::{PeerStatus, Protections, Protocol, Rebuilds, Status, Unapplied};
-pub use units::parse_size;
+pub use units::{parse_duration, parse_mebibytes, parse_milliseconds, parse_seconds, parse_size};

@@ -38,6 +38,7 @@ mod setup;
 mod show;
 mod status;
 mod survey;
+mod times;
 mod top;
 mod undelete;
 mod volume;

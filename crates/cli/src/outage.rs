@@ -46,8 +46,9 @@ struct Scope {
 pub struct OkToStop {
     #[command(flatten)]
     scope: Scope,
-    /// Ask again for up to this many seconds, until the answer is yes
+    /// Ask again for up to this long, such as 600 or 10m, until the answer is yes
     #[arg(long, value_name = "SECONDS", default_value_t = 0)]
+    #[arg(value_parser = admin::parse_seconds::<u32>)]
     wait: u32,
 }
 

@@ -18,8 +18,8 @@ use emberfs_types::{
 };
 use serde_json::json;
 
-use crate::backup::parse_time;
 use crate::cluster::Cluster;
+use crate::times::parse_since;
 use crate::{print, show};
 
 #[derive(Args)]
@@ -27,7 +27,7 @@ pub struct Arguments {
     /// A file or directory in a mount, which may itself have been removed
     path: PathBuf,
     /// Bring back what was removed at or after this time, such as "1 hour ago" or "2027-01-31 14:00"
-    #[arg(long, value_name = "TIME", value_parser = parse_time)]
+    #[arg(long, value_name = "TIME", value_parser = parse_since)]
     since: DateTime<Utc>,
     /// Show what would be brought back, and change nothing
     #[arg(long)]

@@ -20,7 +20,6 @@ use serde_json::{Value, json};
 
 use crate::{packaged_config, print, show, status};
 pub use inherit::inherit_settings;
-pub use restore::parse_time;
 pub use run::back_up_volume;
 
 const REDRAW: Duration = Duration::from_millis(250);

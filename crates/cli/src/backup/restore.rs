@@ -3,16 +3,15 @@
 use std::path::{Component, Path, PathBuf};
 
 use anyhow::{Context, Result};
-use chrono::{DateTime, Local, NaiveDateTime, TimeDelta, Utc};
+use chrono::{DateTime, Utc};
 use clap::Args;
 use emberfs_admin::{Config, mounts};
-use emberfs_backup::{
-    BackupId, Error, MaybeMoved, Repository, RestoreOptions, RestorePlan, Restored,
-};
+use emberfs_backup::{Error, MaybeMoved, Repository, RestoreOptions, RestorePlan, Restored};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use serde_json::{Value, json};
 
 use super::{summary_json, time, with_progress};
+use crate::times::parse_time;
 use crate::{print, show, status, volume};
 
 #[derive(Args)]
@@ -195,57 +194,4 @@ impl Restore {
 
 fn names(path: &Path) -> impl Iterator<Item = Component<'_>> {
     path.components().filter(|name| matches!(name, Component::Normal(_)))
-}
-
-pub fn parse_time(text: &str) -> Result<DateTime<Utc>, &'static str> {
-    let absolute = || text.parse::<DateTime<Utc>>().ok();
-    let id = || text.parse().ok().map(BackupId::time);
-    let local = || {
-        let text = text.replacen('T', " ", 1);
-        let padded = [text.clone(), format!("{text}:00"), format!("{text} 00:00:00")];
-        let parse = |text: &String| NaiveDateTime::parse_from_str(text, "%F %T%.f").ok();
-        Some(padded.iter().find_map(parse)?.and_local_timezone(Local).earliest()?.to_utc())
-    };
-    let since_1970 = || {
-        let seconds = text.strip_prefix('@').unwrap_or(text);
-        let format = if seconds.contains('.') { "%s%.f" } else { "%s" };
-        NaiveDateTime::parse_from_str(seconds, format).ok().map(|time| time.and_utc())
-    };
-    let ago = || {
-        let span = humantime::parse_duration(text.strip_suffix(" ago")?).ok()?;
-        Utc::now().checked_sub_signed(TimeDelta::from_std(span).ok()?)
-    };
-    let time = absolute().or_else(id).or_else(local).or_else(since_1970).or_else(ago);
-    time.ok_or("write a time such as 2027-01-31T14:00:00Z, \"2027-01-31 14:00\" or \"2h ago\"")
-}
-
-#[cfg(test)]
-mod tests {
-    use chrono::TimeZone;
-
-    use super::*;
-
-    #[test]
-    fn a_time_may_be_written_in_each_documented_form() {
-        let utc = Utc.with_ymd_and_hms(2027, 1, 31, 14, 0, 0).unwrap();
-        let local = |hour| Local.with_ymd_and_hms(2027, 1, 31, hour, 0, 0).unwrap().to_utc();
-        let cases = [
-            ("2027-01-31T14:00:00Z", utc),
-            ("2027-01-31T15:00:00.000+01:00", utc),
-            ("20270131T140000.000Z-00000000000000ff", utc),
-            ("1801404000", utc),
-            ("@1801404000.5", utc + TimeDelta::milliseconds(500)),
-            ("2027-01-31 14:00", local(14)),
-            ("2027-01-31T14:00:00", local(14)),
-            ("2027-01-31", local(0)),
-        ];
-        for (text, expected) in cases {
-            assert_eq!(parse_time(text), Ok(expected), "{text}");
-        }
-        let before = Utc::now();
-        for text in ["2h ago", "2 hours ago", "1 hour 60 min ago"] {
-            assert_eq!((parse_time(text).unwrap() - before + TimeDelta::hours(2)).num_minutes(), 0);
-        }
-        assert!(parse_time("yesterday").is_err() && parse_time("2027-13-01").is_err());
-    }
 }

@@ -63,7 +63,7 @@ pub enum Command {
         #[arg(long)]
         dry_run: bool,
     },
-    /// Set a volume's quota, and print its usage
+    /// Set volumes' quotas and how long they keep removed files, and print their usage
     ///
     /// A change that would exceed the quota fails with EDQUOT, and deleting always works. `df` inside
     /// the volume shows the quota. Without an option, this only prints the usage.
