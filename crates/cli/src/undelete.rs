@@ -22,11 +22,15 @@ use crate::cluster::Cluster;
 use crate::times::parse_since;
 use crate::{print, show};
 
+/// Dovecot gives a Maildir's folder this name before it empties it. It never shows such a directory, and
+/// removes it again with the next folder.
+const DOVECOT_TRASHED: &str = "..DOVECOT-TRASHED";
+
 #[derive(Args)]
 pub struct Arguments {
     /// A file or directory in a mount, which may itself have been removed
     path: PathBuf,
-    /// Bring back what was removed at or after this time, such as "1 hour ago" or "2027-01-31 14:00"
+    /// Bring back what was removed at or after this time, such as "1 hour ago", yesterday or "2027-01-31 14:00"
     #[arg(long, value_name = "TIME", value_parser = parse_since)]
     since: DateTime<Utc>,
     /// Show what would be brought back, and change nothing
@@ -41,15 +45,25 @@ pub fn run(arguments: &Arguments) -> Result<()> {
     let path = path::absolute(&arguments.path)?;
     let start = path.ancestors().find(|it| it.is_dir()).context("no directory leads there")?;
     let (start, missing) = (start.canonicalize()?, path.strip_prefix(start)?);
+    let outside = || format!("{} is not inside an emberfs mount", path.display());
+    let (_, inside) = mounts::containing(&start)?.with_context(outside)?;
     let (cluster, top) = (Cluster::behind(&start)?, id_of(&start)?);
-    let (_, inside) = mounts::containing(&start)?.context("it is in no emberfs mount")?;
     let path = cluster.path(inside.join(missing));
     let volume = cluster.placement(top.volume)?.path;
     let advice =
         format!("See `emberfs volume set {} --keep-deleted`", cluster.path(&volume).display());
     let trash = ask(&cluster, top.volume, TrashOp::Report)?;
-    let trash =
-        trash.with_context(|| format!("the volume {volume} keeps no removed files. {advice}"))?;
+    let Some(trash) = trash else {
+        let mut volumes = cluster.shown_volumes()?.into_iter().map(|it| cluster.path(it.path));
+        let inner = volumes.find(|top| top.starts_with(&path) && *top != path);
+        let hint = inner.map(|top| {
+            format!(
+                ". Each volume below the path, such as {}, needs a command of its own",
+                top.display()
+            )
+        });
+        bail!("the volume {volume} keeps no removed files. {advice}{}", hint.unwrap_or_default());
+    };
 
     let mut removals = BTreeMap::<_, Vec<_>>::new();
     for removal in read_log(&cluster, top.volume, &trash)?.into_iter().rev() {
@@ -61,8 +75,9 @@ pub fn run(arguments: &Arguments) -> Result<()> {
     let (start, present) = (cluster.path(&volume), Rc::new(files_below(&path, top.volume)?));
     let (id, former) = (Some(FileId::root_of(top.volume)), Vec::new());
     let mut waiting = vec![Directory { path: start, id, former, present, is_in_removed: false }];
-    let (dry_run, [restored, skipped, linked]) = (arguments.dry_run, Default::default());
-    let mut work = Undelete { cluster, path, dry_run, removals, restored, skipped, linked };
+    let (dry_run, [restored, skipped, linked, folders]) = (arguments.dry_run, Default::default());
+    let mut work =
+        Undelete { cluster, path, dry_run, removals, restored, skipped, linked, folders };
     let mut outcome = Ok(());
     while let Some(directory) = waiting.pop().filter(|_| outcome.is_ok()) {
         outcome = work.fill(directory).map(|below| waiting.extend(below));
@@ -206,6 +221,8 @@ struct Undelete {
     skipped: BTreeSet<PathBuf>,
     /// The paths whose files have another name.
     linked: BTreeSet<PathBuf>,
+    /// Dovecot's folders, which have come back under new names.
+    folders: BTreeSet<PathBuf>,
 }
 
 impl Undelete {
@@ -232,7 +249,11 @@ impl Undelete {
             let is_directory = removal.kind == Kind::Directory;
             // An empty file that was removed without its directory has most likely been a lock.
             let is_lock = removal.is_empty && !is_directory && !dir.former.contains(&removal.dir);
+            // A deleted folder's index says so, and Dovecot would refuse to open the folder.
+            let is_dead_index = self.folders.contains(&dir.path)
+                && removal.name.as_bytes().starts_with(b"dovecot.index");
             if (is_lock && path != wanted)
+                || is_dead_index
                 || !(path.starts_with(&wanted) || (is_directory && concerns(&path)))
             {
                 continue;
@@ -241,7 +262,15 @@ impl Undelete {
                 self.linked.extend(fs::symlink_metadata(&path).is_err().then_some(path));
                 continue;
             }
-            match self.put_back(&dir, removal, &path)? {
+            let is_folder =
+                is_directory && path.ends_with(DOVECOT_TRASHED) && dir.path.starts_with(&wanted);
+            let (outcome, path) = if is_folder {
+                let shown = dir.path.join(format!(".Undeleted-{}", removal.inode.0));
+                (self.put_back_folder(&dir, removal, &shown)?, shown)
+            } else {
+                (self.put_back(&dir, removal, &path)?, path)
+            };
+            match outcome {
                 Ok(id) => {
                     below.extend(is_directory.then(|| dir.child(&path, id, vec![removal.inode])));
                     self.restored.insert(path);
@@ -275,6 +304,36 @@ impl Undelete {
         Ok(answer.map(|reply| if let Reply::Found(id, _) = reply { Some(id) } else { None }))
     }
 
+    /// Puts a folder that Dovecot has deleted at `shown`. Nothing records the name that its user gave it.
+    fn put_back_folder(
+        &mut self,
+        dir: &Directory,
+        removal: &Removal,
+        shown: &Path,
+    ) -> Result<Result<Option<FileId>, Errno>> {
+        if fs::symlink_metadata(shown).is_ok() {
+            self.folders.insert(shown.into());
+            // The directory is filled only if its owner owns the Maildir too.
+            let owner = |path| fs::symlink_metadata(path).map(|it| it.uid());
+            return Ok(Err(if owner(shown)? == owner(&dir.path)? {
+                Errno::EEXIST
+            } else {
+                Errno::EPERM
+            }));
+        }
+        let hidden = dir.path.join(DOVECOT_TRASHED);
+        if !self.dry_run {
+            // An interrupted command may have left it, empty.
+            _ = fs::remove_dir(&hidden);
+        }
+        let outcome = self.put_back(dir, removal, &hidden)?;
+        if outcome.is_ok() && !self.dry_run {
+            fs::rename(&hidden, shown).with_context(|| hidden.display().to_string())?;
+        }
+        self.folders.extend(outcome.is_ok().then(|| shown.into()));
+        Ok(outcome)
+    }
+
     fn report(&self, json: bool) {
         let [restored, skipped, linked] = [&self.restored, &self.skipped, &self.linked]
             .map(|paths| paths.iter().map(|it| it.display().to_string()).collect::<Vec<_>>());
@@ -293,6 +352,12 @@ impl Undelete {
         }
         for path in &skipped {
             eprintln!("Note: {path} exists, so the removed file of that name stays in the trash.");
+        }
+        for path in &self.folders {
+            eprintln!(
+                "Note: {} is a deleted folder, whose name Dovecot has not kept. See `doveadm mailbox rename`.",
+                path.display()
+            );
         }
         if self.dry_run {
             for path in &restored {
