@@ -7,7 +7,7 @@ use std::fmt::Write;
 use anyhow::{Context, Result};
 use emberfs_admin::health::{Health, Problem};
 use emberfs_admin::{Protections, Protocol, Rebuilds};
-use emberfs_types::{Member, MemberState, NodeId, Placement, Version, VolumeId};
+use emberfs_types::{Member, MemberState, NodeId, Placement, Version, VolumeId, VolumeSpace};
 use serde::Serialize;
 
 use crate::cluster::Cluster;
@@ -17,6 +17,8 @@ use crate::survey::Survey;
 /// The limits that keep the report on one screen. The JSON has everything.
 const LINES_MAX: usize = 12;
 const NAMED_MAX: usize = 8;
+/// The share of a quota at which the alert `EmberfsQuotaFilling` fires too.
+const QUOTA_FILLING_PERCENT: u64 = 90;
 
 #[derive(Serialize)]
 pub struct Report {
@@ -54,6 +56,8 @@ struct Volume {
     /// The node that serves it now.
     primary: Option<NodeId>,
     copies: Vec<NodeId>,
+    /// How much it has used of the fuller of its quotas. This does not affect its health.
+    quota_percent: Option<u64>,
     problems: Vec<String>,
 }
 
@@ -83,9 +87,9 @@ impl Report {
         }
         let served = survey.served();
         let judge = |placement: Placement| {
-            let primary = served.get(&placement.volume).map(|&(node, _)| node);
+            let (primary, space) = served.get(&placement.volume).copied().unzip();
             let problems = reported.remove(&placement.volume).unwrap_or_default();
-            Volume::new(placement, primary, &problems, &survey)
+            Volume::new(placement, primary, space.flatten(), &problems, &survey)
         };
         let mut volumes: Vec<_> =
             placements.into_iter().filter(|it| !it.is_removed()).map(judge).collect();
@@ -128,6 +132,14 @@ impl Report {
         if let Some(rebuilds) = crate::show::rebuilds(self.rebuilds) {
             let _ = writeln!(text, "rebuild  {rebuilds}");
         }
+        let used = self.volumes.iter().filter_map(|it| Some((it.quota_percent?, &it.path)));
+        let mut filling: Vec<_> = used.filter(|it| it.0 >= QUOTA_FILLING_PERCENT).collect();
+        filling.sort_by_key(|it| Reverse(it.0));
+        let filling: Vec<_> =
+            filling.iter().map(|(used, path)| format!("{path} ({used}% used)")).collect();
+        if !filling.is_empty() {
+            let _ = writeln!(text, "quota    {}: see `emberfs du`", named("volume", &filling));
+        }
         let mut versions = BTreeMap::<_, Vec<_>>::new();
         for node in &self.nodes {
             if let Some(version) = node.version.as_ref().zip(node.protocol) {
@@ -151,6 +163,11 @@ impl Report {
         });
         text + &section("volume", of_volumes)
     }
+}
+
+fn quota_percent(VolumeSpace { used, quota }: VolumeSpace) -> Option<u64> {
+    let percent = |used: u64, limit: Option<u64>| used.saturating_mul(100).checked_div(limit?);
+    percent(used.bytes, quota.bytes).max(percent(used.files, quota.files))
 }
 
 /// The lists that most nodes have.
@@ -243,6 +260,7 @@ impl Volume {
     fn new(
         Placement { volume, path, copies, .. }: Placement,
         primary: Option<NodeId>,
+        space: Option<VolumeSpace>,
         reported: &[(NodeId, &Problem)],
         survey: &Survey,
     ) -> Self {
@@ -268,6 +286,14 @@ impl Volume {
         } else if problems.is_empty() && primary.is_none() {
             problems.push("No node serves it. If that lasts, see the logs of its copies.".into());
         }
-        Self { id: volume, path, health, primary, copies, problems }
+        Self {
+            id: volume,
+            path,
+            health,
+            primary,
+            copies,
+            quota_percent: space.and_then(quota_percent),
+            problems,
+        }
     }
 }
