@@ -46,8 +46,10 @@ pub fn list(repository: &Repository, selection: &Selection, json: bool) -> Resul
     if json {
         print(&backups.map(listed_json).collect::<Value>().to_string());
     } else {
-        let mut text = String::from(
-            "time                      files      size        uploaded    cluster       volume\n",
+        let width = backups.clone().map(|it| it.origin.cluster.len()).fold(12, usize::max);
+        let mut text = format!(
+            "time                      files      size        uploaded    {:<width$}  volume\n",
+            "cluster"
         );
         for backup in backups {
             let (size, uploaded) = (show::size(backup.bytes), show::size(backup.uploaded_bytes));
@@ -55,7 +57,7 @@ pub fn list(repository: &Repository, selection: &Selection, json: bool) -> Resul
             let (cluster, path) = (&origin.cluster, &origin.path);
             _ = writeln!(
                 text,
-                "{time}  {files:<9}  {size:<10}  {uploaded:<10}  {cluster:<12}  {path}"
+                "{time}  {files:<9}  {size:<10}  {uploaded:<10}  {cluster:<width$}  {path}"
             );
         }
         print(&text);
