@@ -4,7 +4,7 @@
 --   EMBERFS_HOME     a home's path within that directory, with Dovecot's variables [default: %u]
 --   EMBERFS_NODE     this server's node
 --   EMBERFS_HOSTS    each node's Dovecot, as 1=ADDRESS,2=ADDRESS,... All use the same ports. Or the
---                    path of a file with such entries, which can be changed while Dovecot runs.
+--                    path of a file with such entries and # comments, which can be changed while Dovecot runs.
 
 -- The servers talk to each other in the clear, so a client that came by IMAPS or POP3S goes on without TLS.
 local PLAIN_PORTS = { ["993"] = "143", ["995"] = "110" }
@@ -41,7 +41,7 @@ local function address(node)
   local hosts = os.getenv("EMBERFS_HOSTS")
   local file = hosts:sub(1, 1) == "/" and io.open(hosts)
   if file then
-    hosts = file:read("a")
+    hosts = file:read("a"):gsub("#[^\n]*", ""):gsub("[\"']", "")
     file:close()
   end
   return ("," .. hosts):match("[,%s]" .. node .. "%s*=%s*([^,%s]+)")
