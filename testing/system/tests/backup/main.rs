@@ -7,6 +7,7 @@ mod moved_links;
 mod orders;
 mod races;
 mod resuming;
+mod runbook;
 mod s3;
 mod schedule;
 mod selection;
