@@ -14,6 +14,13 @@ pub const BATCH_BYTES: usize = 4 << 20;
 /// An index with more gaps than this is given up, and its copies are imported whole.
 const GAPS_MAX: usize = 1024;
 
+/// The ends of so many bad blocks in a row are found exactly, at some hundreds of seeks each. A longer run is
+/// left in growing strides.
+const EXACT_BLOCKS_MAX: usize = 16;
+
+/// So many bytes tell any two keys apart, but for two names with one cookie.
+const KEY_BYTES: usize = 24;
+
 /// Writes a batch to the new index, and empties it.
 pub fn write(index: &DB, batch: &mut WriteBatch) -> io::Result<()> {
     index.write_without_wal(std::mem::take(batch)).map_err(io::Error::other)
@@ -68,11 +75,13 @@ fn first_after_gap<'a>(
     last: &[u8],
     seek: impl Fn(&[u8]) -> DBRawIterator<'a>,
 ) -> Result<Option<Vec<u8>>, OpenError> {
-    // Seeks go further and further beyond `last`, until one lands past the damage.
+    let next_block = |key: &Vec<u8>| end_of_failure(key, |key| seek(key).status().err());
+    let next_blocks = std::iter::successors(next_block(&[last, &[0]].concat()), next_block);
+    // These go further and further beyond `last`, and can pass over a second place of damage.
     let further = (0..last.len())
         .rev()
         .flat_map(|at| (last[at]..u8::MAX).map(move |byte| [&last[..at], &[byte + 1]].concat()));
-    for target in further {
+    for target in next_blocks.take(EXACT_BLOCKS_MAX).chain(further) {
         let mut rows = seek(&target);
         if has_failed(&rows)? {
             continue;
@@ -94,10 +103,60 @@ fn first_after_gap<'a>(
     Ok(None)
 }
 
+/// The first key after `start` at which a seek no longer fails as it does there, by a binary search. An error
+/// names the table and the block, so that is where the next block begins.
+fn end_of_failure(
+    start: &[u8],
+    error_at: impl Fn(&[u8]) -> Option<rocksdb::Error>,
+) -> Option<Vec<u8>> {
+    let (error, mut end) = (error_at(start)?, vec![u8::MAX; KEY_BYTES]);
+    for (at, bit) in (0..KEY_BYTES * 8).map(|it| (it / 8, 0x80 >> (it % 8))) {
+        end[at] ^= bit;
+        if &end[..] <= start || error_at(&end).as_ref() == Some(&error) {
+            end[at] ^= bit;
+        }
+    }
+    Some(end)
+}
+
 /// Whether an iterator has met damage. Any other error, such as a shortage, must not cost rows.
 fn has_failed(rows: &DBRawIterator<'_>) -> Result<bool, OpenError> {
     match rows.status() {
         Err(error) if !is_damage(&error) => Err(open_error(error)),
         status => Ok(status.is_err()),
+    }
+}
+
+#[test]
+fn bad_blocks_cost_only_their_own_rows() {
+    use std::collections::BTreeSet;
+
+    use rand::{Rng, SeedableRng, rngs::SmallRng};
+
+    for seed in 0..40 {
+        let (dir, mut rng) = (tempfile::tempdir().unwrap(), SmallRng::seed_from_u64(seed));
+        let key = |it: u64| [&b"v\0\0\0\x01x"[..], &(it * 3).to_be_bytes(), &[7; 30]].concat();
+        let index = DB::open_default(&dir).unwrap();
+        (0..5000).for_each(|it| index.put(key(it), rng.random::<[u8; 16]>()).unwrap());
+        index.flush().unwrap();
+        let table = dir.path().join(&index.live_files().unwrap()[0].name[1..]);
+        drop(index);
+        let (mut bytes, mut at) = (std::fs::read(&table).unwrap(), 0);
+        for _ in 0..6 {
+            at += rng.random_range(1..30_000);
+            bytes[at] ^= 1;
+        }
+        std::fs::write(table, bytes).unwrap();
+
+        let index = DB::open_for_read_only(&rocksdb::Options::default(), &dir, false).unwrap();
+        let mut sound: BTreeSet<_> =
+            (0..5000).map(key).filter(|it| index.get(it).is_ok()).collect();
+        let visit = |key: &[u8], _: &[u8]| {
+            assert!(sound.remove(key));
+            Ok(())
+        };
+        let gaps = read_rows(&index, &(vec![0]..vec![u8::MAX]), visit).unwrap();
+        assert!(!gaps.is_empty());
+        assert_eq!(sound.len(), 0, "seed {seed} has lost sound rows");
     }
 }
