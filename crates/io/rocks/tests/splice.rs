@@ -4,6 +4,7 @@ mod rig;
 
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::process::Command;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -13,7 +14,7 @@ use emberfs_types::{Damage, InodeId, Kind, Name, StoreEvent};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use rig::support::{History, VOLUME};
-use rig::{MIB, Mounted, Store, eventually, files, files_in, flip};
+use rig::{MIB, Mounted, Store, eventually, files, files_in, flip, run};
 
 /// A closed store with a dozen tables, and newer ones that replace and delete some of their rows.
 struct Large {
@@ -185,5 +186,32 @@ fn a_second_bad_table_that_only_opening_finds_does_not_cost_the_whole_store() {
     let mut store = large.start();
     assert!(large.files.iter().all(|&it| store.reader.read(VOLUME, it, 0, &mut [0; 8]).is_ok()));
     store.repair_from(&mut source, &[]);
+    store.check(&large.history);
+}
+
+/// A splice changes the index in one step, when it exchanges that with its draft.
+#[test]
+fn a_half_spliced_index_never_serves() {
+    let (large, other) = (Large::new(), Mounted::tmpfs(512 * MIB));
+    let (mut source, table) = (start(&other, &[]), &large.old_tables()[4]);
+    source.digest(&large.history);
+    let [index, draft, request] =
+        ["index", "index.new", "rebuild-index"].map(|it| large.disk.path().join("shared").join(it));
+
+    // A crash before that step leaves a draft that lacks tables.
+    run(Command::new("cp").arg("-a").args(["index", "index.new"]).current_dir(index.join("..")));
+    let dropped = rocksdb::DB::open_default(&draft).unwrap();
+    dropped.delete_file_in_range("v", "w").unwrap();
+    assert!(dropped.live_files().unwrap().len() < large.old_tables().len());
+    drop(dropped);
+    large.start().check(&large.history);
+    assert!(large.damage(table, 100_000, false).stored[&VOLUME].has_lost_rows);
+
+    // A crash just after it leaves the request, and the damaged index under the draft's name.
+    fs::rename(large.disk.path().join("shared.damaged-1"), &draft).unwrap();
+    fs::write(request, table.file_name().unwrap().as_encoded_bytes()).unwrap();
+    let mut store = large.start();
+    assert!(store.stored[&VOLUME].has_lost_rows && !draft.exists());
+    assert!(store.repair_from(&mut source, &[]) < 300_000);
     store.check(&large.history);
 }
