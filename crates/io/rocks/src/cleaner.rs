@@ -38,6 +38,21 @@ const RETRY_AFTER: Duration = Duration::from_secs(5);
 /// a tenth of a second, and delay every commit meanwhile.
 const EASY_PER_BYTE: Duration = Duration::from_nanos(30);
 
+/// How much a cleaner that is behind reads at a time. Each step waits for the writer, which digestion
+/// hardly lets go of in a burst.
+const CATCH_UP_STEP: usize = 4 << 20;
+
+/// How fast a segment is emptied.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Pace {
+    /// At [`EASY_PER_BYTE`].
+    Easy,
+    /// The cleaner sleeps for half of the time, unless space is tight.
+    HalfTime,
+    /// In large steps, and without pauses.
+    CatchingUp,
+}
+
 #[derive(Default)]
 pub struct Cleaner {
     /// The segments that are being passed over, and until when.
@@ -77,7 +92,7 @@ impl Cleaner {
         let candidates = candidates(shared.disk.closed_segments(), sizes.segment, available);
         let Some((victim, usage)) = candidates.into_iter().find(is_possible) else { return false };
 
-        empty_slowly(shared, victim, is_tight, time_per_byte(all, sizes.segment, available));
+        empty_at(shared, victim, is_tight, pace(all, usage, sizes.segment, available));
         let left = shared.disk.closed_segments().into_iter().find(|&(id, _)| id == victim);
         if left.is_none_or(|(_, left)| left.used == 0) {
             self.copied.insert(victim, usage.used);
@@ -108,22 +123,28 @@ fn candidates(
     closed
 }
 
-/// The least time that cleaning a byte should take, for a store whose segments have `all` together.
-fn time_per_byte(all: Usage, segment_bytes: u64, available: f64) -> Duration {
+/// The pace for a `victim`, in a store whose segments have `all` together.
+fn pace(all: Usage, victim: Usage, segment_bytes: u64, available: f64) -> Pace {
     let keeps_up = all.garbage() <= all.used / 5 * 2 + 4 * segment_bytes;
-    if keeps_up && available * GARBAGE_SHARE as f64 >= 1.0 { EASY_PER_BYTE } else { Duration::ZERO }
+    if !keeps_up && victim.used <= victim.garbage() {
+        Pace::CatchingUp
+    } else if keeps_up && available * GARBAGE_SHARE as f64 >= 1.0 {
+        Pace::Easy
+    } else {
+        Pace::HalfTime
+    }
 }
 
 /// Moves all that it can out of a segment.
 pub fn empty(shared: &Shared, segment: u64, is_tight: bool) {
-    empty_slowly(shared, segment, is_tight, Duration::ZERO);
+    empty_at(shared, segment, is_tight, Pace::HalfTime);
 }
 
-fn empty_slowly(shared: &Shared, segment: u64, is_tight: bool, per_byte: Duration) {
+fn empty_at(shared: &Shared, segment: u64, is_tight: bool, pace: Pace) {
     match shared.disk.owners(segment) {
         Err(damage) => shared.report(StoreEvent::Damaged(damage)),
         Ok(owners) => {
-            relocate(shared, segment, &owners, is_tight, per_byte);
+            relocate(shared, segment, &owners, is_tight, pace);
             if shared.disk.index_path().parent().is_some_and(splice::has_happened) {
                 succeeded(shared, free_if_unnamed(shared, segment, &owners));
             }
@@ -146,18 +167,13 @@ fn free_if_unnamed(shared: &Shared, segment: u64, owners: &[Owner]) -> Result<()
 }
 
 /// Moves the owners' extents out of a segment, a step at a time, unless a step fails.
-fn relocate(
-    shared: &Shared,
-    segment: u64,
-    owners: &[Owner],
-    mut is_tight: bool,
-    per_byte: Duration,
-) {
+fn relocate(shared: &Shared, segment: u64, owners: &[Owner], mut is_tight: bool, pace: Pace) {
     let (mut owners, mut last_housekeeping) = (owners.iter().copied(), Instant::now());
     let leaving = |address: Address| address.segment == segment;
+    let budget = if pace == Pace::CatchingUp { CATCH_UP_STEP } else { STEP };
     loop {
         let started = Instant::now();
-        let step = Step::gather(&shared.disk.snapshot(), &mut owners, STEP, leaving);
+        let step = Step::gather(&shared.disk.snapshot(), &mut owners, budget, leaving);
         report(shared, &step);
         if !step.moves.is_empty() {
             let moved = lock(&shared.writer).relocate(&step.moves);
@@ -175,9 +191,14 @@ fn relocate(
                 succeeded(shared, shared.disk.make_durable());
             }
         }
-        // The cleaner sleeps for at least half of the time, unless space is tight.
-        let spent = started.elapsed();
-        let pause = (per_byte * step.bytes as u32).saturating_sub(spent).max(spent);
+        let pause = match pace {
+            Pace::CatchingUp => Duration::ZERO,
+            Pace::HalfTime => started.elapsed(),
+            Pace::Easy => {
+                let spent = started.elapsed();
+                (EASY_PER_BYTE * step.bytes as u32).saturating_sub(spent).max(spent)
+            }
+        };
         if step.ended || !shared.sleep(if is_tight { Duration::ZERO } else { pause }) {
             return;
         }
@@ -220,15 +241,20 @@ mod tests {
 
     #[test]
     fn cleaning_is_slow_only_while_it_keeps_up_and_room_is_ample() {
-        let pace = |garbage: u64, available| {
-            time_per_byte(
-                Usage { len: (100 + garbage) << 30, used: 100 << 30 },
-                64 << 20,
-                available,
-            )
-        };
-        assert_eq!(pace(38, 0.5), EASY_PER_BYTE);
-        assert_eq!([pace(42, 0.5), pace(38, 0.2)], [Duration::ZERO; 2]);
+        let pace = |garbage: u64, available| pace_of(garbage, 40, available);
+        assert_eq!(pace(38, 0.5), Pace::Easy);
+        assert_eq!([pace(42, 0.5), pace(38, 0.2)], [Pace::HalfTime; 2]);
+    }
+
+    #[test]
+    fn a_cleaner_that_is_behind_does_not_pause_in_a_segment_that_is_mostly_garbage() {
+        assert_eq!([38, 42].map(|it| pace_of(it, 2, 0.5)), [Pace::Easy, Pace::CatchingUp]);
+    }
+
+    /// `garbage` is a percentage of the store's live data, and the victim has `live` MiB.
+    fn pace_of(garbage: u64, live: u64, available: f64) -> Pace {
+        let all = Usage { len: (100 + garbage) << 30, used: 100 << 30 };
+        pace(all, Usage { len: 64 << 20, used: live << 20 }, 64 << 20, available)
     }
 
     #[test]
