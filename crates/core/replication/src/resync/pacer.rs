@@ -7,8 +7,9 @@
 //! A transfer also keeps mail's processes waiting for a processor, which no commit shows. So the library's
 //! own times for its fsyncs are judged too, and the worse verdict counts. False times cannot hide slow commits.
 //!
-//! Noise makes many seconds look bad, so beside mail the rate stays near its floor. A pacer that tolerated
-//! noise also tolerated harm (`journal/rebuilds.md`).
+//! Noise makes many seconds look bad, so by that rule the rate stays near its floor. That is enough for ageing.
+//! But a slow rebuild puts data at risk, so up to [`REBUILD_RATE`] a rebuild may add [`REBUILD_DELAY_MAX`] to
+//! the p99. It also begins with a slow start, as TCP does (`journal/rebuilds.md`).
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -23,10 +24,19 @@ const RATE_MAX: f64 = 4e9;
 /// How far the p99 may exceed its value without a transfer.
 const SLOWDOWN_MAX: f64 = 1.2;
 
-/// The factor by which the rate grows in each interval.
+/// The rate for which a rebuild may delay mail further. Four nodes then take in 100 TB in 12 hours.
+const REBUILD_RATE: f64 = 600e6;
+const REBUILD_DELAY_MAX: Duration = Duration::from_micros(500);
+
+/// The factor by which the rate grows in each interval, and that of a slow start.
 const GROWTH: f64 = 1.25;
+const SLOW_START_GROWTH: f64 = 2.0;
 
 const INTERVAL: Duration = Duration::from_secs(1);
+
+/// In a slow start, an interval ends once it has this length and so many commits and flushes.
+const SLOW_START_INTERVAL: Duration = Duration::from_millis(250);
+const SLOW_START_SAMPLES: usize = 400;
 
 /// A node with fewer commits and flushes in an interval has no mail. A new copy causes a few by itself.
 const SAMPLES_MIN: usize = 8;
@@ -62,6 +72,18 @@ struct Account {
     bytes: usize,
 }
 
+/// How far mail was slowed in an interval.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Slowdown {
+    /// The p99 was within [`SLOWDOWN_MAX`].
+    Slight,
+    /// It was within [`REBUILD_DELAY_MAX`].
+    Tolerable,
+    /// It was beyond both, but one stall may have caused that, since the p98 was not.
+    Doubtful,
+    Severe,
+}
+
 /// One measure of mail's latency.
 #[derive(Debug, Default)]
 struct Latencies {
@@ -75,20 +97,28 @@ impl Latencies {
         self.of_interval.extend(latencies.iter().take(SAMPLES_MAX - self.of_interval.len()));
     }
 
-    fn p99(&mut self) -> Option<Duration> {
+    fn percentile(&mut self, percent: usize) -> Option<Duration> {
         let count = self.of_interval.len();
-        (count >= SAMPLES_MIN).then(|| *self.of_interval.select_nth_unstable(count * 99 / 100).1)
+        (count >= SAMPLES_MIN)
+            .then(|| *self.of_interval.select_nth_unstable(count * percent / 100).1)
     }
 
     fn note_rest(&mut self) {
-        if let Some(p99) = self.p99() {
+        if let Some(p99) = self.percentile(99) {
             self.usual = Some(self.usual.map_or(p99, |usual| (usual + p99) / 2));
         }
     }
 
     /// `None` unless both this interval's p99 and the usual one are known.
-    fn is_slow(&mut self) -> Option<bool> {
-        Some(self.p99()? > self.usual?.mul_f64(SLOWDOWN_MAX))
+    fn slowdown(&mut self) -> Option<Slowdown> {
+        let slight = self.usual?.mul_f64(SLOWDOWN_MAX);
+        let tolerable = slight.max(self.usual? + REBUILD_DELAY_MAX);
+        Some(match self.percentile(99)? {
+            p99 if p99 <= slight => Slowdown::Slight,
+            p99 if p99 <= tolerable => Slowdown::Tolerable,
+            _ if self.percentile(98)? <= tolerable => Slowdown::Doubtful,
+            _ => Slowdown::Severe,
+        })
     }
 }
 
@@ -102,6 +132,7 @@ pub(crate) struct RebuildPacer {
     commits: Latencies,
     fsyncs: Latencies,
     intervals_since_rest: u32,
+    is_past_slow_start: bool,
 }
 
 impl RebuildPacer {
@@ -113,6 +144,11 @@ impl RebuildPacer {
         self.floor.unwrap_or(RATE_MIN)
     }
 
+    /// Transfers that are slower than this count as none.
+    fn resting_rate(&self) -> f64 {
+        self.floor().min(RATE_MIN) / 4.0
+    }
+
     pub fn note_fsyncs(&mut self, latencies: &[Duration]) {
         self.fsyncs.extend(latencies);
     }
@@ -121,9 +157,19 @@ impl RebuildPacer {
     pub fn observe(&mut self, now: Instant, latencies: &[Duration]) {
         self.commits.extend(latencies);
         let span = now - self.interval_began;
-        if span >= INTERVAL {
+        if span < SLOW_START_INTERVAL {
+            return;
+        }
+        let rate_of = |account: &Account| account.bytes as f64 / span.as_secs_f64();
+        let mut copies = self.accounts.range(..Direction::Packed(0));
+        let is_rebuilding = copies.any(|(_, it)| rate_of(it) >= self.resting_rate());
+        let ends_early = is_rebuilding
+            && !self.is_past_slow_start
+            && self.commits.of_interval.len() >= SLOW_START_SAMPLES;
+        if span >= INTERVAL || ends_early {
             let most = self.accounts.values_mut().map(|it| std::mem::take(&mut it.bytes)).max();
-            self.rate = self.next_rate(now, most.unwrap_or(0) as f64 / span.as_secs_f64());
+            let reached = most.unwrap_or(0) as f64 / span.as_secs_f64();
+            self.rate = self.next_rate(now, reached, is_rebuilding);
             self.commits.of_interval.clear();
             self.fsyncs.of_interval.clear();
             self.interval_began = now;
@@ -142,14 +188,15 @@ impl RebuildPacer {
     }
 
     /// The rate after an interval in which transfers have `reached` that many bytes a second.
-    fn next_rate(&mut self, now: Instant, reached: f64) -> f64 {
+    fn next_rate(&mut self, now: Instant, reached: f64, is_rebuilding: bool) -> f64 {
         if self.commits.of_interval.len() < SAMPLES_MIN {
             return RATE_MAX;
         }
-        if reached < self.floor().min(RATE_MIN) / 4.0 {
+        if reached < self.resting_rate() {
             self.commits.note_rest();
             self.fsyncs.note_rest();
             let has_rested = std::mem::take(&mut self.intervals_since_rest) > 0;
+            self.is_past_slow_start &= has_rested;
             return if has_rested { self.rate } else { self.floor() };
         }
         self.intervals_since_rest += 1;
@@ -158,11 +205,26 @@ impl RebuildPacer {
                 account.paid_at = account.paid_at.max(now + INTERVAL);
             }
         }
-        match (self.commits.is_slow(), self.fsyncs.is_slow()) {
-            (Some(false), Some(false) | None) => reached * GROWTH,
+        let slowdown = self.commits.slowdown().unwrap_or(Slowdown::Severe);
+        match slowdown.max(self.fsyncs.slowdown().unwrap_or(Slowdown::Slight)) {
             // Mail has just begun.
-            _ if self.rate >= RATE_MAX => self.floor(),
+            worst if worst > Slowdown::Slight && self.rate >= RATE_MAX => self.floor(),
+            worst if is_rebuilding => self.next_rebuild_rate(reached, worst),
+            Slowdown::Slight => reached * GROWTH,
             _ => reached / 2.0,
+        }
+    }
+
+    fn next_rebuild_rate(&mut self, reached: f64, slowdown: Slowdown) -> f64 {
+        self.is_past_slow_start |= slowdown == Slowdown::Severe || self.rate >= REBUILD_RATE;
+        let growth = if self.is_past_slow_start { GROWTH } else { SLOW_START_GROWTH };
+        // A rebuild also stops for its disks, so it may reach only a part of its rate.
+        let rate = self.rate.max(self.floor()).min(2.0 * reached);
+        match slowdown {
+            Slowdown::Slight if self.is_past_slow_start => rate * growth,
+            Slowdown::Slight | Slowdown::Tolerable => (rate * growth).min(REBUILD_RATE),
+            Slowdown::Doubtful => rate / GROWTH,
+            Slowdown::Severe => reached / 2.0,
         }
     }
 }
@@ -209,17 +271,19 @@ mod tests {
         pacer: RebuildPacer,
         now: Instant,
         next_chunk: Instant,
+        is_ageing: bool,
     }
 
     impl Node {
         /// Transfers at up to `limit` MB/s for so many seconds, and returns the mean rate in MB/s.
         /// `latency` gives the microseconds that a commit takes at a rate, if there is mail.
         fn run(&mut self, seconds: u64, limit: u64, latency: fn(u64) -> Option<u64>) -> u64 {
+            let direction = if self.is_ageing { Direction::Packed(0) } else { Direction::Sent };
             let mut total = 0;
             for _ in 0..seconds * 1000 {
                 let mut chunks = 0;
                 while chunks < limit / 10 && self.next_chunk <= self.now {
-                    self.next_chunk = self.pacer.book(self.now, Direction::Sent, 10_000);
+                    self.next_chunk = self.pacer.book(self.now, direction, 10_000);
                     chunks += 1;
                 }
                 let latency = latency(chunks * 10).map(Duration::from_micros);
@@ -230,18 +294,50 @@ mod tests {
         }
     }
 
-    fn rate_beside(latency: fn(u64) -> Option<u64>) -> u64 {
-        let mut node = Node::default();
+    fn rate_beside(is_ageing: bool, latency: fn(u64) -> Option<u64>) -> u64 {
+        let mut node = Node { is_ageing, ..Node::default() };
         node.run(5, 0, latency);
         node.run(100, 1000, latency)
     }
 
     #[test]
-    fn the_rate_follows_what_a_transfer_does_to_mail() {
-        assert_eq!(rate_beside(|_| None), 1000);
-        assert!(rate_beside(|_| Some(500)) > 800);
-        assert!((200..400).contains(&rate_beside(|rate| Some(500 + rate / 4))));
-        assert!((30..34).contains(&rate_beside(|rate| Some(500 + rate * 10))));
+    fn the_rate_follows_what_ageing_does_to_mail() {
+        assert_eq!(rate_beside(true, |_| None), 1000);
+        assert!(rate_beside(true, |_| Some(500)) > 800);
+        assert!((200..400).contains(&rate_beside(true, |rate| Some(500 + rate / 4))));
+        assert!((30..34).contains(&rate_beside(true, |rate| Some(500 + rate * 10))));
+    }
+
+    #[test]
+    fn a_rebuild_may_delay_mail_by_half_a_millisecond_but_only_up_to_its_rate() {
+        assert_eq!(rate_beside(false, |_| None), 1000);
+        assert!(rate_beside(false, |_| Some(500)) > 800);
+        assert!((550..=600).contains(&rate_beside(false, |rate| Some(500 + rate / 4))));
+        assert!((150..250).contains(&rate_beside(false, |rate| Some(500 + rate * 2))));
+        assert!((30..34).contains(&rate_beside(false, |rate| Some(500 + rate * 20))));
+        assert!((30..34).contains(&rate_beside(false, |rate| Some(5000 + rate * 50))));
+    }
+
+    #[test]
+    fn each_rebuild_is_up_to_speed_within_two_seconds() {
+        let (mut node, latency) = (Node::default(), |rate| Some(500 + rate / 4));
+        for _ in 0..2 {
+            node.run(5, 0, latency);
+            node.run(2, 1000, latency);
+            assert!(node.run(1, 1000, latency) > 550);
+        }
+    }
+
+    #[test]
+    fn a_short_stall_in_every_third_second_does_not_hold_a_rebuild_back() {
+        let (mut node, mut rate) = (Node::default(), 0);
+        node.run(5, 0, |_| Some(500));
+        for _ in 0..6 {
+            node.run(2, 1000, |_| Some(500));
+            rate = node.run(1, 1000, |_| Some(500));
+            node.pacer.observe(node.now, &[Duration::from_millis(10); 15]);
+        }
+        assert!(rate > 800);
     }
 
     /// The mean MB/s of a transfer, given the microseconds that commits and fsyncs take with and without it.
@@ -268,7 +364,7 @@ mod tests {
 
     #[test]
     fn processes_cannot_hide_a_delay_of_commits() {
-        assert_eq!(rate_given([100, u64::MAX], [500, 1]), 32);
+        assert_eq!(rate_given([100, u64::MAX], [700, 1]), 32);
     }
 
     #[test]
