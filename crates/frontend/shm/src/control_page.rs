@@ -103,9 +103,9 @@ impl ControlPage {
         self.update(BUSY_POLL, busy_poll.as_nanos().try_into().unwrap_or(u32::MAX));
     }
 
-    /// Tells waiters whether processors are spare, so that they may yield as they poll.
-    pub fn set_yields(&self, yields: bool) {
-        self.update(YIELDS, yields.into());
+    /// Lets waiters yield as they poll, if they run on a processor below this one.
+    pub fn set_yields_below(&self, processor: usize) {
+        self.update(YIELDS, processor.try_into().unwrap_or(u32::MAX));
     }
 
     /// Shows waiters which processor the calling thread is on.
@@ -224,9 +224,9 @@ impl ControlView {
         self.0.u32(STOPPING).load(SeqCst) != 0
     }
 
-    /// Whether a waiter may yield as it polls.
+    /// Whether a waiter may yield as it polls, on the processor that it is on.
     pub fn yields(&self) -> bool {
-        self.0.u32(YIELDS).load(Relaxed) != 0
+        (sched_getcpu() as u32) < self.0.u32(YIELDS).load(Relaxed)
     }
 
     /// Whether the daemon has died.

@@ -2,7 +2,11 @@
 //!
 //! The scheduler often queues a thread that wakes behind one that runs, even while other processors are idle.
 //! A mail process then waits for as long as it takes to copy a few megabytes, whatever the copier's priority
-//! (`journal/rebuilds.md`).
+//! (`journal/rebuilds.md`). So does one that yields to a copier, since nothing wakes a thread that has yielded.
+//! Processes are therefore told where bulk work is going on.
+
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 
@@ -17,6 +21,52 @@ pub fn keep_to_bulk_processors() {
     _ = sched_getaffinity(None).and_then(|all| sched_setaffinity(None, &bulk_share(&all)));
 }
 
+/// Does bulk work there, for a thread that also has other work.
+pub fn on_bulk_processors<T>(work: impl FnOnce() -> T) -> T {
+    let (all, _work) = (sched_getaffinity(None), BulkWork::begin());
+    keep_to_bulk_processors();
+    let done = work();
+    _ = all.and_then(|all| sched_setaffinity(None, &all));
+    done
+}
+
+static BEGUN: AtomicUsize = AtomicUsize::new(0);
+static ENDED: AtomicUsize = AtomicUsize::new(0);
+
+/// While one of these lives, the process's bulk processors are in use.
+#[must_use]
+pub struct BulkWork(());
+
+impl BulkWork {
+    /// Notes that some has begun.
+    pub fn begin() -> Self {
+        BEGUN.fetch_add(1, Relaxed);
+        Self(())
+    }
+}
+
+impl Drop for BulkWork {
+    fn drop(&mut self) {
+        ENDED.fetch_add(1, Relaxed);
+    }
+}
+
+/// Follows [`BulkWork`] from a thread that is not confined.
+#[derive(Debug, Default)]
+pub struct BulkProcessors {
+    ended: usize,
+}
+
+impl BulkProcessors {
+    /// The lowest of them, if they have been in use since the last call.
+    pub fn first_in_use(&mut self) -> Option<usize> {
+        let ended = std::mem::replace(&mut self.ended, ENDED.load(Relaxed));
+        (BEGUN.load(Relaxed) != ended).then_some(())?;
+        let share = bulk_share(&sched_getaffinity(None).ok()?);
+        (0..CpuSet::MAX_CPU).find(|&it| share.is_set(it))
+    }
+}
+
 fn bulk_share(all: &CpuSet) -> CpuSet {
     let (mut share, count) = (CpuSet::new(), (all.count() as usize / SHARE).max(PROCESSORS_MIN));
     (0..CpuSet::MAX_CPU)
@@ -25,6 +75,21 @@ fn bulk_share(all: &CpuSet) -> CpuSet {
         .take(count)
         .for_each(|it| share.set(it));
     share
+}
+
+#[test]
+fn bulk_processors_are_in_use_until_the_first_reading_after_the_work() {
+    let (mut processors, all) = (BulkProcessors::default(), sched_getaffinity(None).unwrap());
+    assert_eq!(processors.first_in_use(), None);
+    assert_eq!(on_bulk_processors(|| sched_getaffinity(None)), Ok(bulk_share(&all)));
+    assert_eq!(sched_getaffinity(None), Ok(all));
+    let first = processors.first_in_use();
+    assert!(bulk_share(&all).is_set(first.unwrap()));
+    assert_eq!(processors.first_in_use(), None);
+    let work = BulkWork::begin();
+    assert_eq!([(); 2].map(|()| processors.first_in_use()), [first; 2]);
+    drop(work);
+    assert_eq!([(); 2].map(|()| processors.first_in_use()), [first, None]);
 }
 
 #[test]

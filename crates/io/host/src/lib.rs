@@ -15,7 +15,7 @@ mod requirements;
 mod sys;
 mod threads;
 
-pub use bulk_processors::keep_to_bulk_processors;
+pub use bulk_processors::{BulkProcessors, BulkWork, keep_to_bulk_processors, on_bulk_processors};
 pub use clock::now;
 pub use fail_stop::FailStop;
 pub use handles::Handles;

@@ -7,6 +7,7 @@ use std::sync::{Arc, Mutex, Weak};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use emberfs_host::{BulkWork, on_bulk_processors};
 use emberfs_store::{Exports, Fault, INLINE_MAX, Medium, read_patch};
 use emberfs_types::{Damage, ExportId, Fetch, Record, StoreEvent, StoreJob, VolumeId, Wanted};
 
@@ -173,8 +174,8 @@ fn import(
 ) -> Result<(), Stopped> {
     while let Some((volume, chunk, own)) = imports.pop(shared, urgent) {
         let bytes = chunk.body.len() as u64;
-        let event =
-            with_room(shared, bytes, || lock(&shared.writer).import_with(volume, &chunk, &own))?;
+        let import = || lock(&shared.writer).import_with(volume, &chunk, &own);
+        let event = on_bulk_processors(|| with_room(shared, bytes, import))?;
         lock(&shared.counters).imported_bytes += bytes;
         match event.unwrap_or_else(StoreEvent::Damaged) {
             event @ StoreEvent::Imported(..) if chunk.last => forward(once_durable, event)?,
@@ -225,6 +226,7 @@ pub fn export(shared: &Shared, jobs: &Receiver<ExportJob>) {
                 exports.begin(id, snapshot, volume, wanted);
             }
             ExportJob::Next(id, bytes) => {
+                let _work = BulkWork::begin();
                 for event in exports.next(id, bytes) {
                     if let StoreEvent::Exported(_, chunk) = &event {
                         lock(&shared.counters).exported_bytes += chunk.body.len() as u64;

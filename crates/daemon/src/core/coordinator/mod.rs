@@ -154,6 +154,7 @@ impl Coordinator {
     /// Serves until the node has finished stopping, and then tells the engine threads to end.
     pub(super) fn run(mut self) {
         let mut processors = emberfs_host::IdleProcessors::default();
+        let mut bulk_processors = emberfs_host::BulkProcessors::default();
         let mut tick_at = now();
         loop {
             self.wait(if self.stopping.is_some() {
@@ -189,6 +190,7 @@ impl Coordinator {
                 tick_at = now + TICK;
                 self.common.record_wait(None);
                 self.common.library.set_spare_processors(processors.were_spare());
+                self.common.library.set_bulk_processors(bulk_processors.first_in_use());
                 self.continue_probes(now);
                 self.ask_for_version();
                 self.ask_for_map_checks();

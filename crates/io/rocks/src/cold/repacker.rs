@@ -151,6 +151,7 @@ impl<'a> Repacker<'a> {
     }
 
     fn repack(&mut self, volume: VolumeId, choice: Choice, target: ShelfId) -> Outcome {
+        let _work = emberfs_host::BulkWork::begin();
         let adds = target != self.disk.id() || self.adds_contents(&choice);
         let seed = RandomState::new().hash_one(volume);
         let mut repack = Repack::new(&self.shared.medium, volume, choice, target, now(), seed);
