@@ -15,6 +15,7 @@ use std::thread::{available_parallelism, yield_now};
 use std::time::Duration;
 
 use emberfs_admin::Polling;
+use emberfs_host::BulkProcessors;
 use emberfs_journal::FileJournal;
 use emberfs_types::Instant;
 use rustix::process::{Pid, getpriority_process, setpriority_process};
@@ -93,6 +94,8 @@ pub struct Poller {
     schedstat: SchedStat,
     /// The flusher, if this thread shares its processor with it while polling.
     flusher: Option<Flusher>,
+    bulk_processors: BulkProcessors,
+    bulk_checked: Instant,
 }
 
 impl Poller {
@@ -105,6 +108,8 @@ impl Poller {
             policy: Policy::default(),
             schedstat: SchedStat::open("thread-self"),
             flusher,
+            bulk_processors: BulkProcessors::default(),
+            bulk_checked: Instant::default(),
         }
     }
 
@@ -151,6 +156,10 @@ impl Poller {
             Polling::Never => false,
             Polling::Auto => self.policy.polls(now, || (self.schedstat.time_queued(), lent())),
         };
+        if self.is_polling && !is_busy && now - self.bulk_checked >= PERIOD {
+            self.bulk_checked = now;
+            self.bulk_processors.leave_if_in_use();
+        }
         if let Some(flusher) = &mut self.flusher {
             flusher.share_processor(self.is_polling && !is_busy);
         }

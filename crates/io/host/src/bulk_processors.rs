@@ -8,7 +8,7 @@
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
-use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
+use rustix::thread::{CpuSet, sched_getaffinity, sched_getcpu, sched_setaffinity};
 
 /// Bulk work gets one processor in so many.
 const SHARE: usize = 4;
@@ -65,6 +65,18 @@ impl BulkProcessors {
         let share = bulk_share(&sched_getaffinity(None).ok()?);
         (0..CpuSet::MAX_CPU).find(|&it| share.is_set(it))
     }
+
+    /// Moves this thread off them, if they have been in use since the last call. The scheduler seldom moves
+    /// a thread that polls, so the thread need not stay confined.
+    pub fn leave_if_in_use(&mut self) {
+        if let Some(first) = self.first_in_use().filter(|&first| sched_getcpu() >= first)
+            && let Ok(all) = sched_getaffinity(None)
+        {
+            let mut others = all;
+            (first..CpuSet::MAX_CPU).for_each(|it| others.unset(it));
+            _ = sched_setaffinity(None, &others).and_then(|()| sched_setaffinity(None, &all));
+        }
+    }
 }
 
 fn bulk_share(all: &CpuSet) -> CpuSet {
@@ -88,6 +100,8 @@ fn bulk_processors_are_in_use_until_the_first_reading_after_the_work() {
     assert_eq!(processors.first_in_use(), None);
     let work = BulkWork::begin();
     assert_eq!([(); 2].map(|()| processors.first_in_use()), [first; 2]);
+    processors.leave_if_in_use();
+    assert_eq!(sched_getaffinity(None), Ok(all));
     drop(work);
     assert_eq!([(); 2].map(|()| processors.first_in_use()), [first, None]);
 }
