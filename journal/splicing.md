@@ -22,6 +22,11 @@
 RocksDB drops no table of level 0, and such a table spans all keys anyway. It has a full spare copy unless the disk is short of room, and restoring that is now all that happens.
 Lost rows that count space need the whole count. A disk that rots everywhere would cost a restart for each table, so the fifth splice in a series becomes a copy.
 
+## The end of a gap
+
+RocksDB does not say which keys a bad block held. We sought in growing strides until a seek succeeded, and then read backward. A stride could pass a second bad block, and the sound rows between the two were then lost too: 72 in the first seed of `bad_blocks_cost_only_their_own_rows`.
+But an error names its table and block. So a binary search of the keys, for the first at which that error changes, finds the next block in at most 192 seeks. The strides remain for over 16 bad blocks in a row.
+
 ## What is not tested
 
-No test cuts the power during a splice. [A check](checks/logged-backups-and-splices.md) did so once, at each step.
+No test cuts the power during a splice. `a_half_spliced_index_never_serves` builds the states on either side of the exchange by hand. [A check](checks/logged-backups-and-splices.md) cut it once, at each step.

@@ -14,7 +14,7 @@ The draft is now opened before it replaces the index, which is copied if that fa
 ## Found and left
 
 That test's repair fetches over 300 KB for two places of damage. By reading, `first_after_gap` can seek past the second place, and then reads back only as far as that. The sound rows in between count as lost, and come from the peers.
-Release 0.3 searches in the same way.
+Release 0.3 searches in the same way. This was [fixed later](../splicing.md#the-end-of-a-gap).
 
 ## Held
 
@@ -33,6 +33,15 @@ Release 0.3 searches in the same way.
 **A disk with 75% of live mail.** After 7 of its 36 GiB had been replaced at 200 MB/s, it was 89% full. A backup succeeded while 3 GiB more were, and the disk reached 95%. The cleaner of ae5a5603 gave the same three results.
 
 **A returning replica** of 600,000 files was in sync after 8.4 s, beside 60 MB/s of mail. In an earlier run, which shared its processors with other clusters, it kept falling behind for all of 40 s.
+
+## A second reader of the two fixes
+
+Somebody who had written neither read both, and found no fault. A regular file's lock is the only change that gives an inode with a name a version without a `ctime`.
+
+| subject | what was done | result |
+| --- | --- | --- |
+| A shared history | A cluster of 48 volumes went back in time. Each volume got different changes in the two histories, of nine kinds. Both ended in the same calls, of 13 kinds that change little or nothing, such as locks. Half used the library, and half another node. | All 96 restores equalled the mount. In 14 volumes the two backups had the same position. There was no control without the fix. |
+| Several bad tables | A real node with 90,000 files had two or three bytes flipped in each of one, two and again two tables, whose spares were removed. | One splice, two splices, and a whole copy. The node kept its store, `fsck` passed, and as primary it gave every file. The last repair fetched 12 MB for six gaps, which we did not trace. |
 
 ## Not tried
 
