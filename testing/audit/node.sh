@@ -68,11 +68,11 @@ boot() {  # The load goes on as soon as there is a mount.
     [ ! -e $WORK/until ] || [ -n "${loaded:-}" ] || load
 }
 load() {
-    loaded=1
     local mine=ROLES$NODE
     ROLES=${!mine:-},$ROLES
     (until grep -q " $MOUNT " /proc/mounts; do sleep 0.02; done
         exec recorder run $MOUNT "$VOLUMES" $TAPES /mnt/bin/libemberfs_preload.so "$(cat $WORK/until)" "$RATE" "$NODE" $HOSTS) >>"$HOME/recorder.log" 2>&1 &
+    loaded=$!
     [ -z "$SLOW_DISKS" ] || keep_ageing >>"$HOME/ageing.log" 2>&1 &
     [ -z "$MAIL" ] || serve_mail >>"$HOME/dovecot.log" 2>&1 &
 }
@@ -107,15 +107,25 @@ verify() {  # A second try is allowed, since the first repairs what it finds.
 
 # ---- Backups, as in docs/backup.md
 REPO=(--repo $WORK/repo --key-file $WORK/backup.key)
+scan_backup() {  # the volume's number, when its newest backup began, and a scratch directory to restore that into
+    rm -rf "$3" && mkdir "$3" && emberfs backup restore "${REPO[@]}" "/v$1" --into "$3/v$1" &&
+        recorder scan "$3" "v$1" >"$HOME/scan" && mv "$HOME/scan" "$TAPES/$2-v$1.restored"
+    note "$NODE restored v$1 $?"
+}
+make_repo() { mkdir $WORK/repo && emberfs backup init "${REPO[@]}"; }
+back_up() {  # the volume with this machine's number
+    echo "${EPOCHREALTIME/./}" >"$HOME/backed-up"
+    timeout 30 emberfs backup run "${REPO[@]}" "$MOUNT/v$NODE"
+    note "$NODE backed-up v$NODE $?"
+}
+bring_back() { scan_backup "$NODE" "$(cat "$HOME/backed-up")" "$MOUNT/restored$NODE"; }  # what `back_up` saved, into the mount
 keep_backing_up() {  # the volumes with these numbers, in turn. Each backup is restored and scanned at once.
-    mkdir $WORK/repo && emberfs backup init "${REPO[@]}" || return
+    make_repo || return
     while [ "$EPOCHSECONDS" -lt "$(cat $WORK/until)" ]; do
         for v; do
             local began=${EPOCHREALTIME/./}
             timeout 30 emberfs backup run --json "${REPO[@]}" "$MOUNT/v$v" || continue
-            rm -rf "$HOME/restored" && mkdir "$HOME/restored" && emberfs backup restore "${REPO[@]}" "/v$v" --into "$HOME/restored/v$v" &&
-                recorder scan "$HOME/restored" "v$v" >"$HOME/scan" && mv "$HOME/scan" "$TAPES/$began-v$v.restored"
-            note "$NODE restored v$v $?"
+            scan_backup "$v" "$began" "$HOME/restored"
         done
         sleep 1
     done &
@@ -147,13 +157,26 @@ seek() {  # At the end, every machine looks for what any has delivered.
 }
 
 # ---- Upgrades, as in docs/runbook.md. Programs that are running keep their library, and the supervisor keeps its release.
-install() {  # old or new
+unpack() {  # old or new
     note "$NODE install $1"
     for file in emberfs libemberfs_preload.so; do cp "/mnt/$1/$file" /mnt/bin/next && mv /mnt/bin/next /mnt/bin/$file || return; done
+}
+install() {
+    unpack "$1" || return
     timeout 20 emberfs doctor --config "$CONFIG"
     note "$NODE doctor $?"
 }
 finalize() { admin finalize $MOUNT; }
+migrate_map() { /mnt/new/emberfs migrate --dir $WORK/cluster; note "$NODE migrated $?"; }  # the administrator's step
+migrate() { unpack new && emberfs migrate --apply $WORK/cluster/migration.json --config "$CONFIG"; note "$NODE migrated $?"; }
+delete_old_locks() { find "$MOUNT/v$NODE/list" -maxdepth 1 -name dot.lock ! -newer $WORK/cluster/migration.json -print -delete; }
+trust_clock() { sed -i '1i clock_runs_through_pauses = true' "$CONFIG"; }
+stop() {  # ends the clients and then the node, as `systemctl stop` does
+    note "$NODE stop"
+    kill -STOP "$loaded" && pgrep --parent "$loaded" | xargs kill -KILL "$loaded"
+    loaded=
+    kill "$(supervisor)" && tail --pid "$(supervisor)" -s 0.1 -f /dev/null
+}
 
 # ---- Slow disks, as in docs/runbook.md
 add_disks() { timeout 60 emberfs disk add --mount $MOUNT "${DISK}a" "${DISK}b"; }
