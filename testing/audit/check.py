@@ -35,10 +35,15 @@ def load_tape(path):
     return head.split(), calls
 
 
-def may_be_reclaimed(call):
-    """Whether a failed step read a file that was already open, and of a kind that loses its name."""
-    lasts = "/log/" in call.args[0] or "/cell/" in call.args[0] or call.args[0].endswith(".big") if call.args else True
-    return call.verb in ("read", "reread", "spool") and call.answer != ["in-open"] and not lasts
+def reads_open_file(call: Call) -> bool:
+    return call.verb in ("read", "reread", "spool") and call.answer != ["in-open"]
+
+
+def opened_at(calls: list[Call], call: Call) -> int:
+    """When the step began that opened the file of a read. A `reread` names a time just after that step."""
+    if call.verb != "reread":
+        return call.began
+    return max(other.began for other in calls if other.verb == "read" and other.began < int(call.args[1]))
 
 
 class Machines:
@@ -104,6 +109,7 @@ class Volume:
         self.lease_uses, self.failed_fsyncs = collections.defaultdict(list), {}  # the first by log; the second gives a call's log and its opening
         self.watchers, self.arrivals = [], {}  # The second gives the link or rename that made a name, and whether it survived.
         self.listings, self.spools = [], []
+        self.stale_reads, self.removals = [], collections.defaultdict(list)  # The second gives the changes that took a file's last name, by each name it had.
         self.comings, self.goings = collections.defaultdict(dict), {}  # of names in Maildirs: when each change began, and by when all must see it
         if not self.load_scans(run):
             return
@@ -113,7 +119,7 @@ class Volume:
             self.breach("prefix", f"the scan has data of {writer}, which has no tape")
         for path, reads in self.reads.items():
             (self.log_reads if path in self.logs else self.private_reads)(path, reads)
-        self.exclusion(), self.far_exclusion(), self.availability(), self.coverage(), self.events(), self.names(), self.rotations(), self.backups(run)
+        self.exclusion(), self.far_exclusion(), self.availability(), self.coverage(), self.events(), self.names(), self.rotations(), self.orphans(), self.backups(run)
 
     def breach(self, rule, text):
         self.found.append((rule, text[:600]))
@@ -172,6 +178,8 @@ class Volume:
             self.worst = max(self.worst, (waited, f"{who}: {call.line[:150]}")) if waited else self.worst
             if waited > DEADLINE:
                 self.breach("deadline", f"{waited / 1e6:.2f} s from +{(call.began - self.machines.start) / 1e6:.1f}, {who}: {call.line}")
+            if call.outcome == "ESTALE" and reads_open_file(call):
+                self.stale_reads.append((node, who, opened_at(calls, call), call))
             if call.outcome not in ("ok", "killed") and (call.verb, call.outcome) != ("read", "ENOENT") and call.verb != "refsync":
                 self.failure(node, head, who, call, int(call.args[1]) if call.verb == "reread" else call.began if call.verb == "read" else sure, calls[0].began, target)
             target = call.args[0] if call.verb not in ("fsync", "refsync") else target
@@ -282,7 +290,7 @@ class Volume:
             self.breach("unmounted", f"+{(call.began - self.machines.start) / 1e6:.2f} {who}: {call.line}")
         elif call.outcome == "EDQUOT" and self.machines.faults.quota and call.verb not in ("fsync", "unlink", "rename", "rmdir", "exchange", "truncate", "punch", "unlock"):
             pass
-        elif call.outcome not in UNSURE and not (call.outcome == "ENOSPC" and full) and not (call.outcome == "ESTALE" and may_be_reclaimed(call) and (own or down)):
+        elif call.outcome not in UNSURE and not (call.outcome == "ENOSPC" and full) and not (call.outcome == "ESTALE" and reads_open_file(call) and (own or down)):
             self.breach("errors", f"+{(call.began - self.machines.start) / 1e6:.2f} {who}: {call.line}")
         elif not own and down and faults and all(fault.endswith("full") for fault in faults) and (
                 call.outcome != "ENOSPC" or call.verb in ("read", "reread", "open", "fstat", "unlink", "rmdir")):  # Full disks refuse only what needs room.
@@ -340,6 +348,16 @@ class Volume:
         for who, call in self.spools:
             if call.answer[0] in made and made[call.answer[0]].ended < newest.at(call.began):
                 self.misread("names", who, call, "opened a file that had been replaced")
+
+    def orphans(self) -> None:
+        """An open file gives ESTALE only if it has lost its last name, and its node has been unreachable, since it was opened."""
+        rotations = [call for _, call in self.spools if call.verb == "rotate"]
+        for node, who, opened, call in self.stale_reads:
+            removals = rotations if call.verb == "spool" else self.removals[call.args[0]]
+            if not any(opened < removal.ended and removal.began < call.ended for removal in removals):
+                self.misread("reclaimed", who, call, "lost a file that still had a name")
+            elif not self.machines.faults.was_unreachable(node, opened, call.ended):
+                self.misread("reclaimed", who, call, "lost an open file, although its node was reachable")
 
     def backups(self, run: str) -> None:
         """A restored backup has a prefix of each writer's changes and of each mailbox, with all that was fsynced before it began."""
@@ -453,12 +471,13 @@ class Volume:
         return min(survived, len(changes))
 
     def replay(self, me, who, changes, synced):
-        final, files, survived = self.owned.pop(me, {}), {}, None  # a file is [blocks, attribute], shared by its names
+        final, files, survived = self.owned.pop(me, {}), {}, None  # a file is [blocks, attribute, all names so far], shared by its names
         wrong = set(final)  # the paths at which the replay and the scan differ
 
         def show(k, paths):
             for name in paths:
-                blocks, mark = files.get(name, (None, ABSENT))
+                blocks, mark, names = files.get(name, (None, ABSENT, set()))
+                names.add(name)
                 for path, content in (name, ABSENT if blocks is None else ",".join(blocks) or EMPTY), (name + "@", mark):
                     history = self.history.setdefault(path, [(0, ABSENT)])
                     if history[-1][1] != content:
@@ -471,8 +490,9 @@ class Volume:
         for k, change in enumerate(changes, 1):
             verb, (path, *more), self.differed = change.verb, change.args, False
             touched = [path, *more[:1]] if verb in ("rename", "link", "exchange") else [path]
+            removed = files.get(path if verb == "unlink" else more[0]) if verb in ("unlink", "rename") else None
             if verb == "create":
-                files[path] = [[], ABSENT]
+                files[path] = [[], ABSENT, set()]
             elif verb == "unlink":
                 del files[path]
             elif verb == "link":
@@ -494,6 +514,9 @@ class Volume:
                     file[0][i] = f"{me}.{k}*{more[1]}" if verb == "put" else ZEROS
                 touched = [name for name in files if files[name] is file] if "/cell/" in path else touched
             show(k, touched)
+            if removed and not any(files.get(name) is removed for name in removed[2]):
+                for name in removed[2]:
+                    self.removals[name].append(change if change.outcome == "ok" else change._replace(ended=NEVER))
             if not wrong:
                 survived = k
             if len(wrong) <= closest[0]:
@@ -623,11 +646,11 @@ def check(run):
             found.append(("heals", f"{who} {verb} {' '.join(args)}"))
         if verb == "sought" and args[1] != "0":
             found.append(("hidden", f"node {who} cannot read {args[0]}, which was fsynced"))
-        if verb in ("stocked", "restored", "erased") and args[1] != "0":
+        if verb in ("stocked", "backed-up", "restored", "erased") and args[1] != "0":
             found.append(("intact" if verb == "stocked" else "backup", f"{who} {verb} {' '.join(args)}"))
         if verb == "said" and (args[:2] in (["volume", "set"], ["lease-term", "--set"]) and args[3] != "0:" or (args[0], args[3]) == ("fsck", "2:")):
             found.append(("unproven", f"{who} {verb} {' '.join(args)}"))
-        if verb == "doctor" and args != ["0"] or verb == "said" and args[0] == "finalize" and args[3] != "0:":
+        if verb in ("doctor", "migrated") and args != ["0"] or verb == "said" and args[0] == "finalize" and args[3] != "0:":
             found.append(("upgrade", f"{who} {verb} {' '.join(args)}"))
     results[0][0].extend(found + mail.judge(run, results[0][1], machines.faults))
     return machines, results
@@ -641,7 +664,7 @@ if __name__ == "__main__":
         timeline.writelines(f"{(t - machines.start) / 1e6:+8.2f} {text}\n" for t, text in sorted(events))
     print(f"began at {machines.start / 1e6:.2f}, lasted {(machines.end - machines.start) / 1e6:.0f} s")
     faults = collections.Counter(verb for t, _, verb, *args in machines.faults.notes if t > machines.start and (
-        verb in "power crash replace pause cut oneway lossy fill rot wipe rewind reload signal admin restore install settled".split() or verb in ("slow", "hang", "fail") and args))
+        verb in "power crash stop replace pause cut oneway lossy fill rot wipe rewind reload signal admin restore install settled".split() or verb in ("slow", "hang", "fail") and args))
     print("faults:", ", ".join(f"{n} {verb}" for verb, n in faults.most_common()))
     print("takeovers, in seconds after the lease's end:", *(f"{late / 1e6:+.2f} ({verb})" for late, verb in sorted(t for r in results for t in r[4])))
     print(", ".join(f"{n:,} {what}" for what, n in sorted(sum((r[1] for r in results), collections.Counter()).items())))

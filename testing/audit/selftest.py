@@ -66,6 +66,18 @@ def cut_short(run: str) -> None:  # One long sendfile gives parts of two writes,
     open(run + "/1.tape", "w").write(f"1 1 sender mount\n{machines.start} read {path} {me} 0 sendfile | {machines.end} ok - {answer}\n")
 
 
+def reclaimed_with_a_name(run: str) -> None:  # A node is frozen for a lease term, and then loses a message that nobody has removed.
+    t = check.Machines(run).start + 5_000_000
+    noted("2 signal STOP daemon", t + 1)(run), noted("2 signal CONT daemon", t + 4_000_000)(run)
+    open(run + "/1.tape", "w").write(f"2 1 reader library\n{t} read v1/box0/cur/1.0 1 0 | {t + 4_000_001} ESTALE - in-pread\n")
+
+
+def reclaimed_too_soon(run: str) -> None:  # A node is frozen for a second, and then loses a file that has been replaced.
+    t, path = next((call.began, call.args[1]) for tape in check.tapes(run, 1) for call in check.load_tape(tape)[1] if call.verb == "rename" and call.args[1].endswith(".index"))
+    noted("2 signal STOP daemon", t)(run), noted("2 signal CONT daemon", t + 1_000_000)(run)
+    open(run + "/1.tape", "w").write(f"2 1 reader library\n{t} read {path} 1 0 | {t + 1_000_001} ESTALE - in-pread\n")
+
+
 def deaf(run: str) -> None:  # A watcher hears nothing throughout.
     machines = check.Machines(run)
     open(run + "/1.tape", "w").write(f"2 1 watcher mount\n{machines.start} watch v1/box0/new | {machines.start} ok - \n{machines.end} heard nothing | {machines.end} ok - \n")
@@ -118,6 +130,8 @@ MUTATIONS = [
     ("available", "an fsync fails after the loss of a stranger", needless_report),
     ("takeover", "six seconds without an fsync", no_fsyncs),
     ("heals", "fsck fails", lambda run: edit(run, "*.notes", r"(verified v1) 0", r"\1 1")),
+    ("reclaimed", "an open file is lost, although it has a name", reclaimed_with_a_name),
+    ("reclaimed", "an open file is lost in a short pause", reclaimed_too_soon),
     ("errors", "a strange error", tape(r"(\bread .*\| \d+) ok .*", r"\1 ESTALE - ")),
 ]
 
