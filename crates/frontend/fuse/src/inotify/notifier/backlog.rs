@@ -12,8 +12,8 @@ use emberfs_types::{InodeId, WatchEvent};
 const EVENTS_MAX: usize = 4096;
 /// So does a rename between directories that has waited this long for the echoes of others.
 const MOVING_MAX: Duration = Duration::from_secs(1);
-/// And any event that has waited this long for echoes of any kind.
-const ECHOING_MAX: Duration = Duration::from_secs(10);
+/// And any event that has waited this long for echoes of any kind. The rescan can wait as long again.
+const ECHOING_MAX: Duration = Duration::from_secs(4);
 
 /// How long echoes have taken in all.
 #[derive(Clone, Copy, Default)]
@@ -114,7 +114,26 @@ fn slow_echoes_give_way_to_a_rescan_and_those_of_renames_between_directories_soo
     };
     assert_eq!(echoed(moved(None), 400)[3..], [WatchEvent::Rescan { inode: new, is_urgent: true }]);
     assert_eq!(echoed(moved(None), 1).len(), 100);
-    assert_eq!(echoed(moved(Some(at.clone())), 100).len(), 100);
+    assert_eq!(echoed(moved(Some(at.clone())), 40).len(), 100);
     let late = echoed(moved(Some(at.clone())), 400);
-    assert_eq!(late[25..], [WatchEvent::Rescan { inode: new, is_urgent: true }]);
+    assert_eq!(late[10..], [WatchEvent::Rescan { inode: new, is_urgent: true }]);
+}
+
+#[test]
+fn a_rescan_comes_within_ten_seconds_although_later_events_keep_the_queue_full() {
+    const ECHO: Duration = Duration::from_millis(100);
+    let (mut backlog, quiet, busy) = (Backlog::default(), InodeId(7), InodeId(8));
+    let created = |dir| {
+        let at = emberfs_types::Place { dir, name: emberfs_types::Name::new(b"mail").unwrap() };
+        WatchEvent::Created { at, is_directory: false }
+    };
+    (0..1000).for_each(|_| backlog.push(created(busy)));
+    backlog.push(created(quiet));
+    let is_rescanned = (0..100).any(|_| {
+        (0..2).for_each(|_| backlog.push(created(busy)));
+        let event = backlog.pop().unwrap();
+        backlog.note_echo(&event, ECHO);
+        event == WatchEvent::Rescan { inode: quiet, is_urgent: true }
+    });
+    assert!(is_rescanned);
 }
