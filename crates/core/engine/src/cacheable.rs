@@ -145,11 +145,12 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Source for Engine<J, S, L> {
     }
 
     fn allow_logging(&mut self, file: FileId) -> bool {
-        let primary = self.primaries.get_mut(&file.volume);
-        let is_allowed = !self.shared.logging.is_mapped(file)
-            && primary
-                .as_ref()
-                .is_none_or(|it| !it.may_be_open_elsewhere(file.inode, &self.shared));
+        let mut primary = self.primaries.get_mut(&file.volume);
+        let is_allowed = !self.shared.logging.is_forbidden(file)
+            && primary.as_mut().is_none_or(|it| {
+                !it.may_be_open_elsewhere(file.inode, &self.shared)
+                    && !it.is_too_large_to_log(file.inode, &self.area)
+            });
         if is_allowed && self.writers.is_open(file) {
             self.shared.logging.allow(file);
             if let Some(primary) = primary {

@@ -17,8 +17,9 @@ pub(crate) struct Logging {
     /// The open files to which processes have been allowed to log writes, and the batch in which that
     /// was [stopped](Output::StopLogging), if it was.
     loggable: FxHashMap<FileId, Option<u64>>,
-    /// The open files of which the kernel has read pages. A load from a mapping cannot wait for a logged write.
-    mapped: FxHashSet<FileId>,
+    /// The open files that get no more tokens. The kernel has read pages of them, and a load from a mapping
+    /// cannot wait for a logged write. Or they are about to be so large that an append could fail.
+    forbidden: FxHashSet<FileId>,
 }
 
 impl Logging {
@@ -29,15 +30,15 @@ impl Logging {
     /// Notes that no local process has a file open any more.
     pub fn closed(&mut self, file: FileId) {
         self.loggable.remove(&file);
-        self.mapped.remove(&file);
+        self.forbidden.remove(&file);
     }
 
-    pub fn note_mapped(&mut self, file: FileId) {
-        self.mapped.insert(file);
+    pub fn forbid(&mut self, file: FileId) {
+        self.forbidden.insert(file);
     }
 
-    pub fn is_mapped(&self, file: FileId) -> bool {
-        self.mapped.contains(&file)
+    pub fn is_forbidden(&self, file: FileId) -> bool {
+        self.forbidden.contains(&file)
     }
 
     /// Whether a process may have logged a write to a file that the engine has not seen.

@@ -26,7 +26,7 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
             && matches!(call.op, emberfs_types::Op::Read { .. })
             && self.writers.is_open(call.file)
         {
-            self.shared.logging.note_mapped(call.file);
+            self.shared.logging.forbid(call.file);
         }
         self.route_call(id, call, role);
     }

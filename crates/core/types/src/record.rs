@@ -13,6 +13,10 @@ use crate::{Entry, Epoch, Inode, InodeId, Name, NodeId, Position, Undecodable, V
 /// The most bytes that one call reads or writes.
 pub const IO_MAX: usize = 1 << 20;
 
+/// No write is logged to a file of this size. So a logged append cannot pass the limit on sizes, and fail
+/// after it has returned.
+pub const LOGGED_SIZE_MAX: u64 = 1 << 62;
+
 /// The largest body of a record.
 pub const RECORD_MAX: usize = 2 * IO_MAX;
 

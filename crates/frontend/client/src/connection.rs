@@ -17,7 +17,7 @@ use emberfs_shm::{
     Bell, ControlView, Counter, ExecCookie, FileCall, Generation, Handshake, Outcome, Probe,
     Published, Refusal, Request, Ringer, Sender, Waiter, Woken, now,
 };
-use emberfs_types::{Errno, Instant, ShardId, VolumeId, WAIT_MAX};
+use emberfs_types::{Errno, Instant, ShardId, Version, VolumeId, WAIT_MAX};
 use rustix::event::Timespec;
 use rustix::fs::OFlags;
 use rustix::io::Errno as Raw;
@@ -27,6 +27,7 @@ use rustix::process::{Signal, geteuid, kill_process};
 use rustix::thread::nanosleep;
 
 use crate::Served;
+use crate::appends::LoggedAppend;
 use crate::cache::ProcessCache;
 use crate::hidden::{Hidden, LOCK_OWNERS, SOCKETS};
 use crate::mounts::{MOUNTS_MAX, MountId};
@@ -113,6 +114,8 @@ pub struct Connection {
     pub key: ChannelKey,
     /// The node's name for the channel.
     pub channel: u32,
+    /// The newest version whose requests the node may be sent.
+    pub version: Version,
     /// The user who runs the node.
     owner: u32,
     pub fail_stop: bool,
@@ -122,6 +125,7 @@ pub struct Connection {
     _cookie: Option<ExecCookie>,
     /// Held while staging a write, because the node keeps only one staged write per channel.
     pub staging: Mutex<()>,
+    pub last_append: Mutex<Option<LoggedAppend>>,
     /// Whether the last fsync, the last wait for a lock, and the last other call each took much
     /// longer than the polling time. If so, the next such call sleeps at once, because hundreds of
     /// processes that poll in vain would take every core.
@@ -236,6 +240,7 @@ impl Process {
         }
         let _guards = (sys::BlockedSignals::new(), sys::NoCancellation::new());
         let mut connection = slot.connection.try_write().ok()?;
+        connection.as_ref().map_or(Ok(()), Connection::finish_append).ok()?;
         if (connection.take().is_some() || slot.retry_at.load(Relaxed) != 0) && same.is_none() {
             // The device's number may have passed to another mount. The caller may have found this
             // one by its old path, so the present call must not go to the other mount's node.
@@ -301,10 +306,12 @@ impl Connection {
             serial: SERIAL.fetch_add(1, Relaxed),
             key,
             channel: handshake.channel,
+            version: handshake.version,
             fail_stop: handshake.fail_stop,
             has_lock_owner: AtomicBool::new(false),
             _cookie: sys::preserving_errno(|| ExecCookie::new(handshake.channel).ok()),
             staging: Mutex::new(()),
+            last_append: Mutex::new(None),
             was_slow: Default::default(),
             frozen_at: AtomicU64::new(u64::MAX),
             doubted: AtomicU64::new(u64::MAX),
@@ -466,6 +473,11 @@ impl Connection {
             self.sender.close();
         }
         !gone
+    }
+
+    /// Whether the daemon will answer nothing more.
+    pub fn has_ended(&self) -> bool {
+        self.control.is_dead() && (self.key.socket().number().is_none() || !self.wake_node())
     }
 
     /// How long to poll, for a process that has saved up `saved`.

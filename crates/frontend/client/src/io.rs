@@ -149,8 +149,13 @@ impl OpenFile<'_> {
         };
         let fits = offset.is_none_or(|offset| offset <= Lock::END - IO_MAX as u64);
         (fits && self.is_plain(|| Some(start()? + len as u64))).then_some(())?;
-        // An append waits for the node, which alone knows where it ends and so what the offset is.
         if appends {
+            // The kernel has a real descriptor's offset, which must be right as soon as the call returns.
+            if let (Backing::Lazy(lazy), None, false) = (self.backing, offset, sync)
+                && self.log_append(lazy, data, len).is_some()
+            {
+                return Some(Ok(len));
+            }
             return Some(self.write_and_wait(data, len, None, sync)?.map(|end| {
                 offset.is_none().then(|| self.seek(SeekFrom::Start(end)));
                 len
@@ -270,7 +275,7 @@ impl OpenFile<'_> {
 }
 
 /// Reads a byte of each page. The handler of a fault may never return, so no lock must be held then.
-fn touch(data: &[IoSlice]) {
+pub fn touch(data: &[IoSlice]) {
     for buffer in data {
         for byte in buffer.iter().step_by(4096).chain(buffer.last()) {
             std::hint::black_box(*byte);

@@ -24,6 +24,7 @@
 //! - [`calls`] never allocates, starts no thread and preserves `errno`. It never waits indefinitely
 //!   for another thread, except for one that holds the lock of the same open file.
 
+mod appends;
 mod cache;
 mod connection;
 mod descriptors;

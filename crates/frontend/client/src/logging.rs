@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicU32, AtomicU64};
 
 use emberfs_shm::{Generation, OpenId, Request, WriteToken, now};
-use emberfs_types::FileId;
+use emberfs_types::{Epoch, FileId, LOGGED_SIZE_MAX};
 
 use crate::open_file::OpenFile;
 
@@ -60,10 +60,21 @@ impl Grant {
 impl OpenFile<'_> {
     /// Logs a write that fits one record. `None` if it must wait for the node instead.
     pub fn log_write(&self, data: &[IoSlice], offset: u64) -> Option<()> {
+        (offset < LOGGED_SIZE_MAX).then_some(())?;
+        let (open, epoch, token, generation) = self.permission_to_log()?;
+        self.log(&Request::Logged { file: self.file, open, offset, epoch, token }, data, generation)
+    }
+
+    /// The descriptor's grant and its volume's permit, if it has both.
+    pub fn permission_to_log(&self) -> Option<(OpenId, Epoch, WriteToken, Generation)> {
         let (file, open, connection) = (self.file, self.id()?, self.connection);
         let (generation, token) = self.grant().get((connection.serial, file, open))?;
-        let epoch = connection.control.permit(file.volume, now())?;
-        let request = Request::Logged { file, open, offset, epoch, token };
-        connection.log(&request, data, generation).then(|| connection.cache.own_writes.note(file))
+        Some((open, connection.control.permit(file.volume, now())?, token, generation))
+    }
+
+    /// Publishes a logged write, unless the grant has been revoked or the log is full.
+    pub fn log(&self, request: &Request, data: &[IoSlice], generation: Generation) -> Option<()> {
+        let is_logged = self.connection.log(request, data, generation);
+        is_logged.then(|| self.connection.cache.own_writes.note(self.file))
     }
 }

@@ -41,6 +41,8 @@ fn index_of(state: u32) -> Option<u32> {
 
 /// The offset of a file whose upgrade has given its offset to the kernel.
 const IN_KERNEL: u64 = u64::MAX;
+/// Any other from here on is [pending](LazyFile::is_offset_pending). No true offset is so great.
+const PENDING: u64 = 1 << 63;
 
 pub struct Table {
     /// How many lazy files there are, and one more than the highest number that has been one.
@@ -89,6 +91,8 @@ pub struct LazyFile {
     /// As the node said when it opened the file. An upgrade can fail while there is no connection.
     pub fail_stop: AtomicBool,
     pub may_hold_flock: AtomicBool,
+    /// A call has had to wait for the end of a logged append, so later appends had better wait themselves.
+    pub has_awaited_offset: AtomicBool,
     pub grant: Grant,
 }
 
@@ -288,6 +292,7 @@ impl Lazy {
         new.created.store(opened.created, Relaxed);
         new.path[0].store(0, Relaxed);
         new.may_hold_flock.store(false, Relaxed);
+        new.has_awaited_offset.store(false, Relaxed);
         new.references.store(1, SeqCst);
         Self { process, index: index as u32 }
     }
@@ -356,16 +361,49 @@ impl LazyFile {
         self.offset.swap(IN_KERNEL, SeqCst)
     }
 
+    /// Whether the offset is the end of a [logged append](crate::appends) that has yet to be collected.
+    pub fn is_offset_pending(&self) -> bool {
+        (PENDING..IN_KERNEL).contains(&self.offset.load(SeqCst))
+    }
+}
+
+/// An offset that is [pending](LazyFile::is_offset_pending).
+pub struct PendingOffset {
+    word: &'static AtomicU64,
+    /// What the word has meanwhile. Its place may pass to another file, so no two are alike.
+    mark: u64,
+    before: u64,
+}
+
+impl PendingOffset {
+    /// Sets the offset, or puts it back where it was.
+    pub fn resolve(self, to: Option<u64>) {
+        _ = self.word.compare_exchange(self.mark, to.unwrap_or(self.before), SeqCst, SeqCst);
+    }
+}
+
+impl Lazy {
+    /// Leaves the offset pending. It must not be so already, and the caller must have the file's lock.
+    pub fn defer_offset(&self) -> PendingOffset {
+        static COUNT: AtomicU64 = AtomicU64::new(0);
+        let word = &self.process.table.files[self.index as usize].offset;
+        let mark = PENDING | COUNT.fetch_add(1, Relaxed);
+        PendingOffset { word, mark, before: word.swap(mark, SeqCst) }
+    }
+
     /// Moves the offset to where `change` says, and gives the new one, or `Some(None)` if `change`
-    /// refuses. `None` means that the file has been upgraded, and the kernel has the offset.
+    /// refuses. `None` leaves the call to the kernel: the file has been upgraded, or its offset has stayed
+    /// pending, which fails the upgrade too.
     #[expect(clippy::option_option, reason = "the outer one is that of a served call")]
     pub fn move_offset(&self, change: impl Fn(u64) -> Option<u64>) -> Option<Option<u64>> {
-        let change =
-            |old| change(old).filter(|&new| old != IN_KERNEL && i64::try_from(new).is_ok());
-        match self.offset.fetch_update(SeqCst, SeqCst, change) {
-            Ok(old) => Some(change(old)),
-            Err(IN_KERNEL) if self.is_upgraded() => None,
-            Err(_) => Some(None),
+        let change = |old| (old < PENDING).then(|| change(old))?.filter(|&new| new < PENDING);
+        loop {
+            match self.offset.fetch_update(SeqCst, SeqCst, change) {
+                Ok(old) => return Some(change(old)),
+                Err(PENDING..IN_KERNEL) => self.await_offset()?,
+                Err(IN_KERNEL) if self.is_upgraded() => return None,
+                Err(_) => return Some(None),
+            }
         }
     }
 }

@@ -127,6 +127,7 @@ pub fn upgrade_file_after(lazy: &Lazy, first: impl FnOnce(BorrowedFd)) -> Result
     if lazy.has_real_descriptor() {
         return Ok(());
     }
+    lazy.await_offset().ok_or(Errno::EIO)?;
     let open = || {
         if lazy.is_directory() {
             open_directory(lazy, OFlags::DIRECTORY | status_flags(lazy))

@@ -7,6 +7,7 @@
 //!       16 │ attached        the process has mapped it  │
 //!       24 │ sync time       how long its fsync took    │
 //!       64 │ taken, freed    the node's progress        │
+//!       80 │ appended        where a logged append ends │
 //!      128 │ counters        the process's own counts   │
 //!      256 │ 8 × slot: a state and an outcome         │
 //!     2304 │ 8 × doubt       only in an intent file     │
@@ -33,7 +34,38 @@ pub const SYNC_TIME: usize = 24;
 pub const TAKEN: usize = 64;
 /// Every logged write before this place has been answered, and the space can be used again.
 pub const FREED: usize = 72;
+/// An [`Appended`].
+pub const APPENDED: usize = 80;
 const COUNTERS_START: usize = 128;
+
+/// What became of a log's last logged append.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Appended {
+    /// The node has not answered it.
+    NotYet,
+    /// Its last byte was written just before this offset.
+    At(u64),
+    /// It has failed, and its process is fenced.
+    Lost,
+}
+
+impl Appended {
+    pub(crate) const fn encode(self) -> u64 {
+        match self {
+            Self::NotYet => 0,
+            Self::At(end) => end,
+            Self::Lost => u64::MAX,
+        }
+    }
+
+    pub(crate) const fn decode(word: u64) -> Self {
+        match word {
+            0 => Self::NotYet,
+            u64::MAX => Self::Lost,
+            end => Self::At(end),
+        }
+    }
+}
 
 /// What a process counts for the operator.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -230,6 +262,7 @@ fn golden() {
         .text("doubt", &Slot(1).doubt().to_string())
         .text("attached", &ATTACHED.to_string())
         .text("sync time", &SYNC_TIME.to_string())
+        .text("appended", &format!("{:?}", (APPENDED, Appended::Lost.encode())))
         .text("socket", crate::SOCKET)
         .check();
 }

@@ -67,12 +67,12 @@ impl Leftover {
             // The library repeats a call that was never taken, unless it has already given up on it.
             let is_abandoned =
                 place >= taken && tail.has(Tail::CLOSED) && now - header.stamp >= WAIT_MAX;
-            match (request, header.slot) {
-                (Request::Logged { file, token, .. }, _) => leftover.writes.push((file, token)),
-                (Request::File { file, .. }, Some(slot)) if request.mutates() && is_abandoned => {
-                    leftover.doubts[slot.index()] = Some(file.volume);
-                }
-                _ => {}
+            leftover.writes.extend(request.logged());
+            if let (Request::File { file, .. }, Some(slot)) = (request, header.slot)
+                && request.mutates()
+                && is_abandoned
+            {
+                leftover.doubts[slot.index()] = Some(file.volume);
             }
             place += header.span();
         }

@@ -36,7 +36,7 @@ pub use doorbell::{Bell, Doorbell, Ringer};
 pub use exec_cookie::ExecCookie;
 pub use handshake::{ChannelFiles, Handshake, SOCKET, TURNS_SUFFIX};
 pub use intents::Intents;
-pub use layout::{Counter, Generation, LOG_BYTES, READ_MAX, SLOTS, Slot, WRITE_MAX};
+pub use layout::{Appended, Counter, Generation, LOG_BYTES, READ_MAX, SLOTS, Slot, WRITE_MAX};
 pub use leftover::Leftover;
 pub use probe::{FAULT_SIGNALS, LockProbe, Probe, SyncProbe, WATCH_PROBE, is_upgrade_mask};
 pub use protocol::*;

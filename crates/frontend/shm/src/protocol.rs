@@ -51,6 +51,9 @@ pub enum Request {
     Close { open: OpenId },
     /// Interrupts the wait for a lock in this slot. Only that wait gets a reply.
     Cancel { slot: Slot },
+    /// As [`Self::Logged`], at the end of the file. The node leaves an [`Appended`](crate::Appended) in
+    /// the log. Since version 3.
+    LoggedAppend { file: FileId, open: OpenId, epoch: Epoch, token: WriteToken },
 }
 
 /// What the calling thread reports about itself. None of it can give the caller any permission.
@@ -195,10 +198,20 @@ impl Request {
         }
     }
 
+    /// The file and the token of a write that nobody waits for.
+    pub const fn logged(&self) -> Option<(FileId, WriteToken)> {
+        match *self {
+            Self::Logged { file, token, .. } | Self::LoggedAppend { file, token, .. } => {
+                Some((file, token))
+            }
+            _ => None,
+        }
+    }
+
     /// Whether making the call twice could differ from making it once.
     pub const fn mutates(&self) -> bool {
         match *self {
-            Self::Logged { .. } => true,
+            Self::Logged { .. } | Self::LoggedAppend { .. } => true,
             Self::Close { .. } | Self::Cancel { .. } => false,
             Self::File { call, .. } => matches!(
                 call,

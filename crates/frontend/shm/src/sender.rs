@@ -11,9 +11,9 @@ use rustix::mm::{MapFlags, ProtFlags};
 use rustix::thread::futex::{self, Timespec};
 
 use crate::layout::{
-    self, ATTACHED, Counter, FREED, GENERATION, Generation, Header, LOG_BYTES, OUTCOME_MAX,
-    READ_MAX, REQUEST_MAX, RING_BYTES, RING_START, SLOTS, SYNC_TIME, Slot, TAIL, TAKEN, Tail,
-    WRITE_MAX,
+    self, APPENDED, ATTACHED, Appended, Counter, FREED, GENERATION, Generation, Header, LOG_BYTES,
+    OUTCOME_MAX, READ_MAX, REQUEST_MAX, RING_BYTES, RING_START, SLOTS, SYNC_TIME, Slot, TAIL,
+    TAKEN, Tail, WRITE_MAX,
 };
 use crate::memory::Memory;
 use crate::{ControlView, Outcome, Request, liveness};
@@ -85,6 +85,16 @@ impl Sender {
         })
     }
 
+    /// Forgets the last logged append, which must have been answered. Comes before logging the next.
+    pub fn expect_append(&self) {
+        self.memory.u64(APPENDED).store(Appended::NotYet.encode(), Relaxed);
+    }
+
+    /// What became of the last logged append.
+    pub fn appended(&self) -> Appended {
+        Appended::decode(self.memory.u64(APPENDED).load(Acquire))
+    }
+
     /// Publishes a request that has no answer.
     pub fn tell(&self, request: &Request) -> Result<Published, Refusal> {
         self.publish(request, &[], None, |_, _| true)
@@ -129,8 +139,7 @@ impl Sender {
 
         let mut populated = self.take_turn()?;
         let header = Header { stamp: crate::now(), payload_len, request_len: encoded.len(), slot };
-        let needed =
-            header.span() + if matches!(request, Request::Logged { .. }) { RESERVE } else { 0 };
+        let needed = header.span() + if request.logged().is_some() { RESERVE } else { 0 };
         let word = self.memory.u64(TAIL);
         let (mut tail, mut copied_to) = (Tail(word.load(Acquire)), None);
         loop {

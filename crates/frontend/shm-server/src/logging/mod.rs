@@ -16,7 +16,7 @@ mod permits;
 
 use bytes::Bytes;
 use emberfs_cache::{Loggers, Source};
-use emberfs_shm::{FileCall, OpenId, WriteToken};
+use emberfs_shm::{Appended, FileCall, OpenId, WriteToken};
 use emberfs_types::{
     Answer, Arrival, Call, Epoch, Errno, FileId, Instant, ProcessId, Reply, VolumeId, W_OK,
 };
@@ -49,7 +49,7 @@ impl Server {
 
     /// Asks for a permit if a call that is beginning could have been logged.
     pub(crate) fn want_permit_for(&mut self, request: FileRequest) {
-        if let FileCall::Write { offset: Some(_), sync: false } = request.call {
+        if let FileCall::Write { sync: false, .. } = request.call {
             self.permits.want(request.file.volume, self.now);
         }
     }
@@ -145,7 +145,7 @@ impl Server {
         &mut self,
         (id, place): (ChannelId, u64),
         (file, open, token): (FileId, OpenId, WriteToken),
-        (offset, epoch): (u64, Epoch),
+        (offset, epoch): (Option<u64>, Epoch),
         data: Bytes,
     ) {
         let process = self.channel(id).process;
@@ -165,9 +165,18 @@ impl Server {
         };
         let handle = entry.filter(is_in_time).map(|entry| entry.open.handle);
         let arrival = Arrival::Logged(if handle.is_some() { epoch } else { Epoch(0) });
-        let op = self.keep_set_id_for_root(id, write(Some(offset), data, false));
+        let op = self.keep_set_id_for_root(id, write(offset, data, false));
         let call = Call { caller: checked(process), file, handle, op, arrival };
-        self.submit(Awaited::Logged(id, place), call);
+        let awaited = if offset.is_some() { Awaited::Logged } else { Awaited::LoggedAppend };
+        self.submit(awaited(id, place), call);
+    }
+
+    pub(crate) fn end_logged_append(&mut self, id: ChannelId, place: u64, answer: &Answer) {
+        self.channel(id).log.receiver.report_append(match *answer {
+            Ok(Reply::Written { end }) => Appended::At(end),
+            _ => Appended::Lost,
+        });
+        self.end_logged_write(id, place, answer);
     }
 
     /// Frees the space of a logged write. If it has failed, the engine has fenced the process, whose
