@@ -6,6 +6,7 @@ use std::fmt;
 use std::ops::Range;
 use std::time::Duration;
 
+use emberfs_cache::Source;
 use emberfs_types::{
     Answer, Arrival, Call, CallId, Epoch, Errno, FileId, Handle, Instant, NodeId, Op, ProcessId,
     Reply, ShardId, VolumeId,
@@ -139,15 +140,26 @@ impl Kernel {
         }
     }
 
-    /// The open file for which an answer brings a write token, if the engine allows that.
-    pub fn wants_token(&self, id: CallId, answer: &Answer) -> Option<(FileId, Handle)> {
+    /// The open file for which an answer brings a write token.
+    pub fn token_after(
+        &self,
+        id: CallId,
+        answer: &Answer,
+        engine: &mut impl Source,
+    ) -> Option<(FileId, Handle)> {
         let Call { caller, file, handle, op, arrival } = &self.unanswered.get(&id)?.call;
-        let file = match (op, answer, arrival) {
-            (Op::Write(_), Ok(_), Arrival::Waiting) => file,
-            (Op::Create(_), Ok(Reply::Found(created, _)), _) => created,
+        let handle = handle.filter(|_| self.loggers.contains(&caller.process))?;
+        let (&file, is_allowed) = match (op, answer, arrival) {
+            (Op::Write(_), Ok(_), Arrival::Waiting) => (file, engine.allow_logging(*file)),
+            (Op::Create(_), Ok(Reply::Found(new, _)), _) => (new, engine.allow_logging(*new)),
+            // Every other open stands for one that is only for appending.
+            (Op::Open { .. }, Ok(reply), _) if handle.0.is_multiple_of(2) => {
+                let file = if let Reply::Found(walked_to, _) = reply { walked_to } else { file };
+                (file, engine.allow_first_logged_write(caller.process, *file))
+            }
             _ => return None,
         };
-        self.loggers.contains(&caller.process).then_some((*file, (*handle)?))
+        is_allowed.then_some((file, handle))
     }
 
     pub fn is_fsync(&self, id: CallId) -> bool {

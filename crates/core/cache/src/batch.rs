@@ -6,7 +6,7 @@
 //! small directory's names.
 
 use emberfs_types::{
-    Caller, Cookie, Create, FileId, Inode, InodeId, Kind, Name, Op, R_OK, Reply, W_OK,
+    Caller, Cookie, Create, FileId, Inode, InodeId, Kind, Name, Op, ProcessId, R_OK, Reply, W_OK,
 };
 
 use crate::entry::{Entry, Key, Value};
@@ -47,6 +47,11 @@ pub trait Source {
     /// Whether a process may be allowed to log writes to a file. The source remembers that it may.
     fn allow_logging(&mut self, _file: FileId) -> bool {
         true
+    }
+
+    /// The same for a process that has only opened the file, and so may have a fence to be told of (R6).
+    fn allow_first_logged_write(&mut self, _process: ProcessId, _file: FileId) -> bool {
+        false
     }
 }
 

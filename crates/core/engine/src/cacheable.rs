@@ -8,7 +8,7 @@ use emberfs_cache::{Generations, Sequence, Source, Target, Topic, Validity};
 use emberfs_fs::permits;
 use emberfs_types::{
     Answer, Arrival, Call, Caller, Errno, FileId, Inode, Instant, Journal, Kind, LEASE_TERM, Name,
-    Op, RecoveryTable, Reply, SharedArea,
+    Op, ProcessId, RecoveryTable, Reply, SharedArea,
 };
 
 use crate::primary::Env;
@@ -158,6 +158,12 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Source for Engine<J, S, L> {
             }
         }
         is_allowed
+    }
+
+    fn allow_first_logged_write(&mut self, process: ProcessId, file: FileId) -> bool {
+        self.primaries.contains_key(&file.volume)
+            && !self.writers.may_be_fenced(process, file)
+            && self.allow_logging(file)
     }
 
     fn permits(&self, caller: &Caller, inode: &Inode, mask: u8) -> bool {

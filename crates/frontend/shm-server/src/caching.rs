@@ -62,7 +62,7 @@ impl Server {
     pub(crate) fn attach_for_path(
         &mut self,
         (id, slot): (ChannelId, Slot),
-        Job { walk, identity, will_list }: &Job,
+        Job { walk, identity, will_list, .. }: &Job,
         source: &mut dyn Source,
     ) {
         let channel = self.channels.get_mut(&id).expect("a channel outlives its calls");

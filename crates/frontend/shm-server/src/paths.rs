@@ -15,6 +15,12 @@ use crate::{Awaited, Output, Server};
 /// The flags that tell `opendir` from the open of a directory that is only to be synced.
 const OPENDIR: i32 = libc::O_DIRECTORY | libc::O_NONBLOCK;
 
+/// Whether an open can only be meant for appends that may be logged. A file that is also read may stay
+/// open for hours, and a token would keep other processes from caching it.
+const fn is_for_appending(flags: i32) -> bool {
+    flags & (libc::O_ACCMODE | libc::O_APPEND | libc::O_DSYNC) == libc::O_WRONLY | libc::O_APPEND
+}
+
 /// What the engine knows while records are gathered.
 #[derive(Clone, Copy)]
 pub struct Tree<'a> {
@@ -38,6 +44,8 @@ pub struct Job {
     pub identity: Option<Identity>,
     /// Whether the call opens a directory in order to list it.
     pub will_list: bool,
+    /// Whether it opens a file only to append to it.
+    pub will_append: bool,
 }
 
 impl Server {
@@ -115,6 +123,7 @@ impl Server {
             walk: Walk::new(op, rights, dentries, self.directories.clone()),
             identity,
             will_list,
+            will_append: matches!(call, PathCall::Open { flags, .. } if is_for_appending(flags)),
         })
     }
 
@@ -183,8 +192,13 @@ impl Server {
                 let open = self.open_files.add_lazy(open);
                 // The channel that opened the file knows its id from the start.
                 self.open_file(id, (file, open), 0);
-                let token = (created && access & W_OK != 0)
-                    .then(|| self.token_after_create(id, (file, open), engine.source()));
+                let token = if created && access & W_OK != 0 {
+                    Some(self.token_after_create(id, (file, open), engine.source()))
+                } else if job.will_append {
+                    self.token_after_open(id, (file, open), engine.source())
+                } else {
+                    None
+                };
                 Outcome::Opened { file, inode, open, created, token }
             }
         };

@@ -292,6 +292,14 @@ impl<L: RecoveryTable> Writers<L> {
         Err(EioCause::Fenced)
     }
 
+    /// Whether [`Self::admit`] could fail a process's write through a handle that it has just opened.
+    pub fn may_be_fenced(&self, process: ProcessId, file: FileId) -> bool {
+        let is_fenced = |it| self.fences.by_scope.contains_key(&it) || self.evicted.may_have(it);
+        is_fenced(Scope::Process(process, file.volume))
+            || is_fenced(Scope::Writes(process, file))
+            || self.lock_holders.loss(process, file.volume).is_some()
+    }
+
     /// Whether a process may have yet to see any error for what it has lost on a volume.
     pub fn refuses_reads(&self, process: ProcessId, volume: VolumeId) -> bool {
         let fence = self.fences.by_scope.get(&Scope::Process(process, volume));

@@ -5,7 +5,7 @@
 //! | what | covers | given | taken back |
 //! | --- | --- | --- | --- |
 //! | a [permit](permits) | one volume and epoch, for all processes | while the engine has one, and somebody writes | by clearing it on the control page |
-//! | a [`WriteToken`] | one process and file | with the reply to a write, a create or an `fsync`, once the engine [agrees](Source::allow_logging) and the intent file names the file | never: it only proves a right to write |
+//! | a [`WriteToken`] | one process and file | with the reply to a write, a create, an open for appending or an `fsync`, once the engine [agrees](Source::allow_logging) and the intent file names the file | never: it only proves a right to write |
 //! | the log's generation | all tokens of one log | with each token | by advancing it, also when the log goes idle |
 //!
 //! Publishing a record fails atomically if the generation has advanced. So a revocation divides the log
@@ -63,6 +63,19 @@ impl Server {
     ) -> WriteToken {
         self.permits.want(file.volume, self.now);
         self.allow_logging(id, (file, open), source.allow_logging(file))
+    }
+
+    /// The token for a file that existed already. An open passes some fences, which its first write must report.
+    pub(crate) fn token_after_open(
+        &mut self,
+        id: ChannelId,
+        (file, open): (FileId, OpenId),
+        source: &mut dyn Source,
+    ) -> Option<WriteToken> {
+        source.allow_first_logged_write(self.channels[&id].process, file).then(|| {
+            self.permits.want(file.volume, self.now);
+            self.allow_logging(id, (file, open), true)
+        })
     }
 
     /// The token that comes with the answer to a call on an open file, if any. An error may stand for
