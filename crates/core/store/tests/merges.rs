@@ -110,6 +110,58 @@ fn a_merge_leaves_a_damaged_row_damaged_and_a_lost_row_lost() {
 }
 
 #[test]
+fn a_damaged_merged_row_costs_an_importer_none_of_the_bytes_that_it_had() {
+    for had in 1..=20 {
+        let (mut log, mut other) = (Log::new(), Log::new());
+        log.append(had, 100);
+        other.worker.run(log.history.after(Index(0)));
+        let since = digested(&other.worker);
+        for _ in had..21 {
+            log.history.append(log.file, 100);
+            log.worker.run(log.history.ahead_of(since, digested(&log.worker)));
+        }
+        let [(key, mut merged), _] = log.rows().try_into().unwrap();
+        *merged.last_mut().unwrap() ^= 1;
+        let mut batch = log.disk.batch();
+        batch.put(&key, &merged);
+        batch.commit().unwrap();
+
+        for chunk in export(&mut log.worker, Wanted { since, ..Wanted::default() }) {
+            other.worker.run(StoreJob::Import(VOLUME, chunk));
+        }
+        while unstage(&mut other.worker) {}
+        assert_eq!(other.read(0, had * 100), Ok(()), "{had}");
+        assert_eq!(other.read(0, 2100).is_ok(), had == 20);
+    }
+}
+
+#[test]
+fn a_truncation_leaves_none_of_the_removed_bytes_in_a_merged_row() {
+    let mut log = Log::new();
+    log.append(21, 100);
+    log.history.truncate(log.file, 150);
+    log.digest();
+    log.check(&log.worker);
+    assert!(log.rows().iter().map(|it| it.1.len()).sum::<usize>() < 170);
+}
+
+#[test]
+fn records_that_are_digested_again_after_a_crash_may_merge_differently() {
+    for seed in 0..50 {
+        let (rng, mut log) = (&mut SmallRng::seed_from_u64(seed), Log::new());
+        for _ in 0..40 {
+            log.append(rng.random_range(0..20), rng.random_range(1..300));
+            log.disk.sync();
+            log.append(rng.random_range(1..6), rng.random_range(1..150));
+            log.disk.crash();
+            log.worker = Worker::open(log.disk.clone()).unwrap();
+            log.digest();
+            log.check(&log.worker);
+        }
+    }
+}
+
+#[test]
 fn copies_that_merge_differently_stay_right_through_overwrites_holes_and_imports() {
     for seed in 0..100 {
         let rng = &mut SmallRng::seed_from_u64(seed);
