@@ -6,6 +6,7 @@
 
 #![allow(unsafe_code, clippy::undocumented_unsafe_blocks)]
 
+mod appends;
 mod cache;
 mod corners;
 mod crowd;

@@ -607,6 +607,36 @@ fn no_write_to_a_file_is_logged_while_another_node_has_it_open() {
 }
 
 #[test]
+fn a_process_that_has_lost_a_write_must_wait_for_its_first_after_an_open() {
+    let mut rig = Rig::new();
+    let writer = rig.create(A);
+    rig.run(SHORT);
+    rig.log_without_permit(writer, write("lost"));
+    rig.run(SHORT);
+    let (again, other) = (reopen(&mut rig, writer, writer.file), rig.open(A, writer.file));
+    assert!(!rig.allow_first_logged_write(again));
+    assert!(rig.allow_first_logged_write(other));
+}
+
+#[test]
+fn logging_stops_before_a_file_grows_so_large_that_an_append_could_fail() {
+    let allocation =
+        Op::Allocate { offset: 0, len: Lock::END, zero: false, grow: true, drop_setid: false };
+    for growth in [Op::SetAttr(SetAttr::truncation(Lock::END)), allocation] {
+        let mut rig = Rig::new();
+        let writer = rig.create(A);
+        rig.run(SHORT);
+        assert!(rig.allow_logging(writer));
+        rig.stopped_logging.clear();
+        rig.call(writer, growth).unwrap();
+        assert_eq!(rig.stopped_logging, [A]);
+        rig.call(writer, Op::Release).unwrap();
+        let later = rig.open(A, writer.file);
+        assert!(!rig.allow_logging(later));
+    }
+}
+
+#[test]
 fn a_write_returns_before_its_commit_again_once_no_other_node_has_the_file_open() {
     let mut rig = Rig::new();
     let writer = rig.create(A);

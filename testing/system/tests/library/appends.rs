@@ -1,0 +1,125 @@
+//! An append is logged, and its descriptor's offset is still exactly where the append ended.
+
+use std::fs::{self, File};
+use std::io::{Read, Seek, Write};
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+use std::thread;
+
+use emberfs_harness::{Cluster, Signal, wait_for};
+
+use crate::faults::{restart, signal, wait_for_permit};
+use crate::{Child, LAZY, builder, check_alone_with, check_with, errno, in_child, raw_contents};
+
+fn open_to_append(path: &Path) -> File {
+    File::options().append(true).open(path).unwrap()
+}
+
+/// Opens a file of five bytes, lets another descriptor add five, freezes the daemon, and appends six.
+fn append_beside_frozen_daemon(cluster: &Cluster, path: &Path) -> File {
+    File::create(path).and_then(|mut it| it.write_all(b"first").and(it.sync_all())).unwrap();
+    wait_for_permit(cluster);
+    let (daemon, mut file) = (cluster.pid(1).unwrap(), open_to_append(path));
+    open_to_append(path).write_all(b"other").and_then(|()| file.sync_all()).unwrap();
+    signal(daemon, Signal::STOP);
+    file.write_all(b"logged").unwrap();
+    file
+}
+
+#[test]
+fn the_first_append_needs_no_daemon_and_its_end_outlives_the_daemon_that_made_it() {
+    check_alone_with(LAZY, builder(), |cluster| {
+        let path = cluster.mount(1).join("file");
+        let mut file = append_beside_frozen_daemon(cluster, &path);
+        let daemon = cluster.pid(1).unwrap();
+        signal(daemon, Signal::CONT);
+        file.sync_all().unwrap();
+        assert_eq!(raw_contents(&path), b"firstotherlogged");
+        // `Cluster::kill` starts a command, which would upgrade the descriptor first.
+        signal(daemon, Signal::KILL);
+        let finds_no_daemon = || errno(fs::read(path.with_extension("none"))) != libc::ENOENT;
+        wait_for("the channel to end", || finds_no_daemon().then_some(())).unwrap();
+        assert!(finds_no_daemon());
+        assert_eq!(file.stream_position().unwrap(), 16);
+    });
+}
+
+#[test]
+fn an_unanswered_append_gives_no_offset_and_fences_its_process_if_the_daemon_dies() {
+    check_alone_with(LAZY, builder(), |cluster| {
+        let path = cluster.mount(1).join("file");
+        let mut file = append_beside_frozen_daemon(cluster, &path);
+        assert_eq!(errno(file.stream_position()), libc::EIO);
+        restart(cluster);
+        assert_eq!(errno(file.write_all(b"later")), libc::EIO);
+        assert_eq!(errno(file.sync_all()), libc::EIO);
+        assert_eq!(raw_contents(&path), b"firstother");
+    });
+}
+
+/// Appends a few records to each of two files, and then finds the last by the offset, in one of three ways.
+fn append_and_look_back(paths: &[impl AsRef<Path>; 2], writer: u32, round: u32) {
+    let open = |path| File::options().read(true).append(true).open(path).unwrap();
+    let (mut files, mut record) = (paths.each_ref().map(open), String::new());
+    for number in 0..2 + round % 4 {
+        record = format!("{writer:04}{round:04}{number:04}");
+        files.iter_mut().for_each(|file| file.write_all(record.as_bytes()).unwrap());
+    }
+    for mut file in files {
+        let end = match round % 3 {
+            0 => file.stream_position().unwrap(),
+            1 => {
+                let later = file.read(&mut [0; 5]).unwrap() as u64;
+                file.stream_position().unwrap() - later
+            }
+            _ => {
+                in_child(|| {});
+                rustix::fs::tell(&file).unwrap()
+            }
+        };
+        let mut found = [0; 12];
+        file.read_exact_at(&mut found, end - 12).unwrap();
+        assert_eq!(found, record.as_bytes());
+    }
+}
+
+#[test]
+fn the_offset_is_the_end_of_the_descriptor_s_own_append_while_others_append_too() {
+    check_with(LAZY, |dir, _| {
+        let paths = ["one", "two"].map(|name| dir.join(name));
+        paths.iter().for_each(|path| fs::write(path, "").unwrap());
+        let rounds = |writer| (0..36).for_each(|round| append_and_look_back(&paths, writer, round));
+        [1, 2, 3].map(|writer| Child::fork(|| rounds(writer))).into_iter().for_each(Child::wait);
+    });
+}
+
+#[test]
+fn threads_that_append_through_one_descriptor_lose_nothing_to_an_upgrade() {
+    check_with(LAZY, |dir, _| {
+        let path = dir.join("file");
+        fs::write(&path, "").unwrap();
+        for _ in 0..20 {
+            let mut file = &open_to_append(&path);
+            thread::scope(|scope| {
+                for _ in 0..3 {
+                    scope.spawn(move || (0..20).for_each(|_| file.write_all(b"record").unwrap()));
+                }
+                in_child(|| {});
+            });
+        }
+        assert_eq!(raw_contents(&path), b"record".repeat(20 * 3 * 20));
+    });
+}
+
+#[test]
+fn an_append_past_the_largest_size_fails_at_once() {
+    check_with(LAZY, |dir, _| {
+        let path = dir.join("file");
+        let other = File::create(&path).unwrap();
+        let mut before = open_to_append(&path);
+        other.set_len(i64::MAX.cast_unsigned()).unwrap();
+        assert_eq!(errno(before.write(b"more")), libc::EFBIG);
+        assert_eq!(errno(open_to_append(&path).write(b"more")), libc::EFBIG);
+        other.set_len(0).and_then(|()| other.sync_all()).unwrap();
+    });
+}
