@@ -108,7 +108,10 @@ impl Node {
 
     pub fn run(self) -> Result<()> {
         match self.command {
-            None => Ok(emberfs_daemon::run(&self.config.expect("it is required"))?),
+            None => {
+                let config = self.config.expect("it is required");
+                Ok(emberfs_daemon::run(&config, crate::heap::purge_for_ever)?)
+            }
             Some(Command::List { mount, json }) => {
                 list(&Cluster::for_reading(&or_only_mount(mount.as_deref())?)?, json)
             }

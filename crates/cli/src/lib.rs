@@ -22,6 +22,7 @@ pub mod files;
 mod finalize;
 mod fleet;
 mod fsck;
+mod heap;
 mod keys;
 mod lab;
 mod lease_term;

@@ -35,7 +35,7 @@ use crate::{Error, dirs, http, identity, migration, restart, slow_disks};
 /// promise. Set it only to test the checker (`journal/check.md`).
 const PLANT_VARIABLE: &str = "EMBERFS_PLANT";
 
-pub fn main(path: &Path, supervisor: Pid) -> ! {
+pub fn main(path: &Path, supervisor: Pid, purge_heap: fn() -> !) -> ! {
     let report = panic::take_hook();
     panic::set_hook(Box::new(move |panic| {
         report(panic);
@@ -47,6 +47,11 @@ pub fn main(path: &Path, supervisor: Pid) -> ! {
     }
     // If this fails, the table grows on demand.
     _ = emberfs_host::grow_descriptor_table();
+    // If this fails, the threads that allocate purge the heap themselves.
+    _ = std::thread::Builder::new().name("purge".into()).spawn(move || {
+        emberfs_host::lower_priority(5);
+        purge_heap()
+    });
     let config = crate::settings::choose(path);
     let log = start_logging(config.as_ref().map(|config| config.log_format).unwrap_or_default());
     let outcome = live(config, path);

@@ -53,8 +53,8 @@ pub use migration::MigratingDirs;
 ///
 /// The supervisor starts the daemon, the invalidator and the gate's holder by running this same
 /// program, and the daemon starts its probers, its notifier and its slow disks' processes so. Those processes must also call this function. In the
-/// daemon it does not return.
-pub fn run(config: &Path) -> Result<(), Error> {
+/// daemon it does not return, and gives `purge_heap` a thread.
+pub fn run(config: &Path, purge_heap: fn() -> !) -> Result<(), Error> {
     if let Ok(order) = std::env::var(emberfs_fuse::PROBER_VARIABLE) {
         return Ok(emberfs_fuse::run_prober(&order)?);
     }
@@ -68,7 +68,7 @@ pub fn run(config: &Path) -> Result<(), Error> {
         return Ok(emberfs_shelf::serve()?);
     }
     match inheritance::supervisor() {
-        Some(supervisor) => daemon::main(config, supervisor),
+        Some(supervisor) => daemon::main(config, supervisor, purge_heap),
         None if std::env::var_os(supervisor::INVALIDATOR_VARIABLE).is_some() => {
             supervisor::invalidator(&Config::load(config)?.pinned())
         }
