@@ -43,6 +43,7 @@ The code, its reviews and these pages are the work of language models. An *indep
 - [A burst that outlasts the disk](sustained-bursts.md)
 - [A burst of small deliveries](small-bursts.md)
 - [Cold mailboxes, and what the core does for a call](cold-mailboxes.md)
+- [Logging appends](logged-appends.md)
 - [Logs that grew by small appends](aged-logs.md)
 - [Speed before release 0.3, and the targets that it missed](performance-figures.md)
 

@@ -38,6 +38,13 @@ A write of up to 512 bytes that reaches a multiple of 2 KiB merges the small row
 
 Merging only up to 512 bytes needs no long rows, but would only halve those of the index log. We did not build it. Nor did we lower the effort of a non-blocking read, since more listings would then wait for a fetch.
 
+## A second reading
+
+It found no fault. It covered the order of a batch, lost ranges, resumed and logged exports, patches, packs, and release 0.3's reader, which was read and not run. New tests cover truncation, a crash, and the import of a damaged merged row.
+
+Merging does widen one kind of damage. A bad byte now costs its copy up to 2.5 KB, where it cost one append. An importer keeps its own older part of such a row, if the source has its change log.
+A source that is low on space has none. If the bad byte is then among the new ones, the importer's whole row reads as damaged, until the third copy repairs it.
+
 ## A wrong guess
 
 We thought that the cache of file bytes was fixed at 16 MB. It is a 32nd of `cache_mb`. No share would hold the logs of a million mailboxes, so we left it.

@@ -63,7 +63,9 @@ fn append_and_look_back(paths: &[impl AsRef<Path>; 2], writer: u32, round: u32) 
     let (mut files, mut record) = (paths.each_ref().map(open), String::new());
     for number in 0..2 + round % 4 {
         record = format!("{writer:04}{round:04}{number:04}");
-        files.iter_mut().for_each(|file| file.write_all(record.as_bytes()).unwrap());
+        for file in &mut files {
+            file.write_all(record.as_bytes()).unwrap();
+        }
     }
     for mut file in files {
         let end = match round % 3 {
@@ -87,7 +89,9 @@ fn append_and_look_back(paths: &[impl AsRef<Path>; 2], writer: u32, round: u32) 
 fn the_offset_is_the_end_of_the_descriptor_s_own_append_while_others_append_too() {
     check_with(LAZY, |dir, _| {
         let paths = ["one", "two"].map(|name| dir.join(name));
-        paths.iter().for_each(|path| fs::write(path, "").unwrap());
+        for path in &paths {
+            fs::write(path, "").unwrap();
+        }
         let rounds = |writer| (0..36).for_each(|round| append_and_look_back(&paths, writer, round));
         [1, 2, 3].map(|writer| Child::fork(|| rounds(writer))).into_iter().for_each(Child::wait);
     });
