@@ -92,7 +92,7 @@ pub struct Admission {
     /// When the shares so far would have entered at [`MESSAGE_PER_BYTE`], and whether that was far off.
     shares_paid: Instant,
     is_stream: bool,
-    /// When the records of the last small write, and of the last share, will have been sent.
+    /// When the records of the last small write, and of the last heavy one, will have been sent.
     light_sent: Instant,
     share_sent: Instant,
 }
@@ -141,6 +141,8 @@ impl Admission {
                 }
             } else if call.arrival == Arrival::Waiting {
                 return self.held.push_back(Held { id, call, entered: 0 });
+            } else {
+                self.share_sent = now + SENT_WITHIN;
             }
         }
         self.admitted.push_back(Admitted::Call(id, call));
@@ -343,6 +345,18 @@ mod tests {
     fn a_write_that_has_returned_is_never_held() {
         let logged = Call { arrival: Arrival::Logged(Epoch(1)), ..write(2, SHARE) };
         assert_eq!(turn(&mut Admission::default(), START, [write(1, LIGHT), logged]), [1, 2]);
+    }
+
+    #[test]
+    fn a_heavy_writer_s_logged_writes_are_bulk_until_mail_comes() {
+        let admission = &mut Admission::default();
+        let logged = |_| Call { arrival: Arrival::Logged(Epoch(1)), ..write(1, LIGHT) };
+        turn(admission, START, [0; 8].map(logged));
+        let later = START + 2 * SENT_WITHIN;
+        turn(admission, later, [0].map(logged));
+        assert!(admission.is_bulk_only(later));
+        turn(admission, later, [write(2, LIGHT)]);
+        assert!(!admission.is_bulk_only(later));
     }
 
     #[test]
