@@ -98,7 +98,7 @@ impl Route {
 
     /// Leaves a `gap` in which this node was not running out of every call's wait.
     pub fn handle_pause(&mut self, gap: Duration, now: Instant) {
-        self.liveness.reset();
+        self.liveness.handle_pause(now);
         for pending in self.pending_mut() {
             pending.arrived = now.min(pending.arrived + gap);
             pending.behind = pending.behind.map(|stall| stall.later_by(gap));

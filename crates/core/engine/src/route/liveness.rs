@@ -17,6 +17,8 @@ pub(super) struct Liveness {
     valid_until: Instant,
     /// When the latest renewal that has been answered was sent.
     heard: Instant,
+    /// When this node woke from a pause in which its session may have expired.
+    woke: Instant,
     /// When the last renewal was sent, and since when the primary has answered none.
     asked: Instant,
     silent_since: Option<Instant>,
@@ -34,6 +36,7 @@ impl Liveness {
         Self {
             valid_until: Instant::default(),
             heard: Instant::default(),
+            woke: Instant::default(),
             asked: now,
             silent_since: None,
             silence_ended: now,
@@ -124,6 +127,20 @@ impl Liveness {
 
     pub fn expire_leases(&mut self) {
         self.valid_until = Instant::default();
+    }
+
+    pub fn handle_pause(&mut self, now: Instant) {
+        self.reset();
+        // A node that is paused again and again must not wait for ever.
+        if now + RENEW >= self.valid_until && !self.may_have_overslept() {
+            self.woke = now;
+        }
+    }
+
+    /// Whether the primary has yet to say that the session has outlived a pause. A change that was sent in an
+    /// expired session would have an unknown outcome, and so fence its process.
+    pub fn may_have_overslept(&self) -> bool {
+        self.heard < self.woke
     }
 
     pub fn reset(&mut self) {

@@ -349,3 +349,35 @@ fn a_change_that_waits_for_its_tag_stays_guarded_after_its_unlock_has_been_answe
     data.run(5 * SECOND);
     assert_contents(&mut data, writer.file, "");
 }
+
+#[test]
+fn a_write_that_begins_after_a_pause_has_ended_the_session_is_made_in_the_next() {
+    for (node, millis) in [A, B, D].into_iter().flat_map(|it| [(it, 3500), (it, 10_000)]) {
+        let mut rig = Rig::new();
+        let open = rig.create(node);
+        rig.call(open, write("before")).unwrap();
+        rig.call(open, Op::Sync).unwrap();
+        rig.freeze(node, Duration::from_millis(millis));
+        for op in [write("afterwards"), Op::Sync] {
+            let answer = rig.call(open, op);
+            assert!(answer.is_ok(), "node {node}, after {millis} ms: {answer:?}");
+        }
+        let reader = rig.open(C, open.file);
+        let read = rig.call(reader, Op::Read { offset: 0, len: 100 });
+        assert_eq!(read, Ok(Reply::Data("afterwards".into())));
+    }
+}
+
+#[test]
+fn a_write_under_a_lock_that_a_pause_has_ended_is_never_made() {
+    for node in [A, B, D] {
+        let mut rig = Rig::new();
+        let open = rig.create(node);
+        rig.call(open, crate::locks::lock(1)).unwrap();
+        rig.call(open, Op::Sync).unwrap();
+        rig.freeze(node, Duration::from_secs(10));
+        assert_eq!(rig.call(open, write("unguarded")), Err(Errno::EIO));
+        let reader = rig.open(C, open.file);
+        assert_eq!(rig.call(reader, Op::Read { offset: 0, len: 100 }), Ok(Reply::Data("".into())));
+    }
+}
