@@ -100,10 +100,9 @@ impl World {
                 let RecordPlace { volume, position, body_offset: Some(offset) } = *place else {
                     continue;
                 };
-                let holders = &self.map.placements[volume.0 as usize].copies;
                 let is_kept_by = |(other, records): &(NodeId, BTreeSet<_>)| {
                     *other != node
-                        && holders.contains(other)
+                        && self.map.is_member(*other, volume)
                         && records.contains(&(volume, position))
                 };
                 if sound.iter().any(is_kept_by) {
