@@ -71,6 +71,15 @@ The first rule costs one `poll` of a pidfd for each change that waits for its an
 An unlock got cheaper, since it used to poll every process with a pending change, and now polls only related ones.
 We did not drain the descendants' logs at each release instead. That takes a turn of all nine shards for each descendant, and a server's master has thousands.
 
+## Seeds that asked too much
+
+Seed 71032257, with `--killing --straddling`, left a volume waiting for `accept-loss`. A move had ended 0.2 s before all power was cut, and the map did not show it yet. One record was then damaged on two members,
+and the third had never received it. The simulator means to leave each record with one member, but went by the map, and so counted the replaced copy. It now goes by the nodes too.
+The nodes were right to stop and say so. The replaced copy kept its data, but cannot offer records. That is a case of two copies that fail together.
+
+Seeds 72002974 and 72004786 combined `--cramped --virtualized` with other modes. Their last read-back did not end within its 20 s. Nothing was stuck: each node had made 830 to 1,090 calls,
+at 20 ms each over links of 4 ms, and none took 0.5 s. We left the limit alone, so those two modes do not go together.
+
 ## The 37 errors
 
 Only one run's tapes were kept, so we grouped the others by the summaries' calls and durations.

@@ -32,6 +32,21 @@ Every file then held a prefix with all its confirmed writes.
 | held in one thread by `ptrace`, as if deadlocked | killed it after 3.9 s | 4.3; 4.1 s | 0; 1 |
 | at `SCHED_IDLE` beside twelve busy loops on one core, for 10 s | did nothing | 9.4 s on a replica (Y2) | 8 |
 
+## The first write after a pause
+
+We had not expected errors in the first row. Any pause of over 3 s had always caused them. The node woke, and sent each waiting write in a session that had expired. The primary said only that the session had ended,
+so the write's outcome was unknown, and its process was fenced.
+
+| option | verdict |
+| --- | --- |
+| The primary says that it never saw the request. | Not built. It needs a new message, and the session's reply cache is gone. |
+| Send no change while the session has lapsed, for whatever reason. | Not built. It would also act on a slow network with a short term, and it gains little in a cut, where most writes are sent before the lapse. |
+| After a pause, send no change until a renewal has been answered. | Chosen. It costs one round trip, and only if the lease has run out or nearly so. |
+
+The changes wait as they do for a free slot, and are then made in the next session. Lock holders, and processes that have lost a write, are fenced as before.
+In that drill, 17 of 24 writers got `EIO` in three runs before, and none of 48 in six runs after.
+A write that was in flight as the pause began can still fail. So can those of a guest whose clock stood still, since it does not notice the pause.
+
 ## What is left
 
 - With `restart = false`, as in `emberfs dev`, there is no watchdog. No daemon would follow the killed one, and the fault tests need their long pauses.
