@@ -46,3 +46,12 @@ an uncached page would first read it. We did not build that.
 In [a burst](small-bursts.md) with 1 GB of live mail, the store grew to 5 GB in about 25 s.
 Without those pauses it still got there, in about 30 s of large writes on 8 processors. So while segments fill faster than two a second, they are now freed with no pause at all.
 It then took about 50 s, so **reclaiming still falls behind there**. We suspect that the cleaner, at nice 10, gets too little of saturated processors. It has not been measured on 32.
+
+## A cleaner that is behind
+
+We sampled the cleaner's thread in a burst of 144 MB/s on 8 processors, which it kept up with. It ran for 9% of the time, waited for a processor for 22%, and for the writer's lock for 8%.
+Even when behind, it slept after each step for as long as that had taken, waits included. So by extrapolation it could follow about 190 MB/s, and we had seen it lose at 274.
+We had guessed at the search of 14,000 dead owners for each segment, but those seeks were minor in a profile.
+
+A cleaner that is behind now empties a segment that is at least half garbage in steps of 4 MB, without pauses. On 32 processors of a busy host, a burst of 179 MB/s with 1 GB of live mail then held the segments at 1.5 to 1.8 GB for 32 s.
+**That does not show a gain**, since the old cleaner might have followed that rate too. At 250 to 360 MB/s, the old one had 2.6 to 3.1 GB after 20 s.

@@ -2,7 +2,8 @@
 
 > - **Problem.** Beside mail, a rebuild stayed at its floor of 32 MB/s, and still raised mail's p99. A change of primary threw hours of it away.
 > - **Options.** A higher floor, smaller chunks, or taking the bytes off the engine threads. Storing a rebuild in the map, or having the new copy report itself.
-> - **Decision.** Chunks have their own connections and threads, on a quarter of the processors. The pacer sees callers' own times, and stays strict, so 500 MB/s beside mail is missed. The new copy reports itself.
+> - **Decision.** Chunks have their own connections and threads, on a quarter of the processors, where callers do not yield. A rebuild may add 0.5 ms to mail's p99, up to 600 MB/s. The new copy reports itself.
+> - **Result.** 527 MB/s beside mail, whose p99 went from about 0.7 to 1.56 ms. The target of 1.2 times is missed.
 
 ## Why it was slow
 
@@ -66,11 +67,50 @@ Each row is one run with the fast pacer: 2.2 GB, `opt-level` 2, and the first 3 
 Confinement cut those waits to about 80 and 20. The digest thread, which is not confined, then caused most of a rebuild's. No variant met both targets.
 With both changes the fast pacer gained a rebuild little, and still let ageing raise the p99 above the old pacer's 0.9 ms. The p99 matters more, so we kept both changes and returned to the old pacer's rules.
 
+## A yield is not a sleep
+
+We traced again, with the rate fixed by `rebuild_floor_mb = 500`, and now told a thread that had just woken from one that had given up its processor. Nearly all of the callers' long waits were of the second kind.
+A caller [yields as it polls](disk-tail.md). A thread that wakes preempts a copier, but nothing wakes one that has yielded, so it waits until the copier blocks or the next tick comes. That is why priorities had not helped.
+
+Each row is one run of 3 s on the idle machine, with a release build whose affinities were set from outside. The p99 at rest was 0.31 to 0.38 ms. The waits are callers', of over 150 µs, in one second. The scripts are in b896b6df.
+
+| | MB/s | p99, ms | waits behind the digest thread | behind other background threads |
+| --- | --- | --- | --- | --- |
+| as it was | 474 | 0.89 | 137 | 29 |
+| all threads of low priority are confined | 476 | 0.98 | few | 26 |
+| the same, not traced | 553 | 0.75 | | |
+| so are those of normal priority, and callers and engine threads are kept off that quarter | 534 | **0.46** | few | few |
+
+So the scheduler causes about four fifths of the delay. Locks, the allocator, TLB shootdowns, caches and the engine's own work together add about 0.1 ms, and we did not tell them apart.
+
+| change | what it gained by itself |
+| --- | --- |
+| The digest thread moves to the bulk processors for each chunk that it imports. | About the second and third rows. Confining it for good would limit a burst. |
+| A caller does not yield on a bulk processor, while its node has bulk work. | On 8 processors, callers had waited behind copiers for 280 ms of a second. In one trace afterwards no such wait was among the twelve largest entries, and in another they made 63 ms. It was not timed alone on 32. |
+| A polling engine thread moves off those processors meanwhile. | On 8 processors, the waits of threads with its name behind the digest thread fell from 35 to 7 ms of a second. |
+
+The p99 on those 8 processors was too noisy to compare. The library could move a caller off the quarter too, which is what the last row of the first table needs.
+We did not build that: `sched_setaffinity` kills a service whose filter forbids it, and a process's affinity is its owner's to set.
+
+## The rate that a rebuild deserves
+
+No variant kept the p99 within 1.2 times, and neither did the floor of 32 MB/s, at which one node needs 36 days for 100 TB. So the strict rule bought little, at a real risk to data.
+
+| option | verdict |
+| --- | --- |
+| A higher floor | It would hold whatever the harm, as on a link of 1 Gbit/s. |
+| A larger factor | It would allow milliseconds where commits are slow already. |
+| Allow 0.5 ms, up to 600 MB/s | Chosen. With a usual p99 of 2.5 ms or more, as between sites, that allows nothing new. Ageing keeps the strict rule. |
+
+A rebuild doubles its rate four times a second, until it reaches that rate or does clear harm. A p99 that is too high costs a fifth of the rate, and halves it only if the p98 is too high as well.
+[scale.md](../docs/scale.md#rebuilds) has the two runs of all this together. Their hosts were busy, so they cannot be compared with the tables above.
+
 Still open:
 
-- That combination has not been timed, nor has any job beyond its first 3 s.
-- A backup is confined too, and has the long time slice. It is untimed, and keeps its fixed rate.
-- Callers could stop yielding during a transfer. We did not try that together with confinement.
+- No job has been timed on disks, under a server's whole load, or beyond its first 5 s.
+- The p99 rose by more than 0.5 ms. The pacer times only the fsync, and not the write or a caller's late start.
+- A `rebalance` gets the same allowance, although no data is at risk.
+- RocksDB's flushes and compactions are not confined.
 - Reading a pack back is not paced, and the pacer can take that time for rest.
 - Calls through the bare mount report no times.
 
@@ -105,4 +145,4 @@ It did so under a lock that digests need. The table is now indexed by disk, whic
 ## The design's fault tests
 
 Thirteen of its seventeen exist under their own names, or names that begin so, and `twelve_busy_disks_move_nothing` now does too.
-The hung disk is `a_hung_disk_holds_up_no_fsync_and_no_reload`, and the storm is `a_site_that_returns_slowly…`. The last concerns the repair of the index, and not packs.
+The hung disk is `a_hung_disk_holds_up_no_fsync_and_no_reload`, and the storm is `a_site_that_returns_slowly…`. The last is `a_half_spliced_index_never_serves`.
