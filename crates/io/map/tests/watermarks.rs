@@ -1,10 +1,13 @@
 //! What a node's watermark shows of a real etcd.
 
-use std::sync::Arc;
+use std::io::{self, Read, Write};
+use std::net::{TcpListener, TcpStream};
+use std::sync::{Arc, Once};
+use std::thread;
 use std::time::Duration;
 
 use emberfs_harness::{EtcdCluster, wait_for};
-use emberfs_map::{Error, EtcdSettings, Location, Map, Watermark};
+use emberfs_map::{Error, EtcdSettings, KnownEntries, Location, Map, Service, Watermark};
 use emberfs_types::{ClusterId, Member, MemberState, NodeId, Placement, VolumeId};
 
 const NODE: NodeId = NodeId(1);
@@ -71,6 +74,58 @@ fn a_copy_of_etcds_disks_is_noticed_once_whatever_has_been_written_since() {
         assert!(!read(&*start(&etcd, watermark)).is_restored, "a late node begins another era");
         watermark = raise(&*aware);
     }
+}
+
+/// A way to the first member, on which `before` runs ahead of each request that names `key`.
+fn proxy(
+    etcd: &EtcdCluster,
+    key: &'static str,
+    before: impl Fn() + Clone + Send + 'static,
+) -> Location {
+    let member = etcd.endpoints()[0].replace("http://", "");
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let endpoints = vec![format!("http://{}", listener.local_addr().unwrap())];
+    let relay = move |mut client: TcpStream| -> io::Result<()> {
+        let mut server = TcpStream::connect(member)?;
+        let (mut replies, mut back) = (server.try_clone()?, client.try_clone()?);
+        thread::spawn(move || io::copy(&mut replies, &mut back));
+        let mut buffer = [0; 8192];
+        while let len @ 1.. = client.read(&mut buffer)? {
+            if String::from_utf8_lossy(&buffer[..len]).contains(key) {
+                before();
+            }
+            server.write_all(&buffer[..len])?;
+        }
+        Ok(())
+    };
+    thread::spawn(move || {
+        for client in listener.incoming().flatten() {
+            let relay = relay.clone();
+            thread::spawn(move || relay(client));
+        }
+    });
+    Location::Etcd(EtcdSettings { endpoints, prefix: "/test".into(), ..EtcdSettings::default() })
+}
+
+/// The node has looked up the era, and has yet to choose the revision from which it watches.
+#[test]
+fn a_node_that_starts_just_as_another_begins_an_era_checks_in() {
+    let mut etcd = found();
+    let copy = etcd.back_up().unwrap();
+    let watermark = raise(&*start(&etcd, None));
+    etcd.restore(&copy).unwrap();
+    assert!(!read(&*start(&etcd, None)).is_restored);
+    let (aware, announced) = (start(&etcd, watermark), Arc::new(Once::new()));
+    let announce = {
+        let (aware, announced) = (aware.clone(), announced.clone());
+        move || announced.call_once(|| assert!(read(&*aware).is_restored))
+    };
+    let unaware = proxy(&etcd, "/news/all", announce).open().unwrap();
+    let service = Service::start(unaware, NodeId(3), KnownEntries::default(), || ()).unwrap();
+    wait_for("the listing", || service.has_listed().then_some(())).unwrap();
+    assert!(announced.is_completed());
+    wait_for("the node to check in", || aware.unheard(&[NodeId(3)]).ok().filter(Vec::is_empty))
+        .unwrap();
 }
 
 #[test]
