@@ -55,6 +55,15 @@ pub(super) struct Past {
     watermark: Option<Watermark>,
 }
 
+impl Past {
+    /// Several threads look. A slow one must not bring back an era that is over, or the node would check in for that.
+    fn note_look(&mut self, era: Era, began: Instant) {
+        if self.last_look.is_none_or(|(_, last)| last <= began) {
+            self.last_look = Some((era, began));
+        }
+    }
+}
+
 /// What one member says of etcd as it is.
 struct Look {
     stamp: Option<Stamp>,
@@ -131,7 +140,7 @@ impl Etcd {
                     following(watermark.map_or(stamp.era, |it| it.era.max(stamp.era)))
                 }
                 Some(stamp) => {
-                    self.past().last_look = Some((stamp.era, began));
+                    self.past().note_look(stamp.era, began);
                     return Ok((stamp, look));
                 }
             };
@@ -235,6 +244,14 @@ fn following(era: Era) -> Era {
 
 fn decode(stamp: &KeyValue) -> Result<Stamp, Error> {
     serde_json::from_slice(stamp.value()).map_err(|error| Error::Damaged(error.to_string()))
+}
+
+#[test]
+fn a_slow_look_does_not_replace_a_later_one() {
+    let (mut past, began) = (Past::default(), Instant::now());
+    past.note_look(Era(2), began + FRESH);
+    past.note_look(Era(1), began);
+    assert_eq!(past.last_look.map(|(era, _)| era.0), Some(2));
 }
 
 #[test]
