@@ -218,6 +218,9 @@ pub(crate) enum InSession {
     },
     /// Answers [`ToSession::CheckClosed`]. Since version 3.
     StillOpen(CloseCheck),
+    /// The node's clock may stop, so it would return every file lease. Comes before each renewal until this
+    /// primary has first answered. Since version 3.
+    WantsNoLeases,
 }
 
 /// When the locks that a guarded call relies on could pass on.

@@ -70,6 +70,7 @@ pub(super) struct Session {
     /// was closed as [unused](InSession::Unused) waited for.
     pub keeps_orphans: bool,
     reply_cache: BTreeMap<u16, CachedReply>,
+    pub wants_leases: bool,
     /// How many of its leased writes have been applied.
     pub leased: u64,
     pub owed: Owed,
@@ -111,6 +112,7 @@ impl Session {
             heard: None,
             keeps_orphans: true,
             reply_cache,
+            wants_leases: true,
             leased: 0,
             owed,
             refused: false,
@@ -328,6 +330,7 @@ impl Primary {
             }
             InSession::Warned(warnings) => self.handle_warned(node, &warnings, env),
             InSession::Waited(ages) => self.locks.note_earlier_waits(id, &ages, now),
+            InSession::WantsNoLeases => session.wants_leases = false,
             InSession::Stopping => self.record_closed(node, env),
             InSession::OpenFiles(report) => self.take_open_files(node, report),
             InSession::Close => self.close(node, env),

@@ -129,6 +129,14 @@ impl Route {
         self.give_back(written, shared);
     }
 
+    /// Asks for no leases, if this node would only return them. Were it lost before it had, the primary
+    /// would have to assume that it had written under them, and fail other nodes' fsyncs.
+    pub(super) fn refuse_leases(&self, shared: &mut Shared) {
+        if !shared.config.trusts_clock && shared.version >= emberfs_types::Version::V3 {
+            self.tell(InSession::WantsNoLeases, shared);
+        }
+    }
+
     /// Takes the leases that came with an answer, and caches what they cover of it. A node whose
     /// clock may stop could not tell when they end, so it returns them all.
     pub(super) fn take_grants(

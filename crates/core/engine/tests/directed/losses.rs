@@ -82,6 +82,28 @@ fn the_loss_of_a_node_that_has_stopped_writing_fails_no_fsync() {
 }
 
 #[test]
+fn the_loss_of_a_guest_that_has_just_been_given_a_lock_fails_no_fsync() {
+    for mut rig in [Rig::of_guests(), Rig::confirming_within(SHORT)] {
+        let next = rig.create(B);
+        let holder = rig.open(D, next.file);
+        rig.run(LONG);
+        for op in
+            [flock(holder, LockMode::Exclusive), write("old"), flock(holder, LockMode::Unlocked)]
+        {
+            rig.call(holder, op).unwrap();
+        }
+        rig.run(SHORT);
+        rig.lose(|_, to, _| to == D);
+        rig.begin(holder, flock(holder, LockMode::Exclusive));
+        rig.run(SHORT);
+        rig.isolate(&[D]);
+        for op in [flock(next, LockMode::Exclusive), write("new"), Op::Sync] {
+            rig.call(next, op).unwrap();
+        }
+    }
+}
+
+#[test]
 fn an_fsync_that_waited_for_a_lost_holder_fails() {
     for node in [A, B] {
         let mut rig = Rig::new();
