@@ -117,12 +117,13 @@ Opening `mail/07/box`, appending, syncing and closing waited for 11 requests. Fo
 | the kernel caches | requests | verdict |
 | --- | --- | --- |
 | nothing | 11.0 | |
-| the names above the volume, for 20 ms | about 10, by counting | Kept. |
+| the names above the volume, for 20 ms | about 10, by counting | Kept at first (e7e44a03), and then removed. |
 | the volume's own name too | 9.1 | Removed. Its owner can change, and [the new one's `chmod` then got `EPERM`](checks/provisional-opens-and-cached-names.md). |
 | their attributes too (4b030446) | about 7, by counting | Removed. Its median was 10 to 17% lower again, but `inotify_add_watch` on such a directory then makes no request, so the watch would go unnoticed for 30 s. `lookups.rs` and `directories.rs` also rely on a request for attributes before each lookup. |
 
 The machine was too busy to show what the names alone gain in time. Nothing revokes them, since `INVAL_ENTRY` waits for the parent's lock. Instead `volume remove` waits out the timeout,
 and a removed volume's top directory gives `ESTALE`, upon which the kernel walks the path again. A caller that gets no processor just after its lookup starts the timeout late, and so can prolong a name above the volume.
+That was a stale answer under the defaults, for a gain that we had never measured, so the kernel again caches no name.
 
 ## Why a node uses several cores
 

@@ -14,8 +14,8 @@ use clap::Args;
 use emberfs_admin::{self as admin, Request, Response};
 
 use emberfs_types::{
-    AdminOp, Epoch, Errno, FIXED_NAME_TIMEOUT, FileId, JunctionStage, MemberState, NodeId,
-    Placement, Reply, TrashOp, VolumeId,
+    AdminOp, Epoch, Errno, FileId, JunctionStage, MemberState, NodeId, Placement, Reply, TrashOp,
+    VolumeId,
 };
 
 use super::batch::Batch;
@@ -316,8 +316,6 @@ fn uncover(cluster: &Cluster, inside: &str, volume: VolumeId) -> Result<()> {
         if found.volume == volume {
             return None;
         }
-        // Kernels cache the way to the volume, and round its timeout up to their next tick.
-        thread::sleep(FIXED_NAME_TIMEOUT * 2);
         let covered = FileId::from_number(fs::symlink_metadata(cluster.path(inside)).ok()?.ino());
         cluster.administer(covered, AdminOp::Reopen(volume)).ok()?.ok()
     };

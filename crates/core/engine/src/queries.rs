@@ -4,9 +4,8 @@ use std::time::Duration;
 
 use emberfs_replication as replication;
 use emberfs_types::{
-    Call, Epoch, FileId, Handle, Instant, Journal, Junction, LATE, LEASE_TERM, LeaseTerm,
-    LockOwner, Name, NodeId, Op, Placement, ProcessId, RecoveryTable, SharedArea, VolumeId,
-    VolumeSpace,
+    Epoch, FileId, Handle, Instant, Journal, Junction, LATE, LEASE_TERM, LeaseTerm, LockOwner,
+    Name, NodeId, Placement, ProcessId, RecoveryTable, SharedArea, VolumeId, VolumeSpace,
 };
 
 use crate::primary::Primary;
@@ -69,16 +68,6 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
     pub fn space(&self, volume: VolumeId) -> VolumeSpace {
         let at_primary = self.primaries.get(&volume).map(Primary::space);
         at_primary.or_else(|| self.routes.get(&volume).map(Route::space)).unwrap_or_default()
-    }
-
-    /// Whether a call looks up a directory above a volume, whose name and owner only that volume's removal
-    /// can change. The kernel judges `chmod` by the owner that a lookup gave it.
-    pub fn finds_fixed_name(&self, call: &Call) -> bool {
-        let Op::Lookup(name) = &call.op else { return false };
-        self.namespace
-            .target(call.file, name)
-            .and_then(|it| self.namespace.attributes(it))
-            .is_some()
     }
 
     /// Whether a handle's provisional open was lost, so that it may be of a file that had been replaced.

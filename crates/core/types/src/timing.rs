@@ -45,9 +45,6 @@ pub const HEARTBEAT_INTERVAL: Duration = millis(100);
 /// How often a node renews a session in which no call is waiting.
 pub const RENEWAL_INTERVAL: Duration = millis(250);
 
-/// How long the kernel may cache a name that the map fixes. The removal of a volume waits this long.
-pub const FIXED_NAME_TIMEOUT: Duration = millis(20);
-
 const fn millis(count: u64) -> Duration {
     Duration::from_millis(count)
 }

@@ -1,6 +1,6 @@
 //! Encodes the engine's replies for the kernel. Every cache timeout for a file is zero (R10).
 
-use emberfs_types::{Answer, Errno, FIXED_NAME_TIMEOUT, Name, Reply, VolumeId};
+use emberfs_types::{Answer, Errno, Name, Reply, VolumeId};
 use emberfs_types::{Cookie, Entry, FileId, Handle, Inode, InodeId, Lock, LockMode, with_dots};
 use zerocopy::{Immutable, IntoBytes};
 
@@ -12,8 +12,6 @@ use crate::page_cache::LOOKUP_DIRECTORY_ID;
 pub enum ReplyKind {
     Empty,
     Entry,
-    /// An entry whose name the kernel may cache.
-    FixedEntry,
     /// An entry with this node id in place of its own.
     Substitute(u64),
     Attributes,
@@ -59,10 +57,6 @@ pub fn encode<'a>(reply_kind: ReplyKind, reply: &'a Reply, out: &'a mut Vec<u8>)
         (ReplyKind::Data | ReplyKind::Xattr { .. }, Reply::Data(data)) => return data,
         (ReplyKind::Offset, Reply::Offset(offset)) => put(out, offset),
         (ReplyKind::Entry, Reply::Found(file, inode)) => put(out, &entry(*file, inode)),
-        (ReplyKind::FixedEntry, Reply::Found(file, inode)) => {
-            let entry_valid_nanos = FIXED_NAME_TIMEOUT.subsec_nanos();
-            put(out, &abi::EntryOut { entry_valid_nanos, ..entry(*file, inode) });
-        }
         (ReplyKind::Substitute(node), Reply::Found(file, inode)) => {
             put(out, &abi::EntryOut { node, ..entry(*file, inode) });
         }

@@ -1,4 +1,4 @@
-//! The names of the directories above a volume, which are the only ones that the kernel caches.
+//! The names of the directories above a volume, which every node answers from the map.
 
 use std::os::unix::fs::chown;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};

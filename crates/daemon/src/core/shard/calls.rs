@@ -36,9 +36,6 @@ impl Shard {
             return self.replies.extend(session.take_replies().map(Reply::Mount));
         };
         let origin = session.origin(id);
-        if self.engine.finds_fixed_name(&call) {
-            session.allow_caching(id);
-        }
         drop(session);
         if let Some(owner) = origin.lock_owner {
             self.engine.note_lock_owner(call.caller.process, owner);

@@ -174,14 +174,6 @@ impl Session {
         Origin { thread: request.tracked.tid, access, lock_owner: request.tracked.lock_owner }
     }
 
-    /// Lets the kernel cache the name of an unanswered lookup, which the map fixes.
-    pub fn allow_caching(&mut self, id: CallId) {
-        let request = self.unanswered.get_mut(&id).expect("the call is unanswered");
-        if let Awaits::Reply(kind @ ReplyKind::Entry, _) = &mut request.awaits {
-            *kind = ReplyKind::FixedEntry;
-        }
-    }
-
     /// Has an open give the kernel a handle that the engine already has on `file`.
     pub fn adopt(&mut self, id: CallId, file: FileId, handle: Handle) {
         let request = self.unanswered.get_mut(&id).expect("the call is unanswered");
