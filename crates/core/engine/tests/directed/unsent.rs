@@ -175,6 +175,26 @@ fn a_dying_heirs_write_does_not_outlast_a_lock_that_was_lost_before_its_close() 
     kill_heir(true);
 }
 
+/// The drain admits a throttled write, and that shard's thread then gets no processor while the heir ends.
+#[test]
+fn a_dying_heirs_write_is_not_sent_later_in_the_turn_in_which_it_arrived() {
+    let mut pair = Pair::after_flock(D);
+    pair.data.uninspectable.push(HEIR);
+    pair.locks.heal();
+    pair.run(SECOND / 2);
+    let heir = Open { pid: HEIR, ..pair.writer };
+    pair.data.use_library(heir);
+    pair.data.begin(heir, Op::GetAttr);
+    pair.run(MOMENT);
+    pair.data.begin(heir, write("late"));
+    let inherited = Open { pid: HEIR, ..pair.holder };
+    pair.locks.begin_mounted(inherited, set(LockOwner::Range(1), LockMode::Unlocked));
+    pair.locks.run(MOMENT);
+    pair.locks.begin_mounted(Open { pid: 0, ..inherited }, Op::Release);
+    pair.data.end_inspections_too_late();
+    pair.assert_unwritten();
+}
+
 fn inspect_too_late(mut pair: Pair) -> Pair {
     pair.data.uninspectable.push(HEIR);
     pair.data.begin(Open { pid: HEIR, ..pair.writer }, write("late"));
