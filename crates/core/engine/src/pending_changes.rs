@@ -92,6 +92,8 @@ struct LibraryUser {
     shards: u32,
     probe: Arc<dyn ProcessProbe>,
     ancestors: Option<Arc<[u32]>>,
+    /// The number that its latest channel took. A process needs new channels after an `exec`.
+    connected: ChangeNumber,
     /// How many locks its ancestors have released, and after how many of them it was last seen not to be exiting.
     releases: u64,
     outlived: u64,
@@ -217,8 +219,20 @@ impl PendingChanges {
     }
 
     pub fn add_log(&self, process: ProcessId, shard: ShardId, probe: Arc<dyn ProcessProbe>) {
-        let new = LibraryUser { shards: 0, probe, ancestors: None, releases: 0, outlived: 0 };
+        let (shards, ancestors, connected, releases, outlived) = Default::default();
+        let new = LibraryUser { shards, probe, ancestors, connected, releases, outlived };
         self.lock().users.entry(process).or_insert(new).shards |= 1 << shard.index();
+    }
+
+    pub fn note_channel(&self, process: ProcessId) {
+        let table = &mut *self.lock();
+        table.next.0 += 1;
+        table.users.entry(process).and_modify(|it| it.connected = table.next);
+    }
+
+    /// Whether a process has got a channel since [`Self::next`] gave this number.
+    pub fn has_connected_since(&self, process: ProcessId, since: ChangeNumber) -> bool {
+        self.lock().users.get(&process).is_some_and(|it| it.connected > since)
     }
 
     /// Notes that a shard has handled a process's exit, and so will take no more changes from it.

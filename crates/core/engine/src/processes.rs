@@ -99,6 +99,11 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
         self.shared.find_ancestors(process);
     }
 
+    /// Notes that such a process has got a new channel, perhaps because `exec` has ended its other threads.
+    pub fn handle_new_channel(&mut self, process: ProcessId) {
+        self.shared.pending_changes.note_channel(process);
+    }
+
     /// Takes the pids of all of a process's ancestors. If it dies in the middle of a change, only their
     /// locks and those that it shared then wait for that change.
     pub fn handle_ancestors(&mut self, process: ProcessId, pids: Vec<u32>) {

@@ -8,7 +8,7 @@
 //! A *release* is an unlock, a downgrade, or the removal or disowning of a lock file. It is *held*
 //! in the queue while a [pending change](crate::pending_changes) that began during the lock's tenure
 //! is the releaser's, is the taker's, or has been abandoned by a process that may have relied on the
-//! lock. If the releaser may be dying, the daemon
+//! lock. If the releaser may be dying, or `exec` may have ended its other threads, the daemon
 //! first drains its logs, so that no change of its own is still on its way to an engine.
 
 use std::time::Duration;
@@ -106,7 +106,11 @@ impl Route {
                 || writers.is_unaware_heir(call));
         let may_be_dying =
             shares_lock || (tenure.is_some() && (id.is_none() || is_close(call, role)));
-        if may_be_dying && changes.has_log(process) {
+        // The program after an `exec` has a new channel, or does without.
+        let may_have_execed = tenure.is_some_and(|it| {
+            role != PageCacheRole::Bypassed || changes.has_connected_since(process, it.since)
+        });
+        if (may_be_dying || may_have_execed) && changes.has_log(process) {
             let drain = Drain {
                 process,
                 volume: self.volume,
@@ -116,18 +120,12 @@ impl Route {
             shared.outputs.push_back(Output::Drain(drain));
             self.drains += 1;
             pending.hold = Some(Hold::Draining(drain.id, tenure));
-        } else {
-            if shares_lock {
-                abandon_at_close(call, writers, shared);
-            }
-            pending.hold = tenure.map(|tenure| Hold::for_changes(call, tenure, shared));
+            return true;
         }
-        if id.is_some() && is_change(&call.op) && !matches!(call.arrival, Arrival::Logged(_)) {
-            let may_outlive_process = role == PageCacheRole::Bypassed;
-            pending.number = changes.begin(process, self.volume, may_outlive_process);
-            return pending.number.is_some();
+        if shares_lock {
+            abandon_at_close(call, writers, shared);
         }
-        true
+        pending.take_place(tenure, shared)
     }
 
     /// Takes the daemon's answer to a [`Drain`].
@@ -148,10 +146,11 @@ impl Route {
         if is_close(call, role) {
             abandon_at_close(call, writers, shared);
         }
-        self.queued[at].hold = tenure.map(|tenure| Hold::for_changes(call, tenure, shared));
-        if self.releases_nothing(&self.queued[at].call, writers) {
+        let has_caller = self.queued[at].take_place(tenure, shared);
+        if !has_caller || self.releases_nothing(&self.queued[at].call, writers) {
             let pending = self.queued.remove(at).expect("it was just found");
-            self.finish(pending, Ok(Reply::Done), writers, shared);
+            let answer = if has_caller { Ok(Reply::Done) } else { Err(Errno::EINTR) };
+            self.finish(pending, answer, writers, shared);
         }
         self.send_queued(writers, shared);
     }
@@ -271,6 +270,22 @@ impl Route {
 }
 
 impl Pending {
+    /// Puts the call after the changes so far. Returns false for a change whose process has ended.
+    fn take_place(&mut self, tenure: Option<Tenure>, shared: &Shared) -> bool {
+        let call = &self.call;
+        self.hold = tenure.map(|tenure| Hold::for_changes(call, tenure, shared));
+        if self.id.is_none() || !is_change(&call.op) || matches!(call.arrival, Arrival::Logged(_)) {
+            return true;
+        }
+        let may_outlive_process = self.role == PageCacheRole::Bypassed;
+        self.number = shared.pending_changes.begin(
+            call.caller.process,
+            call.file.volume,
+            may_outlive_process,
+        );
+        self.number.is_some()
+    }
+
     /// Whether the call must stay in the queue. A hold that has ended is forgotten.
     pub(super) fn is_held(&mut self, shared: &Shared) -> bool {
         if let Some(Hold::Changes(tenure @ Tenure { since, taker, .. }, until)) = self.hold {

@@ -68,6 +68,11 @@ impl Family {
     }
 
     fn release(&mut self) {
+        self.begin_release();
+        self.run();
+    }
+
+    fn begin_release(&mut self) {
         let (locks, parent) = (&mut self.locks, self.parent);
         match self.release {
             Unlock => _ = locks.begin(parent, flock(parent, LockMode::Unlocked)),
@@ -78,7 +83,6 @@ impl Family {
             }
             ExitWithLockFile => locks.exit(parent),
         }
-        self.run();
     }
 
     fn is_free(&mut self) -> bool {
@@ -144,6 +148,27 @@ fn a_change_that_has_been_sent_is_made_before_the_lock_passes_on() {
         assert!(family.data.answer(change).unwrap().is_ok());
         family.is_free() && !has_passed_early
     });
+}
+
+/// No exit is reported for a thread. Its shard takes the change only when it is asked to drain the process.
+#[test]
+fn a_release_after_an_exec_waits_for_the_change_of_a_thread_that_this_has_ended() {
+    for release in [Unlock, Downgrade, UnlinkLockFile] {
+        let mut family = Family::on(D, release);
+        let thread = Open { pid: family.parent.pid, ..family.child };
+        family.data.use_library(thread);
+        family.locks.reconnect(family.parent);
+        family.begin_release();
+        family.data.lose(|_, _, message| message.contains("late"));
+        let top = Open { file: FileId::root_of(thread.file.volume), ..thread };
+        let handle = family.data.new_handle();
+        family.data.begin(Open { handle, ..top }, create("late"));
+        family.run();
+        assert!(!family.is_free(), "{release:?}");
+        family.data.heal();
+        family.run();
+        assert!(family.is_free(), "{release:?}");
+    }
 }
 
 #[test]

@@ -117,6 +117,7 @@ impl Shard {
                 Output::NewProcess(process, pidfd) => {
                     let probe = KernelProbe { pid: process.pid, pidfd };
                     self.engine.handle_process_log(process, Arc::new(probe));
+                    self.engine.handle_new_channel(process);
                 }
                 // The library then makes the call through the mount.
                 Output::Call(id, call) if self.must_postpone(&call) => {
