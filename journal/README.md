@@ -70,6 +70,7 @@ The code, its reviews and these pages are the work of language models. An *indep
 ## Sharing files
 
 - [File leases are held by nodes, and survive a takeover by validation](file-leases.md)
+- [What an fsync covers on another machine](numbered-losses.md)
 - [A hot file: move the lease, or send the operation?](hot-files.md)
 - [Fair locks that add no deadlock](lock-fairness.md)
 - [Passing a lock on without a commit](lock-handover.md)
@@ -420,6 +421,7 @@ test and its cost. An id is the letter of the review's area and a number. [The k
 
 ### After release 0.3
 
+- [What became of release 0.3's losses and wrong answers](known-losses-of-0.3.md)
 - [C5 closed. A lock passes on only after other volumes have revoked its tags](bugs/c5-revoke-before-granting.md)
 - [C14. A primary whose heartbeats alone get through was replaced too late](bugs/c14-only-heartbeats-get-through.md)
 - [H5: the bare mount commits a change before it returns](bugs/h5-commit-before-returning.md)

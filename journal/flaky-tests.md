@@ -49,4 +49,8 @@ before the store stopped, the test damaged a small table, which has a whole spar
 
 After etcd went back, `confirm-map` waited for ever for node 3. That happened in one full run, and in one of ten simultaneous runs of the case. Node 1 had begun the new era just as node 3 started.
 A watch looked up the era first, and then chose the revision to follow from, so an announcement between the two was never seen. We inferred that from the logs and the code.
-The watch now looks again once it has its revision. No test forces the race yet.
+The watch now looks again once it has its revision.
+`a_node_that_starts_just_as_another_begins_an_era…` forces that order through a proxy. Without the second look the node lists the map and never checks in, as node 3 did. Its log fits too: it began its watch within 8 ms of
+node 1's finding, and never reported the end of that watch. With the second look, the case passed 30 runs of 30 on a busy machine.
+
+Reading showed a second way to the same end. A thread whose look at etcd was slow could store the old era over the new, just before the check-in used it. The look that began last now wins.

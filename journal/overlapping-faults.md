@@ -80,6 +80,14 @@ The nodes were right to stop and say so. The replaced copy kept its data, but ca
 Seeds 72002974 and 72004786 combined `--cramped --virtualized` with other modes. Their last read-back did not end within its 20 s. Nothing was stuck: each node had made 830 to 1,090 calls,
 at 20 ms each over links of 4 ms, and none took 0.5 s. We left the limit alone, so those two modes do not go together.
 
+An independent review of the earlier fixes found two more gaps. Each has a directed test that failed.
+
+- **`exec` ends a thread, and no exit is reported.** That thread's rename was still looking up its names when the new program unlocked. On real nodes it was made under the next holder in six tries of six, and now in none of six.
+  A release now drains its process if that has got a channel since it took the lock, or if the release comes through the mount. A program after an `exec` must do one or the other.
+- **A void change was sent in the turn in which it had arrived.** The route took an unmoved clock to mean that nothing could have happened, but another shard's thread runs meanwhile.
+
+A descendant that does not share the lock's descriptor is covered only when the lock is released. If the lock is lost instead, nothing guards that process's changes.
+
 ## The 37 errors
 
 Only one run's tapes were kept, so we grouped the others by the summaries' calls and durations.

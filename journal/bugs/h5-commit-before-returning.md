@@ -17,7 +17,11 @@ These figures are from a trial on 0.3, on two cores of a busy machine, with jour
 
 Committing at close misses a file that is still open, as in the case itself. So every change through the mount now waits for its commit,
 unless the kernel passes `syncfs` on or the process has a channel of the library, which sends `sync` to the node
-(`route/unseen_syncs.rs`). Locks do not wait. The main job runs under the library, and pays nothing.
+(`route/unseen_syncs.rs`). Locks do not wait.
+
+## What it costs
+
+By that table, a program that writes small blocks without syncing runs at about a third of its speed, and `cp -r` at two thirds. The main job runs under the library, and pays nothing.
 
 ## What remains
 

@@ -15,6 +15,10 @@ Checking only the symbols that are newer than 2.36 would have taken a shorter li
 
 On an older C library, `dlsym` now finds our `openat2` and `pidfd_spawn`. They give `ENOSYS`, as on an old kernel.
 
+## Cost
+
+Each new release of the C library needs its new exports classified. We did not time the added hooks.
+
 ## What remains
 
 The test sees only the C library of the machine that runs it. The threads that the C library starts for `SIGEV_THREAD` do not pass through `pthread_create`, so the library takes a process that has no others for single-threaded.

@@ -34,7 +34,7 @@ The audit now judges listings, blocks that were read ahead, dropped credentials,
 The audit itself was wrong three times. The first two corrections loosen it, and so need another reader.
 
 - In `short-lease`, three clients got `ESTALE` for a file that had lost its name while their node was away for a lease term. The documents allow that, but the checker did only for reads.
-- With `confirm_within_ms`, one fsync was told of a paused node that had just asked for the file's lock. The checker allows that only with a trusted clock, and [it is unexplained](changed-tests.md#verdicts-on-the-changes-since-ae5a5603).
+- With `confirm_within_ms`, one fsync was told of a paused node that had just asked for the file's lock. The checker allows that only with a trusted clock, and was right: [the error was needless, and has since been fixed](../numbered-losses.md#a-needless-error-among-guests).
 - In `splices`, three calls of `fsck --all` named no mount, and were refused since they saw several. The nodes found the damage by themselves, and the final `fsck`s passed. Such a refusal now breaks `unproven`.
 
 ## The verdicts
