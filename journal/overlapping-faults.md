@@ -71,6 +71,16 @@ The first rule costs one `poll` of a pidfd for each change that waits for its an
 An unlock got cheaper, since it used to poll every process with a pending change, and now polls only related ones.
 We did not drain the descendants' logs at each release instead. That takes a turn of all nine shards for each descendant, and a server's master has thousands.
 
+An independent review of the earlier fixes found three more gaps. Each has a directed test that failed.
+
+- **`exec` ends a thread, and no exit is reported.** That thread's rename was still looking up its names when the new program unlocked. On real nodes it was made under the next holder in six tries of six, and now in none of six.
+  A release now drains its process if that has got a channel since it took the lock, or if the release comes through the mount. A program after an `exec` must do one or the other.
+- **No lock need pass on at all.** A dead child's write that was parked at the primary could land on top of its parent's fsynced repair. A call that finds a dead process's change to its file or directory
+  now cancels that, as a timeout does (`route/dead_callers.rs`). Only to wait could deadlock, since the parked write may in turn wait for a logged one. Version 2 cannot cancel a change.
+- **A void change was sent in the turn in which it had arrived.** The route took an unmoved clock to mean that nothing could have happened, but another shard's thread runs meanwhile.
+
+A descendant that does not share the lock's descriptor is covered only when the lock is released. If the lock is lost instead, nothing guards that process's changes.
+
 ## Seeds that asked too much
 
 Seed 71032257, with `--killing --straddling`, left a volume waiting for `accept-loss`. A move had ended 0.2 s before all power was cut, and the map did not show it yet. One record was then damaged on two members,
@@ -79,14 +89,6 @@ The nodes were right to stop and say so. The replaced copy kept its data, but ca
 
 Seeds 72002974 and 72004786 combined `--cramped --virtualized` with other modes. Their last read-back did not end within its 20 s. Nothing was stuck: each node had made 830 to 1,090 calls,
 at 20 ms each over links of 4 ms, and none took 0.5 s. We left the limit alone, so those two modes do not go together.
-
-An independent review of the earlier fixes found two more gaps. Each has a directed test that failed.
-
-- **`exec` ends a thread, and no exit is reported.** That thread's rename was still looking up its names when the new program unlocked. On real nodes it was made under the next holder in six tries of six, and now in none of six.
-  A release now drains its process if that has got a channel since it took the lock, or if the release comes through the mount. A program after an `exec` must do one or the other.
-- **A void change was sent in the turn in which it had arrived.** The route took an unmoved clock to mean that nothing could have happened, but another shard's thread runs meanwhile.
-
-A descendant that does not share the lock's descriptor is covered only when the lock is released. If the lock is lost instead, nothing guards that process's changes.
 
 ## The 37 errors
 

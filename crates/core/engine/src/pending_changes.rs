@@ -189,6 +189,18 @@ impl PendingChanges {
         self.lock().changes.get(&number).is_some_and(|it| it.is_abandoned)
     }
 
+    /// Whether a change's process has ended, as far as anyone or an `observer` that started it can tell.
+    pub fn has_lost_caller(&self, number: ChangeNumber, observer: Option<ProcessId>) -> bool {
+        let ask = |it: &PendingChange| {
+            let both = it.ancestors.as_ref().zip(observer);
+            Some((it.probe.clone()?, both.is_some_and(|(pids, it)| pids.contains(&it.pid))))
+        };
+        let found = self.lock().changes.get(&number).and_then(ask);
+        found.is_some_and(|(probe, is_ancestor)| {
+            probe.has_exited() || (is_ancestor && probe.is_exiting())
+        })
+    }
+
     pub fn any(&self, among: Range<ChangeNumber>, test: impl Fn(&PendingChange) -> bool) -> bool {
         self.lock().changes.range(among).any(|(_, change)| test(change))
     }

@@ -250,7 +250,12 @@ impl Route {
         }
     }
 
-    fn send_cancellation(&self, request_id: RequestId, sent: &Sent, shared: &mut Shared) {
+    pub(super) fn send_cancellation(
+        &self,
+        request_id: RequestId,
+        sent: &Sent,
+        shared: &mut Shared,
+    ) {
         if self.is_ready() && shared.version >= Version::V3 {
             let mut request = CallRequest { repeated: true, ..sent.request(request_id) };
             if let Op::Write(write) = &mut request.op {

@@ -1,4 +1,4 @@
-//! A parent sees its child end in the middle of a change, and releases a lock before the node hears of that exit.
+//! A parent sees its child end in the middle of a change, and releases a lock or uses that file before the node hears of that exit.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -6,7 +6,7 @@ use std::time::Duration;
 use emberfs_types::{CallId, Errno, FileId, Lock, LockMode, LockOwner, Name, NodeId, Op, Reply};
 
 use crate::exits::run_both;
-use crate::rig::{A, B, C, D, Open, Probe, Rig, append, create};
+use crate::rig::{A, B, C, D, Open, Probe, Rig, append, create, write};
 
 const SECOND: Duration = Duration::from_secs(1);
 const LOCK_FILE: &str = "dovecot-uidlist.lock";
@@ -203,4 +203,39 @@ fn the_next_holder_sees_the_logged_writes_of_a_child_that_has_exited() {
     family.run();
     family.data.heal();
     assert_eq!(family.data.finish(read), Ok(Reply::Data("first logged".into())));
+}
+
+#[test]
+fn a_dead_childs_write_does_not_land_on_top_of_its_parents_repair() {
+    for end in [Probe::exit, Probe::close_descriptors] {
+        let mut family = Family::on(D, Unlock);
+        let parent = Open { pid: family.parent.pid, ..family.data.open(D, family.child.file) };
+        family.release();
+        assert!(family.contains("first "), "this takes the write lease away");
+        family.data.delay(|_, _, message| message.contains("late"));
+        family.data.begin(family.child, write("late"));
+        end(&family.probe);
+        family.data.call(parent, write("repair")).unwrap();
+        family.data.call(parent, Op::Sync).unwrap();
+        family.data.heal();
+        family.run();
+        assert!(family.contains("repair"));
+    }
+}
+
+#[test]
+fn a_name_that_was_missing_after_a_process_had_died_does_not_appear() {
+    let mut family = Family::on(D, Unlock);
+    let (file, handle) = (FileId::root_of(family.child.file.volume), family.data.new_handle());
+    let top = Open { file, handle, ..family.child };
+    family.data.delay(|_, _, message| message.contains("Create") && !message.contains("Cancel"));
+    family.data.begin(top, create("late"));
+    family.probe.exit();
+    family.data.exit(top);
+    for _ in 0..2 {
+        let lookup = Op::Lookup(Name::new(b"late").unwrap());
+        assert_eq!(family.data.call(Open { pid: 2000, ..top }, lookup), Err(Errno::ENOENT));
+        family.data.heal();
+        family.run();
+    }
 }

@@ -1,0 +1,85 @@
+//! Keeps a dead process's last change from landing on top of a later call.
+//!
+//! The kernel does not wait for a change through the library, so that can be parked at the primary long after
+//! its process has been reaped. Meanwhile the parent may repair the file, or the next command rewrite it.
+//! So a call that finds such a change to its file or directory cancels it, and waits until it is settled.
+//! Other machines can learn of the death only by a lock, whose [release](super::releases) waits.
+
+use emberfs_types::{
+    Call, Errno, InodeId, Op, PageCacheRole, Recipient, RecoveryTable, TIMING, Version,
+};
+
+use super::deadlines::Timeout;
+use super::{Pending, Route};
+use crate::Shared;
+use crate::fencing::Writers;
+use crate::message::RequestId;
+
+/// A change through the library that has been sent, and may have been answered since.
+pub(super) struct SentChange {
+    inode: InodeId,
+    is_append: bool,
+    request_id: RequestId,
+}
+
+const fn is_append(op: &Op) -> bool {
+    matches!(op, Op::Write(write) if write.offset.is_none())
+}
+
+impl Route {
+    /// Must see every call that is about to be sent.
+    pub(super) fn note_sent(&mut self, request_id: RequestId, pending: &Pending) {
+        if self.library_changes.len() > 4 * self.sent.len() {
+            self.library_changes.retain(|it| self.sent.contains_key(&it.request_id));
+        }
+        if pending.number.is_some() && pending.role == PageCacheRole::Bypassed {
+            let Call { file, op, .. } = &pending.call;
+            let to_dir = if let Op::Rename { to_dir, .. } = *op { Some(to_dir) } else { None };
+            let entry = |inode| SentChange { inode, is_append: is_append(op), request_id };
+            self.library_changes.extend([file.inode].into_iter().chain(to_dir).map(entry));
+        }
+    }
+
+    /// A dead process's change that a call must not overtake, and that has yet to be cancelled.
+    pub(super) fn dead_change_before(&self, call: &Call, shared: &Shared) -> Option<RequestId> {
+        // The order of two appends loses nothing, and a hot file has many under way.
+        let mut rivals = (self.library_changes.iter())
+            .filter(|it| it.inode == call.file.inode && !(it.is_append && is_append(&call.op)))
+            .filter_map(|it| Some((it.request_id, &self.sent.get(&it.request_id)?.pending)));
+        let caller = call.caller.process;
+        let is_dead = |it: &Pending| {
+            (it.call.caller.process != caller && it.timeout == Timeout::NotYet)
+                && (it.has_exited()
+                    || it
+                        .number
+                        .is_some_and(|it| shared.pending_changes.has_lost_caller(it, Some(caller))))
+        };
+        let may_overtake = shared.version < Version::V3
+            || call.caller.recipient == Recipient::Invalidator
+            || matches!(call.op, Op::Lock { .. } | Op::TestLock(_) | Op::Sync);
+        (!may_overtake)
+            .then(|| rivals.find(|(_, it)| is_dead(it)))?
+            .map(|(request_id, _)| request_id)
+    }
+
+    /// Cancels those changes. Returns whether there were any, so that the call must wait.
+    pub(super) fn cancel_dead_changes<L: RecoveryTable>(
+        &mut self,
+        call: &Call,
+        writers: &mut Writers<L>,
+        shared: &mut Shared,
+    ) -> bool {
+        let earlier = self.cancelled.len();
+        while let Some(request_id) = self.dead_change_before(call, shared) {
+            let mut sent = self.sent.remove(&request_id).expect("it was just found");
+            self.cancelled.push(request_id);
+            self.send_cancellation(request_id, &sent, shared);
+            self.answer_caller(&sent.pending, Err(Errno::EIO), writers, shared);
+            sent.pending.timeout = Timeout::Reported;
+            sent.pending.deadline = shared.now + TIMING.session_expiry();
+            self.doubt_guard(&mut sent, shared);
+            self.sent.insert(request_id, sent);
+        }
+        self.cancelled.len() > earlier
+    }
+}
