@@ -76,7 +76,8 @@ An independent review of the earlier fixes found three more gaps. Each has a dir
 - **`exec` ends a thread, and no exit is reported.** That thread's rename was still looking up its names when the new program unlocked. On real nodes it was made under the next holder in six tries of six, and now in none of six.
   A release now drains its process if that has got a channel since it took the lock, or if the release comes through the mount. A program after an `exec` must do one or the other.
 - **No lock need pass on at all.** A dead child's write that was parked at the primary could land on top of its parent's fsynced repair. A call that finds a dead process's change to its file or directory
-  now cancels that, as a timeout does (`route/dead_callers.rs`). Only to wait could deadlock, since the parked write may in turn wait for a logged one. Version 2 cannot cancel a change.
+  now cancels that, as a timeout does (`route/dead_callers.rs`). At version 2 it can only wait. The exit also cancels a large write, for other machines' sake.
+  With 150 ms added to each flush and eight large writers, we killed a ninth and rewrote its file. That lost 2 files of 12, and now loses none.
 - **A void change was sent in the turn in which it had arrived.** The route took an unmoved clock to mean that nothing could have happened, but another shard's thread runs meanwhile.
 
 A descendant that does not share the lock's descriptor is covered only when the lock is released. If the lock is lost instead, nothing guards that process's changes.

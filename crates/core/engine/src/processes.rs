@@ -160,6 +160,7 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
         for route in self.routes.values_mut().filter(|route| route.has_calls()) {
             route.refuse_fenced_writes(process, &mut self.writers, &mut self.shared);
             route.handle_exit(process, &self.shared.config);
+            route.cancel_large_writes(process, &mut self.writers, &mut self.shared);
             self.exited.extend(route.has_call_of(process).then_some(process));
         }
         self.writers.forget(process);

@@ -3,10 +3,10 @@
 //! The kernel does not wait for a change through the library, so that can be parked at the primary long after
 //! its process has been reaped. Meanwhile the parent may repair the file, or the next command rewrite it.
 //! So a call that finds such a change to its file or directory cancels it, and waits until it is settled.
-//! Other machines can learn of the death only by a lock, whose [release](super::releases) waits.
+//! For other machines' sake a lock's [release](super::releases) waits, and the exit itself cancels a large write.
 
 use emberfs_types::{
-    Call, Errno, InodeId, Op, PageCacheRole, Recipient, RecoveryTable, TIMING, Version,
+    Call, Errno, InodeId, Op, PageCacheRole, ProcessId, Recipient, RecoveryTable, TIMING, Version,
 };
 
 use super::deadlines::Timeout;
@@ -14,6 +14,7 @@ use super::{Pending, Route};
 use crate::Shared;
 use crate::fencing::Writers;
 use crate::message::RequestId;
+use crate::primary::large_writes::is_large_write;
 
 /// A change through the library that has been sent, and may have been answered since.
 pub(super) struct SentChange {
@@ -54,8 +55,7 @@ impl Route {
                         .number
                         .is_some_and(|it| shared.pending_changes.has_lost_caller(it, Some(caller))))
         };
-        let may_overtake = shared.version < Version::V3
-            || call.caller.recipient == Recipient::Invalidator
+        let may_overtake = call.caller.recipient == Recipient::Invalidator
             || matches!(call.op, Op::Lock { .. } | Op::TestLock(_) | Op::Sync);
         (!may_overtake)
             .then(|| rivals.find(|(_, it)| is_dead(it)))?
@@ -69,17 +69,49 @@ impl Route {
         writers: &mut Writers<L>,
         shared: &mut Shared,
     ) -> bool {
+        // A primary of version 2 drops a change only with its session.
+        if shared.version < Version::V3 {
+            return self.dead_change_before(call, shared).is_some();
+        }
         let earlier = self.cancelled.len();
         while let Some(request_id) = self.dead_change_before(call, shared) {
-            let mut sent = self.sent.remove(&request_id).expect("it was just found");
-            self.cancelled.push(request_id);
-            self.send_cancellation(request_id, &sent, shared);
-            self.answer_caller(&sent.pending, Err(Errno::EIO), writers, shared);
-            sent.pending.timeout = Timeout::Reported;
-            sent.pending.deadline = shared.now + TIMING.session_expiry();
-            self.doubt_guard(&mut sent, shared);
-            self.sent.insert(request_id, sent);
+            self.cancel_dead(request_id, writers, shared);
         }
         self.cancelled.len() > earlier
+    }
+
+    /// Cancels the large writes of a process that has exited. On slow disks, others pass them for seconds.
+    pub fn cancel_large_writes<L: RecoveryTable>(
+        &mut self,
+        process: ProcessId,
+        writers: &mut Writers<L>,
+        shared: &mut Shared,
+    ) {
+        let is_left = |it: &Pending| {
+            (it.call.caller.process == process && it.timeout == Timeout::NotYet)
+                && (it.number.is_some() && it.role == PageCacheRole::Bypassed)
+                && is_large_write(&it.call.op)
+        };
+        while shared.version >= Version::V3
+            && let Some((&request_id, _)) = self.sent.iter().find(|(_, it)| is_left(&it.pending))
+        {
+            self.cancel_dead(request_id, writers, shared);
+        }
+    }
+
+    fn cancel_dead<L: RecoveryTable>(
+        &mut self,
+        request_id: RequestId,
+        writers: &mut Writers<L>,
+        shared: &mut Shared,
+    ) {
+        let mut sent = self.sent.remove(&request_id).expect("it was just found");
+        self.cancelled.push(request_id);
+        self.send_cancellation(request_id, &sent, shared);
+        self.answer_caller(&sent.pending, Err(Errno::EIO), writers, shared);
+        sent.pending.timeout = Timeout::Reported;
+        sent.pending.deadline = shared.now + TIMING.session_expiry();
+        self.doubt_guard(&mut sent, shared);
+        self.sent.insert(request_id, sent);
     }
 }

@@ -239,3 +239,51 @@ fn a_name_that_was_missing_after_a_process_had_died_does_not_appear() {
         family.run();
     }
 }
+
+#[test]
+fn at_version_2_a_repair_waits_for_the_dead_processs_write() {
+    let mut rig = Rig::new();
+    rig.set_version(emberfs_types::Version::V2);
+    let killed = rig.create(D);
+    let (next, probe) = (rig.open(D, killed.file), rig.use_library(killed));
+    rig.delay(|_, _, message| message.contains("late"));
+    rig.begin(killed, write("late"));
+    probe.exit();
+    let repair = rig.begin(next, write("repair"));
+    rig.run(SECOND);
+    rig.heal();
+    rig.run(SECOND);
+    rig.finish(repair).unwrap();
+    assert_eq!(rig.call(next, Op::Read { offset: 0, len: 6 }), Ok(Reply::Data("repair".into())));
+}
+
+/// A process is killed while its write is on its way, and another machine then rewrites the file with no lock.
+fn rewrite_elsewhere(len: usize) {
+    let mut rig = Rig::new();
+    let killed = rig.create(D);
+    let next = rig.open(B, killed.file);
+    rig.delay(|_, _, message| message.contains("late"));
+    let Op::Write(late) = write("") else { unreachable!() };
+    rig.begin(
+        killed,
+        Op::Write(emberfs_types::Write { data: "late".repeat(len / 4).into(), ..late }),
+    );
+    rig.exit(killed);
+    rig.call(next, write("repair")).and_then(|_| rig.call(next, Op::Sync)).unwrap();
+    rig.heal();
+    rig.run(SECOND);
+    let read = rig.call(next, Op::Read { offset: 0, len: 6 });
+    assert_eq!(read, Ok(Reply::Data("repair".into())), "the repair is overwritten");
+}
+
+#[test]
+fn a_killed_processs_large_write_does_not_land_on_another_machines_repair() {
+    rewrite_elsewhere(256 << 10);
+}
+
+/// The other machine gets the same messages as if the process had lived on.
+#[test]
+#[should_panic(expected = "the repair is overwritten")]
+fn known_bug_a_killed_processs_delayed_write_lands_on_another_machines_repair() {
+    rewrite_elsewhere(4);
+}
