@@ -150,16 +150,20 @@ pub fn index_options(config: &Config, sizes: Sizes) -> Result<Options, rocksdb::
     // Tables reach the disk in the same small steps as segments do.
     options.set_writable_file_max_buffer_size(crate::writeback::STEP);
     options.set_bytes_per_sync(crate::writeback::STEP);
+    // They are spread out too, at 60 MiB/s. That is a twentieth of this bound, towards which RocksDB
+    // raises the rate for as long as it is all used. See journal/checkpoint-tail.md.
+    options.set_auto_tuned_ratelimiter(1200 << 20, 2000, 10);
     options.set_avoid_unnecessary_blocking_io(true);
 
-    // Compaction runs at a slightly lower priority. If it starved, tables would pile up until
-    // digestion stopped. RocksDB offers only the lowest priority or the normal one, but its threads
+    // Flushes and compactions run at a slightly lower priority. If they starved, digestion would
+    // stop. RocksDB offers only the lowest priority or the normal one, but its threads
     // inherit their creator's, so we create them from a thread of the priority that we want.
     let mut env = Env::new()?;
     thread::scope(|scope| {
         scope.spawn(|| {
             emberfs_host::lower_priority(5);
             env.set_low_priority_background_threads(3);
+            env.set_high_priority_background_threads(1);
         });
     });
     options.set_env(&env);

@@ -26,8 +26,14 @@ const DURING_SYNC_MAX: u64 = 4 * STEP;
 const SPREAD_OVER: Duration = Duration::from_millis(100);
 const INTERVAL_MAX: Duration = Duration::from_millis(10);
 
-/// The pause between the steps of a file that a checkpoint waits for. It fits one flush of the journal.
-const PAUSE: Duration = Duration::from_micros(500);
+/// The pause between steps that a checkpoint waits for. It fits several flushes of the journal.
+const PAUSE: Duration = Duration::from_millis(3);
+
+/// How much such pauses may add to the writing of a backlog or a file.
+const PAUSES_MAX: Duration = Duration::from_millis(60);
+
+/// But even a large file leaves time for one flush after each step.
+const PAUSE_MIN: Duration = Duration::from_micros(500);
 
 /// What has been written to segments and is not yet durable.
 pub struct Writeback {
@@ -50,10 +56,23 @@ struct State {
 }
 
 impl State {
+    /// How many whole steps are unsent.
+    fn backlog(&self) -> u32 {
+        self.dirty.values().map(|it| ((it.unsent.end - it.unsent.start) / STEP) as u32).sum()
+    }
+
     /// How long after one step the next begins.
     fn interval(&self) -> Duration {
-        let steps = self.dirty.values().map(|it| (it.unsent.end - it.unsent.start) / STEP);
-        (SPREAD_OVER / steps.sum::<u64>().max(1) as u32).min(INTERVAL_MAX)
+        (SPREAD_OVER / self.backlog().max(1)).min(INTERVAL_MAX)
+    }
+
+    fn take_step(&mut self) -> Option<(Range<u64>, Arc<File>)> {
+        self.dirty.values_mut().find_map(|it| Some((it.take_step()?, Arc::clone(&it.file))))
+    }
+
+    /// The next step, if the whole backlog can be sent within `time` with a pause after each.
+    fn take_step_within(&mut self, time: Duration) -> Option<(Range<u64>, Arc<File>)> {
+        if PAUSE * self.backlog().max(1) <= time { self.take_step() } else { None }
     }
 }
 
@@ -94,8 +113,7 @@ impl Writeback {
     pub fn run(&self) {
         let mut state = lock(&self.state);
         while !state.stopped {
-            let next = |dirty: &mut Dirty| Some((dirty.take_step()?, Arc::clone(&dirty.file)));
-            if let Some((step, file)) = state.dirty.values_mut().find_map(next) {
+            if let Some((step, file)) = state.take_step() {
                 let (began, interval) = (Instant::now(), state.interval());
                 drop(state);
                 // A sync in progress has older data, and frees journal space only when it ends. If
@@ -122,6 +140,7 @@ impl Writeback {
 
     fn sync_with(&self, sync_data: impl Fn(&File) -> io::Result<()>) {
         let _only = lock(&self.syncing);
+        self.send_short_backlog();
         let (dirty, created) = {
             let mut state = lock(&self.state);
             state.during_sync = Some(0);
@@ -139,14 +158,27 @@ impl Writeback {
             or_stop(self.dir.sync_all());
         }
     }
+
+    /// Sends an ordinary load's backlog with pauses. A burst's is left for the sync to send at once,
+    /// since writers may be waiting for the checkpoint.
+    fn send_short_backlog(&self) {
+        let end = Instant::now() + PAUSES_MAX;
+        let next = || lock(&self.state).take_step_within(end - Instant::now());
+        while let Some((step, file)) = next() {
+            or_stop(sys::write_back(&file, &step));
+            std::thread::sleep(PAUSE);
+        }
+    }
 }
 
 /// Fills a new file, and sends all but its last step to the disk, with pauses for the journal.
 pub fn write_in_steps(file: &File, bytes: &[u8]) -> io::Result<()> {
     file.write_all_at(bytes, 0)?;
+    let steps = bytes.len() / STEP as usize + 1;
+    let pause = (PAUSES_MAX / steps as u32).clamp(PAUSE_MIN, PAUSE);
     for end in (STEP..bytes.len() as u64).step_by(STEP as usize) {
         sys::write_back(file, &(end - STEP..end))?;
-        std::thread::sleep(PAUSE);
+        std::thread::sleep(pause);
     }
     Ok(())
 }
@@ -192,4 +224,15 @@ fn writeback_speeds_up_with_its_backlog() {
     assert_eq!(lock(&writeback.state).interval(), INTERVAL_MAX);
     writeback.wrote(1, &file, 0..198 * STEP);
     assert_eq!(lock(&writeback.state).interval(), Duration::from_micros(500));
+}
+
+#[test]
+fn a_checkpoint_pauses_only_within_a_short_backlog() {
+    let file = Arc::new(tempfile::tempfile().unwrap());
+    let writeback = Writeback::new(file.try_clone().unwrap());
+    let next = |time| lock(&writeback.state).take_step_within(time).map(|(step, _)| step);
+    writeback.wrote(0, &file, 0..10 * STEP);
+    assert_eq!([next(PAUSES_MAX), next(Duration::ZERO)], [Some(0..STEP), None]);
+    writeback.wrote(0, &file, 10 * STEP..100 * STEP);
+    assert_eq!(next(PAUSES_MAX), None);
 }
