@@ -10,6 +10,7 @@ The code, its reviews and these pages are the work of language models. An *indep
 - [Where the tail of a server's load comes from](server-tail.md)
 - [The tail of a commit on disk](disk-tail.md)
 - [Background work in the tail of a commit](background-io.md)
+- [Checkpoints in the tail of a commit](checkpoint-tail.md)
 - [Profile-guided optimization, and huge pages](guided-optimization.md)
 - [Spreading shards early, and short time slices](spreading-early.md)
 - [Covering for an engine thread](covering-for-a-thread.md)
