@@ -54,4 +54,11 @@ Even when behind, it slept after each step for as long as that had taken, waits 
 We had guessed at the search of 14,000 dead owners for each segment, but those seeks were minor in a profile.
 
 A cleaner that is behind now empties a segment that is at least half garbage in steps of 4 MB, without pauses. On 32 processors of a busy host, a burst of 179 MB/s with 1 GB of live mail then held the segments at 1.5 to 1.8 GB for 32 s.
-**That does not show a gain**, since the old cleaner might have followed that rate too. At 250 to 360 MB/s, the old one had 2.6 to 3.1 GB after 20 s.
+That shows no gain, since the old cleaner might have followed that rate too. Writes of 256 KB go faster. These are single runs of them on 8 processors, and their rates differ:
+
+| cleaner | MB/s | garbage over live data, every 8 s |
+| --- | --- | --- |
+| old, in a release build | 317 | 0.7, 1.0, 1.5 |
+| new, at `opt-level` 2 | 271 | 0.5, 0.6, 0.8, 0.6, 0.6, 0.8, 0.7, 0.8 |
+
+The new one was busy for about 70% of the time, mostly waiting for a processor. So on those processors it would probably fall behind at about 400 MB/s.
