@@ -39,6 +39,11 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
         }
     }
 
+    /// Learns that the library will make a walk's call again through the kernel, within the same deadline (R11).
+    pub fn handle_declined_walk(&self, caller: &emberfs_types::Caller) {
+        self.shared.stalls.note_declined(caller, self.shared.now);
+    }
+
     pub(crate) fn route_call(&mut self, id: CallId, mut call: Call, role: PageCacheRole) {
         if let Some(answer) = self.namespace.answer(&mut call) {
             return self.shared.answer(id, answer);

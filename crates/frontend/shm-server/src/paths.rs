@@ -34,6 +34,9 @@ pub struct Tree<'a> {
 pub trait Engine: Shortcut {
     /// Where the entries for processes' caches come from.
     fn source(&mut self) -> &mut dyn Source;
+
+    /// Notes that the process will make a walk's call through the kernel, where its deadline must run on (R11).
+    fn note_declined(&mut self, caller: &emberfs_types::Caller);
 }
 
 /// A call on a path that is under way.
@@ -180,7 +183,10 @@ impl Server {
         let opened = job.walk.opened();
         self.channel(id).dentries = job.walk.take_dentries();
         let outcome = match conclusion {
-            Conclusion::Declined => Outcome::Declined,
+            Conclusion::Declined => {
+                engine.note_declined(job.walk.caller());
+                Outcome::Declined
+            }
             Conclusion::Failed(errno) => Outcome::Failed(errno),
             Conclusion::Done => Outcome::Done,
             Conclusion::Found(file, inode) => Outcome::Found(file, inode),

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use emberfs_types::{
-    Call, CallId, Handle, IO_MAX, Instant, Op, PageCacheRole, ProcessId, Recipient, Task,
+    Call, CallId, Caller, Handle, IO_MAX, Instant, Op, PageCacheRole, ProcessId, Recipient, Task,
 };
 
 use super::Stall;
@@ -26,6 +26,15 @@ impl ThreadId {
     /// Stands for a walk that the library is about to begin again at another shard.
     pub const fn redirected(call: &Call) -> Self {
         Self(call.caller.process, Task::Walk(u32::MAX), None)
+    }
+
+    pub const fn of_walk(caller: &Caller) -> Self {
+        Self(caller.process, caller.task, None)
+    }
+
+    /// Stands for a walk that the library is about to leave to the kernel. It does not say in which thread.
+    pub const fn declined(process: ProcessId) -> Self {
+        Self(process, Task::Thread(u32::MAX), None)
     }
 }
 

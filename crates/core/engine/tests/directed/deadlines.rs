@@ -643,3 +643,28 @@ fn the_first_write_after_a_late_create_has_its_own_deadline() {
     rig.call_as(PageCacheRole::Uncached, open, Op::GetAttr).unwrap();
     delayed(&mut rig, open, durable(), 3000).unwrap();
 }
+
+#[test]
+fn a_late_walk_that_is_left_to_the_kernel_keeps_its_deadline_and_one_that_has_ended_does_not() {
+    for is_declined in [true, false] {
+        let mut rig = Rig::new();
+        let dir = Open { file: FileId::ROOT, ..rig.create(D) };
+        let began = rig.now();
+        rig.task = emberfs_types::Task::Walk(1);
+        rig.lose(|_, _, message| message.contains("CallRequest"));
+        let step = rig.begin_as(PageCacheRole::Bypassed, dir, lookup("new"));
+        rig.run(Duration::from_secs(3));
+        rig.heal();
+        assert_eq!(rig.finish(step), Err(Errno::ENOENT));
+        if is_declined {
+            rig.decline(dir);
+        }
+
+        rig.task = emberfs_types::Task::Thread(1);
+        rig.call_as(PageCacheRole::Uncached, dir, Op::GetAttr).unwrap();
+        assert_eq!(delayed(&mut rig, dir, create("new"), 1800).is_err(), is_declined);
+        if is_declined {
+            assert_in_time(&rig, began);
+        }
+    }
+}

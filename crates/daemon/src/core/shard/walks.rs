@@ -1,7 +1,7 @@
 //! Lends a shard's engine to the library's server.
 
 use emberfs_cache::Source;
-use emberfs_types::{Answer, Call, Ticket, VolumeId};
+use emberfs_types::{Answer, Call, Caller, Ticket, VolumeId};
 use emberfs_walk::Shortcut;
 
 use crate::activity::Activity;
@@ -35,5 +35,9 @@ impl Shortcut for Counted<'_> {
 impl emberfs_shm_server::Engine for Counted<'_> {
     fn source(&mut self) -> &mut dyn Source {
         self.0
+    }
+
+    fn note_declined(&mut self, caller: &Caller) {
+        self.0.handle_declined_walk(caller);
     }
 }
