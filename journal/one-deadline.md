@@ -50,7 +50,7 @@ What is left of the guess:
 - A `stat` ends with the same request that begins most other calls. So a thread's call within 1.1 s of its own late `stat` shares that one's deadline.
 - For 250 ms after a late change, every change of the same inode through the mount shares its deadline. A running thread can take the kernel's lock ahead of the queue, whose five seconds must hold.
 - For 750 ms, a thread that has not been seen is taken to have queued for a lock that it needs.
-- A walk that the library leaves to the kernel after a stall starts afresh there.
+- A walk that the library leaves to the kernel after a stall starts afresh there. That was [fixed later](overlapping-faults.md#a-call-that-the-library-leaves-to-the-kernel).
 
 Each of the first three causes an error only if the call meets a second fault.
 

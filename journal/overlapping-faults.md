@@ -135,6 +135,14 @@ The engine charges a stall only for 750 ms, so the rename had a new deadline. We
 A longer limit would charge every lookup on the node. But the mount already knows a sleeper's age, so it now abandons that rename's own request at 4.65 s, if that has waited 500 ms.
 It also looks for sleepers for 2 s after a late reply. A unit test has these times. We have not reproduced them on real nodes.
 
+## A call that the library leaves to the kernel
+
+An `unlink` took 6.75 s. It waited out a cut, was declined for its sticky directory, and met a lost primary on the mount with a new deadline. The library does not say which thread calls,
+so a declined walk now passes its wait to its process's next request through the kernel. Another thread may take it instead. We did not charge every walk's wait so, since the program's next call would then fail early.
+
+On four nodes, we cut one off for 2 s during an `access` that is always declined, and again before its retry. That took 6.7 and 6.6 s before the change, and 4.4 s twice after it.
+A `getdents64` of 6.3 s, whose lazy directory was upgraded between two faults, has not been traced.
+
 ## A reload beside a cut link (Y3)
 
 A stopping replica stayed for a takeover whenever it had lost its primary and heard the third copy. If that copy has not joined its pre-vote within 400 ms, it still hears the primary, and no takeover will come.
