@@ -141,24 +141,11 @@ impl Balancer {
         if average - averages.iter().max()? < MARGIN {
             return None;
         }
-        (1..self.loads.len().min(
-            if ({
-                static T: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| {
-                    std::env::var("TRIAL").is_ok_and(|it| it.split(',').any(|it| it == "easy"))
-                });
-                *T
-            }) {
-                9
-            } else {
-                EASY_THREADS
-            },
-        ))
-            .filter(|&to| to != self.me)
-            .find_map(|to| {
-                let room = EASY.saturating_sub(self.average_of(to));
-                let fitting = (0..averages.len()).filter(|&at| (1..=room).contains(&averages[at]));
-                Some(Move { shard: fitting.max_by_key(|&at| averages[at])?, to })
-            })
+        (1..self.loads.len().min(EASY_THREADS)).filter(|&to| to != self.me).find_map(|to| {
+            let room = EASY.saturating_sub(self.average_of(to));
+            let fitting = (0..averages.len()).filter(|&at| (1..=room).contains(&averages[at]));
+            Some(Move { shard: fitting.max_by_key(|&at| averages[at])?, to })
+        })
     }
 
     fn shed(&mut self, shards: &[u32], load: u32) -> Option<Move> {

@@ -415,29 +415,7 @@ impl Connection {
         let was_slow = &self.was_slow[if waits_for_lock { 2 } else { usize::from(is_sync) }];
         let began = now();
         HISTORY.note(request, began);
-        static WAITED: AtomicU64 = AtomicU64::new(0);
-        let rested = (began - Instant(WAITED.load(Relaxed))).min(Duration::from_millis(8));
-        let is_light = {
-            static T: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| {
-                std::env::var("TRIAL").is_ok_and(|it| it.split(',').any(|it| it == "light"))
-            });
-            *T
-        } && rested > Duration::from_millis(2)
-            && self.control.spin() < Duration::from_micros(300);
-        let polled = if is_light {
-            loop {
-                match waiter.outcome() {
-                    None if now() - began < BUSY_POLL_MAX && self.control.runs_elsewhere() => {
-                        std::hint::spin_loop()
-                    }
-                    outcome => break outcome,
-                }
-            }
-        } else if was_slow.load(Relaxed) {
-            None
-        } else {
-            self.poll(waiter, began)
-        };
+        let polled = if was_slow.load(Relaxed) { None } else { self.poll(waiter, began) };
         let outcome = polled.unwrap_or_else(|| {
             let outcome = if waits_for_lock {
                 self.sleep_for_lock(waiter, request)
@@ -447,8 +425,6 @@ impl Connection {
             was_slow.store(now() - began > SLOW * self.poll_limit(BUSY_POLL_MAX), Relaxed);
             outcome
         });
-        WAITED
-            .store(now().0 - rested.saturating_sub(2 * (now() - began)).as_nanos() as u64, Relaxed);
         if is_sync {
             self.sender.set_sync_time(now() - began);
         }

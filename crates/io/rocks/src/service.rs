@@ -336,14 +336,6 @@ impl Shared {
         let guard = PanicGuard(Arc::clone(self));
         thread::Builder::new().name(name.into()).spawn(move || {
             emberfs_host::lower_priority(nice);
-            if ({
-                static T: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| {
-                    std::env::var("TRIAL").is_ok_and(|it| it.split(',').any(|it| it == "slice"))
-                });
-                *T
-            }) {
-                _ = emberfs_host::set_time_slice(0, Duration::from_millis(20));
-            }
             work(&guard.0);
             drop(guard);
         })

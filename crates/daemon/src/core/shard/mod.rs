@@ -158,13 +158,7 @@ impl Shard {
 
         let cluster = config.qualified_name();
         let Config { node, listen, peers, .. } = config.clone();
-        let send_workers = polling::helpers_may_poll(config.polling)
-            && !{
-                static T: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| {
-                    std::env::var("TRIAL").is_ok_and(|it| it.split(',').any(|it| it == "nosend"))
-                });
-                *T
-            };
+        let send_workers = polling::helpers_may_poll(config.polling);
         let version = common.version.clone();
         let settings = Settings {
             cluster,
