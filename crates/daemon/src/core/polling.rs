@@ -80,18 +80,7 @@ pub const fn busy_poll_limit(is_volatile: bool) -> Duration {
 
 /// The number of completion threads.
 pub fn completion_threads(polling: Polling) -> usize {
-    if helpers_may_poll(polling)
-        && !({
-            static T: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| {
-                std::env::var("TRIAL").is_ok_and(|it| it.split(',').any(|it| it == "nocomp"))
-            });
-            *T
-        })
-    {
-        COMPLETION_THREADS
-    } else {
-        0
-    }
+    if helpers_may_poll(polling) { COMPLETION_THREADS } else { 0 }
 }
 
 fn cores() -> usize {
@@ -136,21 +125,7 @@ impl Poller {
 
     /// Ends a pass of the loop that found nothing to do.
     pub fn idle(&self, now: Instant) {
-        if ({
-            static T: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| {
-                std::env::var("TRIAL").is_ok_and(|it| it.split(',').any(|it| it == "pause"))
-            });
-            *T
-        }) {
-            (0..40).for_each(|_| std::hint::spin_loop());
-        }
         if now < self.policy.convoy_ends
-            || ({
-                static T: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| {
-                    std::env::var("TRIAL").is_ok_and(|it| it.split(',').any(|it| it == "yield"))
-                });
-                *T
-            })
             || self.flusher.as_ref().is_some_and(Flusher::needs_processor)
         {
             yield_now();

@@ -84,25 +84,8 @@ impl<S> ShardPool<S> {
     pub fn neglected(&self, thread: usize, now: Instant) -> impl Iterator<Item = ShardId> + use<S> {
         let is_held_up = |home: &Home| now - Instant(home.pass_began.load(Relaxed)) > HELD_UP_AFTER;
         let others = self.homes.iter().enumerate().filter(|&(it, _)| it != thread);
-        let shards = (others.filter(|(_, home)| is_held_up(home))).fold(0, |all, (_, home)| {
-            let own = home.shards.load(Relaxed);
-            if ({
-                static T: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| {
-                    std::env::var("TRIAL").is_ok_and(|it| it.split(',').any(|it| it == "nocover"))
-                });
-                *T
-            }) || (({
-                static T: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| {
-                    std::env::var("TRIAL").is_ok_and(|it| it.split(',').any(|it| it == "solo"))
-                });
-                *T
-            }) && own.is_power_of_two())
-            {
-                all
-            } else {
-                all | own
-            }
-        });
+        let shards = (others.filter(|(_, home)| is_held_up(home)))
+            .fold(0, |all, (_, home)| all | home.shards.load(Relaxed));
         ShardId::all().filter(move |id| shards >> id.index() & 1 == 1)
     }
 }
