@@ -80,12 +80,15 @@ impl<S> ShardPool<S> {
         home.shards.store(shards.map(|id| 1 << id.index()).sum(), Relaxed);
     }
 
-    /// The shards of the other threads that are held up.
+    /// The shards of the other threads that are held up. A thread with one shard is held up by that very
+    /// shard, which would only be snatched as its turn ends, and so move from core to core.
     pub fn neglected(&self, thread: usize, now: Instant) -> impl Iterator<Item = ShardId> + use<S> {
         let is_held_up = |home: &Home| now - Instant(home.pass_began.load(Relaxed)) > HELD_UP_AFTER;
         let others = self.homes.iter().enumerate().filter(|&(it, _)| it != thread);
         let shards = (others.filter(|(_, home)| is_held_up(home)))
-            .fold(0, |all, (_, home)| all | home.shards.load(Relaxed));
+            .map(|(_, home)| home.shards.load(Relaxed))
+            .filter(|own| own.count_ones() > 1)
+            .fold(0, |all, own| all | own);
         ShardId::all().filter(move |id| shards >> id.index() & 1 == 1)
     }
 }
@@ -106,6 +109,8 @@ mod tests {
         assert_eq!(neglected(2, 2 * HELD_UP_AFTER), [0, 1]);
         assert_eq!(neglected(2, 3 * HELD_UP_AFTER), [0, 1, 7, 8]);
         assert_eq!(neglected(0, 3 * HELD_UP_AFTER), [7, 8]);
+        pool.begin_pass(1, ShardId::all().skip(8), start);
+        assert_eq!(neglected(0, 3 * HELD_UP_AFTER), [0; 0], "its only shard is the one that runs");
         pool.begin_pass(1, std::iter::empty(), start);
         assert_eq!(neglected(0, 3 * HELD_UP_AFTER), [0; 0]);
     }
