@@ -1202,3 +1202,24 @@ The restorations only add demands.
 | I1's expected failure (5165aafa) | Added. It shares its steps with the test that must pass at version 3. |
 | `scripts/lose-site` (faf88600) | Stricter. A synced message must be there once and in order, and no fsync may fail while primaries move. |
 | `the_lease_term_changes_under_load…` (71f8334f) | **Looser, narrowly.** After the kill, `lease-term` is repeated until it succeeds. Its first answer must still be right, which is what the test is for. No promise covers an operator's command during a takeover. |
+
+## Verdicts on the changes since 7ee82d75
+
+An independent review read every hunk that changed or removed a line of a test, a checker or a rig. It ran none of them.
+
+| change | verdict |
+| --- | --- |
+| The audit's plans that freeze a daemon for over 3 s | **Looser without any edit, and restored.** The new watchdog ended each freeze just after the lease had expired. Four plans now stop the supervisor too. That restoration has been neither run nor reviewed. `random-plan` leaves its freezes to the watchdog. |
+| Cases V6 and U8, and `freeze` in `scripts/audit` | As strict. They stop the supervisor too, so each freeze is as long as before. The other cases freeze briefly, freeze a whole node, or have `restart = false`. |
+| The audit's excuse for `ESTALE` | Stricter. It went by the kind of file. The rule `reclaimed` now demands a recorded loss of the file's last name, and a node that was unreachable. |
+| The audit's verbs `stop`, `backed-up` and `migrated` | Only the new plan uses them. |
+| `migrate.plan` | New, but **narrowed after its first run failed.** It has no movers, since 0.2 itself gave them `ESTALE`, and it deletes 0.2's stale lock files, as the runbook now says. That such a lock outlasts the migration is a known issue, and is not fixed. |
+| The simulator's `damage_journals` | **It injects slightly less, and rightly.** It was always meant to leave each record with one member, but counted a copy that a finished move had replaced. Its checks are the same. |
+| The simulator's write tokens | Stricter: opens can now bring one too. |
+| The simulator's and the rig's probes of a process | As strict. By default a process seems alive until its exit is reported, as before. |
+| `slow_echoes_give_way…` | As strict as the product: a rescan now comes after four seconds, and that point is demanded exactly. |
+| The pacer's tests | **Looser, because the product is.** A rebuild may now add 0.5 ms to mail's p99. Ageing keeps the four old assertions. |
+| `cleaning_is_slow_only…` | As strict. The same three inputs must choose the same paces, which now have names. |
+| The hibernation test's `process_min_avail = 0` | As strict. That was the default under which it was written. Hibernation with the example's spare processes is not tested. |
+| `guides.sh` | Stricter: it has users in both formats. |
+| `Rig::isolate` | It replaces eight copies of one function. It was written during this review, as were the expected failures of C5 and C17, so no other has checked them. |
