@@ -186,6 +186,22 @@ fn a_watched_file_or_directory_that_is_removed_elsewhere_ends_its_watch() {
 }
 
 #[test]
+fn a_removed_directory_ends_its_watch_during_a_rescan_and_after_the_kernel_has_forgotten_its_name()
+{
+    let cluster = cluster();
+    for round in 0..12 {
+        let [far, near] = [1, 2].map(|node| new(&cluster, node).join(format!("dir{round}")));
+        fs::create_dir(&far).unwrap();
+        let mut watcher = Watcher::on(&near, Mask::IN_DELETE_SELF);
+        fs::remove_dir(&far).unwrap();
+        if round % 2 == 1 {
+            assert!(!near.exists());
+        }
+        assert_eq!(watcher.until("IGNORED")[0].0, "DELETE_SELF");
+    }
+}
+
+#[test]
 fn a_follower_of_a_busy_file_reads_all_of_it_upon_events_alone() {
     const LINES: u64 = 2000;
     let cluster = cluster();

@@ -90,7 +90,7 @@ pub struct Inotify {
     found: [FxHashMap<Dentry, FileId>; 2],
     /// The notifier's unanswered lookups. It keeps no dentry that it is given.
     own_lookups: FxHashSet<u64>,
-    /// The notifier's unanswered changes of times, each with its file and what the kernel takes that for.
+    /// The notifier's unanswered changes of times and lookups by number, each with its file and what the kernel takes that for.
     touches: FxHashMap<u64, (FileId, Kind)>,
 }
 
@@ -169,6 +169,10 @@ impl Inotify {
             }
             opcode::LOOKUP if Finding::of(header).is_some() => {
                 self.own_lookups.insert(header.unique);
+                // Only a directory cannot be opened by its handle.
+                if header.node == ECHO_DIRECTORY_ID {
+                    self.touches.insert(header.unique, (call.file, Kind::Directory));
+                }
             }
             opcode::SETATTR => {
                 let kind = Finding::of(header).and_then(Finding::kind);

@@ -116,16 +116,34 @@ impl Echo {
                     _ => Finding::Truth,
                 })?;
                 fs::utimensat(&file, "", &times, flags)?;
-                if cached(&file)?.stx_nlink == 0 { drop_dentry(&file) } else { Ok(()) }
+                if is_removed(&file)? { self.drop_dentry(&file) } else { Ok(()) }
             }
         }
+    }
+
+    /// The kernel raises `IN_DELETE_SELF` as it drops the last dentry, which a failed lookup makes it do.
+    /// That dentry has the file's own name, or is in the echo directory.
+    fn drop_dentry(&self, file: &OwnedFd) -> Result<()> {
+        let path = fs::readlink(format!("/proc/self/fd/{}", file.as_raw_fd()), Vec::new())?;
+        let number = &cached(file)?.stx_ino.to_string();
+        find(Finding::Truth)?;
+        _ = fs::open(&path, PATH_ONLY, Mode::empty());
+        // An echo may have left a dentry inside a directory just as its name was dropped. The kernel frees
+        // that only by dropping another name, so the directory gets one.
+        if kind_of(file)? == FileType::Directory && path.as_bytes().ends_with(b" (deleted)") {
+            _ = fs::openat(&self.directory, number, PATH_ONLY, Mode::empty());
+        }
+        find(Finding::Nothing)?;
+        _ = fs::openat(&self.directory, number, PATH_ONLY, Mode::empty());
+        Ok(())
     }
 
     fn rescan(&self, inode: InodeId) -> Result<()> {
         let (file, [first, second]) = (self.open(inode)?, RESCAN_NAMES);
         self.touch(&Subject::Itself(inode), UTIME_OMIT)?;
         self.touch(&Subject::Itself(inode), 0)?;
-        if kind_of(&file)? != FileType::Directory {
+        // The dentry of a name inside would keep a removed directory's own from being dropped.
+        if kind_of(&file)? != FileType::Directory || is_removed(&file)? {
             return Ok(());
         }
         let come_and_go = || {
@@ -153,12 +171,8 @@ fn create(dir: BorrowedFd, name: &[u8]) -> Result<()> {
     fs::mknodat(dir, name, FileType::RegularFile, Mode::RWXU, 0)
 }
 
-/// The kernel raises `IN_DELETE_SELF` as it drops the last dentry, which a lookup makes it do.
-fn drop_dentry(file: &OwnedFd) -> Result<()> {
-    let path = fs::readlink(format!("/proc/self/fd/{}", file.as_raw_fd()), Vec::new())?;
-    find(Finding::Truth)?;
-    _ = fs::open(path, PATH_ONLY, Mode::empty());
-    Ok(())
+fn is_removed(file: &OwnedFd) -> Result<bool> {
+    Ok(cached(file)?.stx_nlink == 0)
 }
 
 fn kind_of(file: &OwnedFd) -> Result<FileType> {
