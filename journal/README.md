@@ -56,6 +56,8 @@ The code, its reviews and these pages are the work of language models. An *indep
 - [inotify across machines](inotify.md)
 - [Cyrus, and read-only shared mappings](cyrus.md)
 - [What routing a user costs](routing-users.md)
+- [What limits Dovecot's IMAP mix](dovecot-logins.md)
+- [Everyday loads, beside release 0.3 and ext4](everyday-loads.md)
 - [Containers](containers.md)
 - [The client library](client-library.md)
 - [Opening a file without the kernel](blanks.md), replaced by [lazy descriptors](lazy-descriptors.md)

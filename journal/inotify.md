@@ -75,6 +75,18 @@ So the daemon refuses a phantom at a name under which it has lately given the ke
 The echo of a rename between directories takes the kernel's one rename lock. Behind a queue of real renames, events [fell 27 s behind](checks/promise-check-7.md#findings) (Y9). A rename within one directory would avoid that lock, but raises a false `IN_MOVED_FROM`.
 So once an event has waited a second for such echoes, a rescan stands in for it. An event is then late by at most that second and two waits for the lock. Only a unit test shows this: the audit's run was not repeated.
 
+## The end of a watched directory
+
+A test failed once, for want of an `IN_DELETE_SELF`. A loop that removed a directory just after watching it lost most of those events. The kernel raises one as it frees the last dentry of an inode without links.
+
+| cause | fix |
+| --- | --- |
+| A rescan of the removed directory left a negative dentry inside, which held the directory's own. | A removed directory gets no rescan of its names. |
+| A program's failed lookup had freed the dentry while the kernel still counted links. The notifier could then not open the directory. | A lookup by number finds a directory that is gone, without links. |
+| Such a lookup came in the middle of an echo inside the directory. That still lost 5 events in 1,357 removals. | The notifier gives the directory a name in its own directory, and drops that. A program that is still inside the removed directory then finds another `..`. |
+
+After all three, none of 1,307 removals of files and directories lost its event.
+
 ## Measured
 
 One run on a machine with a load of 70, so the times are rough. Node 2 had 900 hibernated Dovecot sessions, and a plain watcher with the same three watches on each of 9,000 more mailboxes.
@@ -107,3 +119,6 @@ They now come 40 together, five times a second, and the daemon uses 0.27 of a co
   With a client that hangs up as soon as it reads `EXISTS`, on idle cores, a process lingered for 21 of 40 sessions on ext4, 14 on tmpfs, 36 under the library and 40 on the bare mount.
   A trace shows why. Dovecot sends `FETCH` in two writes. The first draws a reset from the closed socket, and the second fails with `EPIPE`, which the import of the session does not check.
   The resumed IDLE sees its output closed, and ends. Nothing then closes the client, so the process sleeps without watching its socket. An earlier `EPIPE` is noticed, and the process exits.
+  So a check that hangs up like this, and then waits for all `imap` processes to end, passes by chance. One with three sessions passed 3 times of 8 on idle cores **with the mail on local tmpfs**, and never on emberfs.
+  On a busy machine it passed 10 times of 10, and 3 of 6. No run missed a push. On emberfs the window holds three round trips and no commit. Spinning for 40 µs before a caller yields did not help:
+  25 of 30 sessions lingered, and 23 without it, beside 24 and 14 on ext4 without the library.

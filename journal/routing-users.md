@@ -23,3 +23,14 @@ Four clients delivered to tmpfs on eight cores, with a real node answering. Each
 
 So routing adds 0.48 ms. Of that, 0.18 is the lookup that `lmtp_proxy` makes, with the script, and 0.3 is Dovecot's hop to its worker. We kept the worker.
 Without it every login's question would block the one `auth` process, for a read of etcd if the volume has no copy here, and for a second beside a frozen daemon.
+
+## The script ran twice
+
+The figures above have a cost that we had missed. Dovecot's `static` userdb checks that a user exists by asking the passdbs, so each delivery made two hops to the worker.
+The example now asks a `passwd-file` userdb first. `static` remains for lines that end after the password, which `passwd-file` does not find. The tests' Dovecot takes any name for a user,
+and so uses `allow_all_users`, on ext4 too. That stands in for the lookup in `passwd-file`, which was not timed.
+
+| deliveries a second, four clients, alternating | twice | once |
+| --- | --- | --- |
+| mail on tmpfs, where no routing gave 2,327 and 2,442 | 1,634, 1,677 | 1,853, 1,807 |
+| through the library, journals on tmpfs | 1,078, 970, 1,148 | 1,233, 1,047, 1,244 |
