@@ -109,3 +109,26 @@ fn a_wrong_setting_fails_the_doctor_and_does_not_stop_a_daemon_that_starts_again
     crash();
     wait_for_status(&cluster, &[], 0, "take a restart of the node: fail_stop");
 }
+
+#[test]
+fn a_change_that_fails_only_when_it_is_tried_does_not_stop_the_node() {
+    let cluster = healthy_cluster();
+    let file = cluster.node_dir(2).join("config.toml");
+    let mut config = Config::load(&file).unwrap();
+    // A journal of another size is first written under this name.
+    let obstacle = config.journal_dir().join("journal.new");
+    fs::create_dir(&obstacle).unwrap();
+    config.journal_mb += 1;
+    fs::write(file, config.to_toml()).unwrap();
+    cluster.kill(2).unwrap();
+    // A test cluster's supervisor starts a daemon only when it is asked to.
+    let start = || {
+        _ = emberfs_admin::ask_at(&config.runtime_dir(), &emberfs_admin::Request::Start);
+        cluster.status(2).ok()
+    };
+    wait_for("a daemon that runs", start).unwrap();
+    wait_for_status(&cluster, &[], 1, "has kept its previous settings");
+    fs::remove_dir(obstacle).unwrap();
+    cluster.reload(2).unwrap();
+    wait_for_status(&cluster, &[], 0, "healthy");
+}
