@@ -10,7 +10,7 @@ with nothing to do. A model said that sharing the work would halve the p99 of th
 - *Covering*, which was built. A shard keeps its home thread. A thread that polls and finds nothing looks at when the others' passes began. If one is
   over 25 µs old, it gives a turn to any of that thread's shards that wants one and is not running. That also covers a thread that was preempted between turns.
 
-A node with one active thread pays an uncontended lock for each shard and pass.
+A thread with only one shard is [no longer covered for](small-bursts.md#second-round). A node with one active thread pays an uncontended lock for each shard and pass.
 
 **Measured** under `bench server` with journals on tmpfs, switching every 125 ms within each run, on 32 cores with a load average of 85 to 105. Times are in µs.
 
