@@ -82,6 +82,11 @@ An independent review of the earlier fixes found three more gaps. Each has a dir
 
 A descendant that does not share the lock's descriptor is covered only when the lock is released. If the lock is lost instead, nothing guards that process's changes.
 
+## An unlock of 5.1 s, in seed 75005265
+
+With `--harsh --killing --straddling`, a killed holder's unlock was held for 0.7 s behind its write, and then met a cut. A held call's deadline is moved on in every turn, so it had 4.4 s more.
+While its caller waits, the deadline now counts from its arrival. It still cannot pass during the hold, since that caller is answered after a second.
+
 ## Seeds that asked too much
 
 Seed 71032257, with `--killing --straddling`, left a volume waiting for `accept-loss`. A move had ended 0.2 s before all power was cut, and the map did not show it yet. One record was then damaged on two members,

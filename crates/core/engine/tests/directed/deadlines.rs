@@ -668,3 +668,22 @@ fn a_late_walk_that_is_left_to_the_kernel_keeps_its_deadline_and_one_that_has_en
         }
     }
 }
+
+/// The simulator's seed 75005265.
+#[test]
+fn an_unlock_that_was_held_for_a_write_does_not_start_afresh_when_it_is_sent() {
+    let mut rig = Rig::new();
+    let holder = rig.create(D);
+    let data = Open { pid: holder.pid, ..rig.create(D) };
+    rig.call(holder, crate::locks::lock(1)).unwrap();
+    let Op::Lock { mut lock, .. } = crate::locks::lock(1) else { unreachable!() };
+    lock.mode = emberfs_types::LockMode::Unlocked;
+    rig.lose(|_, _, message| message.contains("CallRequest"));
+    let write = rig.begin(data, durable());
+    let (began, unlock) = (rig.now(), rig.begin(holder, Op::Lock { lock, wait: false }));
+    rig.run(Duration::from_millis(700));
+    rig.lose(|_, _, message| message.contains("Unlocked"));
+    rig.finish(write).unwrap();
+    rig.finish(unlock).unwrap();
+    assert_in_time(&rig, began);
+}
