@@ -47,3 +47,17 @@ The three parts of the pacing were not measured one by one. Calls that met no ch
 
 The pauses add at most 60 ms to a backlog, and a burst's backlog gets none. The limiter starts at 60 MiB/s, and RocksDB raises it by a twentieth every 200 ms while it is all used.
 In one pair of runs, a burst of large writes, the Maildir mix and a fill with two million files were all faster with the pacing. But the host was busier without it, so that shows only that nothing collapses.
+
+## Keeping background threads off the callers' processors
+
+A fifth of the slow calls start late, and [a caller that yields is not woken](rebuilds.md#a-yield-is-not-a-sleep). So we set affinities from outside, on 7ee82d75, with six of the 32 processors for background threads.
+These are the p99s of those runs of 8 s from which the host took under 0.2 s of processor time. It disturbed the other 15 runs, which had 0.5 to 120 ms.
+
+| | on disk | on tmpfs |
+| --- | --- | --- |
+| as it is | 1,884 | no quiet run; 420 to 560 in earlier series |
+| background threads are confined | 1,677; 1,956 | 361 |
+| and the nodes' other threads keep off those six | 1,996; 1,447 | 445 |
+| and so do the callers | 1,054 | 357 |
+
+Only the last row clearly differs on disk, in one run, and a caller's affinity is not ours to set. Confining the digest thread for good would also limit a burst. We built none of them.

@@ -10,7 +10,7 @@ absolute figures do not carry from one machine to another. The load goes through
 checked. A run lasts 20 s. The *floor* does only the unavoidable work of a replicated fsync. Misses are in bold, and [measurements.txt](../docs/measurements.txt) has the runs.
 
     scripts/compare write delivery lmtp lmtp,volumes=32 imap imap,volumes=32 append append,volumes=32
-    scripts/plot
+    scripts/plot    # as of release 0.3
 
 ## Beside local ext4
 
