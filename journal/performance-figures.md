@@ -2,12 +2,12 @@
 
 These runs compare several commits. [The manual](../docs/performance.md) has the latest figure for each load.
 
-![Rates beside local ext4, and p99 beside the floor](../docs/performance.svg)
+![Rates beside local ext4, and p99 beside the floor](figures/performance.svg)
 
 The plot is of commit 225b3df. One fix followed it, 0aff3c2, which changes only a condition for handovers. Some loads were last measured at an earlier commit,
 and each section names its own. Three nodes and the clients share one virtual machine with 32 processors and one disk. It has AMD processors unless we say Intel, and
 absolute figures do not carry from one machine to another. The load goes through the library with TLS on, mailboxes are skewed, and every answer is
-checked. A run lasts 20 s. The *floor* does only the unavoidable work of a replicated fsync. Misses are in bold, and [measurements.txt](../docs/measurements.txt) has the runs.
+checked. A run lasts 20 s. The *floor* does only the unavoidable work of a replicated fsync. Misses are in bold, and [measurements.txt](figures/measurements.txt) has the runs.
 
     scripts/compare write delivery lmtp lmtp,volumes=32 imap imap,volumes=32 append append,volumes=32
     scripts/plot    # as of release 0.3
@@ -80,7 +80,7 @@ deliveries a second for 20 s, and 2.4 ms beside large writes. So we do not know 
 
 ## Ten minutes on an aged store
 
-![p99 of each second, disk use and memory](../docs/aged.svg)
+![p99 of each second, disk use and memory](figures/aged.svg)
 
 The store had 750,000 mailboxes in 32 volumes, and mail was expunged as fast as it arrived, at 1,667 deliveries a second. This is one run of 7748951 on Intel,
 with low-priority builds and tests beside it for part of the time. The p99 was 1.1 ms. The floor's own run was disturbed, so we compare with its usual p99 of 0.67 ms.

@@ -34,7 +34,7 @@ Release 0.3 searches in the same way. This was [fixed later](../splicing.md#the-
 
 **A returning replica** of 600,000 files was in sync after 8.4 s, beside 60 MB/s of mail. In an earlier run, which shared its processors with other clusters, it kept falling behind for all of 40 s.
 
-## A second reader of the two fixes
+## A second reading of the two fixes
 
 Somebody who had written neither read both, and found no fault. A regular file's lock is the only change that gives an inode with a name a version without a `ctime`.
 
