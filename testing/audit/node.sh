@@ -210,7 +210,14 @@ burst() {  # SECONDS. Eight processes write 1 MiB at a time, as fast as they may
     done
 }
 reload() { note "$NODE reload"; kill $(pgrep --parent "$(supervisor)"); }  # the unit's ExecReload
-signal() { note "$NODE signal $*"; kill "-$1" $(pid_of "$2"); }  # KILL, STOP or CONT; daemon, supervisor, invalidator or etcd-leader
+signal() {  # KILL, STOP or CONT; daemon, supervisor, invalidator or etcd-leader
+    note "$NODE signal $*"; kill "-$1" $(pid_of "$2")
+    if [ "$*" = "STOP daemon" ]; then note_thaw "$(pid_of daemon)" & fi
+}
+note_thaw() {  # The supervisor may resume the daemon with this pid before the plan does.
+    while sleep 0.2; grep -qs '^State:.T' /proc/"$1"/task/*/status; do :; done
+    note "$NODE thawed"
+}
 admin() { note "$NODE admin $*"; (said=$(timeout 120 emberfs "$@" 2>&1); note "$NODE said $1 $2 gave $?: $(echo $said | cut -c-400)") & }
 home() { admin volume move $MOUNT/v$NODE --to "$NODE"; }
 splices() { note "$NODE splices $(cat $STATE/store/spliced | wc -l) with $(du -xsm $STATE/store/index | cut -f1) MB of index"; }
