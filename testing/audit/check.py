@@ -644,6 +644,8 @@ def check(run):
             found.append(("unproven", f"node {who} has a copy, but nothing has aged"))
         if verb == "verified" and args[1] != "0" or verb == "ended" and args != ["healthy=True"] or verb == "said" and args[0] == "disk" and args[3] != "0:":
             found.append(("heals", f"{who} {verb} {' '.join(args)}"))
+        if verb == "backed-up" and not any(note[0] > t and note[1:3] == (who, "restored") for note in machines.faults.notes):
+            found.append(("unproven", f"node {who} did not finish restoring {args[0]}"))
         if verb == "sought" and args[1] != "0":
             found.append(("hidden", f"node {who} cannot read {args[0]}, which was fsynced"))
         if verb in ("stocked", "backed-up", "restored", "erased") and args[1] != "0":

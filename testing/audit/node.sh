@@ -118,7 +118,7 @@ back_up() {  # the volume with this machine's number
     timeout 30 emberfs backup run "${REPO[@]}" "$MOUNT/v$NODE"
     note "$NODE backed-up v$NODE $?"
 }
-bring_back() { scan_backup "$NODE" "$(cat "$HOME/backed-up")" "$MOUNT/restored$NODE"; }  # what `back_up` saved, into the mount
+bring_back() { scan_backup "$NODE" "$(cat "$HOME/backed-up")" "$1/restored$NODE"; }  # what `back_up` saved, into this directory
 keep_backing_up() {  # the volumes with these numbers, in turn. Each backup is restored and scanned at once.
     make_repo || return
     while [ "$EPOCHSECONDS" -lt "$(cat $WORK/until)" ]; do
@@ -169,7 +169,10 @@ install() {
 finalize() { admin finalize $MOUNT; }
 migrate_map() { /mnt/new/emberfs migrate --dir $WORK/cluster; note "$NODE migrated $?"; }  # the administrator's step
 migrate() { unpack new && emberfs migrate --apply $WORK/cluster/migration.json --config "$CONFIG"; note "$NODE migrated $?"; }
-delete_old_locks() { find "$MOUNT/v$NODE/list" -maxdepth 1 -name dot.lock ! -newer $WORK/cluster/migration.json -print -delete; }
+delete_old_locks() {
+    local lock=$MOUNT/v$NODE/list/dot.lock made
+    made=$(stat -c %Y "$lock") && [ "$made" -lt "$(stat -c %Y $WORK/cluster/migration.json)" ] && rm -v "$lock"
+}
 trust_clock() { sed -i '1i clock_runs_through_pauses = true' "$CONFIG"; }
 stop() {  # ends the clients and then the node, as `systemctl stop` does
     note "$NODE stop"
