@@ -165,7 +165,7 @@ class Volume:
         node, who = int(head[0]), f"{me} ({head[2]}, node {head[0]}, {head[3]})"
         changes, synced, held, target, sure = [], [], None, None, calls[0].began if calls else 0
         self.last_call = max([self.last_call] + [call.began for call in calls[-1:]])
-        opened = {}
+        opened, offsets = {}, {}  # The second is by the number of the change before.
         if head[2] == "watcher" and calls:
             self.watchers.append((node, who, calls))
             calls = [call for call in calls if call.verb != "heard"]
@@ -225,6 +225,8 @@ class Volume:
                 self.breach({"steady": "shared", "reread": "intact", "list": "listing"}[call.verb], f"{who}: {call.line}")
             elif call.verb in ("names", "rotate", "spool"):
                 (self.listings if call.verb == "names" else self.spools).append((who, call))
+            elif call.verb == "offset":
+                offsets[len(changes)] = call
             elif call.verb == "claim":
                 self.claims[call.args[0]].append((call.answer[0], f"{me}.{len(changes)}*1"))
             elif call.verb == "lock":
@@ -237,8 +239,11 @@ class Volume:
             self.after_error(me, node, who, changes)
         self.synced[me], self.issued[me] = Floor(synced), [change.began for change in changes]
         needed = synced[-1][1] if synced else 0
-        survived = (self.appends if head[2] in ("appender", "locker", "ranger", "crowder", "dotter", "drifter", "straddler", "trickler") else self.replay)(me, who, changes, synced)
+        survived = (self.appends if head[2] in ("appender", "locker", "ranger", "crowder", "dotter", "drifter", "straddler", "trickler", "seeker") else self.replay)(me, who, changes, synced)
         self.survived[me] = survived
+        for k, call in offsets.items():
+            if k <= survived and int(call.answer[0]) != self.history[me][k][1]:
+                self.misread("offset", who, call, f"appended up to {self.history[me][k][1]}")
         self.arrivals.update((change.args[1], (change, k <= survived)) for k, change in enumerate(changes, 1) if change.verb in ("link", "rename") and "/new/" in change.args[1])
         # What must be seen without an fsync: every change through the mount, and names and attributes through the library.
         for k, change in enumerate(changes[:survived], 1):

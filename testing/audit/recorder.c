@@ -443,6 +443,17 @@ static void drifter(void) {  // appends and never fsyncs, so that it has writes 
     sprintf(path, "v%d/log/drift%d-%d", volume, node, pick(DRIFTS));
     for (int fd = open_taped(path, O_WRONLY | O_APPEND); now() < until; usleep(pick(3) ? 2500000 + pick(1500000) : pick(300000))) append(fd, path, -1, 1);
 }
+static void seeker(void) {  // under the library: appends beside its machine's other processes, and later asks for its offset
+    Path path;
+    char offset[32];
+    for (; now() < until; rest()) {
+        int fd = (sprintf(path, "v%d/log/drift%d-%d", volume, node, pick(2)), open_taped(path, (pick(2) ? O_WRONLY : O_RDWR) | O_APPEND));
+        do append(fd, path, -1, mail_size()); while (pick(2));
+        if (pick(2)) usleep(pick(pick(8) ? 5000 : 900000));
+        begin("offset %s", path), sprintf(offset, "%ld", must(CALL(lseek, fd, 0, SEEK_CUR))), end(0, offset);
+        commit(fd), close_file(fd);
+    }
+}
 static void straddler(void) {  // appends to a file under a lock that is in the next volume
     Path path, lock;
     char size[32];
@@ -756,7 +767,7 @@ static struct { const char *name; void (*run)(void); int count, everywhere; } ro
     {"spanner", spanner, 0, 0},    {"tenant", tenant, 0, 1},         {"intruder", intruder, 0, 0},   {"hoarder", hoarder, 0, 0},
     {"postman", postman, 3, 0},    {"browser", browser, 0, 1},       {"poller", poller, 0, 0},       {"watcher", watcher, 0, 0},
     {"trickler", trickler, 0, 1},  {"spooler", spooler, 0, 1},       {"scanner", scanner, 0, 0},     {"stepper", stepper, 0, 0},
-    {"shedder", shedder, 0, 0},
+    {"shedder", shedder, 0, 0},    {"seeker", seeker, 0, 0},
 };
 enum { ROLES = sizeof roles / sizeof *roles, PACED = 40 };
 
@@ -785,6 +796,7 @@ static void supervise(char **argv, const char *library) {
             slots[n] = (typeof(slots[0])){r, v % volumes + 1, (n + node) % 2, 0, 0, 0};
             if (roles[r].run == tenant && slots[n].volume != node && slots[n].volume != node % volumes + 1) slots[n].due = INT64_MAX;
             if (roles[r].run == crowder) slots[n].volume = 1, slots[n].preload = setting("CROWD_LIBRARY");
+            if (roles[r].run == seeker) slots[n].preload = 1;
             if (roles[r].run == poller) slots[n].preload |= setting("CROWD_LIBRARY");
         }
     me = new_id(), open_tape("pulse"), say("%d\n", node);

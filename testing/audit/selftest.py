@@ -78,6 +78,10 @@ def reclaimed_too_soon(run: str) -> None:  # A node is frozen for a second, and 
     open(run + "/1.tape", "w").write(f"2 1 reader library\n{t} read {path} 1 0 | {t + 1_000_001} ESTALE - in-pread\n")
 
 
+def wrong_offset(run: str) -> None:
+    edit(run, "*.tape", r"^(\d+) append (\S+/flock) .* ok .*\n(?=\d+ fsync .* ok )", r"\g<0>\1 offset \2 | \1 ok - 0\n")
+
+
 def deaf(run: str) -> None:  # A watcher hears nothing throughout.
     machines = check.Machines(run)
     open(run + "/1.tape", "w").write(f"2 1 watcher mount\n{machines.start} watch v1/box0/new | {machines.start} ok - \n{machines.end} heard nothing | {machines.end} ok - \n")
@@ -121,6 +125,7 @@ MUTATIONS = [
     ("deadline", "a slow fsync", tape(r"^(\d+)( fsync \| \d+ ok) -", r"\1\2 fsync:\1:5000001")),
     ("fresh-sendfile", "a stale end from sendfile", tape(STALE_SENT, stale)),
     ("torn-sendfile", "a sendfile is cut short without a restart", cut_short),
+    ("offset", "an append leaves the wrong offset", wrong_offset),
     ("links", "a link count is wrong", scans(r"^(v1/cell/.*):2$", r"\1:1")),
     ("prefix", "an attribute is lost", scans(r"^v1/cell/\S+@ .*\n", "")),
     ("prefix", "half of an exchange", scans(r"^(v1/swap/\d+\.b 0 )\S+", r"\g<1>1.1*2")),
