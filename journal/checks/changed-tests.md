@@ -1223,3 +1223,4 @@ An independent review read every hunk that changed or removed a line of a test, 
 | The hibernation test's `process_min_avail = 0` | As strict. That was the default under which it was written. Hibernation with the example's spare processes is not tested. |
 | `guides.sh` | Stricter: it has users in both formats. |
 | `Rig::isolate` | It replaces eight copies of one function. It was written during this review, as were the expected failures of C5 and C17, so no other has checked them. |
+| The audit's `thawed`, `offset` and unfinished restores | Stricter. A freeze excuses errors only while it really lasts, and the other two are new rules. |
