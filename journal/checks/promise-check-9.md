@@ -1,7 +1,7 @@
 # The ninth check of the promises
 
 **The commit that was checked is 7ee82d75, and in part three later ones. Promises 1 to 4 held, and promise 5 did not.**
-A tester who wrote none of that code, but for the constant in finding 3, made 26 runs of [the audit](../../testing/audit/README.md), with 14,397,904 calls and 1,313,647 fsyncs across 509 faults and commands.
+A review that was independent of that code, but for the constant in finding 3, made 26 runs of [the audit](../../testing/audit/README.md), with 14,397,904 calls and 1,313,647 fsyncs across 509 faults and commands.
 No fsynced write was lost, no read was stale, no lock had two holders, and every volume healed. One inotify event was lost.
 
 The machine was starved: its 32 cores had a load average of 45 to 200. "Held" means that these runs showed no breach, which is not a proof.
