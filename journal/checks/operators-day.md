@@ -32,7 +32,7 @@ so their commands were given directly, and a reboot was a stop and a start of th
 | Repeating an interrupted restore advised an empty directory. | It says how to resume. |
 | `undelete` above the mail volumes said only that `/` keeps no removed files. | It says that each volume needs a command. |
 | `--help` said that Postfix needs `--dirsync`, and the manual that it does not. The columns of `backup list` were out of line. | Corrected. |
-| A new node did not get the others' `--mount` and `--data-dir`. After `disk replace`, the new disk was listed as empty. | The manual says so. |
+| A new node did not get the others' `--mount` and `--data-dir`. After `disk replace`, the new disk was listed as empty. Not even root could remove a stopped node's mount point. | The manual says so. |
 | The runbook has 29 sections, with the daily jobs among the disasters. | It has an index. It did not get shorter. |
 | `backup run` takes paths in the mount, and `list`, `prune` and `restore` paths without it. | Left. Their errors say so, and with a mount at `/mail` a guess could prune the wrong volume. |
 | An edited `data_dir` gets the right warning, but also a failure that blames `listen`. | Left, since it rightly refuses the reload. |
