@@ -173,6 +173,11 @@ impl PendingChanges {
         self.lock().users.get(&process).is_some_and(|it| it.ancestors.is_some())
     }
 
+    /// Whether a process is known to have started one that uses the library.
+    pub fn has_descendants(&self, process: ProcessId) -> bool {
+        self.lock().descendants.contains_key(&process.pid)
+    }
+
     pub fn note_ancestors(&self, process: ProcessId, pids: Arc<[u32]>) {
         let table = &mut *self.lock();
         for change in table.changes.values_mut().filter(|it| it.process == process) {

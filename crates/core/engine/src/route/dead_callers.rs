@@ -5,6 +5,8 @@
 //! So a call that finds such a change to its file or directory cancels it, and waits until it is settled.
 //! For other machines' sake a lock's [release](super::releases) waits, and the exit itself cancels a large write.
 
+use std::cell::LazyCell;
+
 use emberfs_types::{
     Call, Errno, InodeId, Op, PageCacheRole, ProcessId, Recipient, RecoveryTable, TIMING, Version,
 };
@@ -21,6 +23,9 @@ pub(super) struct SentChange {
     inode: InodeId,
     is_append: bool,
     request_id: RequestId,
+    /// The last batch in which it was found to need no cancelling. A batch's calls have all begun before
+    /// that, so none of their callers can have seen a later exit.
+    cleared: Option<u64>,
 }
 
 const fn is_append(op: &Op) -> bool {
@@ -36,30 +41,38 @@ impl Route {
         if pending.number.is_some() && pending.role == PageCacheRole::Bypassed {
             let Call { file, op, .. } = &pending.call;
             let to_dir = if let Op::Rename { to_dir, .. } = *op { Some(to_dir) } else { None };
-            let entry = |inode| SentChange { inode, is_append: is_append(op), request_id };
+            let is_append = is_append(op);
+            let entry = |inode| SentChange { inode, is_append, request_id, cleared: None };
             self.library_changes.extend([file.inode].into_iter().chain(to_dir).map(entry));
         }
     }
 
     /// A dead process's change that a call must not overtake, and that has yet to be cancelled.
-    pub(super) fn dead_change_before(&self, call: &Call, shared: &Shared) -> Option<RequestId> {
+    pub(super) fn dead_change_before(&mut self, call: &Call, shared: &Shared) -> Option<RequestId> {
+        if call.caller.recipient == Recipient::Invalidator
+            || matches!(call.op, Op::Lock { .. } | Op::TestLock(_) | Op::Sync)
+        {
+            return None;
+        }
         // The order of two appends loses nothing, and a hot file has many under way.
-        let mut rivals = (self.library_changes.iter())
-            .filter(|it| it.inode == call.file.inode && !(it.is_append && is_append(&call.op)))
-            .filter_map(|it| Some((it.request_id, &self.sent.get(&it.request_id)?.pending)));
-        let caller = call.caller.process;
+        let rivals = (self.library_changes.iter_mut())
+            .filter(|it| it.inode == call.file.inode && !(it.is_append && is_append(&call.op)));
+        let (caller, changes) = (call.caller.process, &shared.pending_changes);
         let is_dead = |it: &Pending| {
-            (it.call.caller.process != caller && it.timeout == Timeout::NotYet)
-                && (it.has_exited()
-                    || it
-                        .number
-                        .is_some_and(|it| shared.pending_changes.has_lost_caller(it, Some(caller))))
+            it.has_exited() || it.number.is_some_and(|it| changes.has_lost_caller(it, Some(caller)))
         };
-        let may_overtake = call.caller.recipient == Recipient::Invalidator
-            || matches!(call.op, Op::Lock { .. } | Op::TestLock(_) | Op::Sync);
-        (!may_overtake)
-            .then(|| rivals.find(|(_, it)| is_dead(it)))?
-            .map(|(request_id, _)| request_id)
+        // An ancestor can see an exit sooner than the caller for which a change was cleared.
+        let is_ancestor = LazyCell::new(|| changes.has_descendants(caller));
+        for rival in rivals.filter(|it| it.cleared != Some(shared.batch) || *is_ancestor) {
+            match self.sent.get(&rival.request_id).map(|it| &it.pending) {
+                Some(it) if it.call.caller.process == caller => {}
+                Some(it) if it.timeout == Timeout::NotYet && is_dead(it) => {
+                    return Some(rival.request_id);
+                }
+                _ => rival.cleared = Some(shared.batch),
+            }
+        }
+        None
     }
 
     /// Cancels those changes. Returns whether there were any, so that the call must wait.

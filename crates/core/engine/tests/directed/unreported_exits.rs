@@ -224,6 +224,35 @@ fn a_dead_childs_write_does_not_land_on_top_of_its_parents_repair() {
 }
 
 #[test]
+fn a_parent_finds_its_exiting_childs_write_although_a_stranger_has_just_passed_it() {
+    let mut family = Family::on(D, Unlock);
+    let stranger = family.data.open(D, family.child.file);
+    let parent = Open { pid: family.parent.pid, ..family.data.open(D, family.child.file) };
+    family.release();
+    assert!(family.contains("first "), "this takes the write lease away");
+    family.data.delay(|_, _, message| message.contains("late"));
+    family.data.begin(family.child, write("late"));
+    family.probe.close_descriptors();
+    family.data.begin(Open { pid: 2000, ..stranger }, Op::GetAttr);
+    family.data.call(parent, write("repair")).unwrap();
+    family.data.heal();
+    family.run();
+    assert!(family.contains("repair"));
+}
+
+#[test]
+fn each_of_a_files_many_writers_is_polled_only_twice_in_a_batch() {
+    let mut rig = Rig::new();
+    let file = rig.create(A).file;
+    let writers: Vec<_> = (0..100).map(|_| rig.open(D, file)).collect();
+    let probes: Vec<_> = writers.iter().map(|&it| rig.use_library(it)).collect();
+    for writer in writers {
+        rig.begin(writer, write("mine"));
+    }
+    assert_eq!(probes.iter().map(|it| it.polls()).max(), Some(2));
+}
+
+#[test]
 fn a_name_that_was_missing_after_a_process_had_died_does_not_appear() {
     let mut family = Family::on(D, Unlock);
     let (file, handle) = (FileId::root_of(family.child.file.volume), family.data.new_handle());
