@@ -32,6 +32,12 @@ const fn is_append(op: &Op) -> bool {
     matches!(op, Op::Write(write) if write.offset.is_none())
 }
 
+/// A call's file or directory, and the other directory of a rename.
+fn inodes(call: &Call) -> impl Iterator<Item = InodeId> {
+    let to_dir = if let Op::Rename { to_dir, .. } = call.op { Some(to_dir) } else { None };
+    [call.file.inode].into_iter().chain(to_dir)
+}
+
 impl Route {
     /// Must see every call that is about to be sent.
     pub(super) fn note_sent(&mut self, request_id: RequestId, pending: &Pending) {
@@ -39,11 +45,9 @@ impl Route {
             self.library_changes.retain(|it| self.sent.contains_key(&it.request_id));
         }
         if pending.number.is_some() && pending.role == PageCacheRole::Bypassed {
-            let Call { file, op, .. } = &pending.call;
-            let to_dir = if let Op::Rename { to_dir, .. } = *op { Some(to_dir) } else { None };
-            let is_append = is_append(op);
+            let is_append = is_append(&pending.call.op);
             let entry = |inode| SentChange { inode, is_append, request_id, cleared: None };
-            self.library_changes.extend([file.inode].into_iter().chain(to_dir).map(entry));
+            self.library_changes.extend(inodes(&pending.call).map(entry));
         }
     }
 
@@ -56,7 +60,8 @@ impl Route {
         }
         // The order of two appends loses nothing, and a hot file has many under way.
         let rivals = (self.library_changes.iter_mut())
-            .filter(|it| it.inode == call.file.inode && !(it.is_append && is_append(&call.op)));
+            .filter(|it| inodes(call).any(|inode| inode == it.inode))
+            .filter(|it| !(it.is_append && is_append(&call.op)));
         let (caller, changes) = (call.caller.process, &shared.pending_changes);
         let is_dead = |it: &Pending| {
             it.has_exited() || it.number.is_some_and(|it| changes.has_lost_caller(it, Some(caller)))

@@ -3,7 +3,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use emberfs_types::{CallId, Errno, FileId, Lock, LockMode, LockOwner, Name, NodeId, Op, Reply};
+use emberfs_types::{
+    CallId, Create, Errno, FileId, Kind, Lock, LockMode, LockOwner, Name, NodeId, Op, RenameMode,
+    Reply,
+};
 
 use crate::exits::run_both;
 use crate::rig::{A, B, C, D, Open, Probe, Rig, append, create, write};
@@ -267,6 +270,33 @@ fn a_name_that_was_missing_after_a_process_had_died_does_not_appear() {
         family.data.heal();
         family.run();
     }
+}
+
+#[test]
+fn a_dead_processs_unlink_does_not_remove_what_is_later_moved_to_that_name() {
+    let mut rig = Rig::new();
+    let name = Name::new(b"late").unwrap();
+    let mut make = |dir, name, kind| {
+        let Op::Create(file) = create(name) else { unreachable!() };
+        let by = Open { node: D, pid: 2000, file: dir, handle: rig.new_handle() };
+        let made = rig.call(by, Op::Create(Create { kind, ..file }));
+        let Ok(Reply::Found(file, _)) = made else { panic!("{made:?}") };
+        Open { file, ..by }
+    };
+    let tmp = make(FileId::ROOT, "tmp", Kind::Directory);
+    let [_, new] = [FileId::ROOT, tmp.file].map(|dir| make(dir, "late", Kind::File));
+    let top = Open { file: FileId::ROOT, ..tmp };
+    let killed = Open { pid: CHILD, ..top };
+    let probe = rig.use_library(killed);
+    rig.delay(|_, _, message| message.contains("Remove") && !message.contains("Cancel"));
+    rig.begin(killed, Op::Remove { name: name.clone(), directory: false });
+    probe.exit();
+    let (to_dir, to_name, mode) = (top.file.inode, name.clone(), RenameMode::Replace);
+    rig.call(tmp, Op::Rename { name: name.clone(), to_dir, to_name, mode }).unwrap();
+    rig.heal();
+    rig.run(SECOND);
+    let found = rig.call(top, Op::Lookup(name));
+    assert!(matches!(found, Ok(Reply::Found(file, _)) if file == new.file), "{found:?}");
 }
 
 #[test]
