@@ -659,6 +659,7 @@ def check(run):
             found.append(("unproven", f"{who} {verb} {' '.join(args)}"))
         if verb in ("doctor", "migrated") and args != ["0"] or verb == "said" and args[0] == "finalize" and args[3] != "0:":
             found.append(("upgrade", f"{who} {verb} {' '.join(args)}"))
+    found += [("unproven", f"no rebuild was under way at: {fault}") for fault in machines.faults.outside_rebuilds()]
     results[0][0].extend(found + mail.judge(run, results[0][1], machines.faults))
     return machines, results
 
