@@ -95,6 +95,7 @@ The nodes were right to stop and say so. The replaced copy kept its data, but ca
 
 Seeds 72002974 and 72004786 combined `--cramped --virtualized` with other modes. Their last read-back did not end within its 20 s. Nothing was stuck: each node had made 830 to 1,090 calls,
 at 20 ms each over links of 4 ms, and none took 0.5 s. We left the limit alone, so those two modes do not go together.
+That needs no fault. It is Y16, and its test passes with trusted clocks.
 
 ## The 37 errors
 
