@@ -1224,3 +1224,20 @@ An independent review read every hunk that changed or removed a line of a test, 
 | `guides.sh` | Stricter: it has users in both formats. |
 | `Rig::isolate` | It replaces eight copies of one function. It was written during this review, as were the expected failures of C5 and C17, so no other has checked them. |
 | The audit's `thawed`, `offset` and unfinished restores | Stricter. A freeze excuses errors only while it really lasts, and the other two are new rules. |
+
+## A second review of those changes
+
+Another independent review read the changes to tests from 7ee82d75 to 495c22b1, and agrees with the verdicts above. These are the ones that those left open or did not name.
+
+| change | verdict |
+| --- | --- |
+| The four plans that stop the supervisor too | As strict: the times are the same, and a stopped supervisor excuses nothing. In runs of `renewals` and `w-appenders`, each freeze lasted its whole 7 or 6 s. |
+| `s-machines.plan` | **Looser without any edit, and restored.** Its freeze of 4 s had been missed. Those of `q-upgrade` need nothing, since their supervisors are of 0.3. |
+| `resumes.plan` | **It could have become empty, and is now stricter.** Nothing showed that its faults met a rebuild, which may now be 75 times as fast as the plan's floor. Narrow links now bound the rate, and a fault before or after the rebuilds breaks `unproven`. On a busy machine, the old plan's rebuild still outlasted its faults. |
+| The expected failures of C5 and C17 | Sound. Each runs in virtual time, expects the message of the one assertion that shows its bug, and shares that assertion with a test that must pass at version 3. They cover two of C17's four effects. |
+| `a_flock_that_overtakes…`, `Rig::isolate`, the tests of `InodeQueues` and `ChannelPool`, `files_in` | As strict. Only names and places have changed. |
+| The simulator's `damage_journals` | As strict as its rule. It also spares a record while a restored map is behind. Both large sweeps still demand 100 damaged records. |
+| The tests' userdb with `allow_all_users` | As strict. Their passdb already took any name. |
+| `processes_cannot_hide_a_delay_of_commits` | As strict as the product. It still demands exactly the floor. |
+| `a_wrong_setting_fails_the_doctor…`, and D106 | Stricter. |
+| The audit's `seeker` and `offset` | New. The offset of an append that was lost is not judged. |
