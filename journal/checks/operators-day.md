@@ -35,7 +35,7 @@ so their commands were given directly, and a reboot was a stop and a start of th
 | A new node did not get the others' `--mount` and `--data-dir`. After `disk replace`, the new disk was listed as empty. Not even root could remove a stopped node's mount point. | The manual says so. |
 | The runbook has 29 sections, with the daily jobs among the disasters. | It has an index. It did not get shorter. |
 | `backup run` takes paths in the mount, and `list`, `prune` and `restore` paths without it. | Left. Their errors say so, and with a mount at `/mail` a guess could prune the wrong volume. |
-| An edited `data_dir` gets the right warning, but also a failure that blames `listen`. | Left, since it rightly refuses the reload. |
+| An edited `data_dir` gets the right warning, but also a failure that blames `listen`. | The failure now names `data_dir`, and still refuses the reload. |
 | `erase` took 70 s for 41,000 files on the busy machine. On eight idle cores it removes about 1,700 a second. | Left. It removes them through the mount, with a commit for each. |
 | `du -sh`, `ok-to-stop mail3` and `erase --dry-run` are refused. `disk add` adds the disks before one that it refuses, without saying so. | Left. |
 

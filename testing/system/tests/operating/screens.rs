@@ -56,6 +56,7 @@ fn doctor_passes_a_working_node_and_says_what_to_do_about_each_mistake() {
     doctor("journal_mb = 32", "journal_mb = 1", 1, &["FAIL  config", "give a size"]);
     doctor("node = 1", "node = 2", 1, &["FAIL  tls", "issue new files"]);
     doctor("", "runtime_dir = \"/run/none\"\n", 1, &["FAIL  node", "correct `listen`"]);
+    doctor("\"data\"", "\"elsewhere\"", 1, &["Put `data_dir` back", "Failures: 1."]);
 
     let worker = cluster.dir().join("dovecot/imap");
     fs::create_dir(cluster.dir().join("dovecot")).unwrap();
