@@ -119,6 +119,7 @@ systemctl restart etcd
 users=$(echo user{1..12})
 printf '%s:{PLAIN}secret::::::\n' ada user{1..6} >users
 printf '%s:{PLAIN}secret\n' bob user{7..12} >>users
+echo 'cy:{PLAIN}secret:gone:gone::/home/cy::' >>users
 
 # deliver SERVER USER SUBJECT
 deliver() {
@@ -162,6 +163,9 @@ done
 for refusal in "${refusals[@]}"; do wait "$refusal"; done
 deliver mail1 nobody hello || true
 grep -q '^550' $work/reply
+# This user's line names an owner and a home that only another server has.
+deliver mail1 cy hello
+ssh mail2 test -d "$(home cy)/Maildir"
 emberfs --remote cluster status --json | grep -qP '"total":\{[^}]*"served":[1-9]'
 # POP3S must work through every server, and not only at the primary.
 [ -n "${DOVECOT_24:-}" ] || for n in 1 2 3; do
