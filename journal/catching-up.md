@@ -70,4 +70,4 @@ The `intake` example digests appends of 4.5 KB. These are its processor seconds 
 That is 6%, or 0.7 µs for a record, on threads that no commit waits for. The runs were too short to trim the log. The log has no
 time limit, so an idle volume keeps the names of removed files in it.
 
-With 5 million files, a catch-up after five minutes took 39 s for 1.9 GB on eight overloaded cores. [The manual](../docs/scale.md#a-large-server) has the run on an idle machine.
+With 5 million files, a catch-up after five minutes took 39 s for 1.9 GB on eight overloaded cores. [Later runs](checks/large-server.md) had a machine to themselves.
