@@ -25,7 +25,7 @@ None of these was repeated or traced, and the nodes' logs were not kept.
 - **A full backup read 670 bytes a file,** against 179 in the earlier run. The count includes the scrub, the cleaner and compactions.
 - **Mail's p99 beside full backups was 3.5 ms,** against 2.5 before backups were confined to a quarter of the processors. It also stayed at four to five times its usual just after them. Both sizes showed that, on a quiet host.
 - **Mail's p99 was 3.6 ms with no backup,** after the catch-up and the splice. The busy host and leftover background work could each cause that.
-- **`damage` had not ended after 60 s at 5 million files,** when we stopped it. The script reported no wrong contents, and the node logged no error after its start. So the read probably never met the spoilt block.
+- **`damage` had not ended after 60 s at 5 million files,** when we stopped it. The script reported no wrong contents, and the node's last warning was a routine one at its start. The read may never have met the spoilt block, but we did not rule out a stuck node.
 
 ## The earlier runs
 
