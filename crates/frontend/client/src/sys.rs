@@ -55,10 +55,31 @@ pub fn dup3(from: BorrowedFd, to: RawFd, close_on_exec: bool) {
     let _ = rustix::io::dup3(from, &mut to, flags);
 }
 
-/// Closes one of the library's own descriptors.
+/// Closes one of the library's own descriptors. On the mount that can fail, and frees the number all the
+/// same. rustix asserts that it does not fail, and the C library's `close` and `syscall` are hooked.
 pub fn close(fd: RawFd) {
-    // SAFETY: the caller has checked that the number is the library's, and does not use it again.
-    unsafe { rustix::io::close(fd) };
+    // SAFETY: the caller has checked that the number is the library's, and does not use it again. The
+    // kernel changes no other registers than these.
+    unsafe {
+        #[cfg(target_arch = "x86_64")]
+        std::arch::asm!(
+            "syscall",
+            inlateout("rax") libc::SYS_close => _,
+            in("rdi") c_long::from(fd),
+            lateout("rcx") _,
+            lateout("r11") _,
+            options(nostack),
+        );
+        #[cfg(target_arch = "aarch64")]
+        std::arch::asm!(
+            "svc 0",
+            in("x8") libc::SYS_close,
+            inlateout("x0") c_long::from(fd) => _,
+            options(nostack),
+        );
+        #[cfg(not(any(target_arch = "x86_64", target_arch = "aarch64")))]
+        rustix::io::close(fd);
+    }
 }
 
 pub fn is_open(fd: RawFd) -> bool {
@@ -262,4 +283,13 @@ pub fn sole_ids() -> Option<(u32, u32)> {
         (real == effective && real == saved).then_some(real)
     };
     sole(libc::getresuid).zip(sole(libc::getresgid))
+}
+
+#[test]
+fn a_close_ends_its_descriptor_and_may_fail() {
+    use std::os::fd::IntoRawFd;
+    let (reader, writer) = std::io::pipe().unwrap();
+    close(writer.into_raw_fd());
+    assert_eq!(rustix::io::read(reader, &mut [0]), Ok(0));
+    close(RawFd::MAX);
 }

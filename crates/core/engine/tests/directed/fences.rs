@@ -993,6 +993,21 @@ fn a_failed_upgrade_does_not_use_up_the_error_of_a_read_through_the_kernel() {
     assert_eq!(answers, [false, false, true]);
 }
 
+/// An upgrade ends with a close, whose result the program never sees.
+#[test]
+fn a_close_does_not_use_up_the_error_of_a_lost_write() {
+    let mut rig = Rig::new();
+    let writer = rig.create(A);
+    rig.call(writer, lock(LockOwner::Range(1), LockMode::Exclusive)).unwrap();
+    rig.log_without_permit(writer, write("lost"));
+    let close = lock(LockOwner::Range(1), LockMode::Unlocked);
+    rig.call_as(PageCacheRole::Uncached, writer, close).unwrap();
+    let top = Open { handle: Handle(2000), ..process(A, writer.pid) };
+    assert_eq!(rig.call(top, create("next")), Err(Errno::EIO));
+    rig.call(top, create("next")).expect("it has been told");
+    assert_eq!(rig.call(writer, Op::Sync), Err(Errno::EIO));
+}
+
 /// The walk has begun before the loss, so the library could not have known that it would fail.
 #[test]
 fn the_walk_of_an_upgrade_does_not_use_up_the_error_of_a_lock_that_is_lost_during_it() {
