@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::{env, thread};
 
-use emberfs_harness::{Cluster, HANG_TIMEOUT, Signal, send_signal, wait_for};
+use emberfs_harness::{Cluster, Direction, HANG_TIMEOUT, Signal, send_signal, wait_for};
 use emberfs_system::{EMBERFS, is_under_library};
 use nix::sys::inotify::{AddWatchFlags as Mask, InitFlags, Inotify};
 use rustix::event::{PollFd, PollFlags, poll};
@@ -254,6 +254,25 @@ fn a_delivery_while_the_watchers_daemon_is_down_gives_a_rescan() {
     cluster.start(2).unwrap();
     watcher.until("MOVED_TO .emberfs-rescanned");
     assert!(new(&cluster, 2).join("missed").exists());
+}
+
+#[test]
+fn a_write_that_fails_but_is_made_gives_its_own_node_a_rescan() {
+    let cluster = cluster();
+    shell(&cluster, 1, false, ": >box/new/log");
+    let mut watcher = watch_new(&cluster, 2, NAMES);
+    let [far, near] = [1, 2].map(|node| new(&cluster, node).join("log"));
+    let write_unanswered = || {
+        let flags = OFlags::WRONLY | OFlags::SYNC | OFlags::CLOEXEC;
+        let log = rustix::fs::open(&near, flags, Mode::empty()).ok()?;
+        let before = fs::metadata(&far).ok()?.len();
+        cluster.cut(2, None, Direction::In).unwrap();
+        let written = rustix::io::pwrite(&log, b"line\n", before);
+        cluster.heal(2).unwrap();
+        (written.is_err() && fs::metadata(&far).ok()?.len() > before).then_some(())
+    };
+    wait_for("a write that fails but is made", write_unanswered).unwrap();
+    watcher.until("DELETE .emberfs-rescanned");
 }
 
 #[test]

@@ -8,7 +8,8 @@
 //! - Within one subscription, events arrive once each and in order. Each direction has one message under
 //!   way at a time, which is repeated until it is acknowledged.
 //! - Every change to a watched inode is followed by its event or by a rescan, unless it came through the
-//!   watching node's own kernel, which reports it by itself.
+//!   watching node's own kernel, which reports it by itself. A kernel reports no call that has failed, so if
+//!   such a change may have been made, every watch gets a rescan once it can no longer be made.
 
 use std::time::Duration;
 

@@ -224,6 +224,8 @@ impl Route {
         }
         if pending.timeout != Timeout::Reported {
             self.answer_caller(&pending, answer, writers, shared);
+        } else if answer.is_ok() {
+            self.watches.note_doubt(&pending);
         }
     }
 

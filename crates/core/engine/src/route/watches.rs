@@ -4,11 +4,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use emberfs_types::{
-    Epoch, FileId, InodeId, Instant, Journal, NodeId, RecoveryTable, SharedArea, Version,
-    WatchEvent, WatchStart,
+    CALL_DEADLINE, Epoch, FileId, InodeId, Instant, Journal, NodeId, PageCacheRole, RecoveryTable,
+    SharedArea, Version, VolumeId, WatchEvent, WatchStart,
 };
 
-use super::Route;
+use super::barriers::is_change;
+use super::{Pending, Route};
 use crate::message::{Attempt, Request};
 use crate::watching::{RESEND, WatchNews, WatchRequest, WatchResponse, WatchUpdate};
 use crate::{Engine, Output, Shared};
@@ -29,6 +30,8 @@ pub(super) struct Watches {
     subscription: Option<Subscription>,
     /// The watches that the primary has acknowledged have had every event from before this time.
     up_to_date: Instant,
+    /// The kernel has raised no event for a change of its own, which was made after this time if at all.
+    unreported_since: Option<Instant>,
     due: Instant,
 }
 
@@ -54,6 +57,30 @@ impl Watches {
         let resumed = WatchStart::Resumed(self.up_to_date);
         let start = |&inode| (inode, Some(starts.get(&inode).copied().unwrap_or(resumed)));
         self.unsent = self.inodes.iter().map(start).collect();
+    }
+
+    fn note_unreported(&mut self, since: Instant) {
+        if !self.inodes.is_empty() {
+            self.unreported_since = Some(self.unreported_since.map_or(since, |it| it.min(since)));
+        }
+    }
+
+    /// Notes the end of a call that gave an error, and may have been made all the same.
+    pub(super) fn note_doubt(&mut self, pending: &Pending) {
+        if pending.role != PageCacheRole::Bypassed && is_change(&pending.call.op) {
+            self.note_unreported(pending.arrived);
+        }
+    }
+
+    /// Has every watch sent again for a rescan, and keeps the subscription. The call's own inodes would
+    /// not do, since a write does not name its directories, nor a removal its file.
+    fn repeat_all(&mut self, since: Instant) {
+        for &inode in &self.inodes {
+            let start = self.unsent.entry(inode).or_default();
+            let (WatchStart::Added(at) | WatchStart::Resumed(at)) =
+                start.unwrap_or(WatchStart::Resumed(self.up_to_date));
+            *start = Some(WatchStart::Resumed(at.min(since)));
+        }
     }
 }
 
@@ -92,6 +119,15 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
     pub fn unwatch(&mut self, file: FileId) {
         if let Some(route) = self.routes.get_mut(&file.volume) {
             route.unwatch(file.inode);
+        }
+    }
+
+    /// Takes word that the mount has given `EIO` for a change that this engine has answered as made.
+    pub fn handle_unreported_change(&mut self, volume: VolumeId) {
+        if let Some(route) = self.routes.get_mut(&volume) {
+            // The call may have waited here, and then its answer in the mount.
+            let waited = (2 * CALL_DEADLINE).as_nanos() as u64;
+            route.watches.note_unreported(Instant(self.shared.now.0.saturating_sub(waited)));
         }
     }
 }
@@ -135,6 +171,10 @@ impl Route {
             self.watches.subscription =
                 Some(Subscription { attempt, with, serial, heard: 0, updates: 0, unacknowledged });
             self.watches.due = shared.now;
+        }
+        // The session is ready, so no change of an earlier one can still be made.
+        if let Some(since) = self.watches.unreported_since.take() {
+            self.watches.repeat_all(since);
         }
         if shared.now >= self.watches.due {
             self.send_watches(shared);

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use emberfs_types::{
-    Create, FileId, InodeId, Kind, Name, NodeId, Op, Place, RenameMode, Reply, Subject, Version,
-    WatchEvent,
+    Create, Errno, FileId, InodeId, Kind, Name, NodeId, Op, Place, RenameMode, Reply, Subject,
+    Version, WatchEvent,
 };
 
 use crate::rig::{A, B, C, D, Open, Rig, create, write};
@@ -279,6 +279,56 @@ fn a_node_is_not_told_what_its_own_kernel_has_done() {
     let id = rig.begin_mounted(open, create("mounted"));
     rig.finish(id).unwrap();
     assert_eq!((heard(rig, A), heard(rig, B)), (vec![created("mounted")], vec![]));
+}
+
+#[test]
+fn a_kernels_change_that_fails_but_is_made_gives_its_node_a_rescan() {
+    let rig = &mut Rig::new();
+    let top = watch_top(rig, D, D);
+    rig.lose(|_, to, _| to == D);
+    let open = Open { handle: rig.new_handle(), ..top };
+    let id = rig.begin_mounted(open, create("failed"));
+    assert_eq!(rig.finish(id), Err(Errno::EIO));
+    rig.heal();
+    assert_eq!(heard(rig, D), [URGENT]);
+    assert_eq!(heard(rig, D), []);
+}
+
+#[test]
+fn a_failed_write_gives_its_directory_a_rescan_only_after_it_is_made() {
+    for is_made in [true, false] {
+        let rig = &mut Rig::new();
+        let file = rig.create(D);
+        watch_top(rig, D, D);
+        let is_call =
+            |from, _, text: &str| from == D && (text.contains("Call(") || text.contains("Cancel("));
+        if is_made {
+            rig.delay(is_call);
+        } else {
+            rig.lose(is_call);
+        }
+        let id = rig.begin_mounted(file, write("late"));
+        assert_eq!(rig.finish(id), Err(Errno::EIO));
+        assert_eq!(heard(rig, D), []);
+        rig.heal();
+        let rescan = WatchEvent::Rescan { inode: InodeId::ROOT, is_urgent: false };
+        assert_eq!(heard(rig, D), is_made.then_some(rescan).as_slice());
+    }
+}
+
+#[test]
+fn a_kernels_change_whose_answer_is_lost_with_its_session_gives_a_rescan() {
+    let rig = &mut Rig::new();
+    let top = watch_top(rig, D, D);
+    // The session expires, and the subscription does not.
+    rig.lose(|from, to, text| to == D || (from == D && text.contains("Renew")));
+    let open = Open { handle: rig.new_handle(), ..top };
+    let id = rig.begin_mounted(open, create("failed"));
+    assert_eq!(rig.finish(id), Err(Errno::EIO));
+    rig.run(2 * A_WHILE);
+    rig.lose(|_, to, text| to == D && text.contains("CallReply"));
+    rig.run(10 * A_WHILE);
+    assert!(matches!(heard(rig, D)[..], [WatchEvent::Rescan { .. }]));
 }
 
 #[test]

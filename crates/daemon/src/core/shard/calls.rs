@@ -246,6 +246,10 @@ impl Shard {
             session.abandon_overdue(self.id, self.now, &mut EngineStalls(&mut self.engine));
         let (next, again) = session.tick(self.now, &EngineCallbacks(&self.engine, self.id));
         mount::report_invalidations(&mut session, &self.common.mailboxes);
+        while let Some(volume) = session.pop_unreported_change() {
+            let rescan = move |shard: &mut Self| shard.engine.handle_unreported_change(volume);
+            self.common.mailboxes.tell(ShardId::of(volume), rescan);
+        }
         self.tend_at = next.min(queues_due);
         drop(session);
         for (id, call) in again {

@@ -11,7 +11,7 @@ use super::{Awaits, Session, Unanswered};
 use crate::abi;
 use crate::encode::ReplyKind;
 use crate::inode_queues::Use;
-use crate::page_cache::{Tracked, is_renaming};
+use crate::page_cache::{Change, Tracked, is_renaming};
 
 /// What the mount needs of the engine to bound the kernel's queues.
 pub trait StallView {
@@ -93,6 +93,9 @@ impl Session {
     pub(super) fn finish_abandoned(&mut self, id: CallId, answer: &Answer) -> Option<Call> {
         let (written, holder) = self.inode_queues.finish(id, now());
         let Unanswered { tracked, awaits } = self.take(id);
+        if tracked.change == Change::Made {
+            self.unreported.push(tracked.file.volume);
+        }
         self.page_cache.untracked.end_request(tracked.unique);
         self.page_cache.answer_late(&tracked, &mut Err(Errno::EIO));
         self.page_cache.before_reply(&tracked, &mut Err(Errno::EIO));

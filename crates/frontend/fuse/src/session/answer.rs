@@ -12,7 +12,7 @@ use zerocopy::IntoBytes;
 use super::{Awaits, Session, Table, Unanswered, step};
 use crate::device::PendingReply;
 use crate::encode::{ReplyKind, encode};
-use crate::page_cache::{CallbackView, Next, Tracked, is_renaming};
+use crate::page_cache::{CallbackView, Change, Next, Tracked, is_renaming};
 use crate::{abi, capabilities};
 
 /// A longer reply is sent at once, since copying it would cost more than waking its caller.
@@ -52,10 +52,13 @@ impl Session {
     /// same id, and its answer must come here too.
     #[must_use = "the caller waits for ever unless the further call is made"]
     pub fn answer(&mut self, id: CallId, mut answer: Answer) -> Option<Call> {
+        let request = self.unanswered.get_mut(&id).expect("a request is answered once");
+        if request.tracked.change == Change::Asked && answer.is_ok() {
+            request.tracked.change = Change::Made;
+        }
         if self.inode_queues.is_abandoned(id) {
             return self.finish_abandoned(id, &answer);
         }
-        let request = self.unanswered.get_mut(&id).expect("a request is answered once");
         let Tracked { unique, tid, .. } = request.tracked;
         if let Some(call) = self.lookups.confirm(unique, tid, &mut answer) {
             return Some(call);
@@ -130,6 +133,9 @@ impl Session {
                 let Some(answer) = opening.advance(answer, uid, have_judged) else {
                     let call = step(&mut self.unanswered, unique, tid, opening, caller, arrival);
                     let request = self.unanswered.get_mut(&id).expect("the step has recorded it");
+                    if tracked.change == Change::Made {
+                        request.tracked.change = Change::Made;
+                    }
                     self.page_cache.track_step(&mut request.tracked, &call);
                     return Some(call);
                 };
@@ -154,6 +160,9 @@ impl Session {
         if let Err(errno) = answer {
             self.fail_stop.before_error(tid, errno);
         }
+        if answer == Err(Errno::EIO) && tracked.change == Change::Made {
+            self.unreported.push(tracked.file.volume);
+        }
         let body = answer.as_ref().map(|reply| encode(reply_kind, reply, &mut self.reply));
         let body = body.map_err(|&errno| errno);
         if body.map_or(0, <[u8]>::len) <= PENDING_MAX {
@@ -167,6 +176,11 @@ impl Session {
             self.device.reply(unique, body);
         }
         None
+    }
+
+    /// The volume of a change that was made, and for which the kernel raises no inotify event since it got `EIO`.
+    pub fn pop_unreported_change(&mut self) -> Option<VolumeId> {
+        self.unreported.pop()
     }
 
     /// Answers a [`StatFs`](super::Request::StatFs) with the volume's quota if it has one, and else with the disk.

@@ -75,6 +75,8 @@ pub struct Session {
     inspecting: Vec<(CallId, Call, Instant)>,
     /// Replies for [`Self::take_replies`].
     replies: Vec<PendingReply>,
+    /// Volumes for [`Self::pop_unreported_change`].
+    unreported: Vec<VolumeId>,
     fail_stop: FailStop,
     /// The requests that the previous session postponed.
     inherited: FxHashSet<CallId>,
@@ -127,6 +129,7 @@ impl Session {
             deferred: Vec::new(),
             inspecting: Vec::new(),
             replies: Vec::new(),
+            unreported: Vec::new(),
             fail_stop: FailStop::default(),
             inherited: FxHashSet::default(),
             postponed: None,

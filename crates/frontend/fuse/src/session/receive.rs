@@ -11,7 +11,7 @@ use super::{Awaits, Request, Session, Unanswered, call_id, step};
 use crate::abi::{self, opcode};
 use crate::decode::{Arguments, Decoded, decode};
 use crate::device::{Device, DeviceError, PendingReply};
-use crate::page_cache::{PageCache, Tracked, gate, ready_events};
+use crate::page_cache::{Change, PageCache, Tracked, gate, ready_events};
 use crate::{capabilities, identity, inotify};
 
 /// Reads a session's requests. It is apart from the session, so that threads which share the session
@@ -214,6 +214,7 @@ fn admit(
             let mut tracked = page_cache.track(header, args, &mut call)?;
             inotify::disarm(header, &mut call);
             tracked.lock_owner = lock_owner;
+            tracked.change = Change::of(&call.op);
             tracked.only_asks = matches!(header.opcode, opcode::LOOKUP | opcode::GETATTR);
             unanswered
                 .insert(id, Unanswered { tracked, awaits: Awaits::Reply(reply_kind, charge) });

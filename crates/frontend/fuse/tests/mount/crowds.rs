@@ -47,6 +47,7 @@ fn crowd(machine: &Machine, call: impl Fn(u32) -> io::Result<()> + Sync) {
             machine.answer_waiting(true);
         });
         if machine.has_fenced() {
+            eventually(|| machine.has_unreported_change().then_some(()));
             return assert!(failures.into_inner() > 0);
         }
     }

@@ -27,6 +27,7 @@ struct Shared {
     answerer: Mutex<Answerer>,
     stop: AtomicBool,
     has_fenced: AtomicBool,
+    has_unreported_change: AtomicBool,
     answers_waiting: AtomicBool,
     answers_oldest: AtomicBool,
 }
@@ -77,6 +78,7 @@ impl Machine {
             answerer,
             stop: false.into(),
             has_fenced: false.into(),
+            has_unreported_change: false.into(),
             answers_waiting: false.into(),
             answers_oldest: false.into(),
         };
@@ -100,6 +102,11 @@ impl Machine {
     /// Whether a change has been abandoned.
     pub fn has_fenced(&self) -> bool {
         self.shared.has_fenced.load(Ordering::SeqCst)
+    }
+
+    /// Whether the session has said that inotify has missed a change.
+    pub fn has_unreported_change(&self) -> bool {
+        self.shared.has_unreported_change.load(Ordering::SeqCst)
     }
 
     /// Makes the calls that are left waiting after all, or stops making them.
@@ -158,6 +165,9 @@ fn daemon(mut session: Session, shared: &Shared) {
     let (mut reader, mut waiting) = (session.reader(), BTreeMap::new());
     while !shared.stop.load(Ordering::SeqCst) {
         session.abandon_overdue(ShardId::FIRST, emberfs_shm::now(), &mut &*shared);
+        if session.pop_unreported_change().is_some() {
+            shared.has_unreported_change.store(true, Ordering::SeqCst);
+        }
         let receive = |raw| session.receive(raw, &mut processes, &mut handles);
         let (id, mut next) = match reader.read().map(|raw| raw.and_then(receive)) {
             Ok(Some(Request::Call(id, call))) => (id, Some(call)),

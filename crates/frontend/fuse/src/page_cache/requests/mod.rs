@@ -52,6 +52,7 @@ pub struct Tracked {
     pub lock_owner: Option<emberfs_types::LockOwner>,
     /// It is a lookup or asks for attributes, so it holds no lock on its file and can safely be repeated.
     pub only_asks: bool,
+    pub change: Change,
     purpose: Purpose,
     /// Since when the call has been waiting for its caller to be inspected, if it is.
     inspecting: Option<Instant>,
@@ -115,6 +116,22 @@ enum Purpose {
     Other,
 }
 
+/// How far a request has got with changing a file or a name.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Change {
+    None,
+    /// Its present call is a change.
+    Asked,
+    /// The engine has made a change for it.
+    Made,
+}
+
+impl Change {
+    pub const fn of(op: &Op) -> Self {
+        if op.mutates() && !matches!(op, Op::Lock { .. }) { Self::Asked } else { Self::None }
+    }
+}
+
 /// What the session must do with a request next.
 #[must_use]
 pub enum Next {
@@ -139,6 +156,7 @@ impl Tracked {
             role,
             lock_owner: None,
             only_asks: false,
+            change: Change::None,
             purpose,
             inspecting: None,
             is_nonblocking: false,
@@ -152,7 +170,7 @@ impl Tracked {
         let opens = matches!(call.op, Op::Open { .. } | Op::Create(_));
         let role = if opens { PageCacheRole::Cached } else { PageCacheRole::Uncached };
         let purpose = Purpose::Open { reads, found };
-        Self { role, purpose, ..Self::plain(unique, tid, call.file) }
+        Self { role, purpose, change: Change::of(&call.op), ..Self::plain(unique, tid, call.file) }
     }
 
     /// Notes that a signal has reached the caller. The engine knows of a wait for a lock only once it
@@ -298,6 +316,7 @@ impl PageCache {
             role,
             lock_owner: None,
             only_asks: false,
+            change: Change::None,
             purpose,
             inspecting,
             is_nonblocking,
