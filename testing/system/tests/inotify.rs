@@ -202,6 +202,16 @@ fn a_removed_directory_ends_its_watch_during_a_rescan_and_after_the_kernel_has_f
 }
 
 #[test]
+fn a_file_that_loses_several_names_elsewhere_ends_its_watch() {
+    let cluster = cluster();
+    shell(&cluster, 1, false, "cd box/new; : >a; for name in b c d e; do ln a $name; done");
+    let mut watcher = Watcher::on(&new(&cluster, 2).join("a"), Mask::IN_DELETE_SELF);
+    assert!(["b", "c", "d", "e"].iter().all(|name| new(&cluster, 2).join(name).exists()));
+    shell(&cluster, 1, true, "rm box/new/*");
+    assert_eq!(watcher.until("IGNORED")[0].0, "DELETE_SELF");
+}
+
+#[test]
 fn a_follower_of_a_busy_file_reads_all_of_it_upon_events_alone() {
     const LINES: u64 = 2000;
     let cluster = cluster();

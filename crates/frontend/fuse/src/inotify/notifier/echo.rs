@@ -1,5 +1,6 @@
 //! The system call that raises each event.
 
+use std::ffi::CStr;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
 use std::path::Path;
 
@@ -116,21 +117,37 @@ impl Echo {
                     _ => Finding::Truth,
                 })?;
                 fs::utimensat(&file, "", &times, flags)?;
-                if is_removed(&file)? { self.drop_dentry(&file) } else { Ok(()) }
+                if is_removed(&file)? { self.drop_dentries(file) } else { Ok(()) }
             }
         }
     }
 
     /// The kernel raises `IN_DELETE_SELF` as it drops the last dentry, which a failed lookup makes it do.
-    /// That dentry has the file's own name, or is in the echo directory.
-    fn drop_dentry(&self, file: &OwnedFd) -> Result<()> {
-        let path = fs::readlink(format!("/proc/self/fd/{}", file.as_raw_fd()), Vec::new())?;
+    /// A file can have a dentry for each of its former names, and its handle leads to one at a time.
+    fn drop_dentries(&self, mut file: OwnedFd) -> Result<()> {
+        let (number, kind, mut last) = (cached(&file)?.stx_ino, kind_of(&file)?, None);
+        loop {
+            let path = fs::readlink(format!("/proc/self/fd/{}", file.as_raw_fd()), Vec::new())?;
+            if last.as_ref() == Some(&path) {
+                return Ok(());
+            }
+            self.drop_dentry(&file, last.insert(path))?;
+            drop(file);
+            match (kind != FileType::Directory).then(|| sys::open_node(number)) {
+                Some(Ok(next)) => file = next,
+                _ => return Ok(()),
+            }
+        }
+    }
+
+    /// The dentry has a name of the file's own, or is in the echo directory.
+    fn drop_dentry(&self, file: &OwnedFd, path: &CStr) -> Result<()> {
         let number = &cached(file)?.stx_ino.to_string();
         find(Finding::Truth)?;
-        _ = fs::open(&path, PATH_ONLY, Mode::empty());
+        _ = fs::open(path, PATH_ONLY, Mode::empty());
         // An echo may have left a dentry inside a directory just as its name was dropped. The kernel frees
         // that only by dropping another name, so the directory gets one.
-        if kind_of(file)? == FileType::Directory && path.as_bytes().ends_with(b" (deleted)") {
+        if kind_of(file)? == FileType::Directory && path.to_bytes().ends_with(b" (deleted)") {
             _ = fs::openat(&self.directory, number, PATH_ONLY, Mode::empty());
         }
         find(Finding::Nothing)?;
@@ -143,8 +160,11 @@ impl Echo {
         self.touch(&Subject::Itself(inode), UTIME_OMIT)?;
         self.touch(&Subject::Itself(inode), 0)?;
         // The dentry of a name inside would keep a removed directory's own from being dropped.
-        if kind_of(&file)? != FileType::Directory || is_removed(&file)? {
-            return Ok(());
+        match (kind_of(&file)? == FileType::Directory, is_removed(&file)?) {
+            (true, false) => {}
+            (true, true) | (false, false) => return Ok(()),
+            // This descriptor has kept one dentry, which hid the others.
+            (false, true) => return self.drop_dentries(file),
         }
         let come_and_go = || {
             find(Finding::Nothing)?;
