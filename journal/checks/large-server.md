@@ -19,13 +19,19 @@ The last column is the time for which the machine's 32 processors, taken togethe
 
 ## What is unexplained
 
-None of these was repeated or traced, and the nodes' logs were not kept.
+None of these was traced, and the nodes' logs were not kept.
 
 - **One small backup of four cost as much as a full one.** Its time suggests a [whole scan](../logged-backups.md).
 - **A full backup read 670 bytes a file,** against 179 in the earlier run. The count includes the scrub, the cleaner and compactions.
 - **Mail's p99 beside full backups was 3.5 ms,** against 2.5 before backups were confined to a quarter of the processors. It also stayed at four to five times its usual just after them. Both sizes showed that, on a quiet host.
 - **Mail's p99 was 3.6 ms with no backup,** after the catch-up and the splice. The busy host and leftover background work could each cause that.
 - **`damage` had not ended after 60 s at 5 million files,** when we stopped it. The script reported no wrong contents, and the node's last warning was a routine one at its start. The read may never have met the spoilt block, but we did not rule out a stuck node.
+
+## A small repeat
+
+With one volume of 300,000 files, none of 12 small backups read over 1.4 MB, and two `damage` steps both ended. The second one's rebuild reported no gaps, and the node met another bad block at its next start.
+The script spoils every copy of a name in a table, so that rebuild seems to have left one behind. The node rebuilt its index again, and `fsck` then found that all three copies agreed.
+Meanwhile `emberfs dev` twice said that the node "did not start", since its daemon restarted itself before the cluster was ready. The third try worked. We saw this once, and did not try an older build.
 
 ## The earlier runs
 
