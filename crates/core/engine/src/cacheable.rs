@@ -166,6 +166,14 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Source for Engine<J, S, L> {
             && self.allow_logging(file)
     }
 
+    fn allow_logged_appends(&mut self, file: FileId) -> bool {
+        let is_allowed = !self.has_callback(file);
+        if is_allowed {
+            self.shared.logging.allow_appends(file);
+        }
+        is_allowed
+    }
+
     fn permits(&self, caller: &Caller, inode: &Inode, mask: u8) -> bool {
         permits(caller, inode, mask)
     }

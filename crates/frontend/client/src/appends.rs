@@ -38,7 +38,7 @@ impl OpenFile<'_> {
     /// Logs an append that moves the offset. `None` if it must wait for the node instead.
     pub fn log_append(&self, lazy: &Lazy, data: &[IoSlice], len: usize) -> Option<()> {
         let connection = self.connection;
-        let is_worth_it = len <= LOGGED_MAX && !lazy.has_awaited_offset.load(Relaxed);
+        let is_worth_it = len <= LOGGED_MAX && !lazy.appends_wait.load(Relaxed);
         (is_worth_it && connection.version >= Version::V3).then_some(())?;
         let (open, epoch, token, generation) = self.permission_to_log()?;
         crate::io::touch(data);
@@ -92,7 +92,7 @@ impl Lazy {
             let Err(age) = finished.unwrap_or(Err(None)) else { continue };
             let age = age.unwrap_or_else(|| now() - began);
             (age < WAIT_MAX).then_some(())?;
-            self.has_awaited_offset.store(true, Relaxed);
+            self.appends_wait.store(true, Relaxed);
             sys::sleep((age / 8).max(PAUSE_MIN).min(WAIT_MAX.saturating_sub(age)));
         }
         Some(())

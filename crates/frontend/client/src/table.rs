@@ -91,8 +91,9 @@ pub struct LazyFile {
     /// As the node said when it opened the file. An upgrade can fail while there is no connection.
     pub fail_stop: AtomicBool,
     pub may_hold_flock: AtomicBool,
-    /// A call has had to wait for the end of a logged append, so later appends had better wait themselves.
-    pub has_awaited_offset: AtomicBool,
+    /// No append is logged. Either a call has had to wait for the end of one, or the file was opened without
+    /// `O_APPEND`, and so the node may not have meant its token for appends.
+    pub appends_wait: AtomicBool,
     pub grant: Grant,
 }
 
@@ -292,7 +293,7 @@ impl Lazy {
         new.created.store(opened.created, Relaxed);
         new.path[0].store(0, Relaxed);
         new.may_hold_flock.store(false, Relaxed);
-        new.has_awaited_offset.store(false, Relaxed);
+        new.appends_wait.store(flags & libc::O_APPEND == 0, Relaxed);
         new.references.store(1, SeqCst);
         Self { process, index: index as u32 }
     }

@@ -47,8 +47,8 @@ pub struct Job {
     pub identity: Option<Identity>,
     /// Whether the call opens a directory in order to list it.
     pub will_list: bool,
-    /// Whether it opens a file only to append to it.
-    pub will_append: bool,
+    /// The flags, if the call is an open.
+    pub open_flags: i32,
 }
 
 impl Server {
@@ -126,7 +126,7 @@ impl Server {
             walk: Walk::new(op, rights, dentries, self.directories.clone()),
             identity,
             will_list,
-            will_append: matches!(call, PathCall::Open { flags, .. } if is_for_appending(flags)),
+            open_flags: if let PathCall::Open { flags, .. } = call { flags } else { 0 },
         })
     }
 
@@ -197,10 +197,12 @@ impl Server {
                 let open = OpenFile { process, file, handle, access, is_directory };
                 let open = self.open_files.add_lazy(open);
                 // The channel that opened the file knows its id from the start.
-                self.open_file(id, (file, open), 0);
+                if let Some(entry) = self.open_file(id, (file, open), 0) {
+                    entry.appends = job.open_flags & libc::O_APPEND != 0;
+                }
                 let token = if created && access & W_OK != 0 {
                     Some(self.token_after_create(id, (file, open), engine.source()))
-                } else if job.will_append {
+                } else if is_for_appending(job.open_flags) {
                     self.token_after_open(id, (file, open), engine.source())
                 } else {
                     None

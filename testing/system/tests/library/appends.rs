@@ -7,6 +7,7 @@ use std::path::Path;
 use std::thread;
 
 use emberfs_harness::{Cluster, Signal, wait_for};
+use rustix::fs::{Mode, OFlags};
 
 use crate::faults::{restart, signal, wait_for_permit};
 use crate::{Child, LAZY, builder, check_alone_with, check_with, errno, in_child, raw_contents};
@@ -112,6 +113,23 @@ fn threads_that_append_through_one_descriptor_lose_nothing_to_an_upgrade() {
             });
         }
         assert_eq!(raw_contents(&path), b"record".repeat(20 * 3 * 20));
+    });
+}
+
+#[test]
+fn the_kernel_s_offset_counts_an_append_that_has_just_returned() {
+    check_with(LAZY, |dir, _| {
+        let path = dir.join("file");
+        let mut lazy = File::options().create(true).append(true).open(&path).unwrap();
+        let raw = rustix::fs::open(&path, OFlags::WRONLY | OFlags::APPEND, Mode::empty()).unwrap();
+        for round in 1..=20 {
+            lazy.write_all(b"library").unwrap();
+            rustix::io::write(&raw, b"raw").unwrap();
+            assert_eq!(rustix::fs::tell(&raw), Ok(10 * round));
+            if round % 2 == 0 {
+                lazy.sync_all().unwrap();
+            }
+        }
     });
 }
 

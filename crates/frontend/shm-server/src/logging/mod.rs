@@ -62,7 +62,7 @@ impl Server {
         source: &mut dyn Source,
     ) -> WriteToken {
         self.permits.want(file.volume, self.now);
-        self.allow_logging(id, (file, open), source.allow_logging(file))
+        self.allow_logging(id, (file, open), source.allow_logging(file), source)
     }
 
     /// The token for a file that existed already. An open passes some fences, which its first write must report.
@@ -74,7 +74,7 @@ impl Server {
     ) -> Option<WriteToken> {
         source.allow_first_logged_write(self.channels[&id].process, file).then(|| {
             self.permits.want(file.volume, self.now);
-            self.allow_logging(id, (file, open), true)
+            self.allow_logging(id, (file, open), true, source)
         })
     }
 
@@ -102,7 +102,7 @@ impl Server {
                 return None;
             }
         };
-        Some(self.allow_logging(id, (file, open), is_allowed))
+        Some(self.allow_logging(id, (file, open), is_allowed, source))
     }
 
     /// Revokes the tokens of a process that has closed a descriptor. Gives the end of each of its logs.
@@ -127,9 +127,12 @@ impl Server {
         id: ChannelId,
         (file, open): (FileId, OpenId),
         is_allowed: bool,
+        source: &mut dyn Source,
     ) -> WriteToken {
         let process = self.channels[&id].process;
-        if !is_allowed {
+        let entry = self.open_files.get(process, open);
+        let logs_appends = entry.is_some_and(|it| it.appends && it.is_lazy());
+        if !is_allowed || (logs_appends && !source.allow_logged_appends(file)) {
             self.channel(id).log.receiver.revoke();
         }
         match self.open_file(id, (file, open), 0) {
