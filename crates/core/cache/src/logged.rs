@@ -38,11 +38,15 @@ impl Loggers {
         self.descriptors.contains_key(&(file, process))
     }
 
+    /// The processes that may log writes to a file.
+    pub fn of(&self, file: FileId) -> impl Iterator<Item = ProcessId> {
+        let from_here = self.descriptors.range((file, ProcessId::default())..);
+        from_here.map_while(move |(&(it, logger), _)| (it == file).then_some(logger))
+    }
+
     /// Whether a process may cache a file: it may not if another can log writes to it.
     pub(crate) fn allow_caching(&self, file: FileId, process: ProcessId) -> bool {
-        let from_here = self.descriptors.range((file, ProcessId::default())..);
-        let mut loggers = from_here.map_while(|(&(it, logger), _)| (it == file).then_some(logger));
-        loggers.all(|logger| logger == process) || is_planted(Bug::CacheDespiteLoggers)
+        self.of(file).all(|logger| logger == process) || is_planted(Bug::CacheDespiteLoggers)
     }
 }
 

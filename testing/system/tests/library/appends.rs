@@ -3,6 +3,7 @@
 use std::fs::{self, File};
 use std::io::{Read, Seek, Write};
 use std::os::unix::fs::FileExt;
+use std::os::unix::net::UnixStream;
 use std::path::Path;
 use std::thread;
 
@@ -55,6 +56,35 @@ fn an_unanswered_append_gives_no_offset_and_fences_its_process_if_the_daemon_die
         assert_eq!(errno(file.write_all(b"later")), libc::EIO);
         assert_eq!(errno(file.sync_all()), libc::EIO);
         assert_eq!(raw_contents(&path), b"firstother");
+    });
+}
+
+#[test]
+fn an_append_to_a_file_that_five_other_processes_write_waits_for_the_daemon() {
+    check_alone_with(LAZY, builder(), |cluster| {
+        let path = cluster.mount(1).join("file");
+        File::create(&path).and_then(|it| it.sync_all()).unwrap();
+        let others = [(); 5].map(|()| {
+            let (mut ours, mut theirs) = UnixStream::pair().unwrap();
+            let child = Child::fork(|| {
+                let mut file = open_to_append(&path);
+                file.write_all(b"other").and_then(|()| file.sync_all()).unwrap();
+                theirs.write_all(&[0]).and_then(|()| theirs.read_exact(&mut [0])).unwrap();
+            });
+            drop(theirs);
+            ours.read_exact(&mut [0]).unwrap();
+            (child, ours)
+        });
+        wait_for_permit(cluster);
+        let (daemon, mut file) = (cluster.pid(1).unwrap(), open_to_append(&path));
+        signal(daemon, Signal::STOP);
+        let written = file.write_all(b"sixth");
+        signal(daemon, Signal::CONT);
+        for (child, mut socket) in others {
+            socket.write_all(&[0]).unwrap();
+            child.wait();
+        }
+        assert_eq!(errno(written), libc::EIO);
     });
 }
 

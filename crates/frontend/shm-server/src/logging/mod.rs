@@ -29,6 +29,9 @@ use crate::open_files::{Entry, State};
 use crate::{Awaited, Server};
 pub use permits::Permits;
 
+/// If more processes than this write to a file, their appends wait, so that the primary can throttle a hot file.
+const APPENDERS_MAX: usize = 5;
+
 /// Where a log ended when each of these volumes lost its permit, if records are left before that.
 #[derive(Default)]
 pub struct Revocations(Vec<(VolumeId, u64)>);
@@ -132,7 +135,7 @@ impl Server {
         let process = self.channels[&id].process;
         let entry = self.open_files.get(process, open);
         let logs_appends = entry.is_some_and(|it| it.appends && it.is_lazy());
-        if !is_allowed || (logs_appends && !source.allow_logged_appends(file)) {
+        if !is_allowed || (logs_appends && !self.allow_logged_appends(process, file, source)) {
             self.channel(id).log.receiver.revoke();
         }
         match self.open_file(id, (file, open), 0) {
@@ -152,6 +155,16 @@ impl Server {
         channel.changed = self.now;
         channel.intend_writes(file, token, &self.open_files.loggers);
         token
+    }
+
+    fn allow_logged_appends(
+        &self,
+        process: ProcessId,
+        file: FileId,
+        source: &mut dyn Source,
+    ) -> bool {
+        let others = self.open_files.loggers.of(file).filter(|&it| it != process);
+        others.take(APPENDERS_MAX).count() < APPENDERS_MAX && source.allow_logged_appends(file)
     }
 
     /// Submits a logged write, which has already returned in the process. If the file is no longer
