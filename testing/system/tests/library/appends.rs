@@ -164,6 +164,25 @@ fn the_kernel_s_offset_counts_an_append_that_has_just_returned() {
 }
 
 #[test]
+#[should_panic(expected = "the kernel has an old size")]
+fn known_bug_the_kernel_s_offset_counts_a_logged_write_that_has_grown_the_file() {
+    check_alone_with(LAZY, builder(), |cluster| {
+        wait_for_permit(cluster);
+        let path = cluster.mount(1).join("file");
+        in_child(|| {
+            let lazy = File::create(&path).unwrap();
+            let raw =
+                rustix::fs::open(&path, OFlags::WRONLY | OFlags::APPEND, Mode::empty()).unwrap();
+            for start in (0..10_000).step_by(10) {
+                lazy.write_all_at(b"library", start).unwrap();
+                rustix::io::write(&raw, b"raw").unwrap();
+                assert_eq!(rustix::fs::tell(&raw), Ok(start + 10), "the kernel has an old size");
+            }
+        });
+    });
+}
+
+#[test]
 fn an_append_past_the_largest_size_fails_at_once() {
     check_with(LAZY, |dir, _| {
         let path = dir.join("file");
