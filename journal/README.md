@@ -165,6 +165,7 @@ test and its cost. An id is the letter of the review's area and a number. [The k
 - [An attack on channels, and on the upgrade from 0.3's library](checks/channels.md)
 - [The operator's day, from the manual alone](checks/operators-day.md)
 - [A check of dead callers' changes, the watchdog and pauses](checks/dead-callers-and-the-watchdog.md)
+- [A check of logged appends](checks/logged-appends.md)
 - [A check of slow disks](checks/slow-disks.md)
 - [A server with 5 and 50 million files](checks/large-server.md)
 - [A check of logged backups, purges, splices and the cleaner](checks/logged-backups-and-splices.md)
