@@ -148,8 +148,9 @@ fn threads_that_append_through_one_descriptor_lose_nothing_to_an_upgrade() {
 
 #[test]
 fn the_kernel_s_offset_counts_an_append_that_has_just_returned() {
-    check_with(LAZY, |dir, _| {
-        let path = dir.join("file");
+    check_alone_with(LAZY, builder(), |cluster| {
+        wait_for_permit(cluster);
+        let path = cluster.mount(1).join("file");
         let mut lazy = File::options().create(true).append(true).open(&path).unwrap();
         let raw = rustix::fs::open(&path, OFlags::WRONLY | OFlags::APPEND, Mode::empty()).unwrap();
         for round in 1..=20 {
