@@ -164,6 +164,7 @@ test and its cost. An id is the letter of the review's area and a number. [The k
 - [A check of renewed entries, a short lease term, hard links, V24 and V1](checks/renewed-entries-and-hard-links.md)
 - [An attack on channels, and on the upgrade from 0.3's library](checks/channels.md)
 - [The operator's day, from the manual alone](checks/operators-day.md)
+- [A fresh clone, its packages, and the last changes for operators](checks/fresh-clone.md)
 - [A check of dead callers' changes, the watchdog and pauses](checks/dead-callers-and-the-watchdog.md)
 - [A check of logged appends](checks/logged-appends.md)
 - [A check of slow disks](checks/slow-disks.md)
