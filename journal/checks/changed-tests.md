@@ -1241,3 +1241,8 @@ Another independent review read the changes to tests from 7ee82d75 to 495c22b1, 
 | `processes_cannot_hide_a_delay_of_commits` | As strict as the product. It still demands exactly the floor. |
 | `a_wrong_setting_fails_the_doctor…`, and D106 | Stricter. |
 | The audit's `seeker` and `offset` | New. The offset of an append that was lost is not judged. |
+
+That review's own changes to `s-machines.plan` and `resumes.plan` have had no second reader.
+
+From 495c22b1 to ab1b4b2d, no other test lost a line of its demands. The mount tests' `crowd`, `guides.sh` and the doctor's test are stricter, and the rig's probe now also counts its polls.
+L18's new expected failure depends on a race, for which it has 1,000 tries.
