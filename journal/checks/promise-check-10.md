@@ -1,7 +1,7 @@
 # The tenth check of the promises
 
 **The commit that was checked is ab1b4b2d, as a release build. Promises 1 to 4 held, and promise 5 did not: three renames took up to 5.34 s.**
-A review that was independent of the product's code made 20 runs of [the audit](../../testing/audit/README.md), with 9,554,799 calls and 928,881 fsyncs across 330 faults and commands.
+A review that was independent of the product's code made 20 runs of [the audit](../../testing/audit/README.md), with 10,244,060 calls and 979,184 fsyncs across 342 faults and commands.
 No fsynced write was lost, no read was stale, no lock had two holders, no watcher missed a delivery, and every volume healed. 94 calls got a needless `EIO`.
 
 Four runs at a time shared 16 cores, and the load average was about 100 to 190. No run was repeated. "Held" means that these runs showed no breach, which is not a proof.
@@ -31,7 +31,7 @@ Random plans had fresh seeds and the arguments `120 all`. Clocks were trusted un
 | `trash` | 655,324 | 72,816 | 21 | 4.11 |  |
 | `backups` | 345,289 | 26,378 | 4 | 4.07 |  |
 | `spools`, stopped clocks | 363,351 | 21,375 | 14 | 3.60 |  |
-| `polling` | 0 | 0 | 0 |  | NO VERDICT: not started: out of time |
+| `polling` | 689,261 | 50,303 | 12 | 4.23 |  |
 
 ## The verdicts
 
@@ -42,7 +42,7 @@ The ids are those of [the list](../../testing/audit/promises.md), which lacked D
 | B1, D3, D4, D38, D57, D59: durable | Held | |
 | B2, D2, D5, D7 to D9, D12 to D14, D19, D20, D32, D61, D126: prefix | Held | |
 | B3 to B5, B7, B12, B13, D1, D6, D11, D22, D23, D40, D64: fresh | Held | The audit does not reach X26. |
-| B8, D25, D27, D42: takeovers | Held | The latest of 75 timed takeovers ended 2.69 s after the lease. |
+| B8, D25, D27, D42: takeovers | Held | One timed takeover ended 1.21 s after the lease, and the rest within about 0.3 s. The checker also prints 2.69 s, for one that it timed from an earlier cut of a single link: from its own fault it was 0.19 s. |
 | B11: 300 appenders | Held under the library | On the bare mount, see finding 4. |
 | D16 to D18, D60, D62, D127: locks; D55 for file permissions | Held | |
 | D39, D63, D85, D101, D102, D116, D143: guests | Held | `confirm_within_ms` was not run. |
@@ -61,7 +61,7 @@ The ids are those of [the list](../../testing/audit/promises.md), which lacked D
 
 ## Findings
 
-We traced samples of the breaches in the timelines, and finding 3 also in the nodes' logs. Only findings 3 and 4 have a control.
+We traced samples of the breaches in the timelines, and finding 3 also in the nodes' logs. We read 14 of the 29 groups of errors. Only findings 3 and 4 have a control.
 
 1. **Three renames took 5.15 to 5.34 s, and succeeded.** Each was on a guest whose links had been cut one way for 3.6 s, and two also met a crash. Two were on the bare mount, and one was under the library.
    That fits the slow queues after an outage that the ninth check saw (Y2, Y6).
