@@ -104,3 +104,35 @@ The exception, the last run of ff418afa, met every target here. None of the thre
 | Dovecot's deliveries a second: journals on disk | 458, 915, 742 | 1,156, 1,036, 1,958 | 614, 599, 1,295 |
 | journals on tmpfs | 769, 288, 1,285 | 1,324, 910, 2,399 | |
 | on disk, with an untrusted clock | 112, 85, 62 | 392, 406, 1,026 | |
+
+## The published tables of ff418afa
+
+The server's runs lasted 5 s. In the second table, the host was busy in every run except the last of ff418afa.
+
+| | release 0.3 | ff418afa | ext4 beside ff418afa | target |
+| --- | --- | --- | --- | --- |
+| write + fsync, p99 in ms: journals on disk | 5.5, 4.2, 3.9 | **3.2, 3.5, 1.5** | 1.7, 1.7, 1.6 | 0.7 of ext4 |
+| its median | 0.76, 0.76, 0.75 | 0.54, 0.60, 0.51 | 0.59, 0.68, 0.48 | |
+| p99, journals on tmpfs | 1.9, 1.6, 1.8 | **0.50, 0.56, 0.45** | | 0.5 |
+| on disk, with an untrusted clock | 3.7, 5.0, 4.0 | 2.7, 2.0, 1.6 | | |
+| the floor's p99 in ms: on disk; on tmpfs | | 1.00, 0.83, 0.91; 0.07, 0.04, 0.06 | | |
+| the primary's cores, on disk | 3.9, 3.6, 3.4 | 4.2, 4.2, 4.2 | | |
+| Dovecot's deliveries a second: journals on disk | 1,263, 1,250, 1,246 | **1,521, 1,501, 1,730** | 1,758, 1,648, 2,328 | 1.0 of ext4 |
+| journals on tmpfs | 1,756, 1,520, 1,727 | **2,209, 1,794, 2,165** | | 1.5 of ext4 |
+| on disk, with an untrusted clock | 297, 235, 304 | 847, 799, 1,024 | | 0.35 of ext4 |
+| 1,667 appends a second on the bare mount, p99 in ms | 7.2, 6.1, 7.5 | 4.8, 5.0, 5.1 | 1.0, 1.0, 1.0 | |
+
+| | release 0.3 | ff418afa | target |
+| --- | --- | --- | --- |
+| 1,667 a second on disk, p99 over the floor's: write + fsync | 2.8, 0.36, 1.4 | 1.3, 0.64, 0.90 | 1.0 |
+| a whole delivery | 10, 0.29, 1.5 | 1.6, 3.2, 1.06 | 1.1 |
+| a delivery with an untrusted clock | 13, 12, 5.0 | 1.4, 0.82, 2.0 | 1.4 |
+| on tmpfs: write + fsync | 9.2, 135, 8.3 | 27, 10, 5.7 | 2 |
+| a whole delivery | 26, 37, 18 | 23, 3.8, 8.0 | 3 |
+| flat out, over ext4: appends | 0.60, 0.56, 0.71 | 1.38, 1.43, 1.40 | 1.5 |
+| the Maildir mix | 0.43, 0.39, 0.31 | 1.01, 0.73, 0.65 | 1.0 |
+| Dovecot's deliveries, 32 clients | 1.00, 1.59, 1.08 | 1.01, 0.72, 1.22 | 1.2 |
+| Dovecot's IMAP mix, 32 clients | 0.85, 0.37, 0.79 | 0.74, 0.88, 0.93 | 1.2 |
+
+Beside 10,000 pollers the p99 on tmpfs was 0.70, 0.66 and 0.57 ms. A minute's burst made 274 MB/s, with a p99 of 5.1 ms and a worst second of 41.
+Part of that shortfall came from the virtual machine, whose host supplies memory slowly on its first use. Once we had touched the memory beforehand, 7ee82d75 made 360 MB/s for 20 s, with a p99 of 5.6 ms.

@@ -27,6 +27,18 @@ None of these was traced, and the nodes' logs were not kept.
 - **Mail's p99 was 3.6 ms with no backup,** after the catch-up and the splice. The busy host and leftover background work could each cause that.
 - **`damage` had not ended after 60 s at 5 million files,** when we stopped it. The script reported no wrong contents, and the node's last warning was a routine one at its start. The read may never have met the spoilt block, but we did not rule out a stuck node.
 
+## Compactions
+
+To rule out a regression, two builds each ran the server's load four times for 6 s, on a million files. The load removes its mail after each turn. The host was somewhat busy.
+
+| p99 in ms, and seconds of processor time for compactions | first turn | second | beside full backups | after them |
+| --- | --- | --- | --- | --- |
+| 7ee82d75 | 0.57; 0.3 | 0.64; 3.6 | 1.94; 2.0 | 3.45; 5.3 |
+| 495c22b1 | 0.49; under 0.3 | 1.49; 2.6 | 2.92; 4.8 | 1.00; 4.9 |
+
+Both builds have slow turns with no backup, and compactions are then the largest background work. Callers probably [yield to them](../rebuilds.md#a-yield-is-not-a-sleep), which we did not trace.
+The next step is to confine them like a rebuild's threads.
+
 ## A small repeat
 
 With one volume of 300,000 files, none of 12 small backups read over 1.4 MB, and two `damage` steps both ended. The second one's rebuild reported no gaps, and the node met another bad block at its next start.
