@@ -71,3 +71,24 @@ We traced samples of the breaches in the timelines, and finding 3 also in the no
    `random-plan 2208101` had shown a second form on 495c22b1: calls that were 1.3 s old failed 4.4 s after the cut, since a new daemon charges every queued call for its predecessor's oldest wait.
    The plan `4 cut 1 5; 6.4 heal; 6.5 on 5 reload; 7.2 oneway 2,3,4,5 1; 9 heal` repeated that on 495c22b1 and on 7ee82d75. Without the second cut, three tries on each showed nothing.
 4. **300 appenders on the bare mount still wait too long (M8c).** This was run only before the last fixes, on a starved machine. On 495c22b1, 3,108 of their calls took 5 to 10.2 s and 443 failed. On 7ee82d75, 2,525 took up to 8.7 s and 538 failed. Nothing was lost.
+
+## The simulator
+
+Seeds 520,000,001 to 520,100,000 and 530,000,001 to 530,100,000 each ran in one of 20 modes, weighted to the combined ones. **Five of the 200,000 failed**, each with an `EIO` that no fault explains.
+None was reported for a loss or a stale read. They have not been traced (Y23).
+
+| seed and mode | the call that failed |
+| --- | --- |
+| `520014785 --virtualized --contended` | an open, at once |
+| `520023574 --killing --straddling --flickering` | the same |
+| `530026125 --virtualized --straddling --lease-terms changing` | the same |
+| `530052125 --killing --straddling` | a wait for a lock, after 4.3 s |
+| `520096715 --harsh --packs` | a read, after 5 ms |
+
+## The other checks of this commit
+
+- `make test` passed, with 2,741 tests.
+- In [the fresh clone](fresh-clone.md), updated to this commit, `make demo`, `make run` with its suggestions, and `make deb` worked. So did the packages, outside the checkout.
+- All 15 acceptance cases for losses and wrong answers passed, and all three for failover. Three of the five for idle processes passed, and two [could not be set up](../inotify.md).
+- Of the four cases for a large server, run beside the audit and the simulator, two passed and one timed out in its set-up. In Z1, the replica was behind in 18 of 171 samples, which is a failure.
+- [The manual](../../docs/performance.md) has the main job beside 318cf4c3, and the bare mount beside 2b13ec6.
