@@ -99,7 +99,7 @@ fn candidates(
     let live: u64 = closed.iter().map(|(_, usage)| usage.used).sum();
     let garbage: u64 = closed.iter().map(|(_, usage)| usage.garbage()).sum();
     let [least, most] = [TIGHT_GARBAGE_SHARE, GARBAGE_SHARE].map(|share| 1.0 / share as f64);
-    if available >= most && garbage <= segment_bytes.max(live / 8 * 3) {
+    if available >= most && garbage <= (segment_bytes * if crate::trial('g') { 64 } else { 1 }).max(live / 8 * 3) {
         return Vec::new();
     }
     let share = available.clamp(least, most);

@@ -150,6 +150,10 @@ pub fn index_options(config: &Config, sizes: Sizes) -> Result<Options, rocksdb::
     // Tables reach the disk in the same small steps as segments do.
     options.set_writable_file_max_buffer_size(crate::writeback::STEP);
     options.set_bytes_per_sync(crate::writeback::STEP);
+    if crate::trial('r') {
+        options.set_auto_tuned_ratelimiter(1200 << 20, 2000, 10);
+    }
+    options.set_use_direct_io_for_flush_and_compaction(crate::trial('d'));
     options.set_avoid_unnecessary_blocking_io(true);
 
     // Compaction runs at a slightly lower priority. If it starved, tables would pile up until
@@ -160,6 +164,7 @@ pub fn index_options(config: &Config, sizes: Sizes) -> Result<Options, rocksdb::
         scope.spawn(|| {
             emberfs_host::lower_priority(5);
             env.set_low_priority_background_threads(3);
+            if crate::trial('l') { env.set_high_priority_background_threads(1); }
         });
     });
     options.set_env(&env);

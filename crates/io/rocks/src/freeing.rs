@@ -31,7 +31,7 @@ fn free_gradually(file: &File, is_hurried: bool) -> io::Result<()> {
         len -= STEP;
         file.set_len(len)?;
         if !is_hurried {
-            std::thread::sleep(2 * began.elapsed());
+            std::thread::sleep(if crate::trial('t') { 12 } else { 2 } * began.elapsed());
         }
     }
     Ok(())

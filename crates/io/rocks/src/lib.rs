@@ -121,3 +121,9 @@ fn sync_parent(path: &Path) -> io::Result<()> {
 fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().expect("a panic has stopped the node")
 }
+
+#[allow(dead_code)]
+pub(crate) fn trial(letter: char) -> bool {
+    static X: std::sync::LazyLock<String> = std::sync::LazyLock::new(|| std::env::var("X").unwrap_or_default());
+    X.contains(letter)
+}

@@ -187,6 +187,10 @@ fn import(
 /// Passes on events once everything before them is durable. Those that wait share one flush.
 pub fn checkpoint(shared: &Shared, once_durable: &Receiver<StoreEvent>) {
     while let Ok(first) = once_durable.recv() {
+        if crate::trial('s') {
+            let node = shared.disk.index_path().components().filter_map(|it| it.as_os_str().to_str()?.parse::<u64>().ok()).next_back();
+            std::thread::sleep(std::time::Duration::from_millis(300 * (node.unwrap_or(1) - 1)));
+        }
         let waiting: Vec<_> = std::iter::once(first).chain(once_durable.try_iter()).collect();
         match with_room(shared, 0, || shared.disk.make_durable()) {
             Ok(Ok(())) => {

@@ -122,6 +122,16 @@ impl Writeback {
 
     fn sync_with(&self, sync_data: impl Fn(&File) -> io::Result<()>) {
         let _only = lock(&self.syncing);
+        let began = Instant::now();
+        while crate::trial('p') && began.elapsed() < SPREAD_OVER {
+            let mut state = lock(&self.state);
+            let next = |dirty: &mut Dirty| Some((dirty.take_step()?, Arc::clone(&dirty.file)));
+            let Some((step, file)) = state.dirty.values_mut().find_map(next) else { break };
+            let interval = state.interval() / 3;
+            drop(state);
+            or_stop(sys::write_back(&file, &step));
+            std::thread::sleep(interval);
+        }
         let (dirty, created) = {
             let mut state = lock(&self.state);
             state.during_sync = Some(0);
@@ -146,7 +156,7 @@ pub fn write_in_steps(file: &File, bytes: &[u8]) -> io::Result<()> {
     file.write_all_at(bytes, 0)?;
     for end in (STEP..bytes.len() as u64).step_by(STEP as usize) {
         sys::write_back(file, &(end - STEP..end))?;
-        std::thread::sleep(PAUSE);
+        std::thread::sleep(if crate::trial('p') { 6 * PAUSE } else { PAUSE });
     }
     Ok(())
 }
