@@ -1,0 +1,47 @@
+#!/usr/bin/env python3
+"""A Rust program that links `emberfs-client`. It is built offline against this checkout. There is no fault.
+
+Right, for each variant:
+  stale   With the preloaded library too, a read through `std::fs` sees the thread's own write through the crate.
+          The control does not preload.
+  umask   A file that is made just after libc's `umask(077)` is private.
+  chroot  Just after libc's `chroot`, a file outside the new root cannot be opened.
+          The control of these two runs on tmpfs.
+"""
+
+import os
+import shutil
+
+import rig
+
+SOURCE = os.path.abspath(__file__)[:-2] + "rs"
+
+
+def case():
+    variant = rig.VARIANT or "stale"
+    os.makedirs("program/src")
+    shutil.copy(SOURCE, "program/src/main.rs")
+    shutil.copy(f"{rig.PROJECT}/Cargo.lock", "program")
+    with open("program/Cargo.toml", "w") as manifest:
+        manifest.write(
+            '[workspace]\n[package]\nname = "program"\nedition = "2024"\n[profile.dev]\ndebug = false\n[dependencies]\n'
+            f'libc = "*"\nemberfs-client = {{ path = "{rig.PROJECT}/crates/frontend/client" }}\n'
+        )
+    # The checkout's directory selects the toolchain.
+    program = f"{rig.WORK}/program"
+    rig.must(
+        f"cd {rig.PROJECT} && cargo build --offline --jobs 3 --manifest-path {program}/Cargo.toml --target-dir {program}/target",
+        limit=140,
+    )
+    cluster = rig.Dev("--clock-runs-through-pauses=true")
+    cluster.volume("v")
+    top = f"{rig.WORK}/program" if rig.CONTROL and variant != "stale" else f"{cluster.mount(1)}/v"
+    code, said = rig.run(
+        f"program/target/debug/program {variant} {top}",
+        env=rig.LIBRARY if variant == "stale" and not rig.CONTROL else {},
+    )
+    rig.need(code in (0, 1), f"exit {code}: {said}")
+    return code == 0, said
+
+
+rig.main(case, "cargo")

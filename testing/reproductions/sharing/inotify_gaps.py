@@ -1,0 +1,56 @@
+#!/usr/bin/env python3
+"""A watch on node 3 is not told of a write in its directory.
+
+moved: a process on node 3 has a file open. Node 2 moves the file into the watched directory. The process then writes.
+  Control: node 3 moves the file.
+forked: the process that added the watch exits at once, and another keeps the descriptor, as when a program becomes a daemon.
+  Two seconds later node 2 writes. Control: the first process lives for a second.
+restarted: node 3 is restarted while a process there has its working directory on the mount. Node 2 then writes.
+  Control: nobody is inside the mount, and the watch gets `IN_UNMOUNT`.
+Right ("inotify reports the changes of every machine"): the watch gets `IN_MODIFY`, a rescan or `IN_UNMOUNT` within 8 s.
+"""
+
+import os
+import time
+
+from rig import CONTROL, VARIANT, WORK, Dev, Process, eventually, main
+from watcher import Watcher
+
+
+def case():
+    cluster = Dev()
+    cluster.allow_reloads(3)
+    cluster.volume("v")
+    near, far, watcher = f"{cluster.mount(3)}/v", f"{cluster.mount(2)}/v", Watcher()
+    os.mkdir(f"{far}/old"), os.mkdir(f"{far}/watched")
+    if VARIANT == "forked":
+        file = os.open(f"{far}/watched/file", os.O_WRONLY | os.O_CREAT)
+        if not (child := os.fork()):
+            watcher.watch(f"{near}/watched")
+            time.sleep(CONTROL)
+            os._exit(0)
+        os.waitpid(child, 0)
+    elif VARIANT == "restarted":
+        file, bystander = os.open(f"{far}/watched/file", os.O_WRONLY | os.O_CREAT), Process()
+        bystander.must(f"os.chdir('{WORK if CONTROL else near}')")
+        watcher.watch(f"{near}/watched")
+        time.sleep(3)
+        watcher.events(0.1)
+        cluster.allow_reloads(3)
+    else:
+        file, mover = os.open(f"{near}/old/file", os.O_WRONLY | os.O_CREAT), near if CONTROL else far
+        watcher.watch(f"{near}/watched"), watcher.watch(f"{near}/old")
+        time.sleep(1)
+        os.rename(f"{mover}/old/file", f"{mover}/watched/file")
+    time.sleep(2)
+    events = watcher.events(0.1) * (VARIANT == "restarted")
+    os.write(file, b"news"), os.fsync(file)
+    is_told = eventually(
+        lambda: events.extend(watcher.events(0.5))
+        or any(it[0] != "old" and it[1] in ("MODIFY", "UNMOUNT") for it in events),
+        8,
+    )
+    return is_told, f"after the write the events are {events}"
+
+
+main(case)
