@@ -104,7 +104,7 @@ Slow disks, and a long queue for one file, [can still break that](deadlines.md#s
 | R14. A copy keeps its old state until an import is whole, so a second fault meanwhile loses nothing. | **Durable**; `replication`'s `catch_up`; `store`'s model; sim |
 | R17. A volume never restarts empty or older without `accept-loss`. | `node/damage`; sim; `emberfs check` |
 | R18. Damage is never served or taken for absence, and is repaired while any copy is sound. | `node/damage`; `rocks/service`; sim; `emberfs check`; the audit, on two copies at once |
-| R18. An import, a move or a replacement does not erase the last sound version of a block or a row. | `replication`'s `catch_up`; `store`'s `cases`; `rocks/service`; sim; [with exceptions](../docs/known-issues.md#limits) |
+| R18. An import, a move or a replacement does not erase the last sound version of a block or a row. | `replication`'s `catch_up`; `store`'s `cases`; `rocks/service`; sim; [with exceptions](../docs/known-issues.md) |
 | R18. A replaced copy is erased only while all three members are sound, even if they have restarted. | `node/damage`; `replication`'s `catch_up` |
 | A sound primary hands over only to a sound replica, unless its own disk is sick. | `replication`'s `moves`; the audit moves volumes while disks rot |
 | A block that is damaged on every copy gives `EIO`, and the rest of its file and volume go on. | `node/damage` |

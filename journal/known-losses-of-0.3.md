@@ -1,6 +1,6 @@
 # What became of release 0.3's losses and wrong answers
 
-The README of 318cf4c3 had 34 rows in its first two tables. Each is below, under the class that closed it. *Limit* means that it is among [the known limits](../docs/known-issues.md#limits).
+The README of 318cf4c3 had 34 rows in its first two tables. Each is below, under the class that closed it. *Limit* means that it is among [the known limits](../docs/known-issues.md).
 
 | rows | outcome | page |
 | --- | --- | --- |

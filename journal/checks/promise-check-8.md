@@ -74,6 +74,6 @@ The ids are those of [the list](../../testing/audit/promises.md), in which D113 
    In the other three, the watcher's node crashed after 13 to 14 s, having reported later changes. We infer that their rescans were still waiting, since those go to the back of a queue that was 10 s long.
 4. **A rebuild started afresh when its new node paused for 5 s.** The runbook promised that it would outlast a reboot of ten minutes. The planner [waits only a tenth of the time spent](../rebuilds.md#resuming), which was 30 s. The runbook now says so.
 5. **An `APPEND` gave a `UIDVALIDITY` of 0, before any fault.** Five sessions were making one new mdbox. One got `EDEADLK` and panicked, and Dovecot then rebuilt the indexes. That is Dovecot's own race:
-   on tmpfs without emberfs, with each lock delayed by up to 20 ms, 2 of 66 new mailboxes gave that answer and two others that panic. It is now among [the known issues](../../docs/known-issues.md#smaller-limitations).
+   on tmpfs without emberfs, with each lock delayed by up to 20 ms, 2 of 66 new mailboxes gave that answer and two others that panic. It is now among [the known issues](../../docs/known-issues.md#smaller-bugs).
 6. **Two fsyncs failed needlessly after one pause (Y12).** The paused node had last written the file 1.7 s before, and had read it through the primary 0.8 s before. `LeaseTable::grant` counts a holder's read as a use of its write lease,
    so the primary had not yet recalled that as idle. We found this in the tapes and the code, and have not repeated it. Since this check, a read no longer counts.
