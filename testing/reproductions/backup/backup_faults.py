@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Damage in a directory repository goes unreported.
 
-`reuse`: one byte of a stored pack is flipped, and three more backups are taken.
+`reuse`: one bit of each stored pack is flipped, and three more backups are taken. There are more packs than backups.
 Right: if the last `backup run` succeeds, its backup restores every file.
 `manifest`: the manifest of the second of three backups is lost. Nothing was ever pruned.
 Right: `verify` fails.
@@ -19,13 +19,14 @@ def objects(kind):
 
 
 def reuse(top, repo):
-    files = {f"mail{n}": os.urandom(1 << 20) for n in range(24)}
+    files = {f"mail{n}": os.urandom(1 << 20) for n in range(64)}
     for name, data in files.items():
         save(f"{top}/{name}", data)
     must(f"emberfs backup run {repo} {top}")
     need(restore(repo, files) == (0, len(files)), "the first backup is bad")
-    pack = max(objects("data"), key=lambda path: path.stat().st_size)
-    if not CONTROL:
+    packs = [path for path in objects("data") if path.stat().st_size > 1 << 20]
+    need(len(packs) > 3, "the backup has too few packs")
+    for pack in [] if CONTROL else packs:
         data = bytearray(pack.read_bytes())
         data[len(data) // 2] ^= 1
         pack.write_bytes(data)

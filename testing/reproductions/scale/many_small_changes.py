@@ -14,6 +14,8 @@ import rig
 from machines import Machines
 
 MIB = 1 << 20
+# A turn shows nothing if a digest falls among its changes.
+TURNS = 20
 
 
 def case():
@@ -30,11 +32,11 @@ def case():
         if rig.VARIANT == "quota"
         else (f"os.lseek({fd}, 0, os.SEEK_HOLE)", MIB)
     )
-    for _ in range(5):
+    while len(answers) < TURNS and set(answers) <= {right}:
         user.must(f"[os.pwrite({fd}, b'x', i * 4096) for i in range({20 if rig.CONTROL else 100})] and os.fsync({fd})")
         answers.append(user.ask(call))
         time.sleep(2)
-    return answers == [right] * 5, f"got {answers}, and right is {right}"
+    return answers == [right] * TURNS, f"got {answers}, and right is {right}"
 
 
 rig.main(case, "etcd etcdctl nsenter")
