@@ -18,7 +18,7 @@ use emberfs_shm::{Appended, Request, now};
 use emberfs_types::{Instant, Version, WAIT_MAX};
 
 use crate::connection::Connection;
-use crate::open_file::OpenFile;
+use crate::open_file::{Offset, OpenFile};
 use crate::sys;
 use crate::table::{Lazy, PendingOffset};
 
@@ -36,19 +36,17 @@ pub struct LoggedAppend {
 
 impl OpenFile<'_> {
     /// Logs an append that moves the offset. `None` if it must wait for the node instead.
-    pub fn log_append(&self, lazy: &Lazy, data: &[IoSlice], len: usize) -> Option<()> {
+    pub fn log_append(&self, offset: &Offset, data: &[IoSlice], len: usize) -> Option<()> {
         let connection = self.connection;
-        let is_worth_it = len <= LOGGED_MAX && !lazy.appends_wait.load(Relaxed);
+        let is_worth_it = len <= LOGGED_MAX && !offset.lazy.appends_wait.load(Relaxed);
         (is_worth_it && connection.version >= Version::V3).then_some(())?;
         let (open, epoch, token, generation) = self.permission_to_log()?;
-        crate::io::touch(data);
-        let _no_upgrade = lazy.lock.take();
         let mut last = connection.last_append.try_lock().ok()?;
-        (connection.collect(&mut last) && !lazy.has_real_descriptor()).then_some(())?;
+        connection.collect(&mut last).then_some(())?;
         let request = Request::LoggedAppend { file: self.file, open, epoch, token };
         connection.sender.expect_append();
         self.log(&request, data, generation)?;
-        *last = Some(LoggedAppend { offset: lazy.defer_offset(), logged: now() });
+        *last = Some(LoggedAppend { offset: offset.defer(), logged: now() });
         Some(())
     }
 }
@@ -80,15 +78,14 @@ impl Connection {
 }
 
 impl Lazy {
-    /// Waits until the offset is not pending. Fails once the append itself would have (R11).
+    /// Waits until the offset is not pending. Fails once the append itself would have (R11). The caller
+    /// has the file's lock.
     #[cold]
     pub fn await_offset(&self) -> Option<()> {
         let began = now();
         while self.is_offset_pending() {
-            let blocked = sys::BlockedSignals::new();
             let finish = |connection: &Connection| Some(connection.finish_append());
             let finished = self.process.with_old_connection(self.key(), finish);
-            drop(blocked);
             let Err(age) = finished.unwrap_or(Err(None)) else { continue };
             let age = age.unwrap_or_else(|| now() - began);
             (age < WAIT_MAX).then_some(())?;

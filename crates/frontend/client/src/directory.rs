@@ -5,41 +5,44 @@ use std::os::fd::BorrowedFd;
 
 use emberfs_shm::{FileCall, Outcome};
 use emberfs_types::Errno;
-use rustix::fs::SeekFrom;
 
 use crate::Served;
 use crate::connection::conclude;
-use crate::open_file::{Backing, serve};
+use crate::open_file::{Offset, OpenFile, with_descriptor};
 
 /// `getdents64`. Gives the number of bytes, and whether they are known to end the listing.
 pub fn read_entries(fd: BorrowedFd, buffer: &mut [u8]) -> Served<(usize, bool)> {
-    serve(fd, |open| {
-        matches!(open.backing, Backing::Lazy(lazy) if lazy.is_directory()).then_some(())?;
-        let after = open.tell()?;
-        let (len, is_last) =
-            if let Some(page) = open.connection.cached_listing(open.file, after, buffer) {
-                page
-            } else {
-                let reply = open.ask(FileCall::List { after }, &[])?;
-                let Outcome::Listed { len, is_last } = reply.outcome else {
-                    return conclude(reply.outcome, |_| None);
-                };
-                let copied = buffer.len().min(len as usize);
-                reply.waiter.read(0, &mut buffer[..copied]);
-                (len as usize, is_last)
-            };
-        let copied = buffer.len().min(len);
-        let mut whole = (0, None);
-        while let Some((len, cookie)) = first_entry(&buffer[whole.0..copied]) {
-            whole = (whole.0 + len, Some(cookie));
-        }
-        match whole {
-            (0, _) if len > 0 => return Some(Err(Errno::EINVAL)),
-            (_, Some(cookie)) => _ = open.seek(SeekFrom::Start(cookie)),
-            _ => {}
-        }
-        Some(Ok((whole.0, is_last && whole.0 == len)))
+    with_descriptor(fd, |descriptor| {
+        let own = descriptor.is_directory().then(|| descriptor.lock_offset())??;
+        descriptor.serve(|open| list(open, &own, buffer))
     })
+}
+
+fn list(open: &OpenFile, own: &Offset, buffer: &mut [u8]) -> Served<(usize, bool)> {
+    let after = own.get()?;
+    let (len, is_last) =
+        if let Some(page) = open.connection.cached_listing(open.file, after, buffer) {
+            page
+        } else {
+            let reply = open.ask(FileCall::List { after }, &[])?;
+            let Outcome::Listed { len, is_last } = reply.outcome else {
+                return conclude(reply.outcome, |_| None);
+            };
+            let copied = buffer.len().min(len as usize);
+            reply.waiter.read(0, &mut buffer[..copied]);
+            (len as usize, is_last)
+        };
+    let copied = buffer.len().min(len);
+    let mut whole = (0, None);
+    while let Some((len, cookie)) = first_entry(&buffer[whole.0..copied]) {
+        whole = (whole.0 + len, Some(cookie));
+    }
+    match whole {
+        (0, _) if len > 0 => return Some(Err(Errno::EINVAL)),
+        (_, Some(cookie)) => own.set(open.fd, cookie),
+        _ => {}
+    }
+    Some(Ok((whole.0, is_last && whole.0 == len)))
 }
 
 /// The length and the cookie of the first entry, if it is whole.

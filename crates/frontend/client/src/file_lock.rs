@@ -5,9 +5,8 @@
 //! done. The table as a whole has no lock, because a holder may wait for the file's volume, and that
 //! must delay no call on another file.
 //!
-//! A write at the file's own offset holds the lock too (promise 2). It moves the offset first, and
-//! publishes the data afterwards. If the process were killed in between, while another thread wrote
-//! further on, the file would keep a range of zeros. Reads and other writes take no lock.
+//! A call that uses the file's own offset holds the lock throughout, as a system call holds the kernel's
+//! lock on the position (R15). Only an [`Offset`](crate::open_file::Offset) can read or set it.
 
 use std::ops::Deref;
 use std::os::fd::RawFd;

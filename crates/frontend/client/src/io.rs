@@ -6,16 +6,15 @@ use std::sync::MutexGuard;
 
 use emberfs_shm::{FileCall, Outcome, READ_MAX, Request, WRITE_MAX};
 use emberfs_types::{Errno, IO_MAX, Lock};
-use rustix::fs::{OFlags, SeekFrom};
+use rustix::fs::OFlags;
 use rustix::io::ReadWriteFlags;
 use rustix::process::{Resource, getrlimit};
 
 use crate::connection::{conclude, done};
-use crate::descriptors::lazy;
-use crate::open_file::{Backing, Descriptor, OpenFile, kernel_stat, serve, with_descriptor};
-use crate::process::Process;
-use crate::sys::{BlockedSignals, PrivateMemory};
-use crate::table::Lazy;
+use crate::descriptors::{lazy, may_be_lazy};
+use crate::open_file::{Backing, Descriptor, Offset, OpenFile, kernel_stat};
+use crate::open_file::{begin_call, serve, with_descriptor, with_descriptor_while};
+use crate::sys::PrivateMemory;
 use crate::{Served, Stat, upgrade};
 
 /// Where a write goes, and whether it must be committed before it returns.
@@ -37,6 +36,12 @@ impl Target {
 }
 
 impl Descriptor<'_> {
+    #[expect(clippy::redundant_closure_for_method_calls, reason = "the lifetime must be general")]
+    fn fstat(self) -> Served<Stat> {
+        let _turn = self.process.give_way(self.key);
+        self.serve(|open| open.stat())
+    }
+
     /// Writes through the kernel, for a call that has already had effects and so cannot be
     /// declined. If that takes an upgrade, no other write through the kernel can come first.
     fn write_through_kernel(&self, data: &[IoSlice], target: Target) -> Result<usize, Errno> {
@@ -137,47 +142,41 @@ impl OpenFile<'_> {
         Some(self.write_and_wait(data, len, Some(offset), sync)?.map(|_| len))
     }
 
-    /// Makes a write of at most [`IO_MAX`] bytes, which is atomic.
-    fn write_once(&self, data: &[IoSlice], len: usize, target: Target) -> Served<usize> {
+    /// Makes a write of at most [`IO_MAX`] bytes, which is atomic. `own` is given if the target has no offset.
+    fn write_once(
+        &self,
+        data: &[IoSlice],
+        len: usize,
+        (target, own): (Target, Option<&Offset>),
+    ) -> Served<usize> {
         let Target { offset, appends, sync } = target;
-        let start = || {
-            if appends {
-                Some(self.stat()?.ok()?.inode.size)
-            } else {
-                offset.or_else(|| self.tell())
-            }
-        };
+        // An earlier piece may have had to upgrade the file.
+        own.is_none_or(|own| !own.lazy.has_real_descriptor()).then_some(())?;
+        let offset = if appends { offset } else { Some(offset.or_else(|| own?.get())?) };
+        let start = || if appends { Some(self.stat()?.ok()?.inode.size) } else { offset };
         let fits = offset.is_none_or(|offset| offset <= Lock::END - IO_MAX as u64);
         (fits && self.is_plain(|| Some(start()? + len as u64))).then_some(())?;
-        if appends {
-            // The kernel has a real descriptor's offset, which must be right as soon as the call returns.
-            if let (Backing::Lazy(lazy), None, false) = (self.backing, offset, sync)
-                && self.log_append(lazy, data, len).is_some()
-            {
+        let end = match offset.filter(|_| !appends) {
+            Some(offset) => self.write_at(data, len, offset, sync)?.map(|len| offset + len as u64),
+            None if !sync && own.and_then(|own| self.log_append(own, data, len)).is_some() => {
                 return Some(Ok(len));
             }
-            return Some(self.write_and_wait(data, len, None, sync)?.map(|end| {
-                offset.is_none().then(|| self.seek(SeekFrom::Start(end)));
-                len
-            }));
+            None => self.write_and_wait(data, len, None, sync)?,
+        };
+        if let (Some(own), Ok(end)) = (own, end) {
+            own.set(self.fd, end);
         }
-        if let Some(offset) = offset {
-            return self.write_at(data, len, offset, sync);
-        }
-        self.owns_offset().then_some(())?;
-        let end = self.seek(SeekFrom::Current(len.try_into().ok()?))?;
-        let offset = end - len as u64;
-        // The offset has moved, so the call can no longer be declined.
-        let written = self.write_at(data, len, offset, sync).unwrap_or_else(|| {
-            self.write_through_kernel(data, Target { offset: Some(offset), ..target })
-        });
-        self.give_back(offset + written.unwrap_or(0) as u64, end);
-        Some(written)
+        Some(end.map(|_| len))
     }
 
     /// Cuts a write into pieces of [`IO_MAX`] bytes, as the kernel would. Only the last may be shorter,
     /// because the node lets only a full piece share its five seconds with the next (R11).
-    fn write_in_pieces(&self, data: &[IoSlice], len: usize, target: Target) -> Served<usize> {
+    fn write_in_pieces(
+        &self,
+        data: &[IoSlice],
+        len: usize,
+        (target, own): (Target, Option<&Offset>),
+    ) -> Served<usize> {
         let mut gathered = if data.len() > 1 { Some(PrivateMemory::new(IO_MAX)?) } else { None };
         let mut done = 0;
         while done < len {
@@ -189,7 +188,7 @@ impl OpenFile<'_> {
             let target =
                 Target { offset: target.offset.map(|start| start + done as u64), ..target };
             let data = [IoSlice::new(piece)];
-            let written = self.write_once(&data, piece.len(), target);
+            let written = self.write_once(&data, piece.len(), (target, own));
             match written.unwrap_or_else(|| self.write_through_kernel(&data, target)) {
                 Ok(len) if len == piece.len() => done += len,
                 Err(errno) if done == 0 => return Some(Err(errno)),
@@ -249,33 +248,10 @@ impl OpenFile<'_> {
         }
         Some(Ok(done))
     }
-
-    /// Reads first and moves the offset after, so that it does not pass the end of the file. If another
-    /// call has moved it meanwhile, the read is made again.
-    fn read_here(&self, lazy: &Lazy, buffers: &mut [IoSliceMut], len: usize) -> Served<usize> {
-        loop {
-            let offset = lazy.move_offset(Some)??;
-            let found = match self.read_at(buffers, offset, len)? {
-                Ok(found @ 1..) => found,
-                other => return Some(other),
-            };
-            if lazy.move_offset(|now| (now == offset).then_some(offset + found as u64))?.is_some() {
-                return Some(Ok(found));
-            }
-        }
-    }
-
-    /// Moves the offset back over a reserved range that was not used, unless another call has moved
-    /// it since.
-    fn give_back(&self, used: u64, taken: u64) {
-        if used < taken && self.tell() == Some(taken) {
-            self.seek(SeekFrom::Start(used));
-        }
-    }
 }
 
 /// Reads a byte of each page. The handler of a fault may never return, so no lock must be held then.
-pub fn touch(data: &[IoSlice]) {
+fn touch(data: &[IoSlice]) {
     for buffer in data {
         for byte in buffer.iter().step_by(4096).chain(buffer.last()) {
             std::hint::black_box(*byte);
@@ -320,14 +296,10 @@ pub(crate) const fn errno(error: rustix::io::Errno) -> Errno {
 }
 
 /// Serves a read or a write. Its steps must all find the same file behind the descriptor, so a `dup2`
-/// or `close` by another thread waits for it, and so do signal handlers, as they would for the kernel.
-fn serve_transfer(
-    fd: BorrowedFd,
-    call: impl FnOnce(Descriptor, &BlockedSignals) -> Served<usize>,
-) -> Served<usize> {
-    let entry = Process::get()?.table.entry(fd.as_raw_fd()).filter(|entry| !entry.is_foreign())?;
-    let signals = BlockedSignals::new();
-    entry.transferring(|| with_descriptor(fd, |descriptor| call(descriptor, &signals)))
+/// or `close` by another thread waits for it.
+fn serve_transfer(fd: BorrowedFd, call: impl FnOnce(Descriptor) -> Served<usize>) -> Served<usize> {
+    let (entry, signals) = begin_call(fd)?;
+    entry.transferring(|| with_descriptor_while(fd, &signals, call))
 }
 
 /// `writev`, or with an offset `pwritev`.
@@ -342,25 +314,27 @@ pub fn write_as(
     offset: Option<u64>,
     extra: i32,
 ) -> Served<usize> {
-    serve_transfer(fd, |descriptor, signals| {
+    serve_transfer(fd, |descriptor| {
         let flags = descriptor.flags_for(OFlags::WRONLY)?.bits().cast_signed() | extra;
         // `O_SYNC` includes the bit of `O_DSYNC`.
         let (appends, sync) = (flags & libc::O_APPEND != 0, flags & libc::O_DSYNC != 0);
         let target = Target { offset, appends, sync };
         let len = total(data)?;
-        let write = |open: &OpenFile| match len {
-            0 => Some(Ok(0)),
-            1..=IO_MAX => open.write_once(data, len, target),
-            _ => open.write_in_pieces(data, len, target),
+        let write = |own: Option<&Offset>| {
+            descriptor.serve(|open| match len {
+                0 => Some(Ok(0)),
+                1..=IO_MAX => open.write_once(data, len, (target, own)),
+                _ => open.write_in_pieces(data, len, (target, own)),
+            })
         };
-        if offset.is_none() && !appends {
-            // Anybody may write to a real descriptor without our lock, so only the kernel can keep those in order.
-            let Backing::Lazy(lazy) = descriptor.backing else { return None };
-            touch(data);
-            let _offset = lazy.lock.take_while(signals);
-            return descriptor.serve(write);
-        }
-        let served = descriptor.serve(write);
+        let served = match (offset, descriptor.backing) {
+            (Some(_), _) => write(None),
+            (None, Backing::Lazy(_)) => {
+                touch(data);
+                descriptor.lock_offset().and_then(|own| write(Some(&own)))
+            }
+            (None, Backing::Real(..)) => None,
+        };
         if served.is_none() && appends {
             refresh(fd);
         }
@@ -370,33 +344,34 @@ pub fn write_as(
 
 /// `readv`, or with an offset `preadv`.
 pub fn read(fd: BorrowedFd, buffers: &mut [IoSliceMut], offset: Option<u64>) -> Served<usize> {
-    serve_transfer(fd, |descriptor, _| {
+    serve_transfer(fd, |descriptor| {
         let len = descriptor.flags_for(OFlags::RDONLY).and(total(buffers))?;
-        match (offset, descriptor.backing) {
-            (Some(offset), _) => descriptor.serve(|open| open.read_at(buffers, offset, len)),
-            (None, Backing::Lazy(lazy)) => {
-                descriptor.serve(|open| open.read_here(lazy, buffers, len))
-            }
-            // Others may share the offset, and only the kernel can hold it across the read.
-            (None, Backing::Real(..)) => None,
+        let mut read = |offset| descriptor.serve(|open| open.read_at(buffers, offset, len));
+        if let Some(offset) = offset {
+            return read(offset);
         }
+        let own = descriptor.lock_offset()?;
+        let start = own.get()?;
+        Some(read(start)?.inspect(|&found| own.set(fd, start + found as u64)))
     })
 }
 
 /// `lseek`, on a lazy descriptor.
 pub fn seek(fd: BorrowedFd, offset: i64, whence: i32) -> Served<u64> {
-    let lazy = lazy(fd.as_raw_fd())?;
-    let base = match whence {
-        libc::SEEK_SET => Some(0),
-        libc::SEEK_CUR => None,
-        libc::SEEK_END if !lazy.is_directory() => match fstat(fd)? {
-            Ok(stat) => Some(stat.inode.size),
-            Err(errno) => return Some(Err(errno)),
-        },
-        _ => return None,
-    };
-    let moved = lazy.move_offset(|old| base.unwrap_or(old).checked_add_signed(offset))?;
-    Some(moved.ok_or(Errno::EINVAL))
+    may_be_lazy(fd.as_raw_fd()).then_some(())?;
+    with_descriptor(fd, |descriptor| {
+        let own = descriptor.lock_offset()?;
+        let base = match whence {
+            libc::SEEK_SET => Ok(0),
+            libc::SEEK_CUR => Ok(own.get()?),
+            libc::SEEK_END if !descriptor.is_directory() => {
+                descriptor.fstat()?.map(|stat| stat.inode.size)
+            }
+            _ => return None,
+        };
+        let add = |base: u64| base.checked_add_signed(offset).filter(|&to| to <= Lock::END);
+        Some(base.and_then(|base| add(base).ok_or(Errno::EINVAL)).inspect(|&to| own.set(fd, to)))
+    })
 }
 
 /// `fsync` and `fdatasync`.
@@ -414,15 +389,9 @@ pub fn sync(fd: BorrowedFd) -> Served<()> {
 }
 
 /// `fstat`.
+#[expect(clippy::redundant_closure_for_method_calls, reason = "the lifetime must be general")]
 pub fn fstat(fd: BorrowedFd) -> Served<Stat> {
-    with_descriptor(fd, |descriptor| {
-        let _turn = descriptor.process.give_way(descriptor.key);
-        #[expect(
-            clippy::redundant_closure_for_method_calls,
-            reason = "the lifetime must be general"
-        )]
-        descriptor.serve(|open| open.stat())
-    })
+    with_descriptor(fd, |descriptor| descriptor.fstat())
 }
 
 /// `ftruncate`.
@@ -451,8 +420,9 @@ pub fn allocate(fd: BorrowedFd, mode: i32, offset: u64, len: u64) -> Served<()> 
         libc::FALLOC_FL_PUNCH_HOLE if !grow => true,
         _ => return None,
     };
-    lazy(fd.as_raw_fd())?;
+    may_be_lazy(fd.as_raw_fd()).then_some(())?;
     serve(fd, |open| {
+        matches!(open.backing, Backing::Lazy(_)).then_some(())?;
         open.flags_for(OFlags::WRONLY).filter(|_| open.is_plain(|| offset.checked_add(len)))?;
         done(open.ask(FileCall::Allocate { offset, len, zero, grow }, &[])?.outcome)
     })

@@ -18,6 +18,8 @@
 //! - *Descriptors are lazy* (R15). `open` returns a placeholder, and the library keeps the offset
 //!   and the flags. A placeholder is upgraded to a real descriptor before the kernel gets any call
 //!   on it.
+//! - *A call is as atomic as a system call* (R15). Signals are blocked throughout it, and it holds the
+//!   file's lock while it uses the offset. The kernel makes every call at a real descriptor's offset.
 //! - *Any call can fall back to the kernel.* The library leaves a call to the kernel if it is
 //!   unusual, or if the ring cannot take it. Calls still stay in order, because the node reads the
 //!   process log before any request from the mount (R2).
@@ -86,6 +88,7 @@ pub mod calls {
     };
     pub use crate::streams::{stream_closing, stream_opened};
     pub use crate::syncing::{sync_mount, sync_mounts};
+    pub use crate::sys::uninterrupted;
     pub use crate::upgrade::{
         before_child, before_credentials_change, before_exec, before_exit, before_thread,
         before_vfork, has_lazy_files, placeholders_end, setting_descriptor_limit, upgrade,

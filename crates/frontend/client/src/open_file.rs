@@ -15,13 +15,15 @@ use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 
 use emberfs_shm::{FileCall, LockProbe, OpenId, Outcome, Request};
 use emberfs_types::FileId;
-use rustix::fs::{AtFlags, OFlags, SeekFrom, Statx, StatxFlags};
-use rustix::fs::{fcntl_getfl, makedev, seek, statx};
+use rustix::fs::{AtFlags, OFlags, Statx, StatxFlags};
+use rustix::fs::{fcntl_getfl, makedev, statx};
 
 use crate::connection::{ChannelKey, Connection, Reply, Retry};
 use crate::logging::Grant;
 use crate::mounts::{MountId, Unsure};
+use crate::mutex::Guard;
 use crate::process::Process;
+use crate::sys::BlockedSignals;
 use crate::table::{Entry, Lazy};
 use crate::{Served, descriptors, settings, sys, upgrade};
 
@@ -33,6 +35,7 @@ pub struct Descriptor<'a> {
     pub fd: BorrowedFd<'a>,
     pub file: FileId,
     pub backing: Backing<'a>,
+    signals: &'a BlockedSignals,
 }
 
 /// A descriptor, and the connection that serves it.
@@ -110,26 +113,46 @@ pub fn serve<T>(fd: BorrowedFd, call: impl FnOnce(&OpenFile) -> Served<T>) -> Se
 
 /// The same for a call that has something to do even if the node cannot be reached.
 pub fn with_descriptor<T>(fd: BorrowedFd, call: impl FnOnce(Descriptor) -> Served<T>) -> Served<T> {
+    let (_, signals) = begin_call(fd)?;
+    with_descriptor_while(fd, &signals, call)
+}
+
+/// Blocks signals for a call on a descriptor, unless that is left to the kernel.
+pub fn begin_call(fd: BorrowedFd) -> Option<(&'static Entry, BlockedSignals)> {
+    let entry = Process::get()?.table.entry(fd.as_raw_fd()).filter(|entry| !entry.is_foreign())?;
+    Some((entry, BlockedSignals::new()))
+}
+
+/// [`with_descriptor`], for a call that has [begun](begin_call).
+pub fn with_descriptor_while<T>(
+    fd: BorrowedFd,
+    signals: &BlockedSignals,
+    call: impl FnOnce(Descriptor) -> Served<T>,
+) -> Served<T> {
     if let Some(lazy) = descriptors::lazy(fd.as_raw_fd())
         && !(settings::is_upgrade_due() && upgrade::upgrade_file(&lazy).is_ok())
     {
         let (process, file, backing) = (lazy.process, lazy.file(), Backing::Lazy(&lazy));
-        return call(Descriptor { process, key: lazy.key(), fd, file, backing });
+        return call(Descriptor { process, key: lazy.key(), fd, file, backing, signals });
     }
     let (process, mount, cached) = kernel_stat_unless_foreign(fd)?;
     let file = FileId::from_number(cached.stx_ino);
     let backing = Backing::Real(process.table.entry(fd.as_raw_fd())?, &cached);
-    call(Descriptor { process, key: ChannelKey::of(mount, file.volume), fd, file, backing })
+    let key = ChannelKey::of(mount, file.volume);
+    call(Descriptor { process, key, fd, file, backing, signals })
 }
 
-impl Descriptor<'_> {
+impl<'a> Descriptor<'a> {
     pub fn serve<T>(self, call: impl FnOnce(&OpenFile) -> Served<T>) -> Served<T> {
         self.process.serve(self.key, |connection| call(&OpenFile { descriptor: self, connection }))
     }
 
-    /// Whether the library keeps the offset, so that nobody can write at it behind the library's back.
-    pub fn owns_offset(&self) -> bool {
-        matches!(self.backing, Backing::Lazy(lazy) if !lazy.is_upgraded())
+    /// Takes the offset for the rest of a call. `None` if the kernel has it: others can then use it
+    /// without our lock, so only the kernel can make the call atomic.
+    pub fn lock_offset(&self) -> Option<Offset<'a>> {
+        let Backing::Lazy(lazy) = self.backing else { return None };
+        let offset = Offset { lazy, _guard: lazy.lock.take_while(self.signals) };
+        (!lazy.has_real_descriptor()).then_some(offset)
     }
 
     pub fn id(&self) -> Option<OpenId> {
@@ -173,24 +196,12 @@ impl Descriptor<'_> {
         let flags = self.flags().filter(|_| !self.is_directory())?;
         [access, OFlags::RDWR].contains(&(flags & OFlags::ACCMODE)).then_some(flags)
     }
+}
 
-    /// Moves the offset atomically, and gives the new one.
-    pub fn seek(&self, to: SeekFrom) -> Option<u64> {
-        if let Backing::Lazy(lazy) = self.backing
-            && let Some(moved) = lazy.move_offset(|old| match to {
-                SeekFrom::Start(new) => Some(new),
-                SeekFrom::Current(delta) => old.checked_add_signed(delta),
-                _ => None,
-            })
-        {
-            return moved;
-        }
-        seek(self.fd, to).ok()
-    }
-
-    pub fn tell(&self) -> Option<u64> {
-        self.seek(SeekFrom::Current(0))
-    }
+/// A lazy file's offset. No other thread can use it, or upgrade the file, while this lasts.
+pub struct Offset<'a> {
+    pub lazy: &'a Lazy,
+    _guard: Guard<'a>,
 }
 
 impl OpenFile<'_> {

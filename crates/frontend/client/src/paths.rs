@@ -14,7 +14,7 @@ use crate::connection::{ChannelKey, Connection, Reply, Retry, conclude, done};
 use crate::open_file::kernel_stat_unless_foreign;
 use crate::process::Process;
 use crate::shard_hints::HintKey;
-use crate::sys::NoCancellation;
+use crate::sys::{BlockedSignals, NoCancellation};
 use crate::table::{Lazy, Opened, Vacancy};
 use crate::threads::is_like_main_thread;
 use crate::{Served, Stat, descriptors, kept_paths, settings, streams, upgrade};
@@ -44,7 +44,7 @@ pub fn is_mount(device: u64) -> bool {
 #[derive(Clone, Copy, Debug)]
 pub struct At<'a>(pub BorrowedFd<'a>, pub &'a [u8]);
 
-/// A path within a mount.
+/// A path within a mount. No signal's handler runs while it lasts, so two must be dropped in reverse order.
 struct MountPath<'a> {
     process: &'static Process,
     /// The channel of the directory at which the path starts.
@@ -55,6 +55,7 @@ struct MountPath<'a> {
     start_mount: Option<u64>,
     /// Keeps a lazy start open.
     lazy: Option<Lazy>,
+    _signals: BlockedSignals,
 }
 
 impl<'a> MountPath<'a> {
@@ -76,8 +77,12 @@ impl<'a> MountPath<'a> {
                 path,
                 start_mount: None,
                 lazy: None,
+                _signals: BlockedSignals::new(),
             });
         }
+        let may_be_real = || !path.is_empty() && process.mounts.any();
+        (descriptors::may_be_lazy(dir.as_raw_fd()) || may_be_real()).then_some(())?;
+        let signals = BlockedSignals::new();
         if let Some(lazy) = descriptors::lazy(dir.as_raw_fd()) {
             let (key, start) = (lazy.key(), Start::Open(lazy.open(), lazy.file()));
             let is_usable = lazy.is_directory() || path.is_empty();
@@ -88,15 +93,15 @@ impl<'a> MountPath<'a> {
                 path,
                 start_mount: None,
                 lazy: Some(lazy),
+                _signals: signals,
             });
         }
-        let (_, mount, cached) = (!path.is_empty() && process.mounts.any())
-            .then(|| kernel_stat_unless_foreign(dir))??;
+        let (_, mount, cached) = may_be_real().then(|| kernel_stat_unless_foreign(dir))??;
         let file = FileId::from_number(cached.stx_ino);
         let start = u32::try_from(dir.as_raw_fd())
             .map_or(Start::WorkingDirectory(file), |fd| Start::Descriptor(fd, file));
         let (key, start_mount) = (ChannelKey::of(mount, file.volume), Some(cached.stx_mnt_id));
-        Some(Self { process, key, start, path, start_mount, lazy: None })
+        Some(Self { process, key, start, path, start_mount, lazy: None, _signals: signals })
     }
 
     fn serve<T>(
@@ -186,7 +191,7 @@ impl<'a> MountPath<'a> {
 
     #[cold]
     fn authenticate(&self, connection: &Connection) -> Option<()> {
-        let _guards = (crate::sys::BlockedSignals::for_upgrade(), NoCancellation::new());
+        let _guards = (BlockedSignals::for_upgrade(), NoCancellation::new());
         let (mounts, mount) = (&self.process.mounts, self.key.mount);
         let known = mounts.point(mount)?;
         // The path was judged by the old table, so go on only if the mount is where it was.

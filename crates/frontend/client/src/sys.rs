@@ -150,6 +150,14 @@ impl Drop for BlockedSignals {
     }
 }
 
+/// Runs several calls as one, which neither a signal's handler nor a cancellation can come between. None of
+/// them may wait without limit. It keeps `errno`.
+pub fn uninterrupted<T>(calls: impl FnOnce() -> T) -> T {
+    let _signals = BlockedSignals::new();
+    let _cancellation = NoCancellation::new();
+    calls()
+}
+
 thread_local! {
     /// The signals that the program itself has blocked, during a [`HeldSignals`].
     static PROGRAM_MASK: Cell<Option<libc::sigset_t>> = const { Cell::new(None) };
@@ -169,7 +177,7 @@ impl HeldSignals {
     }
 }
 
-/// The signals that dropping this thread's [`HeldSignals`] would deliver.
+/// The signals that dropping this thread's [`HeldSignals`] would deliver, and that are not ignored.
 pub fn held_signals() -> impl Iterator<Item = c_int> {
     // SAFETY: zeros are a valid set of signals, and the call gets a pointer to this local.
     let pending = unsafe {
@@ -182,16 +190,29 @@ pub fn held_signals() -> impl Iterator<Item = c_int> {
     let mask = PROGRAM_MASK.get();
     (1..=libc::SIGRTMAX())
         .filter(move |&it| has(&pending, it) && mask.is_some_and(|mask| !has(&mask, it)))
+        .filter(|&it| !is_ignored(it))
+}
+
+fn action_of(signal: c_int) -> libc::sigaction {
+    // SAFETY: zeros are a valid action, and the call only writes to this local.
+    unsafe {
+        let mut action: libc::sigaction = mem::zeroed();
+        libc::sigaction(signal, ptr::null(), &raw mut action);
+        action
+    }
+}
+
+/// Whether the kernel would have discarded a signal, had it not been blocked.
+fn is_ignored(signal: c_int) -> bool {
+    let is_harmless =
+        matches!(signal, libc::SIGCHLD | libc::SIGCONT | libc::SIGURG | libc::SIGWINCH);
+    let handler = action_of(signal).sa_sigaction;
+    handler == libc::SIG_IGN || (handler == libc::SIG_DFL && is_harmless)
 }
 
 /// Whether a signal makes a wait for a lock fail with `EINTR`. After any other, the wait begins again.
 pub fn interrupts(signal: c_int) -> bool {
-    // SAFETY: zeros are a valid action, and the call only writes to this local.
-    let action = unsafe {
-        let mut action: libc::sigaction = mem::zeroed();
-        libc::sigaction(signal, ptr::null(), &raw mut action);
-        action
-    };
+    let action = action_of(signal);
     ![libc::SIG_DFL, libc::SIG_IGN].contains(&action.sa_sigaction)
         && action.sa_flags & libc::SA_RESTART == 0
 }

@@ -19,6 +19,7 @@ use crate::connection::ChannelKey;
 use crate::logging::Grant;
 use crate::mounts::MountId;
 use crate::mutex::Mutex;
+use crate::open_file::Offset;
 use crate::process::Process;
 
 /// Higher descriptors are used through the kernel.
@@ -383,29 +384,29 @@ impl PendingOffset {
     }
 }
 
-impl Lazy {
-    /// Leaves the offset pending. It must not be so already, and the caller must have the file's lock.
-    pub fn defer_offset(&self) -> PendingOffset {
-        static COUNT: AtomicU64 = AtomicU64::new(0);
-        let word = &self.process.table.files[self.index as usize].offset;
-        let mark = PENDING | COUNT.fetch_add(1, Relaxed);
-        PendingOffset { word, mark, before: word.swap(mark, SeqCst) }
+impl Offset<'_> {
+    /// `None` leaves the call to the kernel: the offset has stayed pending, which fails the upgrade too.
+    pub fn get(&self) -> Option<u64> {
+        self.lazy.await_offset()?;
+        Some(self.lazy.offset.load(SeqCst)).filter(|&offset| offset < PENDING)
     }
 
-    /// Moves the offset to where `change` says, and gives the new one, or `Some(None)` if `change`
-    /// refuses. `None` leaves the call to the kernel: the file has been upgraded, or its offset has stayed
-    /// pending, which fails the upgrade too.
-    #[expect(clippy::option_option, reason = "the outer one is that of a served call")]
-    pub fn move_offset(&self, change: impl Fn(u64) -> Option<u64>) -> Option<Option<u64>> {
-        let change = |old| (old < PENDING).then(|| change(old))?.filter(|&new| new < PENDING);
-        loop {
-            match self.offset.fetch_update(SeqCst, SeqCst, change) {
-                Ok(old) => return Some(change(old)),
-                Err(PENDING..IN_KERNEL) => self.await_offset()?,
-                Err(IN_KERNEL) if self.is_upgraded() => return None,
-                Err(_) => return Some(None),
-            }
+    /// Sets the offset. `fd` has it instead if this very call has had to upgrade the file.
+    pub fn set(&self, fd: BorrowedFd, to: u64) {
+        assert!(to < PENDING, "no file is so long");
+        if self.lazy.has_real_descriptor() {
+            _ = rustix::fs::seek(fd, rustix::fs::SeekFrom::Start(to));
+        } else {
+            self.lazy.offset.store(to, SeqCst);
         }
+    }
+
+    /// Leaves the offset pending. It must not be so already.
+    pub fn defer(&self) -> PendingOffset {
+        static COUNT: AtomicU64 = AtomicU64::new(0);
+        let word = &self.lazy.process.table.files[self.lazy.index as usize].offset;
+        let mark = PENDING | COUNT.fetch_add(1, Relaxed);
+        PendingOffset { word, mark, before: word.swap(mark, SeqCst) }
     }
 }
 

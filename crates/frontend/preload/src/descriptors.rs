@@ -6,7 +6,9 @@ use std::os::fd::IntoRawFd;
 use emberfs_client::calls::{self, Number};
 use libc::{AT_FDCWD, FILE, mode_t};
 
-use crate::hook::{at, descriptor, fail, hook, is_plausible, past_placeholders, status};
+use crate::hook::{
+    at, cancellation_point, descriptor, fail, hook, is_plausible, past_placeholders, status,
+};
 use crate::locks::{lock_range, lock_through_kernel};
 
 const F_CREATED_QUERY: c_int = 1028;
@@ -21,6 +23,7 @@ unsafe fn open_at(
     mode: mode_t,
     next: impl Fn() -> c_int,
 ) -> c_int {
+    cancellation_point();
     match unsafe { at(dir, path) }.and_then(|at| calls::open(at, flags, mode)) {
         Some(Ok(fd)) => fd.into_raw_fd(),
         Some(Err(errno)) => fail(errno.0).into(),

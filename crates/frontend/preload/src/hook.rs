@@ -153,6 +153,15 @@ impl Next {
     }
 }
 
+/// Begins each hook whose function is a cancellation point, since a call that is served never reaches the
+/// C library's.
+pub fn cancellation_point() {
+    unsafe extern "C-unwind" {
+        fn pthread_testcancel();
+    }
+    unsafe { pthread_testcancel() };
+}
+
 /// Sets `errno`, and gives -1.
 pub fn fail(errno: c_int) -> i8 {
     unsafe { *libc::__errno_location() = errno };

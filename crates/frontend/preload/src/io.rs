@@ -9,18 +9,12 @@ use emberfs_types::Errno;
 use libc::{iovec, off_t};
 use rustix::mm::{MapFlags, ProtFlags};
 
-use crate::hook::{buffer, count, descriptor, fail, hook, is_plausible, status};
+use crate::hook::{
+    buffer, cancellation_point, count, descriptor, fail, hook, is_plausible, status,
+};
 
 /// The offset of `read` and `write`: wherever the descriptor is.
 const HERE: Option<off_t> = None;
-
-/// The C library's reads and writes are cancellation points, so a thread that only makes those can be cancelled.
-fn cancellation_point() {
-    unsafe extern "C-unwind" {
-        fn pthread_testcancel();
-    }
-    unsafe { pthread_testcancel() };
-}
 
 unsafe fn read_into(
     fd: c_int,
@@ -114,7 +108,10 @@ hook!(pwritev | pwritev64(fd: c_int, vector: *const iovec, len: c_int, offset: o
 hook!(pwritev2 | pwritev64v2(fd: c_int, vector: *const iovec, len: c_int, offset: off_t, flags: c_int) -> isize, needs [fd],
     |next| count(|| write_pieces(fd, vector, len, optional(offset), flags), next));
 
-hook!(fsync | fdatasync(fd: c_int) -> c_int, needs [fd], |next| status(|| calls::sync(descriptor(fd)?), next));
+hook!(fsync | fdatasync(fd: c_int) -> c_int, needs [fd], |next| {
+    cancellation_point();
+    status(|| calls::sync(descriptor(fd)?), next)
+});
 hook!(syncfs(fd: c_int) -> c_int, needs [fd], |next| match next() {
     0 => status(|| Some(calls::sync_mount(descriptor(fd)?)), || 0),
     failed => failed,
@@ -139,8 +136,10 @@ fn allocate(fd: c_int, mode: c_int, offset: off_t, len: off_t) -> Served<()> {
     calls::allocate(descriptor(fd)?, mode, offset.try_into().ok()?, len.try_into().ok()?)
 }
 
-hook!(fallocate | fallocate64(fd: c_int, mode: c_int, offset: off_t, len: off_t) -> c_int, needs [fd],
-    |next| status(|| allocate(fd, mode, offset, len), next));
+hook!(fallocate | fallocate64(fd: c_int, mode: c_int, offset: off_t, len: off_t) -> c_int, needs [fd], |next| {
+    cancellation_point();
+    status(|| allocate(fd, mode, offset, len), next)
+});
 // This one returns its error.
 hook!(posix_fallocate | posix_fallocate64(fd: c_int, offset: off_t, len: off_t) -> c_int, |next| {
     match allocate(fd, 0, offset, len).or_else(|| calls::upgrade(fd.max(-1)).err().map(Err)) {

@@ -6,7 +6,7 @@ use emberfs_client::{Served, calls};
 use emberfs_types::{Lock, LockMode};
 use libc::off_t;
 
-use crate::hook::{descriptor, hook, is_plausible, status};
+use crate::hook::{cancellation_point, descriptor, hook, is_plausible, status};
 
 /// The first and last byte of a lock, in the forms that are common.
 fn range(start: off_t, len: off_t) -> Option<(u64, u64)> {
@@ -17,6 +17,7 @@ fn range(start: off_t, len: off_t) -> Option<(u64, u64)> {
 
 /// `F_SETLK`, `F_SETLKW` and `F_GETLK`.
 pub unsafe fn lock_range(fd: c_int, command: c_int, lock: *mut libc::flock) -> Served<()> {
+    (command == libc::F_SETLKW).then(cancellation_point);
     let asked = is_plausible(lock, size_of::<libc::flock>()).then(|| unsafe { lock.read() })?;
     let range = range(asked.l_start, asked.l_len)
         .filter(|_| c_int::from(asked.l_whence) == libc::SEEK_SET)?;
@@ -49,6 +50,7 @@ pub fn lock_through_kernel(fd: c_int, next: impl FnOnce() -> c_int) -> c_int {
 }
 
 fn lock_from_here(fd: c_int, command: c_int, len: off_t) -> Served<()> {
+    (command == libc::F_LOCK).then(cancellation_point);
     let mode = match command {
         libc::F_LOCK | libc::F_TLOCK => LockMode::Exclusive,
         libc::F_ULOCK => LockMode::Unlocked,

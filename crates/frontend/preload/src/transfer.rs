@@ -14,7 +14,7 @@ use libc::off_t;
 use rustix::fs::{AtFlags, FileType, OFlags, StatxFlags, statx};
 use rustix::mm::{MapFlags, ProtFlags, mmap_anonymous, munmap};
 
-use crate::hook::{count, descriptor, hook, is_plausible};
+use crate::hook::{cancellation_point, count, descriptor, hook, is_plausible};
 
 /// A longer transfer is copied through a mapping of its own. A thread's whole stack may be only 16 KiB.
 const ON_STACK_MAX: usize = 4 << 10;
@@ -78,19 +78,49 @@ impl End {
         }
     }
 
-    unsafe fn advance(self, len: usize) {
+    unsafe fn move_to(self, start: off_t, len: usize) {
+        let end = start + len.cast_signed() as off_t;
         match unsafe { self.offset.as_mut() } {
-            Some(offset) => *offset += len.cast_signed() as off_t,
-            None => _ = unsafe { libc::lseek(self.fd, len.cast_signed() as off_t, libc::SEEK_CUR) },
+            Some(offset) => *offset = end,
+            None => _ = unsafe { libc::lseek(self.fd, end, libc::SEEK_SET) },
         }
     }
 
     unsafe fn write(self, data: *const u8, len: usize) -> Result<usize, Errno> {
-        if self.offset.is_null() {
+        if len == 0 {
+            return Ok(0);
+        } else if self.offset.is_null() {
             return checked(unsafe { libc::write(self.fd, data.cast(), len) });
         }
         checked(unsafe { libc::pwrite(self.fd, data.cast(), len, *self.offset) })
-            .inspect(|&len| unsafe { self.advance(len) })
+            .inspect(|&len| unsafe { self.move_to(*self.offset, len) })
+    }
+
+    /// Makes one step of a transfer from here. As in the kernel, the offset is set only afterwards, to
+    /// the end of what was written. So it never passes bytes that nobody has taken.
+    unsafe fn send(self, to: Self, buffer: *mut u8, len: usize) -> Result<usize, Errno> {
+        unsafe {
+            let start = self.position();
+            let found = checked(libc::pread(self.fd, buffer.cast(), len, start))?;
+            let written = to.write(buffer, found)?;
+            if written > 0 {
+                self.move_to(start, written);
+            }
+            Ok(written)
+        }
+    }
+
+    /// The same for a target that takes all bytes or fails. Those who share our offset get each byte once.
+    unsafe fn send_to_file(self, to: Self, buffer: *mut u8, len: usize) -> Result<usize, Errno> {
+        if !self.offset.is_null() {
+            return unsafe { self.send(to, buffer, len) };
+        }
+        let found = checked(unsafe { libc::read(self.fd, buffer.cast(), len) })?;
+        let written = unsafe { to.write(buffer, found) };
+        if let left @ 1.. = found - written.unwrap_or(0) {
+            unsafe { libc::lseek(self.fd, -(left.cast_signed() as off_t), libc::SEEK_CUR) };
+        }
+        written
     }
 }
 
@@ -113,7 +143,9 @@ fn is_writable_now(fd: c_int) -> bool {
 /// Copies from a regular file until `len` bytes are done, the file ends, or a write falls short.
 #[inline(never)]
 unsafe fn copy(from: End, to: End, mut len: usize, waits: bool) -> Served<usize> {
-    if kind(descriptor(to.fd)?)? == FileType::Fifo {
+    cancellation_point();
+    let target = kind(descriptor(to.fd)?)?;
+    if target == FileType::Fifo {
         if !waits && !is_writable_now(to.fd) {
             return Some(Err(Errno::EAGAIN));
         }
@@ -130,15 +162,15 @@ unsafe fn copy(from: End, to: End, mut len: usize, waits: bool) -> Served<usize>
     let mut done = 0;
     while done < len {
         let wanted = step.min(len - done);
-        let found =
-            checked(unsafe { libc::pread(from.fd, buffer.cast(), wanted, from.position()) });
-        match found
-            .and_then(|found| if found == 0 { Ok(0) } else { unsafe { to.write(buffer, found) } })
-        {
+        let sent = if target == FileType::RegularFile {
+            calls::uninterrupted(|| unsafe { from.send_to_file(to, buffer, wanted) })
+        } else {
+            unsafe { from.send(to, buffer, wanted) }
+        };
+        match sent {
             Err(errno) if done == 0 => return Some(Err(errno)),
             Err(_) => break,
             Ok(written) => {
-                unsafe { from.advance(written) };
                 done += written;
                 if written < wanted {
                     break;

@@ -78,7 +78,7 @@ fn long_appends_ask_the_kernel_nothing_and_are_whole_however_many_threads_make_t
             assert_eq!((&file).write_vectored(&buffers).unwrap(), LEN);
         };
         append(0);
-        served(dir, || append(1));
+        served_if_lazy(dir, || append(1));
         thread::scope(|scope| (2..8).for_each(|mark| drop(scope.spawn(move || append(mark)))));
         file.sync_all().unwrap();
 
@@ -275,7 +275,7 @@ fn appending_can_be_turned_on_later_and_leaves_the_offset_at_the_true_end() {
         put(&file, "b");
         put(&File::options().append(true).open(other.join("file")).unwrap(), "far");
         start_appending(&file);
-        served(dir, || put(&file, "c"));
+        served_if_lazy(dir, || put(&file, "c"));
         assert_eq!(offset(&file), 6);
         // This one is too long for the log.
         put(&file, &"x".repeat(100_000));
@@ -511,12 +511,18 @@ fn the_library_starts_no_thread_and_maps_little() {
     });
 }
 
+/// The kernel makes every call at a real descriptor's offset.
+#[track_caller]
+fn served_if_lazy(dir: &std::path::Path, act: impl FnOnce()) {
+    if crate::has_lazy_descriptors() { served(dir, act) } else { act() }
+}
+
 #[test]
 fn rust_programs_are_served_without_preloading() {
     check(|dir, other| {
         let mut file = emberfs_client::File::append(dir.join("draft")).unwrap();
+        served_if_lazy(dir, || file.write_all(b"mail").unwrap());
         served(dir, || {
-            file.write_all(b"mail").unwrap();
             file.sync_all().unwrap();
             emberfs_client::rename(dir.join("draft"), dir.join("mail")).unwrap();
             assert_eq!(emberfs_client::metadata(dir.join("mail")).unwrap().size, 4);

@@ -7,6 +7,7 @@
 #![allow(unsafe_code, clippy::undocumented_unsafe_blocks)]
 
 mod appends;
+mod atomicity;
 mod cache;
 mod corners;
 mod crowd;

@@ -192,7 +192,8 @@ fn the_pieces_of_a_long_writev_are_full_whatever_its_buffers() {
             data.chunks(300_001).map(buffer).collect()
         };
         let writev = |file: &File, buffers: &[libc::iovec]| unsafe {
-            libc::writev(file.as_raw_fd(), buffers.as_ptr(), buffers.len().try_into().unwrap())
+            // An append that moves the offset would touch all its buffers first, or be left to the kernel.
+            libc::pwritev(file.as_raw_fd(), buffers.as_ptr(), buffers.len().try_into().unwrap(), 0)
         };
         assert_eq!(writev(&append("whole"), &buffers(&data)), data.len().cast_signed());
         assert!(raw_contents(&dir.join("whole")) == data);
