@@ -43,7 +43,14 @@ pub struct Restore {
 
 impl Restore {
     pub fn run(&self, repository: &Repository, json: bool) -> Result<()> {
-        let plan = repository.plan_restore(self.path.as_os_str().as_encoded_bytes(), self.at)?;
+        let path = self.path.as_os_str().as_encoded_bytes();
+        let plan = repository.plan_restore_into(path, self.at, &self.into)?;
+        if plan.passes_over_later() {
+            eprintln!(
+                "Note: this finishes an earlier attempt, from the backups that it chose. For the later \
+                 ones, restore into an empty directory."
+            );
+        }
         for backup in plan.removed() {
             eprintln!(
                 "Note: {} is left out, since the volume had been removed. For its last backup, \
@@ -161,9 +168,6 @@ impl Restore {
                  missing. Look for it in an earlier backup, with --at.",
                 since.format("%FT%TZ")
             );
-        }
-        if restored.follows_a_loss {
-            eprintln!("Note: this mount had lost unsynced changes before the restore began.");
         }
         if !rustix::process::geteuid().is_root() {
             eprintln!("Note: the files belong to you. Only root can restore their owners.");

@@ -62,7 +62,15 @@ fn damage_to_any_object_fails_the_restore_and_the_verification() {
             let phrase = if damaged.is_some() { "is damaged" } else { "is missing" };
             damaged.map_or_else(|| fs::remove_file(object), |it| fs::write(object, it)).unwrap();
             repo.fails(&[&"restore", &"/", &"--into", &into], phrase);
-            assert!(!into.exists());
+            if into.exists() {
+                assert!(into.join("EMBERFS-RESTORE-INCOMPLETE").exists());
+                for name in ["first", "second"].into_iter().filter(|it| into.join(it).exists()) {
+                    assert!(
+                        fs::read(into.join(name)).unwrap() == fs::read(mount.join(name)).unwrap()
+                    );
+                }
+                fs::remove_dir_all(&into).unwrap();
+            }
             repo.fails(&[&"verify"], "damaged");
         }
         fs::write(object, sound).unwrap();

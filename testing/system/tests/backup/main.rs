@@ -5,6 +5,7 @@ mod contents;
 mod erase;
 mod moved_links;
 mod orders;
+mod publishing;
 mod races;
 mod resuming;
 mod runbook;

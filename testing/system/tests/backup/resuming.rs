@@ -34,11 +34,13 @@ fn a_second_attempt_downloads_only_what_the_first_has_not_completed_from_the_sam
         number(&report["downloaded_bytes"]) / 100_000
     };
     for into in &targets[..2] {
-        // A killed attempt can leave a file of the right length, but not with the right time.
+        // A file that has been changed since may have the right length, but not the right time.
         shell(into, "truncate -s 0 1; truncate -s 100000 1");
         assert_eq!(files_downloaded(into), 2);
     }
     shell(&home, "cat 2 >0; touch -d @99 0");
     repo.run(&home);
+    // Without the marker this is a restore of the newer backup, which must trust no file's size and time.
+    fs::remove_file(targets[2].join("EMBERFS-RESTORE-INCOMPLETE")).unwrap();
     assert_eq!(files_downloaded(&targets[2]), 9);
 }

@@ -7,7 +7,7 @@ use std::path::Path;
 use emberfs_harness::wait_for;
 use rustix::fs::{FileType, Mode, OFlags};
 
-use crate::tree::{assert_same, describe};
+use crate::tree::{assert_same, describe, paths};
 use crate::{Repo, builder, healthy, noise};
 
 const MARKER: &str = "EMBERFS-RESTORE-INCOMPLETE";
@@ -153,7 +153,7 @@ fn a_link_of_roots_does_not_lead_the_restore_through_a_link_of_another_user() {
 }
 
 #[test]
-fn a_failed_restore_removes_only_the_directory_that_it_made() {
+fn a_failed_restore_leaves_its_marker_and_removes_nothing_of_others() {
     let (cluster, repo) = (healthy(builder()), Repo::in_directory());
     fs::write(cluster.mount(1).join("inbox"), "mail").unwrap();
     repo.run(&cluster.mount(1));
@@ -179,7 +179,7 @@ fn a_failed_restore_removes_only_the_directory_that_it_made() {
     let _writer = fs::File::options().read(true).write(true).open(&pack).unwrap();
     assert!(!restore.wait().unwrap().success());
     assert!(victim.join("message").exists());
-    assert_eq!(fs::read_dir(repo.path("aside")).unwrap().count(), 0);
+    assert_eq!(paths(&repo.path("aside"))[1..], [repo.path("aside").join(MARKER)]);
 }
 
 #[test]

@@ -99,7 +99,7 @@ impl<'a> Writer<'a> {
                 target.make_special(path, &attributes, &xattrs, &download_all(index, rows)?)?;
                 return files.link(names, &attributes);
             }
-            if target.has_complete(path, &attributes) {
+            if target.has_complete(path, &attributes)? {
                 progress.bytes.fetch_add(attributes.size, Relaxed);
                 return files.link(names, &attributes);
             }
@@ -133,8 +133,10 @@ impl<'a> Writer<'a> {
         };
         for (names, step) in steps {
             let bytes = if matches!(step, Step::Write(..)) { contents.next() } else { None };
-            let outcome = self.take(names, step, bytes).inspect_err(|_| self.discard());
-            target.or_skip(&names[0].1, outcome)?;
+            if target.or_skip(&names[0].1, self.take(names, step, bytes))?.is_none() {
+                // If the restore has been fenced, this may be the only call that says so.
+                target.or_skip(&names[0].1, self.discard())?;
+            }
         }
         progress.bytes.fetch_add(mem::take(&mut self.bytes), Relaxed);
         Ok(())
@@ -169,15 +171,13 @@ impl<'a> Writer<'a> {
         Ok(())
     }
 
-    fn discard(&mut self) {
-        if let Some((new, _)) = self.open.take() {
-            self.files.target.discard(&new);
-        }
+    fn discard(&mut self) -> Result<()> {
+        self.open.take().map_or(Ok(()), |(new, _)| self.files.target.discard(&new))
     }
 }
 
 impl Drop for Writer<'_> {
     fn drop(&mut self) {
-        self.discard();
+        _ = self.discard();
     }
 }

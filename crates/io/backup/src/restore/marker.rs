@@ -1,95 +1,214 @@
-//! The file that says that a restore is incomplete, and whether another attempt may keep what it has written.
+//! The file that says that a restore is incomplete, and which backups it reads.
 //!
-//! A file gets its times last, so one that has its size and times is complete. That proves nothing of a file
-//! that was there before, came from another backup, or has been through a crash of a local disk. So the marker's
-//! second line names the backups and the boot, and only an attempt that found no file in its way writes it.
+//! An attempt holds the marker's lock from before its first change until after its last, so no two run at
+//! once. A later attempt must read the same backups, or the target would hold a mixture of two trees.
 
-use std::fs;
-use std::io::Write;
+use std::collections::BTreeSet;
+use std::ffi::OsStr;
+use std::fs::{self, File, TryLockError};
+use std::io::{self, Read, Write};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
+use chrono::{DateTime, SecondsFormat, Utc};
+use emberfs_types::Kind;
+use rustix::fs::{Mode, OFlags};
+use rustix::io::Errno;
 use rustix::process::geteuid;
+use serde::{Deserialize, Serialize};
 
+use super::contents::{download, next_extent, open_inode};
 use super::target::Target;
-use crate::{Result, Summary, crypto};
+use super::tree::Listing;
+use crate::index::Index;
+use crate::{BackupId, Error, Result, Summary};
 
 const NAME: &str = "EMBERFS-RESTORE-INCOMPLETE";
-const SECOND_LINE_MAX: usize = 100;
+
+/// The backups that a restore has chosen, by their ids.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Choice {
+    /// The time that was asked for, as [`Self::time`] gives it.
+    pub at: Option<String>,
+    pub backups: Vec<String>,
+    /// The backups of the other volumes around the path, which say what had been removed.
+    pub consulted: Vec<String>,
+}
+
+impl Choice {
+    /// `all` has the chosen backup of every volume, whether or not it is `read`.
+    pub fn new(at: Option<DateTime<Utc>>, read: &[Summary], mut all: BTreeSet<BackupId>) -> Self {
+        let backups =
+            read.iter().filter_map(|it| all.take(&it.id)).map(|id| id.to_string()).collect();
+        Self {
+            at: Self::time(at),
+            backups,
+            consulted: all.iter().map(ToString::to_string).collect(),
+        }
+    }
+
+    pub fn time(at: Option<DateTime<Utc>>) -> Option<String> {
+        at.map(|at| at.to_rfc3339_opts(SecondsFormat::AutoSi, true))
+    }
+}
+
+/// What the first attempt has decided for all. It is the marker's second line.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Terms {
+    /// Tells this restore's temporary files from those of others.
+    pub id: String,
+    /// Whether no file was in the way. Only then is a file of the right size and time this restore's own.
+    pub found_no_file: bool,
+    /// Whether the target held names that have nothing to do with the restore. It then keeps its attributes.
+    pub found_other_names: bool,
+    #[serde(flatten)]
+    pub choice: Choice,
+}
 
 pub struct Marker {
     pub name: PathBuf,
+    path: PathBuf,
     first_line: String,
     /// What an earlier attempt at the same path has written, if there was one.
     found: Option<String>,
 }
 
 impl Marker {
-    /// Chooses the name. The backup may hold a file with the usual one. And the marker of another path's
-    /// restore must stay, or that restore would look complete.
-    pub fn find(into: &Path, restored: &Path, is_in_backup: impl Fn(&Path) -> bool) -> Self {
-        let first_line = format!(
-            "A restore of {} into this directory is running, or has failed. Files are missing. To \
-             finish it, give the same command again with --overwrite.\n",
-            restored.display()
-        );
-        let mut name = PathBuf::from(NAME);
-        loop {
-            if !is_in_backup(&name) {
-                let Ok(file) = fs::symlink_metadata(into.join(&name)) else {
-                    return Self { name, first_line, found: None };
-                };
-                let is_own = file.uid() == geteuid().as_raw();
-                let fits =
-                    file.is_file() && file.len() <= (first_line.len() + SECOND_LINE_MAX) as u64;
-                let found = match fits.then(|| fs::read_to_string(into.join(&name))) {
-                    // An attempt that was killed before it had written its marker has restored nothing.
-                    Some(Ok(text))
-                        if is_own && (text.is_empty() || text.starts_with(&first_line)) =>
-                    {
-                        Some(text)
-                    }
-                    Some(Ok(text)) if text.starts_with(&first_line) => Some(first_line.clone()),
-                    _ => None,
-                };
-                if found.is_some() {
-                    return Self { name, first_line, found };
-                }
+    /// Finds this user's marker of an earlier attempt, or else chooses a name. The backup may hold a file with
+    /// the usual one. And the marker of another path's restore must stay, or that restore would look complete.
+    pub fn find(
+        into: &Path,
+        restored: &Path,
+        is_in_backup: impl Fn(&Path) -> bool,
+    ) -> Result<Self> {
+        let (first_line, taken) =
+            (first_line(restored), names_in(into).map_err(Error::file(into))?);
+        for name in taken.iter().rev() {
+            let path = into.join(name);
+            let Some(text) = read_own(&path).map_err(Error::file(&path))? else { continue };
+            // An attempt that was killed before it had written its terms has restored nothing.
+            let is_ours = if first_line.starts_with(&text) {
+                !is_in_backup(name)
+            } else {
+                text.starts_with(&first_line)
+            };
+            if is_ours {
+                return Ok(Self { name: name.clone(), path, first_line, found: Some(text) });
             }
+        }
+        let mut name = PathBuf::from(NAME);
+        while taken.contains(&name) || is_in_backup(&name) {
             name.as_mut_os_string().push("_");
         }
+        Ok(Self { path: into.join(&name), name, first_line, found: None })
     }
 
     pub fn exists(&self) -> bool {
         self.found.is_some()
     }
 
-    /// Writes the marker durably, and returns whether the complete files of an earlier attempt may be kept.
-    pub fn write(&self, target: &Target, backups: &[Summary], overwrites: bool) -> Result<bool> {
-        let whole = second_line(target, backups).map(|line| self.first_line.clone() + &line);
-        if self.exists() && self.found == whole {
-            return Ok(true);
+    /// The terms of the earlier attempt, if it got as far as to write them.
+    pub fn terms(&self) -> Result<Option<Terms>> {
+        let text = self.found.as_ref().and_then(|text| text.strip_prefix(&self.first_line));
+        let terms = text.filter(|text| !text.is_empty()).map(serde_json::from_str).transpose();
+        terms.map_err(|_| self.cannot_resume("backups that it does not name"))
+    }
+
+    /// The refusal to mix other backups with those of the earlier attempt, which `backups` describes.
+    pub fn cannot_resume(&self, backups: &str) -> Error {
+        Error::Refused(format!(
+            "{} is from an unfinished restore of {backups}. To begin again, restore into an empty \
+             directory. To add other backups to the files that are there, remove the marker",
+            self.path.display()
+        ))
+    }
+
+    /// Locks the marker, and makes it durable with these terms. The lock lasts until the file is closed.
+    pub fn claim(&self, target: &Target, terms: &Terms) -> Result<File> {
+        let is_busy = || {
+            let path = self.path.display();
+            Error::Refused(format!("another restore is using {path}. Wait for it, or stop it"))
+        };
+        let creation = if self.exists() { OFlags::empty() } else { OFlags::CREATE | OFlags::EXCL };
+        let mut file = match target.open_in_top(&self.name, OFlags::RDWR | creation) {
+            Err(Errno::EXIST | Errno::NOENT) => return Err(is_busy()),
+            opened => File::from(opened.map_err(Error::file(&self.path))?),
+        };
+        match file.try_lock() {
+            Err(TryLockError::WouldBlock) => return Err(is_busy()),
+            locked => locked.map_err(Error::file(&self.path))?,
         }
-        if self.exists() && !overwrites {
-            target.remove(&self.name)?;
+        // Another attempt may have written or removed it before this one had the lock.
+        let found = self.found.as_deref().unwrap_or_default();
+        if text_if_own(&file).map_err(Error::file(&self.path))?.as_deref() != Some(found) {
+            return Err(is_busy());
         }
-        let text = whole.as_ref().filter(|_| !overwrites).unwrap_or(&self.first_line);
-        let mut new = target.make_file(&self.name)?;
-        let written = new.file.write_all(text.as_bytes()).and_then(|()| new.file.sync_all());
-        written.map_err(target.error(&self.name))?;
-        target.publish(&new)?;
-        Ok(false)
+        if let Some(rest) = self.first_line.strip_prefix(found) {
+            let terms = serde_json::to_string(terms).expect("the terms are plain data");
+            let text = format!("{rest}{terms}\n");
+            file.write_all(text.as_bytes()).map_err(Error::file(&self.path))?;
+        }
+        file.sync_all().map_err(Error::file(&self.path))?;
+        target.sync_top().map(|()| file)
     }
 }
 
-fn second_line(target: &Target, backups: &[Summary]) -> Option<String> {
-    // A volume commits its changes in order, so there a crash cannot keep the times and lose the bytes.
-    let mut facts = if target.is_emberfs() {
-        String::new()
-    } else {
-        fs::read_to_string("/proc/sys/kernel/random/boot_id").ok()?
-    };
-    facts.extend(backups.iter().map(|backup| backup.id.to_string()));
-    let hash = u128::from_le_bytes(*crypto::hash(facts.as_bytes()).first_chunk()?);
-    Some(format!("Attempt {hash:032x}\n"))
+/// Whether a backup of the directory `restored` was taken while a restore of it in place was incomplete.
+pub fn is_in(index: &Index<'_>, listing: &Listing, restored: &Path) -> Result<bool> {
+    for (inode, _) in listing.files.iter().filter(|(_, path)| is_name(path.as_os_str())) {
+        let (kept, mut rows) = open_inode(index, *inode)?;
+        // No other user may be able to stop a restore.
+        if kept.is(Kind::File)
+            && [0, geteuid().as_raw()].contains(&kept.uid)
+            && let Some((0, extent)) = next_extent(&mut rows)?
+            && download(index, &[extent])?[0].starts_with(first_line(restored).as_bytes())
+        {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
+fn first_line(restored: &Path) -> String {
+    format!(
+        "A restore of {} into this directory is running, or has failed. Files are missing. To finish \
+         it, give the same command again with --overwrite.\n",
+        restored.display()
+    )
+}
+
+fn is_name(name: &OsStr) -> bool {
+    name.to_str().is_some_and(|name| name.trim_end_matches('_') == NAME)
+}
+
+/// The names in a directory that a marker could have, shortest first.
+fn names_in(dir: &Path) -> io::Result<Vec<PathBuf>> {
+    let mut names = Vec::new();
+    for entry in dir.try_exists()?.then(|| fs::read_dir(dir)).transpose()?.into_iter().flatten() {
+        names.extend(Some(entry?.file_name()).filter(|name| is_name(name)).map(PathBuf::from));
+    }
+    names.sort();
+    Ok(names)
+}
+
+/// What a file holds, unless another user could have written it.
+fn read_own(path: &Path) -> io::Result<Option<String>> {
+    if !is_own(&fs::symlink_metadata(path)?) {
+        return Ok(None);
+    }
+    let flags = OFlags::NOFOLLOW | OFlags::NONBLOCK | OFlags::CLOEXEC;
+    text_if_own(&rustix::fs::open(path, flags, Mode::empty())?.into())
+}
+
+fn text_if_own(mut file: &File) -> io::Result<Option<String>> {
+    if !is_own(&file.metadata()?) {
+        return Ok(None);
+    }
+    let mut bytes = Vec::new();
+    file.read_to_end(&mut bytes)?;
+    Ok(String::from_utf8(bytes).ok())
+}
+
+fn is_own(found: &fs::Metadata) -> bool {
+    found.is_file() && found.nlink() > 0 && found.uid() == geteuid().as_raw()
 }

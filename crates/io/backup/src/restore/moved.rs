@@ -259,7 +259,7 @@ impl Search<'_> {
         if above.is_empty() {
             return Ok(());
         }
-        above.into_iter().try_for_each(|it| self.target.make_directory(it))?;
+        above.into_iter().try_for_each(|it| self.target.make_directory(it).map(drop))?;
         self.has_found = true;
         Tree::new(index, self.target, self.progress, &|_| Ok(())).restore(listing)
     }

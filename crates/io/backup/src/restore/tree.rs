@@ -170,7 +170,12 @@ impl<'a> Tree<'a> {
                 }
                 let listing = list(index, directory)?;
                 listing.expect_whole(target, path)?;
-                target.make_directory(path).map(|()| listing)
+                if !target.make_directory(path)?
+                    && let Some(kept) = listing.attributes.filter(|it| !it.is_mount_point())
+                {
+                    target.restrict(path, &kept)?;
+                }
+                Ok(listing)
             };
             let listings = parallel::map(group, |it| target.or_skip(&it.1, enter(it)))?;
             let (mut below, mut made) = (Vec::new(), Vec::new());

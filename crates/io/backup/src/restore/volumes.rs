@@ -21,6 +21,8 @@ pub struct Volumes<'a> {
     /// Where the backups go.
     pub tops: &'a BTreeSet<PathBuf>,
     pub allows_missing: bool,
+    /// Whether the target keeps its own attributes.
+    pub has_other_names: bool,
 }
 
 /// What is left to do, and to report, once some volumes' trees are in place.
@@ -67,11 +69,14 @@ impl Volumes<'_> {
         };
         listing.expect_whole(self.target, &path)?;
         let (attributes, mut tops) = (listing.attributes, Directories::new());
+        self.target.enter(&path)?;
+        if let Some(kept) = attributes.filter(|_| !self.has_other_names || path != Path::new("")) {
+            self.target.restrict(&path, &kept)?;
+        }
         let taken = Taken { tops: self.tops, backup, displaced: &displaced };
         Tree::new(index, self.target, self.progress, &mount_point)
             .beside(taken)
             .restore(listing)?;
-        self.target.sync(&path)?;
         if let Some(attributes) = attributes {
             tops.insert(path, (attributes, download_xattrs(index, inode, &attributes)?));
         }

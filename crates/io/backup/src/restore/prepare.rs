@@ -1,0 +1,156 @@
+//! What a restore finds out about its backups and its target before it writes anything.
+
+use std::collections::BTreeSet;
+use std::ffi::OsStr;
+use std::fs;
+use std::os::unix::ffi::OsStrExt;
+use std::path::{Path, PathBuf};
+
+use emberfs_types::Kind;
+
+use super::marker::{self, Marker, Terms};
+use super::plan::{resolve, top};
+use super::temporary::Temporaries;
+use super::tree::DISPLACED;
+use super::walk::{self, Owners};
+use super::{RestoreOptions, RestorePlan, Start, join, moved, no_backup_of_volume};
+use crate::index::Index;
+use crate::{Error, Result};
+
+pub struct Prepared<'a> {
+    /// The index of the volume that holds the path, and where the path is in it. An error is
+    /// damage that the restore is to keep going past.
+    pub outermost: Result<Option<(Index<'a>, Start)>>,
+    pub marker: Marker,
+    pub terms: Terms,
+    pub owners: Owners,
+    /// The reasons why the restore cannot be whole, which it is to keep going past.
+    pub doubts: Vec<String>,
+}
+
+impl RestorePlan<'_> {
+    pub(super) fn prepare(&self, into: &Path, options: RestoreOptions<'_>) -> Result<Prepared<'_>> {
+        let mut doubts = self.doubts.clone();
+        expect_no_doubt(&doubts, options)?;
+        if let Some(top) = self.too_late.first()
+            && !options.allow_missing_volumes
+            && options.keep_going.is_none()
+        {
+            return Err(no_backup_of_volume(&join(Path::new("/"), top)));
+        }
+        let outermost = self.holder().map_or(Ok(None), |backup| {
+            let index = self.repository.index(backup)?;
+            Ok(self.start(backup, &index)?.map(|start| (index, start)))
+        });
+        let can_go_on = options.keep_going.is_some() && self.backups.len() > 1;
+        let outermost = match outermost {
+            Err(error) if !(can_go_on && Error::is_damage(&error)) => return Err(error),
+            other => other,
+        };
+        let (held, whole) = (outermost.iter().flatten().next(), self.whole_path());
+        match held.map(|(index, start)| marker::is_in(index, &start.listing, &whole)) {
+            Some(Ok(true)) => doubts.push(format!(
+                "the backup of {} lacks files, because it was taken while a restore there was \
+                 unfinished. Give --at with a time before that restore",
+                whole.display()
+            )),
+            // Otherwise the restore of that file will meet the same failure, and report it.
+            Some(Err(error)) if options.keep_going.is_none() => return Err(error),
+            _ => {}
+        }
+        expect_no_doubt(&doubts, options)?;
+
+        let listed = held.iter().map(|(_, start)| &start.listing);
+        let listed = listed.flat_map(|it| it.directories.iter().chain(&it.files));
+        let mut names: BTreeSet<_> = listed.map(|(_, path)| path.clone()).collect();
+        let below = self.backups.iter().map(|backup| self.relative(&top(backup)));
+        names.extend(below.filter_map(|path| path.iter().next().map(PathBuf::from)));
+        let marker = Marker::find(into, &whole, |name| names.contains(name))?;
+        let terms = self.terms(into, &marker, &names, options.overwrite)?;
+        let owners = self.owners(held.map(|(index, _)| index))?;
+        Ok(Prepared { outermost, marker, terms, owners, doubts })
+    }
+
+    /// Fails if the target has part of another tree, or a file in the way of one of `names`.
+    fn terms(
+        &self,
+        into: &Path,
+        marker: &Marker,
+        names: &BTreeSet<PathBuf>,
+        overwrites: bool,
+    ) -> Result<Terms> {
+        let (earlier, is_resumed) = (marker.terms()?, marker.exists());
+        if let Some(Terms { choice, .. }) = &earlier
+            && choice.backups != self.choice.backups
+        {
+            return Err(marker.cannot_resume(&match &choice.at {
+                at if *at == self.choice.at => "backups that cannot all be used any more".into(),
+                Some(at) => format!("other backups. To finish it, give --at {at}"),
+                None => "other backups. To finish it, leave out --at".into(),
+            }));
+        }
+        let id = match &earlier {
+            Some(terms) => terms.id.clone(),
+            // The temporary files of an attempt without terms have no id.
+            None if is_resumed => String::new(),
+            None => format!("{:016x}", rand::random::<u64>()),
+        };
+        let temporaries = Temporaries::of(&id);
+        let displaced = self.holder().map(|backup| format!("{DISPLACED}{}-", backup.id));
+        let is_displaced =
+            |name: &OsStr| displaced.iter().any(|it| name.as_bytes().starts_with(it.as_bytes()));
+        let is_left_over = |name: &OsStr| {
+            temporaries.contains(name) || name.as_bytes().starts_with(moved::PREFIX.as_bytes())
+        };
+        let mut found_other_names = false;
+        let entries = into.try_exists().and_then(|it| it.then(|| fs::read_dir(into)).transpose());
+        for entry in entries.map_err(Error::file(into))?.into_iter().flatten() {
+            let entry = entry.map_err(Error::file(into))?;
+            let name = entry.file_name();
+            if !names.contains(Path::new(&name)) && !is_displaced(&name) {
+                found_other_names |= name != marker.name && !(is_resumed && is_left_over(&name));
+            } else if !overwrites
+                && let Some(file) = walk::first_file(&entry.path()).map_err(Error::file(into))?
+            {
+                let advice = if is_resumed {
+                    "An earlier attempt was interrupted. To resume it, give --overwrite"
+                } else {
+                    "Restore into an empty directory, or give --overwrite"
+                };
+                return Err(Error::Refused(format!("{} exists. {advice}", file.display())));
+            }
+        }
+        let choice = self.choice.clone();
+        Ok(earlier.unwrap_or(Terms { id, found_no_file: !overwrites, found_other_names, choice }))
+    }
+
+    /// `index` is that of the backup which holds the path, if one does.
+    fn owners(&self, index: Option<&Index<'_>>) -> Result<Owners> {
+        // Otherwise the last backup is of a volume below the path, which has recorded the whole way.
+        let backup = if index.is_some() { self.backups.first() } else { self.backups.last() };
+        let Some(backup) = backup else { return Ok(Owners::default()) };
+        let above = backup.origin.ancestors.iter().take(self.path.len() + 1);
+        let (mut of_path, mut is_file) = (above.map(|it| it.uid).collect::<Vec<_>>(), false);
+        if let Some(index) = index {
+            let inside = &self.path[top(backup).len()..];
+            for end in 0..=inside.len() {
+                let found = match resolve(index, &inside[..end]) {
+                    // The restore itself needs no attributes of the directories above.
+                    Err(error) if error.is_damage() => None,
+                    found => found?.and_then(|(_, found)| found),
+                };
+                of_path.push(found.map_or(0, |it| it.uid));
+                is_file = found.is_some_and(|it| !it.is(Kind::Directory));
+            }
+        }
+        let of_target = of_path.iter().rev().take(1 + usize::from(is_file)).copied().collect();
+        Ok(Owners { of_target, of_path })
+    }
+}
+
+fn expect_no_doubt(doubts: &[String], options: RestoreOptions<'_>) -> Result<()> {
+    let doubt = doubts.first().filter(|_| options.keep_going.is_none());
+    doubt.map_or(Ok(()), |doubt| {
+        Err(Error::Refused(format!("{doubt}. To restore what can be read, give --keep-going")))
+    })
+}
