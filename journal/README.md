@@ -450,6 +450,7 @@ test and its cost. An id is the letter of the review's area and a number. [The k
 - [OP4. A resumed restore in place restored its own half-made tree](bugs/op4-restore-of-its-own-half-made-tree.md)
 - [DE3. A restore missed a local disk's write error](bugs/de3-restore-misses-a-write-error.md)
 - [SE1. Every local user could read a home while it was restored](bugs/se1-restore-is-open-to-all.md)
+- [BK7. Backups succeeded on top of a damaged pack](bugs/bk7-backup-on-a-damaged-pack.md)
 - [A new node took no backups, and the alert could not fire](bugs/new-node-takes-no-backups.md)
 - [Dovecot's protections are defaults, and `status` reports three more faults](bugs/unsafe-defaults.md)
 

@@ -106,8 +106,7 @@ pub fn verify(repository: &Repository, selection: &Selection, json: bool) -> Res
     ensure!(
         bad.is_empty(),
         "some backups are damaged, though files that lie in other objects can still be restored. \
-         Give `emberfs backup run` for their volumes, with --full if this command cannot write to the \
-         repository"
+         Give `emberfs backup run` for their volumes"
     );
     Ok(())
 }

@@ -165,7 +165,7 @@ pub struct Addenda {
     /// The latest time that the primary had put in the snapshot, if the volume has a trash.
     pub(crate) as_of: Option<Timestamp>,
     pub(crate) trash: Option<SavedTrash>,
-    /// The last of the older objects that was read in its turn.
+    /// Unused. It only keeps its place in the format.
     pub(crate) scrubbed: Option<ObjectId>,
     pub(crate) chain: Chain,
 }

@@ -1,6 +1,6 @@
 //! Creating and opening a repository, and finding the backups in it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::{env, fmt, fs};
 
 use emberfs_types::VolumeId;
@@ -330,24 +330,6 @@ impl VolumeStore<'_> {
     pub fn objects(&self) -> Result<BTreeMap<ObjectId, u64>> {
         let listed = self.storage().list(&format!("data{}", self.prefix))?;
         Ok(listed.iter().filter_map(|it| Some((object_id(&it.name)?, it.size))).collect())
-    }
-
-    /// The objects that have been found damaged, and that the next backup must read before it uses them.
-    pub fn reported_objects(&self) -> Result<BTreeSet<ObjectId>> {
-        let listed = self.storage().list(&format!("damaged{}", self.prefix))?;
-        Ok(listed.iter().filter_map(|it| object_id(&it.name)).collect())
-    }
-
-    pub fn report_object(&self, id: ObjectId) -> Result<()> {
-        self.storage().put(&self.report_name(id), Vec::new())
-    }
-
-    pub fn withdraw_report(&self, id: ObjectId) -> Result<()> {
-        self.storage().delete(&self.report_name(id))
-    }
-
-    fn report_name(&self, id: ObjectId) -> String {
-        format!("damaged{}/{}_{}", self.prefix, id.backup, id.number)
     }
 
     /// Reads a whole object, and fails unless it is as a manifest records it.

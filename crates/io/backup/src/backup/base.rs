@@ -2,28 +2,25 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use chrono::Utc;
 use emberfs_store::View;
 use emberfs_types::InodeId;
 
 use super::changes::{self, Unvisited};
 use super::{Backup, scrub};
+use crate::Result;
 use crate::index::{self, Index};
 use crate::manifest::{BackupId, Manifest, Object, ObjectId, Seen};
 use crate::repository::VolumeStore;
-use crate::{Result, parallel};
 
 pub struct Base<'a> {
     pub index: Index<'a>,
     /// How many of its runs the new one lies on. The others are merged into that.
     pub kept_runs: usize,
-    /// The parent's objects that are not known to be lost or damaged.
+    /// The parent's objects that have just been read, and are whole.
     pub sound: BTreeMap<ObjectId, Object>,
     /// Those that a visited file may go on using. Whatever it needs of the others is uploaded again from
     /// the snapshot. That replaces lost packs, and lets `prune` delete packs without having to rewrite them.
     pub reusable: BTreeSet<ObjectId>,
-    /// The last object that has been read in its turn.
-    pub scrubbed: Option<ObjectId>,
     /// The inodes to visit, if not all.
     pub chosen: Option<BTreeSet<InodeId>>,
     /// What is known of the others.
@@ -35,8 +32,8 @@ impl<'a> Base<'a> {
     /// That of a full backup.
     pub fn empty(volume: &VolumeStore<'a>) -> Self {
         let index = Index::for_scans(volume.clone(), Vec::new());
-        let (kept_runs, sound, reusable, scrubbed, chosen, unvisited, seen) = Default::default();
-        Self { index, kept_runs, sound, reusable, scrubbed, chosen, unvisited, seen }
+        let (kept_runs, sound, reusable, chosen, unvisited, seen) = Default::default();
+        Self { index, kept_runs, sound, reusable, chosen, unvisited, seen }
     }
 
     /// With `purges`, the backup `id` shares no object that has dead bytes.
@@ -47,9 +44,8 @@ impl<'a> Base<'a> {
         purges: bool,
     ) -> Result<Self> {
         let (volume, summary) = (backup.volume, &parent.summary);
-        let mut sound = existing(volume, parent.objects.clone())?;
-        let due = scrub::share(&sound, summary.addenda.scrubbed, Utc::now() - summary.id.time());
-        scrub::drop_damaged(volume, &mut sound, &due, backup.options.bytes_per_second)?;
+        let mut sound = parent.objects.clone();
+        scrub::drop_damaged(volume, &mut sound, backup.options.bytes_per_second)?;
         // The parent's own packs hold its part of the trash, which dies with this backup.
         let is_reusable = |&(id, it): &(&ObjectId, &Object)| {
             if purges { it.live == it.size && id.backup != summary.id } else { !it.is_sparse() }
@@ -59,7 +55,6 @@ impl<'a> Base<'a> {
             kept_runs: if purges { 0 } else { index::runs_to_keep(&parent.runs) },
             reusable: sound.iter().filter(is_reusable).map(|(&id, _)| id).collect(),
             sound,
-            scrubbed: due.last().copied(),
             ..Self::empty(volume)
         };
         if base.kept_runs > 0
@@ -81,18 +76,4 @@ impl<'a> Base<'a> {
         }
         Ok(base)
     }
-}
-
-fn existing(
-    volume: &VolumeStore<'_>,
-    mut objects: BTreeMap<ObjectId, Object>,
-) -> Result<BTreeMap<ObjectId, Object>> {
-    let mut sizes = volume.objects()?;
-    let unlisted = objects.keys().filter(|id| !sizes.contains_key(id));
-    let found = parallel::map(unlisted, |&id| {
-        Ok(volume.storage().find(&volume.object_name(id))?.map(|it| (id, it.size)))
-    })?;
-    sizes.extend(found.into_iter().flatten());
-    objects.retain(|id, it| sizes.get(id) == Some(&it.size));
-    Ok(objects)
 }
