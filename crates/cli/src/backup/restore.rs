@@ -163,9 +163,9 @@ impl Restore {
         }
         if let Some(since) = restored.moves_may_be_missing_since {
             eprintln!(
-                "Warning: the volumes' backups are of different moments, and lack some of the files that \
-                 were removed between those. A file that was moved to another volume after {} may be \
-                 missing. Look for it in an earlier backup, with --at.",
+                "Warning: the volumes' backups are of different moments, and this restore lacks some of the \
+                 files that were removed between those. A file that was moved to another volume after {} \
+                 may be missing. Look for it in a restore of both volumes, or in an earlier backup, with --at.",
                 since.format("%FT%TZ")
             );
         }

@@ -15,6 +15,7 @@ mod selection;
 mod target;
 mod trash;
 mod tree;
+mod volume_by_volume;
 mod without_trash;
 
 use std::ffi::{CStr, OsStr};

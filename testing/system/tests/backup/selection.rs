@@ -224,6 +224,22 @@ fn a_restore_says_since_when_a_moved_file_may_be_in_no_backup() {
 fn a_file_that_was_made_and_moved_between_two_backups_is_restored() {
     let (report, has_message) = restore_after_a_delivery_and_a_move(|_, _| {});
     assert!(has_message, "the message is in no backup");
+    // Only two nodes' clocks say that the trash began before the other volume's snapshot.
+    assert!(report["moves_may_be_missing_since"].is_string(), "{report}");
+}
+
+#[test]
+fn a_restore_does_not_warn_of_moves_if_the_trash_is_older_than_the_clocks_margin() {
+    let (cluster, repo) = (healthy(builder()), Repo::in_directory());
+    let ([from, to], into) = (crate::trash::two_volumes(&cluster), repo.path("into"));
+    repo.ok(&[&"run", &from, &to]);
+    std::thread::sleep(std::time::Duration::from_secs(61));
+    fs::write(from.join("message"), "mail").unwrap();
+    repo.run(&to);
+    crate::trash::shell(&from, "mv message ../to");
+    repo.run(&from);
+    let report = repo.ok(&[&"restore", &"/", &"--into", &into]);
+    assert!(paths(&into).iter().any(|path| path.ends_with("message")));
     assert!(report["moves_may_be_missing_since"].is_null(), "{report}");
 }
 

@@ -28,7 +28,9 @@ fn moved_files_are_restored_from_backups_of_version_2_and_across_finalizing() {
     step(&repo, &from, "mkdir ada; echo 1 > ada/1; echo 2 > 2; ln 2 link; echo 4 > 4; echo 5 > 5");
     repo.run(&to);
     step(&repo, &from, "true");
-    assert_eq!(restore(&repo).0["moves_may_be_missing_since"], Value::Null);
+    // The snapshot of `to` is older than its date, so nothing shows that it followed the changes in `from`.
+    let (report, aside) = restore(&repo);
+    assert!(report["moves_may_be_missing_since"].is_string() && aside.is_empty(), "{report}");
 
     step(&repo, &from, "mv ada link ../to; echo 3 > 3");
     step(&repo, &from, "mv 3 ../to");

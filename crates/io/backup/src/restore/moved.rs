@@ -5,6 +5,8 @@
 //! the last. Nothing tells a move from any other removal, so all those that came after another volume's
 //! snapshot are restored, in a directory of their own. A volume that has been removed has lost every file.
 //!
+//! A site may be restored one volume at a time, so the volumes outside the restored path count too.
+//!
 //! The backups lack some removals if they are older than the trash, if a shortage of space emptied it, or
 //! if one of them has been pruned. The files are then also [looked for](vanished) in the earlier trees.
 
@@ -21,11 +23,12 @@ use super::tree::{self, Listing, Tree};
 use super::{RestorePlan, removals, vanished};
 use crate::index::Index;
 use crate::manifest::{BackupId, Manifest, SavedTrash, Summary, date, in_run};
-use crate::{Progress, Result};
+use crate::{Error, Progress, Result, parallel};
 
 pub(super) const PREFIX: &str = "EMBERFS-MAYBE-MOVED-";
 
 /// How far two primaries' clocks may differ, plus how long a write may stay on its node under a lease.
+/// It also covers the time by which a backup without a trash is dated later than its snapshot.
 const MARGIN: TimeDelta = TimeDelta::minutes(1);
 
 /// What a restore has done about the files that one volume lost after another volume's backup.
@@ -41,61 +44,128 @@ pub struct MaybeMoved {
 
 impl RestorePlan<'_> {
     /// Also returns the time after which a file that was moved may be missing, if there is one.
+    ///
+    /// Files that may have left the restored path are restored only in place. Elsewhere they count as missing.
     pub(super) fn restore_maybe_moved(
         &self,
         target: &Target,
+        is_in_place: bool,
         progress: &Progress,
     ) -> Result<(Vec<MaybeMoved>, Option<DateTime<Utc>>)> {
-        let (mut by_age, mut runs) = (Vec::from_iter(&self.backups), BTreeMap::<_, Vec<_>>::new());
-        by_age.sort_by_key(|backup| backup.as_of());
-        for &backup in &by_age {
-            runs.entry(backup.id.run()).or_default().push(backup);
-        }
         let (mut all, mut gaps) = (Vec::new(), Vec::new());
-        let removed = self.lately_removed().into_iter().map(|backup| (backup, true));
+        let (outside, knows_all) = self.backups_outside()?;
+        // The backup of a volume that is not known may be of any age.
+        gaps.extend((!knows_all).then_some(DateTime::UNIX_EPOCH));
+        let restored = Snapshots::of(&self.backups);
+        let site = Snapshots::of(self.backups.iter().chain(&outside));
+        let removed = self.lately_removed()?.into_iter().map(|backup| (backup, true));
         for (backup, is_removed) in self.backups.iter().map(|it| (it, false)).chain(removed) {
-            let others = Others { own: backup, by_age: &by_age, runs: &runs };
-            let Some(oldest) = others.oldest(&[]) else { continue };
             // The backups that were asked for are whole without these files.
             let target = &target.skipping_quietly()?;
             // No user could know the id in time to put a directory of that name in the backup.
             let place = if is_removed { PathBuf::new() } else { self.relative(&top(backup)) };
-            let directory = place.join(format!("{PREFIX}{}", backup.id));
-            let mut search =
-                Search { plan: self, backup, target, progress, directory, has_found: false };
-            let is_complete = target.or_skip(Path::new(""), search.trash(&others, oldest))?;
-            if is_removed {
-                target.or_skip(Path::new(""), search.last_tree())?;
-            }
-            let has_gap = is_complete != Some(true)
-                && backup.id.time() > oldest
-                && target.or_skip(Path::new(""), search.earlier_trees(oldest))? != Some(false);
-            if is_removed || has_gap {
-                gaps.push(oldest);
+            let directory = &place.join(format!("{PREFIX}{}", backup.id));
+            let search = |writes| Search {
+                plan: self,
+                backup,
+                target,
+                progress,
+                directory,
+                writes,
+                has_found: false,
+            };
+            let may_have_left = !outside.is_empty() && self.has_all_of(backup);
+            let mut written = search(true);
+            let snapshots = if may_have_left && is_in_place { &site } else { &restored };
+            gaps.extend(written.run(snapshots, is_removed)?);
+            if may_have_left && !is_in_place {
+                gaps.extend(search(false).run(&site, is_removed)?);
             }
             let is_whole = target.skipped() == 0;
-            if search.has_found || !is_whole {
-                let directory = search.has_found.then_some(search.directory);
+            if written.has_found || !is_whole {
+                let directory = written.has_found.then(|| directory.clone());
                 all.push(MaybeMoved { volume: backup.origin.path.clone(), directory, is_whole });
             }
         }
         Ok((all, gaps.into_iter().min()))
     }
 
+    fn has_all_of(&self, backup: &Summary) -> bool {
+        top(backup).starts_with(&self.path)
+    }
+
+    /// If the path holds a whole volume, the backups from which its cluster's other volumes would be
+    /// restored. Also returns whether all of those could be found.
+    fn backups_outside(&self) -> Result<(Vec<Summary>, bool)> {
+        let whole = self.backups.iter().filter(|it| self.has_all_of(it));
+        let clusters: BTreeSet<_> = whole.map(|it| &it.origin.cluster).collect();
+        if self.path.is_empty() || clusters.is_empty() {
+            return Ok((Vec::new(), true));
+        }
+        // A volume that has been restored already may have later backups, from the new cluster.
+        let of_same_cluster = |newest: Summary| {
+            if clusters.contains(&newest.origin.cluster) {
+                return Ok(Some(newest));
+            }
+            let volume = self.repository.volume(newest.origin.path.as_bytes());
+            for id in volume.backups()?.into_iter().rev().filter(|&id| id < newest.id) {
+                let summary = volume.manifest(id)?.summary;
+                if clusters.contains(&summary.origin.cluster) {
+                    return Ok(Some(summary));
+                }
+            }
+            Ok(None)
+        };
+        let own: BTreeSet<_> = self.backups.iter().map(|it| &it.origin.path).collect();
+        let found = self.repository.plan_restore(b"/", self.at).and_then(|site| {
+            let others = site.backups.into_iter().filter(|it| !own.contains(&it.origin.path));
+            let others = parallel::map(others, of_same_cluster)?.into_iter().flatten();
+            Ok((others.collect(), site.doubts.is_empty()))
+        });
+        Ok(unless_unreachable(found)?.unwrap_or_default())
+    }
+
     /// The last backups of the removed volumes that may still have existed at the oldest snapshot.
-    fn lately_removed(&self) -> Vec<&Summary> {
+    fn lately_removed(&self) -> Result<Vec<&Summary>> {
         let has_peers = |it: &&Summary| {
-            top(it).starts_with(&self.path)
+            self.has_all_of(it)
                 && self.backups.iter().any(|other| other.origin.cluster == it.origin.cluster)
         };
         let mut removed: Vec<_> = self.removed().iter().filter(has_peers).collect();
         let (path, oldest) = (self.whole_path(), self.backups.iter().map(|it| it.id.time()).min());
         if !removed.is_empty()
-            && let Ok(then) = self.repository.plan_restore(path.as_os_str().as_bytes(), oldest)
+            && let Some(then) = unless_unreachable(
+                self.repository.plan_restore(path.as_os_str().as_bytes(), oldest),
+            )?
         {
             removed.retain(|backup| then.removed().iter().all(|it| it.id != backup.id));
         }
-        removed
+        Ok(removed)
+    }
+}
+
+/// Trouble with backups that were not asked for must not fail a restore, unless the whole store has it.
+fn unless_unreachable<T>(outcome: Result<T>) -> Result<Option<T>> {
+    match outcome {
+        Err(error @ Error::Storage { .. }) => Err(error),
+        other => Ok(other.ok()),
+    }
+}
+
+/// The backups of the volumes between which files may have moved.
+struct Snapshots<'a> {
+    by_age: Vec<&'a Summary>,
+    runs: BTreeMap<u64, Vec<&'a Summary>>,
+}
+
+impl<'a> Snapshots<'a> {
+    fn of(backups: impl IntoIterator<Item = &'a Summary>) -> Self {
+        let (mut by_age, mut runs) = (Vec::from_iter(backups), BTreeMap::<_, Vec<_>>::new());
+        by_age.sort_by_key(|backup| backup.as_of());
+        for &backup in &by_age {
+            runs.entry(backup.id.run()).or_default().push(backup);
+        }
+        Self { by_age, runs }
     }
 }
 
@@ -107,10 +177,13 @@ struct Others<'a> {
 }
 
 impl Others<'_> {
-    /// The time of the oldest snapshot that is of none of these marks' runs.
+    /// A time that by any node's clock precedes all the snapshots that are of none of these marks' runs.
     fn oldest(&self, marks: &[TrashMark]) -> Option<DateTime<Utc>> {
         let is_marked = |it: &Summary| marks.iter().any(|mark| in_run(mark.run, 0) == it.id.run());
-        self.by_age.iter().find(|it| it.id != self.own.id && !is_marked(it)).map(|it| it.as_of())
+        self.by_age
+            .iter()
+            .find(|it| it.id != self.own.id && !is_marked(it))
+            .map(|it| it.as_of() - MARGIN)
     }
 
     fn cutoff(&self, marks: impl Iterator<Item = TrashMark>) -> Cutoff {
@@ -133,7 +206,7 @@ struct Cutoff {
 impl Cutoff {
     fn precedes(&self, removal: &Removal) -> bool {
         self.mark.is_some_and(|mark| mark.offset <= removal.span.start)
-            || self.time.is_some_and(|time| time - MARGIN <= date(removal.time))
+            || self.time.is_some_and(|time| time <= date(removal.time))
     }
 
     fn follows(&self, since: Timestamp) -> bool {
@@ -148,14 +221,36 @@ struct Search<'a> {
     backup: &'a Summary,
     target: &'a Target,
     progress: &'a Progress,
-    directory: PathBuf,
+    directory: &'a Path,
+    /// Otherwise it only finds out whether there is anything to restore.
+    writes: bool,
     has_found: bool,
 }
 
 impl Search<'_> {
+    /// Returns the time after which a file that was moved to another of these volumes may be missing.
+    fn run(
+        &mut self,
+        snapshots: &Snapshots<'_>,
+        is_removed: bool,
+    ) -> Result<Option<DateTime<Utc>>> {
+        let (target, everything) = (self.target, Path::new(""));
+        let others = Others { own: self.backup, by_age: &snapshots.by_age, runs: &snapshots.runs };
+        let Some(oldest) = others.oldest(&[]) else { return Ok(None) };
+        let is_complete = target.or_skip(everything, self.trash(&others, oldest))?;
+        if is_removed && self.writes {
+            target.or_skip(everything, self.last_tree())?;
+        }
+        let has_gap = is_complete != Some(true)
+            && self.backup.id.time() > oldest
+            && target.or_skip(everything, self.earlier_trees(oldest))? != Some(false);
+        let leaves_out = self.has_found && !self.writes;
+        Ok((is_removed || has_gap || leaves_out).then_some(oldest))
+    }
+
     /// Restores the removals that may have followed another snapshot. Returns whether the backups had them all.
     fn trash(&mut self, others: &Others<'_>, oldest: DateTime<Utc>) -> Result<bool> {
-        let backups = self.backups_since(oldest - MARGIN)?;
+        let backups = self.backups_since(oldest)?;
         let saved = || backups.iter().filter_map(|it| Some((it, it.addenda.trash.as_ref()?)));
         let cutoff = others.cutoff(saved().filter_map(|(_, trash)| trash.mark));
         let inside = super::join(Path::new(""), self.inside());
@@ -169,11 +264,11 @@ impl Search<'_> {
                 found.retain(|(path, it)| {
                     !erased.covers_removal(above.join(path).as_os_str().as_bytes(), it.time)
                 });
-                if found.is_empty() {
+                self.has_found |= !found.is_empty();
+                if found.is_empty() || !self.writes {
                     return Ok(());
                 }
-                self.has_found = true;
-                target.make_directory(&self.directory)?;
+                target.make_directory(self.directory)?;
                 removals::restore(&index, &found, into, target, progress)
             });
             target.or_skip(into, restored)?;
@@ -196,6 +291,9 @@ impl Search<'_> {
         let mut later = repository.index(self.backup)?;
         if !vanished::has_changed_a_directory(&later, since)? {
             return Ok(false);
+        }
+        if !self.writes {
+            return Ok(true);
         }
         for id in self.earlier_ids()? {
             let Some(backup) = self.earlier(id)? else { continue };
@@ -234,7 +332,7 @@ impl Search<'_> {
     /// One of those, unless it is damaged or is of another volume.
     fn earlier(&self, id: BackupId) -> Result<Option<Summary>> {
         let volume = self.plan.repository.volume(self.backup.origin.path.as_bytes());
-        let manifest = self.target.or_skip(&self.directory, volume.manifest(id))?;
+        let manifest = self.target.or_skip(self.directory, volume.manifest(id))?;
         let summary = manifest.map(|Manifest { summary, .. }| summary);
         Ok(summary.filter(|it| it.origin.is_like(&self.backup.origin)))
     }
@@ -255,7 +353,7 @@ impl Search<'_> {
     fn restore(&mut self, index: &Index<'_>, listing: Listing) -> Result<()> {
         let paths = listing.files.iter().chain(&listing.directories);
         let above = paths.flat_map(|(_, path)| path.ancestors().skip(1));
-        let above: BTreeSet<_> = above.filter(|it| it.starts_with(&self.directory)).collect();
+        let above: BTreeSet<_> = above.filter(|it| it.starts_with(self.directory)).collect();
         if above.is_empty() {
             return Ok(());
         }

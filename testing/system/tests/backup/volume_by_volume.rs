@@ -1,0 +1,32 @@
+//! A site that is restored with one command for each volume.
+
+use serde_json::Value;
+
+use crate::trash::{shell, two_volumes};
+use crate::{Repo, builder, healthy};
+
+#[test]
+fn the_restore_of_one_volume_keeps_or_reports_what_may_have_moved_to_another() {
+    let (old, repo) = (healthy(builder()), Repo::in_directory());
+    let [from, _] = two_volumes(&old);
+    let missing_since = |name| {
+        let report = repo.ok(&[&"restore", &"/from", &"--into", &repo.path(name)]);
+        report["moves_may_be_missing_since"].clone()
+    };
+    shell(&from, "mkdir ada; echo mail > ada/1");
+    repo.ok(&[&"run", &"--recursive", &old.mount(1)]);
+    assert_eq!(missing_since("before"), Value::Null);
+    shell(&from, "mv ada ../to");
+    repo.run(&from);
+    drop(old);
+    assert!(missing_since("after").is_string());
+
+    let new = healthy(builder());
+    let [from, to] = two_volumes(&new);
+    repo.ok(&[&"restore", &"/to", &"--into", &to]);
+    // This backup is later than the move, and still lacks the mail.
+    repo.run(&to);
+    let report = repo.ok(&[&"restore", &"/from", &"--into", &from]);
+    assert_eq!(shell(&from, "cat EMBERFS-MAYBE-MOVED-*/*/ada/1"), "mail\n");
+    assert_eq!(report["moves_may_be_missing_since"], Value::Null);
+}
