@@ -23,7 +23,7 @@ pub fn wrong_binds(mount: &Path, runtime_dir: &Path) -> Vec<String> {
         seen.insert(namespace);
         let fault =
             fault(pid, &process.mountinfo().ok()?.0, (own, parent(own, &host)?), runtime_dir)?;
-        Some(format!("that of {} (pid {pid}) {fault}", process.stat().ok()?.comm))
+        Some(format!("that of {} (pid {pid}) {fault}", crate::show::command(pid.cast_unsigned())))
     };
     procfs::process::all_processes().into_iter().flatten().flatten().filter_map(check).collect()
 }

@@ -69,7 +69,7 @@ pub fn run(arguments: &Arguments) -> Result<()> {
                 Ok(None) => return true,
                 Ok(Some(report)) => totals.add(scan, &report, &path),
                 Err(error) => {
-                    eprintln!("emberfs: cannot measure {}: {error:#}", scan.path.display());
+                    eprintln!("emberfs: cannot measure {}: {error:#}", show::safe(&scan.path));
                     failed += 1;
                 }
             }
@@ -86,8 +86,8 @@ pub fn run(arguments: &Arguments) -> Result<()> {
 
 impl Arguments {
     fn scans(&self, cluster: &Cluster, path: &Path) -> Result<Vec<Scan>> {
-        let found = fs::metadata(path).with_context(|| path.display().to_string())?;
-        ensure!(found.is_dir(), "{} is not a directory", path.display());
+        let found = fs::metadata(path).with_context(|| show::safe(path))?;
+        ensure!(found.is_dir(), "{} is not a directory", show::safe(path));
         let scan = |path, node, dir| {
             let query = Query { id: rand::random(), dir, depth: self.depth, top: self.top };
             Scan { path, node, query, heard: None }
@@ -139,11 +139,9 @@ impl Totals {
         let line = |usage: Usage, what: &str| {
             format!("{:>10}  {:>11}  {what}\n", show::size(usage.bytes), usage.files)
         };
-        // Any user can choose a directory's name.
-        let safe = |path: &Path| path.to_string_lossy().replace(char::is_control, "?");
         let mut text = format!("{:>10}  {:>11}  DIRECTORY\n", "SIZE", "FILES");
-        text.extend(self.largest.iter().map(|(path, usage)| line(*usage, &safe(path))));
-        text += &line(self.files, &format!("in all, below {}", safe(start)));
+        text.extend(self.largest.iter().map(|(path, usage)| line(*usage, &show::safe(path))));
+        text += &line(self.files, &format!("in all, below {}", show::safe(start)));
         text.extend((self.trash.files > 0).then(|| line(self.trash, "more in the trash")));
         text
     }

@@ -213,7 +213,7 @@ pub fn main() -> ExitCode {
 /// Prints a command's error, if it has failed, and returns the code to exit with.
 pub fn exit_code(outcome: Result<ExitCode>) -> ExitCode {
     outcome.unwrap_or_else(|error| {
-        eprintln!("emberfs: {error:#}");
+        eprintln!("emberfs: {}", show::safe_lines(&format!("{error:#}")));
         ExitCode::FAILURE
     })
 }
@@ -267,7 +267,7 @@ pub fn list<T: ToString>(items: impl IntoIterator<Item = T>) -> String {
 /// Prints what may be long. A reader that stops early, such as `head`, is no error.
 pub fn print(text: &str) {
     use std::io::Write;
-    let _ = writeln!(std::io::stdout(), "{}", text.trim_end());
+    let _ = writeln!(std::io::stdout(), "{}", show::safe_lines(text.trim_end()));
 }
 
 /// The configuration that the Debian package's unit runs the node with, if this machine has one.

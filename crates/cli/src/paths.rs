@@ -9,6 +9,8 @@ use std::{fs, thread};
 
 use emberfs_types::{FileId, InodeId, Placement};
 
+use crate::show::safe;
+
 /// The paths that have been found for some inodes of one volume.
 #[derive(Default)]
 pub struct Paths(BTreeMap<InodeId, PathBuf>);
@@ -60,11 +62,6 @@ impl Paths {
 
     /// A file's path, or else the number that `find -inum` knows it by.
     pub fn name(&self, file: FileId) -> String {
-        // Any user can choose a name, so control characters must not reach the operator's terminal.
-        let path = self
-            .0
-            .get(&file.inode)
-            .map(|path| path.to_string_lossy().replace(char::is_control, "?"));
-        path.unwrap_or_else(|| format!("inode {}", file.number()))
+        self.0.get(&file.inode).map_or_else(|| format!("inode {}", file.number()), safe)
     }
 }

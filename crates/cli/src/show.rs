@@ -1,5 +1,7 @@
-//! Formats figures and processes for the terminal.
+//! Formats figures, names and processes for the terminal.
 
+use std::ffi::OsStr;
+use std::fmt::Write;
 use std::fs;
 use std::io::{self, IsTerminal};
 use std::time::Duration;
@@ -39,6 +41,25 @@ pub fn rebuilds(it: emberfs_admin::Rebuilds) -> Option<String> {
     let left = it.time_left.map(|left| format!(", {} left", uptime(left))).unwrap_or_default();
     (it.copies > 0)
         .then(|| format!("{} new {copies}, {sent} of about {total} sent{left}", it.copies))
+}
+
+/// Any user can choose a name, so its control characters must not reach the operator's terminal.
+pub fn safe(name: impl AsRef<OsStr>) -> String {
+    name.as_ref().to_string_lossy().replace(char::is_control, "?")
+}
+
+/// A command's output or error, with no control character but newlines and tabs. The others are escaped as
+/// in JSON, whose encoder leaves some of them. So JSON keeps its meaning.
+pub fn safe_lines(text: &str) -> String {
+    let mut shown = String::with_capacity(text.len());
+    for it in text.chars() {
+        if it.is_control() && !matches!(it, '\n' | '\t') {
+            _ = write!(shown, "\\u{:04x}", u32::from(it));
+        } else {
+            shown.push(it);
+        }
+    }
+    shown
 }
 
 /// A process's name. Any user can choose one, so it is made safe for a terminal.

@@ -19,6 +19,7 @@ use emberfs_types::{
 use serde_json::json;
 
 use crate::cluster::Cluster;
+use crate::show::safe;
 use crate::times::parse_since;
 use crate::{print, show};
 
@@ -45,13 +46,12 @@ pub fn run(arguments: &Arguments) -> Result<()> {
     let path = path::absolute(&arguments.path)?;
     let start = path.ancestors().find(|it| it.is_dir()).context("no directory leads there")?;
     let (start, missing) = (start.canonicalize()?, path.strip_prefix(start)?);
-    let outside = || format!("{} is not inside an emberfs mount", path.display());
+    let outside = || format!("{} is not inside an emberfs mount", safe(&path));
     let (_, inside) = mounts::containing(&start)?.with_context(outside)?;
     let (cluster, top) = (Cluster::behind(&start)?, id_of(&start)?);
     let path = cluster.path(inside.join(missing));
     let volume = cluster.placement(top.volume)?.path;
-    let advice =
-        format!("See `emberfs volume set {} --keep-deleted`", cluster.path(&volume).display());
+    let advice = format!("See `emberfs volume set {} --keep-deleted`", safe(cluster.path(&volume)));
     let trash = ask(&cluster, top.volume, TrashOp::Report)?;
     let Some(trash) = trash else {
         let mut volumes = cluster.shown_volumes()?.into_iter().map(|it| cluster.path(it.path));
@@ -59,7 +59,7 @@ pub fn run(arguments: &Arguments) -> Result<()> {
         let hint = inner.map(|top| {
             format!(
                 ". Each volume below the path, such as {}, needs a command of its own",
-                top.display()
+                safe(&top)
             )
         });
         bail!("the volume {volume} keeps no removed files. {advice}{}", hint.unwrap_or_default());
@@ -92,11 +92,7 @@ pub fn run(arguments: &Arguments) -> Result<()> {
         );
     }
     let is_idle = work.restored.is_empty() && work.skipped.is_empty() && work.linked.is_empty();
-    ensure!(
-        !is_idle,
-        "the trash has nothing to bring back at {} from that time",
-        work.path.display()
-    );
+    ensure!(!is_idle, "the trash has nothing to bring back at {} from that time", safe(&work.path));
     Ok(())
 }
 
@@ -147,7 +143,7 @@ pub fn read_log(cluster: &Cluster, volume: VolumeId, trash: &Trash) -> Result<Ve
 }
 
 fn id_of(path: &Path) -> Result<FileId> {
-    let found = fs::symlink_metadata(path).with_context(|| path.display().to_string())?;
+    let found = fs::symlink_metadata(path).with_context(|| safe(path))?;
     Ok(FileId::from_number(found.ino()))
 }
 
@@ -157,7 +153,7 @@ fn list(dir: &Path, is_wanted: impl Fn(&Path) -> bool) -> Result<Vec<(PathBuf, F
         Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory) => {
             return Ok(Vec::new());
         }
-        entries => entries.with_context(|| dir.display().to_string())?,
+        entries => entries.with_context(|| safe(dir))?,
     };
     let describe = |entry: fs::DirEntry| {
         let is_directory = entry.file_type()?.is_dir();
@@ -181,7 +177,7 @@ fn files_below(path: &Path, volume: VolumeId) -> Result<BTreeSet<InodeId>> {
             } else {
                 eprintln!(
                     "Note: {} is another volume, and needs a command of its own.",
-                    path.display()
+                    safe(&path)
                 );
             }
         }
@@ -281,9 +277,9 @@ impl Undelete {
                 Err(Errno::EEXIST) if self.restored.contains(&path) => {}
                 Err(Errno::EEXIST | Errno::EPERM) => _ = self.skipped.insert(path),
                 Err(Errno::ESTALE) => {
-                    eprintln!("Warning: {} is no longer in the trash.", path.display());
+                    eprintln!("Warning: {} is no longer in the trash.", safe(&path));
                 }
-                Err(errno) => bail!("{}: {errno}. Give the command again to go on", path.display()),
+                Err(errno) => bail!("{}: {errno}. Give the command again to go on", safe(&path)),
             }
         }
         Ok(below.into_values().collect())
@@ -328,39 +324,40 @@ impl Undelete {
         }
         let outcome = self.put_back(dir, removal, &hidden)?;
         if outcome.is_ok() && !self.dry_run {
-            fs::rename(&hidden, shown).with_context(|| hidden.display().to_string())?;
+            fs::rename(&hidden, shown).with_context(|| safe(&hidden))?;
         }
         self.folders.extend(outcome.is_ok().then(|| shown.into()));
         Ok(outcome)
     }
 
     fn report(&self, json: bool) {
-        let [restored, skipped, linked] = [&self.restored, &self.skipped, &self.linked]
-            .map(|paths| paths.iter().map(|it| it.display().to_string()).collect::<Vec<_>>());
         if json {
+            let [restored, skipped, linked] = [&self.restored, &self.skipped, &self.linked]
+                .map(|paths| paths.iter().map(|it| it.to_string_lossy()).collect::<Vec<_>>());
             let report = json!({
                 "restored": restored, "skipped": skipped, "linked": linked, "dry_run": self.dry_run
             });
             return print(&report.to_string());
         }
-        if let Some(first) = linked.first() {
+        let Self { restored, skipped, linked, .. } = self;
+        if let Some(first) = linked.first().map(safe) {
             eprintln!(
                 "Note: {} removed names, such as {first}, are left out, because their files have other \
                  names below the path. To bring one back, give its own path or its directory's.",
                 linked.len()
             );
         }
-        for path in &skipped {
+        for path in skipped.iter().map(safe) {
             eprintln!("Note: {path} exists, so the removed file of that name stays in the trash.");
         }
         for path in &self.folders {
             eprintln!(
                 "Note: {} is a deleted folder, whose name Dovecot has not kept. See `doveadm mailbox rename`.",
-                path.display()
+                safe(path)
             );
         }
         if self.dry_run {
-            for path in &restored {
+            for path in restored.iter().map(safe) {
                 print(&format!("Would bring back {path}."));
             }
         } else {

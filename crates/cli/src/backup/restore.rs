@@ -2,7 +2,7 @@
 
 use std::path::{Component, Path, PathBuf};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, anyhow};
 use chrono::{DateTime, Utc};
 use clap::Args;
 use emberfs_admin::{Config, mounts};
@@ -11,6 +11,7 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use serde_json::{Value, json};
 
 use super::{summary_json, time, with_progress};
+use crate::show::safe;
 use crate::times::parse_time;
 use crate::{print, show, status, volume};
 
@@ -67,7 +68,8 @@ impl Restore {
                 (&backup.origin.path, &backup.origin.cluster, time(backup.id));
             print(&format!("Using the backup of {path} in {cluster} as of {time}."));
         }
-        let (files, bytes, restored) = self.restore(&plan, json)?;
+        let (files, bytes, restored) =
+            self.restore(&plan, json).map_err(|error| anyhow!(safe(format!("{error:#}"))))?;
         let downloaded = repository.downloaded_bytes();
         if json {
             let backups: Value = plan.backups().iter().map(summary_json).collect();
@@ -89,7 +91,7 @@ impl Restore {
             print(&report.to_string());
         } else if !self.dry_run {
             let (size, downloaded) = (show::size(bytes), show::size(downloaded));
-            let into = self.into.display();
+            let into = safe(&self.into);
             print(&format!(
                 "Restored {files} files, {size}, into {into}. Downloaded {downloaded}."
             ));
@@ -110,8 +112,8 @@ impl Restore {
             overwrite: self.overwrite,
             allow_missing_volumes: self.allow_missing_volumes,
             keep_going: self.keep_going.then_some(|path, error| match error {
-                Error::File(..) => eprintln!("Skipped {error}"),
-                _ => eprintln!("Skipped {}: {error}", path.display()),
+                Error::File(..) => eprintln!("Skipped {}", safe(error.to_string())),
+                _ => eprintln!("Skipped {}: {}", safe(path), safe(error.to_string())),
             }),
             create_volumes: self.is_in_place().then_some(&create_volumes),
         };
@@ -136,14 +138,14 @@ impl Restore {
         if options.create_volumes.is_some() && !lacks_inner {
             self.record_arrival(plan);
         }
-        for path in restored.missing_volumes.iter().map(|path| path.display()) {
+        for path in restored.missing_volumes.iter().map(safe) {
             eprintln!("Warning: the volume that holds {path} has no backup, and is left out.");
         }
         for path in &restored.displaced {
             eprintln!(
                 "Note: an older backup had files where a volume has since been made. They are in \
                  {}. Take what you need, and delete the rest.",
-                self.into.join(path).display()
+                safe(self.into.join(path))
             );
         }
         for MaybeMoved { volume, directory, is_whole } in &restored.maybe_moved {
@@ -151,7 +153,7 @@ impl Restore {
                 eprintln!(
                     "Note: files that were removed from {volume} may have been moved to a volume \
                      whose backup is older. They are in {}. Take what you need, and delete the rest.",
-                    self.into.join(directory).display()
+                    safe(self.into.join(directory))
                 );
             }
             if !is_whole {

@@ -10,7 +10,8 @@ use std::{fs, thread};
 use anyhow::{Result, bail};
 use emberfs_types::{AdminOp, Answer, Errno, FileId, InodeId, Removal, TrashOp};
 
-use super::target::{Files, Target, safe};
+use super::target::{Files, Target};
+use crate::show::safe;
 use crate::{show, undelete};
 
 /// Each call waits for a commit.

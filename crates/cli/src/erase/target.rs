@@ -12,6 +12,7 @@ use emberfs_backup::Erasure;
 use emberfs_types::{AdminOp, FileId, InodeId, Placement, Reply, Timestamp, TrashOp, erasure_tag};
 
 use crate::cluster::Cluster;
+use crate::show::safe;
 
 /// Files of one volume, each with one of its paths.
 pub type Files = BTreeMap<InodeId, PathBuf>;
@@ -29,7 +30,7 @@ pub struct Target {
 
 impl Target {
     pub fn find(given: &Path) -> Result<Self> {
-        let (absolute, shown) = (path::absolute(given)?, given.display());
+        let (absolute, shown) = (path::absolute(given)?, safe(given));
         ensure!(
             absolute.components().all(|name| name != Component::ParentDir),
             "{shown} has `..`; give the path without it"
@@ -46,7 +47,7 @@ impl Target {
         let device = fs::metadata(&mount.point)?.dev();
         let way = path.ancestors().take_while(|step| step.starts_with(&mount.point));
         for step in way.clone().chain([&*absolute]) {
-            let step_shown = step.display();
+            let step_shown = safe(step);
             ensure!(!step.is_symlink(), "{step_shown} is a symbolic link; give the real path");
         }
         let mut found = way.filter_map(|step| fs::symlink_metadata(step).ok());
@@ -66,7 +67,7 @@ impl Target {
             ensure!(!Path::new(&path).starts_with(&self.inside), "{self} holds the volume {path}");
         }
         for point in mounts::points()? {
-            let shown = point.display();
+            let shown = safe(&point);
             ensure!(!point.starts_with(&self.path), "{shown} is a mount point; unmount it first");
         }
         let top = match fs::symlink_metadata(&self.path) {
@@ -121,9 +122,4 @@ impl fmt::Display for Target {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str(&safe(&self.path))
     }
-}
-
-/// Any user can choose a name, so control characters must not reach the operator's terminal.
-pub fn safe(path: &Path) -> String {
-    path.to_string_lossy().replace(char::is_control, "?")
 }

@@ -13,6 +13,7 @@ mod s3;
 mod schedule;
 mod selection;
 mod target;
+mod terminal;
 mod trash;
 mod tree;
 mod volume_by_volume;
