@@ -454,6 +454,7 @@ test and its cost. An id is the letter of the review's area and a number. [The k
 - [OP5. A restore of one volume at a time lacked a moved mailbox](bugs/op5-restore-by-volume-lacks-moved-mail.md)
 - [OP14. Before `finalize`, a restore lacked a moved file and did not say so](bugs/op14-moved-file-before-finalize.md)
 - [SE5. A user's control characters reached root's terminal](bugs/se5-names-reach-the-terminal.md)
+- [`verify` passed although a volume had no backup](bugs/verify-misses-a-volume.md)
 - [A new node took no backups, and the alert could not fire](bugs/new-node-takes-no-backups.md)
 - [Dovecot's protections are defaults, and `status` reports three more faults](bugs/unsafe-defaults.md)
 

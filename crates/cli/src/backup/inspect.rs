@@ -103,10 +103,22 @@ pub fn verify(repository: &Repository, selection: &Selection, json: bool) -> Res
         }
         print(&format!("{} of {} backups are good.", verified.len() - bad.len(), verified.len()));
     }
+    let unsaved = repository.unsaved_volumes(path)?;
+    for Member { path, backup } in &unsaved {
+        match backup {
+            Some(id) => eprintln!("The backup of {path} as of {} is gone.", time(*id)),
+            None => eprintln!("The volume {path} has no backup."),
+        }
+    }
     ensure!(
         bad.is_empty(),
         "some backups are damaged, though files that lie in other objects can still be restored. \
          Give `emberfs backup run` for their volumes"
+    );
+    ensure!(
+        unsaved.is_empty(),
+        "some volumes lack their backups. Give `emberfs backup run` for them, or for the volume above \
+         one that has been removed"
     );
     Ok(())
 }

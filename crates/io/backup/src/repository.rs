@@ -161,7 +161,7 @@ impl Repository {
         let listed = parallel::map(backups, |(volume, id)| match volume.manifest(id) {
             // A `prune` has just removed it.
             Err(Error::Missing(_)) => Ok(None),
-            Err(error) if !error.is_damage() => Err(error),
+            Err(error) if !error.is_unusable() => Err(error),
             manifest => Ok(Some(manifest.map(|manifest| manifest.summary))),
         })?;
         Ok(listed.into_iter().flatten().collect())

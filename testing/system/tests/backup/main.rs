@@ -16,6 +16,7 @@ mod target;
 mod terminal;
 mod trash;
 mod tree;
+mod unsaved;
 mod volume_by_volume;
 mod without_trash;
 

@@ -67,12 +67,16 @@ fn backups_prunes_and_listings_at_once_leave_only_good_backups() {
                 );
             }
         });
+        let receipts = std::path::Path::new(&repo.url).join("receipts");
         while !backups.is_finished() {
             thread::scope(|scope| {
                 scope.spawn(|| repo.ok(&[&"prune", &"--keep-last=1"]));
                 scope.spawn(|| repo.ok(&[&"prune", &"--keep-last=2"]));
                 scope.spawn(|| repo.ok(&[&"list"]));
-                repo.ok(&[&"verify"]);
+                let has_backup = receipts.exists();
+                let output = repo.command(&[&"verify"]).output().unwrap();
+                let finds_none = output.stderr.ends_with(b"there is no backup to verify\n");
+                assert!(output.status.success() || (finds_none && !has_backup), "{output:?}");
             });
         }
     });

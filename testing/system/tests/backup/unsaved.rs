@@ -1,0 +1,36 @@
+//! Volumes that have no backup, or have lost one.
+
+use std::fs;
+
+use crate::trash::two_volumes;
+use crate::{Repo, builder, healthy, text};
+
+#[test]
+fn verify_misses_a_volume_without_a_backup_and_a_backup_that_has_left_no_trace() {
+    let (cluster, repo) = (healthy(builder()), Repo::in_directory());
+    repo.fails(&[&"verify"], "no backup to verify");
+    let [from, to] = two_volumes(&cluster);
+    repo.ok(&[&"run", &from, &cluster.mount(1)]);
+    repo.fails(&[&"verify"], "The volume /to has no backup");
+    repo.ok(&[&"verify", &"/from"]);
+    repo.run(&to);
+    repo.ok(&[&"verify"]);
+
+    let run = repo.ok(&[&"run", &"--recursive", &cluster.mount(1)]);
+    let traces = repo.objects("").into_iter().filter(|path| path.ends_with(text(&run[1]["id"])));
+    traces.for_each(|path| fs::remove_file(path).unwrap());
+    for path in ["/", "/from"] {
+        repo.fails(&[&"verify", &path], "is gone");
+    }
+}
+
+#[test]
+fn a_prune_does_not_hide_the_loss_of_a_backup_that_it_would_keep() {
+    let (cluster, repo) = (healthy(builder()), Repo::in_directory());
+    let [.., lost, _] = [(); 4].map(|()| repo.run(&cluster.mount(1)));
+    fs::remove_file(&repo.objects("manifests")[2]).unwrap();
+    repo.ok(&[&"prune", &"--keep-last=2"]);
+    repo.fails(&[&"verify"], "damaged");
+    let (at, into) = (text(&lost["id"]), repo.path("into"));
+    repo.fails(&[&"restore", &"/", &"--at", &at, &"--into", &into], "has lost its manifest");
+}
