@@ -455,6 +455,9 @@ test and its cost. An id is the letter of the review's area and a number. [The k
 - [OP14. Before `finalize`, a restore lacked a moved file and did not say so](bugs/op14-moved-file-before-finalize.md)
 - [SE5. A user's control characters reached root's terminal](bugs/se5-names-reach-the-terminal.md)
 - [`verify` passed although a volume had no backup](bugs/verify-misses-a-volume.md)
+- [BK3. Nothing was restored below a volume without a backup](bugs/bk3-restore-below-a-missing-volume.md)
+- [BK6. After an erasure and a rename, a restore called a sound backup unreadable](bugs/bk6-erased-files-look-like-damage.md)
+- [OP9. A restore that was killed while it made volumes did not resume](bugs/op9-restore-killed-making-volumes.md)
 - [A new node took no backups, and the alert could not fire](bugs/new-node-takes-no-backups.md)
 - [Dovecot's protections are defaults, and `status` reports three more faults](bugs/unsafe-defaults.md)
 

@@ -3,6 +3,7 @@
 mod bad_input;
 mod contents;
 mod erase;
+mod erased_removals;
 mod moved_links;
 mod orders;
 mod publishing;

@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use crate::trash::two_volumes;
+use crate::trash::{shell, two_volumes};
 use crate::{Repo, builder, healthy, text};
 
 #[test]
@@ -33,4 +33,16 @@ fn a_prune_does_not_hide_the_loss_of_a_backup_that_it_would_keep() {
     repo.fails(&[&"verify"], "damaged");
     let (at, into) = (text(&lost["id"]), repo.path("into"));
     repo.fails(&[&"restore", &"/", &"--at", &at, &"--into", &into], "has lost its manifest");
+}
+
+#[test]
+fn the_volumes_below_one_without_a_backup_are_restored_whatever_is_above_it() {
+    let (cluster, repo) = (healthy(builder()), Repo::in_directory());
+    let (outer, into) = (cluster.mount(1).join("mail"), repo.path("into"));
+    cluster.emberfs(&[&"volume", &"create", &outer, &outer.join("1")]).unwrap();
+    shell(&outer, "echo mail > 1/message");
+    repo.ok(&[&"run", &outer.join("1"), &cluster.mount(1)]);
+    let report = repo.ok(&[&"restore", &"/mail", &"--into", &into, &"--allow-missing-volumes"]);
+    assert_eq!(report["missing_volumes"][0], "/mail");
+    assert_eq!(shell(&into, "cat 1/message"), "mail\n");
 }

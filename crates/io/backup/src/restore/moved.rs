@@ -264,6 +264,10 @@ impl Search<'_> {
                 found.retain(|(path, it)| {
                     !erased.covers_removal(above.join(path).as_os_str().as_bytes(), it.time)
                 });
+                // Otherwise a file that the backup lacks may have been damaged, and not erased.
+                if backup.unreadable_bytes == 0 {
+                    found = removals::without_erased(&index, found)?;
+                }
                 self.has_found |= !found.is_empty();
                 if found.is_empty() || !self.writes {
                     return Ok(());

@@ -9,11 +9,12 @@ use emberfs_types::{InodeId, Kind, Name, Removal};
 
 use super::contents::{download_all, download_xattrs, open_inode};
 use super::files::Files;
+use super::plan::attributes;
 use super::target::Target;
 use super::tree::DEPTH_MAX;
 use crate::index::{Index, Part, Value};
 use crate::manifest::SavedTrash;
-use crate::{Progress, Result};
+use crate::{Progress, Result, parallel};
 
 /// How much of a name is kept if it needs a suffix.
 const STEM_MAX: usize = Name::MAX - 24;
@@ -45,6 +46,16 @@ pub fn find(
         (path != Path::new("")).then_some((path, removal))
     };
     Ok(removals.into_iter().filter(is_wanted).filter_map(place).collect())
+}
+
+/// Leaves out the removals whose files an erasure has freed. The directories above the erased path may have
+/// other names by now, so the path alone does not show them all.
+pub fn without_erased(
+    index: &Index<'_>,
+    found: Vec<(PathBuf, Removal)>,
+) -> Result<Vec<(PathBuf, Removal)>> {
+    let held = parallel::map(found, |it| Ok(attributes(index, it.1.inode)?.map(|_| it)))?;
+    Ok(held.into_iter().flatten().collect())
 }
 
 /// A removal's path in its volume. If the way is too long or is lost, it starts at a directory's number.
