@@ -458,6 +458,9 @@ test and its cost. An id is the letter of the review's area and a number. [The k
 - [BK3. Nothing was restored below a volume without a backup](bugs/bk3-restore-below-a-missing-volume.md)
 - [BK6. After an erasure and a rename, a restore called a sound backup unreadable](bugs/bk6-erased-files-look-like-damage.md)
 - [OP9. A restore that was killed while it made volumes did not resume](bugs/op9-restore-killed-making-volumes.md)
+- [BK1. A second `undelete` left hard-linked messages out of removed folders](bugs/bk1-second-undelete-leaves-out-links.md)
+- [BK4. `undelete` silently left out a directory whose name a later file had](bugs/bk4-undelete-hides-a-directory.md)
+- [OP11. `undelete` put an erased message back at the erased path](bugs/op11-undelete-of-an-erased-name.md)
 - [A new node took no backups, and the alert could not fire](bugs/new-node-takes-no-backups.md)
 - [Dovecot's protections are defaults, and `status` reports three more faults](bugs/unsafe-defaults.md)
 

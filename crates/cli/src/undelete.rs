@@ -7,14 +7,14 @@ use std::io::ErrorKind;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{DirEntryExt, MetadataExt};
 use std::path::{self, Path, PathBuf};
-use std::rc::Rc;
 
 use anyhow::{Context, Result, bail, ensure};
 use chrono::{DateTime, Utc};
 use clap::Args;
 use emberfs_admin::mounts;
 use emberfs_types::{
-    AdminOp, Errno, FileId, InodeId, Kind, Removal, Reply, Trash, TrashOp, VolumeId,
+    AdminOp, Errno, FileId, InodeId, Kind, Removal, Reply, Timestamp, Trash, TrashOp, VolumeId,
+    erasure_tag,
 };
 use serde_json::json;
 
@@ -72,15 +72,25 @@ pub fn run(arguments: &Arguments) -> Result<()> {
         }
     }
     // Any directory on the way may have been removed and made again.
-    let (start, present) = (cluster.path(&volume), Rc::new(files_below(&path, top.volume)?));
+    let (start, present) = (cluster.path(&volume), files_below(&path, top.volume)?);
     let (id, former) = (Some(FileId::root_of(top.volume)), Vec::new());
-    let mut waiting = vec![Directory { path: start, id, former, present, is_in_removed: false }];
+    let mut waiting = vec![Directory { path: start, id, former, erased_at: None }];
     let (dry_run, [restored, skipped, linked, folders]) = (arguments.dry_run, Default::default());
-    let mut work =
-        Undelete { cluster, path, dry_run, removals, restored, skipped, linked, folders };
+    let mut work = Undelete {
+        cluster,
+        volume: top.volume,
+        path,
+        dry_run,
+        removals,
+        present,
+        restored,
+        skipped,
+        linked,
+        folders,
+    };
     let mut outcome = Ok(());
     while let Some(directory) = waiting.pop().filter(|_| outcome.is_ok()) {
-        outcome = work.fill(directory).map(|below| waiting.extend(below));
+        outcome = work.fill(&directory).map(|below| waiting.extend(below));
     }
     work.report(arguments.json);
     outcome?;
@@ -91,7 +101,13 @@ pub fn run(arguments: &Arguments) -> Result<()> {
             "Warning: the trash of {volume} lacks files that were removed before {time}. {advice}."
         );
     }
-    let is_idle = work.restored.is_empty() && work.skipped.is_empty() && work.linked.is_empty();
+    ensure!(
+        work.skipped.is_empty(),
+        "{} removed files or directories stay in the trash, because their names are taken. To bring one \
+         back, move aside what has its name, and give the command again",
+        work.skipped.len()
+    );
+    let is_idle = work.restored.is_empty() && work.linked.is_empty();
     ensure!(!is_idle, "the trash has nothing to bring back at {} from that time", safe(&work.path));
     Ok(())
 }
@@ -192,26 +208,42 @@ struct Directory {
     id: Option<FileId>,
     /// The removed directories that have had its path.
     former: Vec<InodeId>,
-    /// A program may rename by a link and a removal, so these files, which still have a name, are not missed.
-    /// They are those below the wanted path. But a directory that was removed is wanted whole, so inside
-    /// one they are only those below it.
-    present: Rc<BTreeSet<InodeId>>,
-    is_in_removed: bool,
+    /// When its path, or one above it, was last erased.
+    erased_at: Option<Timestamp>,
 }
 
 impl Directory {
-    fn child(&self, path: &Path, id: Option<FileId>, former: Vec<InodeId>) -> (PathBuf, Self) {
-        let (present, is_in_removed) = (Rc::clone(&self.present), self.is_in_removed);
-        (path.into(), Self { path: path.into(), id, former, present, is_in_removed })
+    /// The files that have been renamed since an earlier command put them back into this removed directory.
+    /// Such a directory is wanted whole, so a name elsewhere does not count, and nor does one that `removals`
+    /// has. But a Maildir's message moves from `tmp` to `new`, and then to `cur`.
+    fn renamed(&self, removals: &[Removal]) -> Result<BTreeSet<InodeId>> {
+        let logged: BTreeSet<_> =
+            removals.iter().map(|it| (it.inode, it.name.as_bytes())).collect();
+        let mut found = list(&self.path, |_| true)?;
+        found.retain(|(path, id, _)| {
+            !logged.contains(&(id.inode, path.file_name().unwrap_or_default().as_bytes()))
+        });
+        for later in ["tmp", "new", "cur"].iter().skip_while(|it| !self.path.ends_with(it)).skip(1)
+        {
+            found.extend(list(&self.path.with_file_name(later), |_| true)?);
+        }
+        let ids = found.into_iter().map(|(_, id, _)| id);
+        Ok(ids
+            .filter(|id| self.id.is_some_and(|it| it.volume == id.volume))
+            .map(|id| id.inode)
+            .collect())
     }
 }
 
 struct Undelete {
     cluster: Cluster,
+    volume: VolumeId,
     path: PathBuf,
     dry_run: bool,
     /// By directory.
     removals: BTreeMap<InodeId, Vec<Removal>>,
+    /// A program may rename by a link and a removal, so these files, which have a name below the path, are not missed.
+    present: BTreeSet<InodeId>,
     restored: BTreeSet<PathBuf>,
     /// The paths that another file has.
     skipped: BTreeSet<PathBuf>,
@@ -223,23 +255,21 @@ struct Undelete {
 
 impl Undelete {
     /// Puts back a directory's names, the last removed first, and returns the directories in it.
-    fn fill(&mut self, mut dir: Directory) -> Result<Vec<Directory>> {
+    fn fill(&mut self, dir: &Directory) -> Result<Vec<Directory>> {
         let wanted = self.path.clone();
         let concerns = |path: &Path| path.starts_with(&wanted) || wanted.starts_with(path);
-        if !dir.is_in_removed && !dir.former.is_empty() && dir.path.starts_with(&wanted) {
-            let present = dir.id.map(|id| files_below(&dir.path, id.volume)).transpose()?;
-            (dir.present, dir.is_in_removed) = (Rc::new(present.unwrap_or_default()), true);
-        }
         let mut below = BTreeMap::new();
         for (path, id, is_directory) in list(&dir.path, concerns)? {
             if is_directory && dir.id.is_some_and(|it| it.volume == id.volume) {
-                below.extend([dir.child(&path, Some(id), Vec::new())]);
+                below.insert(path.clone(), self.child(dir, path, Some(id), Vec::new())?);
             }
         }
         let numbers = dir.former.iter().copied().chain(dir.id.map(|id| id.inode));
         let mut removals: Vec<_> =
             numbers.filter_map(|it| self.removals.remove(&it)).flatten().collect();
         removals.sort_by_key(|removal| std::cmp::Reverse(removal.span.start));
+        let was_removed = !dir.former.is_empty() && dir.path.starts_with(&wanted);
+        let renamed = was_removed.then(|| dir.renamed(&removals)).transpose()?;
         for removal in &removals {
             let path = dir.path.join(OsStr::from_bytes(removal.name.as_bytes()));
             let is_directory = removal.kind == Kind::Directory;
@@ -254,7 +284,11 @@ impl Undelete {
             {
                 continue;
             }
-            if dir.present.contains(&removal.inode) {
+            if self.erased_at(dir, &path)? >= Some(removal.time) {
+                continue;
+            }
+            let renamed = renamed.as_ref().filter(|_| dir.former.contains(&removal.dir));
+            if renamed.unwrap_or(&self.present).contains(&removal.inode) {
                 self.linked.extend(fs::symlink_metadata(&path).is_err().then_some(path));
                 continue;
             }
@@ -262,19 +296,24 @@ impl Undelete {
                 is_directory && path.ends_with(DOVECOT_TRASHED) && dir.path.starts_with(&wanted);
             let (outcome, path) = if is_folder {
                 let shown = dir.path.join(format!(".Undeleted-{}", removal.inode.0));
-                (self.put_back_folder(&dir, removal, &shown)?, shown)
+                (self.put_back_folder(dir, removal, &shown)?, shown)
             } else {
-                (self.put_back(&dir, removal, &path)?, path)
+                (self.put_back(dir, removal, &path)?, path)
             };
             match outcome {
                 Ok(id) => {
-                    below.extend(is_directory.then(|| dir.child(&path, id, vec![removal.inode])));
+                    if is_directory {
+                        below.insert(
+                            path.clone(),
+                            self.child(dir, path.clone(), id, vec![removal.inode])?,
+                        );
+                    }
                     self.restored.insert(path);
                 }
                 Err(Errno::EEXIST) if is_directory && let Some(same) = below.get_mut(&path) => {
                     same.former.push(removal.inode);
                 }
-                Err(Errno::EEXIST) if self.restored.contains(&path) => {}
+                Err(Errno::EEXIST) if id_of(&path).is_ok_and(|it| it.inode == removal.inode) => {}
                 Err(Errno::EEXIST | Errno::EPERM) => _ = self.skipped.insert(path),
                 Err(Errno::ESTALE) => {
                     eprintln!("Warning: {} is no longer in the trash.", safe(&path));
@@ -283,6 +322,28 @@ impl Undelete {
             }
         }
         Ok(below.into_values().collect())
+    }
+
+    fn child(
+        &self,
+        dir: &Directory,
+        path: PathBuf,
+        id: Option<FileId>,
+        former: Vec<InodeId>,
+    ) -> Result<Directory> {
+        Ok(Directory { erased_at: self.erased_at(dir, &path)?, path, id, former })
+    }
+
+    /// When a name in a directory, or a path above it, was last erased.
+    fn erased_at(&self, dir: &Directory, path: &Path) -> Result<Option<Timestamp>> {
+        let inside = Path::new("/").join(path.strip_prefix(&self.cluster.config.mount)?);
+        let op = AdminOp::Trash(TrashOp::FindErasure(erasure_tag(&inside.to_string_lossy())));
+        match self.cluster.administer(FileId::root_of(self.volume), op)? {
+            Ok(Reply::Erased(time)) => Ok(time.max(dir.erased_at)),
+            other => {
+                bail!("the volume's primary answered {other:?}. Give the command again to go on")
+            }
+        }
     }
 
     fn put_back(

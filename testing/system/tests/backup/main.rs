@@ -17,6 +17,7 @@ mod target;
 mod terminal;
 mod trash;
 mod tree;
+mod undeleting;
 mod unsaved;
 mod volume_by_volume;
 mod without_trash;

@@ -18,10 +18,19 @@ pub fn shell(dir: &Path, line: &str) -> String {
     String::from_utf8(output.stdout).unwrap()
 }
 
-fn undelete(path: &Path) -> Command {
+pub fn undelete(path: &Path) -> Command {
     let mut command = Command::new(*EMBERFS);
     command.arg("undelete").arg(path).args(["--json", "--since", "1 hour ago"]);
     command
+}
+
+/// The report of an `undelete` that must fail because a name is taken.
+#[track_caller]
+pub fn partly_undelete(path: &Path) -> Value {
+    let output = undelete(path).output().unwrap();
+    let says_so = String::from_utf8_lossy(&output.stderr).contains("stay in the trash");
+    assert!(output.status.code() == Some(1) && says_so, "{output:?}");
+    serde_json::from_slice(&output.stdout).unwrap()
 }
 
 fn wait_for_trash(volume: &Path, files: u64) -> Value {
@@ -64,7 +73,7 @@ fn undelete_brings_back_a_removed_home_on_every_node_and_overwrites_nothing() {
 
     // A message that has only been renamed since does not come back a second time.
     shell(&home, "mv cur/1 cur/1:2,S; rm cur/2 link; echo newer > cur/2");
-    let report = json_of(&mut undelete(&home.join("cur")));
+    let report = partly_undelete(&home.join("cur"));
     assert_eq!(report["skipped"], serde_json::json!([home.join("cur/2")]));
     assert_eq!(shell(&home, "ls cur; cat cur/2; ls"), "1:2,S\n2\nnewer\ncur\nnew\ntmp\n");
     json_of(&mut undelete(&mount.join("bob")));
@@ -72,7 +81,7 @@ fn undelete_brings_back_a_removed_home_on_every_node_and_overwrites_nothing() {
 
     // A directory that has been made again gets the old one's files only if it has the same owner.
     shell(&mount, "mkdir x y; touch x/secret y/mail; rm -r x y; mkdir x y; chown 9 x");
-    json_of(&mut undelete(&mount));
+    partly_undelete(&mount);
     assert_eq!(shell(&mount, "find x y -type f"), "y/mail\n");
     expect_failure(&mut undelete(&mount.join("eve")), "nothing to bring back");
     cluster.emberfs(&[&"fsck", &mount]).unwrap();

@@ -1,0 +1,35 @@
+//! What `undelete` passes over, and what it says about that.
+
+use serde_json::json;
+
+use crate::trash::{partly_undelete, shell, undelete};
+use crate::{builder, healthy, json_of};
+
+#[test]
+fn a_second_undelete_completes_the_other_folders_and_doubles_no_message() {
+    let cluster = healthy(builder());
+    let (mount, home) = (cluster.mount(1), cluster.mount(1).join("ada"));
+    cluster.emberfs(&[&"volume", &"set", &mount, &"--keep-deleted=1d"]).unwrap();
+    shell(
+        &mount,
+        "mkdir -p ada/new ada/cur ada/.Old/cur; echo 1 > ada/new/1; ln ada/new/1 ada/.Old/cur",
+    );
+    shell(&mount, "rm -r ada");
+    json_of(&mut undelete(&home.join("new")));
+    shell(&home, "mkdir cur; mv new/1 cur/1:2,S");
+    json_of(&mut undelete(&home));
+    assert_eq!(shell(&home, "find . -type f | LC_ALL=C sort"), "./.Old/cur/1\n./cur/1:2,S\n");
+}
+
+#[test]
+fn undelete_fails_for_what_a_later_removal_of_the_same_name_hides() {
+    let cluster = healthy(builder());
+    let mount = cluster.mount(1);
+    cluster.emberfs(&[&"volume", &"set", &mount, &"--keep-deleted=1d"]).unwrap();
+    shell(&mount, "mkdir box; echo 1 > box/1; rm -r box; echo 2 > box; rm box");
+    shell(&mount, "echo 3 > inbox; rm inbox; echo 4 > inbox; rm inbox");
+    assert_eq!(partly_undelete(&mount)["skipped"], json!([mount.join("box"), mount.join("inbox")]));
+    shell(&mount, "mv box 2; mv inbox 4");
+    json_of(&mut undelete(&mount));
+    assert_eq!(shell(&mount, "cat box/1 2 inbox 4"), "1\n2\n3\n4\n");
+}
