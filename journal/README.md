@@ -444,6 +444,11 @@ test and its cost. An id is the letter of the review's area and a number. [The k
 - [The library missed functions of the C library](bugs/library-misses-libc-functions.md)
 - [V25b. A stopped process was given the lock that it had waited for](bugs/v25-stopped-waiter-gets-lock.md)
 - [Backups trusted the store's listings](bugs/backups-trust-listings.md)
+- [A new node took no backups, and the alert could not fire](bugs/new-node-takes-no-backups.md)
+- [Dovecot's protections are defaults, and `status` reports three more faults](bugs/unsafe-defaults.md)
+
+### After release 0.4
+
 - [OP2. A failed restore deleted others' files](bugs/op2-failed-restore-deletes-others-files.md)
 - [OP8. A stalled restore deleted the file that a second one had finished](bugs/op8-stalled-restore-deletes-a-finished-file.md)
 - [OP3. A resumed restore mixed two backups](bugs/op3-resumed-restore-mixes-backups.md)

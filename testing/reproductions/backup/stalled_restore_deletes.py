@@ -23,7 +23,7 @@ def case():
     must(f"emberfs backup init {store.repo} && emberfs backup run {home} {store.repo} && rm -r {home}")
 
     def stall(method, key, _):
-        if key.startswith("data/") and os.path.exists(f"{home}/inbox0"):
+        if key.startswith("data/") and os.path.isdir(home) and set(os.listdir(home)) - {"EMBERFS-RESTORE-INCOMPLETE"}:
             waits.set(), gate.wait(25)
             return 403, s3.error("ExpiredToken")
 
