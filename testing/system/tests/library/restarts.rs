@@ -204,18 +204,19 @@ fn a_change_through_the_mount_that_the_supervisor_fails_fences_its_process() {
 /// Has the library give up on a write to a frozen daemon, which is then sent `signal`.
 fn check_change_given_up(how: Signal) {
     check_alone_with(LAZY, builder(), |cluster| {
+        wait_for_permit(cluster);
         let (path, daemon) = (cluster.mount(1).join("file"), cluster.pid(1).unwrap());
         // The other nodes are frozen too, or the write's session would end, which is a fence by itself.
         let others = [2, 3].map(|node| cluster.pid(node).unwrap());
         let (mut ours, mut theirs) = UnixStream::pair().unwrap();
         let child = Child::fork(|| {
             drop(primed(&path));
-            // An append always waits for its answer.
             let mut file = File::options().append(true).open(&path).unwrap();
             for pid in [daemon, others[0], others[1]] {
                 signal(pid, Signal::STOP);
             }
-            assert_eq!(errno(file.write(b" in doubt")), libc::EIO);
+            // An append of over 16 KiB is never logged, so it waits for its answer.
+            assert_eq!(errno(file.write(&vec![b'?'; 17 << 10])), libc::EIO);
             theirs.write_all(&[0]).and_then(|()| theirs.read_exact(&mut [0])).unwrap();
             assert_eq!(errno(file.write(b" later")), libc::EIO);
         });
