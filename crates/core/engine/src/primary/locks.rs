@@ -82,11 +82,6 @@ impl Locks {
         self.inherited.contains(&(inode, session))
     }
 
-    /// Whether the process that makes a call holds any lock in the volume.
-    pub fn holds_any(&self, job: &Job) -> bool {
-        self.table.holds_any(Holder { session: job.session, process: job.request.caller.process })
-    }
-
     /// Whether a session, or one `owner` in it, may hold an exclusive lock on any of the file.
     pub fn is_exclusive(
         &self,

@@ -1,7 +1,7 @@
 //! A message that is synced and then linked or renamed is safe without a sync of its directory.
 
 use emberfs_types::{
-    Create, FileId, Handle, Kind, Lock, LockMode, LockOwner, Name, NodeId, Op, RenameMode, Reply,
+    Create, FileId, Handle, Kind, Name, NodeId, Op, RenameMode, Reply,
     Write,
 };
 
@@ -72,24 +72,35 @@ fn a_delivery_that_syncs_its_directory_waits_for_one_commit_of_its_name() {
     let mut rig = Rig::new();
     let (top, message) = message(&mut rig);
     rig.call(message, Op::Sync).unwrap();
-    let first_recipient = vec![rename("tmp", top.file, "first"), Op::Sync];
-    let link = Op::Link { name: name("tmp"), target: message.file.inode };
-    for calls in [first_recipient, vec![link, rename("tmp", top.file, "second"), Op::Sync]] {
-        let waits = calls.into_iter().filter(|op| waits_for_commit(&mut rig, top, op.clone()));
-        assert_eq!(waits.count(), 1);
-    }
+    assert!(waits_for_commit(&mut rig, top, rename("tmp", top.file, "mail")));
+    assert!(!waits_for_commit(&mut rig, top, Op::Sync));
 }
 
 #[test]
-fn later_names_of_a_message_wait_only_for_the_process_that_published_it() {
+fn every_later_name_of_a_message_waits_for_its_commit() {
     let mut rig = Rig::new();
     let (top, message) = message(&mut rig);
-    assert!(!waits_for_commit(&mut rig, top, rename("tmp", top.file, "unsynced")));
     rig.call(message, Op::Sync).unwrap();
-    assert!(waits_for_commit(&mut rig, top, rename("unsynced", top.file, "sized")));
-    assert!(waits_for_commit(&mut rig, top, rename("sized", top.file, "mail")));
-    let reader = process(A, 1001);
-    assert!(!waits_for_commit(&mut rig, reader, rename("mail", top.file, "seen")));
+    assert!(waits_for_commit(&mut rig, top, rename("tmp", top.file, "mail")));
+    assert!(waits_for_commit(&mut rig, process(A, 1001), rename("mail", top.file, "seen")));
+    let link = Op::Link { name: name("copy"), target: message.file.inode };
+    assert!(waits_for_commit(&mut rig, process(A, 1002), link));
+}
+
+#[test]
+fn a_message_is_published_with_a_commit_however_it_was_synced() {
+    for is_synced_elsewhere in [true, false] {
+        let mut rig = Rig::new();
+        let (top, message) = message(&mut rig);
+        if is_synced_elsewhere {
+            let other = rig.open(B, message.file);
+            rig.call(other, Op::Sync).and_then(|_| rig.call(other, Op::Release)).unwrap();
+        } else {
+            assert!(rig.sync(A));
+        }
+        rig.run(std::time::Duration::from_secs(20));
+        assert!(waits_for_commit(&mut rig, top, rename("tmp", top.file, "mail")));
+    }
 }
 
 #[test]
@@ -111,23 +122,11 @@ fn the_rename_of_a_directory_waits_for_its_commit() {
 }
 
 #[test]
-fn a_delivery_to_an_mdbox_waits_for_no_rename() {
-    for case in ["mdbox", "unlocked", "closed", "to another directory"] {
-        let mut rig = Rig::new();
-        let (top, message) = message(&mut rig);
-        let new = make(&mut rig, Open { handle: Handle(2000), ..top }, "new", Kind::Directory);
-        let map = make(&mut rig, Open { handle: Handle(2001), ..top }, "map", Kind::File);
-        rig.call(message, Op::Sync).unwrap();
-        if case != "unlocked" {
-            let (owner, mode) = (LockOwner::Range(1), LockMode::Exclusive);
-            let lock = Lock { owner, mode, start: 0, end: Lock::END, pid: 0 };
-            rig.call(map, Op::Lock { lock, wait: true }).unwrap();
-        }
-        if case == "closed" {
-            rig.call(message, Op::Release).unwrap();
-        }
-        let to = if case == "to another directory" { new } else { top };
-        let waits = waits_for_commit(&mut rig, top, rename("tmp", to.file, "m.1"));
-        assert_eq!(waits, case != "mdbox", "{case}");
-    }
+fn a_lock_holders_rename_of_an_open_file_waits_for_its_commit() {
+    let mut rig = Rig::new();
+    let (top, message) = message(&mut rig);
+    let map = make(&mut rig, Open { handle: Handle(2001), ..top }, "map", Kind::File);
+    rig.call(message, Op::Sync).unwrap();
+    rig.call(map, crate::locks::lock(1)).unwrap();
+    assert!(waits_for_commit(&mut rig, top, rename("tmp", top.file, "m.1")));
 }
