@@ -53,11 +53,6 @@ pub trait Source {
     fn allow_first_logged_write(&mut self, _process: ProcessId, _file: FileId) -> bool {
         false
     }
-
-    /// Whether the logged writes may be appends, which would leave the kernel with an old size (R15).
-    fn allow_logged_appends(&mut self, _file: FileId) -> bool {
-        false
-    }
 }
 
 /// Collects the entries for one reply. Whatever cannot be cached, or does not fit, is left out.

@@ -145,8 +145,9 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Source for Engine<J, S, L> {
     }
 
     fn allow_logging(&mut self, file: FileId) -> bool {
+        let must_wait = self.has_callback(file) || self.shared.logging.is_forbidden(file);
         let mut primary = self.primaries.get_mut(&file.volume);
-        let is_allowed = !self.shared.logging.is_forbidden(file)
+        let is_allowed = !must_wait
             && primary.as_mut().is_none_or(|it| {
                 !it.may_be_open_elsewhere(file.inode, &self.shared)
                     && !it.is_too_large_to_log(file.inode, &self.area)
@@ -164,14 +165,6 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Source for Engine<J, S, L> {
         self.primaries.contains_key(&file.volume)
             && !self.writers.may_be_fenced(process, file)
             && self.allow_logging(file)
-    }
-
-    fn allow_logged_appends(&mut self, file: FileId) -> bool {
-        let is_allowed = !self.has_callback(file);
-        if is_allowed {
-            self.shared.logging.allow_appends(file);
-        }
-        is_allowed
     }
 
     fn permits(&self, caller: &Caller, inode: &Inode, mask: u8) -> bool {

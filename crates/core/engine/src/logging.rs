@@ -10,19 +10,14 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use crate::counts::count_down;
 use crate::{Output, Shared};
 
-/// Open files, each with the batch in which logging to it was [stopped](Output::StopLogging), if it was.
-type Allowed = FxHashMap<FileId, Option<u64>>;
-
 #[derive(Default)]
 pub(crate) struct Logging {
     /// How many logged writes to each file have returned to their processes, and not been made yet.
     writes: FxHashMap<FileId, u32>,
-    /// The files to which processes have been allowed to log writes.
-    loggable: Allowed,
-    /// The same for appends, which can be stopped while other writes keep being allowed.
-    appendable: Allowed,
-    /// The open files that get no more tokens. The kernel has read pages of them, and a load from a mapping
-    /// cannot wait for a logged write. Or they are about to be so large that an append could fail.
+    /// The open files to which processes have been allowed to log writes, each with the batch in which
+    /// that was [stopped](Output::StopLogging), if it was.
+    loggable: FxHashMap<FileId, Option<u64>>,
+    /// The open files that get no more tokens, since they are about to be so large that an append could fail.
     forbidden: FxHashSet<FileId>,
 }
 
@@ -31,16 +26,9 @@ impl Logging {
         self.loggable.insert(file, None);
     }
 
-    pub fn allow_appends(&mut self, file: FileId) {
-        if self.is_allowed(file) {
-            self.appendable.insert(file, None);
-        }
-    }
-
     /// Notes that no local process has a file open any more.
     pub fn closed(&mut self, file: FileId) {
         self.loggable.remove(&file);
-        self.appendable.remove(&file);
         self.forbidden.remove(&file);
     }
 
@@ -83,21 +71,12 @@ impl Shared {
     /// Stops processes from logging writes to a file. Returns whether they have stopped, and all that
     /// they logged has reached the engine.
     pub fn stop_logging(&mut self, file: FileId) -> bool {
-        self.stop(file, |logging| &mut logging.loggable)
-    }
-
-    /// The same, for appends alone.
-    pub fn stop_logging_appends(&mut self, file: FileId) -> bool {
-        self.stop(file, |logging| &mut logging.appendable)
-    }
-
-    fn stop(&mut self, file: FileId, allowed: impl Fn(&mut Logging) -> &mut Allowed) -> bool {
-        let Some(stopped) = allowed(&mut self.logging).get_mut(&file) else { return true };
+        let Some(stopped) = self.logging.loggable.get_mut(&file) else { return true };
         if stopped.is_none() {
             self.outputs.push_back(Output::StopLogging);
         }
         if *stopped.get_or_insert(self.batch) < self.batch {
-            allowed(&mut self.logging).remove(&file);
+            self.logging.loggable.remove(&file);
             return true;
         }
         self.wake_at(self.now);

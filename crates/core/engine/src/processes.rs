@@ -22,12 +22,6 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
     pub fn handle_call_with_role(&mut self, id: CallId, call: Call, role: PageCacheRole) {
         self.shared.counters.calls += 1;
         self.shared.stalls.note_arrival(id, &call, role, self.shared.now);
-        if role == PageCacheRole::Cached
-            && matches!(call.op, emberfs_types::Op::Read { .. })
-            && self.writers.is_open(call.file)
-        {
-            self.shared.logging.forbid(call.file);
-        }
         self.route_call(id, call, role);
     }
 

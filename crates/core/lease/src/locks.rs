@@ -242,13 +242,6 @@ impl<W: Clone + Eq> LockTable<W> {
         first.filter(|_| !in_the_way().any(|it| it.is_of_process))
     }
 
-    /// Whether a process has taken an exclusive lock on any of the file.
-    pub fn excludes_others(&self, inode: InodeId, holder: Holder) -> bool {
-        let is_its =
-            |held: &OwnedLock| held.holder == holder && held.lock.mode == LockMode::Exclusive;
-        self.held(inode).iter().any(is_its)
-    }
-
     /// Whether a process holds any lock.
     pub fn holds_any(&self, holder: Holder) -> bool {
         self.counts.contains_key(&holder)

@@ -165,8 +165,7 @@ fn the_kernel_s_offset_counts_an_append_that_has_just_returned() {
 }
 
 #[test]
-#[should_panic(expected = "the kernel has an old size")]
-fn known_bug_the_kernel_s_offset_counts_a_logged_write_that_has_grown_the_file() {
+fn the_kernel_s_offset_counts_a_logged_write_that_has_grown_the_file() {
     check_alone_with(LAZY, builder(), |cluster| {
         wait_for_permit(cluster);
         let path = cluster.mount(1).join("file");

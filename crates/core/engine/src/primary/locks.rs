@@ -214,15 +214,6 @@ impl Primary {
         self.conclude(job, Outcome::plain(Err(errno), commit_dependency), env);
     }
 
-    /// Whether a call is a write by a process that has an exclusive lock on the file.
-    pub(super) fn writes_under_lock(&self, &Job { session, ref request, .. }: &Job) -> bool {
-        matches!(request.op, Op::Write(_))
-            && self
-                .locks
-                .table
-                .excludes_others(request.inode, Holder { session, process: request.caller.process })
-    }
-
     /// Whether the stream may still name this call as a next holder, although it has left the
     /// queue.
     pub(super) fn may_be_recorded_as_next_holder(&self, Job { request, .. }: &Job) -> bool {

@@ -72,8 +72,8 @@ impl Route {
         let end = write.offset.unwrap_or(size).checked_add(write.data.len() as u64)?;
         let has_room = self.leased.has_room(write.data.len());
         let is_durable = write.sync || super::unseen_syncs::must_commit_first(call, shared);
-        let is_mapped = shared.config.mappings && shared.logging.is_forbidden(call.file);
-        if is_durable || is_mapped || write.data.is_empty() || end > Lock::END || !has_room {
+        let outdates_kernel = role == PageCacheRole::Bypassed && self.has_callback(call.file.inode);
+        if is_durable || outdates_kernel || write.data.is_empty() || end > Lock::END || !has_room {
             return None;
         }
         let slot = writers.reserve()?;

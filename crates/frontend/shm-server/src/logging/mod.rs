@@ -65,7 +65,7 @@ impl Server {
         source: &mut dyn Source,
     ) -> WriteToken {
         self.permits.want(file.volume, self.now);
-        self.allow_logging(id, (file, open), source.allow_logging(file), source)
+        self.allow_logging(id, (file, open), source.allow_logging(file))
     }
 
     /// The token for a file that existed already. An open passes some fences, which its first write must report.
@@ -77,7 +77,7 @@ impl Server {
     ) -> Option<WriteToken> {
         source.allow_first_logged_write(self.channels[&id].process, file).then(|| {
             self.permits.want(file.volume, self.now);
-            self.allow_logging(id, (file, open), true, source)
+            self.allow_logging(id, (file, open), true)
         })
     }
 
@@ -105,7 +105,7 @@ impl Server {
                 return None;
             }
         };
-        Some(self.allow_logging(id, (file, open), is_allowed, source))
+        Some(self.allow_logging(id, (file, open), is_allowed))
     }
 
     /// Revokes the tokens of a process that has closed a descriptor. Gives the end of each of its logs.
@@ -130,12 +130,11 @@ impl Server {
         id: ChannelId,
         (file, open): (FileId, OpenId),
         is_allowed: bool,
-        source: &mut dyn Source,
     ) -> WriteToken {
         let process = self.channels[&id].process;
         let entry = self.open_files.get(process, open);
         let logs_appends = entry.is_some_and(|it| it.appends && it.is_lazy());
-        if !is_allowed || (logs_appends && !self.allow_logged_appends(process, file, source)) {
+        if !is_allowed || (logs_appends && self.has_many_loggers(process, file)) {
             self.channel(id).log.receiver.revoke();
         }
         match self.open_file(id, (file, open), 0) {
@@ -157,14 +156,9 @@ impl Server {
         token
     }
 
-    fn allow_logged_appends(
-        &self,
-        process: ProcessId,
-        file: FileId,
-        source: &mut dyn Source,
-    ) -> bool {
+    fn has_many_loggers(&self, process: ProcessId, file: FileId) -> bool {
         let others = self.open_files.loggers.of(file).filter(|&it| it != process);
-        others.take(APPENDERS_MAX).count() < APPENDERS_MAX && source.allow_logged_appends(file)
+        others.take(APPENDERS_MAX).count() == APPENDERS_MAX
     }
 
     /// Submits a logged write, which has already returned in the process. If the file is no longer
