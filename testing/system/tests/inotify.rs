@@ -14,6 +14,7 @@ use emberfs_system::{EMBERFS, is_under_library};
 use nix::sys::inotify::{AddWatchFlags as Mask, InitFlags, Inotify};
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::fs::{Mode, OFlags};
+use rustix::mount::mount_bind;
 
 const NAMES: Mask = Mask::IN_CREATE.union(Mask::IN_DELETE).union(Mask::IN_MOVE);
 
@@ -363,4 +364,21 @@ fn notifier(cluster: &Cluster, node: u32) -> Option<u32> {
     children.find(|pid| {
         fs::read(format!("/proc/{pid}/cmdline")).is_ok_and(|it| it.starts_with(b"emberfs-notifier"))
     })
+}
+
+/// The covering mount ends with the node's own.
+#[test]
+fn a_change_to_a_covered_name_raises_a_rescan_and_leaves_the_other_file_system_alone() {
+    let cluster = cluster();
+    let (local, covered) = (cluster.dir().join("local"), new(&cluster, 2).join("covered"));
+    fs::write(&local, "").and_then(|()| fs::write(&covered, "")).unwrap();
+    mount_bind(&local, &covered).unwrap();
+    let modified = || fs::metadata(&local).unwrap().modified().unwrap();
+    let (before, mut watcher) = (modified(), watch_new(&cluster, 2, NAMES));
+    shell(&cluster, 1, false, "cd box/new; touch covered; echo more >>covered; : >end");
+    let heard = watcher.until("CREATE end");
+    assert_eq!(modified(), before);
+    if heard.iter().all(|it| it.0 != "CREATE .emberfs-rescan") {
+        watcher.until("CREATE .emberfs-rescan");
+    }
 }

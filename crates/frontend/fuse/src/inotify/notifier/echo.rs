@@ -1,4 +1,7 @@
 //! The system call that raises each event.
+//!
+//! Invariant: no call leaves the mount. Root makes these calls on names that users choose, and a file system
+//! that is mounted on such a name would really make the change.
 
 use std::ffi::CStr;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
@@ -6,7 +9,7 @@ use std::path::Path;
 
 use emberfs_types::{FileId, InodeId, Place, Subject, VolumeId, WatchEvent};
 use rustix::fs::{
-    self, AtFlags, FileType, Mode, OFlags, Statx, StatxFlags, Timespec, Timestamps, UTIME_OMIT,
+    self, AtFlags, FileType, Mode, OFlags, ResolveFlags, Statx, StatxFlags, Timespec, Timestamps, UTIME_OMIT,
 };
 use rustix::io::{Errno, Result};
 
@@ -31,12 +34,12 @@ impl Echo {
         sys::leave_working_directory().map_err(|error| errno(&error))?;
         find(Finding::Directory)?;
         rustix::process::chdir(mount)?;
-        let directory = fs::open(ECHO_DIRECTORY, PATH_ONLY, Mode::empty())?;
+        let directory = look_up(fs::CWD, ECHO_DIRECTORY)?;
         let is_ours = cached(&directory)?.stx_ino == ECHO_DIRECTORY_ID;
         is_ours.then_some(Self { volume, directory }).ok_or(Errno::XDEV)
     }
 
-    /// Fails with `ENOMEM` if a name is in use for a directory.
+    /// Fails with `ENOMEM` if a name is in use for a directory, and with `EXDEV` if a mount covers it.
     pub fn raise(&self, event: &WatchEvent) -> Result<()> {
         let raised = match event {
             WatchEvent::Created { at, is_directory } => self.at(at, |dir, name| {
@@ -70,7 +73,7 @@ impl Echo {
         let number = FileId { volume: self.volume, inode }.number();
         sys::open_node(number).or_else(|_| {
             find(Finding::Truth)?;
-            fs::openat(&self.directory, number.to_string(), PATH_ONLY, Mode::empty())
+            look_up(&self.directory, number.to_string())
         })
     }
 
@@ -80,7 +83,7 @@ impl Echo {
             // If that directory has left the name, a true lookup frees it.
             Err(Errno::NOMEM) => {
                 find(Finding::Truth)?;
-                _ = fs::openat(&dir, name, PATH_ONLY, Mode::empty());
+                _ = look_up(&dir, name);
                 call(dir.as_fd(), name)
             }
             result => result,
@@ -107,7 +110,7 @@ impl Echo {
             Subject::Named(place) => {
                 let dir = self.open(place.dir)?;
                 find(Finding::Truth)?;
-                fs::utimensat(dir, place.name.as_bytes(), &times, flags)
+                fs::utimensat(look_up(dir, place.name.as_bytes())?, "", &times, flags)
             }
             Subject::Itself(inode) => {
                 let file = self.open(*inode)?;
@@ -144,14 +147,14 @@ impl Echo {
     fn drop_dentry(&self, file: &OwnedFd, path: &CStr) -> Result<()> {
         let number = &cached(file)?.stx_ino.to_string();
         find(Finding::Truth)?;
-        _ = fs::open(path, PATH_ONLY, Mode::empty());
+        _ = fs::openat2(fs::CWD, path, PATH_ONLY, Mode::empty(), ResolveFlags::NO_SYMLINKS);
         // An echo may have left a dentry inside a directory just as its name was dropped. The kernel frees
         // that only by dropping another name, so the directory gets one.
         if kind_of(file)? == FileType::Directory && path.to_bytes().ends_with(b" (deleted)") {
-            _ = fs::openat(&self.directory, number, PATH_ONLY, Mode::empty());
+            _ = look_up(&self.directory, number);
         }
         find(Finding::Nothing)?;
-        _ = fs::openat(&self.directory, number, PATH_ONLY, Mode::empty());
+        _ = look_up(&self.directory, number);
         Ok(())
     }
 
@@ -176,6 +179,11 @@ impl Echo {
         // Somebody has made a directory of such a name, and another rescan would fail too.
         come_and_go().or_else(|error| (error == Errno::NOMEM).then_some(()).ok_or(error))
     }
+}
+
+/// Opens a name itself, and never what is mounted on it or what it links to.
+fn look_up(dir: impl AsFd, name: impl rustix::path::Arg) -> Result<OwnedFd> {
+    fs::openat2(dir, name, PATH_ONLY, Mode::empty(), ResolveFlags::NO_XDEV)
 }
 
 /// Chooses what this thread's lookups find.

@@ -156,8 +156,8 @@ impl Workers {
                     eprintln!("an inotify event of volume {volume} is lost: {error}");
                 }
                 Err(error) => {
-                    // This only says that the name has a directory's dentry.
-                    if error != Errno::NOMEM {
+                    // These only say that the name has a directory's dentry, or a mount.
+                    if !matches!(error, Errno::NOMEM | Errno::XDEV) {
                         failures += 1;
                         thread::sleep(RETRY_PAUSE);
                     }
