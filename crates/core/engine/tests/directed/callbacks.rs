@@ -65,18 +65,31 @@ fn an_fsync_and_a_lock_wait_in_place_of_a_write_that_did_not() {
 }
 
 #[test]
-fn a_write_under_a_lock_leaves_its_wait_to_the_fsync_or_the_next_lock() {
-    for op in [Op::Sync, lock(1)] {
+fn a_write_under_a_lock_waits_until_the_kernel_knows_of_it() {
+    for node in [A, B] {
         let mut rig = Rig::new();
-        let (writer, _) = callbacks(&mut rig);
+        let (creator, _) = callbacks(&mut rig);
+        let writer = rig.open(node, creator.file);
         rig.call(writer, lock(1)).unwrap();
-        rig.call(writer, write("new")).unwrap();
-        let call = rig.begin(writer, op);
-        rig.run(A_WHILE);
-        assert_eq!(rig.answer(call), None);
-        assert_eq!(rig.refresh(D), Some(3));
-        rig.finish(call).unwrap();
+        // A second write in a row would bring a lease too.
+        for _ in 0..4 {
+            let call = rig.begin(writer, write("new"));
+            rig.run(A_WHILE / 10);
+            assert_eq!(rig.answer(call), None);
+            assert_eq!(rig.refresh(D), Some(3));
+            rig.finish(call).unwrap();
+        }
     }
+}
+
+#[test]
+fn no_write_is_logged_to_a_file_that_the_local_kernel_has_open() {
+    let mut rig = Rig::new();
+    let writer = rig.create(A);
+    assert!(rig.allow_logging(writer));
+    let holder = rig.open(A, writer.file);
+    rig.call_as(PageCacheRole::Cached, holder, Op::Open { access: 4 }).unwrap();
+    assert!(!rig.allow_logging(writer));
 }
 
 #[test]
@@ -103,8 +116,7 @@ fn a_callback_that_began_under_a_write_lease_hears_of_its_own_nodes_library() {
     }
     let holder = rig.open(D, file);
     rig.call_as(PageCacheRole::Cached, holder, Op::Open { access: 4 }).unwrap();
-    rig.call(writer, write("new")).unwrap();
-    let call = rig.begin(writer, Op::Sync);
+    let call = rig.begin(writer, write("new"));
     rig.run(A_WHILE);
     assert_eq!(rig.answer(call), None);
     assert_eq!(rig.refresh(D), Some(3));
