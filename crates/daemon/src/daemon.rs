@@ -134,7 +134,7 @@ fn open(
     tls.iter().try_for_each(|it| identity::check_authority(config, it))?;
     let (mailboxes, inboxes) = Mailboxes::new(config.engine_threads())?;
 
-    let recovery_table = MappedRecoveryTable::open(&config.runtime_dir())
+    let recovery_table = MappedRecoveryTable::open(&config.runtime_dir(), version.get())
         .map_err(|error| Error::Log("recovery table", error))?;
     let engine_cache = config.cache_bytes() / ENGINE_CACHE_SHARE;
     let node_state = NodeState::new(engine_cache, &recovery_table).resuming(kept);

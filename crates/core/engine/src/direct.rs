@@ -35,10 +35,15 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
         let env = &mut Env { shared, replicator, area, handles: writers.handles() };
         let answer = primary.answer_at_once(session, call, env)?;
         if let (Op::Open { .. }, Some(handle), Ok(_)) = (&call.op, call.handle, &answer) {
-            if call.caller.began == Some(Ticket::PROVISIONAL) && !primary.is_sure(None, env) {
-                writers.opened_provisionally(call, handle, primary.confirm_open(env)?)?;
+            let is_provisional =
+                call.caller.began == Some(Ticket::PROVISIONAL) && !primary.is_sure(None, env);
+            let awaited = if is_provisional { Some(primary.confirm_open(env)?) } else { None };
+            let slot = writers.reserve_for_handle(call.caller.uid)?;
+            if awaited.is_some_and(|it| writers.opened_provisionally(call, handle, it).is_none()) {
+                writers.free([slot]);
+                return None;
             }
-            writers.opened_by(id, call.caller.process, handle, call.file);
+            writers.opened_by(slot, id, call.caller.process, handle, call.file);
         }
         Some(answer)
     }

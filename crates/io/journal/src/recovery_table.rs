@@ -16,7 +16,7 @@ use std::path::Path;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use emberfs_types::{RECOVERY_ENTRY_MAX, RecoveryTable};
+use emberfs_types::{RECOVERY_ENTRY_MAX, RecoveryTable, Version};
 use rustix::fs::FallocateFlags;
 
 use crate::file::{lock, read_write};
@@ -31,19 +31,22 @@ const MAGIC: &[u8; 16] = b"emberfs ledger\n\0";
 const VERSION: u32 = 4;
 const SLOT: usize = 1 + RECOVERY_ENTRY_MAX;
 const SLOTS: u32 = 131_072;
+/// The size from protocol version 4 on. An earlier release would empty a table of another size than its own.
+const LARGE_SLOTS: u32 = 4 * SLOTS;
 
 /// A recovery table in a mapped file.
 #[derive(Debug)]
 pub struct MappedRecoveryTable(Mapping);
 
 impl MappedRecoveryTable {
-    /// Opens a recovery table of 16 MB in `dir`. It is empty if it is new, or from before the last boot.
+    /// Opens the recovery table in `dir`. It is empty if it is new, or from before the last boot. It then
+    /// gets the size that the cluster `version` allows, and otherwise keeps its own.
     ///
     /// `dir` belongs on tmpfs, under `/run` or `/dev/shm`. A disk is just as correct, but there the
     /// kernel writes dirty pages back now and then, and the next store to each waits for the file
     /// system.
-    pub fn open(dir: &Path) -> Result<Self, OpenError> {
-        Self::with_slots(dir, SLOTS)
+    pub fn open(dir: &Path, version: Version) -> Result<Self, OpenError> {
+        Self::with_slots(dir, if version < Version::V4 { SLOTS } else { LARGE_SLOTS })
     }
 
     /// As [`Self::open`], for a recovery table of another size.
@@ -84,7 +87,7 @@ impl MappedRecoveryTable {
         if found.starts_with(MAGIC) && found.ends_with(boot) && version != VERSION {
             return Err(OpenError::UnknownVersion(version));
         }
-        if found != label || file.metadata()?.len() != offset(slots) {
+        if found != label || file.metadata()?.len() < offset(slots.min(SLOTS)) {
             file.set_len(0)?;
             // A store to a hole would be SIGBUS on a full file system.
             rustix::fs::fallocate(&file, FallocateFlags::empty(), 0, offset(slots))
@@ -160,7 +163,7 @@ mod tests {
         recovery_table.put(1, b"cleared");
         recovery_table.put(SLOTS - 1, &[7; RECOVERY_ENTRY_MAX]);
         recovery_table.clear(1);
-        assert!(matches!(MappedRecoveryTable::open(dir.path()), Err(OpenError::InUse)));
+        assert!(matches!(MappedRecoveryTable::open(dir.path(), Version::V3), Err(OpenError::InUse)));
         drop(recovery_table);
 
         let recovery_table =
@@ -176,15 +179,27 @@ mod tests {
     }
 
     #[test]
+    fn a_recovery_table_keeps_its_size_and_its_entries_when_the_version_changes() {
+        for (made, opened, slots) in
+            [(Version::V3, Version::V4, SLOTS), (Version::V4, Version::V3, LARGE_SLOTS)]
+        {
+            let dir = tempfile::tempdir().unwrap();
+            MappedRecoveryTable::open(dir.path(), made).unwrap().put(slots - 1, b"kept");
+            let table = MappedRecoveryTable::open(dir.path(), opened).unwrap();
+            assert_eq!((table.slots(), table.get(slots - 1).unwrap()), (slots, b"kept".into()));
+        }
+    }
+
+    #[test]
     fn a_lock_that_outlasts_its_daemon_for_a_moment_is_waited_for() {
         let dir = tempfile::tempdir().unwrap();
-        let earlier = MappedRecoveryTable::open(dir.path()).unwrap();
+        let earlier = MappedRecoveryTable::open(dir.path(), Version::V3).unwrap();
         thread::scope(|scope| {
             scope.spawn(move || {
                 thread::sleep(Duration::from_millis(100));
                 drop(earlier);
             });
-            MappedRecoveryTable::open(dir.path()).unwrap();
+            MappedRecoveryTable::open(dir.path(), Version::V3).unwrap();
         });
     }
 }

@@ -1,4 +1,7 @@
 //! The files that this node's processes have open.
+//!
+//! Invariant: every open file has an entry in the recovery table. Without one the next daemon would take it
+//! for closed, so an open that gets no slot fails.
 
 use std::collections::BTreeMap;
 
@@ -11,7 +14,9 @@ use super::{RecoveryEntry, Scope, Slot, Writers};
 #[derive(Default)]
 pub(crate) struct Handles {
     newest: Handle,
-    files: BTreeMap<Handle, (FileId, Option<Slot>)>,
+    files: BTreeMap<Handle, (FileId, Slot)>,
+    /// The slots for the files that calls are creating.
+    creating: BTreeMap<Handle, Slot>,
     /// Who opened each of those, unless that was under an earlier daemon.
     openers: FxHashMap<Handle, ProcessId>,
     /// Those whose `open` has yet to return.
@@ -48,34 +53,62 @@ impl Handles {
         self.counts.keys().map(|file| file.volume)
     }
 
-    /// Whether a file may be open without an entry, because the table was half full.
+    /// Whether a file may be open without an entry, as release 0.4 allowed once the table was half full.
     pub const fn may_be_incomplete(&self) -> bool {
         self.newest_slot.is_some()
     }
 }
 
 impl<L: RecoveryTable> Writers<L> {
-    /// Counts a file as open while the call that opens it is under way.
-    pub fn begin_open(&mut self, id: CallId, call: &Call, handle: Handle) {
+    /// Counts a file as open while the call that opens it is under way. `None` if the table has no room.
+    pub fn begin_open(&mut self, id: CallId, call: &Call, handle: Handle) -> Option<()> {
+        let slot = self.reserve_for_handle(call.caller.uid)?;
         let is_new = self.handles.file(handle).is_none();
-        self.opened_by(Some(id), call.caller.process, handle, call.file);
+        self.opened_by(slot, Some(id), call.caller.process, handle, call.file);
         self.handles.opening.extend(is_new.then_some(handle));
+        Some(())
     }
 
     pub fn finish_open(&mut self, handle: Handle) {
         self.handles.opening.remove(&handle);
     }
 
+    /// Sets a slot aside for the file that a call will create and open. `None` if the table has no room.
+    pub fn begin_create(&mut self, call: &Call, handle: Handle) -> Option<()> {
+        let slot = self.reserve_for_handle(call.caller.uid)?;
+        let earlier = self.handles.creating.insert(handle, slot);
+        self.free(earlier);
+        Some(())
+    }
+
+    pub fn finish_create(&mut self, id: Option<CallId>, call: &Call, handle: Handle, file: FileId) {
+        let slot = self.handles.creating.remove(&handle).expect("the create has begun");
+        self.opened_by(slot, id, call.caller.process, handle, file);
+    }
+
+    /// Undoes [`Self::begin_create`], if that was called.
+    pub fn cancel_create(&mut self, handle: Handle) {
+        let slot = self.handles.creating.remove(&handle);
+        self.free(slot);
+    }
+
     pub fn opened_by(
         &mut self,
+        slot: Slot,
         id: Option<CallId>,
         process: ProcessId,
         handle: Handle,
         file: FileId,
     ) {
-        // A handle that is opened again is already in use.
-        let is_new = !self.handles.files.contains_key(&handle);
-        self.opened(handle, file, id.filter(|_| is_new));
+        let entry = match id {
+            // A handle that is opened again is already in use.
+            Some(id) if self.handles.file(handle).is_none() => {
+                RecoveryEntry::OpenedIn(handle, file, id)
+            }
+            _ => RecoveryEntry::Open(handle, file),
+        };
+        self.put(&slot, &entry);
+        self.track_open(handle, file, slot);
         self.handles.openers.insert(handle, process);
     }
 
@@ -90,27 +123,15 @@ impl<L: RecoveryTable> Writers<L> {
         self.handles.openers.get(&handle).copied()
     }
 
-    pub(super) fn opened(&mut self, handle: Handle, file: FileId, id: Option<CallId>) {
-        // Open files leave half the table to locks, writes and fences. The next daemon does not know
-        // of one without a slot, but a fence must still cover its handle.
-        let mut slot = None;
-        if self.table.free_slots() > self.table.slots() / 2 {
-            let entry = match id {
-                Some(id) => RecoveryEntry::OpenedIn(handle, file, id),
-                None => RecoveryEntry::Open(handle, file),
-            };
-            slot = self.store(&entry);
-        } else {
-            let newest = RecoveryEntry::Newest(file.volume, self.handles.newest.max(handle));
-            if let Some(slot) = self.store(&newest) {
-                let older = self.handles.newest_slot.replace(slot);
-                self.free(older);
-            }
-        }
+    #[cfg(test)]
+    pub(super) fn opened(&mut self, handle: Handle, file: FileId) -> Option<()> {
+        let slot = self.reserve_for_handle(0)?;
+        self.put(&slot, &RecoveryEntry::Open(handle, file));
         self.track_open(handle, file, slot);
+        Some(())
     }
 
-    fn track_open(&mut self, handle: Handle, file: FileId, slot: Option<Slot>) {
+    fn track_open(&mut self, handle: Handle, file: FileId, slot: Slot) {
         self.closed(handle);
         self.handles.newest = self.handles.newest.max(handle);
         self.lock_holders.note_handle(handle);
@@ -121,7 +142,7 @@ impl<L: RecoveryTable> Writers<L> {
 
     pub fn closed(&mut self, handle: Handle) {
         let Some((file, slot)) = self.handles.files.remove(&handle) else { return };
-        self.free(slot);
+        self.free([slot]);
         self.handles.openers.remove(&handle);
         self.handles.opening.remove(&handle);
         self.remove_fence(Scope::Handle(handle, file.volume));
@@ -144,17 +165,6 @@ impl<L: RecoveryTable> Writers<L> {
         self.handles.is_open(file)
     }
 
-    /// Gives the handle of a call that takes a lock an entry, without which a restart could not fence it.
-    pub(super) fn record_locked_handle(&mut self, call: &Call) {
-        if let Some(handle) = call.handle
-            && let Some((_, None)) = self.handles.files.get(&handle)
-            && let Some(slot) = self.reserve_for_lock(call.caller.uid)
-        {
-            self.put(&slot, &RecoveryEntry::Open(handle, call.file));
-            self.handles.files.insert(handle, (call.file, Some(slot)));
-        }
-    }
-
     pub(super) fn recover_open(
         &mut self,
         handle: Handle,
@@ -162,7 +172,7 @@ impl<L: RecoveryTable> Writers<L> {
         id: Option<CallId>,
         slot: Slot,
     ) {
-        self.track_open(handle, file, Some(slot));
+        self.track_open(handle, file, slot);
         self.handles.earlier_opens.extend(id.map(|id| (id, handle)));
     }
 

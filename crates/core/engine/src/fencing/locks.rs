@@ -87,7 +87,6 @@ impl<L: RecoveryTable> Writers<L> {
             owner: locker.owner,
         });
         self.add_holder(&slot, call, shareable);
-        self.record_locked_handle(call);
         let older = self.locks.by_owner.insert((call.file, owner), (locker, slot));
         self.free(older.map(|(_, slot)| slot));
     }

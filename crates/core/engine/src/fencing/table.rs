@@ -1,6 +1,6 @@
 //! The slots of the recovery table, and how they are shared out.
 //!
-//! Open files may fill half of the table, and locks and writes three quarters. The rest is kept for
+//! Open files may fill a little over half of the table, and locks and writes three quarters. The rest is kept for
 //! fences, which cannot be refused.
 
 use std::collections::BTreeMap;
@@ -37,14 +37,14 @@ impl FreeSlots {
 pub(super) struct Table<L> {
     entries: L,
     free: FreeSlots,
-    /// The user for whose lock each slot was set aside, and how many each user has.
-    lock_users: BTreeMap<u32, u32>,
-    locks_of_user: FxHashMap<u32, u32>,
+    /// The user for whose lock or open file each slot was set aside, and how many each user has.
+    users: BTreeMap<u32, u32>,
+    slots_of_user: FxHashMap<u32, u32>,
 }
 
 impl<L: RecoveryTable> Table<L> {
     pub fn new(entries: L, free: FreeSlots) -> Self {
-        Self { entries, free, lock_users: BTreeMap::new(), locks_of_user: FxHashMap::default() }
+        Self { entries, free, users: BTreeMap::new(), slots_of_user: FxHashMap::default() }
     }
 
     pub fn slots(&self) -> usize {
@@ -61,8 +61,8 @@ impl<L: RecoveryTable> Table<L> {
 
     /// Counts a lock's new slot against the user of its old one.
     pub fn move_lock(&mut self, from: &Slot, to: &Slot) {
-        if let Some(user) = self.lock_users.remove(&from.0) {
-            self.lock_users.insert(to.0, user);
+        if let Some(user) = self.users.remove(&from.0) {
+            self.users.insert(to.0, user);
         }
     }
 }
@@ -76,15 +76,25 @@ impl<L: RecoveryTable> Writers<L> {
     /// Sets a slot aside for a lock. The last eighth of the table that [`Self::reserve`] would give
     /// is kept for writes, and for users who have few locks.
     pub fn reserve_for_lock(&mut self, user: u32) -> Option<Slot> {
+        self.reserve_for(user, [4, 6])
+    }
+
+    /// Sets a slot aside for an open file. The last sixteenth that those may take is for users who have few.
+    pub fn reserve_for_handle(&mut self, user: u32) -> Option<Slot> {
+        self.reserve_for(user, [7, 8])
+    }
+
+    /// `spared` is how many sixteenths of the table must stay free, if the user has few slots and if many.
+    fn reserve_for(&mut self, user: u32, spared: [usize; 2]) -> Option<Slot> {
         let slots = self.table.entries.slots();
         let has_many =
-            self.table.locks_of_user.get(&user).is_some_and(|&count| count > (slots / 128).max(8));
-        if has_many && self.table.free.lock().len() <= slots as usize / 8 * 3 {
+            self.table.slots_of_user.get(&user).is_some_and(|&count| count > (slots / 128).max(8));
+        if self.table.free_slots() <= slots as usize / 16 * spared[usize::from(has_many)] {
             return None;
         }
         let slot = self.reserve()?;
-        self.table.lock_users.insert(slot.0, user);
-        *self.table.locks_of_user.entry(user).or_default() += 1;
+        self.table.users.insert(slot.0, user);
+        *self.table.slots_of_user.entry(user).or_default() += 1;
         Some(slot)
     }
 
@@ -96,8 +106,8 @@ impl<L: RecoveryTable> Writers<L> {
 
     pub fn free(&mut self, slot: impl IntoIterator<Item = Slot>) {
         for Slot(slot) in slot {
-            if let Some(user) = self.table.lock_users.remove(&slot) {
-                count_down(&mut self.table.locks_of_user, &user);
+            if let Some(user) = self.table.users.remove(&slot) {
+                count_down(&mut self.table.slots_of_user, &user);
             }
             self.remove_holder(slot);
             self.table.entries.clear(slot);

@@ -33,7 +33,7 @@ fn more_fences_than_the_table_has_slots_outlive_a_restart() {
         let files = 2..2 + u64::from(SLOTS);
         for inode in files.clone() {
             if are_open {
-                writers.opened(Handle(inode), FileId::from_number(inode), None);
+                writers.opened(Handle(inode), FileId::from_number(inode));
             }
             writers.lose(Unconfirmed::of(&call(WRITER, inode, write())));
         }
@@ -69,7 +69,7 @@ fn a_file_that_was_never_made_leaves_no_fence() {
 fn neither_open_files_nor_one_users_locks_keep_another_user_from_locking() {
     let mut writers = start(MemoryRecoveryTable::new(SLOTS));
     for handle in 1..u64::from(SLOTS) {
-        writers.opened(Handle(handle), FileId::ROOT, None);
+        writers.opened(Handle(handle), FileId::ROOT);
     }
     let hoard: Vec<_> = std::iter::from_fn(|| writers.reserve_for_lock(1001)).collect();
     assert!(writers.reserve_for_lock(1002).is_some());
@@ -78,12 +78,10 @@ fn neither_open_files_nor_one_users_locks_keep_another_user_from_locking() {
 }
 
 #[test]
-fn a_restart_fences_the_handles_that_the_table_had_no_room_for() {
+fn a_restart_fences_the_last_handles_that_the_table_had_room_for() {
     let mut writers = start(MemoryRecoveryTable::new(SLOTS));
-    let [locked, other] = [u64::from(SLOTS) - 1, SLOTS.into()].map(Handle);
-    for handle in 1..=other.0 {
-        writers.opened(Handle(handle), FileId::ROOT, None);
-    }
+    let count = (1..).map_while(|it| writers.opened(Handle(it), FileId::ROOT)).count() as u64;
+    let [locked, other] = [count - 1, count].map(Handle);
     let through = |handle, process| Call { handle: Some(handle), ..call(process, 1, write()) };
     let slot = writers.reserve_for_lock(0).unwrap();
     writers.locked(
@@ -108,7 +106,7 @@ fn an_inspection_leaves_out_a_process_lock_and_distrusts_a_taker_that_has_closed
         let owners =
             [LockOwner::Flock(Handle(1)), LockOwner::Flock(Handle(2)), LockOwner::Range(7)];
         for (handle, owner) in (1..).zip(owners) {
-            writers.opened(Handle(handle), FileId::from_number(handle), None);
+            writers.opened(Handle(handle), FileId::from_number(handle));
             let slot = writers.reserve_for_lock(0).unwrap();
             writers.locked(slot, &through(handle), owner, PageCacheRole::Bypassed);
         }
@@ -165,7 +163,7 @@ fn a_lost_leased_write_is_remembered_through_restarts_until_a_session_has_been_o
 #[test]
 fn an_inspection_names_the_owner_of_an_fcntl_lock_that_may_be_an_open_files() {
     let mut writers = start(MemoryRecoveryTable::new(SLOTS));
-    writers.opened(Handle(1), FileId::ROOT, None);
+    writers.opened(Handle(1), FileId::ROOT);
     let slot = writers.reserve_for_lock(0).unwrap();
     let locking = Call { handle: Some(Handle(1)), ..call(WRITER, 1, write()) };
     writers.locked(slot, &locking, LockOwner::Range(7), PageCacheRole::Uncached);
@@ -230,7 +228,7 @@ fn at_version_2_a_restarted_daemon_passes_no_lock_on_while_a_change_under_it_may
 #[test]
 fn a_former_holders_descriptors_in_other_volumes_stay_fenced_through_restarts() {
     let [mut locks, mut data] = start_both(&MemoryRecoveryTable::new(SLOTS));
-    data.opened(Handle(1), change_elsewhere().file, None);
+    data.opened(Handle(1), change_elsewhere().file);
     lock_root(&mut locks);
     let [mut locks, data] = start_both(&merged([locks, data]));
     assert_eq!(locks.admit(&call(WRITER, 1, write())), Err(EioCause::Fenced));

@@ -124,7 +124,8 @@ fn a_kept_lock_keeps_its_entry_in_the_recovery_table() {
     };
     let (mut writers, _) = recover(emberfs_journal::MemoryRecoveryTable::new(64), &[]);
     let (file, handle, caller) = (FileId::from_number(2), Handle(1), Caller::default());
-    writers.opened_by(None, caller.process, handle, file);
+    let slot = writers.reserve().unwrap();
+    writers.opened_by(slot, None, caller.process, handle, file);
     let call =
         Call { caller, file, handle: Some(handle), op: Op::GetAttr, arrival: Arrival::Waiting };
     let slot = writers.reserve().unwrap();

@@ -240,11 +240,12 @@ impl Route {
         let Pending { id, ref call, role, .. } = *pending;
         match (&call.op, call.handle, &answer) {
             (Op::Create(_), Some(handle), &Ok(Reply::Found(file, _))) => {
-                writers.opened_by(id, call.caller.process, handle, file);
+                writers.finish_create(id, call, handle, file);
                 if role == PageCacheRole::Cached {
                     self.callbacks.insert(file.inode);
                 }
             }
+            (Op::Create(_), Some(handle), _) => writers.cancel_create(handle),
             (Op::Open { .. }, Some(handle), Ok(_)) => writers.finish_open(handle),
             (Op::Open { .. }, Some(handle), Err(_)) => writers.closed(handle),
             (_, _, Err(_)) if matches!(call.arrival, Arrival::Logged(_)) => {
