@@ -7,29 +7,26 @@ use emberfs_types::{Errno, Query, Reading, Reply, SharedArea};
 use crate::contents::require_regular;
 use crate::transaction::{File, Outcome, Transaction, require};
 
-/// After so many reads of the shared area, the rest of the file counts as data, as POSIX allows.
+/// After so many reads of the shared area with no undigested change between them, the rest up to the next such
+/// change is not looked at. A seek takes it for data, as POSIX allows.
 const QUERIES_MAX: usize = 64;
+
+/// What a pass through a file, in the order of its offsets, has learned from the shared area.
+#[derive(Default)]
+struct Pass {
+    /// The latest answer: a stored hole reaches up to this range of data. Both end at `u64::MAX` if no data follows.
+    stored: Range<u64>,
+    queries: usize,
+}
 
 impl<A: SharedArea> Transaction<'_, A> {
     pub fn seek(&mut self, file: &File, mut offset: u64, hole: bool) -> Outcome<Reply> {
         require_regular(file)?;
-        let (size, tail) = (file.inode.size, &self.volume.tail);
+        let (size, mut pass) = (file.inode.size, Pass::default());
         require(offset < size, Errno::ENXIO)?;
-        let mut queries = 0;
         while offset < size {
-            let changed = tail.file(file.id).and_then(|it| it.extents.first_ending_after(offset));
-            let (is_data, end) = match changed {
-                Some((span, is_data)) if span.start <= offset => (is_data, span.end),
-                _ => {
-                    let unchanged_until = changed.map_or(size, |(span, _)| span.start);
-                    let (is_data, end) = match self.stored_data(file, offset, &mut queries)? {
-                        Some(data) if data.start <= offset => (true, data.end),
-                        data => (false, data.map_or(size, |data| data.start)),
-                    };
-                    (is_data, end.min(unchanged_until))
-                }
-            };
-            if is_data != hole {
+            let (is_data, end) = self.span_at(file, offset, &mut pass, true)?;
+            if is_data.unwrap_or(true) != hole {
                 return Ok(Reply::Offset(offset));
             }
             offset = end;
@@ -42,46 +39,49 @@ impl<A: SharedArea> Transaction<'_, A> {
     /// holes there, or if the shared area would have to be waited for and `may_wait` is false.
     pub fn count_data(&self, file: &File, range: Range<u64>, may_wait: bool) -> Outcome<u64> {
         let (mut offset, end) = (range.start, range.end.min(file.inode.size));
-        let (tail, mut data, mut queries) = (self.volume.tail.file(file.id), 0, 0);
+        let (mut data, mut pass) = (0, Pass::default());
         while offset < end {
-            let changed = tail.and_then(|it| it.extents.first_ending_after(offset));
-            let (is_data, until) = match changed {
-                Some((span, is_data)) if span.start <= offset => (is_data, span.end),
-                _ => {
-                    let unchanged_until = changed.map_or(end, |(span, _)| span.start);
-                    let stored = match self.stored_data(file, offset, &mut queries) {
-                        Ok(stored) if queries <= QUERIES_MAX => stored,
-                        Err(miss) if may_wait => return Err(miss),
-                        _ => None,
-                    };
-                    let (is_data, until) = match stored {
-                        Some(data) if data.start <= offset => (true, data.end),
-                        data => (false, data.map_or(end, |data| data.start)),
-                    };
-                    (is_data, until.min(unchanged_until))
-                }
-            };
-            data += if is_data { until.min(end) - offset } else { 0 };
+            let (is_data, until) = self.span_at(file, offset, &mut pass, may_wait)?;
+            data += if is_data == Some(true) { until.min(end) - offset } else { 0 };
             offset = until;
         }
         Ok(data)
     }
 
-    fn stored_data(
+    /// Whether the byte at `offset` is data, if that is known, and up to where the same holds.
+    fn span_at(
         &self,
         file: &File,
         offset: u64,
-        queries: &mut usize,
-    ) -> Outcome<Option<Range<u64>>> {
-        if self.volume.tail.holds_all_of(file.id) {
-            return Ok(None);
+        pass: &mut Pass,
+        may_wait: bool,
+    ) -> Outcome<(Option<bool>, u64)> {
+        let tail = &self.volume.tail;
+        let changed = tail.file(file.id).and_then(|it| it.extents.first_ending_after(offset));
+        let unchanged_until = match changed {
+            Some((span, is_data)) if span.start <= offset => {
+                pass.queries = 0;
+                return Ok((Some(is_data), span.end));
+            }
+            changed => changed.map_or(u64::MAX, |(span, _)| span.start),
+        };
+        if tail.holds_all_of(file.id) {
+            return Ok((Some(false), unchanged_until));
         }
-        *queries += 1;
-        if *queries > QUERIES_MAX {
-            return Ok(Some(offset..u64::MAX));
+        if offset >= pass.stored.end {
+            pass.queries += 1;
+            let query = Query::NextData { inode: file.id, offset };
+            match (pass.queries <= QUERIES_MAX).then(|| self.volume.read(self.area, query)) {
+                Some(Ok(Reading::NextData(data))) => {
+                    pass.stored = data.unwrap_or(u64::MAX..u64::MAX);
+                }
+                Some(Ok(_)) => unreachable!("a reading is of its query's kind"),
+                Some(Err(miss)) if may_wait => return Err(miss.into()),
+                _ => return Ok((None, unchanged_until)),
+            }
         }
-        let query = Query::NextData { inode: file.id, offset };
-        let Reading::NextData(data) = self.volume.read(self.area, query)? else { unreachable!() };
-        Ok(data)
+        let is_data = pass.stored.start <= offset;
+        let end = if is_data { pass.stored.end } else { pass.stored.start };
+        Ok((Some(is_data), end.min(unchanged_until)))
     }
 }

@@ -280,3 +280,21 @@ fn no_page_ends_between_names_that_share_a_cookie() {
         }
     }
 }
+
+#[test]
+fn a_seek_finds_the_hole_behind_any_number_of_undigested_writes() {
+    // The writes either replace stored bytes, or fill the gaps between them.
+    for stored in ["ab", "a"] {
+        let mut primary = Primary::new();
+        let file = primary.make(ROOT, "file", Kind::File);
+        primary.run(file, &truncate(1000)).unwrap();
+        for offset in (0..200).step_by(2) {
+            primary.run(file, &write(Some(offset), stored)).unwrap();
+        }
+        primary.digest_all();
+        for offset in (1..200).step_by(2) {
+            primary.run(file, &write(Some(offset), "c")).unwrap();
+        }
+        assert_eq!(primary.run(file, &Op::Seek { offset: 0, hole: true }), Ok(Reply::Offset(200)));
+    }
+}
