@@ -19,7 +19,7 @@
 //! After anything that frees a lock or removes a waiter, call [`LockTable::grant_next`] until it
 //! returns `None`.
 
-use std::collections::{BTreeMap, VecDeque, btree_map};
+use std::collections::{BTreeMap, BTreeSet, VecDeque, btree_map};
 
 use emberfs_types::{
     Change, Errno, InodeId, Lock, LockMode, LockOwner, MetaKey, ProcessId, SessionId, Undecodable,
@@ -32,9 +32,6 @@ pub const HELD_MAX: usize = 1024;
 
 /// The most calls waiting for one file.
 pub const WAITERS_MAX: usize = 16_384;
-
-/// How many owners the search for a deadlock visits before it gives up and lets the call wait.
-const SEARCH_MAX: usize = 64;
 
 /// The process that took a lock, and that is fenced if the lock is lost (R6).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -363,6 +360,17 @@ impl<W: Clone + Eq> LockTable<W> {
         Some((token, claim.holder, claim.lock))
     }
 
+    /// A waiter that only [`HELD_MAX`] keeps from its lock, once [`Self::grant_next`] has given `None`.
+    /// No unlock need ever end that wait, so it must be refused.
+    pub fn waiter_beyond_limit(&self, inode: InodeId) -> Option<&W> {
+        let (queue, held) = (self.queues.get(&inode)?, self.held(inode));
+        // A lock that splits another adds two.
+        (held.len() + 2 > HELD_MAX).then_some(())?;
+        let is_admitted =
+            |(place, it): &(usize, &Waiter<W>)| self.admits(held, &it.claim, queue.range(..place));
+        queue.iter().enumerate().find(is_admitted).map(|(_, waiter)| &waiter.token)
+    }
+
     /// Drops the locks that `may_hold` does not accept, and likewise the waiters. Gives the
     /// files that had any, in order.
     pub fn retain_sessions(
@@ -422,15 +430,14 @@ impl<W: Clone + Eq> LockTable<W> {
 
     /// Whether a chain of owners, each waiting for the next one's lock, leads back to the claim's.
     fn would_deadlock(&self, inode: InodeId, claim: OwnedLock) -> bool {
-        let mut visited = Vec::new();
+        let mut visited = BTreeSet::new();
         let mut pending = vec![(inode, claim)];
         while let Some((inode, waiting)) = pending.pop() {
             for owner in blockers(self.held(inode), &waiting).map(OwnedLock::owner) {
                 if owner == claim.owner() {
                     return true;
                 }
-                if visited.len() < SEARCH_MAX && !visited.contains(&owner) {
-                    visited.push(owner);
+                if visited.insert(owner) {
                     pending.extend(self.waits.range((owner, 0)..=(owner, u64::MAX)).map(|w| *w.1));
                 }
             }

@@ -264,3 +264,27 @@ fn the_largest_note_is_under_64_kb() {
     assert!(matches!(table.meta_change(FILE), Change::PutMeta(_, meta) if meta.len() < 64_000));
     assert_eq!(table.set(FILE, holder, Lock { mode: Unlocked, ..byte(0) }), Ok(true));
 }
+
+#[test]
+fn a_deadlock_is_found_among_any_number_of_readers() {
+    let mut table = Table::default();
+    for who in 1..=999 {
+        set(&mut table, FILE, whole(who, Shared)).unwrap();
+    }
+    set(&mut table, OTHER_FILE, whole(0, Exclusive)).unwrap();
+    block(&mut table, OTHER_FILE, whole(999, Exclusive)).unwrap();
+    assert_eq!(block(&mut table, FILE, whole(0, Exclusive)), Err(Errno::EDEADLK));
+}
+
+#[test]
+fn a_cycle_of_any_length_is_refused() {
+    let mut table = Table::default();
+    let file = |who: u32| InodeId((who % 1000).into());
+    for who in 0..1000 {
+        set(&mut table, file(who), whole(who, Exclusive)).unwrap();
+    }
+    for who in 0..999 {
+        block(&mut table, file(who + 1), whole(who, Exclusive)).unwrap();
+    }
+    assert_eq!(block(&mut table, file(0), whole(999, Exclusive)), Err(Errno::EDEADLK));
+}

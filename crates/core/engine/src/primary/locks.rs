@@ -142,6 +142,16 @@ impl Locks {
         waits.insert((job.node, job.request.request_id), LockWait { job, named: None });
     }
 
+    /// Takes a call that is to be refused out of its queue.
+    fn end_wait(&mut self, token: (NodeId, RequestId)) -> Job {
+        let LockWait { job, named } = self.waits.remove(&token).expect("every waiter has its call");
+        let inode = job.request.inode;
+        self.table.cancel(inode, &token);
+        self.unrecorded.extend(named.map(|_| inode));
+        self.unsettled.insert(inode);
+        job
+    }
+
     pub fn end_waits(&mut self, session: SessionId) {
         self.earlier_waits.remove(&session);
         self.waits.retain(|_, wait| wait.job.session != session);
@@ -291,13 +301,10 @@ impl Primary {
             stuck.map(|(&token, it)| (token, it.job.request.inode)).collect::<Vec<_>>()
         {
             if self.can_record_locks(inode, env) {
-                let wait = self.locks.waits.remove(&token).expect("it was just found");
-                self.locks.table.cancel(inode, &token);
-                self.locks.unrecorded.extend(wait.named.map(|_| inode));
-                self.locks.unsettled.insert(inode);
+                let job = self.locks.end_wait(token);
                 let errno =
-                    EioCause::Blocked.report(self.file(inode), wait.job.request.caller.process.pid);
-                self.refuse_lock(&wait.job, errno, env);
+                    EioCause::Blocked.report(self.file(inode), job.request.caller.process.pid);
+                self.refuse_lock(&job, errno, env);
             }
         }
         self.settle_locks(env);
@@ -324,6 +331,9 @@ impl Primary {
                     env.shared.outputs.push_back(crate::Output::LockPassed);
                 }
                 self.conclude_lock(&wait.job, wait.named, env);
+            } else if let Some(&token) = self.locks.table.waiter_beyond_limit(inode) {
+                let job = self.locks.end_wait(token);
+                self.refuse_lock(&job, Errno::ENOLCK, env);
             } else if self.locks.unrecorded.contains(&inode)
                 || self.next_holder_candidate(inode, env).is_some()
             {

@@ -623,3 +623,21 @@ fn expect_order_of_arrival(holder: NodeId, nodes: [NodeId; 4], change_primary: f
         last = (owner, open);
     }
 }
+
+#[test]
+fn a_waiter_for_which_the_file_has_too_many_locks_is_refused() {
+    let mut rig = Rig::large();
+    let writer = rig.create(A);
+    rig.call(writer, lock(0)).unwrap();
+    let mut wait = |owner| {
+        let Op::Lock { lock, .. } = set(LockOwner::Range(owner), LockMode::Shared) else {
+            unreachable!()
+        };
+        let reader = rig.open(A, writer.file);
+        rig.begin(reader, Op::Lock { lock, wait: true })
+    };
+    let waits: Vec<_> = (1..=1030).map(&mut wait).collect();
+    rig.call(writer, set(LockOwner::Range(0), LockMode::Unlocked)).unwrap();
+    let refusals: Vec<_> = waits.into_iter().filter_map(|it| rig.finish(it).err()).collect();
+    assert_eq!(refusals, [Errno::ENOLCK; 6]);
+}
