@@ -71,7 +71,9 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
         // The junctions inside a volume are heard of before it, but calls may have come earlier still.
         if is_first {
             let is_misrouted = |call: &Call| self.namespace.concerns(call);
-            for (id, call, role) in route.withdraw(is_misrouted, &mut self.writers, &mut self.shared) {
+            for (id, call, role) in
+                route.withdraw(is_misrouted, &mut self.writers, &mut self.shared)
+            {
                 self.route_call(id, call, role);
             }
         }

@@ -163,7 +163,10 @@ mod tests {
         recovery_table.put(1, b"cleared");
         recovery_table.put(SLOTS - 1, &[7; RECOVERY_ENTRY_MAX]);
         recovery_table.clear(1);
-        assert!(matches!(MappedRecoveryTable::open(dir.path(), Version::V3), Err(OpenError::InUse)));
+        assert!(matches!(
+            MappedRecoveryTable::open(dir.path(), Version::V3),
+            Err(OpenError::InUse)
+        ));
         drop(recovery_table);
 
         let recovery_table =

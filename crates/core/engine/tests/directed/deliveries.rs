@@ -1,9 +1,6 @@
 //! A message that is synced and then linked or renamed is safe without a sync of its directory.
 
-use emberfs_types::{
-    Create, FileId, Handle, Kind, Name, NodeId, Op, RenameMode, Reply,
-    Write,
-};
+use emberfs_types::{Create, FileId, Handle, Kind, Name, NodeId, Op, RenameMode, Reply, Write};
 
 use crate::rig::{A, B, Open, Rig, create, write};
 

@@ -9,7 +9,8 @@ use std::path::Path;
 
 use emberfs_types::{FileId, InodeId, Place, Subject, VolumeId, WatchEvent};
 use rustix::fs::{
-    self, AtFlags, FileType, Mode, OFlags, ResolveFlags, Statx, StatxFlags, Timespec, Timestamps, UTIME_OMIT,
+    self, AtFlags, FileType, Mode, OFlags, ResolveFlags, Statx, StatxFlags, Timespec, Timestamps,
+    UTIME_OMIT,
 };
 use rustix::io::{Errno, Result};
 
