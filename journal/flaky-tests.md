@@ -54,3 +54,8 @@ The watch now looks again once it has its revision.
 node 1's finding, and never reported the end of that watch. With the second look, the case passed 30 runs of 30 on a busy machine.
 
 Reading showed a second way to the same end. A thread whose look at etcd was slow could store the old era over the new, just before the check-in used it. The look that began last now wins.
+
+## A change that the library gave up on
+
+Both tests `a_change_that_the_library_gave_up_on_…` failed in about one run of three at 1156deb3. They froze the daemon, made a short append, and expected `EIO`. But such an append is logged once the node has given
+a permit, and then returns at once. The tests now wait for the permit, and append 17 KiB, which is never logged. Their assertions are unchanged.
