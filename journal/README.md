@@ -479,3 +479,4 @@ test and its cost. An id is the letter of the review's area and a number. [The k
 - [PR1 and SH8a. A deadlock among over 64 owners was never reported](bugs/pr1-deadlock-among-many-owners.md)
 - [PR8 and SH8b. A waiter for a file's 1,025th lock waited for ever](bugs/pr8-waiter-beyond-the-limit.md)
 - [SE2. A user's inotify watch made the node change root's local files](bugs/se2-echo-leaves-the-mount.md)
+- [A handover dropped the replies to committed writes](bugs/handover-drops-committed-replies.md)

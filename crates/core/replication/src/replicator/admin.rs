@@ -90,6 +90,14 @@ impl<J: Journal> Replicator<J> {
         self.copies.all.values().filter_map(successor).collect()
     }
 
+    /// Says whether replies wait for more than their commit. A handover gives those a moment to leave, or
+    /// changes that are already committed would wait for the successor, and could time out.
+    pub fn set_owes_replies(&mut self, volume: VolumeId, owes_replies: bool) {
+        if let Some(leading) = self.copies.mark_dirty(volume).and_then(|it| it.term.leading_mut()) {
+            leading.owes_replies = owes_replies;
+        }
+    }
+
     /// Whether a handover has been begun, and has neither happened nor been abandoned.
     pub fn is_handing_over(&self, volume: VolumeId) -> bool {
         let serving = self.copies.all.get(&volume).and_then(VolumeCopy::serving);
