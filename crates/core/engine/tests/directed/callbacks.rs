@@ -164,7 +164,7 @@ fn a_callback_outlasts_a_takeover() {
 
 #[test]
 fn a_new_primary_invalidates_many_files_a_few_at_a_time_and_those_in_use_first() {
-    let mut rig = Rig::new();
+    let mut rig = Rig::for_many_files(1 << 20);
     let holders: Vec<_> = (0..300).map(|_| callbacks(&mut rig).1).collect();
     rig.run(A_WHILE);
     rig.refresh_all(D);

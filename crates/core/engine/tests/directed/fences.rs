@@ -64,8 +64,12 @@ fn an_error_on_another_call_does_not_let_a_write_follow_a_lost_one() {
 fn an_fsync_fails_for_each_file_that_lost_a_write_however_many_did() {
     // The rig's recovery table has 64 slots, and so room for 16 files. A node's has room for 32,768.
     let mut rig = Rig::new();
-    let files: Vec<_> = (0..20).map(|_| rig.create(A)).collect();
-    rig.run(SHORT);
+    let create = |_| {
+        let file = rig.create(A);
+        rig.run(SHORT);
+        file
+    };
+    let files: Vec<_> = (0..20).map(create).collect();
     rig.isolate(&[A]);
     for &file in &files {
         rig.call(file, write("lost")).unwrap();
@@ -105,6 +109,10 @@ fn an_fsync_fails_if_a_change_to_the_names_of_its_file_is_lost() {
             2 => Op::Link { name: name("new"), target: file.inode },
             _ => Op::Remove { name: name("tmp"), directory: false },
         };
+        if case < 3 {
+            assert_eq!(rig.call(mover, change), Err(Errno::EIO), "it returned before its commit");
+            continue;
+        }
         rig.call(mover, change).unwrap();
         let sync = rig.begin(syncer, Op::Sync);
         rig.run(Duration::from_millis(3200));
@@ -1178,10 +1186,13 @@ fn a_takeover_fails_no_fsync_for_a_writer_whose_node_has_just_stopped_in_good_or
 #[test]
 fn a_session_that_goes_on_after_a_stop_has_its_lost_leased_write_reported() {
     let mut rig = Rig::new();
+    let holder = rig.create(D);
+    rig.call(holder, lock(LockOwner::Flock(holder.handle), LockMode::Exclusive)).unwrap();
+    rig.reload(D);
+    rig.run(LONG);
+    // A file that was open during the reload has a callback, and so takes no leased write.
     let file = rig.create(A).file;
     let (writer, syncer) = (rig.open(D, file), rig.open(B, file));
-    rig.call(writer, lock(LockOwner::Flock(writer.handle), LockMode::Exclusive)).unwrap();
-    rig.reload(D);
     rig.run(LONG);
     for _ in 0..4 {
         rig.call(writer, write("old")).unwrap();

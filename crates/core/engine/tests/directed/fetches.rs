@@ -11,7 +11,7 @@ const READ: Op = Op::Read { offset: 0, len: 99 };
 
 /// A file that holds "old", of which the primary has nothing in memory and can read nothing.
 fn cold_file(cache_bytes: usize) -> (Rig, Open) {
-    let mut rig = Rig::with_cache(cache_bytes);
+    let mut rig = Rig::for_many_files(cache_bytes);
     let open = rig.create(A);
     rig.call(open, write("old")).unwrap();
     rig.run(MOMENT);

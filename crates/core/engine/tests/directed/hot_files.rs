@@ -44,7 +44,7 @@ fn a_hot_file_makes_way_for_mail_and_is_not_held_back_without_it() {
 
 #[test]
 fn many_writers_of_one_file_on_slow_disks_miss_no_deadline() {
-    let mut rig = Rig::new();
+    let mut rig = Rig::for_many_files(1 << 20);
     let hot = rig.create(A).file;
     let mailboxes: Vec<_> = (0..50).map(|_| rig.create(A)).collect();
     let appenders: Vec<_> = (0..300).map(|_| rig.open(A, hot)).collect();
@@ -64,7 +64,7 @@ fn many_writers_of_one_file_on_slow_disks_miss_no_deadline() {
 
 #[test]
 fn a_write_to_a_hot_file_does_not_outlast_the_lock_on_another_file_that_it_was_made_under() {
-    let mut rig = Rig::new();
+    let mut rig = Rig::for_many_files(1 << 20);
     let (hot, guard, mailbox) = (rig.create(A).file, rig.create(A), rig.create(A));
     let appenders: Vec<_> = (0..40).map(|_| rig.open(A, hot)).collect();
     rig.call(guard, lock(1)).unwrap();

@@ -561,7 +561,9 @@ fn a_waiter_that_has_inherited_a_flock_keeps_its_place_in_the_queue() {
 #[test]
 fn a_deadlock_of_eighteen_waits_over_two_volumes_is_reported() {
     for count in [16, 18, 32] {
-        let mut rigs = two_volumes();
+        let first = Rig::for_many_files(1 << 20);
+        let second = first.second_shard();
+        let mut rigs = [first, second];
         let held: Vec<_> = (0..count).map(|at| rigs[at % 2].create([A, B, C, D][at % 4])).collect();
         for (at, &open) in held.iter().enumerate() {
             rigs[at % 2].call(open, lock(at as u64)).unwrap();

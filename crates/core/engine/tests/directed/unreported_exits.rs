@@ -245,7 +245,7 @@ fn a_parent_finds_its_exiting_childs_write_although_a_stranger_has_just_passed_i
 
 #[test]
 fn each_of_a_files_many_writers_is_polled_only_twice_in_a_batch() {
-    let mut rig = Rig::new();
+    let mut rig = Rig::for_many_files(1 << 20);
     let file = rig.create(A).file;
     let writers: Vec<_> = (0..100).map(|_| rig.open(D, file)).collect();
     let probes: Vec<_> = writers.iter().map(|&it| rig.use_library(it)).collect();

@@ -146,7 +146,7 @@ fn a_walk_hides_anothers_uncommitted_rename() {
     owner.open(rig, "mail/draft", libc::O_RDWR | libc::O_CREAT);
     rig.run(SECOND);
     rig.hung = vec![B, C];
-    assert_eq!(owner.call(rig, rename("mail/draft", "mail/sent")), Conclusion::Done);
+    assert_eq!(owner.try_for(rig, rename("mail/draft", "mail/sent"), SECOND / 10), None);
     let (mut one, mut other) = (Process::on(A, 2000), Process::on(A, 3000));
     assert_eq!(one.try_for(rig, stat("mail/sent"), SECOND / 10), None);
     assert_eq!(other.try_for(rig, stat("mail/draft"), SECOND / 10), None);
