@@ -21,7 +21,10 @@ use rustix::net::{
 };
 use rustix::process::{Resource, Rlimit, setrlimit};
 
-use crate::{Child, check, check_raw, create, errno, in_child, raw_contents, raw_open, served};
+use crate::{
+    Child, check, check_raw, create, errno, has_lazy_descriptors, in_child, raw_contents, raw_open,
+    served,
+};
 
 fn put(mut file: &File, text: &str) {
     file.write_all(text.as_bytes()).unwrap();
@@ -217,10 +220,11 @@ fn more_threads_than_slots_keep_their_order_across_both_ways() {
 fn closing_copies_of_a_descriptor_loses_no_write_of_the_threads_that_use_it() {
     const WRITERS: u64 = 3;
     const WRITES: u64 = 60;
-    check_raw(|dir, _| {
-        for round in 0..300 {
+    check(|dir, _| {
+        // Only a lazy descriptor logs its writes. On a real one, each takes a commit.
+        for round in 0..if has_lazy_descriptors() { 300 } else { 24 } {
             let path = dir.join(round.to_string());
-            let file = &File::from(raw_open(&path, OFlags::RDWR | OFlags::CREATE));
+            let file = &create(&path);
             let write = |first| {
                 (0..WRITES).for_each(|it| file.write_all_at(b"x", it * WRITERS + first).unwrap());
             };

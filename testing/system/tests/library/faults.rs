@@ -56,7 +56,7 @@ pub fn restart(cluster: &Cluster) {
 
 #[test]
 fn a_write_under_a_permit_needs_no_daemon_and_outlives_its_process() {
-    check_alone(|cluster| {
+    check_alone_with(LAZY, builder(), |cluster| {
         wait_for_permit(cluster);
         let (path, daemon) = (cluster.mount(1).join("file"), cluster.pid(1).unwrap());
         let (mut hear, mut tell) = std::io::pipe().unwrap();
@@ -101,10 +101,11 @@ fn an_fsync_on_another_node_misses_no_write_that_dies_with_the_daemon() {
 
 #[test]
 fn a_logged_write_that_dies_with_the_daemon_fences_its_process_on_both_ways() {
-    check_alone_raw(|cluster| {
+    check_alone_with(LAZY, builder(), |cluster| {
         wait_for_permit(cluster);
         let dir = cluster.mount(1);
-        let (file, other) = (primed(&dir.join("file")), create(&dir.join("other")));
+        let file = primed(&dir.join("file"));
+        let other = File::from(raw_open(&dir.join("other"), OFlags::RDWR | OFlags::CREATE));
         let top = File::open(&dir).unwrap();
         other.sync_all().unwrap();
         signal(cluster.pid(1).unwrap(), Signal::STOP);

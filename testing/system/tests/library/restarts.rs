@@ -19,8 +19,8 @@ use rustix::process::{Pid, PidfdFlags, pidfd_open};
 
 use crate::faults::{primed, restart, signal, wait_for_permit};
 use crate::{
-    BOTH, Child, Descriptors, LAZY, REAL, builder, check_alone, check_alone_with, create, errno,
-    raw_contents, raw_open,
+    BOTH, Child, Descriptors, LAZY, REAL, builder, check_alone_with, create, errno, raw_contents,
+    raw_open,
 };
 
 fn runtime_dir(cluster: &Cluster) -> PathBuf {
@@ -260,7 +260,7 @@ fn restart_node(cluster: &Cluster, supervisor: u32, how: Signal) {
 
 /// Loses a logged write with the daemon, and has `end` end the rest of the node.
 fn check_write_lost_with_node(end: impl Fn(&Cluster, u32)) {
-    check_alone(|cluster| {
+    check_alone_with(LAZY, builder(), |cluster| {
         wait_for_permit(cluster);
         let (path, supervisor) = (cluster.mount(1).join("file"), cluster.supervisor(1).unwrap());
         let file = create(&path);
