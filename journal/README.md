@@ -480,3 +480,4 @@ test and its cost. An id is the letter of the review's area and a number. [The k
 - [PR8 and SH8b. A waiter for a file's 1,025th lock waited for ever](bugs/pr8-waiter-beyond-the-limit.md)
 - [SE2. A user's inotify watch made the node change root's local files](bugs/se2-echo-leaves-the-mount.md)
 - [A handover dropped the replies to committed writes](bugs/handover-drops-committed-replies.md)
+- [ST1. A node made a copy beneath the mount point of a missing disk](bugs/st1-copy-under-the-mount-point.md)

@@ -18,6 +18,7 @@ use emberfs_types::Version;
 use rustix::io::Errno;
 use tracing::{Span, error, warn};
 
+use crate::disk_presence::Disks;
 use crate::{Error, dirs, identity, shared_area};
 
 /// A small index is rebuilt in this time, which spares the node a second restart.
@@ -35,16 +36,19 @@ pub struct Absence {
 }
 
 impl Absence {
-    /// Takes the error of a claim on the data directory, and gives it back unless the disk has failed.
+    /// Takes the error of a claim on the data directory, and gives it back unless the disk has failed or is missing.
     /// A file system answers a failed disk with `EIO`, or by refusing all writes.
-    pub fn of_disk(config: &Config, error: Error) -> Result<Self, Error> {
-        let Error::File(_, cause) = &error else { return Err(error) };
-        if !matches!(Errno::from_io_error(cause), Some(Errno::IO | Errno::ROFS)) {
-            return Err(error);
-        }
-        let reason = format!("its disk has failed ({error}). Repair or replace the disk");
-        let config = config.clone();
-        Self::until(reason, move || identity::claim_data(&config).is_ok())
+    pub fn of_disk(disks: Disks, error: Error) -> Result<Self, Error> {
+        let reason = match &error {
+            Error::DiskMissing { .. } | Error::Displaced(_) => error.to_string(),
+            Error::File(_, cause)
+                if matches!(Errno::from_io_error(cause), Some(Errno::IO | Errno::ROFS)) =>
+            {
+                format!("its disk has failed ({error}). Repair or replace the disk")
+            }
+            _ => return Err(error),
+        };
+        Self::until(reason, move || disks.claim().is_ok())
     }
 
     /// Rebuilds the index if that has been requested, and returns soon even if the rebuild does not.

@@ -22,6 +22,7 @@ use tracing::{error, info, warn};
 
 use crate::absence::{self, Absence};
 use crate::core::{Core, Mailboxes, Parts};
+use crate::disk_presence::{self, Disks};
 use crate::error::Exit;
 use crate::inheritance::{GATE_VARIABLE, PROOF_VARIABLE, inherited};
 use crate::moves::Moves;
@@ -91,10 +92,14 @@ fn start(config: &Config, path: &Path, since: Instant) -> Result<(Core, Instant)
     if env::var_os(GATE_VARIABLE).is_none_or(|it| it != "1") {
         return Err(Error::MountLacksGate);
     }
+    let disks = Disks::new(config, path);
     // The next daemon assumes that this one is gone once it gets the lock, so only our exit may
     // release it.
-    let claimed = identity::claim_data(config).map(std::mem::forget);
-    let failed_disk = claimed.err().map(|error| Absence::of_disk(config, error)).transpose()?;
+    let claimed = disks.claim().map(std::mem::forget);
+    let failed_disk = claimed.err().map(|error| Absence::of_disk(disks, error)).transpose()?;
+    if failed_disk.is_none() {
+        disk_presence::watch(config, identity::disks(config).map(Into::into))?;
+    }
     let device = io::stdin().as_fd().try_clone_to_owned()?;
     let (kept_until, kept) = restart::take_sessions(&config.runtime_dir())?;
     let prepare =
@@ -161,6 +166,12 @@ fn open(
     let (area, store, stored) = stand_in
         .map_or_else(|| shared_area::open(config, &shelves, || mailboxes.store_waker()), Ok)?;
     let slow_disks = slow_disks::SlowDisks::new(config, drives, &store, shelves);
+    if absence.is_none() {
+        disk_presence::watch(
+            config,
+            [FileJournal::path(&config.journal_dir()), config.store_dir()],
+        )?;
+    }
 
     if !config.trusts_clock() {
         info!("the clock may stop in a pause, so a replica confirms calls: see `emberfs doctor`");

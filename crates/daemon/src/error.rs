@@ -66,6 +66,18 @@ pub enum Error {
         .0.display()
     )]
     NodeUnmigrated(PathBuf),
+    #[error(
+        "the disk of {} is not mounted on {}. Mount it, or an empty disk in its place. If the directory \
+         is to do without that disk from now on, delete {} and restart the node",
+        dir.display(), mount_point.display(), record.display()
+    )]
+    DiskMissing { dir: PathBuf, mount_point: PathBuf, record: PathBuf },
+    #[error(
+        "{} was moved, removed or covered by a mount while the node ran. Put it back, or restart the \
+         node to go on with an empty one",
+        .0.display()
+    )]
+    Displaced(PathBuf),
     #[error("cannot use {}: {}", .0.display(), .1)]
     File(PathBuf, io::Error),
     #[error(

@@ -112,7 +112,8 @@ pub fn stored_version(config: &Config) -> Result<Version, Error> {
     disks(config).try_fold(Version::OLDEST_RUNNABLE, newest)
 }
 
-fn disks(config: &Config) -> impl Iterator<Item = &Path> {
+/// The directories that hold the node's copies.
+pub fn disks(config: &Config) -> impl Iterator<Item = &Path> {
     [&config.data_dir].into_iter().chain(&config.log_dir).map(AsRef::as_ref)
 }
 
@@ -132,10 +133,16 @@ fn overwrite(path: &Path, text: &str) -> io::Result<()> {
 }
 
 /// Locks the data directory, and checks that it and the journal's directory belong to this node. An
-/// empty directory is marked as this node's.
+/// empty directory is marked as this node's, so only [`Disks`](crate::disk_presence::Disks) may call this.
 pub fn claim_data(config: &Config) -> Result<dirs::Claim, Error> {
     let claim = dirs::lock_data(config)?;
     identify(config).map(|()| claim)
+}
+
+/// One of the node's directories that no node has marked, if there is one.
+pub fn new_directory(config: &Config) -> Result<Option<&Path>, Error> {
+    let if_new = |dir| identified(dir, config).map(|it| it.is_none().then_some(dir)).transpose();
+    disks(config).find_map(if_new).transpose()
 }
 
 /// Marks new directories as this node's, and restores a damaged mark from its spare copy.

@@ -22,6 +22,7 @@ mod backup;
 mod core;
 mod daemon;
 mod dirs;
+mod disk_presence;
 mod eio_log;
 mod error;
 mod http;

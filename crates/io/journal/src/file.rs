@@ -70,6 +70,11 @@ impl Default for Options {
 }
 
 impl FileJournal {
+    /// The file of the journal in `dir`.
+    pub fn path(dir: &Path) -> PathBuf {
+        dir.join(JOURNAL)
+    }
+
     /// Recovers the journal in `dir`, or makes one there.
     pub fn open(dir: &Path, options: Options) -> Result<(Self, Recovery), OpenError> {
         let size = options.size / PAGE * PAGE;

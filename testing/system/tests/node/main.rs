@@ -9,6 +9,7 @@ mod fuzz;
 mod impostors;
 mod invalidator;
 mod local_users;
+mod missing_disks;
 mod mount_point;
 mod moves;
 mod owners;
