@@ -481,3 +481,4 @@ test and its cost. An id is the letter of the review's area and a number. [The k
 - [SE2. A user's inotify watch made the node change root's local files](bugs/se2-echo-leaves-the-mount.md)
 - [A handover dropped the replies to committed writes](bugs/handover-drops-committed-replies.md)
 - [ST1. A node made a copy beneath the mount point of a missing disk](bugs/st1-copy-under-the-mount-point.md)
+- [CO1. A give-up outlasted the node's return, and let an old disk win](bugs/co1-give-up-outlasts-return.md)

@@ -187,7 +187,12 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
 
     /// Takes the operator's word that a node will never return (R13).
     pub fn give_up_on(&mut self, node: NodeId) {
-        self.replicator.give_up_on(self.shared.now, node);
+        self.give_up_as_of(node, self.shared.now);
+    }
+
+    /// See [`emberfs_replication::Replicator::give_up_as_of`].
+    pub fn give_up_as_of(&mut self, node: NodeId, said: emberfs_types::Instant) {
+        self.replicator.give_up_as_of(self.shared.now, node, said);
         self.settle();
     }
 

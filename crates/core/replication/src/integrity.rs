@@ -97,7 +97,7 @@ impl VolumeCopy {
         let voters = self.takeover.pre_voters();
         let readable = voters.clone().filter(|(_, it)| it.condition != Condition::Incomplete);
         let is_accounted_for = |copy: NodeId| {
-            cx.given_up.contains(&copy)
+            cx.is_given_up(copy, self.others(cx.config.node))
                 || voters.clone().any(|(node, it)| node == copy || it.given_up.contains(&copy))
         };
         self.area.incomplete.is_some()

@@ -33,11 +33,15 @@ const RETRY_PAUSE: Duration = Duration::from_millis(50);
 /// How long after the beginning of a stop the node may still wait for its last watermark.
 const STOP_TIMEOUT: Duration = Duration::from_millis(500);
 
+/// When the entries of all nodes were asked for, and what a later read has found.
+type Reread = (emberfs_types::Instant, Vec<Member>);
+
 /// Threads that serve one node's requests and follow the map for it. They end after it is dropped.
 pub struct Service {
     shared: Arc<Shared>,
     events: mpsc::Receiver<MapEvent>,
     members: mpsc::Receiver<Vec<Member>>,
+    rereads: mpsc::Receiver<Reread>,
     revocations: mpsc::Receiver<Vec<u8>>,
     /// Has the alarm thread read the map.
     warm_ups: mpsc::SyncSender<()>,
@@ -74,6 +78,7 @@ struct Shared {
     first_pending: Condvar,
     events: mpsc::Sender<MapEvent>,
     members: mpsc::Sender<Vec<Member>>,
+    rereads: mpsc::Sender<Reread>,
     revocations: mpsc::Sender<Vec<u8>>,
     wake: Box<dyn Fn() + Send + Sync>,
 }
@@ -95,6 +100,8 @@ struct Requests {
     write_back: Option<(Vec<u8>, Vec<u8>)>,
     /// When to withdraw the statement that this node has been given up, if the map has that.
     withdraw_at: Option<Instant>,
+    /// The argument of the last [`Service::reread_members`], until its read begins.
+    reread_asked: Option<emberfs_types::Instant>,
 }
 
 impl Service {
@@ -108,6 +115,7 @@ impl Service {
     ) -> io::Result<Self> {
         let (sender, events) = mpsc::channel();
         let (member_sender, members) = mpsc::channel();
+        let (reread_sender, rereads) = mpsc::channel();
         let (revocation_sender, revocations) = mpsc::channel();
         let start_writer = |file| WatermarkWriter::start(Arc::clone(&map), node, file);
         let watermark = known.watermark_file().map(start_writer).transpose()?;
@@ -124,6 +132,7 @@ impl Service {
             first_pending: Condvar::new(),
             events: sender,
             members: member_sender,
+            rereads: reread_sender,
             revocations: revocation_sender,
             wake: Box::new(wake),
         });
@@ -131,7 +140,8 @@ impl Service {
             shared.lock().queue.batch_reads();
         }
         let (warm_ups, wanted) = mpsc::sync_channel(1);
-        let service = Self { shared, events, members, revocations, warm_ups, stopping: None };
+        let service =
+            Self { shared, events, members, rereads, revocations, warm_ups, stopping: None };
         service.spawn("map-watch", Shared::follow)?;
         service.spawn("map-alarm", move |shared| shared.watch_alarms(&wanted))?;
         service.spawn("map-timer", Shared::expire)?;
@@ -254,6 +264,16 @@ impl Service {
     /// The entries of some nodes, if any are new or may have changed.
     pub fn try_recv_members(&self) -> Option<Vec<Member>> {
         self.members.try_recv().ok()
+    }
+
+    /// Soon reads the entries of all nodes, which a watch may bring late. A read that fails is not repeated.
+    pub fn reread_members(&self, now: emberfs_types::Instant) {
+        self.shared.lock().reread_asked = Some(now);
+    }
+
+    /// The argument of a [`Self::reread_members`], and the entries that it has found.
+    pub fn try_recv_reread(&self) -> Option<Reread> {
+        self.rereads.try_recv().ok()
     }
 
     /// The next value that the list of revoked certificates has taken in the map.

@@ -52,7 +52,7 @@ pub enum Refusal {
     Unexpected(NodeId),
     #[error("it claims to be node {0}, but its certificate does not say so")]
     Impostor(NodeId),
-    #[error("it is node {0}, which has been forgotten")]
+    #[error("it is node {0}, which has been forgotten, or is still given up in the map")]
     Barred(NodeId),
     #[error("it claims to be node {0}, with a certificate that has been revoked")]
     Revoked(NodeId),

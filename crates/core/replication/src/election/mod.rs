@@ -8,6 +8,7 @@
 
 pub(crate) mod confirmation;
 pub(crate) mod early_release;
+pub(crate) mod give_up;
 pub(crate) mod handover;
 pub(crate) mod heartbeat;
 pub(crate) mod pre_vote;

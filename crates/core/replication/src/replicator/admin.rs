@@ -134,11 +134,16 @@ impl<J: Journal> Replicator<J> {
 
     /// Notes the operator's statement that `node` will never return, so that an election may
     /// proceed without it (R13). Telling one surviving copy is enough. The statement is void if the
-    /// node is heard from.
+    /// node is heard from, or if another copy restarts.
     pub fn give_up_on(&mut self, now: Instant, node: NodeId) {
+        self.give_up_as_of(now, node, now);
+    }
+
+    /// As [`Self::give_up_on`], for a statement that is known to have stood at the time `said`.
+    pub fn give_up_as_of(&mut self, now: Instant, node: NodeId, said: Instant) {
         self.cx.set_time(now);
         if self.cx.links.get(&node).is_some_and(|link| !link.is_heard(now)) {
-            self.cx.given_up.insert(node);
+            self.cx.give_ups.note(node, said);
             self.advance_all();
         }
     }

@@ -65,7 +65,8 @@ impl Leading {
     /// primary.
     fn followed_since(&self, cx: &Cx<'_>, outsider: Option<NodeId>) -> Instant {
         let peers = self.peers.iter().filter(|peer| Some(peer.node) != outsider);
-        let expected = peers.filter(|peer| !cx.given_up.contains(&peer.node));
+        let nodes = || self.peers.iter().map(|peer| peer.node);
+        let expected = peers.filter(|peer| !cx.is_given_up(peer.node, nodes()));
         let by_all = expected.map(|peer| peer.consented).min().unwrap_or(cx.now);
         let by_enough = self
             .reached_without(outsider, cx.now, |peer| peer.is_admitted.then_some(peer.consented));

@@ -1,6 +1,6 @@
 //! Keeps the peers' addresses current, and decides which copies this node rebuilds or moves away.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use emberfs_admin::Config;
@@ -17,15 +17,17 @@ use tracing::{debug, info};
 use super::Coordinator;
 use crate::core::wire::Control;
 
+/// How often a node whose volumes wait for a given-up node reads the nodes' entries.
+const REREAD_INTERVAL: Duration = Duration::from_secs(1);
+
 /// The node's view of the other nodes, and its planner.
 pub struct Members {
     by_node: BTreeMap<NodeId, Member>,
     fleet: Fleet,
     planner: Planner,
     leveler: Leveler,
-    /// The given-up nodes that have been heard since, with the versions of their entries. A node withdraws
-    /// the statement itself, but may be unable to reach the map.
-    returned: BTreeMap<NodeId, u32>,
+    /// When the nodes' entries may next be read for a give-up.
+    reread_at: Instant,
 }
 
 impl Members {
@@ -33,12 +35,8 @@ impl Members {
         let grace = Duration::from_secs(config.repair_after_s);
         let (planner, leveler) =
             (Planner::new(config.node, grace), Leveler::new(config.node, grace));
-        let (by_node, fleet, returned) = Default::default();
-        Self { by_node, fleet, planner, leveler, returned }
-    }
-
-    fn has_returned(&self, node: NodeId) -> bool {
-        self.returned.get(&node).is_some_and(|&version| self.by_node[&node].version == version)
+        let (by_node, fleet, reread_at) = Default::default();
+        Self { by_node, fleet, planner, leveler, reread_at }
     }
 
     /// Notes that a node has answered a probe.
@@ -89,7 +87,9 @@ impl Coordinator {
                     net.introduce(member.node, &member.address);
                 }
                 // A forgotten node is barred, whether or not its certificate has been revoked.
-                net.bar(member.node, member.state == MemberState::Forgotten, now());
+                // A node that returns must confirm nothing while the map has it as given up (R13).
+                let is_barred = member.state == MemberState::Forgotten || member.is_given_up;
+                net.bar(member.node, is_barred, now());
             }
         });
     }
@@ -98,14 +98,17 @@ impl Coordinator {
     pub(super) fn plan(&mut self, now: Instant) {
         let copies = self.copies();
         self.ask_for_orders(&copies);
-        self.notice_returns();
         if copies.iter().any(|it| matches!(it.waiting_for, Some(WaitingFor::Promise(_)))) {
             self.map.warm_up();
         }
         for order in self.members.planner.decide(now, &self.members.fleet, &copies) {
             match order {
-                Order::GiveUp(node) if self.members.has_returned(node) => {}
-                Order::GiveUp(node) => self.give_up_on(node),
+                Order::GiveUp(_) if now < self.members.reread_at => {}
+                // This node may have missed the withdrawal.
+                Order::GiveUp(_) => {
+                    self.members.reread_at = now + REREAD_INTERVAL;
+                    self.map.reread_members(now);
+                }
                 Order::Cancel(volume, joining) => {
                     self.common.mailboxes.tell(ShardId::of(volume), move |shard| {
                         shard.engine().cancel_replacement(volume, joining);
@@ -126,19 +129,15 @@ impl Coordinator {
         }
     }
 
-    fn notice_returns(&mut self) {
-        let members = &self.members;
-        let peers = members.expected_beside(self.about.config.node);
-        let away = peers.filter(|&it| members.fleet.is_given_up(it) && !members.has_returned(it));
-        let away: Vec<_> = away.collect();
-        if away.is_empty() {
-            return;
-        }
-        let heard = self.common.mailboxes.ask_all(move |shard| {
-            away.iter().copied().filter(|&node| shard.engine().hears(node)).collect::<Vec<_>>()
+    /// Acts on the give-ups that the map had in a read which began after `asked`.
+    pub(super) fn apply_give_ups(&mut self, asked: Instant, members: &[Member]) {
+        let fleet = Fleet::new(members);
+        let awaited = self.copies().into_iter().flat_map(|copy| match copy.waiting_for {
+            Some(WaitingFor::Copies(nodes)) => nodes,
+            _ => Vec::new(),
         });
-        for node in heard.concat() {
-            self.members.returned.insert(node, self.members.by_node[&node].version);
+        for node in awaited.filter(|&node| fleet.is_given_up(node)).collect::<BTreeSet<_>>() {
+            self.give_up_on(node, asked);
         }
     }
 

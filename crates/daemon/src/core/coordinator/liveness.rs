@@ -88,7 +88,7 @@ impl Coordinator {
             }
             if is_over {
                 if probe.gives_up {
-                    self.give_up_on(missing);
+                    self.give_up_on(missing, now);
                 }
                 _ = probe.reply.send(Ok(Response::Done));
             } else {

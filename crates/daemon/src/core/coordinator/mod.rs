@@ -226,6 +226,8 @@ impl Coordinator {
                     self.map_cache.add(&Heard::Node(member.clone()));
                 }
                 self.learn_members(members);
+            } else if let Some((asked, members)) = self.map.try_recv_reread() {
+                self.apply_give_ups(asked, &members);
             } else if let Some(event) = self.map.try_recv() {
                 if let MapEvent::Seen(entry) | MapEvent::Read(entry) | MapEvent::Swapped(entry) =
                     &event
@@ -274,7 +276,7 @@ impl Coordinator {
     fn handle_control(&mut self, from: NodeId, control: Control) {
         match control {
             Control::Step(volume, step) => _ = self.take_step(volume, step),
-            Control::GiveUp(node) => self.give_up_on(node),
+            Control::GiveUp(node) => self.give_up_on(node, now()),
             Control::Missing(node) => self.answer_probe(from, node),
             Control::Heard(node) => {
                 self.has_heard_version = true;
@@ -311,9 +313,9 @@ impl Coordinator {
         self.common.mailboxes.tell(ShardId::FIRST, move |shard| send(shard, me, to, control));
     }
 
-    fn give_up_on(&mut self, node: NodeId) {
+    fn give_up_on(&mut self, node: NodeId, said: Instant) {
         self.settle_map_check(node);
-        self.common.mailboxes.tell_all(move |shard| shard.engine().give_up_on(node));
+        self.common.mailboxes.tell_all(move |shard| shard.engine().give_up_as_of(node, said));
     }
 }
 

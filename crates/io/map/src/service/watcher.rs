@@ -54,6 +54,7 @@ impl Shared {
             self.relay_revocations(watch.take_revocations());
             self.relay(news?);
             self.withdraw_give_up();
+            self.reread_members();
             // The watch is kept if this fails. A node whose user has just been deleted could start
             // no other, and would never learn that it is revoked.
             if let Some((stale, latest)) = { self.lock().write_back.take() }
@@ -65,9 +66,18 @@ impl Shared {
         Ok(())
     }
 
-    /// A node that has returned takes part in commits, so a later recovery must wait for it again (R13).
+    fn reread_members(&self) {
+        let Some(asked) = self.lock().reread_asked.take() else { return };
+        let Ok(mut members) = self.map.members() else { return };
+        self.known.keep_members(&mut members);
+        if self.rereads.send((asked, members)).is_ok() {
+            (self.wake)();
+        }
+    }
+
+    /// The peers of a given-up node refuse it until it has done this, so that every later recovery waits for it (R13).
     fn withdraw_give_up(&self) {
-        const RETRY_AFTER: Duration = Duration::from_secs(5);
+        const RETRY_AFTER: Duration = Duration::from_secs(1);
         if self.lock().withdraw_at.take_if(|at| *at <= Instant::now()).is_none() {
             return;
         }

@@ -43,6 +43,18 @@ fn expect_progress(world: &mut World, within: Duration) {
     }
 }
 
+/// Starts the other two nodes, and gives up A once they have met.
+#[track_caller]
+fn expect_progress_without_a(world: &mut World) {
+    world.start(B);
+    world.start(C);
+    world.run(ms(100));
+    for node in [B, C] {
+        world.act(node, |core, now| core.give_up_on(now, A));
+    }
+    expect_progress(world, LEASE_TERM + ms(900));
+}
+
 fn many_volumes() -> Setup {
     Setup { volumes: VOLUMES, record_bytes: 192, ..Setup::default() }
 }
@@ -57,11 +69,7 @@ fn three_journals_full_of_different_volumes_do_not_wait_for_each_other() {
 #[test]
 fn two_journals_full_of_different_volumes_do_not_wait_for_each_other() {
     let mut world = jammed(many_volumes(), &[B, C]);
-    for node in [B, C] {
-        world.start(node);
-        world.act(node, |core, now| core.give_up_on(now, A));
-    }
-    expect_progress(&mut world, LEASE_TERM + ms(1000));
+    expect_progress_without_a(&mut world);
 }
 
 #[test]
@@ -83,11 +91,7 @@ fn volumes_that_filled_their_journals_while_cut_off_are_taken_over() {
     world.run(ms(1000));
     world.each(World::crash);
     world.cuts.clear();
-    for node in [B, C] {
-        world.start(node);
-        world.act(node, |core, now| core.give_up_on(now, A));
-    }
-    expect_progress(&mut world, LEASE_TERM + ms(1000));
+    expect_progress_without_a(&mut world);
 }
 
 /// The checkpoint is the replica's flush, and a crash may come on either side of it.

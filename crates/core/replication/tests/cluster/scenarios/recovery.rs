@@ -88,6 +88,42 @@ fn recovery_goes_on_without_a_node_that_either_survivor_is_told_is_gone() {
     }
 }
 
+#[test]
+fn a_give_up_that_has_missed_the_nodes_return_does_not_let_an_old_disk_win() {
+    for is_used in [true, false] {
+        let mut world = running();
+        world.each(World::crash);
+        let image = world.node(B).disk.clone();
+        world.start(B);
+        world.start(C);
+        world.run(ms(10_000));
+        if !is_used {
+            world.isolate(C);
+        }
+        world.act(C, |core, now| core.give_up_on(now, A));
+        world.run(ms(2000));
+        assert_eq!(world.primary(V).is_some(), is_used);
+
+        world.isolate(C);
+        world.start(A);
+        world.run(ms(10_000));
+        world.act(B, |core, now| core.give_up_on(now, C));
+        expect_primary(&mut world, &[A, B], ms(1000));
+        world.run(ms(1000));
+
+        world.crash(A);
+        world.replace_disk(B, image);
+        world.cuts.clear();
+        world.start(B);
+        world.run(ms(20_000));
+        assert_eq!(status(&world, C).waiting_for, Some(WaitingFor::Copies(vec![A])));
+        world.start(A);
+        expect_primary(&mut world, &[A], 2 * LEASE_TERM);
+        world.run(ms(1000));
+        expect_identical_copies(&mut world);
+    }
+}
+
 fn record(epoch: u64, index: u64, len: usize) -> Record {
     let position = Position { epoch: Epoch(epoch), index: Index(index) };
     Record { position, body: vec![1; len].into() }
@@ -123,8 +159,9 @@ fn two_journals_too_full_for_a_no_op_record_recover_once_the_third_is_given_up()
             lay_down(&mut world, node, (1..=64).map(|index| record(1, index, 960)));
             world.start(node);
         }
+        world.run(ms(100));
         world.act(told, |core, now| core.give_up_on(now, A));
-        expect_primary(&mut world, &[B, C], LEASE_TERM + ms(200));
+        expect_primary(&mut world, &[B, C], LEASE_TERM + ms(100));
     }
 }
 
