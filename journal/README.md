@@ -482,3 +482,4 @@ test and its cost. An id is the letter of the review's area and a number. [The k
 - [A handover dropped the replies to committed writes](bugs/handover-drops-committed-replies.md)
 - [ST1. A node made a copy beneath the mount point of a missing disk](bugs/st1-copy-under-the-mount-point.md)
 - [CO1. A give-up outlasted the node's return, and let an old disk win](bugs/co1-give-up-outlasts-return.md)
+- [CM2. A refused `give-up` of several nodes had given up some](bugs/cm2-refused-give-up-acts.md)

@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Write;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -177,14 +177,28 @@ impl GiveUp {
             (self.scope.numbered()?, self.scope.mount()?, self.scope.name());
         match numbered {
             // This needs no map, since it ends an outage. The nodes keep it in memory.
-            Some(nodes) => {
-                for node in nodes {
-                    admin::ask(&mount, &Request::GiveUp(node))?;
-                }
-            }
+            Some(nodes) => Self::announce(&mount, &nodes)?,
             None => self.store(&Cluster::behind(&mount)?)?,
         }
         print(&format!("Recovery continues without {name}. Follow it with `emberfs status`."));
+        Ok(())
+    }
+
+    /// Gives up none of the nodes if one is alive, unless that one returns in the meantime.
+    fn announce(mount: &Path, nodes: &BTreeSet<NodeId>) -> Result<()> {
+        // The first node is checked as it is given up.
+        for &node in nodes.iter().skip(1) {
+            admin::ask(mount, &Request::CheckDown(node))?;
+        }
+        let mut last = None;
+        for &node in nodes {
+            match (admin::ask(mount, &Request::GiveUp(node)), last.replace(node)) {
+                (outcome, None) => outcome?,
+                (outcome, Some(last)) => outcome.with_context(|| {
+                    format!("only the named nodes up to node {last} have been given up")
+                })?,
+            };
+        }
         Ok(())
     }
 
