@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use emberfs_replication::{RoleName, VolumeStatus};
-use emberfs_types::{NodeId, Timestamp, VolumeId, VolumeSpace};
+use emberfs_types::{AcceptedLoss, NodeId, Timestamp, VolumeId, VolumeSpace};
 use serde::{Deserialize, Serialize};
 
 use crate::health::Problem;
@@ -37,6 +37,8 @@ pub struct Summary {
     pub rebuilds: Rebuilds,
     /// For each copy, the time of the last erasure whose contents have left the node's store. A status lacks it.
     pub erased_through: Vec<(VolumeId, Timestamp)>,
+    /// The losses that have been accepted in the volumes that it serves, oldest first.
+    pub accepted_losses: Vec<(VolumeId, AcceptedLoss)>,
 }
 
 impl From<&Status> for Summary {
@@ -65,6 +67,9 @@ impl From<&Status> for Summary {
             problems: status.problems(),
             rebuilds: status.rebuilds(),
             erased_through: Vec::new(),
+            accepted_losses: (served.clone())
+                .flat_map(|copy| copy.accepted_losses.iter().map(|&loss| (copy.volume, loss)))
+                .collect(),
             sound_copies: served.clone().map(sound).collect(),
             hears: live.chain(working.filter_map(|copy| copy.primary)).collect(),
             serves: served.map(|copy| (copy.volume, spaces.get(&copy.volume).copied())).collect(),

@@ -2,6 +2,7 @@
 
 mod batch;
 mod create;
+mod last_backup;
 mod remove;
 mod set;
 mod set_top;

@@ -14,15 +14,15 @@ use clap::Args;
 use emberfs_admin::{self as admin, Request, Response};
 
 use emberfs_types::{
-    AdminOp, Epoch, Errno, FileId, JunctionStage, MemberState, NodeId, Placement, Reply, TrashOp,
-    VolumeId,
+    AdminOp, Epoch, Errno, FileId, JunctionStage, MemberState, NodeId, Placement, Reply, VolumeId,
 };
 
 use super::batch::Batch;
 use super::create::covering;
+use super::last_backup;
 use crate::cluster::{Cluster, wait_for, with_retries};
+use crate::list;
 use crate::presence::absent;
-use crate::{backup, list};
 
 /// How long the nodes that take connections have to confirm the order, and how often it is sent.
 const ORDER_TIMEOUT: Duration = Duration::from_secs(5);
@@ -107,13 +107,20 @@ impl Remove {
              it, or finish its creation with `emberfs volume create --resume`, or give --destroy-files"
         );
         let copies = entry.map(|entry| entry.copies).unwrap_or_default();
+        let is_empty =
+            || anyhow::Ok(fs::read_dir(cluster.path(inside))?.next().transpose()?.is_none());
         if self.dry_run {
-            let is_empty = || anyhow::Ok(fs::read_dir(cluster.path(inside))?.next().is_none());
             ensure!(self.destroy_files || copies.is_empty() || is_empty()?, HOLDS_FILES);
             return Ok(format!("Would remove volume {volume} ({inside})."));
         }
         if !copies.is_empty() && !self.destroy_files && !self.skip_backup {
-            save_trash(cluster, inside, volume)?;
+            match is_empty() {
+                Ok(true) => last_backup::take(cluster, inside, volume, &copies)?,
+                Ok(false) => bail!(HOLDS_FILES),
+                // An earlier command has closed the volume, after it had done this.
+                Err(_) if closed_for(cluster, inside).is_some_and(|it| it.0 == volume) => {}
+                Err(error) => bail!("cannot check that it is empty ({error}); try again"),
+            }
         }
         if !copies.is_empty() {
             self.close(cluster, audience, volume, &copies)?;
@@ -228,39 +235,6 @@ fn withdraw(cluster: &Cluster, entries: &mut Vec<Placement>, volume: VolumeId) -
         );
     }
     Ok(())
-}
-
-/// The trash goes with its volume. But a file that was moved out may be in no backup yet, so an emptied
-/// volume needs a last one. Without a repository in the nodes' settings, the operator must take it.
-fn save_trash(cluster: &Cluster, inside: &str, volume: VolumeId) -> Result<()> {
-    let path = cluster.path(inside);
-    // An earlier command may have closed the volume, after it had done this.
-    let Ok(mut names) = fs::read_dir(&path) else { return Ok(()) };
-    match names.next() {
-        Some(Ok(_)) => bail!(HOLDS_FILES),
-        Some(Err(_)) => return Ok(()),
-        None => {}
-    }
-    let trash =
-        match cluster.administer(FileId::root_of(volume), AdminOp::Trash(TrashOp::Report))? {
-            Ok(Reply::Trash(trash)) => trash,
-            Err(Errno::EIO) => bail!("cannot read its trash; try again"),
-            // There is no trash before version 3.
-            _ => None,
-        };
-    if !trash.is_some_and(|it| it.mark.is_some() && it.saved_tail < it.tail) {
-        return Ok(());
-    }
-    ensure!(
-        cluster.config.backup.is_some(),
-        "files that were moved out of it may be in no backup. Run `emberfs backup run {} --repo REPO \
-         --key-file FILE` first, or give --skip-backup",
-        path.display()
-    );
-    backup::back_up_volume(inside, path).context(
-        "files that were moved out of it may be in no backup, and its last one has failed. Try again, \
-         or give --skip-backup",
-    )
 }
 
 /// Fails if the copies that miss the order could go on serving the volume by themselves.

@@ -104,6 +104,15 @@ pub struct EpochId {
     pub id: u32,
 }
 
+/// A loss that an operator has accepted (R17). It begins a new *history* of the volume.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AcceptedLoss {
+    /// The last record that the new history shares with the old.
+    pub kept: Position,
+    /// The first epoch of the new history, which also names it.
+    pub epoch: Epoch,
+}
+
 /// What a copy knows that it has lost (R17). The default describes an empty disk, which may have
 /// lost anything.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]

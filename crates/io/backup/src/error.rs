@@ -55,8 +55,9 @@ pub enum Error {
     )]
     Unreadable(InodeId),
     #[error(
-        "the newest backup of this path is of an earlier volume or another cluster. Restore what \
-         you need from it, and then start the schedule again with `emberfs backup run`"
+        "the newest backup of this path is of an earlier volume or another cluster, or has writes \
+         that the volume has lost. Restore what you need from it, \
+         and then start the schedule again with `emberfs backup run`"
     )]
     OtherHistory,
     #[error(

@@ -7,7 +7,8 @@ use std::str::FromStr;
 
 use chrono::{DateTime, NaiveDateTime, TimeDelta, Utc};
 use emberfs_types::{
-    Ancestor, Index, InodeId, NodeId, Position, Timestamp, TrashMark, TrashOp, VolumeId,
+    AcceptedLoss, Ancestor, Epoch, Index, InodeId, NodeId, Position, Timestamp, TrashMark, TrashOp,
+    VolumeId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -149,6 +150,22 @@ impl Summary {
         self.addenda.trash.as_ref().map(|it| TrashOp::Saved { tail: it.span.end, gaps: it.gaps })
     }
 
+    /// Whether this is a backup of that volume, which has lost none of its records in these losses.
+    pub fn is_in_history_of(
+        &self,
+        cluster: &str,
+        volume: VolumeId,
+        losses: &[AcceptedLoss],
+    ) -> bool {
+        // Epochs start lower again if the map is restored after all copies have been lost.
+        let is_later = |loss: &&AcceptedLoss| match self.addenda.history {
+            Some(history) => loss.epoch != history,
+            None => loss.epoch > self.position.epoch,
+        };
+        (&*self.origin.cluster, self.origin.volume) == (cluster, volume)
+            && losses.iter().rev().take_while(is_later).all(|loss| self.position <= loss.kept)
+    }
+
     /// A time up to which the backup has every change. A snapshot may be somewhat older than its backup.
     pub(crate) fn as_of(&self) -> DateTime<Utc> {
         self.addenda.as_of.map_or(self.id.time(), |time| date(time).min(self.id.time()))
@@ -168,6 +185,10 @@ pub struct Addenda {
     /// Unused. It only keeps its place in the format.
     pub(crate) scrubbed: Option<ObjectId>,
     pub(crate) chain: Chain,
+    /// The epoch of the volume's last accepted loss, or 0 if it has had none. It is stored at the very
+    /// end, where earlier releases neither write nor look.
+    #[serde(skip)]
+    pub(crate) history: Option<Epoch>,
 }
 
 /// What a backup has learnt of its inodes, so that the next need not visit them all.
@@ -283,13 +304,17 @@ pub struct Manifest {
 
 impl Manifest {
     pub fn encode(&self) -> Vec<u8> {
-        postcard::to_stdvec(&(self, &self.summary.addenda, &self.seen)).expect("a vector grows")
+        let addenda = &self.summary.addenda;
+        postcard::to_stdvec(&(self, addenda, &self.seen, addenda.history)).expect("a vector grows")
     }
 
     pub fn decode(bytes: &[u8]) -> postcard::Result<Self> {
-        let (mut manifest, addenda) = postcard::take_from_bytes::<Self>(bytes)?;
-        if !addenda.is_empty() {
-            (manifest.summary.addenda, manifest.seen) = postcard::from_bytes(addenda)?;
+        let (mut manifest, mut rest) = postcard::take_from_bytes::<Self>(bytes)?;
+        if !rest.is_empty() {
+            ((manifest.summary.addenda, manifest.seen), rest) = postcard::take_from_bytes(rest)?;
+        }
+        if !rest.is_empty() {
+            manifest.summary.addenda.history = postcard::from_bytes(rest)?;
         }
         Ok(manifest)
     }

@@ -2,8 +2,8 @@
 
 use emberfs_store::{Medium, MemoryMedium, VolumeSnapshot, Worker};
 use emberfs_types::{
-    Change, Edit, Entry, Epoch, Index, Inode, InodeId, Kind, Name, NodeId, Position, Record,
-    StoreJob, Timestamp, VolumeId,
+    AcceptedLoss, Change, Edit, Entry, Epoch, Index, Inode, InodeId, Kind, Name, NodeId, Position,
+    Record, StoreJob, Timestamp, VolumeId,
 };
 use tempfile::TempDir;
 
@@ -14,6 +14,7 @@ use crate::{Access, BackupOptions, Origin, Progress, Repository, Result, Secret,
 pub struct Site {
     pub disk: MemoryMedium,
     pub records: u64,
+    losses: Vec<AcceptedLoss>,
     /// The time of the next change.
     pub now: Timestamp,
     pub repository: Repository,
@@ -26,7 +27,24 @@ impl Site {
         let access = Access::from_env(dir.path().display().to_string(), Secret::generate());
         Repository::init(&access, || Ok(())).unwrap();
         let (repository, now) = (Repository::open(&access).unwrap(), Timestamp::default());
-        Self { disk: MemoryMedium::new(), records: 0, now, repository, _dir: dir }
+        Self {
+            disk: MemoryMedium::new(),
+            records: 0,
+            losses: Vec::new(),
+            now,
+            repository,
+            _dir: dir,
+        }
+    }
+
+    /// Restarts the volume empty. Its records keep their epoch, as they can after a restore of the map.
+    pub fn lose_every_copy(&mut self) {
+        (self.disk, self.records) = (MemoryMedium::new(), 0);
+        self.accept_loss(Position::default());
+    }
+
+    pub fn accept_loss(&mut self, kept: Position) {
+        self.losses.push(AcceptedLoss { kept, epoch: Epoch(self.losses.len() as u64 + 1) });
     }
 
     pub fn digest(&mut self, edit: &Edit) {
@@ -75,6 +93,7 @@ impl Site {
         let mut options = BackupOptions {
             full: false,
             same_history_only: true,
+            accepted_losses: &self.losses,
             run: 0,
             has_every_mount_point: &|_| true,
             bytes_per_second: u64::MAX,

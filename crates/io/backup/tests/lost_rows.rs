@@ -64,6 +64,7 @@ fn a_lost_row_costs_a_backup_only_its_neighbours_and_no_restore_hides_the_loss()
             let options = BackupOptions {
                 full: false,
                 same_history_only: true,
+                accepted_losses: &[],
                 run: 0,
                 has_every_mount_point: &|_| true,
                 bytes_per_second: u64::MAX,
@@ -122,6 +123,7 @@ fn prune_keeps_the_last_backup_of_a_file_although_a_later_one_lacks_no_more_byte
         let options = BackupOptions {
             full: true,
             same_history_only: false,
+            accepted_losses: &[],
             run: 0,
             has_every_mount_point: &|_| true,
             bytes_per_second: u64::MAX,

@@ -39,6 +39,7 @@ fn a_stalled_backup_does_not_make_a_new_volume_look_removed() {
         let options = BackupOptions {
             full: false,
             same_history_only: true,
+            accepted_losses: &[],
             run: 0,
             // This stands for the primary. The test of a node that is cut off has a real one.
             has_every_mount_point: &|_| is_current,
@@ -82,6 +83,7 @@ fn a_snapshot_may_lack_a_new_volume_only_within_the_margin() {
         let current = BackupOptions {
             full: false,
             same_history_only: true,
+            accepted_losses: &[],
             run: 0,
             has_every_mount_point: &|_| true,
             bytes_per_second: u64::MAX,

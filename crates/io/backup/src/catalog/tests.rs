@@ -62,6 +62,7 @@ fn back_up(
     let options = BackupOptions {
         full: false,
         same_history_only: true,
+        accepted_losses: &[],
         run: 0,
         bytes_per_second: u64::MAX,
         volumes_below: &|| None,

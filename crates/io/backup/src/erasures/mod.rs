@@ -3,11 +3,15 @@
 //! A record is an empty object, `erasures/VOLUME/PATH/TIME_ORIGIN`, whose name holds only pseudonyms.
 //! It hides the path in that volume's backups from before the erasure. Whatever has been put at the
 //! same path since is restored as usual.
+//!
+//! A backup is from before an erasure if its snapshot lacks that. But an accepted loss can take the erasure
+//! from the volume, and so from all later snapshots. So that test holds only within one history. The name
+//! ends with `_HISTORY` unless that is the volume's first.
 
 use std::collections::BTreeSet;
 use std::sync::Mutex;
 
-use emberfs_types::{InodeId, Name, Timestamp, VolumeId};
+use emberfs_types::{Epoch, InodeId, Name, Timestamp, VolumeId};
 
 use crate::index::{Index, Key, Part, Value};
 use crate::manifest::{BackupId, Summary, date};
@@ -46,26 +50,38 @@ struct Record {
     time: Timestamp,
     /// The pseudonym of the cluster and the volume.
     origin: String,
+    /// The history of the volume's newest backup when the erasure was recorded.
+    history: Epoch,
 }
 
 impl Record {
     fn name(&self) -> String {
-        let Self { prefix, time: Timestamp { seconds, nanos }, origin } = self;
-        format!("{prefix}/{seconds}.{nanos:09}_{origin}")
+        let Self { prefix, time: Timestamp { seconds, nanos }, origin, history } = self;
+        let name = format!("{prefix}/{seconds}.{nanos:09}_{origin}");
+        if *history == Epoch(0) { name } else { format!("{name}_{}", history.0) }
     }
 
     fn parse(name: &str) -> Option<Self> {
         let (prefix, name) = name.rsplit_once('/')?;
         let (time, origin) = name.split_once('_')?;
+        let (origin, history) = origin.split_once('_').unwrap_or((origin, "0"));
+        let (origin, history) = (origin.into(), Epoch(history.parse().ok()?));
         let (seconds, nanos) = time.split_once('.')?;
         let time = Timestamp { seconds: seconds.parse().ok()?, nanos: nanos.parse().ok()? };
-        (!prefix.is_empty()).then(|| Self { prefix: prefix.into(), time, origin: origin.into() })
+        (!prefix.is_empty()).then(|| Self { prefix: prefix.into(), time, origin, history })
     }
 
-    /// Whether the erasure came after a backup's snapshot. Only between volumes are clocks compared.
+    fn is_of_same_erasure(&self, other: &Self) -> bool {
+        (&self.prefix, self.time, &self.origin) == (&other.prefix, other.time, &other.origin)
+    }
+
+    /// Whether the erasure came after a backup's snapshot. Only between volumes, or histories, are clocks compared.
     fn follows(&self, repository: &Repository, backup: &Summary) -> bool {
         if self.origin == repository.origin(&backup.origin.cluster, backup.origin.volume) {
+            let may_have_lost_it =
+                backup.addenda.history.is_some_and(|it| it != Epoch(0) && it != self.history);
             backup.addenda.chain.last_erasure < Some(self.time)
+                && (!may_have_lost_it || backup.as_of() <= date(self.time))
         } else {
             backup.id.time() <= date(self.time)
         }
@@ -133,7 +149,7 @@ impl Erased<'_> {
 impl Repository {
     /// Keeps every later restore from bringing back what was erased.
     pub fn record_erasure(&self, erasure: Erasure<'_>) -> Result<()> {
-        let name = self.record_of(erasure).name();
+        let name = self.record_of(erasure)?.name();
         for volume in self.holders(erasure)? {
             let kind = volume.erasures_kind();
             self.storage.put_permanent(&kind, &format!("{kind}{name}"))?;
@@ -143,7 +159,7 @@ impl Repository {
 
     /// Finds what may still hold the bytes of an erased path.
     pub fn remains_of(&self, erasure: Erasure<'_>) -> Result<Remains> {
-        let (record, mut remains) = (self.record_of(erasure), Remains::default());
+        let (record, mut remains) = (self.record_of(erasure)?, Remains::default());
         for volume in self.holders(erasure)? {
             let unneeded = Mutex::new(volume.objects()?);
             let unneeded = || unneeded.lock().expect("nothing panics under the lock");
@@ -155,7 +171,7 @@ impl Repository {
                     Ok((id, Some(manifest.summary)))
                 }
             })?;
-            let is_recorded = volume.erasures()?.iter().any(|it| it.name() == record.name());
+            let is_recorded = volume.erasures()?.iter().any(|it| it.is_of_same_erasure(&record));
             let mut starts = BTreeSet::new();
             for (id, summary) in summaries {
                 let is_older = summary.as_ref().is_none_or(|it| record.follows(self, it));
@@ -217,8 +233,15 @@ impl Repository {
         Ok(held.contains(&true))
     }
 
-    fn record_of(&self, Erasure { path, time, cluster, volume, .. }: Erasure<'_>) -> Record {
-        Record { prefix: self.prefix(path.as_bytes()), time, origin: self.origin(cluster, volume) }
+    fn record_of(
+        &self,
+        Erasure { path, time, cluster, volume, top }: Erasure<'_>,
+    ) -> Result<Record> {
+        let (prefix, origin) = (self.prefix(path.as_bytes()), self.origin(cluster, volume));
+        let newest =
+            self.newest_readable(top)?.filter(|it| it.is_in_history_of(cluster, volume, &[]));
+        let history = newest.and_then(|it| it.addenda.history).unwrap_or_default();
+        Ok(Record { prefix, time, origin, history })
     }
 
     fn origin(&self, cluster: &str, volume: VolumeId) -> String {

@@ -122,13 +122,43 @@ fn a_purge_replaces_the_packs_with_erased_or_expunged_mail_and_shares_the_others
 }
 
 #[test]
+fn an_erasure_that_the_volume_has_lost_hides_only_the_backups_from_before_it() {
+    let mut site = Site::new();
+    site.deliver("ada", ADA, MARKER);
+    let before = site.back_up();
+    site.erase();
+    site.repository.record_erasure(ERASURE).unwrap();
+
+    site.lose_every_copy();
+    site.now.seconds = Utc::now().timestamp() + 1;
+    site.deliver_other("ada", ADA);
+    let after = site.back_up_with(|it| it.same_history_only = false).unwrap();
+    let is_hidden = |backup| site.repository.erased_from(backup).unwrap().covers(b"/ada");
+    assert!(is_hidden(&before) && !is_hidden(&after));
+}
+
+#[test]
+fn an_erasure_after_a_loss_hides_that_historys_backups_whatever_the_clocks_say() {
+    let mut site = Site::new();
+    site.lose_every_copy();
+    site.deliver("ada", ADA, MARKER);
+    let before = site.back_up();
+    site.erase();
+    site.repository.record_erasure(ERASURE).unwrap();
+    assert!(site.repository.erased_from(&before).unwrap().covers(b"/ada"));
+    assert!(!site.remains().is_restorable);
+}
+
+#[test]
 fn a_record_is_read_back_from_its_name() {
     let mut rng = StdRng::seed_from_u64(1);
     for _ in 0..1000 {
         let time = Timestamp { seconds: rng.random(), nanos: rng.random_range(0..1_000_000_000) };
-        let name = Record { prefix: "/0a/1b".into(), time, origin: "2c".into() }.name();
+        let history = Epoch(rng.random_range(0..3));
+        let name = Record { prefix: "/0a/1b".into(), time, origin: "2c".into(), history }.name();
         let read = Record::parse(&name).unwrap();
         assert_eq!((&*read.prefix, read.time, &*read.origin), ("/0a/1b", time, "2c"));
+        assert_eq!(read.history, history);
     }
     assert_eq!(Record::parse("/0a/1.000000002_2c").unwrap().time, TIME);
     // It would hide the whole volume.
