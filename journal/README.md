@@ -454,6 +454,9 @@ test and its cost. An id is the letter of the review's area and a number. [The k
 - [OP3. A resumed restore mixed two backups](bugs/op3-resumed-restore-mixes-backups.md)
 - [OP4. A resumed restore in place restored its own half-made tree](bugs/op4-restore-of-its-own-half-made-tree.md)
 - [DE3. A restore missed a local disk's write error](bugs/de3-restore-misses-a-write-error.md)
+- [NT4. A power cut in `restore --overwrite` left empty files in place of synced ones](bugs/nt4-power-cut-empties-replaced-files.md)
+- [NT5. After its disk had lost power, a resumed restore kept files of zeros](bugs/nt5-resumed-restore-keeps-zeros.md)
+- [NT8. A restore silently lacked a nested volume that had no backup](bugs/nt8-restore-lacks-a-nested-volume.md)
 - [SE1. Every local user could read a home while it was restored](bugs/se1-restore-is-open-to-all.md)
 - [BK7. Backups succeeded on top of a damaged pack](bugs/bk7-backup-on-a-damaged-pack.md)
 - [OP5. A restore of one volume at a time lacked a moved mailbox](bugs/op5-restore-by-volume-lacks-moved-mail.md)

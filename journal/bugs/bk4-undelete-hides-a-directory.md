@@ -8,7 +8,7 @@ A directory `box` was removed, and then a file `box`. Only the file came back, w
 
 ## Cause
 
-A removal was dropped without a word if the same command had already filled its name. That hid an earlier file of that name too.
+A removal was dropped without a word if the same command had already filled its name. That hid an earlier file of that name too, such as an mbox that was removed twice, which the second test of the operator's tools found as NT12.
 
 ## Fix
 

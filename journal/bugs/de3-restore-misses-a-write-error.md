@@ -18,7 +18,8 @@ which commits the volume, and which fails for good on those descriptors if the r
 
 ## Cost
 
-An `fsync` for each file, and an open descriptor for each volume.
+An `fsync` for each file, and an open descriptor for each volume. A restore of 5,000 files of 4 KB into a volume took 1.44, 1.43 and 2.03 s, in turns with 0.97, 0.72 and 2.33 s before the fix.
+That is only a rough figure: the machine was overloaded, the data was on tmpfs, and only the old command was a release build. We have not measured a real disk, where the cost will be higher.
 
 ## Test
 

@@ -39,6 +39,7 @@ mod parallel;
 mod prune;
 mod repository;
 mod restore;
+mod sets;
 mod storage;
 #[cfg(test)]
 mod test_site;

@@ -204,7 +204,7 @@ fn one_command_restores_all_volumes_into_a_new_cluster() {
     let into = repo.path("partial");
     repo.fails(&[&"restore", &"/", &"--into", &into], "has no backup");
     repo.fails(&[&"restore", &"/mail/b/inbox", &"--into", &into], "has no backup");
-    assert!(into.join("EMBERFS-RESTORE-INCOMPLETE").exists() && !into.join("inbox").exists());
+    assert!(!into.exists());
     let restored = repo.restore("/", &[&"--allow-missing-volumes"]).into_keys();
     // The inbox of the removed volume may have been moved to `mail/a`, after that was backed up.
     let (aside, rest): (Vec<_>, Vec<_>) =

@@ -46,3 +46,17 @@ fn the_volumes_below_one_without_a_backup_are_restored_whatever_is_above_it() {
     assert_eq!(report["missing_volumes"][0], "/mail");
     assert_eq!(shell(&into, "cat 1/message"), "mail\n");
 }
+
+#[test]
+fn a_restore_misses_a_volume_that_is_younger_than_the_backup_just_above_it() {
+    let (cluster, repo) = (healthy(builder()), Repo::in_directory());
+    let ([from, _], into) = (two_volumes(&cluster), repo.path("into"));
+    repo.ok(&[&"run", &"--recursive", &cluster.mount(1)]);
+    cluster.emberfs(&[&"volume", &"create", &from.join("inner")]).unwrap();
+    repo.run(&cluster.mount(1));
+    for path in ["/", "/from"] {
+        repo.fails(&[&"restore", &path, &"--into", &into], "/from/inner has no backup");
+    }
+    let report = repo.ok(&[&"restore", &"/", &"--into", &into, &"--allow-missing-volumes"]);
+    assert_eq!(report["missing_volumes"], serde_json::json!(["/from/inner"]));
+}

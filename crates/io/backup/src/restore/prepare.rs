@@ -32,7 +32,7 @@ impl RestorePlan<'_> {
     pub(super) fn prepare(&self, into: &Path, options: RestoreOptions<'_>) -> Result<Prepared<'_>> {
         let mut doubts = self.doubts.clone();
         expect_no_doubt(&doubts, options)?;
-        if let Some(top) = self.too_late.first()
+        if let Some(top) = self.unsaved.first()
             && !options.allow_missing_volumes
             && options.keep_going.is_none()
         {

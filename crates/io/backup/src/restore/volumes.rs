@@ -20,6 +20,8 @@ pub struct Volumes<'a> {
     pub progress: &'a Progress,
     /// Where the backups go.
     pub tops: &'a BTreeSet<PathBuf>,
+    /// The volumes that have been reported as missing already.
+    pub unsaved: &'a BTreeSet<PathBuf>,
     pub allows_missing: bool,
     /// Whether the target keeps its own attributes.
     pub has_other_names: bool,
@@ -62,7 +64,9 @@ impl Volumes<'_> {
     ) -> Result<Filled> {
         let (missing, displaced) = (RefCell::new(Vec::new()), RefCell::new(Vec::new()));
         let mount_point = |path: &Path| {
-            if !displaced.borrow().iter().any(|it| path.starts_with(it)) {
+            if !self.unsaved.contains(path)
+                && !displaced.borrow().iter().any(|it| path.starts_with(it))
+            {
                 missing.borrow_mut().extend(self.missing_at(path)?);
             }
             Ok(())
