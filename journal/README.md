@@ -489,3 +489,7 @@ test and its cost. An id is the letter of the review's area and a number. [The k
 - [OP1. After `accept-loss`, an old erasure hid later mail from restores](bugs/op1-erasure-hides-later-mail.md)
 - [OP6. After `accept-loss`, the schedule pruned the backups of the lost mail](bugs/op6-schedule-buries-lost-mail.md)
 - [OP13. `volume remove` in a new cluster buried the old cluster's backups](bugs/op13-remove-buries-backups.md)
+- [MA1, NL7. Postfix bounced accepted mail after a short fault, or at a quota](bugs/ma1-postfix-bounces.md)
+- [MA2. The example's routing bounced deliveries during a move](bugs/ma2-routing-loop.md)
+- [MA3. The manual's way to hand Postfix's mail to Dovecot bounced all of it](bugs/ma3-postfix-by-lmtp.md)
+- [EX1. Dovecot dropped a waiting `EXPUNGE` or `STORE`](bugs/ex1-expunge-is-dropped.md)

@@ -32,9 +32,12 @@ local function address(node)
   end
 end
 
--- A user whom it cannot place is served here.
+-- A user whom it cannot place is served here. So is a connection that another server has passed on:
+-- in a move, two nodes can each name the other, and a delivery would go back and forth until it bounced.
 function auth_passdb_lookup(request)
-  local node = primary(request:var_expand(HOME))
+  local was_passed_on = request:var_expand("%{remote_ip} %{remote_port}")
+    ~= request:var_expand("%{real_remote_ip} %{real_remote_port}")
+  local node = not was_passed_on and primary(request:var_expand(HOME))
   local elsewhere = node and node ~= settings.EMBERFS_NODE
   local host = elsewhere and address(node)
   local port = request:var_expand("%{real_local_port}")

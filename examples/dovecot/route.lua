@@ -31,9 +31,6 @@ local function primary(request)
   local dir, name = home:match("^(.-)([^/]*)$")
   local last = request.service == "lmtp" and not apart[home] and known[dir]
   if not last or last.at ~= os.time() then return ask(home, dir, name) end
-  -- Two servers with old answers would pass a delivery back and forth until it bounced.
-  local was_passed_on = request:var_expand("%{rport}") ~= request:var_expand("%{real_rport}")
-  if was_passed_on and last.node ~= os.getenv("EMBERFS_NODE") then return ask(home, dir, name) end
   return last.node
 end
 
@@ -47,9 +44,11 @@ local function address(node)
   return ("," .. hosts):match("[,%s]" .. node .. "%s*=%s*([^,%s]+)")
 end
 
--- A user whom it cannot place is served here.
+-- A user whom it cannot place is served here. So is a connection that another server has passed on:
+-- in a move, two nodes can each name the other, and a delivery would go back and forth until it bounced.
 function auth_passdb_lookup(request)
-  local node = primary(request)
+  local was_passed_on = request:var_expand("%{rip} %{rport}") ~= request:var_expand("%{real_rip} %{real_rport}")
+  local node = not was_passed_on and primary(request)
   local host = node and node ~= os.getenv("EMBERFS_NODE") and address(node)
   local port = request:var_expand("%{real_lport}")
   local fields = host and ("proxy=y host=%s port=%s"):format(host, PLAIN_PORTS[port] or port)

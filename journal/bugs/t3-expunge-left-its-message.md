@@ -2,7 +2,7 @@
 
 Found by the review of 3d6dfa5, in its part on outside suites and programs.
 
-**Seen once more since the fixes, and not explained.**
+**[EX1](ex1-expunge-is-dropped.md) has since explained it. This page has what we knew before.**
 
 ## How it showed
 

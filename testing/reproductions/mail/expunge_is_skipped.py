@@ -11,7 +11,6 @@ VARIANT is a list of words, such as local,store:
   load          no pause and no planted lock. For 40 s, seven clients flag and expunge, each its own messages.
                 Three others log in, append one message and leave, again and again. In the control they deliver by LMTP.
   routing       with load, keeps the example's routing, so that one server has all sessions.
-  setting       adds the two settings that avoid it.
 """
 
 import itertools
@@ -28,7 +27,6 @@ import rig
 from site3 import Imap, Site, deliver, home, letter
 
 WORDS, numbers = rig.VARIANT.split(","), itertools.count()
-SETTING = "mail_index_rewrite_min_log_bytes = 2M\nmail_index_rewrite_max_log_bytes = 2M"
 
 
 def send(n):
@@ -135,7 +133,6 @@ def case():
         routing="routing" in WORDS,
         local=local,
         library=() if local or "mount" in WORDS else (1, 2, 3),
-        extra=SETTING * ("setting" in WORDS),
     )
     for _ in range(3):
         send(1)

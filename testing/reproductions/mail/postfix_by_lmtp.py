@@ -1,38 +1,60 @@
 #!/usr/bin/env python3
-"""docs/mail.md: "With the layout of deploy.md, hand the mail to Dovecot instead: `virtual_transport = lmtp:inet:10.0.0.1:24`."
+"""Postfix must be able to hand its mail to Dovecot, with the line that docs/mail.md adds to `examples/postfix`.
 
-The case adds that line to `examples/postfix`, has the account `ada` as docs/deploy.md writes it, and sends one message to ada@example.org.
-`examples/postfix/master.cf` has no `lmtp` service, so the case adds one, unless VARIANT is `as-shipped`.
-Right: ada finds it in her inbox. The control has that service, and sets `auth_username_format = %Ln` in Dovecot, which no document mentions.
+The account `ada` has no domain, as in docs/deploy.md. `grace@example.org` has one, and `grace` is somebody else.
+The same holds for `alan`, `edsger@example.org` and `edsger`, but the lines of the first two end after the password.
+Right: each message is in its own account's inbox, and was stored by the primary of that account's volume.
+Dovecot refuses an address that has no account, and Postfix keeps that message. The control adds the domain to `ada` and `alan`.
 """
 
 import re
+import time
+from pathlib import Path
 
 import rig
 import site3
 
+DOMAIN = "@example.org"
+NAMES = ["ada", "grace", "alan", "edsger", "nobody"]
+OWNERS = ["ada" + DOMAIN * rig.CONTROL, "grace" + DOMAIN, "alan" + DOMAIN * rig.CONTROL, "edsger" + DOMAIN]
+NAMESAKES = ["grace", "edsger"]
+
+
+def inbox(user):
+    client = site3.Imap(1, user)
+    client.select("INBOX")
+    return [subject for _, _, subject, _ in client.fetch()]
+
+
+def send(name):
+    def outcome():
+        return re.search(rf"to=<{name}@.*status=(\w+).*", rig.contents("postfix1.log").decode())
+
+    rig.need(site3.deliver(1, [name + DOMAIN], name, port=25)[0].startswith("250"), "Postfix refused a message")
+    rig.until("the delivery", outcome)
+    print(outcome()[0])
+    return outcome()[1]
+
 
 def case():
-    site = site3.Site(["ada"], extra="auth_username_format = %Ln" * rig.CONTROL)
-    site3.start_postfix(
-        site[1],
-        extra="virtual_transport = lmtp:inet:10.0.0.1:24",
-        services="lmtp unix - - n - - lmtp\nscache unix - - n - 1 scache\n"
-        * (rig.VARIANT != "as-shipped" or rig.CONTROL),
-    )
-    rig.need(
-        site3.deliver(1, ["ada@example.org"], "hello", port=25)[0].startswith("250"),
-        "Postfix did not accept the message",
-    )
-
-    def outcome():
-        return re.search(r"to=<ada@.*(status=.*)", rig.contents("postfix1.log").decode())
-
-    rig.until("the delivery", outcome)
-    client = site3.Imap(1, "ada")
-    client.select("INBOX")
-    count = len(client.fetch())
-    return count == 1, f"{count} of 1 messages arrived: {outcome()[1]}"
+    site = site3.Site(OWNERS + NAMESAKES)
+    for machine in site:
+        users = Path(machine.dir) / "etc/users"
+        text = re.sub(r"(?m)^((alan|edsger@).*secret):+", r"\1", users.read_text())
+        # A delivery must get the account's own fields, as a login does.
+        users.write_text(re.sub(r"(?m)^ada.*", r"\g<0>userdb_mail=maildir:~/Elsewhere", text))
+    for user in OWNERS:
+        site.lead(user, 2)
+    time.sleep(2)  # Dovecot looks at the file once a second.
+    line = re.search(r"virtual_transport = [\w:.]+", Path(f"{rig.PROJECT}/docs/mail.md").read_text())[0]
+    listed = ", ".join(f"{name}{DOMAIN}=yes" for name in NAMES)
+    site3.start_postfix(site[1], extra=f"{line}\nvirtual_mailbox_maps = inline:{{ {listed} }}")
+    outcomes = [send(name) for name in NAMES]
+    inboxes = [inbox(user) for user in OWNERS + NAMESAKES]
+    if outcomes != ["sent"] * 4 + ["deferred"] or inboxes != [[name] for name in NAMES[:4]] + [[], []]:
+        return False, f"Postfix says {outcomes}, and the inboxes have {inboxes}"
+    is_routed = rig.eventually(lambda: rig.contents("dovecot2.log").count(b"saved mail to INBOX") == 4, 30)
+    return is_routed, f"all the mail arrived, {'and' if is_routed else 'but not'} on its primary"
 
 
 rig.main(case, "dovecot etcd nsenter")
