@@ -493,3 +493,4 @@ test and its cost. An id is the letter of the review's area and a number. [The k
 - [MA2. The example's routing bounced deliveries during a move](bugs/ma2-routing-loop.md)
 - [MA3. The manual's way to hand Postfix's mail to Dovecot bounced all of it](bugs/ma3-postfix-by-lmtp.md)
 - [EX1. Dovecot dropped a waiting `EXPUNGE` or `STORE`](bugs/ex1-expunge-is-dropped.md)
+- [NL1, NL5, NL6. The Cyrus example shared what must stay on one server](bugs/nl1-cyrus-shares-too-much.md)

@@ -2,14 +2,16 @@
 """No error that emberfs can give may make a mail server of the examples bounce a message.
 
 The store is a tmpfs, and fail.c fails one step of a delivery with one error. A message is sent for each step and error.
-VARIANT is postfix, exim or opensmtpd. For Dovecot it is maildir, mdbox, or sieve, which files the mail into a folder.
+VARIANT is postfix, exim, opensmtpd or cyrus. For Dovecot it is maildir, mdbox, or sieve, which files the mail into a folder.
 Right: each message is put off, or is in the store. In the control nothing fails.
 """
 
 import errno
+import functools
 import itertools
 import os
 import re
+import smtplib
 from pathlib import Path
 
 import rig
@@ -27,8 +29,9 @@ MTAS = {
 KIND = rig.VARIANT
 
 
-def by_smtp(subject):
+def by_smtp(subject, begin_fault):
     """The first digit of the status of the first attempt to deliver."""
+    begin_fault()
     said, signs = site3.deliver(1, ["ada@example.org"], subject, port=25)[0], MTAS[KIND][1]
     rig.need(said.startswith("250"), said)
     pattern = re.search(r"[\w-]{6,}$|\w+(?= Message)", said)[0] + f".*?({'|'.join(map(re.escape, signs))})"
@@ -40,24 +43,39 @@ def by_smtp(subject):
     return signs[outcome()[1]]
 
 
-def by_lmtp(subject):
+def by_lmtp(subject, begin_fault):
+    """The fault begins after the greeting, since Cyrus disables a service whose workers cannot start."""
+    link = smtplib.LMTP("10.0.0.1", 24, "test")
+    begin_fault()
     try:
-        return site3.deliver(1, [subject], subject)[0][0]
-    except ConnectionError:
+        link.sendmail("test@example.org", subject, site3.letter(subject))
+        return "2"
+    except smtplib.SMTPRecipientsRefused as error:
+        return str(error.recipients[subject][0])[0]
+    except smtplib.SMTPResponseException as error:
+        return str(error.smtp_code)[0]
+    except smtplib.SMTPServerDisconnected:
         return "4"
+    finally:
+        link.close()
+
+
+def start_site(users):
+    if KIND == "cyrus":
+        return servers.cyrus_site(users, local=True)
+    if KIND in ("exim", "opensmtpd"):
+        servers.install(KIND)
+    format, volumes = "mdbox" if KIND == "mdbox" else "maildir", [f"{site3.MOUNT}/mail"]
+    new_workers = "service lmtp {\n  service_count = 1\n}"  # One that is already running lacks fail.so.
+    return site3.Site(users, format, routing=False, local=True, library=(), volumes=volumes, extra=new_workers)
 
 
 def case():
     faults = {
         f"{step}-{error.lower()}": f"{step} {getattr(errno, error)}" for step, error in itertools.product(STEPS, ERRORS)
     }
-    if KIND in ("exim", "opensmtpd"):
-        servers.install(KIND)
-    # Dovecot gets a user for each fault, so that none meets what an earlier one has left behind.
-    users, top = ["before", *faults, "after"], f"{site3.MOUNT}/mail"
-    format = "mdbox" if KIND == "mdbox" else "maildir"
-    new_workers = "service lmtp {\n  service_count = 1\n}"  # One that is already running lacks fail.so.
-    machine = site3.Site(users, format, routing=False, local=True, library=(), volumes=[top], extra=new_workers)[1]
+    # LMTP gets a user for each fault, so that none meets what an earlier one has left behind.
+    machine = start_site(users := ["before", *faults, "after"])[1]
     rig.must(f"cc -w -shared -fPIC -o fail.so {Path(__file__).resolve().parent}/fail.c")
     # The servers clear their workers' environment. This /etc is the site's own overlay.
     rig.must(f"mountpoint /etc && echo {rig.WORK}/fail.so >/etc/ld.so.preload")
@@ -70,17 +88,16 @@ def case():
             (home / ".dovecot.sieve").write_text('require ["fileinto", "mailbox"]; fileinto :create "Lists";')
         rig.must("chown -R vmail: local/mail")
     send, control = by_smtp if KIND in MTAS else by_lmtp, Path(f"/proc/{machine.init}/root/run/fault")
-    outcomes = {"before": send("before")}
-    for subject, fault in faults.items():
-        os.symlink("none" if rig.CONTROL else fault, control / "now")
-        outcomes[subject] = send(subject)
+    outcomes = {}
+    for subject in users:
+        fault = "none" if rig.CONTROL else faults.get(subject, "none")
+        outcomes[subject] = send(subject, functools.partial(os.symlink, fault, control / "now"))
         os.unlink(control / "now")
-    outcomes["after"] = send("after")
     for step in STEPS:
         print(step, *(outcomes[f"{step}-{error.lower()}"] for error in ERRORS))
     rig.need(outcomes["before"] == outcomes["after"] == "2", "a delivery failed without a fault")
     rig.need(rig.CONTROL or "2" not in (outcomes["open-eio"], outcomes["sync-eio"]), "the faults had no effect")
-    stored = rig.must("grep -rah ^Subject: local/mail").split()
+    stored = rig.must("grep -rah ^Subject: local").split()
     lost = [it for it, status in outcomes.items() if status != "4" and (status != "2" or it not in stored)]
     return not lost, f"{len(lost)} of {len(outcomes)} messages were bounced or lost: {lost}"
 
