@@ -24,6 +24,7 @@ mod daemon;
 mod dirs;
 mod disk_presence;
 mod eio_log;
+mod ended_mounts;
 mod error;
 mod http;
 mod identity;

@@ -9,7 +9,7 @@ use emberfs_types::{
 
 use crate::fencing::Unconfirmed;
 use crate::route::Route;
-use crate::{Drain, Engine, Fragment, Inspection, Output, ProcessProbe, RefusedRead};
+use crate::{Drain, Engine, Fragment, Inspection, LostLock, Output, ProcessProbe, RefusedRead};
 
 impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
     /// Takes a call by a local process. It gets exactly one answer, often at once, or is
@@ -198,6 +198,19 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
             route.send_queued(&mut self.writers, &mut self.shared);
         }
         self.deliver_loopback();
+    }
+
+    /// The open files that have lost their locks.
+    pub fn lost_locks(&self) -> impl Iterator<Item = LostLock> {
+        self.writers.lost_locks()
+    }
+
+    /// Takes word that nobody has such a file of an ended mount any more, which the kernel does not report.
+    pub fn handle_last_close(&mut self, lock: LostLock) {
+        self.writers.closed(lock.handle);
+        if !self.writers.is_open(lock.file) {
+            self.shared.logging.closed(lock.file);
+        }
     }
 
     /// Takes word that the kernel has been told of an [`Output::Invalidation`].

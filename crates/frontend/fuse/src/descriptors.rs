@@ -23,12 +23,27 @@ pub struct Descriptors {
 impl Descriptors {
     /// Reads the descriptors that a process has now.
     pub fn of(pid: u32, mount: &Path) -> Self {
+        device_of(mount).map_or(Self { pid, open: None }, |device| Self::on_device(pid, device))
+    }
+
+    /// The same, for a mount that may have ended.
+    pub fn on_device(pid: u32, device: u64) -> Self {
         let pid = live_thread(pid);
-        let open = match list(pid, mount) {
+        let open = match list(pid, device) {
             Err(error) if pid != 0 && error.kind() == io::ErrorKind::NotFound => Some(Vec::new()),
             listed => listed.ok(),
         };
         Self { pid, open }
+    }
+
+    /// Whether the process is seen to have any.
+    pub fn has_any(&self) -> bool {
+        self.open.as_ref().is_some_and(|open| !open.is_empty())
+    }
+
+    /// Whether the process is seen to have one for this file.
+    pub fn has(&self, file: FileId) -> bool {
+        self.on(file).next().is_some()
     }
 
     fn on(&self, file: FileId) -> impl Iterator<Item = (u32, u32)> {
@@ -45,9 +60,7 @@ impl Descriptors {
     ) -> Option<Vec<Identity>> {
         let mut open = self.open.clone()?;
         open.retain(|(_, file)| files.contains(file));
-        let top = statx(CWD, mount, AtFlags::STATX_DONT_SYNC, StatxFlags::INO).ok()?;
-        let device = rustix::fs::makedev(top.stx_dev_major, top.stx_dev_minor);
-        identity::probe(prober, (self.pid, device), &open)
+        identity::probe(prober, (self.pid, device_of(mount).ok()?), &open)
     }
 
     /// Whether the process may share an open file through which `taker`, unless it has exited, once
@@ -76,12 +89,20 @@ fn live_thread(pid: u32) -> u32 {
         .unwrap_or(pid)
 }
 
-fn list(pid: u32, mount: &Path) -> io::Result<Vec<(u32, FileId)>> {
-    let cached = |path: &Path, flags| {
-        statx(CWD, path, flags | AtFlags::STATX_DONT_SYNC, StatxFlags::INO | StatxFlags::MODE)
-    };
-    let device = |stat: &Statx| (stat.stx_dev_major, stat.stx_dev_minor);
-    let ours = device(&cached(mount, AtFlags::empty()).map_err(io::Error::other)?);
+/// The device number of a path's file system. No request is made of that file system.
+pub fn device_of(path: &Path) -> io::Result<u64> {
+    Ok(device(&cached(path, AtFlags::empty())?))
+}
+
+fn cached(path: &Path, flags: AtFlags) -> rustix::io::Result<Statx> {
+    statx(CWD, path, flags | AtFlags::STATX_DONT_SYNC, StatxFlags::INO | StatxFlags::MODE)
+}
+
+fn device(stat: &Statx) -> u64 {
+    rustix::fs::makedev(stat.stx_dev_major, stat.stx_dev_minor)
+}
+
+fn list(pid: u32, ours: u64) -> io::Result<Vec<(u32, FileId)>> {
     let mut open = Vec::new();
     for entry in fs::read_dir(format!("/proc/{pid}/fd"))? {
         let entry = entry?;

@@ -4,10 +4,11 @@
 //! recover correctly from a crash, yet after an error they continue without their lock or with half
 //! a listing, and damage their files.
 
+use std::os::fd::OwnedFd;
 use std::sync::Arc;
 
 use emberfs_types::Errno;
-use rustix::process::{Signal, kill_process};
+use rustix::process::{Signal, kill_process, pidfd_send_signal};
 use tracing::warn;
 
 /// Which programs, by how their paths begin.
@@ -26,6 +27,12 @@ impl FailStop {
             let program = program.as_os_str().as_encoded_bytes();
             self.0.iter().any(|prefix| program.starts_with(prefix.as_bytes()))
         })
+    }
+
+    /// Kills such a program because its mount has ended.
+    pub fn kill_after_mount(pid: u32, pidfd: &OwnedFd) {
+        let killed = pidfd_send_signal(pidfd, Signal::KILL).is_ok();
+        warn!(pid, killed, "killing a program whose mount has ended, as `fail_stop` asks");
     }
 
     /// Must come before an error is given to a thread. Until then the thread cannot end, so its

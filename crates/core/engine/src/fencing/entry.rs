@@ -105,73 +105,7 @@ pub(crate) fn newest_handle(recovery_table: &impl RecoveryTable) -> Handle {
     entries.filter_map(handle_in).max().unwrap_or_default()
 }
 
-/// Removes the entries that end with a mount. Returns whether any process that `is_alive` may still
-/// have to get an error for a lost write or lock, here or on another node. If none may, the whole table
-/// can be discarded.
-pub fn end_mount(
-    recovery_table: &mut impl RecoveryTable,
-    mut is_alive: impl FnMut(ProcessId) -> bool,
-) -> bool {
-    let mut is_needed = false;
-    for slot in 0..recovery_table.slots() {
-        let Some(entry) = recovery_table.get(slot) else { continue };
-        let process = match postcard::from_bytes(&entry) {
-            Ok(
-                RecoveryEntry::Open(..)
-                | RecoveryEntry::OpenedIn(..)
-                | RecoveryEntry::LostLock(..)
-                | RecoveryEntry::LostRangeLock(..)
-                | RecoveryEntry::Newest(..)
-                | RecoveryEntry::Left(..)
-                | RecoveryEntry::Owed(..)
-                | RecoveryEntry::Told(..)
-                | RecoveryEntry::Present(..)
-                | RecoveryEntry::KnowsLosses(..)
-                | RecoveryEntry::Fence(Scope::Handle(..), _)
-                | RecoveryEntry::Fence(_, Fence { is_reported: true, .. }),
-            ) => {
-                recovery_table.clear(slot);
-                None
-            }
-            Ok(
-                RecoveryEntry::Appended(change, _)
-                | RecoveryEntry::Created(change, _)
-                | RecoveryEntry::Provisional(change, ..),
-            ) => change.process,
-            Ok(
-                RecoveryEntry::Lock(_, locker)
-                | RecoveryEntry::OwnLock(_, locker)
-                | RecoveryEntry::RangeLock(_, locker, _),
-            ) => locker.process,
-            Ok(RecoveryEntry::Fence(Scope::Process(process, _) | Scope::Writes(process, _), _)) => {
-                Some(process)
-            }
-            Ok(RecoveryEntry::Fence(..) | RecoveryEntry::Evicted(..)) => None,
-            // The primary must hear of a lost leased write, for which another node's fsync may wait.
-            // A guarded change may still be made, whatever has become of its process.
-            // A supervisor keeps its release through upgrades, so an unknown entry may be a fence.
-            Ok(
-                RecoveryEntry::Leased(_) | RecoveryEntry::LostLeased(_) | RecoveryEntry::Guarded(_),
-            )
-            | Err(_) => {
-                is_needed = true;
-                None
-            }
-        };
-        is_needed = is_needed || process.is_some_and(&mut is_alive);
-    }
-    is_needed
-}
-
 #[test]
 fn golden() {
     emberfs_golden::Golden::new("recovery-table").postcard::<RecoveryEntry>("entry").check();
-}
-
-#[test]
-fn an_old_supervisor_keeps_the_entries_of_a_later_release() {
-    let (mut recovery_table, unknown) = (emberfs_journal::MemoryRecoveryTable::new(1), vec![127]);
-    recovery_table.put(0, &unknown);
-    assert!(end_mount(&mut recovery_table, |_| false));
-    assert_eq!(recovery_table.get(0), Some(unknown));
 }

@@ -91,6 +91,10 @@ impl<L: RecoveryTable> Writers<L> {
         self.lock_holders.add_shareable(Shareable { lock, is_lost, has_left })
     }
 
+    pub fn lost_locks(&self) -> impl Iterator<Item = LostLock> {
+        self.heirs.lost.values().map(|it| it.0)
+    }
+
     pub(super) fn store_lost_locks(&mut self) {
         let unstored = self.heirs.lost.values().filter(|(.., slot)| slot.is_none());
         for lock in unstored.map(|it| it.0).collect::<Vec<_>>() {

@@ -11,6 +11,7 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::Arc;
 
+use emberfs_admin::Config;
 use emberfs_engine::{Inspection, LostLock};
 use emberfs_fuse::Descriptors;
 use emberfs_host::{ProcStatus, Processes};
@@ -19,16 +20,19 @@ use super::Shard;
 use super::lanes::Lanes;
 use crate::Error;
 use crate::core::Common;
+use crate::ended_mounts::Mounts;
 
 pub struct Inspector {
     mount: PathBuf,
+    pub mounts: Arc<Mounts>,
     /// For listing descriptors and for probers, once they have been needed.
     lanes: Option<(Lanes, Lanes)>,
 }
 
 impl Inspector {
-    pub const fn new(mount: PathBuf) -> Self {
-        Self { mount, lanes: None }
+    pub fn new(config: &Config) -> Result<Self, Error> {
+        let mounts = Mounts::load(&config.runtime_dir())?.into();
+        Ok(Self { mount: config.mount.clone(), mounts, lanes: None })
     }
 
     pub fn lanes(&mut self) -> Result<(Lanes, Lanes), Error> {
@@ -46,12 +50,21 @@ impl Shard {
         });
         let (listing, probing) = self.inspector.lanes()?;
         let (id, common) = (self.id, Arc::downgrade(&self.common));
-        let mount = self.inspector.mount.clone();
+        let (mount, mounts) = (self.inspector.mount.clone(), self.inspector.mounts.clone());
         let user = ProcStatus::read(inspection.process.pid).map_or(u32::MAX, |it| it.ids[0]);
         listing.push(user, move || {
             let own = Descriptors::of(inspection.process.pid, &mount);
-            let Some(mut found) =
-                common.upgrade().map(|it| suspected(&inspection, &own, &mount, &it))
+            let (mut ended, present): (Vec<_>, Vec<_>) =
+                inspection.locks.iter().copied().partition(|lock| mounts.has_ended(lock.handle));
+            // No prober can tell the open files of an ended mount apart, so any descriptor counts.
+            let mut listed = BTreeMap::new();
+            ended.retain(|lock| {
+                let open = listed
+                    .entry(mounts.device(lock.handle))
+                    .or_insert_with(|| mounts.descriptors(inspection.process.pid, lock.handle));
+                open.as_ref().is_some_and(|it| it.may_share(lock.file, None))
+            });
+            let Some(mut found) = common.upgrade().map(|it| suspected(&present, &own, &mount, &it))
             else {
                 return;
             };
@@ -61,7 +74,7 @@ impl Shard {
                 if !is_clear && let Some(open) = own.identify(&files, &mount, prober()) {
                     found.retain(|lock| open.iter().any(|it| it.has_lock(lock.handle, lock.owner)));
                 }
-                let found: Vec<_> = found.iter().map(|lock| lock.handle).collect();
+                let found: Vec<_> = found.iter().chain(&ended).map(|lock| lock.handle).collect();
                 inspection.was_too_late = ProcStatus::lacks_descriptors(inspection.process.pid);
                 let Some(common) = common.upgrade() else { return };
                 common.mailboxes.tell(id, move |shard: &mut Shard| {
@@ -76,13 +89,13 @@ impl Shard {
 
 /// The locks that a process with `own` descriptors may share, as far as can be told without a prober.
 fn suspected(
-    inspection: &Inspection,
+    locks: &[LostLock],
     own: &Descriptors,
     mount: &Path,
     common: &Common,
 ) -> Vec<LostLock> {
     let (mut takers, mut found) = (BTreeMap::new(), Vec::new());
-    for lock in inspection.locks.iter().filter(|lock| own.may_share(lock.file, None)) {
+    for lock in locks.iter().filter(|lock| own.may_share(lock.file, None)) {
         let is_alive = |&it: &_| it != Processes::UNKNOWN && common.mount.processes().watch(it);
         let taker = (lock.taker.filter(is_alive))
             .map(|it| &*takers.entry(it).or_insert_with(|| Descriptors::of(it.pid, mount)));

@@ -13,6 +13,7 @@
 
 mod bulk;
 mod calls;
+mod ended_locks;
 mod inspector;
 mod lanes;
 mod sleepers;
@@ -197,7 +198,7 @@ impl Shard {
             handles: common.mount.handles(),
             volume_admin: VolumeAdmin::default(),
             syncs: Vec::new(),
-            inspector: Inspector::new(config.mount.clone()),
+            inspector: Inspector::new(config)?,
             activity: Activity::default(),
             inputs,
             messages: Vec::new(),
@@ -216,6 +217,7 @@ impl Shard {
         for (source, token) in shard.wakers() {
             home.add(source, first_token(id) + token)?;
         }
+        shard.watch_ended_locks()?;
         Ok(shard)
     }
 

@@ -1,0 +1,116 @@
+//! The processes that outlive a node's mount, with descriptors that fail for good.
+//!
+//! The kernel reports nothing about those descriptors, not even their last close, so they are looked
+//! for in `/proc`, by the device number of their mount. A file in the runtime directory has the
+//! number of each of the node's mounts. Nothing here makes a request of a mount.
+
+use std::ops::ControlFlow;
+use std::os::fd::AsFd;
+use std::os::unix::ffi::OsStrExt;
+use std::path::{Path, PathBuf};
+use std::{fs, io};
+
+use emberfs_fuse::{Descriptors, device_of};
+use emberfs_host::{FailStop, Processes};
+use emberfs_shm::mount_table;
+use emberfs_types::{FileId, Handle};
+
+use crate::{Error, dirs};
+
+const RECORD: &str = "mounts";
+
+/// A node's mounts. The last is the present one, if the node is running.
+pub struct Mounts {
+    runtime_dir: PathBuf,
+    /// The least handle and the device number of each, oldest first.
+    all: Vec<(Handle, u64)>,
+}
+
+impl Mounts {
+    pub fn load(runtime_dir: &Path) -> Result<Self, Error> {
+        let path = runtime_dir.join(RECORD);
+        let all = match fs::read(&path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Vec::new()),
+            read => read.and_then(|text| Ok(serde_json::from_slice(&text)?)),
+        };
+        Ok(Self { runtime_dir: runtime_dir.into(), all: all.map_err(Error::file(&path))? })
+    }
+
+    /// Forgets the mounts so far, as no lock of theirs is remembered.
+    pub fn clear(&mut self) {
+        self.all.clear();
+    }
+
+    /// Records a mount that no daemon has served yet.
+    pub fn add(&mut self, point: &Path) -> Result<(), Error> {
+        let device = device_of(point).map_err(Error::file(point))?;
+        // The kernel gives a number out again only after its mount's last close.
+        self.all.retain(|it| it.1 != device);
+        self.all.push((emberfs_host::Handles::default().allocate(), device));
+        let text = serde_json::to_string(&self.all).expect("numbers can be encoded");
+        let path = self.runtime_dir.join(RECORD);
+        dirs::replace_file(&path, &text).map_err(Error::file(&path))
+    }
+
+    /// Whether a file was opened before the present mount was made.
+    pub fn has_ended(&self, handle: Handle) -> bool {
+        self.all.last().is_some_and(|present| handle < present.0)
+    }
+
+    /// The device number of the mount through which `handle` was opened.
+    pub fn device(&self, handle: Handle) -> Option<u64> {
+        self.all.iter().rfind(|it| it.0 <= handle).map(|it| it.1)
+    }
+
+    /// A process's descriptors on the ended mount through which `handle` was opened.
+    pub fn descriptors(&self, pid: u32, handle: Handle) -> Option<Descriptors> {
+        let device = self.device(handle)?;
+        let open = Descriptors::on_device(pid, device);
+        (!open.has_any() || self.may_be_ours(pid, device)).then_some(open)
+    }
+
+    /// Whether a process has `file` open on the ended mount through which `handle` was opened.
+    pub fn has_open(&self, pid: u32, handle: Handle, file: FileId) -> bool {
+        self.descriptors(pid, handle).is_some_and(|open| open.has(file))
+    }
+
+    /// Kills the `fail_stop` programs that have a file or their working directory on any of these mounts,
+    /// which must all have ended. They would get errors for their old files, and go on with new ones.
+    pub fn kill_users(&self, fail_stop: &FailStop) -> Result<(), Error> {
+        let lazy = emberfs_shm_server::lazy_file_users(&self.runtime_dir)
+            .map_err(|error| Error::Log("table of open files", error))?;
+        let mut processes = Processes::new()?;
+        for pid in pids()?.filter(|&pid| fail_stop.covers(pid)) {
+            let process = processes.identify(pid).map_err(io::Error::from)?;
+            let works_in = device_of(Path::new(&format!("/proc/{pid}/cwd"))).ok();
+            let uses = |&(_, device): &(Handle, u64)| {
+                (works_in == Some(device) || Descriptors::on_device(pid, device).has_any())
+                    && self.may_be_ours(pid, device)
+            };
+            if (lazy.contains(&process) || self.all.iter().any(uses))
+                && let Some(pidfd) = processes.pidfd(process)
+            {
+                FailStop::kill_after_mount(pid, &pidfd);
+            }
+        }
+        Ok(())
+    }
+
+    /// False if a process sees that a device number has since gone to another file system.
+    fn may_be_ours(&self, pid: u32, device: u64) -> bool {
+        let Ok(table) = fs::File::open(format!("/proc/{pid}/mountinfo")) else { return true };
+        let ours = self.runtime_dir.as_os_str().as_bytes();
+        let mut is_reused = false;
+        _ = mount_table::read(table.as_fd(), |line| {
+            is_reused |= line.device == device
+                && !line.node.is_some_and(|it| it.bytes().eq(ours.iter().copied()));
+            ControlFlow::Continue(())
+        });
+        !is_reused
+    }
+}
+
+/// The machine's processes.
+pub fn pids() -> io::Result<impl Iterator<Item = u32>> {
+    Ok(fs::read_dir("/proc")?.flatten().filter_map(|it| it.file_name().to_str()?.parse().ok()))
+}
