@@ -123,9 +123,9 @@ impl<L: RecoveryTable> Writers<L> {
         self.free(older.map(|(.., slot)| slot));
     }
 
-    /// Whether the caller made the lock file of this name in the call's directory.
-    pub fn holds_lock_file(&self, call: &Call, name: &Name) -> bool {
-        self.locks.files.contains_key(&(call.file, name.clone(), call.caller.process))
+    /// Whether a process made the lock file of this name.
+    pub fn holds_lock_file(&self, process: ProcessId, dir: FileId, name: &Name) -> bool {
+        self.locks.files.contains_key(&(dir, name.clone(), process))
     }
 
     pub fn removed_lock_file(&mut self, call: &Call, name: &Name) {

@@ -161,7 +161,7 @@ impl Route {
         let sees_locks = || match &call.op {
             Op::Lock { .. } | Op::TestLock(_) => !is_unlock(call),
             Op::Lookup(name) => config.is_lock_file(name),
-            _ => false,
+            op => config.lock_files_ended_by(call.file.inode, op).next().is_some(),
         };
         self.drains > 0
             && sees_locks()

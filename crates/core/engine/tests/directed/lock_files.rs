@@ -94,15 +94,50 @@ fn a_lock_file_goes_when_its_holder_exits_even_before_it_hears_that_it_has_it() 
     }
 }
 
+fn rename(from: &str, to: &str, mode: RenameMode) -> Op {
+    Op::Rename { name: name(from), to_dir: FileId::ROOT.inode, to_name: name(to), mode }
+}
+
 #[test]
-fn a_holder_that_exits_does_not_take_away_the_lock_file_that_has_overridden_its_own() {
-    let mut rig = Rig::new();
-    let holder = make(&mut rig, D, LOCK, 1000);
-    rig.call(Open { node: B, pid: 999, ..holder }, remove(LOCK)).unwrap();
-    let rival = make(&mut rig, B, LOCK, 999);
-    rig.exit(holder);
-    rig.run(SHORT);
-    look_up(&mut rig, rival, LOCK).expect("its holder is well");
+fn nobody_else_can_take_a_lock_file_from_its_live_holder() {
+    for (node, rivals_node) in [(A, A), (A, B), (D, A), (D, D)] {
+        let mut rig = Rig::new();
+        let (holder, rival) = (process(node, 1000), make(&mut rig, rivals_node, "other", 999));
+        let Ok(Reply::Found(file, _)) = rig.call(holder, create(LOCK)) else { panic!("no file") };
+        for op in [
+            remove(LOCK),
+            rename(LOCK, "stolen", RenameMode::Replace),
+            rename("other", LOCK, RenameMode::Replace),
+            rename("other", LOCK, RenameMode::Exchange),
+        ] {
+            assert_eq!(rig.call(rival, op.clone()), Err(Errno::EBUSY), "{op:?}");
+        }
+        // A node gives this access time to the lock file of a process that has exited.
+        let atime = Some(SetTime::At(Timestamp { seconds: -1, nanos: 0 }));
+        for mtime in [None, atime] {
+            let touch = Op::SetAttr(SetAttr { atime, mtime, ..SetAttr::default() });
+            _ = rig.call(Open { file, ..rival }, touch);
+            look_up(&mut rig, rival, LOCK).expect("its holder is well");
+        }
+        rig.call(holder, rename("other", LOCK, RenameMode::Replace)).unwrap();
+        rig.call(holder, remove(LOCK)).unwrap();
+    }
+}
+
+#[test]
+fn a_holder_that_has_lost_its_lock_file_does_not_take_away_the_next_holders() {
+    for node in [B, D] {
+        let mut rig = Rig::new();
+        let loser = Open { handle: Handle(2000), ..make(&mut rig, D, LOCK, 1000) };
+        lose_session(&mut rig, D);
+        assert_eq!(look_up(&mut rig, process(node, 1001), LOCK), Err(Errno::ENOENT));
+        let holder = make(&mut rig, node, LOCK, 1001);
+        assert_eq!(rig.call(loser, create("guarded")), Err(Errno::EIO));
+        assert_eq!(rig.call(loser, remove(LOCK)), Err(Errno::EBUSY));
+        rig.exit(loser);
+        rig.run(SHORT);
+        look_up(&mut rig, holder, LOCK).expect("its holder is well");
+    }
 }
 
 fn process(node: NodeId, pid: u32) -> Open {
@@ -122,6 +157,13 @@ fn mtime(rig: &mut Rig, text: &str) -> Timestamp {
     file.mtime
 }
 
+/// Removes a lock file that its holder has left, before any lookup has done so.
+fn remove_after_exit(rig: &mut Rig, holder: Open, node: NodeId) {
+    rig.exit(holder);
+    rig.run(SHORT);
+    rig.call(process(node, 999), remove(LOCK)).unwrap();
+}
+
 #[test]
 fn the_guarded_file_gets_a_new_time_whenever_anyone_but_the_holder_removes_its_lock_file() {
     const GUARDED: &str = "dovecot-uidlist";
@@ -130,8 +172,8 @@ fn the_guarded_file_gets_a_new_time_whenever_anyone_but_the_holder_removes_its_l
         ("unlock", |rig, holder| drop(rig.call(holder, remove(LOCK)).unwrap())),
         ("exit", |rig, holder| rig.exit(holder)),
         ("cut", |rig, holder| lose_session(rig, holder.node)),
-        ("rival", |rig, _| drop(rig.call(process(B, 999), remove(LOCK)).unwrap())),
-        ("neighbour", |rig, it| drop(rig.call(process(it.node, 999), remove(LOCK)).unwrap())),
+        ("rival", |rig, holder| remove_after_exit(rig, holder, B)),
+        ("neighbour", |rig, holder| remove_after_exit(rig, holder, holder.node)),
     ];
     for (version, node) in
         [Version::OLDEST_RUNNABLE, Version::NEWEST].into_iter().flat_map(|it| [(it, A), (it, D)])
@@ -316,7 +358,8 @@ fn a_file_that_is_linked_as_a_lock_again_belongs_to_its_latest_holder_alone() {
         let (first, second, link) =
             (process(D, 1000), process(node, 1001), link_to_lasting_file(&mut rig));
         rig.call(first, link.clone()).unwrap();
-        rig.call(second, remove(LOCK)).unwrap();
+        assert_eq!(rig.call(second, remove(LOCK)), Err(Errno::EBUSY));
+        rig.call(first, remove(LOCK)).unwrap();
         rig.call(second, link).unwrap();
         rig.exit(if first_exits { first } else { second });
         rig.run(SHORT);
