@@ -4,8 +4,8 @@
 //! or lost (R6). So a sync sends nothing, and only watches those that it found.
 
 use emberfs_types::{
-    CALL_DEADLINE, CallId, Instant, Journal, Position, ProcessId, RecoveryTable, SharedArea,
-    VolumeId,
+    CALL_DEADLINE, CallId, FileId, Instant, Journal, Position, ProcessId, RecoveryTable,
+    SharedArea, VolumeId,
 };
 
 use crate::Engine;
@@ -68,9 +68,8 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
         (appended.is_empty() && leased.is_empty()).then_some(true)
     }
 
-    /// Whether a `syncfs` by this process must fail for an earlier loss. As on Linux, each loss is
-    /// reported to one caller, who need not be its writer.
-    pub fn report_losses(&mut self, process: ProcessId) -> bool {
-        self.writers.report_losses(process)
+    /// Whether a process's `syncfs` of a descriptor for `file` must fail for an earlier loss.
+    pub fn report_losses(&mut self, process: ProcessId, file: FileId) -> bool {
+        self.writers.report_losses(process, file)
     }
 }

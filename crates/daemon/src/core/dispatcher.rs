@@ -76,7 +76,7 @@ impl Dispatcher {
                 None => {}
                 Some(Request::Call(id, call)) => self.post_call(id, call),
                 Some(Request::Interrupt(id)) => mailboxes.broadcast(|| Input::Interrupt(id)),
-                Some(Request::Sync(id, process)) => NodeSync::begin(id, process, mailboxes),
+                Some(Request::Sync(id, caller)) => NodeSync::begin(id, caller, mailboxes),
                 Some(Request::Watch(file)) => {
                     self.common.watches.add(file, WatchStart::Added(emberfs_shm::now()));
                 }

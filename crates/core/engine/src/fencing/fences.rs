@@ -27,7 +27,8 @@ pub(super) enum Scope {
     /// A process's next write to a file in which it lost a change, or its next fsync of that file.
     /// The error of [`Self::Process`] may have gone to a call on another file.
     Writes(ProcessId, FileId),
-    /// The next `syncfs`, by anyone, after a change to a volume was lost.
+    /// The next `syncfs`, by anyone, after a change to a volume was lost. It stays once it is reported,
+    /// for the sake of the handles that were open at the time, in any volume.
     Volume(VolumeId),
     /// All use of a process's open handles in any volume, after it has lost a lock. It is stored with
     /// a [`Self::Process`] fence on this volume, and raises one on each other volume that is used.
@@ -86,6 +87,8 @@ pub(super) struct Fences {
     evictable: BTreeSet<(Handle, Scope)>,
     /// The threads that have had one lookup refused by each [`Scope::Process`] fence.
     refused_lookups: BTreeMap<(ProcessId, VolumeId), Vec<u32>>,
+    /// The writer of each [`Scope::File`] fence that is known to stand for one process's changes alone.
+    sole_losers: BTreeMap<FileId, ProcessId>,
     /// How many changes this daemon has lost.
     losses: u64,
 }
@@ -107,7 +110,12 @@ impl<L: RecoveryTable> Writers<L> {
     /// Fences the process and the files of a change that is lost, or may be.
     pub fn lose(&mut self, Unconfirmed { process, volume, inodes }: Unconfirmed) {
         self.fences.losses += 1;
-        self.fence(Scope::Volume(volume), false);
+        if !is_planted(Bug::SkipFence) {
+            let upto = self.lock_holders.newest();
+            self.lock_holders.note_lost_change(upto);
+            let fence = Fence { upto, is_reported: false, reads: Reads::Refused };
+            self.set_fence(Scope::Volume(volume), fence);
+        }
         if let Some(process) = process {
             // Nothing that a process reads can have rested on a lost write (R5). A change of names
             // has two inodes, and one of locks has none.
@@ -121,8 +129,13 @@ impl<L: RecoveryTable> Writers<L> {
         }
         for inode in inodes.into_iter().flatten() {
             let file = FileId { volume, inode };
+            let is_alone = !self.is_unreported(Scope::File(file))
+                || self.fences.sole_losers.get(&file).copied() == process;
             self.fence(Scope::File(file), false);
             if let Some(process) = process {
+                if is_alone && self.fences.by_scope.contains_key(&Scope::File(file)) {
+                    self.fences.sole_losers.insert(file, process);
+                }
                 self.fence(Scope::Writes(process, file), false);
             }
         }
@@ -132,25 +145,15 @@ impl<L: RecoveryTable> Writers<L> {
         self.fences.losses
     }
 
-    /// Whether any loss has yet to be reported to a `syncfs`, or to this process. All now count as so.
-    pub fn report_losses(&mut self, process: ProcessId) -> bool {
-        let volumes = self
-            .fences
-            .by_scope
-            .range(Scope::Volume(VolumeId(0))..=Scope::Volume(VolumeId(u32::MAX)));
-        let volumes: Vec<_> = volumes.map(|(&scope, _)| scope).collect();
-        let is_owed = |scope: &Scope| {
-            matches!(scope, Scope::Process(..)) && !self.fences.by_scope[scope].0.is_reported
-        };
-        let own: Vec<_> = self.fences_of(process).filter(is_owed).collect();
-        let has_any = !volumes.is_empty() || !own.is_empty();
-        for scope in volumes {
-            self.remove_fence(scope);
-        }
-        for scope in own {
-            self.note_reported(scope);
-        }
-        has_any
+    /// Whether a fence's error has yet to be given.
+    pub(super) fn is_unreported(&self, scope: Scope) -> bool {
+        self.fences.by_scope.get(&scope).is_some_and(|(fence, _)| !fence.is_reported)
+            || self.evicted.may_have(scope)
+    }
+
+    pub(super) fn volume_fences(&self) -> impl Iterator<Item = Scope> {
+        let all = Scope::Volume(VolumeId(0))..=Scope::Volume(VolumeId(u32::MAX));
+        self.fences.by_scope.range(all).map(|(&scope, _)| scope)
     }
 
     pub(super) fn record_lost_locks(&mut self, process: ProcessId, volume: VolumeId, upto: Handle) {
@@ -246,8 +249,12 @@ impl<L: RecoveryTable> Writers<L> {
     pub(super) fn remove_fence(&mut self, scope: Scope) {
         let Some((fence, slot)) = self.fences.by_scope.remove(&scope) else { return };
         self.fences.evictable.remove(&(fence.upto, scope));
-        if let Scope::Process(process, volume) = scope {
-            self.fences.refused_lookups.remove(&(process, volume));
+        match scope {
+            Scope::Process(process, volume) => {
+                self.fences.refused_lookups.remove(&(process, volume));
+            }
+            Scope::File(file) => _ = self.fences.sole_losers.remove(&file),
+            _ => {}
         }
         self.free(slot);
     }
@@ -269,15 +276,16 @@ impl<L: RecoveryTable> Writers<L> {
         let file = Scope::File(call.file);
         let own_writes = Some(Scope::Writes(call.caller.process, call.file))
             .filter(|_| call.op.changes_contents() || call.op == Op::Sync);
-        let stops = |scope| {
-            self.fences.by_scope.get(&scope).is_some_and(|(fence, _)| {
-                call.handle.is_some_and(|handle| handle <= fence.upto)
-                    || (writes && !fence.is_reported)
-            }) || self.evicted.may_have(scope)
+        let was_open = |scope| {
+            let fence = self.fences.by_scope.get(&scope);
+            fence.is_some_and(|(fence, _)| call.handle.is_some_and(|handle| handle <= fence.upto))
         };
+        let stops = |scope| was_open(scope) || (writes && self.is_unreported(scope));
+        // The only loser of a file hears of that by its own fence, and leaves the file's to others.
+        let is_sole_loser = self.fences.sole_losers.get(&call.file) == Some(&call.caller.process);
         let stopped = stops(process)
             || own_writes.is_some_and(stops)
-            || (call.op == Op::Sync && stops(file))
+            || (call.op == Op::Sync && if is_sole_loser { was_open(file) } else { stops(file) })
             || call.handle.is_some_and(|handle| stops(Scope::Handle(handle, call.file.volume)));
         if !stopped {
             return Ok(());
@@ -285,7 +293,9 @@ impl<L: RecoveryTable> Writers<L> {
         // Nobody is waiting to see the error of a logged write.
         if writes && !matches!(call.arrival, Arrival::Logged(_)) {
             self.lock_holders.note_told(call.caller.process);
-            for scope in [process, file].into_iter().chain(own_writes) {
+            // The file's fence is there for other writers too, and so only an fsync reports it.
+            let file = Some(file).filter(|_| call.op == Op::Sync);
+            for scope in [Some(process), file, own_writes].into_iter().flatten() {
                 self.note_reported(scope);
             }
         }
@@ -360,7 +370,7 @@ impl<L: RecoveryTable> Writers<L> {
         }
     }
 
-    fn note_reported(&mut self, scope: Scope) {
+    pub(super) fn note_reported(&mut self, scope: Scope) {
         self.evicted.note_reported(scope);
         if let Some(&(fence @ Fence { is_reported: false, .. }, _)) =
             self.fences.by_scope.get(&scope)
@@ -417,6 +427,7 @@ impl<L: RecoveryTable> Writers<L> {
                 Scope::Locks(process, volume) => {
                     self.lock_holders.lose(process, volume, Some(fence.upto), true);
                 }
+                Scope::Volume(_) => self.lock_holders.note_lost_change(fence.upto),
                 _ => {}
             }
         }

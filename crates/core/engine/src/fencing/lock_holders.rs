@@ -23,7 +23,7 @@ use emberfs_types::{
 };
 use smallvec::SmallVec;
 
-use super::{Inspection, LostLock};
+use super::{Inspection, LostChange, LostLock};
 use crate::message::{Probe, WaitId};
 use guards::Tags;
 pub(crate) use guards::{Guard, TagRequests};
@@ -63,6 +63,7 @@ struct Table {
     shareable: BTreeMap<VolumeId, Shareables>,
     inspected: BTreeMap<(ProcessId, VolumeId), Inspected>,
     losers: BTreeMap<ProcessId, Loser>,
+    last_lost_change: LostChange,
     /// Each shard's, so that giving one needs the table only for reading.
     permits: [CachePadded<Mutex<Permits>>; ShardId::COUNT],
     /// The searches for deadlocks that have reached each owner, and when.
@@ -446,6 +447,16 @@ impl LockHolders {
     /// A process's loss of a lock, unless that has fenced it in `volume` from the start.
     pub(super) fn loss(&self, process: ProcessId, volume: VolumeId) -> Option<Loser> {
         self.read().losers.get(&process).copied().filter(|it| it.fenced_in != Some(volume))
+    }
+
+    /// Notes that a change was lost while the handles up to this one were open.
+    pub(super) fn note_lost_change(&self, upto: Handle) {
+        let last = &mut self.lock().last_lost_change;
+        *last = LostChange { number: last.number + 1, upto: upto.max(last.upto) };
+    }
+
+    pub(super) fn last_lost_change(&self) -> LostChange {
+        self.read().last_lost_change
     }
 
     /// Notes that a process has had a change refused.

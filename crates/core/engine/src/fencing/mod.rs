@@ -22,6 +22,7 @@ mod mount_end;
 mod owed_errors;
 mod past;
 mod recovery;
+mod syncs;
 mod table;
 #[cfg(test)]
 mod tests;
@@ -46,6 +47,7 @@ use owed_errors::OwedErrors;
 use past::PastSessions;
 pub use recovery::KeptSession;
 pub(crate) use recovery::{KeptLock, KeptLockFile};
+use syncs::{LostChange, ToldSyncs};
 use table::Table;
 pub(crate) use table::{FreeSlots, Slot};
 
@@ -59,6 +61,7 @@ pub(crate) struct Writers<L> {
     fences: Fences,
     evicted: Evicted,
     owed: OwedErrors,
+    told_syncs: ToldSyncs,
     heirs: Heirs,
     past: PastSessions,
     pub lock_holders: LockHolders,
@@ -74,6 +77,7 @@ impl<L: RecoveryTable> Writers<L> {
             locks: Locks::default(),
             fences: Fences::default(),
             owed: OwedErrors::default(),
+            told_syncs: ToldSyncs::default(),
             heirs: Heirs::default(),
             past: PastSessions::default(),
             lock_holders,

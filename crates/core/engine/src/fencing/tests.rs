@@ -61,8 +61,63 @@ fn a_file_that_was_never_made_leaves_no_fence() {
     let mut writers = start(writers.into_recovery_table());
     assert_eq!(writers.settle(VolumeId::ROOT, &[(Epoch(1), Index(1)), (Epoch(2), Index(10))]), 2);
     writers.forget(WRITER);
-    assert!(writers.report_losses(OTHER));
-    assert_eq!(writers.fences.scopes().collect::<Vec<_>>(), [Scope::File(FileId::ROOT)]);
+    assert!(writers.report_losses(OTHER, FileId::ROOT));
+    let left: Vec<_> = writers.fences.scopes().collect();
+    assert_eq!(left, [Scope::File(FileId::ROOT), Scope::Volume(VolumeId::ROOT)]);
+}
+
+#[test]
+fn a_strangers_syncfs_does_not_use_up_the_error_of_those_whom_a_loss_concerns() {
+    let [lost, held, unrelated] = [2, 3, 4].map(FileId::from_number);
+    let [stranger, holder, job] = [3, 4, 5].map(|pid| ProcessId { pid, started: 1 });
+    for restarts in [false, true] {
+        let mut writers = start(MemoryRecoveryTable::new(SLOTS));
+        let slot = writers.reserve().unwrap();
+        writers.opened_by(slot, None, holder, Handle(1), held);
+        writers.lose(Unconfirmed::of(&call(WRITER, 2, write())));
+        assert_eq!(writers.admit(&call(WRITER, 4, write())), Err(EioCause::Fenced));
+        assert!(writers.report_losses(stranger, unrelated));
+        if restarts {
+            writers = start(writers.into_recovery_table());
+        }
+        for (process, file) in [(job, lost), (holder, held), (WRITER, unrelated)] {
+            assert!(writers.report_losses(process, file), "{process:?}");
+            assert!(!writers.report_losses(process, file), "{process:?} has been told");
+        }
+        let slot = writers.reserve().unwrap();
+        writers.opened_by(slot, None, OTHER, Handle(2), held);
+        assert!(!writers.report_losses(OTHER, held), "its descriptor is newer than the loss");
+        assert_eq!(writers.admit(&call(OTHER, 2, Op::Sync)), Err(EioCause::Fenced));
+    }
+}
+
+#[test]
+fn a_refused_write_does_not_use_up_the_error_of_the_files_next_fsync() {
+    for losers in [&[WRITER][..], &[WRITER, OTHER], &[OTHER, WRITER]] {
+        let mut writers = start(MemoryRecoveryTable::new(SLOTS));
+        for &loser in losers {
+            writers.lose(Unconfirmed::of(&call(loser, 2, write())));
+        }
+        writers.forget(OTHER);
+        assert_eq!(writers.admit(&call(WRITER, 2, write())), Err(EioCause::Fenced));
+        // A writer that has been told of all that the file has lost may carry on.
+        let syncs = [WRITER, OTHER, OTHER].map(|it| writers.admit(&call(it, 2, Op::Sync)).is_ok());
+        assert_eq!(syncs, [losers == [WRITER], losers != [WRITER], true]);
+    }
+}
+
+#[test]
+fn a_new_mount_reports_the_loss_of_a_writer_that_has_exited() {
+    let mut writers = start(MemoryRecoveryTable::new(SLOTS));
+    writers.lose(Unconfirmed::of(&call(WRITER, 2, write())));
+    writers.forget(WRITER);
+    let mut table = writers.into_recovery_table();
+    assert!(end_mount(&mut table, |_| false), "the table would be discarded");
+    assert!(is_settled(&table));
+    let mut writers = start(table);
+    assert!(writers.report_losses(OTHER, FileId::ROOT));
+    assert_eq!(writers.admit(&call(OTHER, 2, Op::Sync)), Err(EioCause::Fenced));
+    assert!(!end_mount(&mut writers.into_recovery_table(), |_| false));
 }
 
 #[test]

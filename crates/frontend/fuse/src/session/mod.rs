@@ -40,7 +40,6 @@ pub use receive::{RawRequest, Reader};
 
 /// A request from the kernel. The top bit of its [`CallId`] is always clear.
 #[derive(Debug)]
-#[expect(clippy::large_enum_variant, reason = "nearly every request is a call")]
 pub enum Request {
     /// To be answered with [`Session::answer`].
     Call(CallId, Call),
@@ -49,8 +48,8 @@ pub enum Request {
     /// To be answered with [`Session::answer_statfs`].
     StatFs(CallId, VolumeId),
     /// A wait for the commit of every change that has returned on this machine, to be answered with
-    /// [`Session::answer_sync`]. It has its process if that can be given an error, as by `syncfs`.
-    Sync(CallId, Option<ProcessId>),
+    /// [`Session::answer_sync`]. It has its process and file if an error can be given, as by `syncfs`.
+    Sync(CallId, Option<(ProcessId, FileId)>),
     /// The library has added an inotify watch on this file. It needs no answer.
     Watch(FileId),
 }

@@ -178,7 +178,7 @@ fn admit(
             let tracked = Tracked::plain(unique, tid, file);
             let awaits = Awaits::Sync { is_probe: header.opcode == opcode::GETXATTR };
             unanswered.insert(id, Unanswered { tracked, awaits });
-            return Ok(Some(Request::Sync(id, process)));
+            return Ok(Some(Request::Sync(id, process.map(|it| (it, file)))));
         }
         opcode => decode(opcode, file, Arguments(args.0), handles, |it| directories.resolve(it))?,
     };

@@ -1,0 +1,65 @@
+//! Which `syncfs` must fail for an earlier loss.
+//!
+//! The first after a loss always does. But its caller may be a stranger to the lost change, so that does
+//! not use up the error of a caller who can be tied to the loss. Each of those gets one of its own.
+
+use std::collections::BTreeMap;
+
+use emberfs_types::{FileId, Handle, ProcessId, RecoveryTable};
+
+use super::{Scope, Writers};
+
+/// Forgetting that an error has been given costs only another error.
+const TOLD_MAX: usize = 1 << 12;
+
+/// The latest change that any of the node's shards has lost.
+#[derive(Clone, Copy, Default)]
+pub(super) struct LostChange {
+    pub number: u64,
+    /// The handles up to this one were open at the time.
+    pub upto: Handle,
+}
+
+/// What ties a `syncfs` to a loss.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Tie {
+    /// The file that it names has lost a change.
+    File(FileId),
+    /// Its caller has lost a change, or uses a descriptor that is older than a loss.
+    Caller(ProcessId),
+}
+
+/// The number of the latest loss at the time of each tie's last error.
+#[derive(Default)]
+pub(super) struct ToldSyncs(BTreeMap<Tie, u64>);
+
+impl ToldSyncs {
+    /// Returns false if the error has been given already.
+    fn tell(&mut self, tie: Tie, loss: LostChange) -> bool {
+        if self.0.len() == TOLD_MAX && !self.0.contains_key(&tie) {
+            self.0.pop_first();
+        }
+        self.0.insert(tie, loss.number) != Some(loss.number)
+    }
+}
+
+impl<L: RecoveryTable> Writers<L> {
+    /// Whether a process's `syncfs` of a descriptor for `file` must fail. That counts as the report.
+    pub fn report_losses(&mut self, process: ProcessId, file: FileId) -> bool {
+        let own = self.fences_of(process).filter(|it| matches!(it, Scope::Process(..)));
+        let unreported: Vec<_> =
+            self.volume_fences().chain(own).filter(|&it| self.is_unreported(it)).collect();
+        let loss = self.lock_holders.last_lost_change();
+        let is_caller_tied = self.fences_of(process).any(|it| self.is_unreported(it))
+            || self.handles.may_use_older(process, file, loss.upto);
+        let is_file_tied = self.is_unreported(Scope::File(file));
+
+        let mut must_fail = !unreported.is_empty();
+        must_fail |= is_caller_tied && self.told_syncs.tell(Tie::Caller(process), loss);
+        must_fail |= is_file_tied && self.told_syncs.tell(Tie::File(file), loss);
+        for scope in unreported {
+            self.note_reported(scope);
+        }
+        must_fail
+    }
+}
