@@ -151,6 +151,13 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
         self.shared.note_fences(1);
     }
 
+    /// Fences a handle through which the mount itself has failed a write with `EIO`.
+    pub fn handle_failed_write(&mut self, handle: Handle) {
+        if self.writers.fence_failed_write(handle) {
+            self.shared.revoke_all();
+        }
+    }
+
     /// Forgets a process that has exited.
     pub fn handle_exit(&mut self, process: ProcessId) {
         self.shared.pending_changes.abandon(process, None);

@@ -111,13 +111,14 @@ fn a_restart_fences_the_lock_holders_of_each_shard_and_nobody_else() {
     })
     .unwrap();
     for (volume, file) in files.iter_mut().enumerate() {
-        // A lock may guard files in any volume, so its holder is fenced in all of them.
-        let error = file.write_all(b"mail").and_then(|()| file.sync_all()).err();
-        assert_eq!(error.and_then(|it| it.raw_os_error()), Some(libc::EIO), "in volume {volume}");
         let mut other = Command::new("dd");
         other.args(["if=/dev/zero", "count=1", "conv=fsync", "status=none"]);
         let is_saved = other.stdout(file.try_clone().unwrap()).status().unwrap().success();
         assert_eq!(is_saved, !volume.is_multiple_of(2), "another process in volume {volume}");
+        // A lock may guard files in any volume, so its holder is fenced in all of them.
+        let error = file.write_all(b"mail").and_then(|()| file.sync_all()).err();
+        assert_eq!(error.and_then(|it| it.raw_os_error()), Some(libc::EIO), "in volume {volume}");
+        assert!(!other.status().unwrap().success(), "a write has followed one that failed");
     }
 }
 

@@ -21,8 +21,8 @@ pub(super) enum Scope {
     Process(ProcessId, VolumeId),
     /// Anyone's fsync of a file that lost a write.
     File(FileId),
-    /// All use of a handle that lost its lock or its provisional open, also by those who inherited it.
-    /// The loss of an open never counts as reported.
+    /// All use of a handle that lost its lock or its provisional open, or through which a write has failed,
+    /// also by those who inherited it. The loss of an open never counts as reported.
     Handle(Handle, VolumeId),
     /// A process's next write to a file in which it lost a change, or its next fsync of that file.
     /// The error of [`Self::Process`] may have gone to a call on another file.
@@ -192,6 +192,14 @@ impl<L: RecoveryTable> Writers<L> {
             scope,
             self.fences.by_scope.get(&scope).is_none_or(|(fence, _)| fence.is_reported),
         );
+    }
+
+    /// Fences a handle through which a write is about to fail with `EIO`. A later write through it would
+    /// leave a gap in the file. Returns whether that is news.
+    pub fn fence_failed_write(&mut self, handle: Handle) -> bool {
+        let scope = self.handles.file(handle).map(|file| Scope::Handle(handle, file.volume));
+        let new = scope.filter(|it| !self.fences.by_scope.contains_key(it));
+        new.inspect(|&scope| self.fence(scope, true)).is_some()
     }
 
     pub(super) fn fence(&mut self, scope: Scope, is_reported: bool) {

@@ -252,6 +252,11 @@ impl Route {
                 writers.lose(Unconfirmed::of(call));
                 shared.note_fences(1);
             }
+            (op, Some(handle), Err(Errno::EIO))
+                if op.changes_contents() && writers.fence_failed_write(handle) =>
+            {
+                shared.revoke_all();
+            }
             _ => {}
         }
         if let Some(id) = id {

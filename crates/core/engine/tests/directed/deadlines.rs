@@ -59,6 +59,7 @@ fn waits_for_a_journal_that_stays_full_do_not_add_up() {
     rig.digests = true;
     assert_eq!(rig.finish(late), Err(Errno::EIO));
     rig.run(Duration::from_secs(1));
+    let open = rig.replace_failed(open);
     rig.call(open, write("there is room again")).unwrap();
 }
 

@@ -56,6 +56,7 @@ fn an_error_on_another_call_does_not_let_a_write_follow_a_lost_one() {
         rig.call(elsewhere, write("fine")).expect("this file has lost nothing");
         let writer = reopen(&mut rig, writer, writer.file);
         assert_eq!(rig.call(writer, write("later")), Err(Errno::EIO));
+        let writer = rig.replace_failed(writer);
         rig.call(writer, write("again")).expect("the writer knows of the loss");
     }
 }
@@ -861,6 +862,7 @@ fn lock_holders_on_the_mount_wait_only_once_for_a_volume_that_stays_unreachable(
 
     // The session has lasted after all. Its next lapse is waited for anew.
     locks.run(data.now() - locks.now());
+    let second = data.replace_failed(second);
     data.call_as(PageCacheRole::Uncached, second, write("new")).unwrap();
     data.run(Duration::from_secs(3));
     let change = data.begin_mounted(second, write("new"));

@@ -49,12 +49,13 @@ fn assert_contents(rig: &mut Rig, file: FileId, expected: &'static str) {
 }
 
 #[test]
-fn a_change_that_its_primary_has_dropped_fails_without_any_fence() {
+fn a_write_that_its_primary_has_dropped_fences_only_its_descriptor() {
     for rig in [Rig::new(), Rig::of_guests()] {
         let (mut rig, open) = beside_a_bystander(rig, |rig, open| {
             lose(rig, "Call(");
             assert_eq!(rig.call(open, write("late")), Err(Errno::EIO));
         });
+        let open = rig.replace_failed(open);
         rig.call(open, write("next")).unwrap();
         assert_contents(&mut rig, open.file, "next");
     }
@@ -83,6 +84,7 @@ fn a_parked_change_that_is_cancelled_is_not_made_when_its_wait_ends() {
         lose(rig, "Recall");
         assert_eq!(rig.finish(change), Err(Errno::EIO));
     });
+    let open = rig.replace_failed(open);
     rig.call(open, write("next")).unwrap();
     assert_contents(&mut rig, open.file, "next");
 }

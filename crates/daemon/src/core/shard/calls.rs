@@ -31,6 +31,7 @@ impl Shard {
         }
         self.tend_at = self.now;
         let mut session = self.common.mount.session();
+        session.take_failed_writes(self.id).for_each(|it| self.engine.handle_failed_write(it));
         let Some(mut call) = session.check_call(id, call, &EngineCallbacks(&self.engine, self.id))
         else {
             return self.replies.extend(session.take_replies().map(Reply::Mount));
@@ -246,6 +247,7 @@ impl Shard {
             session.abandon_overdue(self.id, self.now, &mut EngineStalls(&mut self.engine));
         let (next, again) = session.tick(self.now, &EngineCallbacks(&self.engine, self.id));
         mount::report_invalidations(&mut session, &self.common.mailboxes);
+        session.take_failed_writes(self.id).for_each(|it| self.engine.handle_failed_write(it));
         while let Some(volume) = session.pop_unreported_change() {
             let rescan = move |shard: &mut Self| shard.engine.handle_unreported_change(volume);
             self.common.mailboxes.tell(ShardId::of(volume), rescan);

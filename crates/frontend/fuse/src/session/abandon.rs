@@ -72,7 +72,8 @@ impl Session {
             let is_here = self.deferred.iter().any(|it| it.0 == id)
                 || self.inspecting.iter().any(|it| it.0 == id);
             let Some(request) = self.unanswered.get(&id).filter(|_| !is_here) else { continue };
-            let Tracked { unique, tid, .. } = request.tracked;
+            let Tracked { unique, tid, writes_through, .. } = request.tracked;
+            self.failed_writes.extend(writes_through.map(|it| (file.volume, it)));
             if holder.is_change {
                 engine.fence(holder.caller.process, file.volume);
             }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use emberfs_host::now;
 use emberfs_types::{
-    Answer, Call, CallId, EioCause, Errno, FileId, Instant, Name, Reply, ShardId, VolumeId,
+    Answer, Call, CallId, EioCause, Errno, FileId, Handle, Instant, Name, Reply, ShardId, VolumeId,
     VolumeSpace,
 };
 use zerocopy::IntoBytes;
@@ -160,6 +160,9 @@ impl Session {
         if let Err(errno) = answer {
             self.fail_stop.before_error(tid, errno);
         }
+        if answer == Err(Errno::EIO) {
+            self.failed_writes.extend(tracked.writes_through.map(|it| (tracked.file.volume, it)));
+        }
         if answer == Err(Errno::EIO) && tracked.change == Change::Made {
             self.unreported.push(tracked.file.volume);
         }
@@ -176,6 +179,11 @@ impl Session {
             self.device.reply(unique, body);
         }
         None
+    }
+
+    /// Takes a shard's handles through which a write has got `EIO`. They must be fenced before the next call.
+    pub fn take_failed_writes(&mut self, shard: ShardId) -> impl Iterator<Item = Handle> {
+        self.failed_writes.extract_if(.., move |it| ShardId::of(it.0) == shard).map(|it| it.1)
     }
 
     /// The volume of a change that was made, and for which the kernel raises no inotify event since it got `EIO`.

@@ -76,6 +76,8 @@ pub struct Session {
     replies: Vec<PendingReply>,
     /// Volumes for [`Self::pop_unreported_change`].
     unreported: Vec<VolumeId>,
+    /// The handles through which a write has got `EIO`, until their shards take them.
+    failed_writes: Vec<(VolumeId, Handle)>,
     fail_stop: FailStop,
     /// The requests that the previous session postponed.
     inherited: FxHashSet<CallId>,
@@ -129,6 +131,7 @@ impl Session {
             inspecting: Vec::new(),
             replies: Vec::new(),
             unreported: Vec::new(),
+            failed_writes: Vec::new(),
             fail_stop: FailStop::default(),
             inherited: FxHashSet::default(),
             postponed: None,

@@ -210,10 +210,11 @@ fn admit(
                 Op::Allocate { drop_setid, .. } => *drop_setid = !capabilities::may_keep_setid(tid),
                 _ => {}
             }
+            let writes_through = handle.filter(|_| call.op.changes_contents());
             inotify::redirect_lookup(header, &mut call)?;
             let mut tracked = page_cache.track(header, args, &mut call)?;
             inotify::disarm(header, &mut call);
-            tracked.lock_owner = lock_owner;
+            (tracked.lock_owner, tracked.writes_through) = (lock_owner, writes_through);
             tracked.change = Change::of(&call.op);
             tracked.only_asks = matches!(header.opcode, opcode::LOOKUP | opcode::GETATTR);
             unanswered

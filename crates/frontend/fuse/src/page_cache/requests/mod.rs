@@ -53,6 +53,8 @@ pub struct Tracked {
     /// It is a lookup or asks for attributes, so it holds no lock on its file and can safely be repeated.
     pub only_asks: bool,
     pub change: Change,
+    /// The handle through which it changes the contents of a file.
+    pub writes_through: Option<emberfs_types::Handle>,
     purpose: Purpose,
     /// Since when the call has been waiting for its caller to be inspected, if it is.
     inspecting: Option<Instant>,
@@ -157,6 +159,7 @@ impl Tracked {
             lock_owner: None,
             only_asks: false,
             change: Change::None,
+            writes_through: None,
             purpose,
             inspecting: None,
             is_nonblocking: false,
@@ -317,6 +320,7 @@ impl PageCache {
             lock_owner: None,
             only_asks: false,
             change: Change::None,
+            writes_through: None,
             purpose,
             inspecting,
             is_nonblocking,
