@@ -4,6 +4,7 @@ mod absence;
 mod bad_input;
 mod capacity;
 mod damage;
+mod ended_mounts;
 mod fixed_names;
 mod fuzz;
 mod impostors;
