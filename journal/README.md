@@ -494,3 +494,9 @@ test and its cost. An id is the letter of the review's area and a number. [The k
 - [MA3. The manual's way to hand Postfix's mail to Dovecot bounced all of it](bugs/ma3-postfix-by-lmtp.md)
 - [EX1. Dovecot dropped a waiting `EXPUNGE` or `STORE`](bugs/ex1-expunge-is-dropped.md)
 - [NL1, NL5, NL6. The Cyrus example shared what must stay on one server](bugs/nl1-cyrus-shares-too-much.md)
+- [SH7. After a restart of its node, a script under `flock` overwrote the next holder](bugs/sh7-restart-spares-heirs.md)
+- [MA4. Dovecot's workers outlived their node, and went on showing an old mailbox](bugs/ma4-workers-outlive-node.md)
+- [SH3. A holder that had lost its lock file removed the next holder's](bugs/sh3-lock-file-released-twice.md)
+- [MA6. A server whose date was three minutes ahead gave one UID to two messages](bugs/ma6-wrong-date-breaks-locks.md)
+- [LI5. `syncfs` and `fsync` succeeded after a loss, because another process had used up the error](bugs/li5-loss-is-reported-once.md)
+- [AU1. A write landed after an earlier one that had given `EIO`](bugs/au1-write-after-eio.md)

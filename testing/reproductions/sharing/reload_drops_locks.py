@@ -3,7 +3,7 @@
 
 A process on node 4 holds an `fcntl` lock. Beside it, on another file of that volume:
 shell: a script runs `( flock 9; ... ) 9>file`, so the process that took its lock has exited.
-lock-file: a live process made a lock file, which another process has removed.
+lock-file: a live process made a lock file, which another process has tried to remove.
 Right ("A reload keeps them"): after the reload the locks still keep node 2 out, and their holder can write.
 Control: the script uses `flock FILE COMMAND`, or the maker removes its lock file itself.
 """
@@ -24,7 +24,8 @@ def case():
     if VARIANT == "lock-file":
         maker = Process()
         maker.must(f"os.close(os.open('{near}/dovecot-uidlist.lock', os.O_CREAT | os.O_EXCL))")
-        (maker if CONTROL else Process()).must(f"os.unlink('{near}/dovecot-uidlist.lock')")
+        removal = (maker if CONTROL else Process()).ask(f"os.unlink('{near}/dovecot-uidlist.lock')")
+        need(removal == (None if CONTROL else "EBUSY"), f"the removal gave {removal}")
     else:
         work = "touch locked; sleep 100"
         subprocess.Popen(
