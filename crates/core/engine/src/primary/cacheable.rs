@@ -51,7 +51,8 @@ impl Primary {
         let Plan { answer, commit_dependency, .. } =
             self.fs.plan(env.area, &context, file.inode, op).ok()?;
         self.hints.note(op, &[file.inode]);
-        Some((answer.ok().filter(|_| commit_dependency <= self.commits.committed())?, until))
+        let reply = answer.ok().filter(|it| !env.shared.config.lists_lock_file(it))?;
+        (commit_dependency <= self.commits.committed()).then_some((reply, until))
     }
 
     /// When the answers that are cached now expire.

@@ -158,7 +158,9 @@ impl Route {
                 declined.push(self.cache.disown(grant.inode, grant.number));
             }
         }
-        if let Some((call, answer)) = covered {
+        if let Some((call, answer)) = covered
+            && !answer.as_ref().is_ok_and(|it| shared.config.lists_lock_file(it))
+        {
             self.cache.fill(call, answer);
         }
         self.send_returns(declined, shared);

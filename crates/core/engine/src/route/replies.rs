@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use emberfs_types::{
-    Answer, Arrival, Create, EioCause, Errno, FileId, Op, PageCacheRole, RecoveryTable, Reply,
+    Answer, Arrival, Call, Create, EioCause, Errno, FileId, Op, PageCacheRole, RecoveryTable, Reply,
 };
 
 use super::barriers::{is_unlock, lock_barrier};
@@ -125,12 +125,19 @@ impl Route {
             (Op::Link { name, .. }, Ok(Reply::Found(_, file)))
                 if !file.lock_mark().is_some_and(|it| it.is_at(call.file.inode, name)) => {}
             (
-                Op::Create(Create { name, .. }) | Op::Link { name, .. },
+                Op::Create(Create { name, .. })
+                | Op::Link { name, .. }
+                | Op::Rename { to_name: name, .. },
                 &Ok(Reply::Found(file, _)),
             ) => {
+                let mut dir = call.file;
+                if let Op::Rename { to_dir, .. } = call.op {
+                    (dir.inode, answer) = (to_dir, Ok(Reply::Done));
+                }
                 if sent.pending.has_exited() || sent.pending.timeout == Timeout::Reported {
                     undo = Some(disowning(call.caller.process, file));
                 } else if let Some(slot) = sent.lock.take() {
+                    let call = &Call { file: dir, ..call.clone() };
                     writers.made_lock_file(slot, call, name, file);
                     let since = shared.pending_changes.next();
                     self.holdings.made_lock_file(call, name, file.inode, since);

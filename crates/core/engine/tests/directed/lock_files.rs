@@ -312,7 +312,7 @@ fn a_lock_file_with_no_recorded_holder_is_not_taken_by_a_hard_link() {
     let mut rig = Rig::new();
     let holder = process(D, 1000);
     let Ok(Reply::Found(lock, _)) = rig.call(holder, create("temp")) else { panic!("no file") };
-    let (to_dir, mode) = (FileId::ROOT.inode, RenameMode::NoReplace);
+    let (to_dir, mode) = (FileId::ROOT.inode, RenameMode::Replace);
     rig.call(holder, Op::Rename { name: name("temp"), to_dir, to_name: name(LOCK), mode }).unwrap();
     copy_and_exit(&mut rig, process(B, 1001), lock);
     look_up(&mut rig, process(A, 999), LOCK).expect("its holder is well");
@@ -375,4 +375,59 @@ fn a_lock_file_that_has_been_copied_by_a_hard_link_still_ends_with_its_holders_s
     copy_and_exit(&mut rig, process(B, 1001), lock);
     lose_session(&mut rig, D);
     assert_eq!(look_up(&mut rig, process(A, 999), LOCK), Err(Errno::ENOENT));
+}
+
+#[test]
+fn a_dead_holders_lock_file_is_not_listed_and_keeps_no_directory_from_being_empty() {
+    const LIST: Op = Op::List { after: emberfs_types::Cookie::START, limit: 10 };
+    let count = |rig: &mut Rig, lister| match rig.call(lister, LIST) {
+        Ok(Reply::Listing { entries, .. }) => entries.len(),
+        other => panic!("{other:?}"),
+    };
+    let rmdir = Op::Remove { name: name("box"), directory: true };
+    for removal in [None, Some(rmdir), Some(rename("new", "box", RenameMode::Replace))] {
+        for exits in [true, false] {
+            let mut rig = Rig::new();
+            let [file, _] = ["box", "new"].map(|it| make_directory(&mut rig, it));
+            let [holder, lister] =
+                [process(D, 1000), process(B, 999)].map(|it| Open { file, ..it });
+            rig.call(holder, create(LOCK)).unwrap();
+            if !exits {
+                rig.isolate(&[D]);
+            }
+            // Listing again and again would earn a lease on the answer.
+            (0..5).for_each(|_| assert_eq!(count(&mut rig, lister), 1));
+            if exits {
+                rig.exit(holder);
+            }
+            for _ in 0..7 {
+                rig.run(Duration::from_secs(1));
+                _ = removal.is_none().then(|| count(&mut rig, lister));
+            }
+            match removal.clone() {
+                Some(op) => assert_eq!(rig.call(process(B, 999), op), Ok(Reply::Done)),
+                None => assert_eq!(count(&mut rig, lister), 0),
+            }
+        }
+    }
+}
+
+#[test]
+fn a_lock_file_that_is_renamed_into_place_is_its_makers_and_ends_with_it() {
+    for (node, renews) in [(A, false), (D, false), (A, true), (D, true)] {
+        let mut rig = Rig::new();
+        let (holder, rival) =
+            (make(&mut rig, node, "first", 1000), make(&mut rig, B, "second", 999));
+        assert_eq!(rig.call(holder, rename("first", LOCK, RenameMode::NoReplace)), Ok(Reply::Done));
+        if renews {
+            assert_eq!(
+                rig.call(holder, rename("second", LOCK, RenameMode::Replace)),
+                Ok(Reply::Done)
+            );
+        }
+        assert_eq!(rig.call(rival, remove(LOCK)), Err(Errno::EBUSY));
+        rig.exit(holder);
+        rig.run(SHORT);
+        assert_eq!(look_up(&mut rig, rival, LOCK), Err(Errno::ENOENT));
+    }
 }
