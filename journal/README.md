@@ -502,3 +502,5 @@ test and its cost. An id is the letter of the review's area and a number. [The k
 - [AU1. A write landed after an earlier one that had given `EIO`](bugs/au1-write-after-eio.md)
 - [SH5. A dead maker's lock file did not disappear](bugs/sh5-dead-makers-lock-file.md)
 - [OP10. The lock file of a process that had exited was still listed, and blocked `rmdir`](bugs/op10-lock-file-blocks-rmdir.md)
+- [SH2. One shell script's `flock` made a reload drop all of the node's locks in that volume](bugs/sh2-reload-drops-locks.md)
+- [PR3. A reload dropped a lock that the `flock` command had taken for its shell](bugs/pr3-reload-drops-shells-lock.md)

@@ -20,16 +20,19 @@ pub(super) struct Locker {
     /// The kernel's name for the owner of an `fcntl` lock, which is a process or an open file.
     #[serde(skip)]
     pub owner: Option<u64>,
+    /// What `process` was before it exited, and what the lock's entry still says.
+    #[serde(skip)]
+    pub exited: Option<ProcessId>,
 }
 
 impl Locker {
     pub const fn new(process: Option<ProcessId>, handle: Option<Handle>) -> Self {
-        Self { process, handle, is_own: false, owner: None }
+        Self { process, handle, is_own: false, owner: None, exited: None }
     }
 
     const fn of(call: &Call, owner: LockOwner, is_own: bool) -> Self {
         let owner = if let LockOwner::Range(owner) = owner { Some(owner) } else { None };
-        Self { process: Some(call.caller.process), handle: call.handle, is_own, owner }
+        Self { is_own, owner, ..Self::new(Some(call.caller.process), call.handle) }
     }
 }
 
@@ -56,7 +59,7 @@ impl Locks {
             node.keep_after_exit(holder);
         }
         for (locker, _) in self.by_owner.values_mut() {
-            locker.process.take_if(|taker| *taker == process);
+            locker.exited = locker.process.take_if(|taker| *taker == process).or(locker.exited);
         }
     }
 }
@@ -181,11 +184,12 @@ impl<L: RecoveryTable> Writers<L> {
             .collect()
     }
 
-    /// The locks in a volume, without their ranges. `None` if one's taker has exited.
+    /// The locks in a volume, without their ranges. The next daemon finds out again which takers have exited.
     pub fn locks_to_keep(&self, volume: VolumeId) -> Option<Vec<KeptLock>> {
         (self.locks.by_owner.iter().filter(|((file, _), _)| file.volume == volume))
             .map(|(&(FileId { inode, .. }, owner), (locker, _))| {
-                let (taker, handle, is_own) = (locker.process?, locker.handle?, locker.is_own);
+                let (taker, is_own) = (locker.process.or(locker.exited)?, locker.is_own);
+                let handle = locker.handle?;
                 Some(KeptLock { inode, owner, taker, handle, is_own, ranges: Vec::new() })
             })
             .collect()

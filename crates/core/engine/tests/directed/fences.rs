@@ -1629,6 +1629,26 @@ fn a_reload_at_any_moment_of_a_takeover_keeps_an_idle_holders_lock() {
 }
 
 #[test]
+fn reloads_keep_a_lock_whose_taker_has_exited_and_those_beside_it() {
+    let mut rig = Rig::new();
+    let take = |by: Open| lock(LockOwner::Flock(by.handle), LockMode::Exclusive);
+    let holders @ [taker, bystander] = [(); 2].map(|()| rig.create(D));
+    for holder in holders {
+        rig.call(holder, take(holder)).unwrap();
+    }
+    for _ in 0..2 {
+        rig.exit(taker);
+        rig.reload(D);
+        rig.call(bystander, write("x")).expect("the bystander has been fenced");
+    }
+    let (shell, rival) = (Open { pid: 999, ..taker }, rig.open(B, taker.file));
+    assert_eq!(rig.call(rival, take(rival)), Err(Errno::EAGAIN));
+    rig.call(shell, Op::Release).unwrap();
+    rig.run(SHORT);
+    rig.call(rival, take(rival)).expect("the lock has outlasted its last close");
+}
+
+#[test]
 fn a_session_that_is_kept_before_a_new_primary_has_confirmed_it_fences_once_it_has_expired() {
     let mut rig = Rig::new();
     let holder = rig.create(D);
