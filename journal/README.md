@@ -504,3 +504,4 @@ test and its cost. An id is the letter of the review's area and a number. [The k
 - [OP10. The lock file of a process that had exited was still listed, and blocked `rmdir`](bugs/op10-lock-file-blocks-rmdir.md)
 - [SH2. One shell script's `flock` made a reload drop all of the node's locks in that volume](bugs/sh2-reload-drops-locks.md)
 - [PR3. A reload dropped a lock that the `flock` command had taken for its shell](bugs/pr3-reload-drops-shells-lock.md)
+- [LI16. A stopped process made a reload fence another process that held a lock](bugs/li16-stopped-process-spoils-reload.md)

@@ -238,7 +238,7 @@ fn a_lock_on_a_lazy_file_outlasts_a_reload_and_still_ends_with_its_holder() {
 
 /// An upgrade ends with the close of a descriptor, which only the daemon that opened it knows to ignore.
 #[test]
-fn a_reload_in_the_middle_of_an_upgrade_drops_no_lock_without_a_fence() {
+fn a_reload_in_the_middle_of_an_upgrade_drops_no_lock() {
     check_alone_with(LAZY, builder(), |cluster| {
         deliver(&cluster.mount(1).join("guard"), b"").unwrap();
         let (mut ours, mut theirs) = std::os::unix::net::UnixStream::pair().unwrap();
@@ -269,7 +269,7 @@ fn a_reload_in_the_middle_of_an_upgrade_drops_no_lock_without_a_fence() {
         let mut saved = [0];
         ours.write_all(&[0]).and_then(|()| ours.read_exact(&mut saved)).unwrap();
         holder.wait();
-        assert!(!is_taken || saved == [0], "two hold the lock");
+        assert!(!is_taken && saved == [1], "the holder has lost its lock");
     });
 }
 

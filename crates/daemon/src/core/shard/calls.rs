@@ -11,7 +11,7 @@ use emberfs_shm::now;
 use emberfs_shm_server::{Intercepted, Loss, Output, Server};
 use emberfs_types::{
     Answer, Call, CallId, EioCause, Errno, FileId, Instant, Invalidation, LockMode, Op,
-    PageCacheRole, ProcessId, ShardId, VolumeId,
+    PageCacheRole, ProcessId, ShardId, Version, VolumeId,
 };
 
 use super::volume_admin::VolumeAdmin;
@@ -77,7 +77,9 @@ impl Shard {
     /// There are none if the next daemon could drop a lock without fencing its holder.
     pub(in crate::core) fn kept_sessions(&self) -> Option<Vec<emberfs_engine::KeptSession>> {
         let kept = self.engine.kept_sessions().filter(|_| self.library.is_settled())?;
-        let is_at_risk = self.library.upgrading().any(|it| self.engine.is_lock_holder(it));
+        // Until version 3 the next daemon may be of release 0.3, which cannot read our records of upgrades.
+        let is_at_risk = self.common.version.get() < Version::V3
+            && self.library.upgrading().any(|it| self.engine.is_lock_holder(it));
         Some(if is_at_risk { Vec::new() } else { kept })
     }
 
