@@ -2,12 +2,14 @@
 
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::process::Command;
 
 use emberfs_admin::{self as admin, Request, Response};
 use emberfs_harness::{Cluster, wait_for};
+use emberfs_system::EMBERFS;
 use rustix::mount::{UnmountFlags, mount_bind, unmount};
 
-use crate::{assert_everywhere, config, deliver, small_cluster, wait_for_log};
+use crate::{assert_everywhere, config, deliver, small_cluster};
 
 struct Mounted(PathBuf);
 
@@ -88,8 +90,11 @@ fn a_node_does_not_start_before_its_disk_is_mounted() {
     let (disk, mounted) = give_disk(&cluster);
     cluster.kill_supervisor(3).unwrap();
     drop(mounted);
-    _ = cluster.start(3);
-    wait_for_log(&cluster, 3, "is not mounted");
+    let mut node = Command::new("timeout");
+    node.arg("60").arg(*EMBERFS).args(["node", "--config"]);
+    let output = node.arg(cluster.node_dir(3).join("config.toml")).output().unwrap();
+    let complaint = String::from_utf8_lossy(&output.stderr);
+    assert!(output.status.code() == Some(1) && complaint.contains("is not mounted"), "{complaint}");
     expect_no_copy(&cluster);
     let _mounted = Mounted::new(&disk, &config(&cluster, 3).data_dir);
     expect_return(&cluster);
