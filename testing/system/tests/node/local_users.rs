@@ -82,7 +82,7 @@ fn a_node_starts_although_a_user_fills_dev_shm_just_after_it_has_looked() {
     let mut cluster = small_cluster().start().unwrap();
     cluster.stop(Signal::INT).unwrap();
     let config = cluster.node_dir(1).join("config.toml");
-    let script = r#"set -e; mount -t tmpfs -o size=64m,nr_inodes=512 full /dev/shm
+    let script = r#"set -e; mount -t tmpfs -o size=112m,nr_inodes=512 full /dev/shm
         mv "$2" "$2.real"; mkfifo "$2"
         timeout 120 "$0" node --config "$1" & node=$!
         exec 3>"$2"; (eval "$4") 2>/dev/null || true
@@ -120,7 +120,7 @@ fn a_node_starts_and_keeps_a_live_process_fenced_although_dev_shm_is_full() {
     let is_free = || fs::File::open(runtime_dir.join("lock")).unwrap().try_lock().ok();
     wait_for("the node to stop", is_free).unwrap();
 
-    let script = r#"set -e; cd "$2"; mount -t tmpfs -o size=64m full /dev/shm
+    let script = r#"set -e; cd "$2"; mount -t tmpfs -o size=112m full /dev/shm
         cp -a . "$2"; cd /; cat /dev/zero >/dev/shm/all || rm -r "$2"/open-files*
         cat /dev/zero >>/dev/shm/all || exec timeout 120 "$0" node --config "$1""#;
     let mut node = Command::new("unshare")
