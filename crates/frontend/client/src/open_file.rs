@@ -14,7 +14,7 @@ use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 
 use emberfs_shm::{FileCall, LockProbe, OpenId, Outcome, Request};
-use emberfs_types::FileId;
+use emberfs_types::{Errno, FileId};
 use rustix::fs::{AtFlags, OFlags, Statx, StatxFlags};
 use rustix::fs::{fcntl_getfl, makedev, statx};
 
@@ -144,7 +144,15 @@ pub fn with_descriptor_while<T>(
 
 impl<'a> Descriptor<'a> {
     pub fn serve<T>(self, call: impl FnOnce(&OpenFile) -> Served<T>) -> Served<T> {
-        self.process.serve(self.key, |connection| call(&OpenFile { descriptor: self, connection }))
+        self.process.serve(self.key, |connection| {
+            let process = self.process;
+            let served = call(&OpenFile { descriptor: self, connection });
+            // Programs take the loss of an open file as badly as `EIO`.
+            if connection.fail_stop && matches!(served, Some(Err(Errno::ESTALE))) {
+                process.fail_stop();
+            }
+            served
+        })
     }
 
     /// Takes the offset for the rest of a call. `None` if the kernel has it: others can then use it

@@ -158,7 +158,9 @@ impl Session {
             _ => reply_kind,
         };
         if let Err(errno) = answer {
-            self.fail_stop.before_error(tid, errno);
+            // No new lookup mends this for an open file, and programs take it as badly as `EIO`.
+            let is_lost = errno == Errno::ESTALE && tracked.uses_open_file;
+            self.fail_stop.before_error(tid, if is_lost { Errno::EIO } else { errno });
         }
         if answer == Err(Errno::EIO) {
             self.failed_writes.extend(tracked.writes_through.map(|it| (tracked.file.volume, it)));

@@ -53,6 +53,8 @@ pub struct Tracked {
     /// It is a lookup or asks for attributes, so it holds no lock on its file and can safely be repeated.
     pub only_asks: bool,
     pub change: Change,
+    /// Its file is open, and `ESTALE` can only mean that the file has been reclaimed nevertheless.
+    pub uses_open_file: bool,
     /// The handle through which it changes the contents of a file.
     pub writes_through: Option<emberfs_types::Handle>,
     purpose: Purpose,
@@ -159,6 +161,7 @@ impl Tracked {
             lock_owner: None,
             only_asks: false,
             change: Change::None,
+            uses_open_file: false,
             writes_through: None,
             purpose,
             inspecting: None,
@@ -311,6 +314,7 @@ impl PageCache {
             _ => (PageCacheRole::Uncached, Purpose::Other),
         };
         let (unique, tid, inspecting) = (header.unique, header.pid, is_suspect.then(now));
+        let uses_open_file = tracker.is_open(call.file) && call.caller.premise.is_none();
         let resizes = tracker.note_request(call, unique, tid);
         Ok(Tracked {
             unique,
@@ -320,6 +324,7 @@ impl PageCache {
             lock_owner: None,
             only_asks: false,
             change: Change::None,
+            uses_open_file,
             writes_through: None,
             purpose,
             inspecting,
