@@ -3,8 +3,8 @@
 //! A `flock` or open-file-description lock belongs to every process that shares the open file. In
 //! `( flock 9; ... ) 9>lock` the taker exits at once, and those who rely on the lock never use its
 //! descriptor. The kernel does not say who they are, and more can be forked after the loss. So for as
-//! long as such a file stays open, each process's first call waits until the daemon has
-//! inspected that process's descriptors.
+//! long as such a file stays open, each process's first call and all its changes wait until the daemon
+//! has inspected that process's descriptors.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -87,7 +87,8 @@ impl<L: RecoveryTable> Writers<L> {
     }
 
     pub(super) fn add_shareable(&self, lock: LostLock, is_lost: bool) -> u64 {
-        let has_left = self.heirs.left.contains_key(&lock.handle);
+        // In the fault that cost the lock, a close may have been failed before it reached the engine.
+        let has_left = is_lost || self.heirs.left.contains_key(&lock.handle);
         self.lock_holders.add_shareable(Shareable { lock, is_lost, has_left })
     }
 

@@ -6,7 +6,8 @@
 //!
 //! A lock of an open file is also that of whoever has inherited the file. Nobody is inspected for that
 //! until such a lock is lost, or its session may have expired. The exception is a call that would
-//! otherwise need a [tag](crate::tags).
+//! otherwise need a [tag](crate::tags). A descriptor can also arrive over a socket at any time. So once
+//! a lock may be lost, an inspection clears only the changes that had arrived before it began.
 
 mod guards;
 
@@ -94,6 +95,8 @@ struct Inspected {
     is_under_way: bool,
     /// The numbers of the locks, not lost, that it was found to share.
     shares: Vec<u64>,
+    /// Those, and the lost ones. It is not inspected for them again.
+    found: Vec<u64>,
     /// See [`Inspection::was_too_late`]. Its last changes are then guarded like an heir's.
     was_too_late: bool,
 }
@@ -156,17 +159,27 @@ impl Table {
 
     /// The locks for which a process has yet to be inspected. A taker is known without that.
     fn unchecked(&self, process: ProcessId, volume: VolumeId) -> impl Iterator<Item = &Shareable> {
-        let done = self.inspected.get(&(process, volume)).map_or(0, |it| it.upto);
-        let locks = self.shareable.get(&volume).into_iter();
-        let locks = locks.flat_map(move |it| it.by_number.range(done + 1..));
-        locks.map(|(_, it)| it).filter(move |it| it.lock.taker != Some(process))
+        self.unchecked_upto(process, volume, u64::MAX)
     }
 
-    /// Whether there is any such lock up to the number `last_lock`.
+    /// Those of them up to the number `last_lock`.
+    fn unchecked_upto(
+        &self,
+        process: ProcessId,
+        volume: VolumeId,
+        last_lock: u64,
+    ) -> impl Iterator<Item = &Shareable> {
+        let (done, found) =
+            self.inspected.get(&(process, volume)).map_or((0, &[][..]), |it| (it.upto, &it.found));
+        let locks = self.shareable.get(&volume).into_iter();
+        (locks.flat_map(move |it| it.by_number.range(done + 1..)))
+            .take_while(move |(number, _)| **number <= last_lock)
+            .filter(move |(number, it)| it.lock.taker != Some(process) && !found.contains(number))
+            .map(|(_, it)| it)
+    }
+
     fn has_unchecked(&self, process: ProcessId, volume: VolumeId, last_lock: u64) -> bool {
-        let done = self.inspected.get(&(process, volume)).map_or(0, |it| it.upto);
-        let locks = self.shareable[&volume].by_number.range(done + 1..);
-        locks.take_while(|(it, _)| **it <= last_lock).any(|(_, it)| it.lock.taker != Some(process))
+        self.unchecked_upto(process, volume, last_lock).next().is_some()
     }
 
     fn may_share_lost(&self, process: ProcessId, volume: VolumeId) -> bool {
@@ -399,6 +412,26 @@ impl LockHolders {
         self.read().permits(shard).retain(|_, (_, is_current)| std::mem::take(is_current));
     }
 
+    /// A number that sets a process's inspections so far apart from later ones. It is 0 if there are none.
+    pub fn mark_inspections(&self, process: ProcessId) -> u64 {
+        let has_any = self.read().inspected.range(all_of(process)).next().is_some();
+        if has_any { self.lock().take_number() } else { 0 }
+    }
+
+    /// Forgets that a process was found, before a [mark](Self::mark_inspections), not to share locks that may have passed on.
+    pub fn expire_inspections(&self, process: ProcessId, mark: u64, now: Instant) {
+        if mark > 0 {
+            let Table { inspected, shareable, sessions, .. } = &mut *self.lock();
+            for ((_, volume), state) in inspected.range_mut(all_of(process)) {
+                let may_be_lost = shareable.get(volume).is_some_and(|it| it.lost > 0)
+                    || sessions.get(volume).is_none_or(|it| now >= it.1);
+                if may_be_lost && state.upto < mark {
+                    state.upto = 0;
+                }
+            }
+        }
+    }
+
     /// The inspection of a process for a volume's locks, unless one is under way.
     pub fn inspect(&self, process: ProcessId, volume: VolumeId) -> Option<Inspection> {
         self.lock().inspect(process, volume)
@@ -411,10 +444,13 @@ impl LockHolders {
         let both = table.inspected.get_mut(&(process, volume)).zip(table.shareable.get(&volume));
         let Some((state, all)) = both else { return false };
         let mut is_heir = false;
-        state.shares.retain(|number| all.by_number.contains_key(number));
+        for numbers in [&mut state.shares, &mut state.found] {
+            numbers.retain(|number| all.by_number.contains_key(number));
+        }
         for (&number, it) in all.by_number.iter().filter(|(_, it)| found.contains(&it.lock.handle))
         {
             is_heir |= it.is_lost;
+            state.found.push(number);
             state.shares.extend((!it.is_lost).then_some(number));
         }
         (state.upto, state.is_under_way) = (upto, false);

@@ -153,7 +153,7 @@ fn a_restart_fences_the_last_handles_that_the_table_had_room_for() {
 }
 
 #[test]
-fn an_inspection_leaves_out_a_process_lock_and_distrusts_a_taker_that_has_closed_its_file() {
+fn an_inspection_leaves_out_a_process_lock_and_distrusts_a_taker_that_may_have_closed_its_file() {
     for restarts in [false, true] {
         let mut writers = start(MemoryRecoveryTable::new(SLOTS));
         let through =
@@ -166,6 +166,13 @@ fn an_inspection_leaves_out_a_process_lock_and_distrusts_a_taker_that_has_closed
             writers.locked(slot, &through(handle), owner, PageCacheRole::Bypassed);
         }
         writers.note_close(&through(2), LockOwner::Range(7));
+        let takers = |writers: &mut Writers<_>| {
+            let inspection = writers.pop_inspection().unwrap();
+            writers.inspected(&inspection, &[]);
+            inspection.locks.iter().map(|lock| (lock.handle.0, lock.taker)).collect::<Vec<_>>()
+        };
+        writers.inspect(OTHER, VolumeId::ROOT);
+        assert_eq!(takers(&mut writers), [(1, Some(WRITER)), (2, None)]);
         if restarts {
             writers = start(start(writers.into_recovery_table()).into_recovery_table());
         } else {
@@ -173,9 +180,7 @@ fn an_inspection_leaves_out_a_process_lock_and_distrusts_a_taker_that_has_closed
         }
         let standing = writers.standing(&call(OTHER, 1, Op::GetAttr), Instant::default());
         assert_eq!(standing, Standing::Uninspected(VolumeId::ROOT));
-        let locks = writers.pop_inspection().unwrap().locks;
-        let takers: Vec<_> = locks.iter().map(|lock| (lock.handle.0, lock.taker)).collect();
-        assert_eq!(takers, [(1, Some(WRITER)), (2, None)]);
+        assert_eq!(takers(&mut writers), [(1, None), (2, None)], "a close may have gone unseen");
     }
 }
 

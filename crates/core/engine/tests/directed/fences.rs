@@ -1629,6 +1629,20 @@ fn a_reload_at_any_moment_of_a_takeover_keeps_an_idle_holders_lock() {
 }
 
 #[test]
+fn a_process_that_is_handed_a_lost_lock_after_its_inspection_is_fenced_once() {
+    let mut rig = Rig::new();
+    let (taker, worker) = (rig.create(D), rig.create(D));
+    rig.call(taker, lock(LockOwner::Flock(taker.handle), LockMode::Exclusive)).unwrap();
+    rig.isolate(&[D]);
+    rejoin(&mut rig);
+    rig.call(worker, write("its last job")).unwrap();
+    rig.inherited.push((worker.pid, taker.handle));
+    assert_eq!(rig.call(worker, write("under the lock")), Err(Errno::EIO));
+    let worker = reopen(&mut rig, worker, worker.file);
+    rig.call(worker, write("its next job")).expect("it has had its error");
+}
+
+#[test]
 fn reloads_keep_a_lock_whose_taker_has_exited_and_those_beside_it() {
     let mut rig = Rig::new();
     let take = |by: Open| lock(LockOwner::Flock(by.handle), LockMode::Exclusive);

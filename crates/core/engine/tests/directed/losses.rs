@@ -376,7 +376,10 @@ fn a_loss_of_more_files_than_it_can_name_is_reported_and_hides_no_later_one() {
     for lost in [&[A, D][..], &[D]] {
         let holder = lock_holder(&mut rig, D, syncers[0].file);
         rig.isolate(lost);
-        assert!(write_returns(&mut rig, holder));
+        // Beside the locks that the node has lost, the write first waits for an inspection.
+        let written = rig.begin(holder, write("new"));
+        rig.run(Duration::from_millis(5));
+        assert!(rig.answer(written).is_some_and(|it| it.is_ok()));
         rig.run(LONG);
         let later = rig.create(B);
         rig.call(later, Op::Sync).expect("the descriptor is later than the loss");
