@@ -505,3 +505,6 @@ test and its cost. An id is the letter of the review's area and a number. [The k
 - [SH2. One shell script's `flock` made a reload drop all of the node's locks in that volume](bugs/sh2-reload-drops-locks.md)
 - [PR3. A reload dropped a lock that the `flock` command had taken for its shell](bugs/pr3-reload-drops-shells-lock.md)
 - [LI16. A stopped process made a reload fence another process that held a lock](bugs/li16-stopped-process-spoils-reload.md)
+- [NL2. A process that was handed a locked descriptor over a socket was not fenced](bugs/nl2-passed-lock-fences-nobody.md)
+- [NL3. A job under an inherited `flock` was not fenced if its parent had opened the lock's file again](bugs/nl3-reopened-lock-spares-heir.md)
+- [NL4. After a cut or a restart, Cyrus answered "550 User unknown"](bugs/nl4-cyrus-bounces.md)
