@@ -43,6 +43,7 @@ mod times;
 mod top;
 mod undelete;
 mod volume;
+mod volume_of;
 
 use std::path::PathBuf;
 use std::process::ExitCode;

@@ -10,11 +10,12 @@ use clap::Args;
 use emberfs_admin::backup::{Message, Order, Report, Stage};
 use emberfs_admin::{self as admin, Request, Response};
 use emberfs_backup::{Access, Repository, Summary, in_run};
-use emberfs_types::{AdminOp, Errno, FileId, TrashOp};
+use emberfs_types::{AdminOp, Errno, FileId, Placement, TrashOp};
 use serde_json::{Value, json};
 
 use super::{Location, summary_json, time};
 use crate::cluster::Cluster;
+use crate::volume_of::volume_of;
 use crate::{links, print, show, status};
 
 const POLL: Duration = Duration::from_millis(50);
@@ -24,6 +25,7 @@ const ORDER_TIMEOUT: Duration = Duration::from_secs(5);
 const ATTEMPTS: u32 = 10;
 const RETRY_AFTER: Duration = Duration::from_secs(1);
 const ORDERS_MAX: usize = 32;
+const OLD_MAP: &str = "this node's map does not have the volume. See `emberfs status`";
 
 #[derive(Args)]
 pub struct Options {
@@ -62,7 +64,7 @@ impl Options {
         access.iter().try_for_each(Access::expect_self_contained)?;
         access.as_ref().map(Repository::open).transpose()?;
         let (mut waiting, run) = (VecDeque::new(), rand::random());
-        for (volume, path) in self.volumes()? {
+        for (volume, path) in self.volumes()?.into_values() {
             waiting.push_back(Task::new(volume, path, run, access.clone(), self.full)?);
         }
         if self.dry_run {
@@ -98,20 +100,22 @@ impl Options {
         conclude(&done, failed.len(), total, json)
     }
 
-    /// The volumes to back up, each with a path that leads into it.
-    fn volumes(&self) -> Result<BTreeMap<String, PathBuf>> {
+    /// The volumes to back up, by their top directories, each with a path that leads into it.
+    fn volumes(&self) -> Result<BTreeMap<String, (Placement, PathBuf)>> {
         let mut volumes = BTreeMap::new();
         let paths = self.paths.iter().map(|path| links::follow_existing(path));
         let paths: Vec<_> = paths.collect::<Result<_>>()?;
         for path in &paths {
-            volumes.insert(admin::locate(path)?.path, path.clone());
+            let placement = volume_of(path)?;
+            volumes.insert(placement.path.clone(), (placement, path.clone()));
         }
         if self.recursive {
             let cluster = Cluster::behind(&paths[0])?;
             let tops: Vec<_> = paths.iter().map(|it| cluster.inside(it)).collect::<Result<_>>()?;
             for placement in cluster.shown_volumes()? {
                 if tops.iter().any(|top| Path::new(&placement.path).starts_with(top)) {
-                    volumes.insert(placement.path.clone(), cluster.path(&placement.path));
+                    let path = cluster.path(&placement.path);
+                    volumes.insert(placement.path.clone(), (placement, path));
                 }
             }
         }
@@ -121,7 +125,9 @@ impl Options {
 
 /// Backs up the volume with this top directory, by the nodes' own settings. `path` leads into it.
 pub fn back_up_volume(volume: &str, path: PathBuf) -> Result<()> {
-    let mut task = Task::new(volume.into(), path, rand::random(), None, false)?;
+    let placement = admin::locate(&path)?;
+    ensure!(placement.path == volume, OLD_MAP);
+    let mut task = Task::new(placement, path, rand::random(), None, false)?;
     while task.advance()?.is_none() {
         thread::sleep(POLL);
     }
@@ -217,7 +223,7 @@ fn describe(backup: &Summary) -> String {
 
 impl Task {
     fn new(
-        volume: String,
+        placement: Placement,
         path: PathBuf,
         run: u64,
         access: Option<Access>,
@@ -225,13 +231,14 @@ impl Task {
     ) -> Result<Self> {
         let order = Order {
             id: run,
-            volume: admin::locate(&path)?.volume,
+            volume: placement.volume,
             report_to: status::ask(&path)?.node,
             attempt: 0,
             access,
             full,
             scheduled: false,
         };
+        let volume = placement.path;
         Ok(Self { volume, path, order, given: Instant::now(), is_given: false, bytes: 0 })
     }
 
@@ -247,6 +254,9 @@ impl Task {
         if !self.is_given {
             if Instant::now() < self.given {
                 return Ok(None);
+            }
+            if admin::locate(&self.path)?.volume != self.order.volume {
+                return self.try_again(OLD_MAP);
             }
             let began = Instant::now();
             if !self.settle()? {

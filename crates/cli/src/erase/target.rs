@@ -7,12 +7,13 @@ use std::path::{self, Component, Path, PathBuf};
 use std::{fmt, fs};
 
 use anyhow::{Context, Result, bail, ensure};
-use emberfs_admin::{self as admin, mounts};
+use emberfs_admin::mounts;
 use emberfs_backup::Erasure;
 use emberfs_types::{AdminOp, FileId, InodeId, Placement, Reply, Timestamp, TrashOp, erasure_tag};
 
 use crate::cluster::Cluster;
 use crate::show::safe;
+use crate::volume_of::volume_of;
 
 /// Files of one volume, each with one of its paths.
 pub type Files = BTreeMap<InodeId, PathBuf>;
@@ -52,7 +53,7 @@ impl Target {
         }
         let mut found = way.filter_map(|step| fs::symlink_metadata(step).ok());
         ensure!(found.all(|it| it.dev() == device), outside());
-        let (placement, inside) = (admin::locate(&path)?, cluster.inside(&path)?);
+        let (placement, inside) = (volume_of(&path)?, cluster.inside(&path)?);
         ensure!(
             placement.path != inside,
             "{shown} is the top of a volume. Erase the users in it, or see `emberfs volume remove`"

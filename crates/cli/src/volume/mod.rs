@@ -22,6 +22,7 @@ use serde::Serialize;
 
 use crate::cluster::{Cluster, wait_for};
 use crate::survey::Survey;
+use crate::volume_of::volume_of;
 use crate::{links, list, node_id, print, show, status};
 
 #[derive(Args)]
@@ -156,7 +157,7 @@ pub fn hand_over(paths: &[PathBuf], to: NodeId, is_dry_run: bool) -> Result<()> 
     ensure!(fleet.is_active(to), "there is no active node {to}: see `emberfs node list`");
     let mut moves = BTreeMap::new();
     for path in paths {
-        let placement = cluster.placement(admin::locate(&links::follow_existing(path)?)?.volume)?;
+        let placement = cluster.placement(volume_of(&links::follow_existing(path)?)?.volume)?;
         ensure!(!placement.is_removed(), "{} has been removed", placement.path);
         let target = Target::led_by(&fleet, &placement, to);
         moves.insert(placement.path.clone(), (placement, target));

@@ -9,6 +9,7 @@ use emberfs_admin as admin;
 use emberfs_types::{AdminOp, FileId, Placement, Reply, TrashOp, VolumeSpace};
 
 use crate::cluster::Cluster;
+use crate::volume_of::volume_of;
 use crate::{links, print, show, undelete};
 
 #[derive(Args)]
@@ -45,7 +46,7 @@ impl Set {
 
     fn locate(&self, path: &Path) -> Result<(PathBuf, Placement)> {
         let path = links::follow_existing(path)?;
-        let placement = admin::locate(&path)?;
+        let placement = volume_of(&path)?;
         let inside = admin::mounts::containing(&path)?.map(|(_, inside)| inside);
         ensure!(
             (self.quota_bytes.or(self.quota_files).is_none() && self.keep_deleted.is_none())

@@ -1,0 +1,46 @@
+//! Finds the volume that a command is to act on.
+//!
+//! A node locates a path by its own copy of the map. If that lacks a new volume, it gives the volume
+//! above. So a command acts on that answer only once the volume's primary or the map has confirmed it.
+
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+
+use anyhow::{Context, Result, ensure};
+use emberfs_admin::{self as admin, Request, Response, mounts};
+use emberfs_types::{AdminOp, FileId, Placement, Reply, VolumeId};
+
+use crate::cluster::Cluster;
+use crate::show::safe;
+
+/// The volume that holds `path`, which has no symbolic links and need not exist.
+pub fn volume_of(path: &Path) -> Result<Placement> {
+    let located = admin::locate(path)?;
+    let (_, inside) = mounts::containing(path)?.context("the mount has gone")?;
+    if inside == Path::new(&located.path) || is_served_by(path, located.volume) {
+        return Ok(located);
+    }
+    let listed = Cluster::for_reading(path).and_then(|cluster| cluster.shown_volumes());
+    let listed = listed.with_context(|| format!("cannot tell the volume of {}", safe(path)))?;
+    let above = listed.iter().filter(|it| inside.starts_with(&it.path));
+    ensure!(
+        above.max_by_key(|it| it.path.len()).is_some_and(|it| it.volume == located.volume),
+        "this node's map does not have the volume of {} yet. Try again, or use another node",
+        safe(path)
+    );
+    Ok(located)
+}
+
+/// Whether `path` is known to be a file of this volume, which no other volume covers. A covered
+/// directory is empty, so the directories above `path` need no check.
+fn is_served_by(path: &Path, volume: VolumeId) -> bool {
+    let Ok(found) = path.symlink_metadata() else { return false };
+    let file = FileId::from_number(found.ino());
+    // No directory is closed for the root volume, so this only reads.
+    let read = Request::VolumeAdmin(file, AdminOp::Reopen(VolumeId::ROOT));
+    let is_open = || match admin::ask(path, &read) {
+        Ok(Response::VolumeAdmin(Ok(Reply::Found(_, dir)))) => dir.closed_for().is_none(),
+        _ => false,
+    };
+    file.volume == volume && (!found.is_dir() || is_open())
+}

@@ -1,0 +1,55 @@
+#!/usr/bin/env python3
+"""Node 4's daemon loses its connection to etcd, and a volume is then created on the other three and gets mail. `backup run` of that volume is given on node 4.
+
+VARIANT `path`: node 4 cannot reach etcd. VARIANT `recursive`: only its old connections hang, as after a cut, and the command is `backup run -r MOUNT`.
+Right (docs/backup.md): "`run` returns when the backups exist", so it fails, or the mail can be restored. The control leaves the connections alone.
+"""
+
+import socket
+import threading
+import time
+
+import rig
+from plant import REPO, Plant, deliver, found_below, say, schedule
+from rig import must
+
+
+class Proxy:
+    def __init__(self):
+        self.listener, self.open = socket.create_server(("127.0.0.1", 2479)), threading.Event()
+        self.open.set(), rig.background(self.serve)
+
+    def serve(self):
+        while True:
+            near, far = self.listener.accept()[0], socket.create_connection(("127.0.0.1", 2379))
+            rig.background(self.pump, near, far, self.open), rig.background(self.pump, far, near, self.open)
+
+    def pump(self, source, sink, gate):
+        try:
+            while data := source.recv(65536):
+                gate.wait(), sink.sendall(data)
+        except OSError:
+            pass
+
+
+def case():
+    c, proxy = Plant(4, tail=schedule()), Proxy()
+    c.enroll(4), must(f"sed -i s/:2379/:2479/ {c.config(4)}"), c.up()
+    rig.CONTROL or proxy.open.clear()
+    if rig.VARIANT == "recursive":
+        proxy.open = threading.Event()
+        proxy.open.set()
+    must(f"emberfs volume create --primary 1 --replicas 2,3 {c.mount(1)}/v")
+    mail = deliver(f"{c.mount(1)}/v/ada", 30)
+    time.sleep(0 if rig.VARIANT == "recursive" else 12)
+    code, _ = say(
+        f"emberfs backup run -r {c.mount(4)}" if rig.VARIANT == "recursive" else f"emberfs backup run {c.mount(4)}/v"
+    )
+    say(f"emberfs backup restore /v --into out {REPO}")
+    got = found_below("out", mail)
+    return bool(code) or got == len(
+        mail
+    ), f"`backup run` has exit code {code}, and {got} of {len(mail)} messages can be restored"
+
+
+rig.main(case, "etcd etcdctl")
