@@ -99,7 +99,7 @@ impl Scheduler<'_> {
     fn order(&mut self, status: &admin::Status, interval: Duration) {
         let (context, now) = (self.context, Instant::now());
         for (&volume, schedule) in &mut self.volumes {
-            schedule.follow(context, volume, interval.min(RETRY_AFTER));
+            schedule.follow(context, volume, interval);
         }
         let age = |volume| context.state.age(volume).unwrap_or(Duration::MAX);
         let is_idle = |it: &Schedule| it.order.is_none() && it.not_before <= now;
@@ -132,7 +132,8 @@ impl Scheduler<'_> {
 
 impl Schedule {
     /// Looks whether the order under way has ended, and how.
-    fn follow(&mut self, context: &Context, volume: VolumeId, retry_after: Duration) {
+    fn follow(&mut self, context: &Context, volume: VolumeId, interval: Duration) {
+        let retry_after = interval.min(RETRY_AFTER);
         let Some((order, given)) = self.order else { return };
         let report = context.state.report(order).map(|it| (it.node, it.stage));
         let is_shown = !self.is_stand_in || matches!(report, Some((_, Stage::Failed(_))));
@@ -140,7 +141,11 @@ impl Schedule {
             Some((_, Stage::Running(_))) => return,
             None if given.elapsed() < ORDER_TIMEOUT => return,
             None => Some("the node that was taking it does not answer".into()),
-            Some((_, Stage::Done(_) | Stage::DoneWithoutRemoved(_))) => None,
+            Some((_, Stage::Done(_) | Stage::DoneWithoutRemoved(_))) => {
+                // Each backup expires an older one, so no wrong date may make them follow each other faster.
+                self.not_before = given + interval;
+                None
+            }
             Some((_, Stage::NotDue)) => {
                 self.not_before = Instant::now() + retry_after;
                 None

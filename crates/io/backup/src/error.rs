@@ -3,6 +3,7 @@
 use std::io;
 use std::path::PathBuf;
 
+use chrono::{DateTime, Utc};
 use emberfs_types::{Damage, InodeId};
 
 /// The result of an operation on a repository.
@@ -66,6 +67,8 @@ pub enum Error {
     Overtaken,
     #[error("its copy may lack a volume that has just been made inside this one")]
     Outdated,
+    #[error("the store's clock says {store}, and this node's says {node}. Set the wrong one")]
+    ClockBehind { store: DateTime<Utc>, node: DateTime<Utc> },
     #[error("{}: {}", .0.display(), .1)]
     File(PathBuf, io::Error),
     /// The request cannot be carried out as it stands. The text says why.

@@ -10,6 +10,7 @@
 use std::collections::BTreeMap;
 use std::fmt;
 use std::str::FromStr;
+use std::time::Duration;
 
 use chrono::{DateTime, TimeDelta, Utc};
 use emberfs_types::Timestamp;
@@ -19,8 +20,10 @@ use crate::repository::VolumeStore;
 use crate::{Error, Result, parallel};
 
 const ABANDONED_AFTER: TimeDelta = TimeDelta::hours(6);
-/// How far a node's clock may be ahead of the store's. S3 refuses requests at about this skew.
+/// How far a node's clock may be from the store's. S3 refuses requests at about this skew.
 const SKEW_MAX: TimeDelta = TimeDelta::minutes(15);
+/// How far a node's clock may be behind the store's and still date a backup. S3 gives whole seconds.
+const LAG_MAX: TimeDelta = TimeDelta::seconds(1);
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Lock {
@@ -29,17 +32,28 @@ pub struct Lock {
 }
 
 impl Lock {
-    /// Starts a backup whose parent is the volume's newest. Each later backup has a later id, so a
-    /// date far in the future would pass to them all. The store's time is then taken instead.
+    /// Starts a backup whose parent is the volume's newest, and which this node would date at `time`.
     pub fn take(volume: &VolumeStore<'_>, time: DateTime<Utc>, run: u64) -> Result<Self> {
-        let lock = Self::take_at(volume, time, run)?;
-        let stored = volume.storage().find(&lock.name(volume))?.map_or(time, |it| it.modified);
-        if time - stored <= SKEW_MAX {
+        Self::take_ahead(volume, time, Duration::ZERO, run)
+    }
+
+    /// As [`Self::take`], with `margin` added to the date.
+    pub fn take_ahead(
+        volume: &VolumeStore<'_>,
+        time: DateTime<Utc>,
+        margin: Duration,
+        run: u64,
+    ) -> Result<Self> {
+        let lock = Self::take_at(volume, time + margin, run)?;
+        let stored = volume.storage().find(&lock.name(volume))?;
+        let date = stored.map_or(Ok(time), |it| choose_date(time, it.modified, Utc::now()));
+        if date.as_ref().is_ok_and(|&date| date == time) {
             return Ok(lock);
         }
-        tracing::warn!("this node's clock says {time}, but the backup store's says {stored}");
         lock.release(volume)?;
-        Self::take_at(volume, stored, run)
+        let date = date?;
+        tracing::warn!("this node's clock says {time}, but the backup store's says {date}");
+        Self::take_at(volume, date + margin, run)
     }
 
     /// Fails if the backup has the store's date, and holds a change that is much later. The store's
@@ -128,6 +142,27 @@ impl Lock {
     }
 }
 
+/// The date of a backup that this node would date at `time`. The store has dated its lock at `stored`,
+/// and this node's clock has said `now` after that.
+///
+/// With a date that is too early, a restore as of a time would bring changes from after it. But each later
+/// backup has a later id, so a date far in the future would pass to them all, whichever clock it is from.
+fn choose_date(
+    time: DateTime<Utc>,
+    stored: DateTime<Utc>,
+    now: DateTime<Utc>,
+) -> Result<DateTime<Utc>> {
+    if stored - now > SKEW_MAX {
+        Err(Error::ClockBehind { store: stored, node: now })
+    } else if time - stored > SKEW_MAX {
+        Ok(stored)
+    } else if stored - now > LAG_MAX {
+        Ok(time.max(stored))
+    } else {
+        Ok(time)
+    }
+}
+
 impl fmt::Display for Lock {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let parent = self.parent.map_or_else(|| "none".into(), |parent| parent.to_string());
@@ -157,6 +192,24 @@ mod tests {
         assert!(lock.check_date(now, at(now)).is_err());
         assert!(lock.check_date(now, at(now - day)).is_ok());
         assert!(lock.check_date(now - day, at(now)).is_ok());
+    }
+
+    #[test]
+    fn a_clock_that_is_behind_does_not_date_a_backup() {
+        let (stored, minute) = (Utc::now(), TimeDelta::minutes(1));
+        let behind = |lag: TimeDelta| choose_date(stored - lag, stored, stored - lag);
+        assert_eq!(behind(TimeDelta::seconds(2)).unwrap(), stored);
+        assert_eq!(behind(minute * 14).unwrap(), stored);
+        assert!(matches!(behind(minute * 16), Err(Error::ClockBehind { .. })));
+        // A backup above this volume has a later date still.
+        assert_eq!(choose_date(stored + minute, stored, stored - minute).unwrap(), stored + minute);
+    }
+
+    #[test]
+    fn a_slow_store_is_not_taken_for_a_wrong_clock() {
+        let now = Utc::now();
+        let time = now - TimeDelta::hours(1);
+        assert_eq!(choose_date(time, now, now).unwrap(), time);
     }
 
     #[test]
