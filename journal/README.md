@@ -510,3 +510,4 @@ test and its cost. An id is the letter of the review's area and a number. [The k
 - [NL4. After a cut or a restart, Cyrus answered "550 User unknown"](bugs/nl4-cyrus-bounces.md)
 - [NT2. `backup run` on a node with an old map backed up the wrong volume](bugs/nt2-backup-of-the-wrong-volume.md)
 - [NT1. A late date backdated backups, and the schedule then pruned the good ones](bugs/nt1-late-date-backdates-backups.md)
+- [NT6. `prune` deleted the objects of a running backup's parent](bugs/nt6-parent-is-withdrawn.md)

@@ -74,6 +74,8 @@ pub enum Error {
     /// The request cannot be carried out as it stands. The text says why.
     #[error("{0}")]
     Refused(String),
+    #[error("the backup was stalled for so long that `prune` has deleted its data")]
+    TakenForDead,
 }
 
 impl Error {

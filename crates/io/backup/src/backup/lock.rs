@@ -119,9 +119,7 @@ impl Lock {
     /// Fails if `prune` has taken the backup for dead.
     pub fn check(self, volume: &VolumeStore<'_>) -> Result<()> {
         match volume.storage().get(&self.name(volume)) {
-            Err(Error::Missing(_)) => Err(Error::Refused(
-                "the backup was stalled for so long that `prune` has deleted its data".into(),
-            )),
+            Err(Error::Missing(_)) => Err(Error::TakenForDead),
             other => other.map(drop),
         }
     }
