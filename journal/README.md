@@ -511,3 +511,4 @@ test and its cost. An id is the letter of the review's area and a number. [The k
 - [NT2. `backup run` on a node with an old map backed up the wrong volume](bugs/nt2-backup-of-the-wrong-volume.md)
 - [NT1. A late date backdated backups, and the schedule then pruned the good ones](bugs/nt1-late-date-backdates-backups.md)
 - [NT6. `prune` deleted the objects of a running backup's parent](bugs/nt6-parent-is-withdrawn.md)
+- [NT3. `erase` destroyed another user's messages in the trash](bugs/nt3-erase-takes-others-trash.md)

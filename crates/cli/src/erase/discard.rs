@@ -7,7 +7,7 @@ use std::os::unix::fs::MetadataExt;
 use std::time::{Duration, Instant};
 use std::{fs, thread};
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use emberfs_types::{AdminOp, Answer, Errno, FileId, InodeId, Removal, TrashOp};
 
 use super::target::{Files, Target};
@@ -27,7 +27,9 @@ pub struct Found {
     /// Those that lost a name at or below the path.
     pub own: Files,
     /// Those that lost one elsewhere, where somebody may want it back.
-    pub others: BTreeSet<InodeId>,
+    others: BTreeSet<InodeId>,
+    /// How far the log has been read.
+    tail: u64,
 }
 
 /// `live` is what has a name at or below the path, or had one a moment ago.
@@ -62,20 +64,36 @@ pub fn in_trash(target: &Target, live: &Files) -> Result<Found> {
         }
     }
     own.retain(|inode, _| !live.contains_key(inode));
-    Ok(Found { own, others: by_directory.into_values().flatten().map(|it| it.inode).collect() })
+    let others = by_directory.into_values().flatten().map(|it| it.inode).collect();
+    Ok(Found { own, others, tail: trash.tail })
 }
 
-/// Waits until each of these files is gone, or is known to have another name. Returns how many have one.
-pub fn all(target: &Target, mut files: Files) -> Result<usize> {
-    let (mut linked, mut remind_at) = (0, Instant::now() + FIRST_REMINDER);
+/// Fails if the cluster's version is too old for [`all`]. The top directory has a name, so it stays.
+pub fn expect_supported(target: &Target) -> Result<()> {
+    discard(target, &[InodeId::ROOT], 0).map(drop)
+}
+
+/// Waits until each of these files, and each that the trash has of the path, is gone or is known to be
+/// shared with another path. Returns how many are shared.
+pub fn all(target: &Target, removed: &Files) -> Result<usize> {
+    let mut found = in_trash(target, removed)?;
+    let mut files = removed.clone();
+    files.append(&mut found.own);
+    let (mut shared, mut remind_at) = (0, Instant::now() + FIRST_REMINDER);
     loop {
+        shared += files.extract_if(.., |inode, _| found.others.contains(inode)).count();
+        let mut has_unread_removals = false;
         let inodes: Vec<_> = files.keys().copied().collect();
         for inodes in inodes.chunks(CALLS_AT_ONCE) {
             show::progress(&format!("{} files to go", files.len()));
-            for (inode, answer) in inodes.iter().zip(discard(target, inodes)?) {
+            for (inode, answer) in inodes.iter().zip(discard(target, inodes, found.tail)?) {
                 match answer {
                     Err(Errno::EBUSY) => continue,
-                    Err(Errno::EMLINK) => linked += 1,
+                    Err(Errno::ESTALE) => {
+                        has_unread_removals = true;
+                        continue;
+                    }
+                    Err(Errno::EMLINK) => shared += 1,
                     Err(errno) => bail!("{}: {errno}", safe(&files[inode])),
                     Ok(_) => {}
                 }
@@ -83,8 +101,11 @@ pub fn all(target: &Target, mut files: Files) -> Result<usize> {
             }
         }
         show::progress("");
-        let Some(example) = files.values().next_back() else { return Ok(linked) };
-        if files.len() == inodes.len() && Instant::now() >= remind_at {
+        let Some(example) = files.values().next_back() else { return Ok(shared) };
+        if has_unread_removals {
+            let before = std::mem::replace(&mut found, in_trash(target, removed)?);
+            ensure!(found.tail > before.tail, "{}: {}", safe(example), Errno::ESTALE);
+        } else if files.len() == inodes.len() && Instant::now() >= remind_at {
             remind_at = Instant::now() + REMIND_EVERY;
             eprintln!(
                 "Waiting for {} files that are still open, such as {}. End the user's processes on \
@@ -97,9 +118,11 @@ pub fn all(target: &Target, mut files: Files) -> Result<usize> {
     }
 }
 
-fn discard(target: &Target, inodes: &[InodeId]) -> Result<Vec<Answer>> {
+fn discard(target: &Target, inodes: &[InodeId], tail: u64) -> Result<Vec<Answer>> {
     let top = FileId::root_of(target.placement.volume);
-    let call = |inode| target.cluster.administer(top, AdminOp::Trash(TrashOp::Discard(inode)));
+    let call = |inode| {
+        target.cluster.administer(top, AdminOp::Trash(TrashOp::DiscardBefore { inode, tail }))
+    };
     thread::scope(|scope| {
         let calls: Vec<_> = inodes.iter().map(|&inode| scope.spawn(move || call(inode))).collect();
         calls.into_iter().map(|call| call.join().expect("a call does not panic")).collect()

@@ -7,7 +7,6 @@ mod discard;
 mod report;
 mod target;
 
-use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::{fs, io};
 
@@ -51,6 +50,7 @@ pub fn run(arguments: &Arguments) -> Result<()> {
     if arguments.status {
         return report::status(&target, repository.as_ref(), arguments.json);
     }
+    discard::expect_supported(&target)?;
     let live = target.list()?;
     let removed = discard::in_trash(&target, &live)?.own.len();
     ensure!(
@@ -73,17 +73,13 @@ fn erase(
     repository: Option<&Repository>,
 ) -> Result<(emberfs_types::Timestamp, usize)> {
     // The operator may have taken long to answer.
-    let mut files: BTreeMap<_, _> = target.list()?;
+    let files = target.list()?;
     if !files.is_empty() {
         let path = &target.path;
         let removed = if path.is_dir() { fs::remove_dir_all(path) } else { fs::remove_file(path) };
         removed.with_context(|| format!("cannot remove {target}"))?;
     }
-    let found = discard::in_trash(target, &files)?;
-    files.extend(found.own);
-    let count = files.len();
-    files.retain(|inode, _| !found.others.contains(inode));
-    let spared = count - files.len() + discard::all(target, files)?;
+    let spared = discard::all(target, &files)?;
     ensure!(
         target.list()?.is_empty(),
         "{target} has been made again, so stop the user's logins and deliveries"

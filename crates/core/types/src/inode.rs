@@ -160,6 +160,11 @@ impl Inode {
         Self { mode: self.mode | Self::HIDDEN, links: 0, parent: InodeId(offset), ..self }
     }
 
+    /// The offset of the removal that keeps the file, if it is hidden.
+    pub fn kept_by(&self) -> Option<u64> {
+        self.is_hidden().then_some(self.parent.0)
+    }
+
     /// The file as it leaves the trash, still without a name.
     #[must_use]
     pub const fn unhidden(self) -> Self {

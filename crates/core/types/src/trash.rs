@@ -138,14 +138,17 @@ pub enum TrashOp {
     /// gives [`Reply::Found`](crate::Reply::Found). A directory comes back empty, with a new number. If
     /// another user has taken its name, the call fails with `EPERM`, and not with `EEXIST`.
     Undelete { offset: u64, inode: InodeId },
-    /// Frees a file that the trash holds, and gives [`Reply::Done`](crate::Reply::Done) if the file is gone.
-    /// Fails with `EMLINK` if it has a name, and with `EBUSY` while a process may have it open.
+    /// Version 3's [`Self::DiscardBefore`], which frees the file whichever removal keeps it.
     Discard(InodeId),
     /// Records that the path with this [tag](erasure_tag) has been erased, and so has the copies and the
     /// backups drop all that has been deleted until now. Gives [`Reply::Erased`](crate::Reply::Erased).
     RecordErasure(u64),
     /// Gives the same reply for an earlier erasure, and changes nothing.
     FindErasure(u64),
+    /// Frees a file that the trash holds, and gives [`Reply::Done`](crate::Reply::Done) if the file is gone.
+    /// Fails with `EMLINK` if it has a name, and with `EBUSY` while a process may have it open. The caller
+    /// has read the log up to `tail`, and the call fails with `ESTALE` if a later removal keeps the file.
+    DiscardBefore { inode: InodeId, tail: u64 },
 }
 
 /// The number by which a volume remembers an erased path, so that it need not keep the user's name.

@@ -165,6 +165,18 @@ fn only_a_closed_file_without_a_name_is_discarded_and_its_removal_is_then_purged
 }
 
 #[test]
+fn a_file_is_not_discarded_for_a_caller_that_has_not_read_its_last_removal() {
+    let rig = &mut Rig::with_cache(0);
+    let (root, message) = expunge_after(rig, TrashOp::Retain(3600));
+    rig.call(message, Op::Release).unwrap();
+    let (inode, tail) = (message.file.inode, report(rig, root).unwrap().tail);
+    assert_eq!(tell(rig, root, TrashOp::DiscardBefore { inode, tail: 0 }), Err(Errno::ESTALE));
+    assert_eq!(report(rig, root).unwrap().held, MESSAGE);
+    assert_eq!(tell(rig, root, TrashOp::DiscardBefore { inode, tail }), Ok(Reply::Done));
+    assert_eq!(report(rig, root).unwrap().held, Usage::default());
+}
+
+#[test]
 fn a_volume_remembers_its_latest_erasures_in_order_although_the_clock_stands_still() {
     let rig = &mut Rig::new();
     let root = Open { file: FileId::ROOT, ..rig.create(A) };

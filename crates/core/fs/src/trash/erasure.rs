@@ -13,11 +13,12 @@ const ERASURES_MAX: usize = 1024;
 
 impl<A: SharedArea> Transaction<'_, A> {
     /// The file's removal stays in the log, whose purge then finds nothing to free.
-    pub(super) fn discard(&mut self, id: InodeId) -> Outcome<Reply> {
+    pub(super) fn discard(&mut self, id: InodeId, tail: u64) -> Outcome<Reply> {
         let Some(inode) = self.volume.even_hidden(self.area, id)? else { return Ok(Reply::Done) };
         require(inode.links == 0, Errno::EMLINK)?;
-        require(inode.is_hidden(), Errno::EBUSY)?;
+        let removal = inode.kept_by().ok_or(Errno::EBUSY)?;
         let mut trash = self.volume.trash.filter(|trash| trash.log != id).ok_or(Errno::EINVAL)?;
+        require(removal < tail, Errno::ESTALE)?;
         trash.held = trash.held.minus(self.volume.usage_of(self.area, id, &inode)?);
         self.push(Change::RemoveInode { inode: id, size: inode.size });
         self.edit.changes.extend(inode.has_xattrs.then(|| xattrs::removal(id)));

@@ -60,7 +60,8 @@ impl<A: SharedArea> Transaction<'_, A> {
         let after = match op {
             TrashOp::Read(offset) => return self.log_page(offset).map(Reply::Data),
             TrashOp::Undelete { offset, inode } => return self.undelete(dir, offset, inode),
-            TrashOp::Discard(inode) => return self.discard(inode),
+            TrashOp::Discard(inode) => return self.discard(inode, u64::MAX),
+            TrashOp::DiscardBefore { inode, tail } => return self.discard(inode, tail),
             TrashOp::RecordErasure(tag) => return Ok(self.record_erasure(tag)),
             TrashOp::FindErasure(tag) => {
                 return Ok(Reply::Erased(self.volume.erasures.get(&tag).copied()));
