@@ -89,7 +89,7 @@ fn check_authorities(config: &Config, trusted: &[Serial]) -> Result<(), Error> {
 fn check_revocations(config: &Config, tls: &Tls) -> Result<(), Error> {
     let path = config.data_dir.join(REVOCATIONS_FILE);
     let is_foreign = config.cluster_id.is_none()
-        && !config.data_dir.join(AUTHORITIES).exists()
+        && !dirs::exists(&config.data_dir.join(AUTHORITIES))?
         && fs::read(&path).is_ok_and(|list| tls.is_of_other_authority(&list));
     if is_foreign { Err(Error::OtherAuthority(path)) } else { Ok(()) }
 }
@@ -177,7 +177,8 @@ pub fn check_identities(config: &Config) -> Result<(), Error> {
 
 /// The cluster version in a directory of this node's, or `None` if the directory is new.
 fn identified(dir: &Path, config: &Config) -> Result<Option<Version>, Error> {
-    let is_used = || SIGNS_OF_USE.iter().any(|name| dir.join(name).exists());
+    let or_has = |so_far: bool, name| dirs::exists(&dir.join(name)).map(|it| so_far || it);
+    let is_used = || SIGNS_OF_USE.into_iter().try_fold(false, or_has);
     match (read_identity(dir, IDENTITY, config), read_identity(dir, SPARE_IDENTITY, config)) {
         (Ok(Some(version)), spare) => Ok(Some(version).max(spare.unwrap_or_default())),
         (
@@ -186,7 +187,7 @@ fn identified(dir: &Path, config: &Config) -> Result<Option<Version>, Error> {
         ) => Ok(Some(spare)),
         (Err(error), _) | (Ok(None), Err(error)) => Err(error),
         // The data may be an earlier cluster's.
-        (Ok(None), Ok(None)) if config.cluster_id.is_some() && is_used() => {
+        (Ok(None), Ok(None)) if config.cluster_id.is_some() && is_used()? => {
             Err(Error::Unidentified(dir.join(IDENTITY)))
         }
         (Ok(None), Ok(None)) => Ok(None),

@@ -72,7 +72,7 @@ impl Cleaner {
         // Cleaning a segment that a snapshot keeps costs room until the snapshot ends. But some
         // snapshot may always be open, so such segments must be cleaned too, a few at a time.
         let segments = shared.disk.segments();
-        self.copied.retain(|&id, _| segments.exists(id));
+        self.copied.retain(|&id, _| segments.may_exist(id));
         let copied: u64 = self.copied.values().sum();
         let space = shared.space();
         let available = if is_tight { 0.0 } else { space.available as f64 / space.total as f64 };

@@ -83,7 +83,8 @@ impl Disk {
         let segments = Segments::open(&dir.join("segments"))?;
         let found = segments.list()?;
         let index = dir.join(index);
-        if !found.is_empty() && !index.join("CURRENT").exists() {
+        let has_index = index.join("CURRENT").try_exists()?;
+        if !found.is_empty() && !has_index {
             return Err(OpenError::Damaged("its index is missing".into()));
         }
 
@@ -92,7 +93,7 @@ impl Disk {
         let writeback = Arc::clone(&segments.writeback);
         sys::before_each_flush(&mut options, move || writeback.sync());
         let mut opened = DB::open(&options, &index);
-        let is_read_only = opened.as_ref().is_err_and(is_full) && index.join("CURRENT").exists();
+        let is_read_only = opened.as_ref().is_err_and(is_full) && has_index;
         if is_read_only {
             tracing::warn!("the disk is full, so the shared area is read-only until it has room");
             opened = DB::open_for_read_only(&options, &index, false);

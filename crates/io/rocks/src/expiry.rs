@@ -215,7 +215,7 @@ fn clean_segments(shared: &Shared, first_young: u64) -> Result<(), Stopped> {
     until(shared, RETRY, || succeeded(shared, shared.disk.make_durable()))?;
     let mut retired = shared.disk.segments().retired_before(first_young);
     until(shared, TICK, || {
-        retired.retain(|&segment| shared.disk.segments().exists(segment));
+        retired.retain(|&segment| shared.disk.segments().may_exist(segment));
         retired.is_empty()
     })
 }

@@ -94,7 +94,7 @@ impl From<emberfs_store::OpenError> for OpenError {
 ///
 /// It is left for the operator to delete, since it may hold the last copy of some data.
 pub fn set_aside(dir: &Path) -> io::Result<PathBuf> {
-    let aside = next_aside(dir);
+    let aside = next_aside(dir)?;
     release_room(dir);
     fs::rename(dir, &aside)?;
     sync_parent(&aside)?;
@@ -108,9 +108,15 @@ pub fn release_room(dir: &Path) {
 }
 
 /// An unused name beside the store in `dir`, for something that is damaged.
-fn next_aside(dir: &Path) -> PathBuf {
+fn next_aside(dir: &Path) -> io::Result<PathBuf> {
     let mut names = (1..u32::MAX).map(|number| dir.with_extension(format!("damaged-{number}")));
-    names.find(|name| !name.exists()).expect("a directory holds fewer names than that")
+    let if_unused = |name: PathBuf| name.try_exists().map(|it| (!it).then_some(name)).transpose();
+    names.find_map(if_unused).expect("a directory holds fewer names than that")
+}
+
+/// Whether a file system blames its disk for an error.
+fn is_disk_error(error: &io::Error) -> bool {
+    error.raw_os_error() == Some(libc::EIO)
 }
 
 /// Makes the name of a file or directory durable.

@@ -40,9 +40,9 @@ pub fn request_rebuild(dir: &Path) -> io::Result<()> {
     Ok(())
 }
 
-/// Whether the index in `dir` is still to be rebuilt.
+/// Whether the index in `dir` is still to be rebuilt, or may be because its disk does not say.
 pub fn is_rebuild_requested(dir: &Path) -> bool {
-    dir.join(REQUEST).exists()
+    dir.join(REQUEST).try_exists().unwrap_or_else(|error| crate::is_disk_error(&error))
 }
 
 /// Replaces the index of a closed store. If rows were lost, the old one is kept for the operator.
@@ -104,7 +104,7 @@ fn tolerant_options(config: &Config, sizes: Sizes) -> io::Result<Options> {
 /// Removes the draft of an earlier attempt, and returns its path.
 fn no_draft(dir: &Path) -> io::Result<PathBuf> {
     let draft = dir.join(DRAFT);
-    if draft.exists() {
+    if draft.try_exists()? {
         fs::remove_dir_all(&draft)?;
     }
     Ok(draft)
@@ -136,7 +136,7 @@ fn install_draft(
         gaps = gaps.len(),
         "the index is rebuilt; what lay in its gaps comes from the peers"
     );
-    let aside = (!gaps.is_empty()).then(|| next_aside(dir));
+    let aside = (!gaps.is_empty()).then(|| next_aside(dir)).transpose()?;
     aside.as_ref().map_or_else(|| fs::remove_dir_all(&draft), |it| fs::rename(&draft, it))?;
     if is_rebuild_requested(dir) {
         fs::remove_file(dir.join(REQUEST))?;

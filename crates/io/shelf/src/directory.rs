@@ -163,7 +163,10 @@ impl Directory {
         for dir in fs::read_dir(".")? {
             let dir = dir?;
             let volume = dir.file_name().to_str().and_then(|it| it.parse().ok()).map(VolumeId);
-            let Some(volume) = volume.filter(|_| dir.path().is_dir()) else { continue };
+            let Some(volume) = volume else { continue };
+            if !dir.path().try_exists()? || !fs::metadata(dir.path())?.is_dir() {
+                continue;
+            }
             for file in fs::read_dir(dir.file_name())? {
                 let file = file?;
                 let bits =
