@@ -512,3 +512,5 @@ test and its cost. An id is the letter of the review's area and a number. [The k
 - [NT1. A late date backdated backups, and the schedule then pruned the good ones](bugs/nt1-late-date-backdates-backups.md)
 - [NT6. `prune` deleted the objects of a running backup's parent](bugs/nt6-parent-is-withdrawn.md)
 - [NT3. `erase` destroyed another user's messages in the trash](bugs/nt3-erase-takes-others-trash.md)
+- [NC1. Read errors that passed made a node throw its store away](bugs/nc1-passing-read-errors.md)
+- [NC2. A failed XFS took its server's mount down](bugs/nc2-error-taken-for-absence.md)

@@ -73,16 +73,21 @@ fn live(config: Result<Config, Error>, path: &Path) -> Result<(), (Exit, Error)>
     let _span = tracing::info_span!("daemon", node = config.node.0).entered();
     inherited(PROOF_VARIABLE).map_err(cannot_start)?;
     let since = restart::waiting_since(&config.runtime_dir());
+    // The next daemon serves the mount without the copies, until it has read their index.
+    let rebuild = |error| match emberfs_rocks::request_rebuild(&config.store_dir()) {
+        Ok(()) => (Exit::StartAgain, error),
+        Err(error) => (Exit::Failed, Error::File(config.store_dir(), error)),
+    };
     let (core, since) = start(&config, path, since)
         .inspect_err(|_| crate::settings::record_failed_start(&config))
-        .map_err(cannot_start)?;
+        .map_err(|error| match &error {
+            Error::Store(cause) if cause.is_disk_failure() => rebuild(error),
+            _ => cannot_start(error),
+        })?;
     core.run(since).map_err(|error| match error {
         Error::Device(DeviceError::Unmounted) => (Exit::Unmounted, error),
         Error::StoreHasRoom | Error::CopiesAreBack => (Exit::StartAgain, error),
-        Error::StoreDamaged => match emberfs_rocks::request_rebuild(&config.store_dir()) {
-            Ok(()) => (Exit::StartAgain, error),
-            Err(error) => (Exit::Failed, Error::File(config.store_dir(), error)),
-        },
+        Error::StoreDamaged => rebuild(error),
         _ => (Exit::Failed, error),
     })
 }

@@ -23,6 +23,7 @@ mod expiry;
 mod freeing;
 mod maintenance;
 mod non_blocking;
+mod read_errors;
 mod rebuild;
 mod salvage;
 mod scrubs;
@@ -66,6 +67,9 @@ pub enum OpenError {
     /// Its index is too damaged to be rebuilt. See [`set_aside`].
     #[error("the shared area is damaged: {0}")]
     Damaged(String),
+    /// Its disk fails most reads. It may be whole once the disk works again.
+    #[error("the disk of the shared area fails its reads")]
+    Unreadable,
     /// Another version of emberfs wrote it.
     #[error(transparent)]
     Format(emberfs_store::OpenError),
@@ -78,6 +82,11 @@ impl OpenError {
     /// Whether the only way on is to [`set_aside`] the store and start empty.
     pub fn is_damage(&self) -> bool {
         matches!(self, Self::Damaged(_))
+    }
+
+    /// Whether the disk has failed, so that the store must be left as it is, and tried again.
+    pub fn is_disk_failure(&self) -> bool {
+        matches!(self, Self::Unreadable) || matches!(self, Self::Io(error) if is_disk_error(error))
     }
 }
 

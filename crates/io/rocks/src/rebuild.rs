@@ -2,8 +2,8 @@
 //!
 //! RocksDB can neither skip a bad block nor compact past one. So before the store opens, its rows
 //! are copied to a new index, and the places that could not be read are recorded there as lost, to
-//! be repaired from other copies. The segments stay as they are. If the error was a passing one,
-//! every row is read, and nothing is lost.
+//! be repaired from other copies. The segments stay as they are. An error that
+//! [passes](crate::read_errors) costs no row.
 //!
 //! Of a large index, only the keys of the damaged tables are [copied](crate::splice), if those are known.
 
@@ -24,8 +24,8 @@ use crate::disk::{INDEX, open_error, put_usage};
 use crate::salvage::{self, BATCH_BYTES};
 use crate::segments::Usage;
 use crate::{
-    Disk, OpenError, damaged_tables, next_aside, spare_manifest, spare_tables, splice, summary,
-    sync_parent,
+    Disk, OpenError, damaged_tables, next_aside, read_errors, spare_manifest, spare_tables, splice,
+    summary, sync_parent,
 };
 
 /// While this file exists, the index must be rebuilt before it is used. It names the tables that have failed.
@@ -47,18 +47,21 @@ pub fn is_rebuild_requested(dir: &Path) -> bool {
 
 /// Replaces the index of a closed store. If rows were lost, the old one is kept for the operator.
 pub fn rebuild(dir: &Path, config: &Config, sizes: Sizes) -> Result<(), OpenError> {
+    let index = dir.join(INDEX);
+    read_errors::probe(&index)?;
     match splice_index(dir, config, sizes) {
         Ok(true) => return Ok(()),
         Ok(false) => {}
         Err(error) => tracing::warn!(%error, "cannot splice the index, so all of it is copied"),
     }
-    match copy_index(dir, config, sizes) {
-        Err(OpenError::Damaged(why)) if spare_manifest::roll_back(&dir.join(INDEX))? => {
+    let copy = || read_errors::confirm(&index, || copy_index(dir, config, sizes));
+    match copy() {
+        Err(OpenError::Damaged(why)) if spare_manifest::roll_back(&index)? => {
             tracing::warn!(
                 why,
                 "cannot rebuild the index, so its last checkpoint is tried instead"
             );
-            copy_index(dir, config, sizes)
+            copy()
         }
         copied => copied,
     }

@@ -6,8 +6,8 @@ use std::ops::Range;
 use emberfs_store::Gap;
 use rocksdb::{DB, DBRawIterator, ReadOptions, WriteBatch};
 
-use crate::OpenError;
 use crate::disk::{is_damage, open_error};
+use crate::{OpenError, read_errors};
 
 pub const BATCH_BYTES: usize = 4 << 20;
 
@@ -17,6 +17,9 @@ const GAPS_MAX: usize = 1024;
 /// The ends of so many bad blocks in a row are found exactly, at some hundreds of seeks each. A longer run is
 /// left in growing strides.
 const EXACT_BLOCKS_MAX: usize = 16;
+
+/// A disk on which a gap keeps changing is given so many tries.
+const MEASUREMENTS_MAX: usize = 8;
 
 /// So many bytes tell any two keys apart, but for two names with one cookie.
 const KEY_BYTES: usize = 24;
@@ -51,15 +54,21 @@ pub fn read_rows(
         if !has_failed(&rows)? {
             return Ok(gaps);
         }
-        // One more try, in case the error was a passing one.
-        rows = seek(
-            &last.as_ref().map_or_else(|| keys.start.clone(), |last| [last, &[0][..]].concat()),
-        );
-        if !has_failed(&rows)? {
+        let next = last.as_ref().map_or_else(|| keys.start.clone(), |it| [it, &[0][..]].concat());
+        let measure = || {
+            if !has_failed(&seek(&next))? {
+                return Ok(None);
+            }
+            let before = first_after_gap(last.as_deref().unwrap_or(&keys.start), seek)?;
+            read_errors::probe(index.path())?;
+            Ok(Some(Gap { after: last.clone(), before }))
+        };
+        let Some(gap) = lasting_gap(measure)? else {
+            rows = seek(&next);
             continue;
-        }
-        let before = first_after_gap(last.as_deref().unwrap_or(&keys.start), seek)?;
-        gaps.push(Gap { after: last.clone(), before: before.clone() });
+        };
+        let before = gap.before.clone();
+        gaps.push(gap);
         match before {
             _ if gaps.len() > GAPS_MAX => {
                 return Err(OpenError::Damaged("its index is ruined".into()));
@@ -68,6 +77,20 @@ pub fn read_rows(
             None => return Ok(gaps),
         }
     }
+}
+
+/// Measures a gap until it is gone, or is the same twice in a row. An error that passes may have widened it.
+fn lasting_gap(
+    mut measure: impl FnMut() -> Result<Option<Gap>, OpenError>,
+) -> Result<Option<Gap>, OpenError> {
+    let mut end = None;
+    for _ in 0..MEASUREMENTS_MAX {
+        match measure()? {
+            Some(gap) if end.as_ref() != Some(&gap.before) => end = Some(gap.before),
+            settled => return Ok(settled),
+        }
+    }
+    Err(OpenError::Unreadable)
 }
 
 /// The key of the first row that can be read beyond the damage which follows the key `last`.
@@ -124,6 +147,20 @@ fn has_failed(rows: &DBRawIterator<'_>) -> Result<bool, OpenError> {
     match rows.status() {
         Err(error) if !is_damage(&error) => Err(open_error(error)),
         status => Ok(status.is_err()),
+    }
+}
+
+#[test]
+fn a_gap_is_only_what_fails_twice_in_a_row() {
+    for (ends, lasting) in [
+        (&[Some(9), None][..], None),
+        (&[Some(9), Some(2), Some(2)], Some(2)),
+        (&[Some(2), Some(9), Some(2), Some(2)], Some(2)),
+    ] {
+        let gap = |end| Gap { after: None, before: Some(vec![end]) };
+        let mut measured = ends.iter().map(|end| Ok(end.map(gap)));
+        let found = lasting_gap(|| measured.next().unwrap()).unwrap();
+        assert_eq!(found.and_then(|it| it.before), lasting.map(|end| vec![end]));
     }
 }
 

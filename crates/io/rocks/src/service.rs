@@ -34,8 +34,8 @@ use crate::scrubs::{self, PendingScrubs, ScrubRequest, ScrubResult};
 use crate::space::SpaceMonitor;
 use crate::workers::DigestJob;
 use crate::{
-    Cold, Config, Disk, OpenError, Reader, Space, background_scrub, lock, maintenance, rebuild,
-    spare_manifest, workers,
+    Cold, Config, Disk, OpenError, Reader, Space, background_scrub, lock, maintenance, read_errors,
+    rebuild, spare_manifest, workers,
 };
 
 /// How many reads the disk may be given at once.
@@ -130,8 +130,11 @@ impl Service {
         let mut space_monitor = SpaceMonitor::new(dir, &config)?;
         // Opening needs a little room too.
         space_monitor.refresh();
-        if let Err(error) = spare_manifest::restore(&dir.join(INDEX)) {
-            tracing::warn!(%error, "cannot restore the manifest of the index");
+        let index = dir.join(INDEX);
+        match spare_manifest::restore(&index) {
+            Ok(()) => {}
+            Err(error @ OpenError::Unreadable) => return Err(error),
+            Err(error) => tracing::warn!(%error, "cannot restore the manifest of the index"),
         }
         let sizes = space_monitor.sizes;
         let open = || {
@@ -144,7 +147,7 @@ impl Service {
                 // The index is copied, and the disk may be full.
                 space_monitor.release_all();
                 rebuild::rebuild(dir, &config, sizes)?;
-                open()?
+                read_errors::confirm(&index, open)?
             }
             Some(opened) => opened?,
         };

@@ -23,6 +23,8 @@ use std::path::Path;
 
 use emberfs_store::checksum;
 
+use crate::OpenError;
+use crate::read_errors::read_spare;
 use crate::spare_tables::{SPARES, overwrite, write_spare};
 
 /// The copy's name, among the spare copies of the tables.
@@ -77,8 +79,8 @@ impl SpareManifest {
 }
 
 /// Writes the copy over the manifest and `CURRENT`, where they differ. The index must be closed.
-pub fn restore(index: &Path) -> io::Result<()> {
-    let Some((name, bytes)) = read(index) else { return Ok(()) };
+pub fn restore(index: &Path) -> Result<(), OpenError> {
+    let Some((name, bytes)) = parse(&read_spare(index, SPARE_MANIFEST)?) else { return Ok(()) };
     let number = |name: &str| name.strip_prefix("MANIFEST-")?.parse::<u64>().ok();
     let names = fs::read_dir(index)?.map(|entry| Ok(entry?.file_name()));
     let names = names.collect::<io::Result<Vec<_>>>()?;
@@ -86,23 +88,22 @@ pub fn restore(index: &Path) -> io::Result<()> {
         return Ok(());
     }
     overwrite(&index.join(&name), 0, &bytes)?;
-    overwrite(&index.join("CURRENT"), 0, format!("{name}\n").as_bytes()).map(drop)
+    overwrite(&index.join("CURRENT"), 0, format!("{name}\n").as_bytes())?;
+    Ok(())
 }
 
 /// Makes the copy the index's manifest, even if it is older. Returns false if there is no copy. The
 /// index must be closed.
-pub fn roll_back(index: &Path) -> io::Result<bool> {
-    let Some((name, bytes)) = read(index) else { return Ok(false) };
+pub fn roll_back(index: &Path) -> Result<bool, OpenError> {
+    let Some((name, bytes)) = parse(&read_spare(index, SPARE_MANIFEST)?) else { return Ok(false) };
     fs::write(index.join(&name), bytes)?;
     fs::write(index.join("CURRENT"), format!("{name}\n"))?;
     Ok(true)
 }
 
 /// The name of the manifest that was copied, and as much of it as is sound.
-fn read(index: &Path) -> Option<(String, Vec<u8>)> {
-    let spare = fs::read(index.join(SPARES).join(SPARE_MANIFEST)).ok()?;
-    let mut rest = &spare[..];
-    let mut pieces = std::iter::from_fn(|| take_piece(&mut rest));
+fn parse(mut spare: &[u8]) -> Option<(String, Vec<u8>)> {
+    let mut pieces = std::iter::from_fn(|| take_piece(&mut spare));
     let name = str::from_utf8(pieces.next()?).ok()?.to_owned();
     let bytes = pieces.collect::<Vec<_>>().concat();
     (!bytes.is_empty()).then_some((name, bytes))

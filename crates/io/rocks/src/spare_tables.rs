@@ -24,8 +24,9 @@ use emberfs_store::checksum;
 use rocksdb::{DB, LiveFile};
 
 use crate::freeing::remove_gradually;
+use crate::read_errors::read_spare;
 use crate::spare_manifest::SPARE_MANIFEST;
-use crate::writeback;
+use crate::{OpenError, writeback};
 
 pub const SPARES: &str = "spare";
 
@@ -101,14 +102,14 @@ pub fn write_spare(index: &Path, name: impl AsRef<Path>, bytes: &[u8]) -> io::Re
 
 /// Writes each sound copy of a table whose name is `wanted` over that table, if they differ. Returns the
 /// names of those that did. The index must be closed.
-pub fn restore(index: &Path, wanted: impl Fn(&str) -> bool) -> io::Result<Vec<String>> {
+pub fn restore(index: &Path, wanted: impl Fn(&str) -> bool) -> Result<Vec<String>, OpenError> {
     let mut restored = Vec::new();
     for spare in fs::read_dir(index.join(SPARES)).into_iter().flatten() {
         let spare = spare?;
         let table = Path::new(&spare.file_name()).with_extension("sst").display().to_string();
         if spare.file_name() != SPARE_MANIFEST
             && wanted(&table)
-            && let Some((offset, bytes)) = parse(&fs::read(spare.path()).unwrap_or_default())
+            && let Some((offset, bytes)) = parse(&read_spare(index, spare.file_name())?)
             && overwrite(&index.join(&table), offset, bytes)?
         {
             restored.push(table);

@@ -670,3 +670,21 @@ fn a_store_in_use_is_refused_but_not_called_damaged() {
     let _first = Store::start(dir.path());
     assert!(!Store::try_start(dir.path()).err().unwrap().is_damage());
 }
+
+#[test]
+fn an_index_that_cannot_be_looked_up_is_not_called_missing() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut store = Store::start(dir.path());
+    store.digest(&mailboxes(3, 5000).0);
+    store.checkpoint();
+    drop(store);
+
+    // A link to itself makes `stat` fail, as a failed XFS does.
+    let index = dir.path().join("shared/index");
+    fs::remove_dir_all(index.join("spare")).unwrap();
+    fs::remove_file(index.join("CURRENT")).unwrap();
+    std::os::unix::fs::symlink("CURRENT", index.join("CURRENT")).unwrap();
+    let error = Store::try_start(dir.path()).err().unwrap();
+    assert!(!error.is_damage(), "{error}");
+    assert!(!index.with_extension("new").exists(), "a rebuild was begun");
+}
