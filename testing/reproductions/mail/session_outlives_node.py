@@ -44,6 +44,8 @@ def case():
         time.sleep(2), site[1].start_node(), site[1].wait_for_mount()
     site.wait_until_healthy()
     rig.need(site3.deliver(2, ["ada"], "new")[0].startswith("250"), "no delivery")
+    # The first fsync reports a write that an ended worker has lost, and would end the new session.
+    site[1].run(f"sync {site3.home('ada')}/Maildir/dovecot*")
     fresh = Imap(1, "ada")
     fresh.select("INBOX")
     rig.need(len(fresh.fetch()) == 2, "a new session does not see both messages")
