@@ -158,6 +158,15 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
         }
     }
 
+    /// Cancels the unanswered changes that an exiting process has made through the library. Each is
+    /// answered once it has been made or never will be, or at its deadline.
+    pub fn handle_exiting(&mut self, process: ProcessId) {
+        for route in self.routes.values_mut().filter(|route| route.has_call_of(process)) {
+            route.cancel_changes(process, &mut self.writers, &mut self.shared);
+        }
+        self.deliver_loopback();
+    }
+
     /// Forgets a process that has exited.
     pub fn handle_exit(&mut self, process: ProcessId) {
         self.shared.pending_changes.abandon(process, None);
@@ -165,8 +174,8 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
         self.shared.pending_changes.remove_log(process, self.shared.config.shard);
         for route in self.routes.values_mut().filter(|route| route.has_calls()) {
             route.refuse_fenced_writes(process, &mut self.writers, &mut self.shared);
-            route.handle_exit(process, &self.shared.config);
-            route.cancel_large_writes(process, &mut self.writers, &mut self.shared);
+            route.handle_exit(process);
+            route.cancel_changes(process, &mut self.writers, &mut self.shared);
             self.exited.extend(route.has_call_of(process).then_some(process));
         }
         self.writers.forget(process);

@@ -119,8 +119,6 @@ pub struct Connection {
     /// The user who runs the node.
     owner: u32,
     pub fail_stop: bool,
-    /// Whether the pseudo file that is kept open is this channel's, and not an earlier one's.
-    has_lock_owner: AtomicBool,
     /// Without one, the node takes no call on a path.
     _cookie: Option<ExecCookie>,
     /// Held while staging a write, because the node keeps only one staged write per channel.
@@ -308,7 +306,6 @@ impl Connection {
             channel: handshake.channel,
             version: handshake.version,
             fail_stop: handshake.fail_stop,
-            has_lock_owner: AtomicBool::new(false),
             _cookie: sys::preserving_errno(|| ExecCookie::new(handshake.channel).ok()),
             staging: Mutex::new(()),
             last_append: Mutex::new(None),
@@ -326,23 +323,22 @@ impl Connection {
     }
 
     /// Has the kernel tell the node its token for this process as an owner of locks, which it does at
-    /// each close of a pseudo file. One copy stays open. The kernel closes that as the process ends, even
-    /// if it is killed, and the node holds the close until the locks on lazy files are released.
+    /// each close of a pseudo file. One copy stays open, as the [exit guard](Self::guard_exit).
     #[cold]
     pub fn probe_lock_owner(&self, process: &Process) -> Option<()> {
         let _guards = (sys::BlockedSignals::for_upgrade(), sys::NoCancellation::new());
         let names = [Probe::Directory, Probe::LockOwner { channel: self.channel }];
         let flags = OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL | OFlags::CLOEXEC;
         let file = process.mounts.open_probe(self.key.mount, &names, flags).ok()?;
-        self.key.lock_owner().keep(file.as_fd())?;
-        self.has_lock_owner.store(true, Relaxed);
-        Some(())
+        self.key.lock_owner().keep(file.as_fd())
     }
 
-    /// Makes sure that the end of the process waits for the release of its `fcntl` locks.
+    /// Makes sure that the process has a pseudo file of this shard open. It must come before each change
+    /// and each `fcntl` lock. The kernel closes that file at an exit or an `exec`, even if the process is
+    /// killed, and the node holds that close until it has settled what the process leaves behind (R6).
     pub fn guard_exit(&self, process: &Process) -> Option<()> {
-        let is_open = self.has_lock_owner.load(Relaxed) && self.key.lock_owner().number().is_some();
-        if is_open { Some(()) } else { self.probe_lock_owner(process) }
+        let check = || self.key.lock_owner().is_on(self.key.mount.device).then_some(());
+        check().or_else(|| self.probe_lock_owner(process).and_then(|()| check()))
     }
 
     /// Publishes a write that nobody will wait for. Returns whether it did.

@@ -14,6 +14,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicI32, AtomicU64};
 
 use rustc_hash::FxBuildHasher;
+use rustix::fs::{Statx, makedev};
 use rustix::io::fcntl_dupfd_cloexec;
 use rustix::process::{Resource, getrlimit};
 
@@ -35,7 +36,7 @@ pub static TURN: Hidden = Hidden::none();
 pub static MOUNT_TABLE: Hidden = Hidden::none();
 /// Each channel's socket.
 pub static SOCKETS: [Hidden; CHANNELS_MAX] = [const { Hidden::none() }; _];
-/// The pseudo file that each channel [keeps open](crate::connection::Connection::probe_lock_owner).
+/// The pseudo file that each channel [keeps open](crate::connection::Connection::guard_exit).
 pub static LOCK_OWNERS: [Hidden; CHANNELS_MAX] = [const { Hidden::none() }; _];
 
 /// None has ever had a lower number.
@@ -49,8 +50,8 @@ fn all() -> impl Iterator<Item = &'static Hidden> {
     [&TEMPLATE, &SPARE, &TURN, &MOUNT_TABLE].into_iter().chain(&SOCKETS).chain(&LOCK_OWNERS)
 }
 
-fn identity(fd: BorrowedFd) -> Option<u64> {
-    cached_stat(fd).map(|it| FxBuildHasher.hash_one((it.stx_dev_minor, it.stx_ino)) >> 32)
+fn identity(file: &Statx) -> u64 {
+    FxBuildHasher.hash_one((file.stx_dev_minor, file.stx_ino)) >> 32
 }
 
 fn number_in(bits: u64) -> Option<RawFd> {
@@ -58,7 +59,11 @@ fn number_in(bits: u64) -> Option<RawFd> {
 }
 
 fn verified(bits: u64) -> Option<RawFd> {
-    number_in(bits).filter(|&fd| identity(sys::borrow(fd)) == Some(bits >> 32))
+    verified_file(bits).and(number_in(bits))
+}
+
+fn verified_file(bits: u64) -> Option<Statx> {
+    cached_stat(sys::borrow(number_in(bits)?)).filter(|file| identity(file) == bits >> 32)
 }
 
 fn copy_to_high_number(fd: BorrowedFd) -> Option<OwnedFd> {
@@ -87,6 +92,12 @@ impl Hidden {
         }
     }
 
+    /// Whether the calling thread has the descriptor, and its file has this `st_dev`.
+    pub fn is_on(&self, device: u64) -> bool {
+        verified_file(self.0.load(SeqCst))
+            .is_some_and(|file| makedev(file.stx_dev_major, file.stx_dev_minor) == device)
+    }
+
     /// Uses the descriptor, if the process still has it. `act` must not wait.
     pub fn with<T>(&self, act: impl FnOnce(BorrowedFd) -> T) -> Option<T> {
         let _guard = Process::get()?.table.hidden.take();
@@ -104,7 +115,7 @@ impl Hidden {
     }
 
     fn point_at_copy(&self, fd: BorrowedFd) -> Option<()> {
-        let (identity, copy) = (identity(fd)?, copy_to_high_number(fd)?);
+        let (identity, copy) = (identity(&cached_stat(fd)?), copy_to_high_number(fd)?);
         forget(copy.as_raw_fd());
         LOWEST.fetch_min(copy.as_raw_fd(), SeqCst);
         self.0.store(identity << 32 | u64::from(copy.into_raw_fd().cast_unsigned() + 1), SeqCst);

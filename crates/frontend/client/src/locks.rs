@@ -144,6 +144,9 @@ impl OpenFile<'_> {
     fn ask_for_lock(&self, call: FileCall) -> Option<Outcome> {
         // The kernel handles a directory's locks locally, and never sends them to us.
         (!self.is_directory()).then_some(())?;
+        if matches!(self.backing, Backing::Lazy(_)) && self.process.may_exec.load(SeqCst) {
+            return None;
+        }
         let mut outcome = Outcome::Declined;
         for _ in 0..TRIES_ON_CONFLICT {
             outcome = self.ask(call, &[])?.outcome;

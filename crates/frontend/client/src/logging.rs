@@ -69,6 +69,7 @@ impl OpenFile<'_> {
     pub fn permission_to_log(&self) -> Option<(OpenId, Epoch, WriteToken, Generation)> {
         let (file, open, connection) = (self.file, self.id()?, self.connection);
         let (generation, token) = self.grant().get((connection.serial, file, open))?;
+        connection.guard_exit(self.process)?;
         Some((open, connection.control.permit(file.volume, now())?, token, generation))
     }
 

@@ -222,6 +222,9 @@ impl OpenFile<'_> {
     pub fn ask_with_id(&self, call: FileCall, payload: &[IoSlice]) -> Option<(Reply<'_>, OpenId)> {
         let ask = |open| {
             let request = Request::File { file: self.file, open, call };
+            if request.mutates() {
+                self.connection.guard_exit(self.process)?;
+            }
             Some((self.connection.ask(&request, payload, self.retry())?, open))
         };
         if let Some(open) = self.id() {

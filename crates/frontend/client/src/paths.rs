@@ -3,7 +3,7 @@
 use std::io::IoSlice;
 use std::ops::ControlFlow;
 use std::os::fd::{AsRawFd, BorrowedFd, OwnedFd};
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 
 use emberfs_shm::{Attributes, Outcome, PathCall, Request, Start};
 use emberfs_types::{FileId, Kind, ShardId};
@@ -180,6 +180,12 @@ impl<'a> MountPath<'a> {
         second: &[u8],
     ) -> Option<Reply<'c>> {
         let request = Request::Path { start: self.start, call, hints: settings::hints() };
+        // A write must be able to return without the node, so its guard is made with the open.
+        if request.mutates()
+            || matches!(call, PathCall::Open { flags, .. } if flags & libc::O_ACCMODE != libc::O_RDONLY)
+        {
+            connection.guard_exit(self.process)?;
+        }
         let retry = if self.lazy.is_some() { Retry::Briefly } else { Retry::Never };
         let ask = || connection.ask(&request, &[self.path, b"\0", second].map(IoSlice::new), retry);
         if let reply @ Some(_) = Some(ask()?).filter(|reply| reply.outcome != Outcome::Unproven) {
@@ -282,7 +288,7 @@ pub fn open(at: At, flags: i32, mode: u32) -> Served<OwnedFd> {
     let has = |flag| flags & flag != 0;
     let is_usual = flags & !USUAL_FLAGS == 0
         && if has(libc::O_CREAT) { !has(libc::O_DIRECTORY) } else { !has(libc::O_EXCL) };
-    let place = at.place().filter(|_| is_usual)?;
+    let place = at.place().filter(|place| is_usual && !place.process.may_exec.load(SeqCst))?;
     (!has(libc::O_DIRECTORY) || place.lazy_path_len().is_some()).then_some(())?;
     let process = place.process;
     let new_placeholder = || {

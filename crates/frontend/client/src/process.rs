@@ -36,6 +36,8 @@ pub struct Process {
     pub table: &'static Table,
     pub locked: LockedFiles,
     pub has_threads: AtomicBool,
+    /// One of several threads has begun an `exec`. The others then make no lazy file, and lock none.
+    pub may_exec: AtomicBool,
     /// A child may be running in this memory, as after `vfork`.
     pub lends_memory: AtomicBool,
     /// Some thread has descriptors of its own, and the table is not about those.
@@ -111,6 +113,7 @@ impl Process {
             table: &pages.table,
             locked,
             has_threads,
+            may_exec: AtomicBool::new(false),
             lends_memory,
             has_private_descriptors,
         }

@@ -230,6 +230,14 @@ impl Table {
         self.candidates().zip(&self.entries).filter_map(|(fd, entry)| Some((fd, entry.peek(self)?)))
     }
 
+    /// Waits until the only lazy files left, if any, are those that have a placeholder.
+    pub fn wait_for_closes(&self, timeout: Duration) {
+        let until = now() + timeout;
+        while self.lazy_count.load(SeqCst) > self.placeholders().count() && now() < until {
+            pause();
+        }
+    }
+
     /// The descriptors that may be placeholders.
     pub fn candidates(&self) -> std::ops::Range<RawFd> {
         if self.has_lazy_files() { self.used() } else { 0..0 }

@@ -10,7 +10,7 @@ use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd, RawFd};
 use std::sync::atomic::Ordering::SeqCst;
 
 use emberfs_shm::{FileCall, Outcome, Probe, Request};
-use emberfs_types::Errno;
+use emberfs_types::{Errno, WAIT_MAX};
 use rustix::fs::{AtFlags, Mode, OFlags, SeekFrom, StatxFlags};
 use rustix::fs::{fcntl_setfl, fstat, open, seek, statx};
 use rustix::io::{Errno as Raw, FdFlags, fcntl_getfd};
@@ -286,8 +286,12 @@ pub fn before_child() -> Result<(), Errno> {
 /// Upgrades every descriptor. This fails if the next program would get the placeholder of a file that
 /// has a `flock`, since it could neither upgrade that nor know to start no child.
 pub fn before_exec() -> Result<(), Errno> {
+    let threaded = Process::get().filter(|process| process.has_threads.load(SeqCst));
+    threaded.inspect(|process| process.may_exec.store(true, SeqCst));
     upgrade_flocks(|fd| fcntl_getfd(sys::borrow(fd)) != Ok(FdFlags::CLOEXEC))?;
     upgrade_all();
+    // A file that another thread is closing has no placeholder any more, but may still have its `flock`.
+    threaded.inspect(|process| process.table.wait_for_closes(WAIT_MAX));
     Ok(())
 }
 

@@ -1,51 +1,75 @@
-//! Lets an ending process wait for the end of its `fcntl` locks on lazy files, of which the kernel knows nothing.
+//! Makes an exit or an `exec` wait for what the process has done through its logs, of which the kernel
+//! knows nothing (R6).
 //!
-//! The process closes a [pseudo file](emberfs_shm::Probe::LockOwner), and the node holds that close until
-//! the unlocks have been answered.
+//! Both close the process's *exit guard*, which is a [pseudo file](emberfs_shm::Probe::LockOwner). The node
+//! holds that close until every change that the process had under way has been answered. An exit first
+//! cancels those changes, and releases the `fcntl` locks on lazy files. An `exec` only waits, since its
+//! close cannot be told from one by a program that lives on.
 
 use emberfs_host::ProcStatus;
+use emberfs_shm::Slot;
 use emberfs_types::{Arrival, Call, CallId, Lock, Op, ProcessId};
 use rustc_hash::FxHashMap;
 
+use crate::channel::ChannelId;
 use crate::files::checked;
 use crate::{Awaited, Output, Server};
 
 #[derive(Default)]
 pub struct Closes {
-    /// How many unlocks each held close still waits for.
-    held: FxHashMap<CallId, usize>,
+    held: FxHashMap<CallId, HeldClose>,
+}
+
+/// What a close still waits for.
+struct HeldClose {
+    unlocks: usize,
+    changes: Vec<(ChannelId, Slot)>,
 }
 
 impl Server {
-    /// Takes the close of a pseudo file, which comes as `unlock`. Returns whether it is held.
-    pub(crate) fn hold_close(
-        &mut self,
-        id: CallId,
-        process: ProcessId,
-        thread: u32,
-        unlock: Lock,
-    ) -> bool {
-        let locked = self.open_files.lazy_and_locked(process);
-        if locked.is_empty() || !ProcStatus::has_left_its_descriptors(thread) {
-            return false;
+    /// Takes the close of an exit guard, which comes as `unlock`.
+    pub(crate) fn hold_close(&mut self, id: CallId, process: ProcessId, thread: u32, unlock: Lock) {
+        if !self.changes_of(process).is_empty() && ProcStatus::all_lack_descriptors(process.pid) {
+            self.decline_begun_changes(process);
+            self.outputs.push(Output::Exiting(process));
+        }
+        let mut locked = self.open_files.lazy_and_locked(process);
+        if !locked.is_empty() && !ProcStatus::has_left_its_descriptors(thread) {
+            locked.clear();
         }
         for (file, handle) in locked.iter().map(|it| (it.file, it.handle)) {
             let (op, arrival) = (Op::Lock { lock: unlock, wait: false }, Arrival::Waiting);
             let call = Call { caller: checked(process), file, handle: Some(handle), op, arrival };
             self.submit(Awaited::Close(id), call);
-            *self.closes.held.entry(id).or_default() += 1;
         }
-        true
+        let close = HeldClose { unlocks: locked.len(), changes: self.changes_of(process) };
+        self.closes.held.insert(id, close);
+        self.end_closes();
+    }
+
+    fn changes_of(&self, process: ProcessId) -> Vec<(ChannelId, Slot)> {
+        let own = self.by_process.get(&process).into_iter().flatten();
+        own.flat_map(|&id| self.channels[&id].changing_slots().map(move |slot| (id, slot)))
+            .collect()
     }
 
     /// Counts one of the unlocks for which a close is held.
     pub(crate) fn handle_unlocked(&mut self, close: CallId) {
-        let left = self.closes.held.get_mut(&close).expect("a close outlives its unlocks");
-        *left -= 1;
-        if *left == 0 {
-            self.closes.held.remove(&close);
-            self.outputs.push(Output::Closed(close));
+        self.closes.held.get_mut(&close).expect("a close outlives its unlocks").unlocks -= 1;
+        self.end_closes();
+    }
+
+    /// Notes that the call in a slot has been answered.
+    pub(crate) fn stop_holding_closes(&mut self, id: ChannelId, slot: Slot) {
+        for close in self.closes.held.values_mut() {
+            close.changes.retain(|&change| change != (id, slot));
         }
+        self.end_closes();
+    }
+
+    fn end_closes(&mut self) {
+        let ended = self.closes.held.extract_if(|_, it| it.unlocks == 0 && it.changes.is_empty());
+        self.outputs.extend(ended.map(|(id, _)| Output::Closed(id)));
     }
 
     /// Whether a call is an unlock that stands for the kernel's close of a file.

@@ -293,10 +293,8 @@ impl Server {
                     // A later close may be by a thread that has a table of descriptors to itself.
                     channel.lock_owner.get_or_insert(lock.owner);
                 }
-                if self.hold_close(id, call.caller.process, origin.thread, *lock) {
-                    return Intercepted::Held;
-                }
-                Ok(Reply::Done)
+                self.hold_close(id, call.caller.process, origin.thread, *lock);
+                return Intercepted::Held;
             }
             _ => Err(Errno::EPERM),
         })

@@ -23,6 +23,8 @@ pub enum Output {
     Walk(CallId),
     /// Interrupt a wait for a lock.
     Interrupt(CallId),
+    /// Have the engine cancel the unanswered changes of a process that is exiting.
+    Exiting(ProcessId),
     /// Let a close that was [held](crate::Intercepted::Held) succeed.
     Closed(CallId),
     /// Raise the kernel's size of a file to the end of an append, and then call

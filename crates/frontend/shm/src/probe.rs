@@ -50,6 +50,7 @@ pub enum Probe {
     Directory,
     /// Created in [`Self::Directory`] and closed. The close tells the node the kernel's token for the
     /// process as an owner of `fcntl` locks. A close by a process that is ending releases those locks.
+    /// Every close waits for the changes that the process has under way.
     LockOwner { channel: u32 },
 }
 

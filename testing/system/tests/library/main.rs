@@ -11,6 +11,7 @@ mod atomicity;
 mod cache;
 mod corners;
 mod crowd;
+mod dead_callers;
 mod descriptors;
 mod differences;
 mod directories;

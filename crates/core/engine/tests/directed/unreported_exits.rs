@@ -323,10 +323,12 @@ fn rewrite_elsewhere(len: usize) {
     let next = rig.open(B, killed.file);
     rig.delay(|_, _, message| message.contains("late"));
     let Op::Write(late) = write("") else { unreachable!() };
-    rig.begin(
+    let change = rig.begin(
         killed,
         Op::Write(emberfs_types::Write { data: "late".repeat(len / 4).into(), ..late }),
     );
+    rig.begin_exit(killed);
+    assert_eq!(rig.finish(change), Err(Errno::EIO));
     rig.exit(killed);
     rig.call(next, write("repair")).and_then(|_| rig.call(next, Op::Sync)).unwrap();
     rig.heal();
@@ -340,9 +342,24 @@ fn a_killed_processs_large_write_does_not_land_on_another_machines_repair() {
     rewrite_elsewhere(256 << 10);
 }
 
-/// The other machine gets the same messages as if the process had lived on.
 #[test]
-#[should_panic(expected = "the repair is overwritten")]
-fn known_bug_a_killed_processs_delayed_write_lands_on_another_machines_repair() {
+fn a_killed_processs_delayed_write_does_not_land_on_another_machines_repair() {
     rewrite_elsewhere(4);
+}
+
+/// The process had no exit guard. Its change names the directory, and the next call only the file.
+#[test]
+fn a_dead_processs_unlink_does_not_remove_a_file_that_has_since_been_synced() {
+    let mut rig = Rig::new();
+    let top = Open { node: D, pid: 2000, file: FileId::ROOT, handle: rig.new_handle() };
+    let Ok(Reply::Found(file, _)) = rig.call(top, create("mail")) else { unreachable!() };
+    let (killed, name) = (Open { pid: CHILD, ..top }, Name::new(b"mail").unwrap());
+    let probe = rig.use_library(killed);
+    rig.delay(|_, _, message| message.contains("Remove") && !message.contains("Cancel"));
+    rig.begin(killed, Op::Remove { name: name.clone(), directory: false });
+    probe.exit();
+    rig.call(Open { file, ..top }, Op::Sync).unwrap();
+    rig.heal();
+    rig.run(SECOND);
+    assert!(rig.call(top, Op::Lookup(name)).is_ok());
 }

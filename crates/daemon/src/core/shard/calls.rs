@@ -114,7 +114,10 @@ impl Shard {
     pub(super) fn admit_library_calls(&mut self) -> bool {
         let mut had_any = false;
         while let Some(output) = self.library.poll() {
-            had_any |= matches!(output, Output::Call(..) | Output::Walk(_) | Output::Interrupt(_));
+            had_any |= matches!(
+                output,
+                Output::Call(..) | Output::Walk(_) | Output::Interrupt(_) | Output::Exiting(_)
+            );
             match output {
                 Output::Loss(loss) => fence(loss, &mut self.engine),
                 Output::NewProcess(process, pidfd) => {
@@ -132,6 +135,11 @@ impl Shard {
                     self.library.begin_walk(id, &mut Counted(&mut self.engine, &mut self.activity));
                 }
                 Output::Interrupt(id) => self.engine.handle_interrupt(id),
+                Output::Exiting(process) => {
+                    self.admission.admit_process(process);
+                    self.hand_in_admitted();
+                    self.engine.handle_exiting(process);
+                }
                 Output::Closed(id) => _ = self.answer_mount(id, Ok(emberfs_types::Reply::Done)),
                 Output::RaiseSize(id, file, size) => {
                     self.tend_at = self.now;
