@@ -514,3 +514,6 @@ test and its cost. An id is the letter of the review's area and a number. [The k
 - [NT3. `erase` destroyed another user's messages in the trash](bugs/nt3-erase-takes-others-trash.md)
 - [NC1. Read errors that passed made a node throw its store away](bugs/nc1-passing-read-errors.md)
 - [NC2. A failed XFS took its server's mount down](bugs/nc2-error-taken-for-absence.md)
+- [SH1, LI3, LI12, Y14. A change outlived its caller](bugs/sh1-change-outlives-its-caller.md)
+- [LI13. Another thread's lock outlived `exec`](bugs/li13-lock-outlives-exec.md)
+- [H5, E10c. A write was lost after its program had closed the file and ended](bugs/h5-close-and-exit-wait.md)

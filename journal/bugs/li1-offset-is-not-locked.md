@@ -24,11 +24,13 @@ No lock of ours covers other processes, so an append at a real descriptor's offs
 
 A transfer to a regular file takes its bytes with `read`. One to a pipe or a socket can wait without limit, and so cannot hold the lock. It sets the offset to the end of what it wrote, as the kernel's `sendfile` does.
 
+Our first version refreshed the kernel's size before each such append. That `fstat` needs the primary, so an append under a write lease failed in a cut.
+
 We looked for a way to keep a real descriptor's appends in the library, and found none: `lseek` cannot set an offset only if that makes it greater.
 
 ## Cost
 
-Threads that append through one descriptor take turns, and `lseek` makes two more system calls. An append through a real descriptor takes two FUSE requests.
+Threads that append through one descriptor take turns, and `lseek` makes two more system calls. An append through a real descriptor takes a FUSE request.
 If it races with another machine's append, its offset can now be short, as on the bare mount (M12). The data is in place. None of this was measured.
 
 ## Test

@@ -31,9 +31,9 @@ def case():
     cluster.fault("cut 1")
     for job, fd, text in zip(jobs, fds, ("first", "second"), strict=False):
         job.must(f"os.write({fd}, b'{text}')")
-        if text == "second" or how != "fsync":
-            job.child.stdin.close()
-            rig.need(job.child.wait(10) == 0, "a job failed")
+    for job in jobs[1:] if how == "fsync" else jobs:
+        job.child.stdin.close()
+        rig.need(job.child.wait(10) == 0, "a job failed")
     rig.until("a takeover", lambda: rig.serves(there))
     cluster.fault("heal 1")
     rig.until("a healthy cluster", lambda: cluster.is_healthy(1, "--cluster") and rig.serves(here))

@@ -17,12 +17,21 @@ pub static EMBERFS: LazyLock<&str> = LazyLock::new(|| {
 /// Runs the calling test again under the library, and returns whether this is that run. Only there can a
 /// change return before it is committed.
 pub fn is_under_library() -> bool {
+    is_run_by(&["exec", "--real-descriptors"])
+}
+
+/// The same with lazy descriptors. A real one keeps other nodes from getting its file's write lease.
+pub fn is_under_lazy_library() -> bool {
+    is_run_by(&["exec"])
+}
+
+fn is_run_by(command: &[&str]) -> bool {
     const VARIABLE: &str = "EMBERFS_TEST_UNDER_LIBRARY";
     if env::var_os(VARIABLE).is_some() {
         return true;
     }
     let mut again = Command::new(*EMBERFS);
-    again.args(["exec", "--real-descriptors"]).arg(env::current_exe().unwrap()).env(VARIABLE, "");
+    again.args(command).arg(env::current_exe().unwrap()).env(VARIABLE, "");
     again.args(["--exact", thread::current().name().unwrap(), "--nocapture"]);
     let output = again.output().unwrap();
     let printed = String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).into_owned();

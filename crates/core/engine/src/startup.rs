@@ -150,6 +150,7 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
             early_askers: BTreeMap::new(),
             fetched: BTreeSet::new(),
             exited: BTreeSet::new(),
+            closes: Vec::new(),
             replicator,
             area,
             cache: node_state.cache.clone(),

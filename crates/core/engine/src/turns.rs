@@ -30,6 +30,9 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
             self.routes.values_mut().for_each(|route| route.handle_pause(late, now));
             self.primaries.values_mut().for_each(|primary| primary.handle_pause(now));
             self.shared.stalls.handle_pause(late, now);
+            for waiting in &mut self.closes {
+                waiting.close.began = now.min(waiting.close.began + late);
+            }
             self.shared.wake = now;
         }
         self.shared.now = now;
@@ -90,6 +93,7 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
             self.settle();
         }
         loop {
+            self.finish_closes();
             let deadline = self.replicator.turn(self.shared.now);
             if !self.settle() {
                 self.renew_cached();

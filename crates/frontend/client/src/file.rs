@@ -125,7 +125,7 @@ impl From<fs::File> for File {
 
 impl Drop for File {
     fn drop(&mut self) {
-        calls::closing(self.0.as_raw_fd());
+        _ = calls::closing(self.0.as_raw_fd());
     }
 }
 

@@ -89,6 +89,17 @@ impl OpenFile<'_> {
         }
     }
 
+    fn sync(&self) -> Served<()> {
+        let holder = |id| (self.connection.serial, self.file, id);
+        let renews = self.id().is_some_and(|id| self.grant().get(holder(id)).is_some());
+        let (reply, id) =
+            self.ask_with_id(if renews { FileCall::SyncAndRenew } else { FileCall::Sync }, &[])?;
+        if let Outcome::Written { token, .. } = reply.outcome {
+            self.grant().set(holder(id), reply.waiter.published.generation, token);
+        }
+        done(reply.outcome)
+    }
+
     /// Hands the node a long write's data, in steps between which it can serve others.
     fn stage(&self, mut data: &[IoSlice], len: usize) -> Option<MutexGuard<'_, ()>> {
         let turn = self.retry().attempt(|| self.connection.staging.try_lock().ok())?;
@@ -333,7 +344,7 @@ pub fn write_as(
                 touch(data);
                 descriptor.lock_offset().and_then(|own| write(Some(&own)))
             }
-            (None, Backing::Real(..)) => None,
+            (None, Backing::Real(..)) => return None,
         };
         if served.is_none() && appends {
             refresh(fd);
@@ -376,15 +387,9 @@ pub fn seek(fd: BorrowedFd, offset: i64, whence: i32) -> Served<u64> {
 
 /// `fsync` and `fdatasync`.
 pub fn sync(fd: BorrowedFd) -> Served<()> {
-    serve(fd, |open| {
-        let holder = |id| (open.connection.serial, open.file, id);
-        let renews = open.id().is_some_and(|id| open.grant().get(holder(id)).is_some());
-        let (reply, id) =
-            open.ask_with_id(if renews { FileCall::SyncAndRenew } else { FileCall::Sync }, &[])?;
-        if let Outcome::Written { token, .. } = reply.outcome {
-            open.grant().set(holder(id), reply.waiter.published.generation, token);
-        }
-        done(reply.outcome)
+    serve(fd, |open| match open.backing {
+        Backing::Lazy(lazy) => lazy.changes.commit(|| open.sync()),
+        Backing::Real(..) => open.sync(),
     })
 }
 

@@ -33,6 +33,7 @@ mod descriptors;
 mod directory;
 mod file;
 mod file_lock;
+mod flushing;
 mod hidden;
 mod io;
 mod kept_paths;

@@ -75,7 +75,9 @@ impl OpenFile<'_> {
 
     /// Publishes a logged write, unless the grant has been revoked or the log is full.
     pub fn log(&self, request: &Request, data: &[IoSlice], generation: Generation) -> Option<()> {
-        let is_logged = self.connection.log(request, data, generation);
-        is_logged.then(|| self.connection.cache.own_writes.note(self.file))
+        self.connection.log(request, data, generation).then(|| {
+            self.connection.cache.own_writes.note(self.file);
+            self.note_change();
+        })
     }
 }

@@ -170,6 +170,13 @@ impl<'a> Descriptor<'a> {
         }
     }
 
+    /// Notes a change, whose commit the descriptor's `close` must wait for.
+    pub fn note_change(&self) {
+        if let Backing::Lazy(lazy) = self.backing {
+            lazy.changes.add();
+        }
+    }
+
     pub fn grant(&self) -> &Grant {
         match self.backing {
             Backing::Lazy(lazy) => &lazy.grant,
@@ -225,7 +232,11 @@ impl OpenFile<'_> {
             if request.mutates() {
                 self.connection.guard_exit(self.process)?;
             }
-            Some((self.connection.ask(&request, payload, self.retry())?, open))
+            let reply = self.connection.ask(&request, payload, self.retry())?;
+            if request.mutates() {
+                self.note_change();
+            }
+            Some((reply, open))
         };
         if let Some(open) = self.id() {
             let (reply, _) = ask(open)?;

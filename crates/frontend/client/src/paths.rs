@@ -208,7 +208,9 @@ impl<'a> MountPath<'a> {
     }
 
     fn change(&self, call: PathCall, second: &[u8]) -> Served<()> {
-        self.serve(call, second, |_, reply| done(reply.outcome))
+        let served = self.serve(call, second, |_, reply| done(reply.outcome));
+        self.lazy.as_ref().inspect(|start| start.changes.add());
+        served
     }
 
     /// Has the node open a file, which `keep` must find a place for.
@@ -321,6 +323,9 @@ pub fn open(at: At, flags: i32, mode: u32) -> Served<OwnedFd> {
         Err(errno) => return Some(Err(errno)),
     };
     let (entry, fd) = placeholder.expect("a lazy file has a placeholder");
+    if has(libc::O_TRUNC) || lazy.created.load(Relaxed) {
+        lazy.changes.add();
+    }
     kept_paths::opened(&lazy, at);
     entry.attach(&lazy);
     if must_be_real(&fd)

@@ -16,6 +16,7 @@ use emberfs_types::FileId;
 use rustix::thread::nanosleep;
 
 use crate::connection::ChannelKey;
+use crate::flushing::Changes;
 use crate::logging::Grant;
 use crate::mounts::MountId;
 use crate::mutex::Mutex;
@@ -95,6 +96,7 @@ pub struct LazyFile {
     /// No append is logged. Either a call has had to wait for the end of one, or the file was opened without
     /// `O_APPEND`, and so the node may not have meant its token for appends.
     pub appends_wait: AtomicBool,
+    pub changes: Changes,
     pub grant: Grant,
 }
 
@@ -303,6 +305,7 @@ impl Lazy {
         new.path[0].store(0, Relaxed);
         new.may_hold_flock.store(false, Relaxed);
         new.appends_wait.store(flags & libc::O_APPEND == 0, Relaxed);
+        new.changes.clear();
         new.references.store(1, SeqCst);
         Self { process, index: index as u32 }
     }

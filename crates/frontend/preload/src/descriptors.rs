@@ -99,8 +99,8 @@ hook!(fclose(stream: *mut FILE) -> c_int, |next| {
 });
 
 hook!(close | __close(fd: c_int) -> c_int, |next| unless_hidden(fd, || {
-    calls::closing(fd);
-    next()
+    let (flushed, closed) = (calls::closing(fd), next());
+    flushed.map_or_else(|errno| fail(errno.0).into(), |()| closed)
 }));
 hook!(closefrom(first: c_int) -> c_int, |next| match close_range(first.max(0).cast_unsigned(), c_uint::MAX, 0) {
     0 => 0,

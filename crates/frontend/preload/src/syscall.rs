@@ -126,8 +126,9 @@ extern "C" fn close_by_number(number: usize, fd: usize) -> isize {
         return Failure::with(libc::EBADF);
     }
     calls::in_call(|| {
-        calls::closing(integer(fd));
-        unsafe { unhooked(number, [fd, 0, 0, 0, 0, 0]) }
+        let flushed = calls::closing(integer(fd));
+        let closed = unsafe { unhooked(number, [fd, 0, 0, 0, 0, 0]) };
+        flushed.map_or_else(|errno| Failure::with(errno.0), |()| closed)
     })
 }
 

@@ -4,11 +4,11 @@
 //! Both close the process's *exit guard*, which is a [pseudo file](emberfs_shm::Probe::LockOwner). The node
 //! holds that close until every change that the process had under way has been answered. An exit first
 //! cancels those changes, and releases the `fcntl` locks on lazy files. An `exec` only waits, since its
-//! close cannot be told from one by a program that lives on.
+//! close cannot be told from one by a program that lives on. Last, the engine waits for the commits.
 
 use emberfs_host::ProcStatus;
 use emberfs_shm::Slot;
-use emberfs_types::{Arrival, Call, CallId, Lock, Op, ProcessId};
+use emberfs_types::{Arrival, Call, CallId, Instant, Lock, Op, ProcessId};
 use rustc_hash::FxHashMap;
 
 use crate::channel::ChannelId;
@@ -22,6 +22,8 @@ pub struct Closes {
 
 /// What a close still waits for.
 struct HeldClose {
+    process: ProcessId,
+    began: Instant,
     unlocks: usize,
     changes: Vec<(ChannelId, Slot)>,
 }
@@ -42,7 +44,8 @@ impl Server {
             let call = Call { caller: checked(process), file, handle: Some(handle), op, arrival };
             self.submit(Awaited::Close(id), call);
         }
-        let close = HeldClose { unlocks: locked.len(), changes: self.changes_of(process) };
+        let (unlocks, changes) = (locked.len(), self.changes_of(process));
+        let close = HeldClose { process, began: self.now, unlocks, changes };
         self.closes.held.insert(id, close);
         self.end_closes();
     }
@@ -69,7 +72,12 @@ impl Server {
 
     fn end_closes(&mut self) {
         let ended = self.closes.held.extract_if(|_, it| it.unlocks == 0 && it.changes.is_empty());
-        self.outputs.extend(ended.map(|(id, _)| Output::Closed(id)));
+        self.outputs.extend(ended.map(|(id, HeldClose { process, began, .. })| Output::Close {
+            id,
+            process,
+            open: None,
+            began,
+        }));
     }
 
     /// Whether a call is an unlock that stands for the kernel's close of a file.

@@ -32,7 +32,7 @@ pub enum Intercepted {
     Answered(Answer),
     /// It goes on to the engine, changed. The descriptor that it opens is to have this handle.
     Upgrade(Handle),
-    /// It waits for calls that the server has made, and then comes as [`crate::Output::Closed`].
+    /// It waits for calls that the server has made, and then comes as [`crate::Output::Close`].
     Held,
 }
 

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use emberfs_shm::Wakeup;
-use emberfs_types::{Call, CallId, FileId, ProcessId};
+use emberfs_types::{Call, CallId, FileId, Handle, Instant, ProcessId};
 
 use crate::Loss;
 
@@ -25,8 +25,10 @@ pub enum Output {
     Interrupt(CallId),
     /// Have the engine cancel the unanswered changes of a process that is exiting.
     Exiting(ProcessId),
-    /// Let a close that was [held](crate::Intercepted::Held) succeed.
-    Closed(CallId),
+    /// Have the engine wait for the commit of the changes that a close covers. The answer goes to
+    /// [`crate::Server::handle_answer`], or to the mount for a close that was [held](crate::Intercepted::Held).
+    #[expect(missing_docs, reason = "the fields are those of the engine's `Close`")]
+    Close { id: CallId, process: ProcessId, open: Option<(FileId, Handle)>, began: Instant },
     /// Raise the kernel's size of a file to the end of an append, and then call
     /// [`crate::Server::handle_raised`].
     RaiseSize(CallId, FileId, u64),

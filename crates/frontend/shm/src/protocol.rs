@@ -104,6 +104,9 @@ pub enum FileCall {
     /// writes to this file may still be logged, since a revocation ends all of a process's tokens.
     /// Since version 2.
     SyncAndRenew,
+    /// Comes before the `close` of a descriptor with unsynced changes. It waits for the commit of the
+    /// process's changes to the file, and unlike `fsync` uses up no error. Since version 4.
+    Flush,
 }
 
 impl FileCall {

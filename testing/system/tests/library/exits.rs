@@ -136,20 +136,27 @@ fn a_reaped_childs_write_is_not_made_after_its_parents_unlock() {
         let [own, far] = [1, 3].map(|node| cluster.pid(node).unwrap());
         let (mut ours, mut theirs) = std::os::unix::net::UnixStream::pair().unwrap();
         let child = Child::fork(|| {
+            // Another process shares the table of descriptors, so the exit closes no guard, and does not wait.
+            let flags = libc::CLONE_FILES | libc::SIGCHLD;
+            let sharer = unsafe { libc::syscall(libc::SYS_clone, flags, 0_usize) };
+            if sharer == 0 {
+                unsafe { libc::_exit(libc::sleep(60).cast_signed()) };
+            }
             // A process's first write to an existing file is not logged, and so does not return.
             let mut list = File::options().write(true).open(path(1, "mail/list")).unwrap();
             theirs.read_exact(&mut [0]).unwrap();
             for pid in [far, own] {
                 signal(pid, Signal::STOP);
             }
-            theirs.write_all(&[0]).unwrap();
+            theirs.write_all(&u32::try_from(sharer).unwrap().to_ne_bytes()).unwrap();
             _ = list.write(&vec![1; 40 << 10]);
             sleep(Duration::MAX);
         });
         drop(theirs);
         let guard = File::options().write(true).open(path(1, "locks/guard")).unwrap();
         guard.lock().unwrap();
-        ours.write_all(&[0]).and_then(|()| ours.read_exact(&mut [0])).unwrap();
+        let mut sharer = [0; 4];
+        ours.write_all(&[0]).and_then(|()| ours.read_exact(&mut sharer)).unwrap();
         sleep(Duration::from_millis(100));
         signal(child.0.as_raw().cast_unsigned(), Signal::KILL);
         child.wait_for_kill();
@@ -160,6 +167,7 @@ fn a_reaped_childs_write_is_not_made_after_its_parents_unlock() {
         });
         let taken = rustix::fs::flock(&rival, FlockOperation::LockExclusive);
         signal(far, Signal::CONT);
+        signal(u32::from_ne_bytes(sharer), Signal::KILL);
         assert_eq!(taken, Ok(()));
         let list = wait_for("the file", || fs::read(path(1, "mail/list")).ok()).unwrap();
         assert!(list.is_empty(), "the write was made under the next holder");

@@ -277,7 +277,8 @@ fn a_fail_stop_program_is_killed_whether_the_library_the_supervisor_or_the_daemo
     let option = format!("--fail-stop={}", std::env::current_exe().unwrap().display());
     check_alone_on(builder().options([option]), |cluster| {
         let (path, daemon) = (cluster.mount(1).join("file"), cluster.pid(1).unwrap());
-        fs::write(&path, "").and_then(|()| File::open(&path)?.sync_all()).unwrap();
+        // A change here would give the children an exit guard, whose close waits for the frozen daemon.
+        in_child(|| fs::write(&path, "").and_then(|()| File::open(&path)?.sync_all()).unwrap());
         let (mut ours, mut theirs) = UnixStream::pair().unwrap();
         let locker = Child::fork(|| {
             let file = raw_open(&path, OFlags::RDWR);

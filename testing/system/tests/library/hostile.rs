@@ -532,6 +532,13 @@ fn a_connection_whose_process_has_exited_is_not_given_to_the_next_holder_of_its_
         let (scene, daemon) = (Scene::set(cluster), cluster.pid(1).unwrap());
         let (family, kind) = (rustix::net::AddressFamily::UNIX, rustix::net::SocketType::STREAM);
         let address = rustix::net::SocketAddrUnix::new(&scene.socket).unwrap();
+        // A child would inherit the exit guard, and could not end beside the frozen daemon.
+        for fd in 512..600 {
+            let path = rustix::fs::readlink(format!("/proc/self/fd/{fd}"), []).unwrap_or_default();
+            if path.to_string_lossy().contains(".emberfs-lock") {
+                unsafe { rustix::io::close(fd) };
+            }
+        }
         signal(daemon, Signal::STOP);
         // Some other process of the machine may take the pid first.
         let reused = (0..20).find_map(|_| {

@@ -63,6 +63,7 @@ fn a_file_s_whole_life_asks_the_kernel_nothing() {
         let big: Vec<_> = (0..2_500_000).map(|at: u32| (at % 251) as u8).collect();
         for (dir, name) in [(near, "near"), (far, "far")] {
             let path = dir.join(name);
+            crate::open_exit_guard(dir);
             served(dir, || {
                 fs::write(&path, "replaced").unwrap();
                 fs::write(&path, &big).unwrap();
@@ -95,7 +96,7 @@ fn a_file_s_whole_life_asks_the_kernel_nothing() {
 fn directories_are_listed_moved_and_removed_without_the_kernel() {
     check(|dir, _| {
         in_child(|| {
-            fs::metadata(dir).unwrap();
+            crate::open_exit_guard(dir);
             served(dir, || fs::create_dir_all(dir.join("box/new")).unwrap());
             env::set_current_dir(dir.join("box")).unwrap();
             served(dir, || {

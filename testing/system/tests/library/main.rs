@@ -9,6 +9,7 @@
 mod appends;
 mod atomicity;
 mod cache;
+mod closes;
 mod corners;
 mod crowd;
 mod dead_callers;
@@ -222,6 +223,11 @@ fn wait_until_served(dir: &Path, mut act: impl FnMut()) {
         (counts(dir, std::process::id()).served > 0).then_some(())
     };
     wait_for("the library to serve", serves).unwrap();
+}
+
+/// Has the library open its exit guard, which is the only thing that a first change asks of the kernel.
+fn open_exit_guard(dir: &Path) {
+    assert_eq!(errno(fs::remove_file(dir.join("no such file"))), libc::ENOENT);
 }
 
 /// Does something that must be served by the library, with no help from the kernel.

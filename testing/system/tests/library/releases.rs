@@ -84,6 +84,7 @@ fn a_daemon_of_0_3_serves_this_library_and_its_lazy_directories() {
             });
             fs::metadata(&mount).unwrap();
             let dir = served(&mount, || File::open(&mount).unwrap());
+            crate::open_exit_guard(&mount);
             let file = served(&mount, || create(&mount.join("file")));
             thread::sleep(Duration::from_millis(100));
             served(&mount, || file.write_all_at(b"mail", 0).and_then(|()| dir.sync_all()).unwrap());

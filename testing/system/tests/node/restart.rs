@@ -315,7 +315,8 @@ fn a_daemon_that_is_told_to_stop_first_commits_what_was_not_fsynced() {
     deliver(&path, b"saved").unwrap();
     cluster.wait_for_library(1).unwrap();
     cluster.cut(1, None, Direction::Out).unwrap();
-    rustix::io::write(File::options().append(true).open(path).unwrap(), b" and not").unwrap();
+    let draft = File::options().append(true).open(path).unwrap();
+    rustix::io::write(&draft, b" and not").unwrap();
     signal(&cluster, 1, Signal::TERM);
     wait_for_log(&cluster, 1, "stopping");
     // Long enough for a daemon that did not wait to be gone.

@@ -5,7 +5,7 @@ use std::io::{BufRead, BufReader, Write};
 use std::process::{Command, Stdio};
 
 use emberfs_harness::{Direction, wait_for};
-use emberfs_system::is_under_library;
+use emberfs_system::is_under_lazy_library;
 use nix::fcntl::{FcntlArg, fcntl};
 
 use crate::{
@@ -35,7 +35,7 @@ fn a_reader_with_a_lease_asks_the_primary_nothing_until_the_file_changes() {
 
 #[test]
 fn an_unreachable_lease_holder_delays_others_five_seconds_and_its_late_write_never_appears() {
-    if !is_under_library() {
+    if !is_under_lazy_library() {
         return;
     }
     let cluster = cluster(3);
@@ -72,7 +72,7 @@ fn an_unreachable_lock_holder_delays_others_five_seconds_and_cannot_write_once_i
 
 #[test]
 fn a_leased_write_that_others_have_missed_does_not_appear_after_a_takeover() {
-    if !is_under_library() {
+    if !is_under_lazy_library() {
         return;
     }
     // Node 4 has no copy, so nodes 2 and 3 can take over without it.

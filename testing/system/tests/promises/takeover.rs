@@ -27,7 +27,8 @@ fn lose_a_write(cluster: &Cluster) -> File {
     cluster.cut(1, None, Direction::Out).unwrap();
     // This goes through the kernel, and so needs no permit to log it.
     assert_eq!(rustix::io::write(&closed, b" lost"), Ok(5));
-    drop(closed);
+    // The close waits for the commit, and the node must be paused while it still has its lease.
+    thread::spawn(|| drop(closed));
     cluster.pause(1).unwrap();
     cluster.heal(1).unwrap();
     cluster.wait_for_takeover(2, 1).unwrap();

@@ -198,6 +198,12 @@ impl<L: RecoveryTable> Writers<L> {
         self.changes.appended.iter().filter_map(move |(&volume, all)| Some((volume, last(all)?)))
     }
 
+    /// The last of a volume's changes that a close covers.
+    pub fn last_appended_of(&self, volume: VolumeId, close: &crate::Close) -> Option<Position> {
+        let all = self.changes.appended.get(&volume)?;
+        Some(all.iter().rfind(|it| close.covers(&it.change))?.position)
+    }
+
     pub fn has_appended_upto(&self, volume: VolumeId, position: Position) -> bool {
         self.changes
             .appended

@@ -397,6 +397,13 @@ impl<L: RecoveryTable> Writers<L> {
             .map(|(&scope, _)| scope)
     }
 
+    /// Whether a file has lost a change, and the process that closes it has been fenced, since a handle was opened.
+    pub fn fails_close(&self, process: ProcessId, file: FileId, handle: Handle) -> bool {
+        let covers = |scope| self.fences.by_scope.get(&scope).is_some_and(|it| handle <= it.0.upto);
+        covers(Scope::Process(process, file.volume))
+            && (covers(Scope::File(file)) || self.evicted.may_have(Scope::File(file)))
+    }
+
     pub fn has_lost_open(&self, handle: Handle, volume: VolumeId) -> bool {
         self.fences.by_scope.get(&Scope::Handle(handle, volume)).is_some_and(|it| !it.0.is_reported)
     }

@@ -245,6 +245,7 @@ impl Route {
     ) {
         self.note_wait(pending, answer == Err(Errno::EIO), shared);
         let Pending { id, ref call, role, .. } = *pending;
+        self.note_failure(call, &answer, writers.handles());
         match (&call.op, call.handle, &answer) {
             (Op::Create(_), Some(handle), &Ok(Reply::Found(file, _))) => {
                 writers.finish_create(id, call, handle, file);

@@ -1,7 +1,8 @@
 //! The changes that must be committed before they return, because the node would not see a later `sync`.
 //!
 //! Most kernels answer `sync` and `syncfs` on a FUSE mount by themselves, with success. The library
-//! sends both to the node, so its processes are exempt even in the calls that they leave to the kernel.
+//! sends both to the node, so its processes are exempt in the calls on open files that they leave to the
+//! kernel. The file's [close](crate::closes) waits for those.
 
 use emberfs_types::{Call, Op, Recipient};
 
@@ -11,5 +12,5 @@ pub(super) fn must_commit_first(call: &Call, shared: &Shared) -> bool {
     !shared.config.kernel_passes_sync
         && matches!(call.caller.recipient, Recipient::Kernel(_))
         && !matches!(call.op, Op::Lock { .. })
-        && !shared.pending_changes.has_log(call.caller.process)
+        && (call.handle.is_none() || !shared.pending_changes.has_log(call.caller.process))
 }

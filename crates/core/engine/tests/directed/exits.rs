@@ -109,6 +109,12 @@ fn begin_delayed_append(rig: &mut Rig, by: Open) -> (Open, CallId) {
     (writer, rig.begin(writer, append("late")))
 }
 
+/// Ends a process whose [delayed append](begin_delayed_append) cannot be cancelled until the rig is healed.
+fn exit_in_doubt(rig: &mut Rig, writer: Open) {
+    rig.lose(|_, _, message| message.contains("late") || message.contains("Cancel"));
+    rig.exit(writer);
+}
+
 /// A holder on `D` with owner 1, and the wait of the next on `B`.
 fn holder_and_next(rig: &mut Rig) -> (Open, CallId) {
     let holder = rig.create(D);
@@ -124,7 +130,7 @@ fn assert_still_waiting(rig: &mut Rig, wait: CallId, span: Duration) {
 }
 
 #[test]
-fn a_killed_holders_rename_is_made_before_its_lock_passes() {
+fn a_killed_holders_rename_is_cancelled_before_its_lock_passes() {
     let mut rig = Rig::new();
     let (holder, next) = holder_and_next(&mut rig);
     let top = process(D, holder.pid);
@@ -137,23 +143,24 @@ fn a_killed_holders_rename_is_made_before_its_lock_passes() {
     assert_still_waiting(&mut rig, next, SECOND);
     rig.heal();
     rig.finish(next).unwrap();
-    rig.call(process(B, 1001), Op::Lookup(name("list"))).unwrap();
+    rig.run(2 * SECOND);
+    assert_eq!(rig.call(process(B, 1001), Op::Lookup(name("list"))), Err(Errno::ENOENT));
 }
 
 #[test]
-fn a_killed_holders_lock_file_stays_until_its_write_is_made() {
+fn a_killed_holders_lock_file_stays_until_its_write_is_cancelled() {
     let mut rig = Rig::new();
     let (holder, rival) = (process(D, 1000), process(B, 1001));
     rig.call(holder, create(LOCK_FILE)).unwrap();
     let (_, write) = begin_delayed_append(&mut rig, holder);
-    rig.exit(holder);
+    exit_in_doubt(&mut rig, holder);
     // Dovecot removes a lock file whose holder, on the same machine, is dead.
     let breaking =
         rig.begin(process(D, 1002), Op::Remove { name: name(LOCK_FILE), directory: false });
     assert_still_waiting(&mut rig, breaking, SECOND);
     rig.call(rival, Op::Lookup(name(LOCK_FILE))).expect("the lock file is still there");
     rig.heal();
-    rig.finish(write).unwrap();
+    assert_eq!(rig.finish(write), Err(Errno::EIO));
     rig.run(SECOND);
     assert_eq!(rig.call(rival, Op::Lookup(name(LOCK_FILE))), Err(Errno::ENOENT));
 }
@@ -183,7 +190,7 @@ fn a_parents_lock_outlasts_the_write_of_a_child_that_it_has_killed() {
     let mut rig = Rig::new();
     let (parent, next) = holder_and_next(&mut rig);
     let (child, _) = begin_delayed_append(&mut rig, process(D, 1000));
-    rig.exit(child);
+    exit_in_doubt(&mut rig, child);
     rig.begin(parent, unlock(1));
     assert_still_waiting(&mut rig, next, SECOND);
     rig.heal();
@@ -530,7 +537,7 @@ fn a_process_whose_unlock_has_returned_is_not_fenced_although_the_release_was_he
         let holder = rig.create(D);
         rig.call(holder, lock(1, false)).unwrap();
         let (stranger, _) = begin_delayed_append(&mut rig, process(D, 1000));
-        rig.exit(stranger);
+        rig.abandon(stranger);
         let Op::Lock { lock, wait } = unlock(1) else { unreachable!() };
         let lock = Lock { start: keeps_a_range.into(), ..lock };
         rig.call(holder, Op::Lock { lock, wait }).unwrap();
@@ -610,7 +617,7 @@ fn a_killed_process_delays_only_the_locks_of_its_ancestors_and_those_that_it_sha
             _ => {}
         }
         rig.run(MOMENT);
-        rig.exit(killed);
+        exit_in_doubt(&mut rig, killed);
         rig.begin(taker, flock(taker, LockMode::Unlocked, false));
         rig.run(SECOND);
         assert_eq!(

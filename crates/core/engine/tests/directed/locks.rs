@@ -142,7 +142,11 @@ fn the_write_of_a_process_that_is_killed_does_not_outlast_its_lock() {
         rig.run(Duration::from_millis(20));
         rig.heal();
         rig.finish(waiting).unwrap();
-        assert_eq!(rig.call(reader, READ), Ok(Reply::Data("new".into())));
+        let contents = if is_exit_heard_first { "" } else { "new" };
+        for _ in 0..2 {
+            assert_eq!(rig.call(reader, READ), Ok(Reply::Data(contents.into())));
+            rig.run(Duration::from_secs(2));
+        }
     }
 }
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::SeqCst;
 
-use emberfs_engine::{Admitted, Drain, ProcessProbe};
+use emberfs_engine::{Admitted, Close, Drain, ProcessProbe};
 use emberfs_fuse::{CallbackView, StallView};
 use emberfs_shm::now;
 use emberfs_shm_server::{Intercepted, Loss, Output, Server};
@@ -55,7 +55,16 @@ impl Shard {
             }
             Intercepted::Passed
                 if self.must_postpone(&call) && self.common.mount.session().postpone(id) => {}
-            Intercepted::Passed => self.admit(id, call),
+            Intercepted::Passed => {
+                // Of all requests for locks, only a close names its caller as an owner.
+                if let (Op::Lock { .. }, Some(handle), Some(_)) =
+                    (&call.op, call.handle, origin.lock_owner)
+                {
+                    let (process, open) = (call.caller.process, Some((call.file, handle)));
+                    self.closes.insert(id, Close { process, open, began: self.now });
+                }
+                self.admit(id, call);
+            }
         }
     }
 
@@ -116,7 +125,11 @@ impl Shard {
         while let Some(output) = self.library.poll() {
             had_any |= matches!(
                 output,
-                Output::Call(..) | Output::Walk(_) | Output::Interrupt(_) | Output::Exiting(_)
+                Output::Call(..)
+                    | Output::Walk(_)
+                    | Output::Interrupt(_)
+                    | Output::Exiting(_)
+                    | Output::Close { .. }
             );
             match output {
                 Output::Loss(loss) => fence(loss, &mut self.engine),
@@ -140,7 +153,9 @@ impl Shard {
                     self.hand_in_admitted();
                     self.engine.handle_exiting(process);
                 }
-                Output::Closed(id) => _ = self.answer_mount(id, Ok(emberfs_types::Reply::Done)),
+                Output::Close { id, process, open, began } => {
+                    self.close(id, Close { process, open, began });
+                }
                 Output::RaiseSize(id, file, size) => {
                     self.tend_at = self.now;
                     let mut session = self.common.mount.session();
@@ -152,6 +167,11 @@ impl Shard {
             }
         }
         had_any
+    }
+
+    /// Answers a close, now or once its changes are committed. Returns whether the engine has new input.
+    fn close(&mut self, id: CallId, close: Close) -> bool {
+        self.engine.handle_close(id, close).is_none_or(|answer| self.answer(id, answer))
     }
 
     fn admit(&mut self, id: CallId, call: Call) {
@@ -203,7 +223,9 @@ impl Shard {
     /// engine any new input.
     pub(super) fn answer(&mut self, id: CallId, answer: Answer) -> bool {
         self.activity.end(id, answer.is_err(), now);
-        if Server::owns(id) {
+        if let Some(close) = self.closes.remove(&id).filter(|_| answer.is_ok()) {
+            self.close(id, close)
+        } else if Server::owns(id) {
             self.library.handle_answer(
                 id,
                 answer,

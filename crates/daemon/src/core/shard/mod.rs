@@ -129,6 +129,8 @@ pub struct Shard {
     is_stopping: bool,
     /// The waits for locks that have been interrupted only because the daemon is stopping.
     withdrawn: std::collections::BTreeSet<CallId>,
+    /// The mount's closes that are dropping their locks, and will then wait for their changes.
+    closes: std::collections::BTreeMap<CallId, emberfs_engine::Close>,
 }
 
 impl Shard {
@@ -213,6 +215,7 @@ impl Shard {
             is_asleep: false,
             is_stopping: false,
             withdrawn: std::collections::BTreeSet::new(),
+            closes: std::collections::BTreeMap::new(),
         };
         for (source, token) in shard.wakers() {
             home.add(source, first_token(id) + token)?;

@@ -1,0 +1,124 @@
+//! Makes a `close` or an exit wait until the changes that have returned to its process are committed (R2).
+//!
+//! Those changes are on their way to a commit already, and the node tracks each until it is committed or
+//! lost (R6). So a close sends nothing. Its error lifts no fence, since few programs look at it.
+
+use emberfs_types::{
+    Answer, CALL_DEADLINE, CallId, EioCause, FileId, Handle, Instant, Journal, Position, ProcessId,
+    RecoveryTable, Reply, SharedArea, VolumeId,
+};
+
+use crate::Engine;
+use crate::fencing::Unconfirmed;
+use crate::message::RequestId;
+
+/// The close of a descriptor, or the end of a program.
+#[derive(Clone, Copy, Debug)]
+pub struct Close {
+    /// The process that closes.
+    pub process: ProcessId,
+    /// The open file. Without one, the close covers all of the process's changes, and cannot fail.
+    pub open: Option<(FileId, Handle)>,
+    /// When the node heard of it.
+    pub began: Instant,
+}
+
+impl Close {
+    pub(crate) fn covers(&self, change: &Unconfirmed) -> bool {
+        let is_covered = |inode| {
+            self.open.is_none_or(|(file, _)| file == FileId { volume: change.volume, inode })
+        };
+        change.process == Some(self.process) && change.inodes.into_iter().flatten().any(is_covered)
+    }
+}
+
+/// A close, and what it still waits for in each volume.
+pub(crate) struct WaitingClose {
+    id: CallId,
+    pub close: Close,
+    left: Vec<(VolumeId, Stage)>,
+}
+
+/// A close waits only for the changes that it found, so other threads cannot draw it out.
+enum Stage {
+    /// These logged writes have yet to be made. They then join the rest.
+    Logged(Vec<CallId>),
+    /// The last unstable change and the last leased write have yet to be committed.
+    Made(Option<Position>, Option<RequestId>),
+}
+
+impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
+    /// Takes a close, after the process's logged writes. Gives its answer, unless it must wait. The
+    /// answer then comes as that of a call.
+    pub fn handle_close(&mut self, id: CallId, close: Close) -> Option<Answer> {
+        let routes = match close.open {
+            Some((file, _)) => self.routes.range(file.volume..=file.volume),
+            None => self.routes.range(..),
+        };
+        let left = routes
+            .map(|(&volume, route)| (volume, Stage::Logged(route.logged_writes_of(&close))))
+            .collect();
+        let mut waiting = WaitingClose { id, close, left };
+        let answer = self.poll_close(&mut waiting);
+        self.closes.extend(answer.is_none().then_some(waiting));
+        answer
+    }
+
+    /// Answers the closes whose changes are committed or lost, or whose time is up.
+    pub(crate) fn finish_closes(&mut self) {
+        for mut waiting in std::mem::take(&mut self.closes) {
+            match self.poll_close(&mut waiting) {
+                Some(answer) => self.shared.answer(waiting.id, answer),
+                None => self.closes.push(waiting),
+            }
+        }
+    }
+
+    fn poll_close(
+        &mut self,
+        WaitingClose { close, left, .. }: &mut WaitingClose,
+    ) -> Option<Answer> {
+        left.retain_mut(|(volume, stage)| self.holds_close(close, *volume, stage));
+        let cutoffs = left.iter().map(|(volume, _)| self.routes[volume].cutoff());
+        let deadline = cutoffs.max().unwrap_or_default().min(close.began + CALL_DEADLINE);
+        if self.shared.now < deadline {
+            self.shared.wake_soon();
+            return None;
+        }
+        Some(match close.open {
+            // As on Linux, a close does not repeat an error that its descriptor has just given.
+            Some((file, handle))
+                if (self.routes.get(&file.volume))
+                    .is_some_and(|route| route.has_reported_failure(handle, close.process)) =>
+            {
+                Ok(Reply::Done)
+            }
+            Some((file, handle)) if self.writers.fails_close(close.process, file, handle) => {
+                Err(EioCause::Fenced.report(file, close.process.pid))
+            }
+            Some((file, _)) if !left.is_empty() => {
+                Err(EioCause::Timeout.report(file, close.process.pid))
+            }
+            _ => Ok(Reply::Done),
+        })
+    }
+
+    /// Whether a volume still has a change that a close waits for.
+    fn holds_close(&mut self, close: &Close, volume: VolumeId, stage: &mut Stage) -> bool {
+        let Some(route) = self.routes.get_mut(&volume) else { return false };
+        match stage {
+            Stage::Logged(writes) if route.logged_writes().any(|id| writes.contains(&id)) => true,
+            Stage::Logged(_) => {
+                let appended = self.writers.last_appended_of(volume, close);
+                appended.inspect(|last| self.replicator.expedite(volume, last.index));
+                *stage =
+                    Stage::Made(appended, route.expedite_leased_writes(close, &mut self.shared));
+                self.holds_close(close, volume, stage)
+            }
+            Stage::Made(appended, leased) => {
+                appended.is_some_and(|last| self.writers.has_appended_upto(volume, last))
+                    || route.leased_writes().next().is_some_and(|first| Some(first) <= *leased)
+            }
+        }
+    }
+}

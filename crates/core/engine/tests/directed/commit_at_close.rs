@@ -1,0 +1,80 @@
+//! A `close` or an exit waits for the commit of the changes that have returned to its process (R2).
+
+use std::time::Duration;
+
+use emberfs_types::{Errno, Op, Reply};
+
+use crate::rig::{A, B, D, Open, Rig, write};
+
+const READ: Op = Op::Read { offset: 0, len: 100 };
+const LONG: Duration = Duration::from_secs(8);
+
+#[test]
+fn a_write_survives_the_loss_of_its_node_once_its_close_or_exit_has_returned() {
+    for (node, is_logged) in [(A, true), (A, false), (D, false)] {
+        for is_exit in [false, true] {
+            let mut rig = Rig::new();
+            let writer = rig.create(node);
+            rig.run(LONG);
+            // Another node than the primary earns a write lease by this.
+            for _ in 0..4 {
+                rig.call(writer, write("old")).unwrap();
+                rig.run(Duration::from_millis(50));
+            }
+            assert!(rig.is_settled(node));
+            if is_logged {
+                rig.log(writer, write("new"));
+            } else {
+                rig.call(writer, write("new")).unwrap();
+            }
+            assert!(!rig.is_settled(node), "the write did not return early on {node}");
+            assert_eq!(rig.close(writer, is_exit), Ok(Reply::Done));
+            rig.isolate(&[node]);
+            rig.run(LONG);
+            let reader = rig.open(B, writer.file);
+            assert_eq!(rig.call(reader, READ), Ok(Reply::Data("new".into())));
+        }
+    }
+}
+
+/// A writer whose write has returned on a primary that is cut off, and a reader of the same file.
+fn with_doomed_write() -> (Rig, Open, Open) {
+    let mut rig = Rig::new();
+    let writer = rig.create(A);
+    let reader = rig.open(A, writer.file);
+    rig.run(LONG);
+    rig.isolate(&[A]);
+    rig.call(writer, write("lost")).unwrap();
+    (rig, writer, reader)
+}
+
+#[test]
+fn a_close_fails_in_time_while_its_write_cannot_be_committed() {
+    let (mut rig, writer, reader) = with_doomed_write();
+    let began = rig.now();
+    assert_eq!(rig.close(reader, false), Ok(Reply::Done));
+    assert_eq!(rig.now(), began);
+    assert_eq!(rig.close(writer, false), Err(Errno::EIO));
+    assert_eq!(rig.close(writer, true), Ok(Reply::Done));
+    assert!(rig.now() - began < Duration::from_secs(5));
+}
+
+#[test]
+fn a_close_reports_a_loss_to_its_writer_and_uses_up_no_error() {
+    let (mut rig, writer, reader) = with_doomed_write();
+    rig.run(LONG);
+    rig.heal();
+    rig.run(LONG);
+    assert_eq!(rig.close(reader, false), Ok(Reply::Done));
+    assert_eq!(rig.close(writer, false), Err(Errno::EIO));
+    let again = Open { pid: writer.pid, ..rig.open(A, writer.file) };
+    assert_eq!(rig.call(again, write("later")), Err(Errno::EIO));
+    assert_eq!(rig.close(again, false), Ok(Reply::Done));
+}
+
+#[test]
+fn a_close_does_not_repeat_the_error_of_its_descriptors_fsync() {
+    let (mut rig, writer, _) = with_doomed_write();
+    assert_eq!(rig.call(writer, Op::Sync), Err(Errno::EIO));
+    assert_eq!(rig.close(writer, false), Ok(Reply::Done));
+}
