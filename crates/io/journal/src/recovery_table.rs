@@ -123,8 +123,10 @@ impl RecoveryTable for MappedRecoveryTable {
     }
 
     fn get(&self, slot: u32) -> Option<Vec<u8>> {
+        // Each shard looks at every slot as the daemon starts, and most are empty.
+        (format::read::<u8>(&self.0, offset(slot)) > 0).then_some(())?;
         let [len, entry @ ..]: [u8; SLOT] = format::read(&self.0, offset(slot));
-        entry.get(..len.into()).filter(|entry| !entry.is_empty()).map(<[u8]>::to_vec)
+        entry.get(..len.into()).map(<[u8]>::to_vec)
     }
 
     fn put(&mut self, slot: u32, entry: &[u8]) {
