@@ -59,3 +59,8 @@ Reading showed a second way to the same end. A thread whose look at etcd was slo
 
 Both tests `a_change_that_the_library_gave_up_on_…` failed in about one run of three at 1156deb3. They froze the daemon, made a short append, and expected `EIO`. But such an append is logged once the node has given
 a permit, and then returns at once. The tests now wait for the permit, and append 17 KiB, which is never logged. Their assertions are unchanged.
+
+## A killed run's data was still in use
+
+`what_a_killed_run_left_behind_is_cleared_away` failed once on a loaded machine, with "data is in use". `emberfs dev` finds an earlier run's processes by their command lines, and one that is exiting has none,
+although it still holds the data directory's lock. We inferred that from the code. `dev` now also waits for the lock.

@@ -199,6 +199,12 @@ pub fn is_gone(layout: &Layout, node: NodeId) -> bool {
 fn clear(layout: &Layout, node: NodeId) -> Result<()> {
     let _ = fs::remove_file(layout.start_request(node));
     clear_processes(layout, node)?;
+    // A process that was already exiting has no command line to be found by, but may still hold the lock.
+    if let Ok(config) = layout.load_config(node)
+        && let Ok(lock) = File::open(config.data_dir.join("lock"))
+    {
+        wait_for("a node to let go of its data", || lock.try_lock().ok())?;
+    }
     mount_point::unseal(&layout.mount(node));
     Ok(())
 }
