@@ -469,8 +469,6 @@ test and its cost. An id is the letter of the review's area and a number. [The k
 - [BK1. A second `undelete` left hard-linked messages out of removed folders](bugs/bk1-second-undelete-leaves-out-links.md)
 - [BK4. `undelete` silently left out a directory whose name a later file had](bugs/bk4-undelete-hides-a-directory.md)
 - [OP11. `undelete` put an erased message back at the erased path](bugs/op11-undelete-of-an-erased-name.md)
-- [A new node took no backups, and the alert could not fire](bugs/new-node-takes-no-backups.md)
-- [Dovecot's protections are defaults, and `status` reports three more faults](bugs/unsafe-defaults.md)
 - [LI1, LB1, LI9, LI10. Calls at a shared offset were not atomic](bugs/li1-offset-is-not-locked.md)
 - [LI2. A signal's handler ran in the middle of a call](bugs/li2-handler-runs-inside-a-call.md)
 - [LI11. `open` and `fsync` were not cancellation points](bugs/li11-missing-cancellation-points.md)
