@@ -2,7 +2,7 @@
 """A lock file of a Dovecot worker must end with its node.
 
 Clients on node 1 subscribe and unsubscribe without pause. That machine loses power while `subscriptions.lock` exists. A client on node 2 then sends SUBSCRIBE.
-With the VARIANT `mbox`, the clients append to an mbox instead, the lock file is `inbox.lock`, and a message is delivered on node 2.
+With the VARIANT `mbox`, the clients append to an mbox instead, which has a lock of any kind at that moment, and a message is delivered on node 2.
 Right: the command succeeds within 10 s, which is twice the limit of promise 5. In the control the machine loses power while the lock file does not exist.
 """
 
@@ -16,6 +16,8 @@ from site3 import Imap
 
 IS_MBOX = rig.VARIANT == "mbox"
 LOCK = site3.home("ada") + ("/inbox.lock" if IS_MBOX else "/Maildir/subscriptions.lock")
+TAKE_MBOX = f"""python3 -c 'import fcntl; fcntl.lockf(open("{site3.home("ada")}/inbox"), fcntl.LOCK_SH | fcntl.LOCK_NB)'"""
+IS_LOCKED = f"test -e {LOCK}" + f" || {TAKE_MBOX} 2>&1 | grep -q BlockingIOError" * IS_MBOX
 
 
 def work(client):
@@ -36,7 +38,7 @@ def case():
     rig.background(work, Imap(1, "ada"))
     for _ in range(200):
         time.sleep(0.05), site[1].signal("dovecot/imap$", signal.SIGSTOP)
-        if (site[2].run(f"sleep 0.05; test -e {LOCK}")[0] == 0) != rig.CONTROL:
+        if (site[2].run(f"sleep 0.05; {IS_LOCKED}")[0] == 0) != rig.CONTROL:
             break
         site[1].signal("dovecot/imap$", signal.SIGCONT)
     else:
