@@ -25,3 +25,10 @@ A program cannot retry a failed write, or read, through the same descriptor. It 
 
 `a_write_that_its_primary_has_dropped_fences_only_its_descriptor` in the engine, and the cases AU1a and AU1b. That test and four others used to write again through the failed descriptor.
 They now check that this fails, and that the same process can write through a new one.
+
+## Shared descriptors
+
+That fix left a gap. While no daemon ran, only the writer was fenced, so its parent could write C through the same descriptor. The supervisor now also leaves an empty file that is named for the handle,
+and the next daemon fences that handle. An earlier release ignores the file. The case AU1c held AC before this change.
+
+From reading, the same gap remains where the library gives up on a frozen daemon, since its record names no handle (J29).

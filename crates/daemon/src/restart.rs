@@ -55,10 +55,12 @@ pub fn has_waiting_calls(device: BorrowedFd) -> bool {
 
 /// Fails some of the mount's calls, and has the next daemon fence those whose changes are in doubt.
 pub fn refuse(outage: &mut Outage, config: &Config) -> Result<(), DeviceError> {
-    outage.refuse_recording(|thread, volume| {
+    outage.refuse_recording(|thread, volume, handle| {
         let process = Processes::new().and_then(|mut it| Ok(it.identify(thread)?));
         process
-            .and_then(|it| emberfs_shm_server::record_doubt(&config.runtime_dir(), it, volume))
+            .and_then(|it| {
+                emberfs_shm_server::record_doubt(&config.runtime_dir(), it, volume, handle)
+            })
             .inspect_err(|error| warn!("a change must wait for the next daemon: {error}"))
             .is_ok()
     })

@@ -352,5 +352,6 @@ pub(super) fn fence(loss: Loss, engine: &mut Engine) {
             tracing::warn!(pid = process.pid, %volume, "fencing a process whose change got no answer");
             engine.handle_doubt(process, volume);
         }
+        Loss::FailedWrite(handle) => engine.handle_failed_write(handle),
     }
 }
