@@ -26,3 +26,11 @@ Between a kill of the supervisor and the next start, a worker on the bare mount 
 ## Test
 
 `the_end_of_a_mount_kills_the_fail_stop_programs_that_use_it_and_no_others` (`node`), and the cases MA4a and MA4b.
+
+## A reply that the invalidator fails
+
+One `EIO` still escaped the list. If a daemon stalls just as it answers an `lseek`, the invalidator fails that request, and it did not know whose it was. It now asks the daemon to name the thread.
+
+The invalidator does not know which of those requests have been answered. To kill after a successful error would be too late, and to kill before it would hit threads that were answered long ago.
+So it first acknowledges an interruption of the request, which the kernel refuses if the request has ended. A failed read of a mapped page gives `SIGBUS`, and is left alone.
+The case MA4c stalls the reply with `strace`, and got `EIO` before this change.

@@ -95,6 +95,13 @@ impl Device {
         }
     }
 
+    /// Whether a request still waits for its reply. This acknowledges an interruption of the request,
+    /// which the kernel ignores, but refuses once the request has ended.
+    pub fn is_unanswered(&self, unique: u64) -> bool {
+        const INTERRUPT_BIT: u64 = 1;
+        self.send(unique | INTERRUPT_BIT, 0, &[]) != Err(Os::NOENT)
+    }
+
     /// Fails a request with `EIO`. Returns false if it had already been answered.
     pub fn fail(&self, unique: u64) -> bool {
         self.send(unique, -Errno::EIO.0, &[]).is_ok()

@@ -67,6 +67,8 @@ pub enum Command {
         tid: u32,
         unique: u64,
     },
+    /// As [`Self::Replying`], with the thread that waits for the reply. It needs [`Report::WantsThreads`].
+    ReplyingTo(InFlightReply, u32),
 }
 
 /// A request, and the daemon's descriptor through which it must be answered.
@@ -102,6 +104,8 @@ pub enum Report {
         unique: u64,
         may_be_from_end: bool,
     },
+    /// Asks for [`Command::ReplyingTo`]. It comes just before [`Self::Gated`].
+    WantsThreads,
 }
 
 /// Part of a retired report.
@@ -149,17 +153,19 @@ impl InvalidatorLink {
         {
             inherited.push(file);
         }
-        let mut programs = Programs::default();
+        let (mut programs, mut wants_threads) = (Programs::default(), false);
         loop {
             match stream.read_exact(&mut frame).map(|()| postcard::from_bytes(&frame))? {
                 Ok(Report::InUse(handle, file, held, id)) => {
                     programs.inherit(handle, file, held, id);
                 }
+                Ok(Report::WantsThreads) => wants_threads = true,
                 Ok(Report::Gated) => break,
                 _ => {}
             }
         }
-        Ok(Self { connection: Connection::new(stream, pid)?, inherited, programs })
+        let connection = Connection { wants_threads, ..Connection::new(stream, pid)? };
+        Ok(Self { connection, inherited, programs })
     }
 }
 
@@ -169,6 +175,7 @@ pub struct Connection {
     pub stream: UnixStream,
     /// The invalidator's.
     pub pid: u32,
+    wants_threads: bool,
     unsent: Vec<u8>,
     unread: Vec<u8>,
 }
@@ -176,10 +183,14 @@ pub struct Connection {
 impl Connection {
     pub fn new(stream: UnixStream, pid: u32) -> io::Result<Self> {
         stream.set_nonblocking(true)?;
-        Ok(Self { stream, pid, unsent: Vec::new(), unread: Vec::new() })
+        Ok(Self { stream, pid, wants_threads: false, unsent: Vec::new(), unread: Vec::new() })
     }
 
     pub fn send(&mut self, command: Command) {
+        let command = match command {
+            Command::ReplyingTo(reply, _) if !self.wants_threads => Command::Replying(reply),
+            _ => command,
+        };
         self.unsent.extend(frame(&command));
         self.flush();
     }

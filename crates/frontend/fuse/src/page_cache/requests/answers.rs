@@ -181,7 +181,11 @@ impl PageCache {
             (Purpose::Seek | Purpose::ReadPages(_), _) if tracker.is_tracked(file) => {
                 let waits = tracker.may_be_stale(file) || {
                     let reply = InFlightReply { file, unique, device: self.device };
-                    tracker.send(Command::Replying(reply));
+                    // A thread need not wait for its read-ahead, and gets `SIGBUS` for a page that fails.
+                    tracker.send(match request.purpose {
+                        Purpose::Seek => Command::ReplyingTo(reply, request.tid),
+                        _ => Command::Replying(reply),
+                    });
                     tracker.may_be_stale(file)
                 };
                 (file, waits)

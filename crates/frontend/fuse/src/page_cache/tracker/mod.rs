@@ -115,6 +115,7 @@ impl Tracker {
                     self.inspected_locks.entry(unique).and_modify(|it| *it = Some(may_be_from_end));
                 }
                 Report::Inherited(_)
+                | Report::WantsThreads
                 | Report::InUse(..)
                 | Report::Gated
                 | Report::Inspected { .. }
