@@ -171,6 +171,7 @@ test and its cost. An id is the letter of the review's area and a number. [The k
 - [A check of slow disks](checks/slow-disks.md)
 - [A server with 5 and 50 million files](checks/large-server.md)
 - [A check of logged backups, purges, splices and the cleaner](checks/logged-backups-and-splices.md)
+- [What happens at each limit](checks/limits.md)
 - [What the fixes cost in speed](cost-of-the-fixes.md)
 - [C1. While one server is dead, a restart of a second stops the volume](bugs/c1-restart-beside-dead-node.md)
 - [C2. A reload during a rebuild did not hand over](bugs/c2-reload-during-rebuild.md)
@@ -516,3 +517,5 @@ test and its cost. An id is the letter of the review's area and a number. [The k
 - [SH1, LI3, LI12, Y14. A change outlived its caller](bugs/sh1-change-outlives-its-caller.md)
 - [LI13. Another thread's lock outlived `exec`](bugs/li13-lock-outlives-exec.md)
 - [H5, E10c. A write was lost after its program had closed the file and ended](bugs/h5-close-and-exit-wait.md)
+- [D1. A fence that finds the recovery table full is lost in a restart](bugs/d1-full-table-drops-fences.md)
+- [D2. A process with over 256 threads could read on after losing a lock, without any error](bugs/d2-many-threads-lift-a-fence.md)

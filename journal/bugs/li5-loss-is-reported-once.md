@@ -33,3 +33,4 @@ A loss gives more errors. A stopped node keeps its runtime directory while one i
 ## Test
 
 `a_strangers_syncfs_does_not_use_up…`, `a_refused_write_does_not_use_up…` and `a_new_mount_reports_the_loss_of_a_writer_that_has_exited` in the engine, and the cases LI5a to LI5c.
+`known_bug_a_syncfs_of_a_directory…` shows the case that remains.

@@ -17,7 +17,8 @@ Once a lock is lost, or its session may have expired, an inspection clears only 
 We first distrusted inspections at all times. Then every change on a node with a `flock` in another volume waited for one. A change whose process died in that wait was dropped,
 which `a_change_that_has_been_sent_is_made_before_the_lock_passes_on` showed. We did not pursue that design.
 
-**So two gaps remain.** Such a worker's change has no tag if it is sent while the lock is still sure to be held, and a second fault can delay it until the lock has passed on. And the worker's reads succeed until its first change. Neither has a test.
+**So two gaps remain.** Such a worker's change has no tag if it is sent while the lock is still sure to be held, and a second fault can delay it until the lock has passed on. And the worker's reads succeed until its first change.
+`known_bug_a_handed_lock_does_not_guard…` in the engine shows the first. The second has no test.
 
 ## Cost
 

@@ -11,9 +11,6 @@ use serde::{Deserialize, Serialize};
 
 use super::{RecoveryEntry, Slot, Unconfirmed, Writers};
 
-/// A process that has had lookups refused on this many threads counts as told.
-const THREADS_MAX: usize = 256;
-
 /// What a fence stops.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(super) enum Scope {
@@ -85,8 +82,9 @@ pub(super) struct Fences {
     by_scope: BTreeMap<Scope, (Fence, Option<Slot>)>,
     /// The fences that wait for a call on a file which may never be opened again, oldest first.
     evictable: BTreeSet<(Handle, Scope)>,
-    /// The threads that have had one lookup refused by each [`Scope::Process`] fence.
-    refused_lookups: BTreeMap<(ProcessId, VolumeId), Vec<u32>>,
+    /// The threads that have had one lookup refused by each [`Scope::Process`] fence. The kernel repeats
+    /// each lookup at once, and the first repetition ends the set's growth.
+    refused_lookups: BTreeMap<(ProcessId, VolumeId), BTreeSet<u32>>,
     /// The writer of each [`Scope::File`] fence that is known to stand for one process's changes alone.
     sole_losers: BTreeMap<FileId, ProcessId>,
     /// How many changes this daemon has lost.
@@ -371,9 +369,7 @@ impl<L: RecoveryTable> Writers<L> {
         let Some((fence, _)) = fence.filter(|(it, _)| it.reads == Reads::Refused) else { return };
         let threads = self.fences.refused_lookups.entry((process, volume)).or_default();
         // Of two lookups that fail on one thread, the program has seen at least one.
-        if is_lookup && !threads.contains(&thread) && threads.len() < THREADS_MAX {
-            threads.push(thread);
-        } else {
+        if !is_lookup || !threads.insert(thread) {
             fence.reads = Reads::RefusedInLibrary;
         }
     }

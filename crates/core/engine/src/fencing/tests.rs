@@ -3,7 +3,7 @@
 use emberfs_journal::MemoryRecoveryTable;
 use emberfs_types::{
     Arrival, Call, Caller, Create, EioCause, Epoch, FileId, Handle, Index, InodeId, Instant, Kind,
-    LockOwner, Name, Op, PageCacheRole, Position, ShardId, Write,
+    LockOwner, Name, Op, PageCacheRole, Position, Recipient, ShardId, Write,
 };
 
 use super::*;
@@ -295,4 +295,47 @@ fn a_former_holders_descriptors_in_other_volumes_stay_fenced_through_restarts() 
     let [_, mut data] = start_both(&merged([locks, data]));
     assert_eq!(data.admit(&Call { handle: None, ..change_elsewhere() }), Ok(()));
     assert_eq!(data.admit(&change_elsewhere()), Err(EioCause::Fenced));
+}
+
+/// The kernel repeats a thread's first failed lookup, so that error is never seen.
+#[test]
+fn first_lookups_on_any_number_of_threads_do_not_count_as_a_seen_error() {
+    let mut writers = start(MemoryRecoveryTable::new(SLOTS));
+    lock_root(&mut writers);
+    writers.end_session(VolumeId::ROOT);
+    let mut lookup = call(WRITER, 1, Op::Lookup(Name::new(b"name").unwrap()));
+    for thread in (1..=1000).chain([1]) {
+        lookup.caller.recipient = Recipient::Kernel(thread);
+        assert!(writers.refuses_read(&lookup, PageCacheRole::Uncached), "thread {thread}");
+        let refused = writers.note_refused(&lookup, PageCacheRole::Uncached).unwrap();
+        writers.count_refused(refused);
+    }
+    assert!(!writers.refuses_read(&lookup, PageCacheRole::Uncached));
+}
+
+/// D1.
+#[test]
+#[should_panic(expected = "the restart has lifted the fence")]
+fn known_bug_a_fence_that_finds_the_table_full_is_lost_in_a_restart() {
+    let mut writers = start(MemoryRecoveryTable::new(SLOTS));
+    let count = (1..).map_while(|it| writers.opened(Handle(it), FileId::ROOT)).count() as u64;
+    for handle in 1..=count {
+        writers.fence_failed_write(Handle(handle));
+    }
+    writers.lose(Unconfirmed::of(&call(WRITER, 2, write())));
+    let mut writers = start(writers.into_recovery_table());
+    assert!(writers.admit(&call(WRITER, 2, Op::Sync)).is_err(), "the restart has lifted the fence");
+}
+
+/// LI5.
+#[test]
+#[should_panic(expected = "the syncfs has succeeded over a lost write")]
+fn known_bug_a_syncfs_of_a_directory_misses_a_loss_that_a_stranger_was_told_of() {
+    let mut writers = start(MemoryRecoveryTable::new(SLOTS));
+    writers.lose(Unconfirmed::of(&call(WRITER, 2, write())));
+    writers.forget(WRITER);
+    assert!(writers.report_losses(OTHER, FileId::from_number(3)));
+    let next_step = ProcessId { pid: 3, started: 3 };
+    let has_failed = writers.report_losses(next_step, FileId::ROOT);
+    assert!(has_failed, "the syncfs has succeeded over a lost write");
 }

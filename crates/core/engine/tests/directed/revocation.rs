@@ -430,6 +430,38 @@ fn at_version_2_a_deadline_stops_a_late_change_and_nothing_new_is_sent() {
     }
 }
 
+/// A worker that shares the holder's descriptor sends a change, which is delayed until the lock has been lost.
+fn delay_workers_change(has_worked_before: bool) {
+    let mut pair = Pair::on(D, Rig::new());
+    let worker = pair.data.open(D, pair.writer.file);
+    if has_worked_before {
+        let top = Open {
+            file: FileId::root_of(worker.file.volume),
+            handle: pair.data.new_handle(),
+            ..worker
+        };
+        pair.call(top, create("its last job")).unwrap();
+    }
+    pair.data.inherited.push((worker.pid, pair.holder.handle));
+    pair.data.delay(|from, _, message| from == D && message.contains("Call"));
+    pair.data.begin(worker, write("late"));
+    pair.run(MOMENT);
+    pair.locks.isolate(&[D]);
+    pair.assert_late_call_is_refused(D);
+}
+
+#[test]
+fn a_late_change_ends_with_a_lock_that_was_handed_over_before_its_processs_inspection() {
+    delay_workers_change(false);
+}
+
+/// NL2.
+#[test]
+#[should_panic(expected = "the change has been made without its lock")]
+fn known_bug_a_handed_lock_does_not_guard_the_change_of_a_process_that_was_inspected_before() {
+    delay_workers_change(true);
+}
+
 /// C5. The write's deadline is on the clock of its primary, which has stopped.
 #[test]
 #[should_panic(expected = "the change has been made without its lock")]
