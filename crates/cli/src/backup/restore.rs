@@ -108,6 +108,7 @@ impl Restore {
             volume::create_missing(&tops.iter().map(resolve).collect::<Vec<_>>(), json)
                 .map_err(|error| Error::Refused(format!("{error:#}")))
         };
+        let lock_files = &self.lock_files()?;
         let options = RestoreOptions {
             overwrite: self.overwrite,
             allow_missing_volumes: self.allow_missing_volumes,
@@ -116,6 +117,7 @@ impl Restore {
                 _ => eprintln!("Skipped {}: {}", safe(path), safe(error.to_string())),
             }),
             create_volumes: self.is_in_place().then_some(&create_volumes),
+            lock_files,
         };
         if self.dry_run {
             return Ok(plan.check(&self.into, options).map(|()| (0, 0, Restored::default()))?);
@@ -189,6 +191,13 @@ impl Restore {
                  So later restores may bring back an earlier cluster's volumes that this one lacks."
             );
         }
+    }
+
+    /// The names of lock files, if the target is in an emberfs mount.
+    fn lock_files(&self) -> Result<Vec<String>> {
+        let Ok(Some((mount, _))) = mounts::containing(&self.into) else { return Ok(Vec::new()) };
+        let protections = status::ask(&mount.point)?.protections;
+        Ok(protections.into_iter().flat_map(|it| it.lock_files).collect())
     }
 
     /// Whether the target is the same path in an emberfs mount.

@@ -277,6 +277,17 @@ impl Name {
     pub fn cookie(&self) -> Cookie {
         Cookie((SipHasher13::new().hash(&self.0) >> 1).max(Cookie::DOT_DOT.0 + 1))
     }
+
+    /// Whether it matches a pattern, in which one `*` may stand for any bytes.
+    pub fn matches(&self, pattern: &str) -> bool {
+        let name = self.as_bytes();
+        match pattern.split_once('*') {
+            Some((start, end)) => name
+                .strip_prefix(start.as_bytes())
+                .is_some_and(|rest| rest.ends_with(end.as_bytes())),
+            None => name == pattern.as_bytes(),
+        }
+    }
 }
 
 impl TryFrom<Bytes> for Name {

@@ -197,12 +197,13 @@ fn a_restore_accepts_no_directory_that_a_stranger_has_made() {
 fn a_lock_file_in_a_backup_does_not_outlast_the_restore() {
     let (cluster, repo) = (healthy(builder()), Repo::in_directory());
     let (mount, into) = (cluster.mount(1), cluster.mount(1).join("copy"));
-    for name in ["dovecot-uidlist.lock", "plain.lock"] {
+    let locks = ["dovecot-uidlist.lock", "dovecot.index.log.newlock"];
+    for name in locks.into_iter().chain(["plain.lock"]) {
         fs::write(mount.join(name), "text").unwrap();
     }
     repo.run(&mount);
-    assert_eq!(repo.ok(&[&"restore", &"/", &"--into", &into])["files"], 2);
-    let is_gone = || (!into.join("dovecot-uidlist.lock").exists()).then_some(());
-    wait_for("the lock to end", is_gone).unwrap();
+    assert_eq!(repo.ok(&[&"restore", &"/", &"--into", &into])["files"], 3);
+    let is_gone = || locks.iter().all(|name| !into.join(name).exists()).then_some(());
+    wait_for("the locks to end", is_gone).unwrap();
     assert_eq!(shell(&into, "ls -A; cat plain.lock"), "plain.lock\ntext");
 }

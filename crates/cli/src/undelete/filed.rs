@@ -1,0 +1,57 @@
+//! Finds the messages that an earlier `undelete` has put back, and that have since been moved to another folder.
+//!
+//! Nothing records a rename. But a file that is now in a folder from which it was never removed must have
+//! come from one of its old folders. Its other old folders still want it back.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::{Path, PathBuf};
+
+use anyhow::Result;
+use emberfs_types::{InodeId, Kind};
+
+use super::{Directory, MAILDIR_STAGES, Undelete, list};
+
+/// Files, each with a [folder](folder_of).
+pub type InFolders = BTreeSet<(InodeId, PathBuf)>;
+
+/// The three directories of a Maildir are one folder. Any other directory is a folder of its own.
+pub fn folder_of(dir: &Path) -> PathBuf {
+    let is_stage = MAILDIR_STAGES.iter().any(|stage| dir.ends_with(stage));
+    dir.parent().filter(|_| is_stage).unwrap_or(dir).into()
+}
+
+impl Undelete {
+    /// The files that have been moved within a removed directory, each with the folder that it has left.
+    pub(super) fn filed_below(&self, top: &Directory) -> Result<InFolders> {
+        let (mut then, mut now) = (InFolders::new(), InFolders::new());
+        let mut waiting = BTreeMap::from([(top.path.clone(), top.former.clone())]);
+        let mut existing = BTreeSet::from([top.path.clone()]);
+        while let Some((dir, former)) = waiting.pop_first() {
+            for removal in former.iter().filter_map(|it| self.removals.get(it)).flatten() {
+                if removal.kind == Kind::Directory {
+                    waiting.entry(self.place_of(&dir, removal)).or_default().push(removal.inode);
+                } else {
+                    then.insert((removal.inode, folder_of(&dir)));
+                }
+            }
+            let found = if existing.contains(&dir) { list(&dir, |_| true)? } else { Vec::new() };
+            for (path, id, is_directory) in found.into_iter().filter(|it| it.1.volume == self.volume) {
+                if is_directory {
+                    existing.insert(path.clone());
+                    waiting.entry(path).or_default();
+                } else {
+                    now.insert((id.inode, folder_of(&dir)));
+                }
+            }
+        }
+        let mut arrivals = BTreeMap::<_, usize>::new();
+        now.difference(&then).for_each(|(inode, _)| *arrivals.entry(inode).or_default() += 1);
+        // A folder that is not back can have lost a file only by being renamed itself.
+        let mut lacking = Vec::from_iter(then.difference(&now));
+        lacking.sort_by_key(|(_, folder)| !existing.contains(folder));
+        lacking.retain(|(inode, _)| {
+            arrivals.get_mut(inode).filter(|left| **left > 0).map(|left| *left -= 1).is_some()
+        });
+        Ok(lacking.into_iter().cloned().collect())
+    }
+}
