@@ -74,8 +74,9 @@ pub fn run(arguments: &Arguments) -> Result<()> {
     // Any directory on the way may have been removed and made again.
     let (start, present) = (cluster.path(&volume), files_below(&path, top.volume)?);
     let (id, former) = (Some(FileId::root_of(top.volume)), Vec::new());
-    let mut waiting = vec![Directory { path: start, id, former, erased_at: None }];
-    let (dry_run, [restored, skipped, linked, folders]) = (arguments.dry_run, Default::default());
+    let mut waiting = vec![Directory { path: start, id, former }];
+    let (dry_run, [restored, skipped, linked, erased, folders]) =
+        (arguments.dry_run, Default::default());
     let mut work = Undelete {
         cluster,
         volume: top.volume,
@@ -86,6 +87,7 @@ pub fn run(arguments: &Arguments) -> Result<()> {
         restored,
         skipped,
         linked,
+        erased,
         folders,
     };
     let mut outcome = Ok(());
@@ -208,8 +210,6 @@ struct Directory {
     id: Option<FileId>,
     /// The removed directories that have had its path.
     former: Vec<InodeId>,
-    /// When its path, or one above it, was last erased.
-    erased_at: Option<Timestamp>,
 }
 
 impl Directory {
@@ -249,6 +249,8 @@ struct Undelete {
     skipped: BTreeSet<PathBuf>,
     /// The paths whose files have another name.
     linked: BTreeSet<PathBuf>,
+    /// The paths that have been erased since their removal.
+    erased: BTreeSet<PathBuf>,
     /// Dovecot's folders, which have come back under new names.
     folders: BTreeSet<PathBuf>,
 }
@@ -261,7 +263,7 @@ impl Undelete {
         let mut below = BTreeMap::new();
         for (path, id, is_directory) in list(&dir.path, concerns)? {
             if is_directory && dir.id.is_some_and(|it| it.volume == id.volume) {
-                below.insert(path.clone(), self.child(dir, path, Some(id), Vec::new())?);
+                below.insert(path.clone(), Directory { path, id: Some(id), former: Vec::new() });
             }
         }
         let numbers = dir.former.iter().copied().chain(dir.id.map(|id| id.inode));
@@ -284,7 +286,9 @@ impl Undelete {
             {
                 continue;
             }
-            if self.erased_at(dir, &path)? >= Some(removal.time) {
+            // An erased directory does not come back, so nor does anything that it held.
+            if self.erased_at(&path)? >= Some(removal.time) {
+                self.erased.insert(path);
                 continue;
             }
             let renamed = renamed.as_ref().filter(|_| dir.former.contains(&removal.dir));
@@ -305,7 +309,7 @@ impl Undelete {
                     if is_directory {
                         below.insert(
                             path.clone(),
-                            self.child(dir, path.clone(), id, vec![removal.inode])?,
+                            Directory { path: path.clone(), id, former: vec![removal.inode] },
                         );
                     }
                     self.restored.insert(path);
@@ -324,22 +328,12 @@ impl Undelete {
         Ok(below.into_values().collect())
     }
 
-    fn child(
-        &self,
-        dir: &Directory,
-        path: PathBuf,
-        id: Option<FileId>,
-        former: Vec<InodeId>,
-    ) -> Result<Directory> {
-        Ok(Directory { erased_at: self.erased_at(dir, &path)?, path, id, former })
-    }
-
-    /// When a name in a directory, or a path above it, was last erased.
-    fn erased_at(&self, dir: &Directory, path: &Path) -> Result<Option<Timestamp>> {
+    /// When exactly this path was last erased.
+    fn erased_at(&self, path: &Path) -> Result<Option<Timestamp>> {
         let inside = Path::new("/").join(path.strip_prefix(&self.cluster.config.mount)?);
         let op = AdminOp::Trash(TrashOp::FindErasure(erasure_tag(&inside.to_string_lossy())));
         match self.cluster.administer(FileId::root_of(self.volume), op)? {
-            Ok(Reply::Erased(time)) => Ok(time.max(dir.erased_at)),
+            Ok(Reply::Erased(time)) => Ok(time),
             other => {
                 bail!("the volume's primary answered {other:?}. Give the command again to go on")
             }
@@ -392,6 +386,9 @@ impl Undelete {
     }
 
     fn report(&self, json: bool) {
+        for path in self.erased.iter().map(safe) {
+            eprintln!("Note: {path} was erased, so what had that name until then is left out.");
+        }
         if json {
             let [restored, skipped, linked] = [&self.restored, &self.skipped, &self.linked]
                 .map(|paths| paths.iter().map(|it| it.to_string_lossy()).collect::<Vec<_>>());
