@@ -160,6 +160,11 @@ pub fn read_log(cluster: &Cluster, volume: VolumeId, trash: &Trash) -> Result<Ve
     Ok(all)
 }
 
+fn may_be_lock(removal: &Removal) -> bool {
+    let is_named_so = ["*.lock", "*.newlock"].iter().any(|pattern| removal.name.matches(pattern));
+    removal.kind == Kind::File && (removal.is_empty || is_named_so)
+}
+
 fn id_of(path: &Path) -> Result<FileId> {
     let found = fs::symlink_metadata(path).with_context(|| safe(path))?;
     Ok(FileId::from_number(found.ino()))
@@ -318,6 +323,8 @@ impl Undelete {
                     same.former.push(removal.inode);
                 }
                 Err(Errno::EEXIST) if id_of(&path).is_ok_and(|it| it.inode == removal.inode) => {}
+                // A lock's name is used again and again, and nobody misses the earlier files.
+                Err(Errno::EEXIST) if may_be_lock(removal) && path != wanted => {}
                 Err(Errno::EEXIST | Errno::EPERM) => _ = self.skipped.insert(path),
                 Err(Errno::ESTALE) => {
                     eprintln!("Warning: {} is no longer in the trash.", safe(&path));
