@@ -1,5 +1,7 @@
 //! `emberfs undelete`: puts removed files back from their volume's trash.
 
+mod filed;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::OsStr;
 use std::fs;
@@ -22,10 +24,13 @@ use crate::cluster::Cluster;
 use crate::show::safe;
 use crate::times::parse_since;
 use crate::{print, show};
+use filed::{InFolders, folder_of};
 
 /// Dovecot gives a Maildir's folder this name before it empties it. It never shows such a directory, and
 /// removes it again with the next folder.
 const DOVECOT_TRASHED: &str = "..DOVECOT-TRASHED";
+/// The directories through which a Maildir's message moves.
+const MAILDIR_STAGES: [&str; 3] = ["tmp", "new", "cur"];
 
 #[derive(Args)]
 pub struct Arguments {
@@ -84,6 +89,8 @@ pub fn run(arguments: &Arguments) -> Result<()> {
         dry_run,
         removals,
         present,
+        removed_top: None,
+        filed: InFolders::new(),
         restored,
         skipped,
         linked,
@@ -228,8 +235,7 @@ impl Directory {
         found.retain(|(path, id, _)| {
             !logged.contains(&(id.inode, path.file_name().unwrap_or_default().as_bytes()))
         });
-        for later in ["tmp", "new", "cur"].iter().skip_while(|it| !self.path.ends_with(it)).skip(1)
-        {
+        for later in MAILDIR_STAGES.iter().skip_while(|it| !self.path.ends_with(it)).skip(1) {
             found.extend(list(&self.path.with_file_name(later), |_| true)?);
         }
         let ids = found.into_iter().map(|(_, id, _)| id);
@@ -249,6 +255,10 @@ struct Undelete {
     removals: BTreeMap<InodeId, Vec<Removal>>,
     /// A program may rename by a link and a removal, so these files, which have a name below the path, are not missed.
     present: BTreeSet<InodeId>,
+    /// The outermost removed directory that is being filled.
+    removed_top: Option<PathBuf>,
+    /// What has been [moved](filed) within that.
+    filed: InFolders,
     restored: BTreeSet<PathBuf>,
     /// The paths that another file has.
     skipped: BTreeSet<PathBuf>,
@@ -271,11 +281,14 @@ impl Undelete {
                 below.insert(path.clone(), Directory { path, id: Some(id), former: Vec::new() });
             }
         }
+        let was_removed = !dir.former.is_empty() && dir.path.starts_with(&wanted);
+        if was_removed && self.removed_top.as_ref().is_none_or(|top| !dir.path.starts_with(top)) {
+            (self.filed, self.removed_top) = (self.filed_below(dir)?, Some(dir.path.clone()));
+        }
         let numbers = dir.former.iter().copied().chain(dir.id.map(|id| id.inode));
         let mut removals: Vec<_> =
             numbers.filter_map(|it| self.removals.remove(&it)).flatten().collect();
         removals.sort_by_key(|removal| std::cmp::Reverse(removal.span.start));
-        let was_removed = !dir.former.is_empty() && dir.path.starts_with(&wanted);
         let renamed = was_removed.then(|| dir.renamed(&removals)).transpose()?;
         for removal in &removals {
             let path = dir.path.join(OsStr::from_bytes(removal.name.as_bytes()));
@@ -297,17 +310,17 @@ impl Undelete {
                 continue;
             }
             let renamed = renamed.as_ref().filter(|_| dir.former.contains(&removal.dir));
-            if renamed.unwrap_or(&self.present).contains(&removal.inode) {
+            if renamed.unwrap_or(&self.present).contains(&removal.inode)
+                || self.filed.contains(&(removal.inode, folder_of(&dir.path)))
+            {
                 self.linked.extend(fs::symlink_metadata(&path).is_err().then_some(path));
                 continue;
             }
-            let is_folder =
-                is_directory && path.ends_with(DOVECOT_TRASHED) && dir.path.starts_with(&wanted);
-            let (outcome, path) = if is_folder {
-                let shown = dir.path.join(format!(".Undeleted-{}", removal.inode.0));
-                (self.put_back_folder(dir, removal, &shown)?, shown)
-            } else {
+            let shown = self.place_of(&dir.path, removal);
+            let (outcome, path) = if shown == path {
                 (self.put_back(dir, removal, &path)?, path)
+            } else {
+                (self.put_back_folder(dir, removal, &shown)?, shown)
             };
             match outcome {
                 Ok(id) => {
@@ -333,6 +346,16 @@ impl Undelete {
             }
         }
         Ok(below.into_values().collect())
+    }
+
+    /// The path at which a removal from `dir` comes back.
+    fn place_of(&self, dir: &Path, removal: &Removal) -> PathBuf {
+        let name = OsStr::from_bytes(removal.name.as_bytes());
+        if removal.kind == Kind::Directory && name == DOVECOT_TRASHED && dir.starts_with(&self.path)
+        {
+            return dir.join(format!(".Undeleted-{}", removal.inode.0));
+        }
+        dir.join(name)
     }
 
     /// When exactly this path was last erased.

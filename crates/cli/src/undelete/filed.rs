@@ -35,7 +35,9 @@ impl Undelete {
                 }
             }
             let found = if existing.contains(&dir) { list(&dir, |_| true)? } else { Vec::new() };
-            for (path, id, is_directory) in found.into_iter().filter(|it| it.1.volume == self.volume) {
+            for (path, id, is_directory) in
+                found.into_iter().filter(|it| it.1.volume == self.volume)
+            {
                 if is_directory {
                     existing.insert(path.clone());
                     waiting.entry(path).or_default();
@@ -47,7 +49,7 @@ impl Undelete {
         let mut arrivals = BTreeMap::<_, usize>::new();
         now.difference(&then).for_each(|(inode, _)| *arrivals.entry(inode).or_default() += 1);
         // A folder that is not back can have lost a file only by being renamed itself.
-        let mut lacking = Vec::from_iter(then.difference(&now));
+        let mut lacking: Vec<_> = then.difference(&now).collect();
         lacking.sort_by_key(|(_, folder)| !existing.contains(folder));
         lacking.retain(|(inode, _)| {
             arrivals.get_mut(inode).filter(|left| **left > 0).map(|left| *left -= 1).is_some()

@@ -33,3 +33,19 @@ fn undelete_fails_for_what_a_later_removal_of_the_same_name_hides() {
     json_of(&mut undelete(&mount));
     assert_eq!(shell(&mount, "cat box/1 2 inbox 4"), "1\n2\n3\n4\n");
 }
+
+#[test]
+fn a_filed_message_stays_out_of_only_the_folder_that_it_has_left() {
+    let cluster = healthy(builder());
+    let (mount, home) = (cluster.mount(1), cluster.mount(1).join("ada"));
+    cluster.emberfs(&[&"volume", &"set", &mount, &"--keep-deleted=1d"]).unwrap();
+    shell(&mount, "mkdir -p ada/cur ada/.Old/cur");
+    shell(&home, "echo 1 > cur/1; echo 2 > cur/2; ln cur/* .Old/cur; rm -r $PWD");
+    json_of(&mut undelete(&home.join("cur")));
+    shell(&home, "mkdir -p .Work/cur; mv cur/1 .Work/cur; ln cur/2 .Work/cur; rm cur/2");
+    json_of(&mut undelete(&home));
+    assert_eq!(
+        shell(&home, "find . -type f | LC_ALL=C sort"),
+        "./.Old/cur/1\n./.Old/cur/2\n./.Work/cur/1\n./.Work/cur/2\n"
+    );
+}
