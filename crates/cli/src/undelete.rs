@@ -113,7 +113,7 @@ pub fn run(arguments: &Arguments) -> Result<()> {
     ensure!(
         work.skipped.is_empty(),
         "{} removed files or directories stay in the trash, because their names are taken. To bring one \
-         back, move aside what has its name, and give the command again",
+         back, rename what has its name within its directory, and give the command again",
         work.skipped.len()
     );
     let is_idle = work.restored.is_empty() && work.linked.is_empty();
@@ -290,6 +290,7 @@ impl Undelete {
             numbers.filter_map(|it| self.removals.remove(&it)).flatten().collect();
         removals.sort_by_key(|removal| std::cmp::Reverse(removal.span.start));
         let renamed = was_removed.then(|| dir.renamed(&removals)).transpose()?;
+        let set_aside = self.set_aside(dir, &removals)?;
         for removal in &removals {
             let path = dir.path.join(OsStr::from_bytes(removal.name.as_bytes()));
             let is_directory = removal.kind == Kind::Directory;
@@ -311,6 +312,7 @@ impl Undelete {
             }
             let renamed = renamed.as_ref().filter(|_| dir.former.contains(&removal.dir));
             if renamed.unwrap_or(&self.present).contains(&removal.inode)
+                || set_aside.contains(&removal.inode)
                 || self.filed.contains(&(removal.inode, folder_of(&dir.path)))
             {
                 self.linked.extend(fs::symlink_metadata(&path).is_err().then_some(path));
@@ -346,6 +348,15 @@ impl Undelete {
             }
         }
         Ok(below.into_values().collect())
+    }
+
+    /// If the wanted path names several removed files, those that have another name in its directory.
+    fn set_aside(&self, dir: &Directory, removals: &[Removal]) -> Result<BTreeSet<InodeId>> {
+        let named = removals.iter().filter(|it| self.place_of(&dir.path, it) == self.path);
+        let named: BTreeSet<_> = named.map(|it| it.inode).collect();
+        let found = if named.len() > 1 { list(&dir.path, |_| true)? } else { Vec::new() };
+        let ids = found.into_iter().map(|(_, id, _)| id).filter(|id| id.volume == self.volume);
+        Ok(ids.map(|id| id.inode).filter(|inode| named.contains(inode)).collect())
     }
 
     /// The path at which a removal from `dir` comes back.
