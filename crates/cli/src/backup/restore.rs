@@ -175,6 +175,11 @@ impl Restore {
         }
         if !rustix::process::geteuid().is_root() {
             eprintln!("Note: the files belong to you. Only root can restore their owners.");
+        } else if let Some(uid) = restored.withheld_owner {
+            eprintln!(
+                "Note: {} held other names, so it keeps its owner and mode. In the backup it belongs to uid {uid}.",
+                safe(&self.into)
+            );
         }
         Ok((files, bytes, restored))
     }

@@ -207,3 +207,19 @@ fn a_lock_file_in_a_backup_does_not_outlast_the_restore() {
     wait_for("the locks to end", is_gone).unwrap();
     assert_eq!(shell(&into, "ls -A; cat plain.lock"), "plain.lock\ntext");
 }
+
+#[test]
+fn a_restore_cleans_up_after_an_attempt_whose_marker_has_been_removed() {
+    let home = Home::new();
+    let (into, expected) = (home.repo.path("into"), describe(&home.path));
+    drop(home.stall(&into));
+    fs::remove_file(into.join(MARKER)).unwrap();
+    home.resume(&into);
+    assert_same(&describe(&into), &expected);
+
+    fs::remove_dir_all(&home.path).unwrap();
+    drop(home.stall(&home.path));
+    fs::rename(home.path.join(MARKER), home.path.join("other")).unwrap();
+    home.resume(&home.path);
+    assert_eq!(shell(&home.path, "ls -A; stat -c %u ."), "inbox\nnew\nother\n7\n");
+}

@@ -7,6 +7,7 @@ use std::collections::BTreeSet;
 use std::ffi::OsStr;
 use std::fs::{self, File, TryLockError};
 use std::io::{self, Read, Write};
+use std::os::fd::OwnedFd;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
@@ -18,7 +19,7 @@ use rustix::process::geteuid;
 use serde::{Deserialize, Serialize};
 
 use super::contents::{download, next_extent, open_inode};
-use super::target::Target;
+use super::target::{Target, in_proc};
 use super::tree::Listing;
 use crate::index::Index;
 use crate::{BackupId, Error, Result, Summary};
@@ -151,6 +152,19 @@ impl Marker {
         file.sync_all().map_err(Error::file(&self.path))?;
         target.sync_top().map(|()| file)
     }
+}
+
+/// Whether the restore with this id may have a marker in a directory, or in one above it.
+pub fn exists_above(dir: &OwnedFd, id: &str) -> io::Result<bool> {
+    let id_in = |text: String| Some(serde_json::from_str::<Terms>(text.lines().last()?).ok()?.id);
+    for dir in fs::read_link(in_proc(dir))?.ancestors() {
+        for name in names_in(dir)? {
+            if read_own(&dir.join(name))?.is_none_or(|text| id_in(text).unwrap_or_default() == id) {
+                return Ok(true);
+            }
+        }
+    }
+    Ok(false)
 }
 
 /// Whether a backup of the directory `restored` was taken while a restore of it in place was incomplete.

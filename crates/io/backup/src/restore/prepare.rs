@@ -4,9 +4,11 @@ use std::collections::BTreeSet;
 use std::ffi::OsStr;
 use std::fs;
 use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use emberfs_types::Kind;
+use rustix::process::geteuid;
 
 use super::marker::{self, Marker, Terms};
 use super::plan::{resolve, top};
@@ -66,7 +68,7 @@ impl RestorePlan<'_> {
         let below = self.backups.iter().map(|backup| self.relative(&top(backup)));
         names.extend(below.filter_map(|path| path.iter().next().map(PathBuf::from)));
         let marker = Marker::find(into, &whole, |name| names.contains(name))?;
-        let terms = self.terms(into, &marker, &names, options.overwrite)?;
+        let terms = self.terms(into, &marker, &names, options)?;
         let owners = self.owners(held.map(|(index, _)| index))?;
         Ok(Prepared { outermost, marker, terms, owners, doubts })
     }
@@ -77,8 +79,9 @@ impl RestorePlan<'_> {
         into: &Path,
         marker: &Marker,
         names: &BTreeSet<PathBuf>,
-        overwrites: bool,
+        options: RestoreOptions<'_>,
     ) -> Result<Terms> {
+        let (overwrites, is_in_place) = (options.overwrite, options.create_volumes.is_some());
         let (earlier, is_resumed) = (marker.terms()?, marker.exists());
         if let Some(Terms { choice, .. }) = &earlier
             && choice.backups != self.choice.backups
@@ -95,12 +98,12 @@ impl RestorePlan<'_> {
             None if is_resumed => String::new(),
             None => format!("{:016x}", rand::random::<u64>()),
         };
-        let temporaries = Temporaries::of(&id);
         let displaced = self.holder().map(|backup| format!("{DISPLACED}{}-", backup.id));
         let is_displaced =
             |name: &OsStr| displaced.iter().any(|it| name.as_bytes().starts_with(it.as_bytes()));
         let is_left_over = |name: &OsStr| {
-            temporaries.contains(name) || name.as_bytes().starts_with(moved::PREFIX.as_bytes())
+            Temporaries::maker_of(name).is_some()
+                || (is_resumed && name.as_bytes().starts_with(moved::PREFIX.as_bytes()))
         };
         let mut found_other_names = false;
         let entries = into.try_exists().and_then(|it| it.then(|| fs::read_dir(into)).transpose());
@@ -108,7 +111,7 @@ impl RestorePlan<'_> {
             let entry = entry.map_err(Error::file(into))?;
             let name = entry.file_name();
             if !names.contains(Path::new(&name)) && !is_displaced(&name) {
-                found_other_names |= name != marker.name && !(is_resumed && is_left_over(&name));
+                found_other_names |= name != marker.name && !is_left_over(&name);
             } else if !overwrites
                 && let Some(file) = walk::first_file(&entry.path()).map_err(Error::file(into))?
             {
@@ -120,6 +123,10 @@ impl RestorePlan<'_> {
                 return Err(Error::Refused(format!("{} exists. {advice}", file.display())));
             }
         }
+        // An attempt whose marker is gone may have made the directory, whose user would stay shut out.
+        let is_as_made =
+            |it: fs::Metadata| it.uid() == geteuid().as_raw() && it.mode() & 0o777 == 0o700;
+        found_other_names &= !(is_in_place && into.metadata().is_ok_and(is_as_made));
         let choice = self.choice.clone();
         Ok(earlier.unwrap_or(Terms { id, found_no_file: !overwrites, found_other_names, choice }))
     }

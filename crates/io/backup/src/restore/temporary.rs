@@ -7,13 +7,14 @@ use std::os::unix::ffi::OsStrExt;
 use rustix::fs::AtFlags;
 use rustix::io::Errno;
 
+use super::marker;
 use crate::crypto;
 
 /// It must not begin with `.emberfs-`, which the top directory of emberfs refuses.
 const PREFIX: &str = ".restoring-";
 
-/// The temporary names of one restore, in all its attempts. Each ends with a checksum that covers the
-/// restore's id, so that neither a user's file nor another restore's has such a name by chance.
+/// The temporary names of one restore, in all its attempts. Each has a checksum, so that no user's file has
+/// such a name by chance, and ends with the restore's id.
 #[derive(Clone)]
 pub struct Temporaries {
     restore: String,
@@ -31,25 +32,30 @@ impl Temporaries {
     fn name(&self, random: u64) -> String {
         let [a, b, c, d, ..] =
             crypto::hash(&[&random.to_le_bytes(), self.restore.as_bytes()].concat());
-        format!("{PREFIX}{random:016x}-{:08x}", u32::from_le_bytes([a, b, c, d]))
+        format!("{PREFIX}{random:016x}-{:08x}{}", u32::from_le_bytes([a, b, c, d]), self.restore)
     }
 
-    pub fn contains(&self, name: &OsStr) -> bool {
-        let digits = name.to_str().and_then(|it| it.strip_prefix(PREFIX)?.get(..16));
-        let random = digits.and_then(|it| u64::from_str_radix(it, 16).ok());
-        random.is_some_and(|it| name == OsStr::new(&self.name(it)))
+    /// The id of the restore whose temporary name this is, if it is one.
+    pub fn maker_of(name: &OsStr) -> Option<&str> {
+        let (random, rest) = name.to_str()?.strip_prefix(PREFIX)?.split_once('-')?;
+        let (random, restore) = (u64::from_str_radix(random, 16).ok()?, rest.get(8..)?);
+        (name == OsStr::new(&Self::of(restore).name(random))).then_some(restore)
     }
 
-    /// Removes what an interrupted attempt has left in a directory.
+    /// Removes what an interrupted attempt has left in a directory, and what any restore has whose marker is gone.
     pub fn remove_from(&self, dir: &OwnedFd) -> rustix::io::Result<()> {
         for entry in rustix::fs::Dir::read_from(dir)? {
             let entry = entry?;
-            if self.contains(OsStr::from_bytes(entry.file_name().to_bytes())) {
+            let remove = || rustix::fs::unlinkat(dir, entry.file_name(), AtFlags::empty());
+            match Self::maker_of(OsStr::from_bytes(entry.file_name().to_bytes())) {
                 // A user may have made a directory of such a name, which must not fail the restore.
-                match rustix::fs::unlinkat(dir, entry.file_name(), AtFlags::empty()) {
+                Some(maker) if maker == self.restore => match remove() {
                     Err(Errno::ISDIR | Errno::NOENT) => {}
                     other => other?,
-                }
+                },
+                // Another user's markers and files may be out of reach, and this restore needs neither.
+                Some(maker) if marker::exists_above(dir, maker).is_ok_and(|it| !it) => _ = remove(),
+                _ => {}
             }
         }
         Ok(())
@@ -61,10 +67,8 @@ mod tests {
     use super::*;
 
     #[test]
-    fn only_a_name_with_this_restores_checksum_is_temporary() {
-        let (ours, theirs) = (Temporaries::of("1"), Temporaries::of("2"));
-        assert!(ours.contains(ours.name(7).as_ref()));
-        assert!(!ours.contains(theirs.name(7).as_ref()));
-        assert!(!ours.contains(".restoring-0000000000000007-00000000".as_ref()));
+    fn only_a_name_with_the_right_checksum_is_temporary() {
+        assert_eq!(Temporaries::maker_of(Temporaries::of("1").name(7).as_ref()), Some("1"));
+        assert_eq!(Temporaries::maker_of(".restoring-0000000000000007-00000000".as_ref()), None);
     }
 }
