@@ -8,7 +8,7 @@ use std::process::{Child, Command};
 use emberfs_harness::{Cluster, wait_for};
 use rustix::fs::{FileType, Mode};
 
-use crate::trash::shell;
+use crate::trash::{shell, two_volumes};
 use crate::tree::{assert_same, describe, paths};
 use crate::{Repo, builder, expect_failure, healthy, noise, text};
 
@@ -143,6 +143,10 @@ fn a_backup_of_a_half_restored_home_does_not_pass_for_the_home() {
     drop(home.stall(&home.path));
     home.repo.run(&home.path);
     expect_failure(&mut home.restore(&home.repo.path("into")), "a restore there was unfinished");
+    for (path, into) in [("/", "above"), ("/ada/new", "below")] {
+        let mut restore = home.repo.command(&[&"restore", &path, &"--into", &home.repo.path(into)]);
+        expect_failure(&mut restore, "the backup of /ada lacks files");
+    }
     home.resume(&home.path);
     assert_same(&describe(&home.path), &expected);
 }
@@ -222,4 +226,21 @@ fn a_restore_cleans_up_after_an_attempt_whose_marker_has_been_removed() {
     fs::rename(home.path.join(MARKER), home.path.join("other")).unwrap();
     home.resume(&home.path);
     assert_eq!(shell(&home.path, "ls -A; stat -c %u ."), "inbox\nnew\nother\n7\n");
+}
+
+#[test]
+fn the_marker_of_an_unfinished_restore_counts_across_volumes() {
+    let (cluster, repo) = (healthy(builder()), Repo::in_directory());
+    let (mount, [from, _]) = (cluster.mount(1), two_volumes(&cluster));
+    for (dir, marked, asked) in [(&mount, "/", "/from"), (&from, "/from", "/")] {
+        let text = format!(
+            "A restore of {marked} into this directory is running, or has failed. Files are \
+             missing. To finish it, give the same command again with --overwrite.\n"
+        );
+        fs::write(dir.join(MARKER), text).unwrap();
+        repo.ok(&[&"run", &"--recursive", &mount]);
+        let mut restore = repo.command(&[&"restore", &asked, &"--into", &repo.path("into")]);
+        expect_failure(&mut restore, &format!("the backup of {marked} lacks files"));
+        fs::remove_file(dir.join(MARKER)).unwrap();
+    }
 }

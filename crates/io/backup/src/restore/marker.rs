@@ -22,7 +22,7 @@ use super::contents::{download, next_extent, open_inode};
 use super::target::{Target, in_proc};
 use super::tree::Listing;
 use crate::index::Index;
-use crate::{BackupId, Error, Result, Summary};
+use crate::{BackupId, Error, Result, Summary, date};
 
 const NAME: &str = "EMBERFS-RESTORE-INCOMPLETE";
 
@@ -167,9 +167,14 @@ pub fn exists_above(dir: &OwnedFd, id: &str) -> io::Result<bool> {
     Ok(false)
 }
 
-/// Whether a backup of the directory `restored` was taken while a restore of it in place was incomplete.
-pub fn is_in(index: &Index<'_>, listing: &Listing, restored: &Path) -> Result<bool> {
-    for (inode, _) in listing.files.iter().filter(|(_, path)| is_name(path.as_os_str())) {
+/// If a restore in place of the directory `restored` was unfinished in its backup, when that had begun.
+pub fn unfinished_since(
+    index: &Index<'_>,
+    listing: &Listing,
+    restored: &Path,
+) -> Result<Option<DateTime<Utc>>> {
+    for (inode, _) in listing.files.iter().filter(|(_, path)| path.file_name().is_some_and(is_name))
+    {
         let (kept, mut rows) = open_inode(index, *inode)?;
         // No other user may be able to stop a restore.
         if kept.is(Kind::File)
@@ -177,10 +182,19 @@ pub fn is_in(index: &Index<'_>, listing: &Listing, restored: &Path) -> Result<bo
             && let Some((0, extent)) = next_extent(&mut rows)?
             && download(index, &[extent])?[0].starts_with(first_line(restored).as_bytes())
         {
-            return Ok(true);
+            return Ok(Some(date(kept.mtime)));
         }
     }
-    Ok(false)
+    Ok(None)
+}
+
+/// Why such a backup does not pass for the directory.
+pub fn half_restored(restored: &Path) -> String {
+    format!(
+        "the backup of {} lacks files, because it was taken while a restore there was \
+         unfinished. Give --at with a time before that restore",
+        restored.display()
+    )
 }
 
 fn first_line(restored: &Path) -> String {

@@ -13,11 +13,11 @@ use rustix::process::geteuid;
 use super::marker::{self, Marker, Terms};
 use super::plan::{resolve, top};
 use super::temporary::Temporaries;
-use super::tree::DISPLACED;
+use super::tree::{self, DISPLACED};
 use super::walk::{self, Owners};
 use super::{RestoreOptions, RestorePlan, Start, join, moved, no_backup_of_volume};
 use crate::index::Index;
-use crate::{Error, Result};
+use crate::{Error, Result, Summary};
 
 pub struct Prepared<'a> {
     /// The index of the volume that holds the path, and where the path is in it. An error is
@@ -50,14 +50,14 @@ impl RestorePlan<'_> {
             other => other,
         };
         let (held, whole) = (outermost.iter().flatten().next(), self.whole_path());
-        match held.map(|(index, start)| marker::is_in(index, &start.listing, &whole)) {
-            Some(Ok(true)) => doubts.push(format!(
-                "the backup of {} lacks files, because it was taken while a restore there was \
-                 unfinished. Give --at with a time before that restore",
-                whole.display()
-            )),
+        match self.half_restored(held) {
+            Ok(Some(path)) => doubts.push(marker::half_restored(&path)),
             // Otherwise the restore of that file will meet the same failure, and report it.
-            Some(Err(error)) if options.keep_going.is_none() => return Err(error),
+            Err(error)
+                if options.keep_going.is_none() || matches!(error, Error::Storage { .. }) =>
+            {
+                return Err(error);
+            }
             _ => {}
         }
         expect_no_doubt(&doubts, options)?;
@@ -71,6 +71,44 @@ impl RestorePlan<'_> {
         let terms = self.terms(into, &marker, &names, options)?;
         let owners = self.owners(held.map(|(index, _)| index))?;
         Ok(Prepared { outermost, marker, terms, owners, doubts })
+    }
+
+    /// The path, or a directory above it, if its restore in place was unfinished at the time of the backups.
+    fn half_restored(&self, held: Option<&(Index<'_>, Start)>) -> Result<Option<PathBuf>> {
+        let whole = self.whole_path();
+        if let Some((index, start)) = held
+            && marker::unfinished_since(index, &start.listing, &whole)?.is_some()
+        {
+            return Ok(Some(whole));
+        }
+        for backup in self.enclosing.iter().chain(self.holder()) {
+            match self.half_restored_above(backup) {
+                Ok(None) => {}
+                // The restore itself needs no listing of the directories above.
+                Err(error) if error.is_damage() || matches!(error, Error::Unreadable(_)) => {}
+                other => return other,
+            }
+        }
+        Ok(None)
+    }
+
+    fn half_restored_above(&self, backup: &Summary) -> Result<Option<PathBuf>> {
+        let (index, depth) = (self.repository.index(backup)?, top(backup).len());
+        // An inner volume's backup may be from before that restore.
+        let is_affected = |since| {
+            let mut peers =
+                self.backups.iter().filter(|it| it.origin.cluster == backup.origin.cluster);
+            peers.any(|it| it.id == backup.id || it.id.time() + moved::MARGIN >= since)
+        };
+        for end in depth..self.path.len() {
+            let Some((inode, _)) = resolve(&index, &self.path[depth..end])? else { break };
+            let listing = tree::list(&index, &(inode, PathBuf::new()))?;
+            let path = join(Path::new("/"), &self.path[..end]);
+            if marker::unfinished_since(&index, &listing, &path)?.is_some_and(is_affected) {
+                return Ok(Some(path));
+            }
+        }
+        Ok(None)
     }
 
     /// Fails if the target has part of another tree, or a file in the way of one of `names`.
@@ -157,7 +195,9 @@ impl RestorePlan<'_> {
 
 fn expect_no_doubt(doubts: &[String], options: RestoreOptions<'_>) -> Result<()> {
     let doubt = doubts.first().filter(|_| options.keep_going.is_none());
-    doubt.map_or(Ok(()), |doubt| {
-        Err(Error::Refused(format!("{doubt}. To restore what can be read, give --keep-going")))
-    })
+    doubt.map_or(Ok(()), |doubt| Err(refusal(doubt)))
+}
+
+pub fn refusal(doubt: &str) -> Error {
+    Error::Refused(format!("{doubt}. To restore what can be read, give --keep-going"))
 }

@@ -11,7 +11,9 @@ use emberfs_types::{InodeId, Name};
 
 use super::contents::download_xattrs;
 use super::files::{Files, Link};
+use super::marker;
 use super::plan::attributes;
+use super::prepare::refusal;
 use super::target::Target;
 use crate::index::{Attributes, Index, Part, Value};
 use crate::manifest::BackupId;
@@ -44,6 +46,12 @@ impl Listing {
     pub fn expect_whole(&self, target: &Target, path: &Path) -> Result<()> {
         let outcome = self.incomplete.map_or(Ok(()), |dir| Err(Error::Unreadable(dir)));
         target.or_skip(path, outcome).map(drop)
+    }
+
+    /// Fails if the directory, which has this path in the file system, was half restored.
+    pub fn expect_finished(&self, index: &Index<'_>, path: &Path) -> Result<()> {
+        let since = marker::unfinished_since(index, self, path)?;
+        since.map_or(Ok(()), |_| Err(refusal(&marker::half_restored(path))))
     }
 }
 
@@ -115,6 +123,8 @@ pub struct Tree<'a> {
     /// Decides what it means that another volume was mounted on a directory.
     mount_point: &'a dyn Fn(&Path) -> Result<()>,
     taken: Option<Taken<'a>>,
+    /// The path that the target stands for, if the tree must be whole.
+    whole_path: Option<PathBuf>,
     waiting_files: Vec<Link>,
     /// Directories get their attributes once all that they hold exists, and in groups that come
     /// after the groups below them.
@@ -137,6 +147,7 @@ impl<'a> Tree<'a> {
             files,
             mount_point,
             taken,
+            whole_path: None,
             waiting_files,
             waiting_directories,
             waiting,
@@ -146,6 +157,11 @@ impl<'a> Tree<'a> {
     pub const fn beside(mut self, taken: Taken<'a>) -> Self {
         self.taken = Some(taken);
         self
+    }
+
+    /// Has the restore fail for a directory below `path` that was half restored when it was backed up.
+    pub fn standing_for(self, path: PathBuf) -> Self {
+        Self { whole_path: Some(path), ..self }
     }
 
     /// Restores all that a listing names. Its own directory exists, and is left to the caller.
@@ -160,6 +176,7 @@ impl<'a> Tree<'a> {
         directories.sort_unstable_by_key(|&(inode, _)| inode);
         for group in directories.chunks(DIRECTORIES_AT_ONCE) {
             let (index, target) = (self.index, self.target);
+            let whole_path = self.whole_path.as_deref();
             let enter = |directory @ (_, path): &Link| {
                 if path.as_os_str().len() > PATH_BYTES_MAX || path.iter().count() > DEPTH_MAX {
                     let start: PathBuf = path.iter().take(4).chain(["...".as_ref()]).collect();
@@ -170,6 +187,9 @@ impl<'a> Tree<'a> {
                 }
                 let listing = list(index, directory)?;
                 listing.expect_whole(target, path)?;
+                if let Some(whole) = whole_path {
+                    target.or_skip(path, listing.expect_finished(index, &whole.join(path)))?;
+                }
                 if !target.make_directory(path)?
                     && let Some(kept) = listing.attributes.filter(|it| !it.is_mount_point())
                 {

@@ -72,6 +72,11 @@ impl Volumes<'_> {
             Ok(())
         };
         listing.expect_whole(self.target, &path)?;
+        // The restored path itself has been checked before the restore began.
+        if path != Path::new("") {
+            let whole = self.plan.whole_path().join(&path);
+            self.target.or_skip(&path, listing.expect_finished(index, &whole))?;
+        }
         let (attributes, mut tops) = (listing.attributes, Directories::new());
         self.target.enter(&path)?;
         if let Some(kept) = attributes.filter(|_| !self.has_other_names || path != Path::new("")) {
@@ -80,6 +85,7 @@ impl Volumes<'_> {
         let taken = Taken { tops: self.tops, backup, displaced: &displaced };
         Tree::new(index, self.target, self.progress, &mount_point)
             .beside(taken)
+            .standing_for(self.plan.whole_path())
             .restore(listing)?;
         if let Some(attributes) = attributes {
             tops.insert(path, (attributes, download_xattrs(index, inode, &attributes)?));
