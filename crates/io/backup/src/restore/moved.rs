@@ -145,7 +145,7 @@ impl RestorePlan<'_> {
 }
 
 /// Trouble with backups that were not asked for must not fail a restore, unless the whole store has it.
-fn unless_unreachable<T>(outcome: Result<T>) -> Result<Option<T>> {
+pub fn unless_unreachable<T>(outcome: Result<T>) -> Result<Option<T>> {
     match outcome {
         Err(error @ Error::Storage { .. }) => Err(error),
         other => Ok(other.ok()),
