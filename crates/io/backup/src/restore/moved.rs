@@ -5,7 +5,8 @@
 //! the last. Nothing tells a move from any other removal, so all those that came after another volume's
 //! snapshot are restored, in a directory of their own. A volume that has been removed has lost every file.
 //!
-//! A site may be restored one volume at a time, so the volumes outside the restored path count too.
+//! A site may be restored one volume at a time, so the volumes outside the restored path count too. Those above it
+//! and the removed ones get no such restore of their own, so each other volume's restore warns of what they have lost.
 //!
 //! The backups lack some removals if they are older than the trash, if a shortage of space emptied it, or
 //! if one of them has been pruned. The files are then also [looked for](vanished) in the earlier trees.
@@ -42,6 +43,17 @@ pub struct MaybeMoved {
     pub is_whole: bool,
 }
 
+/// The volumes outside the restored path.
+#[derive(Default)]
+struct Outside {
+    /// The backups from which they would be restored.
+    backups: Vec<Summary>,
+    /// The last backups of those that have been removed.
+    removed: Vec<Summary>,
+    /// Whether all could be found.
+    knows_all: bool,
+}
+
 impl RestorePlan<'_> {
     /// Also returns the time after which a file that was moved may be missing, if there is one.
     ///
@@ -53,12 +65,16 @@ impl RestorePlan<'_> {
         progress: &Progress,
     ) -> Result<(Vec<MaybeMoved>, Option<DateTime<Utc>>)> {
         let (mut all, mut gaps) = (Vec::new(), Vec::new());
-        let (outside, knows_all) = self.backups_outside()?;
+        let Outside { backups: outside, removed: removed_outside, knows_all } = self.outside()?;
         // The backup of a volume that is not known may be of any age.
         gaps.extend((!knows_all).then_some(DateTime::UNIX_EPOCH));
         let restored = Snapshots::of(&self.backups);
         let site = Snapshots::of(self.backups.iter().chain(&outside));
-        let removed = self.lately_removed()?.into_iter().map(|backup| (backup, true));
+        let removed = self.lately_removed(
+            self.removed().iter().filter(|it| self.has_all_of(it)),
+            &self.whole_path(),
+        )?;
+        let removed = removed.into_iter().map(|backup| (backup, true));
         for (backup, is_removed) in self.backups.iter().map(|it| (it, false)).chain(removed) {
             // The backups that were asked for are whole without these files.
             let target = &target.skipping_quietly()?;
@@ -71,6 +87,7 @@ impl RestorePlan<'_> {
                 target,
                 progress,
                 directory,
+                inside: self.path.get(top(backup).len()..).unwrap_or_default(),
                 writes,
                 has_found: false,
             };
@@ -87,6 +104,26 @@ impl RestorePlan<'_> {
                 all.push(MaybeMoved { volume: backup.origin.path.clone(), directory, is_whole });
             }
         }
+        let above = outside.iter().filter(|it| self.path.starts_with(&top(it)));
+        let holder = self.holder().filter(|it| !self.has_all_of(it));
+        let above = above.chain(holder).map(|it| (it, false));
+        let removed = self.lately_removed(removed_outside.iter(), Path::new("/"))?;
+        for (backup, is_removed) in above.chain(removed.into_iter().map(|it| (it, true))) {
+            let mut search = Search {
+                plan: self,
+                backup,
+                target: &target.skipping_quietly()?,
+                progress,
+                directory: Path::new(""),
+                inside: &[],
+                writes: false,
+                has_found: false,
+            };
+            let since = search.run(&restored, is_removed)?;
+            // A backup is dated after those that exist below it, so this comparison needs no margin.
+            let is_later = self.backups.iter().any(|it| it.id < backup.id);
+            gaps.extend(since.filter(|_| is_removed || is_later || search.has_found));
+        }
         Ok((all, gaps.into_iter().min()))
     }
 
@@ -94,13 +131,12 @@ impl RestorePlan<'_> {
         top(backup).starts_with(&self.path)
     }
 
-    /// If the path holds a whole volume, the backups from which its cluster's other volumes would be
-    /// restored. Also returns whether all of those could be found.
-    fn backups_outside(&self) -> Result<(Vec<Summary>, bool)> {
+    /// If the path holds a whole volume, its cluster's other volumes.
+    fn outside(&self) -> Result<Outside> {
         let whole = self.backups.iter().filter(|it| self.has_all_of(it));
         let clusters: BTreeSet<_> = whole.map(|it| &it.origin.cluster).collect();
         if self.path.is_empty() || clusters.is_empty() {
-            return Ok((Vec::new(), true));
+            return Ok(Outside { knows_all: true, ..Outside::default() });
         }
         // A volume that has been restored already may have later backups, from the new cluster.
         let of_same_cluster = |newest: Summary| {
@@ -116,23 +152,36 @@ impl RestorePlan<'_> {
             }
             Ok(None)
         };
-        let own: BTreeSet<_> = self.backups.iter().map(|it| &it.origin.path).collect();
+        let among = |all: &[Summary]| -> Result<Vec<_>> {
+            let others = all.iter().filter(|it| {
+                !self.has_all_of(it) && self.backups.iter().all(|own| own.id != it.id)
+            });
+            Ok(parallel::map(others.cloned(), of_same_cluster)?.into_iter().flatten().collect())
+        };
         let found = self.repository.plan_restore(b"/", self.at).and_then(|site| {
-            let others = site.backups.into_iter().filter(|it| !own.contains(&it.origin.path));
-            let others = parallel::map(others, of_same_cluster)?.into_iter().flatten();
-            Ok((others.collect(), site.doubts.is_empty()))
+            let (mut backups, mut removed) = (among(&site.backups)?, Vec::new());
+            for backup in among(site.removed())? {
+                // A volume that only a later cluster lacks may still be waiting for its restore.
+                let is_removed = site.was_removed_by_its_cluster(&backup)?;
+                if is_removed { &mut removed } else { &mut backups }.push(backup);
+            }
+            Ok(Outside { backups, removed, knows_all: site.doubts.is_empty() })
         });
         Ok(unless_unreachable(found)?.unwrap_or_default())
     }
 
-    /// The last backups of the removed volumes that may still have existed at the oldest snapshot.
-    fn lately_removed(&self) -> Result<Vec<&Summary>> {
+    /// Of the last backups of removed volumes below `path`, those whose volumes may still have existed at the
+    /// oldest snapshot.
+    fn lately_removed<'a>(
+        &self,
+        removed: impl Iterator<Item = &'a Summary>,
+        path: &Path,
+    ) -> Result<Vec<&'a Summary>> {
         let has_peers = |it: &&Summary| {
-            self.has_all_of(it)
-                && self.backups.iter().any(|other| other.origin.cluster == it.origin.cluster)
+            self.backups.iter().any(|other| other.origin.cluster == it.origin.cluster)
         };
-        let mut removed: Vec<_> = self.removed().iter().filter(has_peers).collect();
-        let (path, oldest) = (self.whole_path(), self.backups.iter().map(|it| it.id.time()).min());
+        let mut removed: Vec<_> = removed.filter(has_peers).collect();
+        let oldest = self.backups.iter().map(|it| it.id.time()).min();
         if !removed.is_empty()
             && let Some(then) = unless_unreachable(
                 self.repository.plan_restore(path.as_os_str().as_bytes(), oldest),
@@ -222,6 +271,8 @@ struct Search<'a> {
     target: &'a Target,
     progress: &'a Progress,
     directory: &'a Path,
+    /// The way from the volume's top to the part that is searched.
+    inside: &'a [Name],
     /// Otherwise it only finds out whether there is anything to restore.
     writes: bool,
     has_found: bool,
@@ -253,7 +304,7 @@ impl Search<'_> {
         let backups = self.backups_since(oldest)?;
         let saved = || backups.iter().filter_map(|it| Some((it, it.addenda.trash.as_ref()?)));
         let cutoff = others.cutoff(saved().filter_map(|(_, trash)| trash.mark));
-        let inside = super::join(Path::new(""), self.inside());
+        let inside = super::join(Path::new(""), self.inside);
         for (backup, trash) in saved().filter(|(_, trash)| !trash.span.is_empty()) {
             let (target, progress) = (self.target, self.progress);
             let into = &self.directory.join(backup.id.to_string());
@@ -303,7 +354,7 @@ impl Search<'_> {
             let Some(backup) = self.earlier(id)? else { continue };
             let into = self.directory.join(format!("{id}-tree"));
             let goes_on = repository.index(&backup).and_then(|index| {
-                let found = vanished::find(&index, &later, self.inside(), &into, target)?;
+                let found = vanished::find(&index, &later, self.inside, &into, target)?;
                 self.restore(&index, found)?;
                 later = index;
                 // Otherwise what this backup lacks had been removed by that time, or was made later.
@@ -339,11 +390,6 @@ impl Search<'_> {
         let manifest = self.target.or_skip(self.directory, volume.manifest(id))?;
         let summary = manifest.map(|Manifest { summary, .. }| summary);
         Ok(summary.filter(|it| it.origin.is_like(&self.backup.origin)))
-    }
-
-    /// The way from the volume's top to the restored path.
-    fn inside(&self) -> &[Name] {
-        self.plan.path.get(top(self.backup).len()..).unwrap_or_default()
     }
 
     /// Restores all that the last backup of a removed volume holds.
