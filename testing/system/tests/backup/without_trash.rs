@@ -61,3 +61,15 @@ fn a_removed_volumes_last_backup_may_have_one_name_both_in_its_tree_and_in_its_t
     assert_eq!(aside, "1\n2\n");
     assert!(report["moves_may_be_missing_since"].is_string(), "{report}");
 }
+
+#[test]
+fn backups_of_version_2_restore_without_a_warning_if_no_name_was_removed_within_the_margin() {
+    let (cluster, repo) = (healthy(builder().options(["--unfinalized"])), Repo::in_directory());
+    let [from, to] = two_volumes(&cluster);
+    step(&repo, &from, "mkdir ada; echo 1 > ada/1");
+    std::thread::sleep(std::time::Duration::from_secs(61));
+    repo.run(&to);
+    repo.run(&from);
+    let (report, aside) = restore(&repo);
+    assert!(report["moves_may_be_missing_since"].is_null() && aside.is_empty(), "{report}");
+}
