@@ -30,7 +30,7 @@ pub(super) const PREFIX: &str = "EMBERFS-MAYBE-MOVED-";
 
 /// How far two primaries' clocks may differ, plus how long a write may stay on its node under a lease.
 /// It also covers the time by which a backup without a trash is dated later than its snapshot.
-pub(super) const MARGIN: TimeDelta = TimeDelta::minutes(1);
+pub const MARGIN: TimeDelta = TimeDelta::minutes(1);
 
 /// What a restore has done about the files that one volume lost after another volume's backup.
 #[derive(Debug)]
