@@ -16,6 +16,7 @@ use emberfs_types::{Epoch, InodeId, Name, Timestamp, VolumeId};
 use crate::index::{Index, Key, Part, Value};
 use crate::manifest::{BackupId, Summary, date};
 use crate::repository::VolumeStore;
+use crate::restore::has_in_trash;
 use crate::{Error, Repository, Result, parallel};
 
 /// An erasure, as its volume has recorded it.
@@ -228,8 +229,19 @@ impl Repository {
         Ok(others.into_iter().map(|(volume, _)| volume).chain([own]).collect())
     }
 
+    /// Whether one of these backups has the path in its tree or in its trash.
     fn has_ever_held(volume: &VolumeStore<'_>, backups: &[BackupId], path: &[u8]) -> Result<bool> {
-        let held = parallel::map(backups, |&id| Self::has_held(&(volume.clone(), vec![id]), path))?;
+        let held = parallel::map(backups, |&id| {
+            if Self::has_held(&(volume.clone(), vec![id]), path)? {
+                return Ok(true);
+            }
+            match volume.manifest(id).and_then(|it| has_in_trash(volume, it, path)) {
+                Err(error) if error.is_damage() || matches!(error, Error::Unreadable(_)) => {
+                    Ok(false)
+                }
+                other => other,
+            }
+        })?;
         Ok(held.contains(&true))
     }
 

@@ -13,7 +13,8 @@ use super::plan::attributes;
 use super::target::Target;
 use super::tree::DEPTH_MAX;
 use crate::index::{Index, Part, Value};
-use crate::manifest::SavedTrash;
+use crate::manifest::{Manifest, SavedTrash};
+use crate::repository::VolumeStore;
 use crate::{Progress, Result, parallel};
 
 /// How much of a name is kept if it needs a suffix.
@@ -46,6 +47,20 @@ pub fn find(
         (path != Path::new("")).then_some((path, removal))
     };
     Ok(removals.into_iter().filter(is_wanted).filter_map(place).collect())
+}
+
+/// Whether a backup holds a removal at or below `path`, which starts at the top of the file system.
+pub fn has_in_trash(
+    volume: &VolumeStore<'_>,
+    Manifest { summary, runs, .. }: Manifest,
+    path: &[u8],
+) -> Result<bool> {
+    let Some(trash) = summary.addenda.trash.as_ref().filter(|it| !it.span.is_empty()) else {
+        return Ok(false);
+    };
+    let found = find(&Index::for_lookups(volume.clone(), runs), trash, Path::new(""), |_| true)?;
+    let top = Path::new(&summary.origin.path);
+    Ok(found.iter().any(|(it, _)| top.join(it).starts_with(OsStr::from_bytes(path))))
 }
 
 /// Leaves out the removals whose files an erasure has freed. The directories above the erased path may have
