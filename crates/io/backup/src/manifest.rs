@@ -242,12 +242,18 @@ impl Chain {
         Self { start: Some(start), erased_through: last_erasure, last_erasure }
     }
 
-    /// The chain of the next backup. If that backup starts it, it must be a purge.
-    pub fn next(self, by: BackupId, last_erasure: Option<Timestamp>) -> Self {
+    /// Whether it may share objects with backups from before that time.
+    pub fn began_by(self, time: Timestamp) -> bool {
+        self.start.is_none_or(|start| start.time() <= date(time))
+    }
+
+    /// The chain of the next backup. If that backup starts it, it must be a purge. `owes_purge` says that
+    /// another volume's erasure calls for one.
+    pub fn next(self, by: BackupId, last_erasure: Option<Timestamp>, owes_purge: bool) -> Self {
         // A restored cluster knows nothing of its predecessor's erasures.
         let last_erasure = last_erasure.max(self.last_erasure);
         let is_young = self.start.is_some_and(|start| by.time() - start.time() < Self::AGE_MAX);
-        if is_young || self.last_erasure == self.erased_through {
+        if is_young || (self.last_erasure == self.erased_through && !owes_purge) {
             return Self { last_erasure, ..self };
         }
         // A purge goes by the parent's counts of live bytes, which show only the erasures before that.

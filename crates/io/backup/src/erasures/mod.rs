@@ -14,7 +14,7 @@ use std::sync::Mutex;
 use emberfs_types::{Epoch, InodeId, Name, Timestamp, VolumeId};
 
 use crate::index::{Index, Key, Part, Value};
-use crate::manifest::{BackupId, Summary, date};
+use crate::manifest::{BackupId, Origin, Summary, date};
 use crate::repository::VolumeStore;
 use crate::restore::has_in_trash;
 use crate::{Error, Repository, Result, parallel};
@@ -76,9 +76,13 @@ impl Record {
         (&self.prefix, self.time, &self.origin) == (&other.prefix, other.time, &other.origin)
     }
 
+    fn is_from(&self, repository: &Repository, origin: &Origin) -> bool {
+        self.origin == repository.origin(&origin.cluster, origin.volume)
+    }
+
     /// Whether the erasure came after a backup's snapshot. Only between volumes, or histories, are clocks compared.
     fn follows(&self, repository: &Repository, backup: &Summary) -> bool {
-        if self.origin == repository.origin(&backup.origin.cluster, backup.origin.volume) {
+        if self.is_from(repository, &backup.origin) {
             let may_have_lost_it =
                 backup.addenda.history.is_some_and(|it| it != Epoch(0) && it != self.history);
             backup.addenda.chain.last_erasure < Some(self.time)
@@ -176,9 +180,16 @@ impl Repository {
             let mut starts = BTreeSet::new();
             for (id, summary) in summaries {
                 let is_older = summary.as_ref().is_none_or(|it| record.follows(self, it));
+                let is_foreign =
+                    summary.as_ref().is_some_and(|it| !record.is_from(self, &it.origin));
                 let chain = summary.map(|it| it.addenda.chain).unwrap_or_default();
                 let time = Some(record.time);
-                if is_older || (chain.erased_through < time && time <= chain.last_erasure) {
+                // Another volume has no record of the erasure, so only its chain's date shows a purge.
+                let is_unpurged = is_foreign && chain.began_by(record.time);
+                if is_older
+                    || is_unpurged
+                    || (chain.erased_through < time && time <= chain.last_erasure)
+                {
                     remains.backups.push(id);
                 }
                 remains.is_restorable |= is_older && !is_recorded;
@@ -220,9 +231,14 @@ impl Repository {
     /// The erasure's own volume, those that were once at or below its path, and any above that held it.
     fn holders(&self, erasure: Erasure<'_>) -> Result<Vec<VolumeStore<'_>>> {
         let (path, own) = (erasure.path.as_bytes(), self.volume(erasure.top.as_bytes()));
-        let mut others = self.volumes_below(path)?;
+        let (mut others, prefix) = (self.volumes_below(path)?, self.prefix(path));
         for above in self.volumes_above(path)? {
-            if above.0.prefix != own.prefix && Self::has_ever_held(&above.0, &above.1, path)? {
+            // Its packs can outlast the last backup that showed the path.
+            let is_recorded = |it: &Record| it.prefix == prefix;
+            if above.0.prefix != own.prefix
+                && (above.0.erasures()?.iter().any(is_recorded)
+                    || Self::has_ever_held(&above.0, &above.1, path)?)
+            {
                 others.push(above);
             }
         }
@@ -262,6 +278,15 @@ impl Repository {
 }
 
 impl VolumeStore<'_> {
+    /// Whether another volume has erased one of this one's paths between the start of a backup's chain and that backup.
+    pub(crate) fn owes_purge_to_another(&self, backup: &Summary) -> Result<bool> {
+        Ok(self.erasures()?.iter().any(|it| {
+            !it.is_from(self.repository, &backup.origin)
+                && backup.addenda.chain.began_by(it.time)
+                && date(it.time) < backup.id.time()
+        }))
+    }
+
     fn erasures_kind(&self) -> String {
         format!("erasures{}", self.prefix)
     }

@@ -150,6 +150,26 @@ fn an_erasure_after_a_loss_hides_that_historys_backups_whatever_the_clocks_say()
 }
 
 #[test]
+fn another_volumes_erasure_leads_to_one_purge() {
+    let mut site = Site::new();
+    site.deliver("ada", ADA, MARKER);
+    site.deliver_other("bob", BOB);
+    let extent = site.extent(&site.back_up(), ADA);
+    site.remove_marker("ada", ADA);
+    let time = Timestamp { seconds: Utc::now().timestamp() - 60, nanos: 0 };
+    let erasure = Erasure { time, volume: VolumeId(1), ..ERASURE };
+    site.repository.record_erasure(erasure).unwrap();
+
+    let early = site.back_up_on_day(27);
+    site.prune();
+    assert_eq!(site.repository.remains_of(erasure).unwrap().backups, [early.id]);
+    site.back_up_on_day(28);
+    site.prune();
+    assert_eq!(site.repository.remains_of(erasure).unwrap(), Remains::default());
+    assert!(site.decrypt(extent).is_err());
+}
+
+#[test]
 fn a_record_is_read_back_from_its_name() {
     let mut rng = StdRng::seed_from_u64(1);
     for _ in 0..1000 {
