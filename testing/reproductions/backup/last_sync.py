@@ -1,13 +1,15 @@
 #!/usr/bin/env python3
-"""docs/migration.md, "Finish". Ada has moved in. A slow delivery then lands on the old server, and she works on emberfs. The last `sync_user` follows.
+"""docs/migration.md, "Finish". Ada has moved in. A slow delivery then lands on the old server, and she works on emberfs. The guide's `finish_user` follows, twice.
 VARIANT is one of ACTIONS, and by default all are run. In the control she does nothing.
-A pipe stands in for ssh, and doveadm runs without a userdb. Right: the pass "does not undo what the user has done on emberfs", and the late message arrives.
+A pipe stands in for ssh, and doveadm runs without a userdb. Right: the late message arrives once and whole, and nothing else changes.
 """
 import os
 import rig
 from plant import Plant
 from rig import must, run
 
+GUIDE = (rig.PROJECT / "docs/migration.md").read_text()
+FINISH = "\n".join(line for line in GUIDE.split("## Finish")[1].splitlines() if line.startswith("    "))
 ACTIONS = {
     "nothing": [],
     "expunge": ["expunge mailbox INBOX subject m1"],
@@ -41,12 +43,16 @@ def case():
         must(f"{old} mailbox create -s Work && for m in m1 m2 m3; do {old} save <<<\"Subject: $m\"; {old} save -m Work <<<\"Subject: w$m\"; done")
         must(rf"{old} flags add '\Flagged' mailbox INBOX subject m2"), must(sync), must(sync), must("sleep 1.1")
         rig.need(listing(old) == listing(new), "the move has failed")
+        must(f"{old} -f tab fetch 'mailbox uid guid flags' all >ada.moved")
         [must(f"{new} {it}") for it in ACTIONS["nothing" if rig.CONTROL else name]]
         must(f"{old} save <<<'Subject: late'")
-        before, (code, text) = {it.strip() for it in listing(new)}, run(sync)
+        stubs = f'doveadm() {{ {old} "${{@:1:3}}" "${{@:6}}"; }}; ssh() {{ {new} save; }}'
+        before = {it.strip() for it in listing(new)}
+        code, text = run(f"{stubs}\n{FINISH}\n{FINISH}", env={"HOME": rig.WORK})
+        is_whole = len({must(f"{side} fetch text subject late | md5sum") for side in (old, new)}) == 1
         after = {it.strip() for it in listing(new)}
         print(name, code, text[:300], "gone", before - after, "new", after - before)
-        if before - after or ["late" in it for it in after - before] != [True]:
+        if code or not is_whole or before - after or ["late" in it for it in after - before] != [True]:
             wrong.append(f"{name}: exit code {code}, gone {sorted(before - after)}, new {sorted(after - before)}")
     return not wrong, "; ".join(wrong) or "only the late message was added"
 

@@ -249,15 +249,16 @@ END
     (n=20; until [ -e moved ]; do eventually send $((++n)); echo $n >delivered; sleep 0.05; done) &
     sender=$!
     eventually test -s delivered
-    ssh old "$move"
+    ssh old "HOME=$work/admin; $move"
     touch moved
     wait $sender
     ssh mail2 doveadm expunge -u ada mailbox INBOX uid 8
     ssh mail2 doveadm flags add -u ada "'\Flagged'" mailbox INBOX uid 9
-    ssh old "$functions; $(guide migration.md '## Finish')"
+    echo 'Subject: 0' | ssh old doveadm save -u ada
+    ssh old "HOME=$work/admin; $(guide migration.md '## Finish')"
 
     ssh mail2 doveadm -f tab fetch -u ada hdr.subject all | tail -n +2 | sort -n |
-        diff - <(seq "$(cat delivered)" | grep -vx '[78]')
+        diff - <(seq 0 "$(cat delivered)" | grep -vx '[78]')
     [ "$(imap imap://mail2/ ada 'STATUS INBOX (UIDVALIDITY)')" = "$validity" ]
     [ "$(imap imap://mail2/INBOX ada 'UID SEARCH FLAGGED')" = '* SEARCH 6 9' ]
     imap imap://mail2/ ada 'STATUS Archive (MESSAGES)' | grep -q 'MESSAGES 5)'
