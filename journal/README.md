@@ -519,3 +519,16 @@ test and its cost. An id is the letter of the review's area and a number. [The k
 - [H5, E10c. A write was lost after its program had closed the file and ended](bugs/h5-close-and-exit-wait.md)
 - [D1. A fence that finds the recovery table full is lost in a restart](bugs/d1-full-table-drops-fences.md)
 - [D2. A process with over 256 threads could read on after losing a lock, without any error](bugs/d2-many-threads-lift-a-fence.md)
+- [AR1. A restore of one volume at a time still lacked a moved home](bugs/ar1-restore-by-volumes-lacks-a-home.md)
+- [AR2. `undelete` skipped the mail of a home that had taken an erased name](bugs/ar2-undelete-skips-a-renamed-home.md)
+- [AR3. A backup of a half-restored tree passed for other paths](bugs/ar3-half-restored-tree-passes.md)
+- [AR4. After its marker was removed, a restore left the home root's](bugs/ar4-home-stays-roots.md)
+- [AR5. `verify` passed for a remade volume without a backup](bugs/ar5-verify-misses-a-remade-volume.md)
+- [AR6. `undelete` of a Dovecot home failed for a lock file](bugs/ar6-undelete-fails-for-a-lock.md)
+- [AR7. A second `undelete` doubled a filed message, or never reached an earlier file](bugs/ar7-second-undelete.md)
+- [A restored lock file lasted, unless its name ended in `.lock`](bugs/restored-lock-file-lasts.md)
+- [NT7. With clocks 40 s apart, a removed volume's backup hid the mail at its path](bugs/nt7-removed-volume-hides-mail.md)
+- [NT9. A restore brought back erased mail from a removed volume](bugs/nt9-erased-mail-returns.md)
+- [NT10. `erase --status` passed while another volume's packs kept the mail](bugs/nt10-erased-mail-in-another-volumes-packs.md)
+- [NT11. The last pass of a migration brought back deleted mail](bugs/nt11-last-pass-revives-mail.md)
+- [NT12. `undelete` silently left out a file whose name was removed twice](bugs/nt12-undelete-hides-an-earlier-file.md)

@@ -17,7 +17,7 @@ So `cur` also counts for `new`, and both count for `tmp`.
 
 ## Cost
 
-None.
+A second command doubled a message that had been filed in another folder, until [AR7](ar7-second-undelete.md) was fixed.
 
 ## Test
 

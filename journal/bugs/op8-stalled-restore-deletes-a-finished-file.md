@@ -14,8 +14,8 @@ A new file was written under its final name, and was discarded by that name. Not
 
 Every file is made under a temporary name, whose checksum covers the restore's id. An attempt holds an `flock` on the marker, which works between machines, and a second one is refused.
 
-The first form of the fix had a fault, which we found by reading: a rename does not make a lock file, so a `dovecot-uidlist.lock` in the backup would have stayed for good. Names that end in `.lock` are therefore published by a link.
-An entry of `lock_files` with another ending is restored as an ordinary file.
+The first form of the fix had a fault, which we found by reading: a rename does not make a lock file, so a `dovecot-uidlist.lock` in the backup would have stayed for good. The names in the node's `lock_files` are therefore published by a link.
+The second form went by the ending `.lock`, which [missed some](restored-lock-file-lasts.md).
 
 ## Cost
 
