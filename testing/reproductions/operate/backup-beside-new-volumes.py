@@ -48,7 +48,7 @@ def case():
         if code:
             return [f"run {n} has failed beside {len(made) / (time.time() - began):.0f} new volumes a second: {text}"]
         expected = {f"/{name}" for name in saved}
-        plan = json.loads(must(f"emberfs backup restore / --into out --dry-run --json {REPO}"))
+        plan = json.loads(must(f"emberfs backup restore / --into out --dry-run --allow-missing-volumes --json {REPO}"))
         if lacking := expected - {backup["path"] for backup in plan["backups"]}:
             return [f"after run {n}, a restore would leave out {lacking}"]
     ended.set()
