@@ -12,12 +12,12 @@ No test ran that line of the manual. The example's `master.cf` lacked the servic
 
 ## Fix
 
-`master.cf` has the service. For LMTP, Dovecot looks for the whole address first, and then for the local part. It does so before routing, since the account's name picks the volume.
-We did not set `auth_username_format = %Ln`, which would lock out every account that has a domain. Nor did we add a userdb by local part: the first userdb skips a line that ends after the password, so that account's mail would go to its namesake.
+`master.cf` has the service, and Dovecot drops the one domain that `site.conf` names. We did not set `auth_username_format = %Ln`, which would lock out every account that has a domain.
+Our first fix looked for the whole address and then for the local part, and [gave mail to the wrong user](ah1-mail-goes-to-a-namesake.md).
 
 ## Cost
 
-Each delivery makes a few more lookups in the parsed file. We did not measure them.
+A site whose accounts have no domain must name its own.
 
 ## Test
 

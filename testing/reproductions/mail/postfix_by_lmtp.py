@@ -1,10 +1,10 @@
 #!/usr/bin/env python3
 """Postfix must be able to hand its mail to Dovecot, with the line that docs/mail.md adds to `examples/postfix`.
 
-The account `ada` has no domain, as in docs/deploy.md. `grace@example.org` has one, and `grace` is somebody else.
-The same holds for `alan`, `edsger@example.org` and `edsger`, but the lines of the first two end after the password.
+The account `ada` has no domain, as in docs/deploy.md. `grace@example.net` has one, and `grace` is somebody else.
+The same holds for `alan`, `edsger@example.net` and `edsger`, but the lines of the first two end after the password.
 Right: each message is in its own account's inbox, and was stored by the primary of that account's volume.
-Dovecot refuses an address that has no account, and Postfix keeps that message. The control adds the domain to `ada` and `alan`.
+Dovecot refuses an address that has no account, and Postfix keeps that message. In the control, `ada` and `alan` are in that domain too.
 """
 
 import re
@@ -14,9 +14,11 @@ from pathlib import Path
 import rig
 import site3
 
-DOMAIN = "@example.org"
-NAMES = ["ada", "grace", "alan", "edsger", "nobody"]
-OWNERS = ["ada" + DOMAIN * rig.CONTROL, "grace" + DOMAIN, "alan" + DOMAIN * rig.CONTROL, "edsger" + DOMAIN]
+OTHER = "@example.net"
+OWN = OTHER if rig.CONTROL else "@example.org"
+DOMAINS = {"ada": OWN, "grace": OTHER, "alan": OWN, "edsger": OTHER, "nobody": OWN}
+NAMES = list(DOMAINS)
+OWNERS = ["ada" + OTHER * rig.CONTROL, "grace" + OTHER, "alan" + OTHER * rig.CONTROL, "edsger" + OTHER]
 NAMESAKES = ["grace", "edsger"]
 
 
@@ -30,7 +32,7 @@ def send(name):
     def outcome():
         return re.search(rf"to=<{name}@.*status=(\w+).*", rig.contents("postfix1.log").decode())
 
-    rig.need(site3.deliver(1, [name + DOMAIN], name, port=25)[0].startswith("250"), "Postfix refused a message")
+    rig.need(site3.deliver(1, [name + DOMAINS[name]], name, port=25)[0].startswith("250"), "Postfix refused a message")
     rig.until("the delivery", outcome)
     print(outcome()[0])
     return outcome()[1]
@@ -47,7 +49,8 @@ def case():
         site.lead(user, 2)
     time.sleep(2)  # Dovecot looks at the file once a second.
     line = re.search(r"virtual_transport = [\w:.]+", Path(f"{rig.PROJECT}/docs/mail.md").read_text())[0]
-    listed = ", ".join(f"{name}{DOMAIN}=yes" for name in NAMES)
+    listed = ", ".join(f"{name}{DOMAINS[name]}=yes" for name in NAMES)
+    line += "\nvirtual_mailbox_domains = example.org, example.net"
     site3.start_postfix(site[1], extra=f"{line}\nvirtual_mailbox_maps = inline:{{ {listed} }}")
     outcomes = [send(name) for name in NAMES]
     inboxes = [inbox(user) for user in OWNERS + NAMESAKES]

@@ -117,7 +117,7 @@ for n in 1 2 3; do echo $$ >$work/etcd$n.pid; done
 install -D etcd-ca.pem /etc/etcd/trusted.pem
 systemctl restart etcd
 users=$(echo user{1..12})
-printf '%s:{PLAIN}secret::::::\n' ada dee eve eve@example.org user{1..6} >users
+printf '%s:{PLAIN}secret::::::\n' ada dee eve eve@example.net user{1..6} >users
 printf '%s:{PLAIN}secret\n' bob user{7..12} >>users
 echo 'cy:{PLAIN}secret:gone:gone::/home/cy::' >>users
 
@@ -167,8 +167,8 @@ grep -q '^550' $work/reply
 deliver mail1 cy hello
 ssh mail2 test -d "$(home cy)/Maildir"
 # A mail server sends the whole address, whether or not the account's name has a domain.
-for account in dee eve@example.org; do
-    deliver mail1 "${account%@*}@example.org" hello
+for account in dee eve@example.net; do
+    deliver mail1 "${account/dee/dee@example.org}" hello
     ssh mail2 "ls $(home $account)/Maildir/new" | grep -q "\.mail$(primary "$(home $account)"),"
 done
 ssh mail2 test ! -e "$(home eve)"
