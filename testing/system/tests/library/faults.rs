@@ -383,7 +383,8 @@ fn a_fail_stop_program_is_killed_when_an_upgrade_fails_in_an_outage() {
     check_alone_with(LAZY, builder().options([option]), |cluster| {
         let (dir, (mut ours, mut theirs)) =
             (cluster.mount(2).join("new"), UnixStream::pair().unwrap());
-        fs::create_dir(&dir).unwrap();
+        // A change would leave this process a descriptor on the mount, so the node's stop would kill it.
+        in_child(|| fs::create_dir(&dir).unwrap());
         let program = Child::fork(|| {
             wait_until_served(&dir, || drop(fs::metadata(&dir)));
             let dir = File::open(&dir).unwrap();
