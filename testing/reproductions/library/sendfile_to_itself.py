@@ -1,0 +1,18 @@
+#!/usr/bin/env python3
+"""Under the library, `sendfile` copies from a descriptor to a duplicate of it, at their shared offset.
+
+Right: as on Linux, the bytes are written where they were read, so the file is unchanged. The control runs on the bare mount.
+"""
+
+import rig
+
+
+def case():
+    cluster = rig.Dev()
+    path, job = cluster.mount(1) + "/f", rig.Process({} if rig.CONTROL else rig.LIBRARY)
+    rig.save(path, b"0123456789")
+    job.must(f"[fd := os.open('{path}', os.O_RDWR), os.lseek(fd, 2, 0), os.sendfile(os.dup(fd), fd, None, 3), os.fsync(fd)]")
+    return rig.contents(path) == b"0123456789", f"the file holds {rig.contents(path)}"
+
+
+rig.main(case)
