@@ -222,9 +222,14 @@ fn closing_copies_of_a_descriptor_loses_no_write_of_the_threads_that_use_it() {
     const WRITES: u64 = 60;
     check(|dir, _| {
         // Only a lazy descriptor logs its writes. On a real one, each takes a commit.
-        for round in 0..if has_lazy_descriptors() { 300 } else { 24 } {
+        for round in 0..if has_lazy_descriptors() { 300 } else { 60 } {
             let path = dir.join(round.to_string());
-            let file = &create(&path);
+            let is_raw = !has_lazy_descriptors() && round < 48;
+            let file = &if is_raw {
+                File::from(raw_open(&path, OFlags::RDWR | OFlags::CREATE))
+            } else {
+                create(&path)
+            };
             let write = |first| {
                 (0..WRITES).for_each(|it| file.write_all_at(b"x", it * WRITERS + first).unwrap());
             };

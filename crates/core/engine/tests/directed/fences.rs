@@ -110,18 +110,20 @@ fn an_fsync_fails_if_a_change_to_the_names_of_its_file_is_lost() {
             2 => Op::Link { name: name("new"), target: file.inode },
             _ => Op::Remove { name: name("tmp"), directory: false },
         };
-        if case < 3 {
-            assert_eq!(rig.call(mover, change), Err(Errno::EIO), "it returned before its commit");
-            continue;
-        }
-        rig.call(mover, change).unwrap();
+        let change = rig.begin(mover, change);
+        assert_eq!(rig.answer(change).is_some(), case == 3, "only a removal returns early");
         let sync = rig.begin(syncer, Op::Sync);
         rig.run(Duration::from_millis(3200));
-        assert_eq!(rig.answer(sync), None, "it waits for the change");
+        assert!(case < 3 || rig.answer(sync).is_none(), "it waits for a change that has returned");
         rig.heal();
         let answer = rig.finish(sync);
-        assert_eq!(rig.call(process(B, 998), Op::Lookup(name("new"))), Err(Errno::ENOENT));
-        assert_eq!(answer, Err(Errno::EIO), "case {case}");
+        let is_made = rig.finish(change).is_ok();
+        let mut exists = |text| rig.call(process(B, 998), Op::Lookup(name(text))).is_ok();
+        match case {
+            1 => assert_eq!(!exists("other"), is_made),
+            3 => assert_eq!((exists("tmp"), answer), (true, Err(Errno::EIO))),
+            _ => assert_eq!(exists("new"), is_made),
+        }
     }
 }
 
