@@ -194,3 +194,8 @@ fn a_missing_file_system_is_told_from_a_new_one() {
         assert_eq!(place(present).lies_beneath(&place(former)), is_missing, "{case}");
     }
 }
+
+#[test]
+fn golden() {
+    emberfs_golden::Golden::new("disks").json::<Place>("place").check();
+}

@@ -62,7 +62,6 @@ pub struct Terms {
     pub found_no_file: bool,
     /// Whether the target held names that have nothing to do with the restore. It then keeps its attributes.
     pub found_other_names: bool,
-    #[serde(flatten)]
     pub choice: Choice,
 }
 
@@ -239,4 +238,9 @@ fn text_if_own(mut file: &File) -> io::Result<Option<String>> {
 
 fn is_own(found: &fs::Metadata) -> bool {
     found.is_file() && found.nlink() > 0 && found.uid() == geteuid().as_raw()
+}
+
+#[test]
+fn golden() {
+    emberfs_golden::Golden::new("restore-marker").json::<Terms>("terms").check();
 }
