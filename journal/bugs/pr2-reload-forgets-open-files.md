@@ -12,7 +12,7 @@ Once the recovery table was half full, an open got no entry ([E11](e11-open-file
 
 ## Fix
 
-An open or create takes its slot before it is sent, and gives `ENFILE` if there is none. A sixteenth of the table is kept for users with few files, so that one user cannot stop the others from opening any.
+An open or create takes its slot before it is sent, and gives `ENFILE` if there is none. Our first rules for sharing and growing the table [had two faults](af4-limit-on-open-files.md).
 
 From version 4 a new table has 524,288 slots. Release 0.4.0 empties a table whose size is not its own, so a larger one would lose every fence in a rollback, or under an old supervisor. A table therefore keeps the size that it was made with, and grows only when the node is restarted after `finalize`. One entry for each file would have passed the case, but not one with 70,000 different files.
 

@@ -46,7 +46,14 @@ impl MappedRecoveryTable {
     /// kernel writes dirty pages back now and then, and the next store to each waits for the file
     /// system.
     pub fn open(dir: &Path, version: Version) -> Result<Self, OpenError> {
-        Self::with_slots(dir, if version < Version::V4 { SLOTS } else { LARGE_SLOTS })
+        Self::with_slots(dir, slots_at(version))
+    }
+
+    /// Gives the table in `dir` the size that the cluster `version` allows, and keeps its entries.
+    /// Only a starting supervisor may do so, since one of an earlier release cannot be running then.
+    pub fn grow(dir: &Path, version: Version) -> Result<(), OpenError> {
+        let file = lock_when_free(&read_write().open(dir.join(RECOVERY_TABLE))?)?;
+        Ok(allocate(&file, slots_at(version))?)
     }
 
     /// As [`Self::open`], for a recovery table of another size.
@@ -89,9 +96,7 @@ impl MappedRecoveryTable {
         }
         if found != label || file.metadata()?.len() < offset(slots.min(SLOTS)) {
             file.set_len(0)?;
-            // A store to a hole would be SIGBUS on a full file system.
-            rustix::fs::fallocate(&file, FallocateFlags::empty(), 0, offset(slots))
-                .map_err(io::Error::from)?;
+            allocate(&file, slots)?;
             file.write_all_at(&label, 0)?;
         }
         Ok(Self(Mapping::volatile(file)?))
@@ -111,6 +116,15 @@ fn lock_when_free(file: &fs::File) -> Result<fs::File, OpenError> {
             locked => return locked,
         }
     }
+}
+
+fn slots_at(version: Version) -> u32 {
+    if version < Version::V4 { SLOTS } else { LARGE_SLOTS }
+}
+
+/// A store to a hole would be SIGBUS on a full file system.
+fn allocate(file: &fs::File, slots: u32) -> io::Result<()> {
+    Ok(rustix::fs::fallocate(file, FallocateFlags::empty(), 0, offset(slots))?)
 }
 
 fn offset(slot: u32) -> u64 {

@@ -16,6 +16,8 @@ const BITS_PER_FENCE: usize = 4;
 
 /// The filters of all shards together take at most this part of the table.
 const TABLE_SHARE: u32 = 32;
+/// A table that grows beyond this many slots keeps its filter, so that no fence changes its place.
+const SIZED_FOR_MAX: u32 = 131_072;
 
 /// Forgetting that a fence has been reported costs only another error.
 const REPORTED_MAX: usize = 1 << 16;
@@ -40,7 +42,7 @@ pub(super) struct Evicted {
 
 impl Evicted {
     pub fn new(table_slots: u32) -> Self {
-        let count = (table_slots / TABLE_SHARE / ShardId::COUNT as u32).max(1);
+        let count = (table_slots.min(SIZED_FOR_MAX) / TABLE_SHARE / ShardId::COUNT as u32).max(1);
         Self { count, blocks: BTreeMap::new(), reported: BTreeSet::new() }
     }
 

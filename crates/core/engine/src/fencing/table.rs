@@ -40,15 +40,26 @@ pub(super) struct Table<L> {
     /// The user for whose lock or open file each slot was set aside, and how many each user has.
     users: BTreeMap<u32, u32>,
     slots_of_user: FxHashMap<u32, u32>,
+    refused_opens: u64,
 }
 
 impl<L: RecoveryTable> Table<L> {
     pub fn new(entries: L, free: FreeSlots) -> Self {
-        Self { entries, free, users: BTreeMap::new(), slots_of_user: FxHashMap::default() }
+        Self {
+            entries,
+            free,
+            users: BTreeMap::new(),
+            slots_of_user: FxHashMap::default(),
+            refused_opens: 0,
+        }
     }
 
     pub fn slots(&self) -> usize {
         self.entries.slots() as usize
+    }
+
+    fn slots_of(&self, user: u32) -> usize {
+        self.slots_of_user.get(&user).map_or(0, |&count| count as usize)
     }
 
     pub fn free_slots(&self) -> usize {
@@ -76,22 +87,27 @@ impl<L: RecoveryTable> Writers<L> {
     /// Sets a slot aside for a lock. The last eighth of the table that [`Self::reserve`] would give
     /// is kept for writes, and for users who have few locks.
     pub fn reserve_for_lock(&mut self, user: u32) -> Option<Slot> {
-        self.reserve_for(user, [4, 6])
+        let slots = self.table.slots();
+        let has_many = self.table.slots_of(user) > (slots / 128).max(8);
+        (!has_many || self.table.free_slots() > slots / 8 * 3).then(|| self.reserve_for(user))?
     }
 
-    /// Sets a slot aside for an open file. The last sixteenth that those may take is for users who have few.
+    /// Sets a slot aside for an open file. Once half of the table is in use, users share one more eighth.
+    /// Each may then have only as many slots as are left of that, so the largest users are refused first.
     pub fn reserve_for_handle(&mut self, user: u32) -> Option<Slot> {
-        self.reserve_for(user, [7, 8])
+        let (slots, free) = (self.table.slots(), self.table.free_slots());
+        if free > slots / 2 || free > slots / 8 * 3 + self.table.slots_of(user) {
+            return self.reserve_for(user);
+        }
+        self.table.refused_opens += 1;
+        if self.table.refused_opens.is_power_of_two() {
+            let largest = self.table.slots_of_user.iter().max_by_key(|it| it.1).map(|it| it.0);
+            tracing::warn!(user, largest, "ENFILE: the node has no room for more open files");
+        }
+        None
     }
 
-    /// `spared` is how many sixteenths of the table must stay free, if the user has few slots and if many.
-    fn reserve_for(&mut self, user: u32, spared: [usize; 2]) -> Option<Slot> {
-        let slots = self.table.entries.slots();
-        let has_many =
-            self.table.slots_of_user.get(&user).is_some_and(|&count| count > (slots / 128).max(8));
-        if self.table.free_slots() <= slots as usize / 16 * spared[usize::from(has_many)] {
-            return None;
-        }
+    fn reserve_for(&mut self, user: u32) -> Option<Slot> {
         let slot = self.reserve()?;
         self.table.users.insert(slot.0, user);
         *self.table.slots_of_user.entry(user).or_default() += 1;
