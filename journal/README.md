@@ -534,3 +534,4 @@ test and its cost. An id is the letter of the review's area and a number. [The k
 - [NT12. `undelete` silently left out a file whose name was removed twice](bugs/nt12-undelete-hides-an-earlier-file.md)
 - [AH1, AH4. The first fix of MA3 gave mail to a namesake, and listed every user twice](bugs/ah1-mail-goes-to-a-namesake.md)
 - [AF4, AF5. The new limit on open files stayed low, and one user could use it up](bugs/af4-limit-on-open-files.md)
+- [AL1. A killed child made its parent's descriptor fail for good](bugs/al1-killed-child-breaks-descriptor.md)

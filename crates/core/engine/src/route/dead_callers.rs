@@ -95,10 +95,11 @@ impl Route {
 
     /// Cancels a change as a timeout would, but gives the primary until its deadline to reply.
     fn cancel_early(&mut self, request_id: RequestId, shared: &mut Shared) {
-        let pending = &mut self.sent.get_mut(&request_id).expect("it was just found").pending;
+        let sent = self.sent.get_mut(&request_id).expect("it was just found");
         // A primary of version 2 drops a change only with its session.
-        if pending.timeout == Timeout::NotYet && shared.version >= Version::V3 {
-            pending.timeout = Timeout::Cancelled;
+        if sent.pending.timeout == Timeout::NotYet && shared.version >= Version::V3 {
+            // `EIO` would fence the descriptor, which processes that have lost nothing may share.
+            (sent.pending.timeout, sent.refusal) = (Timeout::Cancelled, Errno::EINTR);
             self.cancelled.push(request_id);
             self.send_cancellation(request_id, &self.sent[&request_id], shared);
         }

@@ -49,6 +49,9 @@ impl Route {
             }
             answer = Err(Errno::EAGAIN);
         }
+        if answer == Err(Errno::EIO) {
+            answer = Err(sent.refusal);
+        }
         let call = &sent.pending.call;
         if answer == Err(Errno::EIO) && self.primary != Some(shared.config.node) {
             EioCause::Remote.report(call.file, call.caller.process.pid);

@@ -160,7 +160,7 @@ fn a_killed_holders_lock_file_stays_until_its_write_is_cancelled() {
     assert_still_waiting(&mut rig, breaking, SECOND);
     rig.call(rival, Op::Lookup(name(LOCK_FILE))).expect("the lock file is still there");
     rig.heal();
-    assert_eq!(rig.finish(write), Err(Errno::EIO));
+    assert_eq!(rig.finish(write), Err(Errno::EINTR));
     rig.run(SECOND);
     assert_eq!(rig.call(rival, Op::Lookup(name(LOCK_FILE))), Err(Errno::ENOENT));
 }

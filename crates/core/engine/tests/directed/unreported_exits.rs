@@ -328,7 +328,7 @@ fn rewrite_elsewhere(len: usize) {
         Op::Write(emberfs_types::Write { data: "late".repeat(len / 4).into(), ..late }),
     );
     rig.begin_exit(killed);
-    assert_eq!(rig.finish(change), Err(Errno::EIO));
+    assert_eq!(rig.finish(change), Err(Errno::EINTR));
     rig.exit(killed);
     rig.call(next, write("repair")).and_then(|_| rig.call(next, Op::Sync)).unwrap();
     rig.heal();
