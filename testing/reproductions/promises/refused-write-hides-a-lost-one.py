@@ -2,9 +2,12 @@
 """A write that is refused for a quota ends the report of a lost leased write, although it has changed nothing.
 
 With `control` as a third argument, that write is left out."""
-import errno, os, sys, time
+import os, subprocess, sys, time
 from small_cluster import *
 
+# Its descriptor is lazy, since no node gets a write lease on a file that another's kernel has open.
+HOLDER = """
+import errno, os, sys
 
 def outcome(call, *args):
     try:
@@ -12,6 +15,11 @@ def outcome(call, *args):
     except OSError as error:
         return errno.errorcode[error.errno]
     return "ok"
+
+box = os.open(sys.argv[1], os.O_RDWR)
+while True:
+    print(eval(input()), flush=True)
+"""
 
 
 def case():
@@ -21,7 +29,10 @@ def case():
     assert not said.returncode, said.stderr
     with open(volume(2) + "/box", "w") as file:
         os.fsync(file.fileno())
-    box = os.open(volume(1) + "/box", os.O_RDWR)
+    command = [cluster.binary, "exec", sys.executable, "-c", HOLDER, volume(1) + "/box"]
+    holder = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
+    ask = lambda call: print(call, file=holder.stdin, flush=True) or holder.stdout.readline().strip()
+    assert ask("box")
 
     def lose_a_write():
         connect_library(cluster.mount(4))
@@ -39,9 +50,9 @@ def case():
     assert finish(spawn(deliver), 10) == 0
     assert not cluster.emberfs("volume", "set", volume(2), "--quota-bytes", 100).returncode
     if "control" not in sys.argv[3:]:
-        assert outcome(os.pwrite, box, bytes(8192), 64) == "EDQUOT"
-    answer = outcome(os.fsync, box)
-    assert os.pread(box, 999, 0) == b"x" * 60 + b"mail"
+        assert ask("outcome(os.pwrite, box, bytes(8192), 64)") == "EDQUOT"
+    answer = ask("outcome(os.fsync, box)")
+    assert ask("os.pread(box, 999, 0).decode()") == "x" * 60 + "mail"
     return answer == "ok" and "the fsync has succeeded over a lost write, for a process that has changed nothing"
 
 
