@@ -67,8 +67,8 @@ pub mod calls {
     pub use emberfs_shm::Attributes;
 
     pub use crate::descriptors::{
-        Number, close_range, closing, duplicate, forget, get_flags, is_lazy_directory,
-        leave_to_kernel, set_close_on_exec, set_flags, was_created,
+        Number, are_lazy_duplicates, close_range, closing, duplicate, forget, get_flags,
+        is_lazy_directory, leave_to_kernel, set_close_on_exec, set_flags, was_created,
     };
     pub use crate::directory::read_entries;
     pub use crate::hidden::{is_hidden, vacate};

@@ -72,6 +72,18 @@ impl End {
         OFlags::from_bits_retain(unsafe { libc::fcntl(self.fd, libc::F_GETFL) }.cast_unsigned())
     }
 
+    /// Whether a `read` here could move the place at which `to` is written. It makes no request to the node.
+    fn may_share_offset(self, to: Self) -> bool {
+        let file = |fd| {
+            let flags = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;
+            let found = statx(descriptor(fd)?, c"", flags, StatxFlags::INO).ok()?;
+            Some((found.stx_dev_major, found.stx_dev_minor, found.stx_ino))
+        };
+        to.offset.is_null()
+            && calls::are_lazy_duplicates(self.fd, to.fd)
+                .unwrap_or_else(|| file(self.fd) == file(to.fd))
+    }
+
     unsafe fn position(self) -> off_t {
         unsafe {
             self.offset.as_ref().copied().unwrap_or_else(|| libc::lseek(self.fd, 0, libc::SEEK_CUR))
@@ -112,7 +124,7 @@ impl End {
 
     /// The same for a target that takes all bytes or fails. Those who share our offset get each byte once.
     unsafe fn send_to_file(self, to: Self, buffer: *mut u8, len: usize) -> Result<usize, Errno> {
-        if !self.offset.is_null() {
+        if !self.offset.is_null() || self.may_share_offset(to) {
             return unsafe { self.send(to, buffer, len) };
         }
         let found = checked(unsafe { libc::read(self.fd, buffer.cast(), len) })?;
