@@ -13,6 +13,7 @@ use std::{fs, io};
 use emberfs_fuse::{Descriptors, device_of};
 use emberfs_host::{FailStop, Processes};
 use emberfs_shm::mount_table;
+use emberfs_shm_server::is_exit_guard;
 use emberfs_types::{FileId, Handle};
 
 use crate::{Error, dirs};
@@ -84,7 +85,8 @@ impl Mounts {
             let process = processes.identify(pid).map_err(io::Error::from)?;
             let works_in = device_of(Path::new(&format!("/proc/{pid}/cwd"))).ok();
             let uses = |&(_, device): &(Handle, u64)| {
-                (works_in == Some(device) || Descriptors::on_device(pid, device).has_any())
+                (works_in == Some(device)
+                    || Descriptors::on_device(pid, device).files().any(|file| !is_exit_guard(file)))
                     && self.may_be_ours(pid, device)
             };
             if (lazy.contains(&process) || self.all.iter().any(uses))

@@ -41,6 +41,11 @@ impl Descriptors {
         self.open.as_ref().is_some_and(|open| !open.is_empty())
     }
 
+    /// The files that the process is seen to have open.
+    pub fn files(&self) -> impl Iterator<Item = FileId> {
+        self.open.iter().flatten().map(|&(_, file)| file)
+    }
+
     /// Whether the process is seen to have one for this file.
     pub fn has(&self, file: FileId) -> bool {
         self.on(file).next().is_some()

@@ -67,6 +67,11 @@ impl Upgrades {
     }
 }
 
+/// Whether a file is the pseudo file that the library keeps open, unknown to its program.
+pub fn is_exit_guard(file: FileId) -> bool {
+    file.volume == VolumeId::RESERVED && file.inode.0 & !u64::from(u32::MAX) == LOCK_OWNER_INODE
+}
+
 fn pseudo_file(inode: u64) -> Reply {
     let kind = if inode & LOCK_OWNER_INODE == 0 { Kind::Directory } else { Kind::File };
     let mode = if kind == Kind::Directory { 0o333 } else { 0 };
