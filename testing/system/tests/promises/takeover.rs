@@ -18,8 +18,8 @@ use crate::{assert_eio, assert_everywhere, cluster, in_time, inbox, read, save, 
 const QUEUEING: Duration = Duration::from_millis(200);
 
 /// The primary takes a write that no replica hears of, and is frozen until it has been replaced.
-/// Gives another file that the writer has open.
-fn lose_a_write(cluster: &Cluster) -> File {
+/// Gives another file that the writer has open, and the thread that closes the written one.
+fn lose_a_write(cluster: &Cluster) -> (File, thread::JoinHandle<()>) {
     cluster.wait_for_library(1).unwrap();
     let kept = File::create(cluster.mount(1).join("other")).unwrap();
     kept.sync_all().unwrap();
@@ -28,12 +28,12 @@ fn lose_a_write(cluster: &Cluster) -> File {
     // This goes through the kernel, and so needs no permit to log it.
     assert_eq!(rustix::io::write(&closed, b" lost"), Ok(5));
     // The close waits for the commit, and the node must be paused while it still has its lease.
-    thread::spawn(|| drop(closed));
+    let closing = thread::spawn(|| drop(closed));
     cluster.pause(1).unwrap();
     cluster.heal(1).unwrap();
     cluster.wait_for_takeover(2, 1).unwrap();
     save(&inbox(cluster, 2).unwrap(), " newer").unwrap();
-    kept
+    (kept, closing)
 }
 
 /// The node would not hear of a `sync` that followed.
@@ -65,8 +65,9 @@ fn check_fence(come_back: impl Fn(&Cluster)) {
         return;
     }
     let cluster = cluster(3);
-    let kept = lose_a_write(&cluster);
+    let (kept, closing) = lose_a_write(&cluster);
     come_back(&cluster);
+    closing.join().unwrap();
     assert_everywhere(&cluster, "saved newer");
     assert_eio(inbox(&cluster, 1).unwrap().write(b" out of order"));
     save(&inbox(&cluster, 1).unwrap(), " told").unwrap();
