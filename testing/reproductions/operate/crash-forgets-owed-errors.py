@@ -29,7 +29,7 @@ def case():
     c.start(), c.wait_healthy()
     must("emberfs volume create --primary 1 --replicas 2,3 m1/v"), c.wait_healthy()
     save("m1/v/f", b"first")
-    library = ["emberfs", "exec", "--"] * ("together" in mode or "library" in sys.argv)
+    library = ["emberfs", "exec", "--"]  # A file that a kernel has open gets no write lease.
     observers = [subprocess.Popen(library + [sys.executable, "-c", OBSERVER, rig.SCRATCH + ("/m3" if n and "far" in mode else "/m5")], stdin=-1, stdout=-1, bufsize=0) for n in range(4)]
     hear, go = lambda it: it.stdout.readline().decode().strip(), lambda it: it.stdin.write(b"\n")
     [hear(it) for it in observers]

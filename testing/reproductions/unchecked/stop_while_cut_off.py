@@ -60,14 +60,17 @@ def case():
         print(f"the lock passed after {got:.1f} s; its new holder read {first}, and later {second}")
         return ["the old holder's write landed under the next holder's lock"] * (first != second)
     connect_library("m4")
-    other, writer = os.open("m2/w/data", os.O_RDWR), os.open("m4/w/data", os.O_WRONLY | os.O_APPEND)
+    other = subprocess.Popen(["emberfs", "exec", "--", sys.executable, "-c", "import os\nd = os.open(os.path.abspath('m2/w/data'), 2); print(flush=True); input()\n"
+                              "try: print(os.fsync(d) or 'returned 0', flush=True)\nexcept OSError as error: print(error.strerror, flush=True)"], stdin=-1, stdout=-1, bufsize=0)
+    other.stdout.readline()
+    writer = os.open("m4/w/data", os.O_WRONLY | os.O_APPEND)
     time.sleep(1.5)
     for _ in range(6): time.sleep(0.4), os.write(writer, b"a"), os.fsync(writer)
     link.is_open.clear(), os.write(writer, b"LAST")  # returns under the lease
     began = time.time()
     c.running[4].terminate(), background(reboot)
-    try: outcome = os.fsync(other) or "returned 0"
-    except OSError as error: outcome = error.strerror
+    other.stdin.write(b"\n")
+    outcome = other.stdout.readline().decode().strip()
     data = open("m2/w/data", "rb").read()
     print(f"fsync on node 2: {outcome} after {time.time() - began:.1f} s, and the file has {data}")
     return ["the fsync succeeded, but a write that had returned before it began is lost"] * (outcome == "returned 0" and b"LAST" not in data)
