@@ -538,3 +538,4 @@ test and its cost. An id is the letter of the review's area and a number. [The k
 - [AH1, AH4. The first fix of MA3 gave mail to a namesake, and listed every user twice](bugs/ah1-mail-goes-to-a-namesake.md)
 - [AF4, AF5. The new limit on open files stayed low, and one user could use it up](bugs/af4-limit-on-open-files.md)
 - [AL1. A killed child made its parent's descriptor fail for good](bugs/al1-killed-child-breaks-descriptor.md)
+- [AD2. A second start in a spell of read errors buried the real journal](bugs/ad2-second-start-buries-the-journal.md)

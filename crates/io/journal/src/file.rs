@@ -1,12 +1,13 @@
 //! Opens the journal of a real node: a [`Log`] on a file.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File, TryLockError};
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 use std::{io, thread};
 
-use emberfs_types::{RECORD_MAX, Record};
+use emberfs_types::{RECORD_MAX, Record, VolumeId};
 use rustix::fs::FallocateFlags;
 use serde::{Deserialize, Serialize};
 
@@ -17,7 +18,8 @@ use crate::{Damaged, FileJournal, Flush, Log, Medium, OpenError, PAGE, Recovery,
 pub(crate) const JOURNAL: &str = "journal";
 /// A new journal that is still being written, and will then replace [`JOURNAL`].
 const DRAFT: &str = "journal.new";
-/// A journal whose entries could not all be read is kept under this name, and a number.
+/// A journal whose entries could not all be read is kept under this name, and a number that is
+/// greater for a newer one.
 const KEPT: &str = "journal.unreadable-";
 /// The address up to which the journal is flushed, for [`crate::lose_unflushed`] alone.
 pub(crate) const FLUSHED: &str = "journal.flushed";
@@ -85,11 +87,13 @@ impl FileJournal {
         let lock = lock(File::open(dir)?)?;
         let (mut log, mut recovery) = match read_write().open(dir.join(JOURNAL)) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => {
+                disown_kept_journals(dir)?;
                 rewrite(dir, size, options.method, Recovery::default())?
             }
             Err(error) => return Err(error.into()),
             Ok(file) => match file.metadata()?.len() {
                 len if len >= Options::SIZE_MIN && len % PAGE == 0 => {
+                    unlink_kept_names_of(dir, &file)?;
                     let medium = Mapping::of(file, options.method)?;
                     if medium.is_unreadable(0..len) {
                         rewrite(dir, size, options.method, read_around_errors(dir, medium)?)?
@@ -97,6 +101,9 @@ impl FileJournal {
                         match Log::open(medium, rand::random()) {
                             Ok(opened) if len == size => opened,
                             Ok((_, recovery)) | Err(OpenError::Damaged(recovery)) => {
+                                if recovery.damage.is_some() || recovery.copies.is_empty() {
+                                    disown_kept_journals(dir)?;
+                                }
                                 rewrite(dir, size, options.method, recovery)?
                             }
                             Err(error) => return Err(error),
@@ -104,24 +111,29 @@ impl FileJournal {
                     }
                 }
                 _ => {
+                    disown_kept_journals(dir)?;
                     let lost = Recovery { damage: Some(Damaged::Whole), ..Recovery::default() };
                     rewrite(dir, size, options.method, lost)?
                 }
             },
         };
         lock.sync_all()?;
-        if let Some((kept, whole)) = read_kept_journal(dir) {
-            let copies = whole.copies.len();
-            let restored = restore_copies(&mut recovery, whole);
-            if restored > 0 {
-                // Any damage was to the kept journal, which must not be disowned for it.
-                let damage = recovery.damage.take();
-                (log, recovery) = rewrite(dir, size, options.method, recovery)?;
-                recovery.damage = damage;
-                lock.sync_all()?;
-            }
-            // What was not given back may be nowhere else, as after an accepted loss.
-            if restored == copies { fs::remove_file(kept) } else { disown_kept_journals(dir) }?;
+        let (mut read, mut gone_on, mut has_restored) = (Vec::new(), BTreeSet::new(), false);
+        // Only the journals after it show that a copy has waited, so none is used before all those are read.
+        for path in kept_journals(dir)?.into_values().rev() {
+            let Some(whole) = read_kept_journal(&path) else { break };
+            has_restored |= restore_copies(&mut recovery, whole, &mut gone_on);
+            read.push(path);
+        }
+        if has_restored {
+            (log, recovery) = rewrite(dir, size, options.method, recovery)?;
+            lock.sync_all()?;
+        }
+        // What was not given back may be nowhere else, as after an accepted loss.
+        if gone_on.is_empty() {
+            read.iter().rev().try_for_each(fs::remove_file)?;
+        } else {
+            disown_kept_journals(dir)?;
         }
 
         let flushed_marker = if options.faults {
@@ -177,50 +189,63 @@ fn read_around_errors(dir: &Path, medium: Mapping) -> Result<Recovery, OpenError
         }
     }
     if recovery.damage.is_some() {
-        let inode = fs::metadata(&path)?.ino();
-        match fs::hard_link(&path, dir.join(format!("{KEPT}{inode}"))) {
-            Err(error) if error.kind() != io::ErrorKind::AlreadyExists => return Err(error.into()),
-            _ => File::open(dir)?.sync_all()?,
-        }
+        let newest = kept_journals(dir)?.into_keys().next_back().unwrap_or(0);
+        fs::hard_link(&path, dir.join(format!("{KEPT}{}", newest.saturating_add(1))))?;
+        File::open(dir)?.sync_all()?;
     }
     Ok(recovery)
 }
 
-fn kept_journals(dir: &Path) -> io::Result<impl Iterator<Item = fs::DirEntry>> {
-    Ok(fs::read_dir(dir)?.flatten().filter(|it| it.file_name().to_string_lossy().starts_with(KEPT)))
+/// The kept journals by number, and so the oldest first.
+fn kept_journals(dir: &Path) -> io::Result<BTreeMap<u64, PathBuf>> {
+    let numbered = |file: fs::DirEntry| {
+        Some((file.file_name().to_str()?.strip_prefix(KEPT)?.parse().ok()?, file.path()))
+    };
+    fs::read_dir(dir)?.filter_map(|file| file.map(numbered).transpose()).collect()
 }
 
-/// Renames the kept journals that are older than the present one. Once that is damaged or gone,
-/// nothing shows that its copies have only waited since.
+/// Cleans up after a start that kept the present journal, and ended before it had replaced it.
+fn unlink_kept_names_of(dir: &Path, present: &File) -> io::Result<()> {
+    let inode = present.metadata()?.ino();
+    let is_present = |path: &PathBuf| fs::metadata(path).is_ok_and(|it| it.ino() == inode);
+    kept_journals(dir)?.into_values().filter(is_present).try_for_each(fs::remove_file)
+}
+
+/// Renames the kept journals, so that they are never read again. Once a later journal is damaged or gone,
+/// nothing shows that their copies have only waited since.
 fn disown_kept_journals(dir: &Path) -> io::Result<()> {
-    let present = fs::metadata(dir.join(JOURNAL)).map(|it| it.ino()).ok();
-    for file in kept_journals(dir)? {
-        let inode = file.metadata()?.ino();
-        if Some(inode) != present {
-            fs::rename(file.path(), dir.join(format!("{JOURNAL}.old-{inode}")))?;
-            File::open(dir)?.sync_all()?;
-        }
+    for path in kept_journals(dir)?.into_values() {
+        let inode = fs::metadata(&path)?.ino();
+        fs::rename(path, dir.join(format!("{JOURNAL}.old-{inode}")))?;
+        File::open(dir)?.sync_all()?;
     }
     Ok(())
 }
 
-/// A journal that was kept for its read errors and now has none that matter, and what it holds.
-fn read_kept_journal(dir: &Path) -> Option<(PathBuf, Recovery)> {
-    kept_journals(dir).ok()?.find_map(|file| {
-        let len = file.metadata().ok()?.len();
-        (len >= Options::SIZE_MIN && len % PAGE == 0).then_some(())?;
-        let medium = Mapping::of(read_write().open(file.path()).ok()?, FlushMethod::Direct).ok()?;
-        Some((file.path(), read_journal(medium).ok().filter(|it| it.damage.is_none())?))
-    })
+/// What a journal holds that was kept for its read errors, if it now has none that matter.
+fn read_kept_journal(path: &Path) -> Option<Recovery> {
+    let len = fs::metadata(path).ok()?.len();
+    (len >= Options::SIZE_MIN && len % PAGE == 0).then_some(())?;
+    let medium = Mapping::of(read_write().open(path).ok()?, FlushMethod::Direct).ok()?;
+    read_journal(medium).ok().filter(|it| it.damage.is_none())
 }
 
 /// Gives back what an earlier journal held to each copy that has done nothing since but wait: it has
 /// not caught up, seen another membership, or taken another record. A copy that kept its mark has
-/// only waited if that still says that the log ended where the earlier one does. Returns how many there were.
-fn restore_copies(recovery: &mut Recovery, earlier: Recovery) -> usize {
-    let mut restored = 0;
+/// only waited if that still says that the log ended where the earlier one does. Returns whether there was any.
+///
+/// The other copies are added to `gone_on`, and get nothing from a journal that is earlier still.
+fn restore_copies(
+    recovery: &mut Recovery,
+    earlier: Recovery,
+    gone_on: &mut BTreeSet<VolumeId>,
+) -> bool {
+    let mut has_restored = false;
     for (volume, old) in earlier.copies {
-        let Some(old_metadata) = old.metadata else { continue };
+        let Some(old_metadata) = old.metadata.filter(|_| !gone_on.contains(&volume)) else {
+            gone_on.insert(volume);
+            continue;
+        };
         let copy = recovery.copies.entry(volume).or_default();
         let old_end =
             old.records.last().map(|it| it.position).max(old_metadata.integrity.damaged_through);
@@ -240,10 +265,12 @@ fn restore_copies(recovery: &mut Recovery, earlier: Recovery) -> usize {
                 metadata.integrity = integrity;
             }
             (copy.sealed, copy.records) = (copy.sealed.max(old.sealed), old.records);
-            restored += 1;
+            has_restored = true;
+        } else {
+            gone_on.insert(volume);
         }
     }
-    restored
+    has_restored
 }
 
 /// Creates a journal that holds `recovery`, and only then replaces any existing journal with it.
@@ -253,9 +280,6 @@ fn rewrite(
     method: FlushMethod,
     recovery: Recovery,
 ) -> Result<(Log<Mapping>, Recovery), OpenError> {
-    if recovery.damage.is_some() || recovery.copies.is_empty() {
-        disown_kept_journals(dir)?;
-    }
     let draft = dir.join(DRAFT);
     let file = read_write().create(true).truncate(true).open(&draft)?;
     let made = fill_draft(file, size, method, &recovery);

@@ -357,6 +357,46 @@ fn a_journal_that_can_be_read_again_fills_the_gap_that_it_left_or_is_set_aside()
 }
 
 #[test]
+fn a_kept_journal_is_used_only_if_all_later_ones_show_that_the_copy_has_waited() {
+    let options = Options { size: Options::SIZE_MIN, ..Options::default() };
+    let waiting = Integrity { is_complete: false, ..Integrity::default() };
+    let complete = Integrity { is_complete: true, ..waiting };
+    for (between, held, is_readable, expected) in [
+        (waiting, &[1][..], true, 3),
+        (waiting, &[1], false, 1),
+        (waiting, &[4], true, 1),
+        (complete, &[1, 2, 3, 4], true, 4),
+    ] {
+        let [dir, first, second] = [(); 3].map(|()| tempfile::tempdir().unwrap());
+        write_marked(first.path(), complete, &[1, 2, 3]);
+        write_marked(second.path(), between, held);
+        write_marked(dir.path(), waiting, &[1]);
+        let kept = [9, 10].map(|number| dir.path().join(format!("journal.unreadable-{number}")));
+        std::fs::rename(first.path().join("journal"), &kept[0]).unwrap();
+        std::fs::rename(second.path().join("journal"), &kept[1]).unwrap();
+        if !is_readable {
+            std::fs::write(&kept[1], b"").unwrap();
+        }
+        for _ in 0..2 {
+            let (_, recovery) = FileJournal::open(dir.path(), options).unwrap();
+            assert_eq!(records(&recovery).len(), expected);
+            assert!(kept.iter().all(|path| path.exists() != is_readable));
+        }
+    }
+}
+
+#[test]
+fn a_journal_that_was_kept_but_not_replaced_opens() {
+    let options = Options { size: Options::SIZE_MIN, ..Options::default() };
+    let dir = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    write_marked(dir.path(), Integrity::default(), &[1, 2]);
+    let kept = dir.path().join("journal.unreadable-1");
+    std::fs::hard_link(dir.path().join("journal"), &kept).unwrap();
+    let (_, recovery) = FileJournal::open(dir.path(), options).unwrap();
+    assert_eq!((records(&recovery).len(), kept.exists()), (2, false));
+}
+
+#[test]
 fn a_restart_is_proved_only_with_the_journal_that_the_last_daemon_left() {
     const CAUGHT_UP: Option<CaughtUp> = Some(CaughtUp { epoch: Epoch(3), durable: Index(1) });
     let dir = tempfile::tempdir_in("/dev/shm").unwrap();
