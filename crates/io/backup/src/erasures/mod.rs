@@ -7,6 +7,9 @@
 //! A backup is from before an erasure if its snapshot lacks that. But an accepted loss can take the erasure
 //! from the volume, and so from all later snapshots. So that test holds only within one history. The name
 //! ends with `_HISTORY` unless that is the volume's first.
+//!
+//! Other volumes' backups are compared by date, and may have theirs from a clock that is ahead. If one that
+//! already exists is dated after the erasure, a second record has its date, and an origin that no volume has.
 
 use std::collections::BTreeSet;
 use std::sync::Mutex;
@@ -74,6 +77,12 @@ impl Record {
 
     fn is_of_same_erasure(&self, other: &Self) -> bool {
         (&self.prefix, self.time, &self.origin) == (&other.prefix, other.time, &other.origin)
+    }
+
+    /// The origin of the record that extends this one to backups with later dates.
+    fn origin_of_extension(&self, repository: &Repository) -> String {
+        let Self { origin, time: Timestamp { seconds, nanos }, .. } = self;
+        repository.key.pseudonym(format!("{origin}/{seconds}.{nanos:09}").as_bytes())
     }
 
     fn is_from(&self, repository: &Repository, origin: &Origin) -> bool {
@@ -154,10 +163,12 @@ impl Erased<'_> {
 impl Repository {
     /// Keeps every later restore from bringing back what was erased.
     pub fn record_erasure(&self, erasure: Erasure<'_>) -> Result<()> {
-        let name = self.record_of(erasure)?.name();
+        let record = self.record_of(erasure)?;
         for volume in self.holders(erasure)? {
             let kind = volume.erasures_kind();
-            self.storage.put_permanent(&kind, &format!("{kind}{name}"))?;
+            for it in volume.extension_of(&record)?.iter().chain([&record]) {
+                self.storage.put_permanent(&kind, &format!("{kind}{}", it.name()))?;
+            }
         }
         Ok(())
     }
@@ -176,16 +187,20 @@ impl Repository {
                     Ok((id, Some(manifest.summary)))
                 }
             })?;
-            let is_recorded = volume.erasures()?.iter().any(|it| it.is_of_same_erasure(&record));
+            let (stored, origin) = (volume.erasures()?, record.origin_of_extension(self));
+            let is_recorded = stored.iter().any(|it| it.is_of_same_erasure(&record));
+            let extension = stored.iter().filter(|it| it.origin == origin).max_by_key(|it| it.time);
             let mut starts = BTreeSet::new();
             for (id, summary) in summaries {
-                let is_older = summary.as_ref().is_none_or(|it| record.follows(self, it));
+                let is_older = summary.as_ref().is_none_or(|backup| {
+                    extension.into_iter().chain([&record]).any(|it| it.follows(self, backup))
+                });
                 let is_foreign =
                     summary.as_ref().is_some_and(|it| !record.is_from(self, &it.origin));
                 let chain = summary.map(|it| it.addenda.chain).unwrap_or_default();
                 let time = Some(record.time);
                 // Another volume has no record of the erasure, so only its chain's date shows a purge.
-                let is_unpurged = is_foreign && chain.began_by(record.time);
+                let is_unpurged = is_foreign && chain.began_by(extension.unwrap_or(&record).time);
                 if is_older
                     || is_unpurged
                     || (chain.erased_through < time && time <= chain.last_erasure)
@@ -285,6 +300,26 @@ impl VolumeStore<'_> {
                 && backup.addenda.chain.began_by(it.time)
                 && date(it.time) < backup.id.time()
         }))
+    }
+
+    /// The record that hides an erased path in the backups here that are another volume's, and are dated after the erasure.
+    fn extension_of(&self, record: &Record) -> Result<Option<Record>> {
+        for id in self.backups()?.into_iter().rev().take_while(|id| id.time() > date(record.time)) {
+            let origin = match self.manifest(id) {
+                Err(error) if error.is_damage() => continue,
+                manifest => manifest?.summary.origin,
+            };
+            if !record.is_from(self.repository, &origin) {
+                let (seconds, nanos) = (id.time().timestamp(), id.time().timestamp_subsec_nanos());
+                return Ok(Some(Record {
+                    prefix: record.prefix.clone(),
+                    time: Timestamp { seconds, nanos },
+                    origin: record.origin_of_extension(self.repository),
+                    history: Epoch(0),
+                }));
+            }
+        }
+        Ok(None)
     }
 
     fn erasures_kind(&self) -> String {
