@@ -33,6 +33,8 @@ struct Schedule {
     is_stand_in: bool,
     failures: u32,
     not_before: Instant,
+    /// The end of the pause after a replica's order that came to nothing. It does not bind a primary.
+    stand_in_not_before: Instant,
 }
 
 pub fn run(context: &Context, settings: &Settings) {
@@ -59,13 +61,7 @@ impl Scheduler<'_> {
         for copy in &status.engine.replication.volumes {
             let schedule = before.remove(&copy.volume).unwrap_or_else(|| {
                 self.context.state.note_backup(copy.volume, None);
-                Schedule {
-                    list_at: now,
-                    order: None,
-                    is_stand_in: false,
-                    failures: 0,
-                    not_before: now,
-                }
+                Schedule::new(now)
             });
             self.volumes.insert(copy.volume, schedule);
         }
@@ -102,11 +98,11 @@ impl Scheduler<'_> {
             schedule.follow(context, volume, interval);
         }
         let age = |volume| context.state.age(volume).unwrap_or(Duration::MAX);
-        let is_idle = |it: &Schedule| it.order.is_none() && it.not_before <= now;
         let is_due = |copy: &&VolumeStatus| {
             let wait =
                 if copy.role == RoleName::Primary { interval } else { interval + interval / 10 };
-            age(copy.volume) >= wait && is_idle(&self.volumes[&copy.volume])
+            age(copy.volume) >= wait
+                && self.volumes[&copy.volume].is_idle(copy.role == RoleName::Primary, now)
         };
         let due = status.engine.replication.volumes.iter().filter(is_due);
         let mut due: Vec<_> = due.filter_map(|it| Some((it.volume, it.primary?))).collect();
@@ -131,6 +127,32 @@ impl Scheduler<'_> {
 }
 
 impl Schedule {
+    const fn new(now: Instant) -> Self {
+        Self {
+            list_at: now,
+            order: None,
+            is_stand_in: false,
+            failures: 0,
+            not_before: now,
+            stand_in_not_before: now,
+        }
+    }
+
+    fn is_idle(&self, is_primary: bool, now: Instant) -> bool {
+        self.order.is_none()
+            && self.not_before <= now
+            && (is_primary || self.stand_in_not_before <= now)
+    }
+
+    /// Pauses after an order that made no backup.
+    const fn pause_until(&mut self, time: Instant) {
+        if self.is_stand_in {
+            self.stand_in_not_before = time;
+        } else {
+            self.not_before = time;
+        }
+    }
+
     /// Looks whether the order under way has ended, and how.
     fn follow(&mut self, context: &Context, volume: VolumeId, interval: Duration) {
         let retry_after = interval.min(RETRY_AFTER);
@@ -147,7 +169,7 @@ impl Schedule {
                 None
             }
             Some((_, Stage::NotDue)) => {
-                self.not_before = Instant::now() + retry_after;
+                self.pause_until(Instant::now() + retry_after);
                 None
             }
             Some((node, Stage::TryAgain(error) | Stage::Failed(error))) => {
@@ -160,7 +182,18 @@ impl Schedule {
             if is_shown {
                 context.state.note_error(volume, error);
             }
-            self.not_before = Instant::now() + retry_after;
+            self.pause_until(Instant::now() + retry_after);
         }
+    }
+}
+
+#[test]
+fn a_new_primary_does_not_sit_out_the_pause_that_it_began_as_a_replica() {
+    let now = Instant::now();
+    for is_stand_in in [true, false] {
+        let mut schedule = Schedule { is_stand_in, ..Schedule::new(now) };
+        schedule.pause_until(now + RETRY_AFTER);
+        assert_eq!(schedule.is_idle(true, now), is_stand_in);
+        assert!(!schedule.is_idle(false, now) && schedule.is_idle(false, now + RETRY_AFTER));
     }
 }
