@@ -541,3 +541,4 @@ test and its cost. An id is the letter of the review's area and a number. [The k
 - [AD2. A second start in a spell of read errors buried the real journal](bugs/ad2-second-start-buries-the-journal.md)
 - [AD1. Erased mail came back if the backup store's clock was ahead](bugs/ad1-store-clock-brings-back-erased-mail.md)
 - [A new primary put off a backup that was due for a minute](bugs/new-primary-delays-its-backup.md)
+- [AH3. A volume forgot its accepted loss](bugs/ah3-loss-is-forgotten.md)
