@@ -542,3 +542,6 @@ test and its cost. An id is the letter of the review's area and a number. [The k
 - [AD1. Erased mail came back if the backup store's clock was ahead](bugs/ad1-store-clock-brings-back-erased-mail.md)
 - [A new primary put off a backup that was due for a minute](bugs/new-primary-delays-its-backup.md)
 - [AH3. A volume forgot its accepted loss](bugs/ah3-loss-is-forgotten.md)
+- [AH2. A node still made a copy beneath a missing disk](bugs/ah2-copy-beneath-unrecorded-disk.md)
+- [AH6. An empty disk was refused as "not mounted"](bugs/ah6-empty-disk-is-refused.md)
+- [AH7. `doctor` passed a node that refused to start](bugs/ah7-doctor-misses-a-missing-disk.md)

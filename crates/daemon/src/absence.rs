@@ -40,7 +40,9 @@ impl Absence {
     /// A file system answers a failed disk with `EIO`, or by refusing all writes.
     pub fn of_disk(disks: Disks, error: Error) -> Result<Self, Error> {
         let reason = match &error {
-            Error::DiskMissing { .. } | Error::Displaced(_) => error.to_string(),
+            Error::DiskMissing { .. } | Error::DiskInDoubt { .. } | Error::Displaced(_) => {
+                error.to_string()
+            }
             Error::File(_, cause)
                 if matches!(Errno::from_io_error(cause), Some(Errno::IO | Errno::ROFS)) =>
             {

@@ -7,10 +7,11 @@
 //! Invariants: a node claims no directory whose file system is missing, and a daemon ends once its paths
 //! no longer lead to the files that it has open.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::OsString;
 use std::fs::{self, File};
 use std::io;
+use std::iter::successors;
 use std::os::unix::ffi::OsStringExt;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
@@ -41,6 +42,8 @@ struct Place {
     within: PathBuf,
     /// A reboot may change it, so it never shows that a disk is missing.
     device: (u32, u32),
+    /// How many different things are mounted on the mount point, each over the one before.
+    layers: usize,
 }
 
 type Record = BTreeMap<PathBuf, Place>;
@@ -58,13 +61,19 @@ impl Place {
     fn of_existing(dir: &Path) -> io::Result<Self> {
         let found = statx(CWD, dir, AtFlags::empty(), StatxFlags::MNT_ID)?;
         let table = fs::read("/proc/self/mountinfo")?;
-        let mut mounts = table.split(|&byte| byte == b'\n').filter_map(mount_table::parse);
+        let mounts = || table.split(|&byte| byte == b'\n').filter_map(mount_table::parse);
         let path = |field: Escaped| PathBuf::from(OsString::from_vec(field.bytes().collect()));
         // The table leaves out the mount that holds the top of a chroot.
-        let (mount_point, root) = (mounts.find(|it| it.id == found.stx_mnt_id))
-            .map_or_else(|| ("/".into(), "/".into()), |it| (path(it.point), path(it.root)));
+        let top = mounts().find(|it| it.id == found.stx_mnt_id);
+        // The root cannot be missing, and may be its own parent.
+        let stack = successors(top.filter(|it| path(it.point).parent().is_some()), |above| {
+            mounts().find(|it| (it.id, it.point) == (above.parent, above.point))
+        });
+        let layers = stack.map(|it| (it.device, path(it.root))).collect::<BTreeSet<_>>().len();
+        let (mount_point, root) =
+            top.map_or_else(|| ("/".into(), "/".into()), |it| (path(it.point), path(it.root)));
         let within = root.join(dir.strip_prefix(&mount_point).unwrap_or(dir));
-        Ok(Self { mount_point, within, device: (found.stx_dev_major, found.stx_dev_minor) })
+        Ok(Self { mount_point, within, device: (found.stx_dev_major, found.stx_dev_minor), layers })
     }
 
     /// Whether this is what is left of `former` without its file system. A disk of a container's host
@@ -72,14 +81,15 @@ impl Place {
     fn lies_beneath(&self, former: &Self) -> bool {
         let tail = former.within.strip_prefix("/").unwrap_or(&former.within);
         if self.mount_point == former.mount_point {
-            return self.within != former.within && self.within.ends_with(tail);
+            return self.layers < former.layers
+                || self.within != former.within && self.within.ends_with(tail);
         }
         let is_same = (self.device, &self.within) == (former.device, &former.within);
         !is_same && !self.mount_point.starts_with(&former.mount_point)
     }
 }
 
-/// The disks of a node's `data_dir` and `log_dir`.
+/// The disks of a node's `data_dir`, journal and shared area.
 #[derive(Clone)]
 pub struct Disks {
     config: Config,
@@ -94,7 +104,7 @@ impl Disks {
     }
 
     /// As [`Self::claim`], for a supervisor, which forgets what the node's last run knew.
-    pub fn claim_afresh(&self) -> Result<dirs::Claim, Error> {
+    pub(crate) fn claim_afresh(&self) -> Result<dirs::Claim, Error> {
         for name in [RECORD, DISPLACED] {
             _ = fs::remove_file(self.config.runtime_dir().join(name));
         }
@@ -102,13 +112,13 @@ impl Disks {
     }
 
     /// Claims the node's directories, and makes them if need be, unless a disk may only be missing.
-    pub fn claim(&self) -> Result<dirs::Claim, Error> {
+    pub(crate) fn claim(&self) -> Result<dirs::Claim, Error> {
         let runtime_dir = self.config.runtime_dir();
         // The second protects a running node even if its configuration is on a read-only file system.
         let records = [self.record.clone(), runtime_dir.join(RECORD)];
-        self.check(&records)?;
+        self.check(&records).inspect_err(|_| self.forgive_unmount(&records))?;
         if runtime_dir.join(DISPLACED).exists()
-            && let Some(dir) = identity::new_directory(&self.config)?
+            && let Some(dir) = identity::new_directory(&self.config, |_| true)?
         {
             return Err(Error::Displaced(dir.into()));
         }
@@ -125,18 +135,40 @@ impl Disks {
         Ok(claim)
     }
 
-    /// Where the directories are now. Fails if one lacks the file system that a record gives it.
-    fn check(&self, records: &[PathBuf]) -> Result<Record, Error> {
-        let locate = |dir: &Path| Ok((dir.into(), Place::of(dir).map_err(Error::file(dir))?));
-        let places =
-            identity::disks(&self.config).map(locate).collect::<Result<Record, Error>>()?;
-        for (dir, former) in records.iter().flat_map(|it| read(it)) {
-            if places.get(&dir).is_some_and(|place| place.lies_beneath(&former)) {
-                let (mount_point, record) = (former.mount_point, self.record.clone());
-                return Err(Error::DiskMissing { dir, mount_point, record });
-            }
+    /// Fails if a supervisor would refuse to start for a missing disk. It changes nothing.
+    pub fn check_mounted(&self) -> Result<(), Error> {
+        self.check(std::slice::from_ref(&self.record)).map(drop)
+    }
+
+    /// A daemon that lost its files only because their disk was detached may go on with an empty disk.
+    fn forgive_unmount(&self, records: &[PathBuf]) {
+        let has_disk =
+            |dir: &Path| !self.locate(dir, records).is_err_and(|it| it.is_missing_disk());
+        if matches!(identity::new_directory(&self.config, has_disk), Ok(None)) {
+            _ = fs::remove_file(self.config.runtime_dir().join(DISPLACED));
         }
-        Ok(places)
+    }
+
+    /// Where the directories are now. Each of them may be on a disk of its own.
+    fn check(&self, records: &[PathBuf]) -> Result<Record, Error> {
+        let config = &self.config;
+        let dirs = [config.data_dir.clone(), config.journal_dir(), config.store_dir()];
+        dirs.into_iter().map(|dir| self.locate(&dir, records).map(|place| (dir, place))).collect()
+    }
+
+    /// Fails if `dir` lacks the file system that a record gives it.
+    fn locate(&self, dir: &Path, records: &[PathBuf]) -> Result<Place, Error> {
+        let place = Place::of(dir).map_err(Error::file(dir))?;
+        let mut recorded = records.iter().filter_map(|it| read(it).remove(dir));
+        let Some(Place { mount_point, .. }) = recorded.find(|it| place.lies_beneath(it)) else {
+            return Ok(place);
+        };
+        let (dir, record) = (dir.into(), self.record.clone());
+        Err(if mount_point == place.mount_point {
+            Error::DiskInDoubt { dir, mount_point, within: place.within, record }
+        } else {
+            Error::DiskMissing { dir, mount_point, record }
+        })
     }
 }
 
@@ -181,6 +213,7 @@ fn a_missing_file_system_is_told_from_a_new_one() {
         mount_point: mount_point.into(),
         within: within.into(),
         device: (8, 0),
+        layers: 1,
     };
     for (case, former, present, is_missing) in [
         ("the same or a new disk", ("/srv", "/data"), ("/srv", "/data"), false),
@@ -190,6 +223,7 @@ fn a_missing_file_system_is_told_from_a_new_one() {
         ("a missing bind mount", ("/srv/data", "/mail"), ("/", "/srv/data"), true),
         ("an ended bind mount on itself", ("/srv/data", "/srv/data"), ("/", "/srv/data"), false),
         ("a disk that a container's host lacks", ("/data", "/mail"), ("/data", "/srv/mail"), true),
+        ("the top of such a disk", ("/data", "/"), ("/data", "/srv"), true),
     ] {
         assert_eq!(place(present).lies_beneath(&place(former)), is_missing, "{case}");
     }

@@ -73,6 +73,13 @@ pub enum Error {
     )]
     DiskMissing { dir: PathBuf, mount_point: PathBuf, record: PathBuf },
     #[error(
+        "{} is now the directory {} of a file system that may have lain beneath its disk on {}. Mount \
+         that disk, or the top of an empty one. If the directory is to stay where it is now, delete {} \
+         and restart the node",
+        dir.display(), within.display(), mount_point.display(), record.display()
+    )]
+    DiskInDoubt { dir: PathBuf, mount_point: PathBuf, within: PathBuf, record: PathBuf },
+    #[error(
         "{} was moved, removed or covered by a mount while the node ran. Put it back, or restart the \
          node to go on with an empty one",
         .0.display()
@@ -122,6 +129,11 @@ pub enum Error {
 }
 
 impl Error {
+    /// Whether a directory lies where its disk's absence would leave it.
+    pub const fn is_missing_disk(&self) -> bool {
+        matches!(self, Self::DiskMissing { .. } | Self::DiskInDoubt { .. })
+    }
+
     pub(crate) fn file(path: &Path) -> impl FnOnce(io::Error) -> Self {
         move |error| Self::File(path.into(), error)
     }

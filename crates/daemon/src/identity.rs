@@ -139,10 +139,13 @@ pub fn claim_data(config: &Config) -> Result<dirs::Claim, Error> {
     identify(config).map(|()| claim)
 }
 
-/// One of the node's directories that no node has marked, if there is one.
-pub fn new_directory(config: &Config) -> Result<Option<&Path>, Error> {
+/// One of the node's directories that no node has marked, among those that pass `filter`.
+pub fn new_directory(
+    config: &Config,
+    filter: impl Fn(&Path) -> bool,
+) -> Result<Option<&Path>, Error> {
     let if_new = |dir| identified(dir, config).map(|it| it.is_none().then_some(dir)).transpose();
-    disks(config).find_map(if_new).transpose()
+    disks(config).filter(|dir| filter(dir)).find_map(if_new).transpose()
 }
 
 /// Marks new directories as this node's, and restores a damaged mark from its spare copy.

@@ -47,6 +47,7 @@ use std::path::Path;
 use emberfs_admin::Config;
 
 pub use dirs::remove_runtime;
+pub use disk_presence::Disks;
 pub use error::Error;
 pub use identity::check_identities;
 pub use migration::MigratingDirs;

@@ -8,7 +8,7 @@ VARIANT is one of:
   each   This happens to each server in turn. In the end the cluster is stopped in good order, and started.
   one    It happens to node 3 alone. Node 2 is down while the last mail arrives. Then the others are stopped, and node 1
          gets an empty disk.
-Right: every confirmed message is read back.
+Right: no node makes a journal beneath its disk, and every confirmed message is read back.
 The control stops the node before the `umount`, and starts it after the `mount`.
 """
 
@@ -28,6 +28,7 @@ def disk_on_root(path, mb):
 
 def case():
     c, mail = servers.Servers(disk=disk_on_root, mb=400, journal_mb=16), {}
+    beneath = []
     rig.need(c.start(1, 2, 3), "the nodes did not start")
     c.volume("v")
 
@@ -51,6 +52,7 @@ def case():
         rig.need(run(f"e2fsck -fp {disk.device}")[0] in (0, 1), "e2fsck has failed")
         time.sleep(4)
         print(f"beneath node {n}'s mount point:", run(f"ls {c.data(n)} | xargs")[1])
+        os.path.exists(f"{c.data(n)}/log/journal") and beneath.append(n)
         disk.attach()
         rig.CONTROL and c.start(n)
         time.sleep(2)
@@ -78,7 +80,8 @@ def case():
             open(name, "rb").read() == data or wrong.append("other bytes")
         except OSError as error:
             wrong.append(error.strerror)
-    return not wrong, f"{len(wrong)} of {len(mail)} confirmed messages are lost {sorted(set(wrong))}"
+    lost = f"{len(wrong)} of {len(mail)} confirmed messages are lost {sorted(set(wrong))}"
+    return not wrong and not beneath, f"{lost}; nodes with a journal beneath their disk: {beneath}"
 
 
 rig.main(case, "etcd etcdctl cc losetup mkfs.ext4 e2fsck")
