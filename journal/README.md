@@ -545,3 +545,4 @@ test and its cost. An id is the letter of the review's area and a number. [The k
 - [AH2. A node still made a copy beneath a missing disk](bugs/ah2-copy-beneath-unrecorded-disk.md)
 - [AH6. An empty disk was refused as "not mounted"](bugs/ah6-empty-disk-is-refused.md)
 - [AH7. `doctor` passed a node that refused to start](bugs/ah7-doctor-misses-a-missing-disk.md)
+- [AH5. A peer without etcd refuses a node that has returned](bugs/ah5-peer-without-the-map-bars-a-node.md)
