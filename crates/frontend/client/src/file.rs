@@ -71,6 +71,12 @@ impl File {
         Ok(&self.0)
     }
 
+    /// The same, for a call that changes its contents.
+    fn real_to_write(&self) -> io::Result<&fs::File> {
+        calls::upgrade_to_write(self.0.as_raw_fd())?;
+        Ok(&self.0)
+    }
+
     /// Reads at an offset, and leaves the file's own as it is.
     pub fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<usize> {
         or_kernel(calls::read(self.0.as_fd(), &mut [IoSliceMut::new(buffer)], Some(offset)), || {
@@ -81,7 +87,7 @@ impl File {
     /// Writes at an offset, and leaves the file's own as it is.
     pub fn write_at(&self, data: &[u8], offset: u64) -> io::Result<usize> {
         let served = calls::write(self.0.as_fd(), &[IoSlice::new(data)], Some(offset));
-        or_kernel(served, || self.real()?.write_at(data, offset))
+        or_kernel(served, || self.real_to_write()?.write_at(data, offset))
     }
 
     /// Waits until what has been written to the file would survive the loss of any one copy.
@@ -97,7 +103,7 @@ impl File {
 
     /// Cuts or extends the file.
     pub fn set_len(&self, size: u64) -> io::Result<()> {
-        or_kernel(calls::truncate(self.0.as_fd(), size), || self.real()?.set_len(size))
+        or_kernel(calls::truncate(self.0.as_fd(), size), || self.real_to_write()?.set_len(size))
     }
 
     /// Sets several attributes in one call, which the kernel cannot. Does nothing unless the descriptor is lazy.
@@ -148,12 +154,14 @@ impl Read for File {
 impl Write for File {
     fn write(&mut self, data: &[u8]) -> io::Result<usize> {
         or_kernel(calls::write(self.0.as_fd(), &[IoSlice::new(data)], None), || {
-            self.real()?.write(data)
+            self.real_to_write()?.write(data)
         })
     }
 
     fn write_vectored(&mut self, data: &[IoSlice]) -> io::Result<usize> {
-        or_kernel(calls::write(self.0.as_fd(), data, None), || self.real()?.write_vectored(data))
+        or_kernel(calls::write(self.0.as_fd(), data, None), || {
+            self.real_to_write()?.write_vectored(data)
+        })
     }
 
     fn flush(&mut self) -> io::Result<()> {

@@ -13,7 +13,7 @@ use rustix::process::{Resource, getrlimit};
 use crate::connection::{conclude, done};
 use crate::descriptors::{lazy, may_be_lazy};
 use crate::open_file::{Backing, Descriptor, Offset, OpenFile, kernel_stat};
-use crate::open_file::{begin_call, serve, with_descriptor, with_descriptor_while};
+use crate::open_file::{begin_call, with_descriptor, with_descriptor_while};
 use crate::sys::PrivateMemory;
 use crate::{Served, Stat, upgrade};
 
@@ -48,7 +48,7 @@ impl Descriptor<'_> {
         let mut written = None;
         if let Backing::Lazy(lazy) = self.backing {
             upgrade::upgrade_file_after(lazy, |real| written = Some(target.write_to(real, data)))
-                .map_err(|errno| upgrade::report(lazy, errno))?;
+                .map_err(|errno| upgrade::report_for_write(lazy, errno))?;
         }
         written.unwrap_or_else(|| target.write_to(self.fd, data))
     }
@@ -310,7 +310,12 @@ pub(crate) const fn errno(error: rustix::io::Errno) -> Errno {
 /// or `close` by another thread waits for it.
 fn serve_transfer(fd: BorrowedFd, call: impl FnOnce(Descriptor) -> Served<usize>) -> Served<usize> {
     let (entry, signals) = begin_call(fd)?;
-    entry.transferring(|| with_descriptor_while(fd, &signals, call))
+    entry.transferring(|| with_descriptor_while(fd, &signals, |it| call(it.unless_failed()?)))
+}
+
+/// Serves another call on a file's contents.
+fn serve_contents(fd: BorrowedFd, call: impl FnOnce(&OpenFile) -> Served<()>) -> Served<()> {
+    with_descriptor(fd, |descriptor| descriptor.unless_failed()?.serve(call))
 }
 
 /// `writev`, or with an offset `pwritev`.
@@ -387,7 +392,7 @@ pub fn seek(fd: BorrowedFd, offset: i64, whence: i32) -> Served<u64> {
 
 /// `fsync` and `fdatasync`.
 pub fn sync(fd: BorrowedFd) -> Served<()> {
-    serve(fd, |open| match open.backing {
+    serve_contents(fd, |open| match open.backing {
         Backing::Lazy(lazy) => lazy.changes.commit(|| open.sync()),
         Backing::Real(..) => open.sync(),
     })
@@ -401,7 +406,7 @@ pub fn fstat(fd: BorrowedFd) -> Served<Stat> {
 
 /// `ftruncate`.
 pub fn truncate(fd: BorrowedFd, size: u64) -> Served<()> {
-    serve(fd, |open| {
+    serve_contents(fd, |open| {
         let flags = open.flags_for(OFlags::WRONLY);
         let flags = flags.filter(|_| size <= Lock::END && open.is_plain(|| Some(size)))?;
         let result = done(open.ask(FileCall::Truncate { size }, &[])?.outcome)?;
@@ -426,7 +431,7 @@ pub fn allocate(fd: BorrowedFd, mode: i32, offset: u64, len: u64) -> Served<()> 
         _ => return None,
     };
     may_be_lazy(fd.as_raw_fd()).then_some(())?;
-    serve(fd, |open| {
+    serve_contents(fd, |open| {
         matches!(open.backing, Backing::Lazy(_)).then_some(())?;
         open.flags_for(OFlags::WRONLY).filter(|_| open.is_plain(|| offset.checked_add(len)))?;
         done(open.ask(FileCall::Allocate { offset, len, zero, grow }, &[])?.outcome)

@@ -93,7 +93,7 @@ pub mod calls {
     pub use crate::upgrade::{
         before_child, before_credentials_change, before_exec, before_exit, before_thread,
         before_vfork, has_lazy_files, placeholders_end, setting_descriptor_limit, upgrade,
-        upgrade_all, upgrade_path,
+        upgrade_all, upgrade_path, upgrade_to_write,
     };
     pub use crate::watching::note_watch;
 }

@@ -155,6 +155,12 @@ impl<'a> Descriptor<'a> {
         })
     }
 
+    /// `None` if the file [has failed](crate::table::LazyFile::has_failed). The call then fails in its upgrade.
+    pub fn unless_failed(self) -> Option<Self> {
+        (!matches!(self.backing, Backing::Lazy(lazy) if lazy.has_failed.load(SeqCst)))
+            .then_some(self)
+    }
+
     /// Takes the offset for the rest of a call. `None` if the kernel has it: others can then use it
     /// without our lock, so only the kernel can make the call atomic.
     pub fn lock_offset(&self) -> Option<Offset<'a>> {
@@ -235,6 +241,16 @@ impl OpenFile<'_> {
             let reply = self.connection.ask(&request, payload, self.retry())?;
             if request.mutates() {
                 self.note_change();
+            }
+            // The library closes the log whenever it gives up on a change.
+            if let Backing::Lazy(lazy) = self.backing
+                && let FileCall::Write { .. }
+                | FileCall::Truncate { .. }
+                | FileCall::Allocate { .. } = call
+                && reply.outcome == Outcome::Failed(Errno::EIO)
+                && self.connection.sender.is_closed()
+            {
+                lazy.has_failed.store(true, SeqCst);
             }
             Some((reply, open))
         };

@@ -93,6 +93,9 @@ pub struct LazyFile {
     /// As the node said when it opened the file. An upgrade can fail while there is no connection.
     pub fail_stop: AtomicBool,
     pub may_hold_flock: AtomicBool,
+    /// The library has failed a change of contents with `EIO`, and the node may not have fenced the handle.
+    /// So the library fails the file's reads, changes and syncs from then on, and never upgrades it (R6).
+    pub has_failed: AtomicBool,
     /// No append is logged. Either a call has had to wait for the end of one, or the file was opened without
     /// `O_APPEND`, and so the node may not have meant its token for appends.
     pub appends_wait: AtomicBool,
@@ -304,6 +307,7 @@ impl Lazy {
         new.created.store(opened.created, Relaxed);
         new.path[0].store(0, Relaxed);
         new.may_hold_flock.store(false, Relaxed);
+        new.has_failed.store(false, Relaxed);
         new.appends_wait.store(flags & libc::O_APPEND == 0, Relaxed);
         new.changes.clear();
         new.references.store(1, SeqCst);

@@ -38,6 +38,15 @@ pub fn placeholders_end() -> RawFd {
 /// Makes a descriptor real if it is lazy. If that fails, so must the program's call. It does fail
 /// for one of the library's own descriptors.
 pub fn upgrade(fd: RawFd) -> Result<(), Errno> {
+    upgrade_or(fd, report)
+}
+
+/// As [`upgrade`], for a call that changes the file's contents. After `EIO` the file fails for good.
+pub fn upgrade_to_write(fd: RawFd) -> Result<(), Errno> {
+    upgrade_or(fd, report_for_write)
+}
+
+fn upgrade_or(fd: RawFd, report: fn(&Lazy, Errno) -> Errno) -> Result<(), Errno> {
     /// A signal that comes during an upgrade is handled just after it, and its handler may open another
     /// file under the same number.
     const TRIES: usize = 16;
@@ -54,6 +63,12 @@ pub fn report(lazy: &Lazy, errno: Errno) -> Errno {
         lazy.process.fail_stop();
     }
     errno
+}
+
+/// As [`report`], for a call that would have changed the file's contents.
+pub fn report_for_write(lazy: &Lazy, errno: Errno) -> Errno {
+    lazy.has_failed.fetch_or(errno == Errno::EIO, SeqCst);
+    report(lazy, errno)
 }
 
 /// Upgrades whatever the kernel needs in order to follow a path.
@@ -126,6 +141,9 @@ pub fn upgrade_file_after(lazy: &Lazy, first: impl FnOnce(BorrowedFd)) -> Result
     let _guard = lazy.lock.take_while(&signals);
     if lazy.has_real_descriptor() {
         return Ok(());
+    }
+    if lazy.has_failed.load(SeqCst) {
+        return Err(Errno::EIO);
     }
     lazy.await_offset().ok_or(Errno::EIO)?;
     let open = || {

@@ -83,6 +83,15 @@ impl Need for c_int {
     }
 }
 
+/// A descriptor through which the call changes a file's contents.
+pub struct Written(pub c_int);
+
+impl Need for Written {
+    unsafe fn upgrade(self) -> Result<(), Errno> {
+        calls::upgrade_to_write(self.0.max(-1))
+    }
+}
+
 impl Need for (c_int, *const c_char) {
     unsafe fn upgrade(self) -> Result<(), Errno> {
         unsafe { upgrade_at(self.0, self.1) }

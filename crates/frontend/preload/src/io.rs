@@ -10,7 +10,7 @@ use libc::{iovec, off_t};
 use rustix::mm::{MapFlags, ProtFlags};
 
 use crate::hook::{
-    buffer, cancellation_point, count, descriptor, fail, hook, is_plausible, status,
+    Written, buffer, cancellation_point, count, descriptor, fail, hook, is_plausible, status,
 };
 
 /// The offset of `read` and `write`: wherever the descriptor is.
@@ -97,15 +97,15 @@ hook!(preadv | preadv64(fd: c_int, vector: *const iovec, len: c_int, offset: off
 hook!(preadv2 | preadv64v2(fd: c_int, vector: *const iovec, len: c_int, offset: off_t, flags: c_int) -> isize, needs [fd],
     |next| count(|| (flags == 0).then(|| read_pieces(fd, vector, len, optional(offset)))?, next));
 
-hook!(write | __write(fd: c_int, from: *const c_void, len: usize) -> isize, needs [fd],
+hook!(write | __write(fd: c_int, from: *const c_void, len: usize) -> isize, needs [Written(fd)],
     |next| count(|| write_from(fd, from, len, HERE), next));
-hook!(pwrite | pwrite64 | __pwrite64(fd: c_int, from: *const c_void, len: usize, offset: off_t) -> isize, needs [fd],
+hook!(pwrite | pwrite64 | __pwrite64(fd: c_int, from: *const c_void, len: usize, offset: off_t) -> isize, needs [Written(fd)],
     |next| count(|| write_from(fd, from, len, Some(offset)), next));
-hook!(writev(fd: c_int, vector: *const iovec, len: c_int) -> isize, needs [fd],
+hook!(writev(fd: c_int, vector: *const iovec, len: c_int) -> isize, needs [Written(fd)],
     |next| count(|| write_pieces(fd, vector, len, HERE, 0), next));
-hook!(pwritev | pwritev64(fd: c_int, vector: *const iovec, len: c_int, offset: off_t) -> isize, needs [fd],
+hook!(pwritev | pwritev64(fd: c_int, vector: *const iovec, len: c_int, offset: off_t) -> isize, needs [Written(fd)],
     |next| count(|| write_pieces(fd, vector, len, Some(offset), 0), next));
-hook!(pwritev2 | pwritev64v2(fd: c_int, vector: *const iovec, len: c_int, offset: off_t, flags: c_int) -> isize, needs [fd],
+hook!(pwritev2 | pwritev64v2(fd: c_int, vector: *const iovec, len: c_int, offset: off_t, flags: c_int) -> isize, needs [Written(fd)],
     |next| count(|| write_pieces(fd, vector, len, optional(offset), flags), next));
 
 hook!(fsync | fdatasync(fd: c_int) -> c_int, needs [fd], |next| {
@@ -122,7 +122,7 @@ hook!(sync() -> c_int, |next| {
     calls::sync_mounts();
     0
 });
-hook!(ftruncate | ftruncate64(fd: c_int, size: off_t) -> c_int, needs [fd],
+hook!(ftruncate | ftruncate64(fd: c_int, size: off_t) -> c_int, needs [Written(fd)],
     |next| status(|| calls::truncate(descriptor(fd)?, size.try_into().ok()?), next));
 
 hook!(lseek | __lseek | lseek64(fd: c_int, offset: off_t, whence: c_int) -> off_t, needs [fd], |next| {
@@ -136,13 +136,13 @@ fn allocate(fd: c_int, mode: c_int, offset: off_t, len: off_t) -> Served<()> {
     calls::allocate(descriptor(fd)?, mode, offset.try_into().ok()?, len.try_into().ok()?)
 }
 
-hook!(fallocate | fallocate64(fd: c_int, mode: c_int, offset: off_t, len: off_t) -> c_int, needs [fd], |next| {
+hook!(fallocate | fallocate64(fd: c_int, mode: c_int, offset: off_t, len: off_t) -> c_int, needs [Written(fd)], |next| {
     cancellation_point();
     status(|| allocate(fd, mode, offset, len), next)
 });
 // This one returns its error.
 hook!(posix_fallocate | posix_fallocate64(fd: c_int, offset: off_t, len: off_t) -> c_int, |next| {
-    match allocate(fd, 0, offset, len).or_else(|| calls::upgrade(fd.max(-1)).err().map(Err)) {
+    match allocate(fd, 0, offset, len).or_else(|| calls::upgrade_to_write(fd.max(-1)).err().map(Err)) {
         Some(result) => result.map_or_else(|errno| errno.0, |()| 0),
         None => next(),
     }

@@ -42,8 +42,8 @@ fn system_call(arguments: &Arguments) -> Result<(), Errno> {
         | libc::SYS_fstat
         | libc::SYS_getdents64
         | libc::SYS_lseek
-        | libc::SYS_read
-        | libc::SYS_write => calls::upgrade(fd)?,
+        | libc::SYS_read => calls::upgrade(fd)?,
+        libc::SYS_write => calls::upgrade_to_write(fd)?,
         libc::SYS_clone | libc::SYS_clone3 => before_clone()?,
         #[cfg(target_arch = "x86_64")]
         libc::SYS_fork => before_spawn()?,

@@ -14,7 +14,7 @@ use libc::off_t;
 use rustix::fs::{AtFlags, FileType, OFlags, StatxFlags, statx};
 use rustix::mm::{MapFlags, ProtFlags, mmap_anonymous, munmap};
 
-use crate::hook::{cancellation_point, count, descriptor, hook, is_plausible};
+use crate::hook::{Written, cancellation_point, count, descriptor, hook, is_plausible};
 
 /// A longer transfer is copied through a mapping of its own. A thread's whole stack may be only 16 KiB.
 const ON_STACK_MAX: usize = 4 << 10;
@@ -217,7 +217,7 @@ unsafe fn send_file(to: c_int, from: c_int, offset: *mut off_t, len: usize) -> S
     (kinds(from, to)?[0] == FileType::RegularFile).then(|| unsafe { copy(from, to, len, true) })?
 }
 
-hook!(sendfile | sendfile64(to: c_int, from: c_int, offset: *mut off_t, len: usize) -> isize, needs [from, to],
+hook!(sendfile | sendfile64(to: c_int, from: c_int, offset: *mut off_t, len: usize) -> isize, needs [Written(to), from],
     |next| count(|| send_file(to, from, offset, len), next));
 
 /// A splice from a pipe is left to the kernel, which alone can leave in the pipe what it fails to write.
@@ -229,7 +229,7 @@ unsafe fn splice_ends((from, to): (End, End), len: usize, flags: c_uint) -> Serv
 
 hook!(splice(
     from: c_int, from_offset: *mut off_t, to: c_int, to_offset: *mut off_t, len: usize, flags: c_uint
-) -> isize, needs [from, to],
+) -> isize, needs [Written(to), from],
     |next| count(|| splice_ends(ends((from, from_offset), (to, to_offset))?, len, flags), next));
 
 unsafe fn copy_range((from, to): (End, End), len: usize) -> Served<usize> {
@@ -259,7 +259,7 @@ unsafe fn copy_range((from, to): (End, End), len: usize) -> Served<usize> {
 
 hook!(copy_file_range(
     from: c_int, from_offset: *mut off_t, to: c_int, to_offset: *mut off_t, len: usize, flags: c_uint
-) -> isize, needs [from, to], |next| count(
+) -> isize, needs [Written(to), from], |next| count(
     || copy_range(ends((from, from_offset), (to, to_offset)).filter(|_| flags == 0)?, len), next));
 
 /// `syscall()`, with the number of one of the three transfers.

@@ -1,0 +1,26 @@
+# AF1, AF2. A write still followed one that the library had failed
+
+The independent test of fences at 76abf206 found this remainder of [AU1](au1-write-after-eio.md).
+
+## How it showed
+
+A process appended A, B and C through a lazy descriptor. B gave `EIO` while its daemon was down. C and its `fsync` succeeded, and the file held AC (AF1).
+If the daemon was frozen instead, the writer was fenced, but its child could write C (AF2).
+
+## Cause
+
+Only a node fenced a handle. With no daemon, B failed in its upgrade, so no write reached the mount. A frozen daemon learned only the writer and the volume.
+
+## Fix
+
+The library marks a lazy file when it fails a change of its contents with `EIO`. It then fails that file's reads, changes and syncs, and never upgrades it.
+
+The gap stays open for a real descriptor beside a frozen daemon (AF2c). Other processes have that descriptor already, so the record of a doubt would have to name the handle. That has not been tried.
+
+## Cost
+
+A child gets `EBADF` for such a descriptor, as after any failed upgrade. If the file has a `flock`, its process can start no child until it closes the file.
+
+## Test
+
+The cases AF1 and AF2b failed before the fix. AF2a, on the bare mount, was fixed with AU1c.
