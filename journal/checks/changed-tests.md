@@ -1246,3 +1246,22 @@ That review's own changes to `s-machines.plan` and `resumes.plan` have had no se
 
 From 495c22b1 to ab1b4b2d, no other test lost a line of its demands. The mount tests' `crowd`, `guides.sh` and the doctor's test are stricter, and the rig's probe now also counts its polls.
 L18's new expected failure depends on a race, for which it has 1,000 tries.
+
+## From 1156deb3 to 61596be8
+
+The [independent tests of the fixes](independent-tests-of-0.4.md#of-the-first-fixes) read the changed tests. Most changes follow from three fixes: a file that a kernel has open takes no logged or leased write,
+`close` and exit wait for the commit, and a descriptor fails for good after `EIO`. All were judged as strict or stricter, except these.
+
+| test | what was weaker | now |
+| --- | --- | --- |
+| `closing_copies_of_a_descriptor…` | Real descriptors had 24 rounds in place of 300, and none from a raw `open`. | They have 60, of both kinds. The 300 are on lazy descriptors, which alone still log writes. |
+| `an_fsync_fails_if_a_change_to_the_names…` | Three cases ended before the `fsync`. | They run it beside the pending change, and check that the change was made only if it succeeded. |
+| Restores of version 2 | Nothing asserted that one can end without a warning. | A test does. |
+| `lose_a_write` | It did not wait for its `close`. | The two tests of the fence do. |
+| `rewrite_elsewhere` | It no longer had a process without an exit guard. | It has one again. |
+| Three tests in the library's `exits.rs`, `faults.rs` and `hostile.rs` | They avoid an exit that waits for a frozen daemon, and none bounds that wait. | Unchanged |
+| Lock files, and the recovery table | No test reaches an override under a primary of 0.4, or a table of 0.4 with unrecorded files. | Unchanged |
+| The library's `offsets.rs`, `lazy.rs` and `releases.rs` | Each covers a little less. | Unchanged |
+
+Those repairs have had no second reader. Nor have the later changes to the cases E10r, E10u, V7, O13f, MA3, MA5b, NT11 and ST1, to the test of the guides, to
+`a_fail_stop_program_is_killed_when_an_upgrade_fails…`, or to three engine tests in which a dead caller's cancelled change now ends with `EINTR`.

@@ -25,3 +25,17 @@ Neither J2 nor J3 lost anything within the promises. J2's race is real without c
 - POP3 twice missed a message just after an invalidator was killed, and two deliveries ran the previous Sieve script.
 - Y24: `reloads_in_quick_succession_fail_no_call` failed in two runs of three under load. A call is charged for a restart that ended within the last 750 ms, so four slow reloads count as one outage.
 - With seven clusters and several builds on seven cores, both runs of `every_promise_holds_through_every_kind_of_fault` had calls of 5.01 to 5.16 s. One ended early, since two nodes took their disks for slow.
+
+## Of the first fixes
+
+Each group of fixes was tested by a check that had not written it. Most finds were regressions, or places where two fixes met.
+
+| group, and its programs | finds | what held |
+| --- | --- | --- |
+| Restores and `undelete`, 3b87add7 | AR1 to AR7 | Backups of 0.3 and 0.4 restore whole. Nineteen restores under faults published no wrong file. |
+| Fences and full tables, 76abf206 | AF1 to AF7 | Nine rolling upgrades and rollbacks with 1156deb3 kept every open file and lock. None of 37,348 synced updates was lost in 25 faults. |
+| Disks, give-ups and the mail examples, 76abf206 | AH1 to AH7 | The runbook's other steps for sites, nodes, disks and a restored etcd |
+| The library, 61596be8 | AL1 to AL6 | `close` reported every lost write. Upgrades and rollbacks with both libraries left no wrong file in 28,871. |
+| Read errors, backups and erasure, 61596be8 | AD1, AD2 | Bad sectors and a ruined index still heal. |
+
+The repairs of those finds have had no independent test. Nor have the fixes of NL2 to NL4, NT7 to NT11, D2, AU1c and MA4c.
