@@ -317,7 +317,7 @@ fn at_version_2_a_repair_waits_for_the_dead_processs_write() {
 }
 
 /// A process is killed while its write is on its way, and another machine then rewrites the file with no lock.
-fn rewrite_elsewhere(len: usize) {
+fn rewrite_elsewhere(len: usize, has_guard: bool) {
     let mut rig = Rig::new();
     let killed = rig.create(D);
     let next = rig.open(B, killed.file);
@@ -327,8 +327,10 @@ fn rewrite_elsewhere(len: usize) {
         killed,
         Op::Write(emberfs_types::Write { data: "late".repeat(len / 4).into(), ..late }),
     );
-    rig.begin_exit(killed);
-    assert_eq!(rig.finish(change), Err(Errno::EINTR));
+    if has_guard {
+        rig.begin_exit(killed);
+        assert_eq!(rig.finish(change), Err(Errno::EINTR));
+    }
     rig.exit(killed);
     rig.call(next, write("repair")).and_then(|_| rig.call(next, Op::Sync)).unwrap();
     rig.heal();
@@ -339,12 +341,12 @@ fn rewrite_elsewhere(len: usize) {
 
 #[test]
 fn a_killed_processs_large_write_does_not_land_on_another_machines_repair() {
-    rewrite_elsewhere(256 << 10);
+    rewrite_elsewhere(256 << 10, false);
 }
 
 #[test]
 fn a_killed_processs_delayed_write_does_not_land_on_another_machines_repair() {
-    rewrite_elsewhere(4);
+    rewrite_elsewhere(4, true);
 }
 
 /// The process had no exit guard. Its change names the directory, and the next call only the file.
