@@ -127,6 +127,12 @@ impl Route {
             // The primary has not taken this link for a lock.
             (Op::Link { name, .. }, Ok(Reply::Found(_, file)))
                 if !file.lock_mark().is_some_and(|it| it.is_at(call.file.inode, name)) => {}
+            // Both names were one file's, so the lock is where it was.
+            (Op::Rename { name, .. }, Ok(Reply::Found(_, file)))
+                if file.lock_mark().is_some_and(|it| it.is_at(call.file.inode, name)) =>
+            {
+                answer = Ok(Reply::Done);
+            }
             (
                 Op::Create(Create { name, .. })
                 | Op::Link { name, .. }
@@ -134,8 +140,10 @@ impl Route {
                 &Ok(Reply::Found(file, _)),
             ) => {
                 let mut dir = call.file;
-                if let Op::Rename { to_dir, .. } = call.op {
-                    (dir.inode, answer) = (to_dir, Ok(Reply::Done));
+                if let Op::Rename { name: old, to_dir, .. } = &call.op {
+                    (dir.inode, answer) = (*to_dir, Ok(Reply::Done));
+                    writers.removed_lock_file(call, old);
+                    self.holdings.removed_lock_file(call.file.inode, old, sent.pending.number);
                 }
                 if sent.pending.has_exited() || sent.pending.timeout == Timeout::Reported {
                     undo = Some(disowning(call.caller.process, file));

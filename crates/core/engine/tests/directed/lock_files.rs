@@ -431,3 +431,38 @@ fn a_lock_file_that_is_renamed_into_place_is_its_makers_and_ends_with_it() {
         assert_eq!(look_up(&mut rig, rival, LOCK), Err(Errno::ENOENT));
     }
 }
+
+#[test]
+fn a_rename_that_does_nothing_leaves_a_lock_file_with_its_holder() {
+    for (node, exits) in [(A, false), (D, false), (A, true), (D, true)] {
+        let mut rig = Rig::new();
+        let holder = make(&mut rig, node, LOCK, 1000);
+        let Ok(Reply::Found(file, _)) = look_up(&mut rig, holder, LOCK) else { panic!("no lock") };
+        rig.call(holder, Op::Link { name: name("own"), target: file.inode }).unwrap();
+        assert_eq!(rig.call(holder, rename(LOCK, "own", RenameMode::Replace)), Ok(Reply::Done));
+        assert_eq!(rig.call(process(B, 999), remove(LOCK)), Err(Errno::EBUSY));
+        if exits {
+            rig.exit(holder);
+        } else {
+            assert_eq!(rig.call(holder, remove(LOCK)), Ok(Reply::Done));
+        }
+        rig.run(SHORT);
+        assert_eq!(look_up(&mut rig, process(B, 999), LOCK), Err(Errno::ENOENT));
+    }
+}
+
+#[test]
+fn a_lock_moves_with_a_rename_that_replaces_nothing() {
+    const FIRST: &str = "dovecot.log.newlock";
+    for node in [A, D] {
+        let mut rig = Rig::new();
+        let (holder, rival) = (make(&mut rig, node, FIRST, 1000), process(B, 999));
+        assert_eq!(rig.call(holder, rename(FIRST, LOCK, RenameMode::NoReplace)), Ok(Reply::Done));
+        make(&mut rig, node, FIRST, 1001);
+        assert_eq!(rig.call(holder, remove(FIRST)), Err(Errno::EBUSY), "it has a new holder");
+        assert_eq!(rig.call(rival, remove(LOCK)), Err(Errno::EBUSY));
+        rig.exit(holder);
+        rig.run(SHORT);
+        assert_eq!(look_up(&mut rig, rival, LOCK), Err(Errno::ENOENT));
+    }
+}
