@@ -64,3 +64,11 @@ a permit, and then returns at once. The tests now wait for the permit, and appen
 
 `what_a_killed_run_left_behind_is_cleared_away` failed once on a loaded machine, with "data is in use". `emberfs dev` finds an earlier run's processes by their command lines, and one that is exiting has none,
 although it still holds the data directory's lock. We inferred that from the code. `dev` now also waits for the lock.
+
+## Reloads in quick succession (Y24)
+
+`reloads_in_quick_succession_fail_no_call` failed in a full run on a quiet machine. Its set-up restarts all three nodes, and its first reload came 2.9 s later, as that outage ended. A daemon hands a wait
+that ended within 750 ms on to the next, so the third reload had only 250 ms left, and its start took longer. We inferred that from the log's times and the code.
+
+**That is a bug of the system, and it is not fixed.** A fix would hand on only the waits of threads whose system calls may still go on. It changes how every restart keeps the limit of 5 s, and we have not tried it.
+The bug has an expected failure in the engine. The test now waits until its node has no late call on record, so it covers four reloads, but no longer an outage just before them.

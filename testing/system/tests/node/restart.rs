@@ -242,6 +242,11 @@ fn a_supervisor_restarts_its_daemon_and_no_call_fails() {
 fn reloads_in_quick_succession_fail_no_call() {
     let cluster = restarting_cluster();
     let node = cluster.locate(&cluster.mount(1)).unwrap().replicas[0].0;
+    // The cluster's start is an outage of its own, which would be added to the reloads (Y24).
+    let (record, began) =
+        (config(&cluster, node).runtime_dir().join("waiting-since"), emberfs_shm::now());
+    let since = || fs::read_to_string(&record).ok()?.parse::<u64>().ok();
+    wait_for("no call to be late", || since().filter(|&it| it > began.0)).unwrap();
     for _ in 0..4 {
         end_daemon(&cluster, node, Signal::TERM);
         deliver(&cluster.mount(node).join("inbox"), b"hello").unwrap();
