@@ -72,3 +72,6 @@ that ended within 750 ms on to the next, so the third reload had only 250 ms lef
 
 **That is a bug of the system, and it is not fixed.** A fix would hand on only the waits of threads whose system calls may still go on. It changes how every restart keeps the limit of 5 s, and we have not tried it.
 The bug has an expected failure in the engine. The test now waits until its node has no late call on record, so it covers four reloads, but no longer an outage just before them.
+
+An independent review judged that change weaker, and against our rule for fault tests, since the old test was right. The wait must go when the bug is fixed.
+It also noted that the expected failure shows only the handing on, with no real process, and that four reloads of 1.15 s each still fail the test.
