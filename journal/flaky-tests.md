@@ -75,3 +75,8 @@ The bug has an expected failure in the engine. The test now waits until its node
 
 An independent review judged that change weaker, and against our rule for fault tests, since the old test was right. The wait must go when the bug is fixed.
 It also noted that the expected failure shows only the handing on, with no real process, and that four reloads of 1.15 s each still fail the test.
+
+## Case SH1c could not set up
+
+It healed its cut only after reaping the killed process. An exit now waits for its change, so the cut of 0.3 s became an outage, and the second process usually got only errors.
+The case now heals after at most 0.3 s more, and the second process still begins only after the reaping. That change has had no second reader.

@@ -12,8 +12,10 @@ Right: the dead process's change is either seen by the second process, or never 
 Control: nothing delays the change.
 """
 
+import contextlib
 import os
 import signal
+import subprocess
 import time
 
 from rig import CONTROL, LIBRARY, VARIANT, Dev, Process, contents, failed, main, need, save
@@ -53,8 +55,12 @@ def case():
         if not CONTROL:
             os.kill(bystander, signal.SIGSTOP) if next_steps == WRITE else cluster.fault("cut 4 --one-way out")
         first.ask(change, 0.3)
-        first.child.kill(), first.child.wait()
+        first.child.kill()
+        # An exit that waits for its change must not stretch the short cut into an outage.
+        with contextlib.suppress(subprocess.TimeoutExpired):
+            first.child.wait(0.3)
         cluster.fault("heal 4")
+        first.child.wait()
         seen = second.ask(next_steps, 0.7)
         os.kill(bystander, signal.SIGCONT)
         seen = second.answer() if seen == "waiting" else seen
