@@ -46,3 +46,20 @@ The test is `a_linked_call_of_io_uring_is_refused_in_the_middle_of_another_syste
 
 If that other call is itself a read or write of a file, `/proc` shows the same before its end as after it, and the request has no field that differs. That is now a limit.
 To refuse every call with `O_NONBLOCK` would stop `tar` and `grep`, which open files so.
+
+## The kernel's stack
+
+The review of the known issues at 1156deb3 rejected that limit, and proposed that a node refuse to start on an affected kernel unless io_uring is disabled. That would stop most servers, for a setting of the whole machine.
+
+The registers do not show io_uring, but the waiting thread's stack in the kernel does. The daemon now reads `/proc/TID/stack`, and refuses a request whose stack has `io_read` or `io_write`. That needs only the capabilities that a node has already.
+The list of harmless system calls is deleted.
+
+We first meant to look only at requests with `O_NONBLOCK`. But a ring keeps the flags that a file had when it was registered. So if the flag is cleared afterwards, the call is made in the submitter's thread, and its request has no flag.
+A test confirmed that, so every read and write is now inspected.
+
+If the stack cannot be read, as without `CONFIG_STACKTRACE`, a request with `O_NONBLOCK` is refused unless io_uring is disabled. On such a kernel the registered file is still not recognized. We had none to try.
+
+`a_linked_call_of_io_uring_is_refused_at_the_end_of_a_read_or_write_of_the_same_file` and `io_uring_is_refused_for_a_registered_file_that_has_lost_o_nonblock` fail without the fix. Both ran only on Linux 7.3.
+
+The cost falls on an engine thread. On a busy machine, the median `pwrite` of 4 KiB on the bare mount took 90 and 99 µs, against 80 and 61 before, and `pread` 163 and 189 µs, against 134 and 128.
+The new program was a less optimized build, so that overstates the cost. The library's calls are not affected.

@@ -30,3 +30,13 @@ A fanotify group allows every call once its last descriptor is closed. So after 
 unless systemd held a copy. We found no object in the kernel that could hold one: a descriptor in flight on its own socket is collected, and a backing
 file must be regular. Without a service manager the supervisor now starts a *holder*, an orphan in a session of its own, named `gate-holder`. It sleeps until the
 supervisor and the invalidator have ended, denies every call, and ends with the dead mount. Whoever kills that too gets the old behaviour.
+
+## Every writable source is refused (M5f, M5s)
+
+The review of the known issues at 1156deb3 rejected what remained as a limit. The search could not see a copy in a socket or in another pid namespace, and took 250 ms beside 3,000 processes (M5s).
+The gate now never sets the flags of a writable descriptor, and the search is deleted. It also checks the access mode on its own copy, since the caller's number can be given to another open file meanwhile.
+
+A program of one thread that sends or copies from a file that it has open for writing now gets `EINVAL` on the bare mount, as one with threads did. `cp` and `cat` open their source read-only.
+fsx copies from its writable descriptor, so on the bare mount `copies_within_a_file_follow_random_writes_and_truncations` takes over that part.
+
+`the_gate_leaves_alone_the_flags_of_a_descriptor_whose_copy_is_in_a_socket` fails without the fix. It ran on Linux 7.3, which also needs the flag.

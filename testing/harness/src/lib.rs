@@ -94,8 +94,8 @@ pub fn sendfile(file: &File, offset: u64, len: usize) -> io::Result<String> {
     io::read_to_string(reader)
 }
 
-/// Makes a `sendfile` or its like from `source`. The gate does not set `O_DIRECT` for a process with
-/// threads if the descriptor can write, so after that refusal this sets the flag and tries again.
+/// Makes a `sendfile` or its like from `source`. The gate does not set `O_DIRECT` on a descriptor
+/// that can write, so after that refusal this sets the flag and tries again.
 pub fn transfer(
     source: &File,
     mut call: impl FnMut() -> rustix::io::Result<usize>,

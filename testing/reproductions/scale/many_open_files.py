@@ -29,7 +29,8 @@ def case():
         holder.begin(f"len([os.open('{here}/idle{i}', os.O_RDONLY) for _ in range({700 if rig.CONTROL else 7000})])")
     rig.need(not any([rig.failed(it.answer(90)) for it in holders]), "the descriptors could not be opened")
     user = rig.Process(rig.LIBRARY if "library" in rig.VARIANT else {})
-    fd, (out, into) = user.must(f"os.open('{here}/file', os.O_RDWR)"), user.must("os.pipe()")
+    mode = os.O_RDONLY if rig.VARIANT.startswith("stale") else os.O_RDWR
+    fd, (out, into) = user.must(f"os.open('{here}/file', {mode})"), user.must("os.pipe()")
     read, send = f"os.pread({fd}, 99, 0)", f"os.read({out}, os.sendfile({into}, {fd}, 0, 99))"
     rig.need(user.must(send if "stale" in rig.VARIANT else read) == b"old", "the first read was wrong")
     old = m.daemon(2)

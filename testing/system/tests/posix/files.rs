@@ -178,15 +178,7 @@ pub fn sendfile_follows_random_writes_and_truncations(mounts: &Mounts) {
         let (writer, mut expected) = (File::create(path).unwrap(), Vec::new());
         let reader = File::open(path).unwrap();
         for letter in (b'a'..=b'z').cycle().take(1000) {
-            let (start, len) = (rng.random_range(0..200_000), rng.random_range(1..60_000));
-            if rng.random_ratio(1, 4) {
-                writer.set_len(start as u64).unwrap();
-                expected.resize(start, 0);
-            } else {
-                writer.write_all_at(&vec![letter; len], start as u64).unwrap();
-                expected.resize(expected.len().max(start + len), 0);
-                expected[start..start + len].fill(letter);
-            }
+            let len = change_at_random(&writer, &mut expected, letter, &mut rng);
             let start = rng.random_range(0..=expected.len());
             assert!(
                 sendfile(&reader, start, len).as_bytes()
@@ -194,4 +186,44 @@ pub fn sendfile_follows_random_writes_and_truncations(mounts: &Mounts) {
             );
         }
     }
+}
+
+pub fn copies_within_a_file_follow_random_writes_and_truncations(mounts: &Mounts) {
+    let mut rng = SmallRng::seed_from_u64(2);
+    for path in &paths(mounts, "file")[..2] {
+        let (writer, mut expected) = (File::create(path).unwrap(), Vec::new());
+        let reader = File::open(path).unwrap();
+        for letter in (b'a'..=b'z').cycle().take(1000) {
+            change_at_random(&writer, &mut expected, letter, &mut rng);
+            let (from, to) = (rng.random_range(0..=expected.len()), rng.random_range(0..200_000));
+            let len = rng.random_range(1..60_000).min(from.abs_diff(to));
+            let bytes = expected[from..expected.len().min(from + len)].to_vec();
+            let [mut source, mut target] = [from, to].map(|it| it.try_into().unwrap());
+            let (input, output) = (reader.as_raw_fd(), writer.as_raw_fd());
+            // SAFETY: the offsets outlive the call.
+            let copied = unsafe {
+                libc::copy_file_range(input, &raw mut source, output, &raw mut target, len, 0)
+            };
+            assert_eq!(copied, bytes.len().cast_signed(), "{}", std::io::Error::last_os_error());
+            if !bytes.is_empty() {
+                expected.resize(expected.len().max(to + bytes.len()), 0);
+                expected[to..to + bytes.len()].copy_from_slice(&bytes);
+            }
+            assert!(fs::read(path).unwrap() == expected);
+        }
+    }
+}
+
+/// Makes the same write or truncation in a file and in its model. Returns the length that it drew.
+fn change_at_random(file: &File, model: &mut Vec<u8>, letter: u8, rng: &mut SmallRng) -> usize {
+    let (start, len) = (rng.random_range(0..200_000), rng.random_range(1..60_000));
+    if rng.random_ratio(1, 4) {
+        file.set_len(start as u64).unwrap();
+        model.resize(start, 0);
+    } else {
+        file.write_all_at(&vec![letter; len], start as u64).unwrap();
+        model.resize(model.len().max(start + len), 0);
+        model[start..start + len].fill(letter);
+    }
+    len
 }

@@ -24,6 +24,7 @@ macro_rules! scenarios {
             files::programs_and_private_mappings_are_as_another_machine_left_them
             files::fallocate_clears_set_id_bits_unless_the_caller_may_keep_them
             files::sendfile_follows_random_writes_and_truncations
+            files::copies_within_a_file_follow_random_writes_and_truncations
             files::shared_mappings_are_refused
             locks::a_killed_holder_frees_its_locks
             locks::a_signal_ends_a_wait_and_leaves_no_lock_behind

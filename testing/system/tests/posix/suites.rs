@@ -46,10 +46,11 @@ pub fn pjdfstest_passes_on_another_node(mounts: &Mounts) {
 fn fsx(dir: &Path, seed: &str, operations: &str) {
     let artifacts = tempfile::tempdir().unwrap();
     let mut command = Command::new(tool("fsx").unwrap());
-    // fsx sends from a writable descriptor while it has a second thread, which the bare mount may refuse.
+    // fsx sends and copies from a writable descriptor, which the bare mount may refuse.
     let mut settings = std::fs::read_to_string(configuration("fsx.toml")).unwrap();
     if !is_preloaded() {
         settings = settings.replace("sendfile = 2", "sendfile = 0");
+        settings = settings.replace("copy_file_range = 1", "copy_file_range = 0");
     }
     let path = artifacts.path().join("fsx.toml");
     std::fs::write(&path, settings).unwrap();

@@ -14,6 +14,7 @@ use std::{ptr, thread};
 use emberfs_harness::{Cluster, wait_for};
 use memmap2::MmapOptions;
 use rustix::event::{PollFd, PollFlags, poll};
+use rustix::fs::{OFlags, fcntl_setfl, inotify};
 use rustix::io::{ReadWriteFlags, pwritev2};
 use rustix::thread::gettid;
 
@@ -40,7 +41,7 @@ fn uring(
         bytes as u64,
         u64::from(len) | u64::from(flags.cast_unsigned()) << 32,
     ];
-    submit_chain(&[entry], || ())
+    submit_chain(&[entry], |_| (), || ())
 }
 
 /// The first word of a submission.
@@ -48,14 +49,19 @@ fn head(file: &impl AsRawFd, operation: u8) -> u64 {
     u64::from(operation) | u64::from(file.as_raw_fd().cast_unsigned()) << 32
 }
 
-/// Submits one or two calls, runs `meanwhile`, and gives the result of the last to complete.
-fn submit_chain(chain: &[[u64; 4]], meanwhile: impl FnOnce()) -> io::Result<usize> {
+/// Lets `prepare` have a new ring, submits one or two calls, runs `meanwhile`, and gives the result of the last to complete.
+fn submit_chain(
+    chain: &[[u64; 4]],
+    prepare: impl FnOnce(&File),
+    meanwhile: impl FnOnce(),
+) -> io::Result<usize> {
     let (mut layout, count) = ([0u32; 30], chain.len());
     // SAFETY: the kernel fills in `layout`, which has the size of `io_uring_params`.
     let ring = unsafe { libc::syscall(libc::SYS_io_uring_setup, 2, &raw mut layout) };
     assert!(ring >= 0, "{}", io::Error::last_os_error());
     // SAFETY: the descriptor is new.
     let ring = unsafe { File::from_raw_fd(ring as i32) };
+    prepare(&ring);
     let map = |offset, len| MmapOptions::new().offset(offset).len(len).map_raw(&ring).unwrap();
     let (queues, entries) = (map(0, 4096), map(0x1000_0000, 128));
     // SAFETY: the offsets of the tail and of the completions come from the kernel, and the buffer
@@ -157,7 +163,59 @@ fn a_linked_call_of_io_uring_is_refused_in_the_middle_of_another_system_call() {
             [head(&near, URING_READ) | LINKED, POSITION, address, 1],
             [head(&file, operation), POSITION, address, 100],
         ];
-        let result = submit_chain(&chain, || assert_eq!(wake(), 1));
+        let result = submit_chain(&chain, |_| (), || assert_eq!(wake(), 1));
+        assert_eq!(result.unwrap_err().raw_os_error(), Some(libc::EOPNOTSUPP));
+    }
+    assert_eq!(read(&file).unwrap(), "saved");
+}
+
+/// The first call waits for inotify, so the second is made as the thread returns from its own read or write.
+#[test]
+fn a_linked_call_of_io_uring_is_refused_at_the_end_of_a_read_or_write_of_the_same_file() {
+    const LINKED_POLL: u64 = 4 << 8 | 6;
+    let cluster = cluster(3);
+    let file = open(&cluster, 1);
+    fcntl_setfl(&file, OFlags::NONBLOCK).unwrap();
+    for operation in [URING_READ, URING_WRITE] {
+        let events = inotify::init(inotify::CreateFlags::CLOEXEC).unwrap();
+        let mask = inotify::WatchFlags::ACCESS | inotify::WatchFlags::MODIFY;
+        inotify::add_watch(&events, cluster.mount(1).join("inbox"), mask).unwrap();
+        let mut bytes = [b'?'; 100];
+        let chain = [
+            [head(&events, 0) | LINKED_POLL, 0, 0, (libc::POLLIN as u64) << 32],
+            [head(&file, operation), POSITION, bytes.as_mut_ptr() as u64, 100],
+        ];
+        let plain = || match operation {
+            URING_READ => file.read_exact_at(&mut [0; 5], 0).unwrap(),
+            _ => file.write_all_at(b"saved", 0).unwrap(),
+        };
+        let result = submit_chain(&chain, |_| (), plain);
+        assert_eq!(result.unwrap_err().raw_os_error(), Some(libc::EOPNOTSUPP));
+    }
+    assert_eq!(read(&file).unwrap(), "saved");
+}
+
+/// A ring keeps the flags that a file had when it was registered, and so makes no probe.
+#[test]
+fn io_uring_is_refused_for_a_registered_file_that_has_lost_o_nonblock() {
+    const REGISTER_FILES: usize = 2;
+    const FIRST_REGISTERED: u64 = 1 << 8;
+    let cluster = cluster(3);
+    let file = open(&cluster, 1);
+    let register = |ring: &File| {
+        fcntl_setfl(&file, OFlags::NONBLOCK).unwrap();
+        let (ring, files) = (ring.as_raw_fd(), [file.as_raw_fd()]);
+        // SAFETY: the kernel reads one descriptor from the array.
+        let result = unsafe {
+            libc::syscall(libc::SYS_io_uring_register, ring, REGISTER_FILES, files.as_ptr(), 1usize)
+        };
+        assert_eq!(result, 0);
+        fcntl_setfl(&file, OFlags::empty()).unwrap();
+    };
+    for operation in [URING_READ, URING_WRITE] {
+        let mut bytes = [b'?'; 100];
+        let entry = [u64::from(operation) | FIRST_REGISTERED, 1, bytes.as_mut_ptr() as u64, 100];
+        let result = submit_chain(&[entry], register, || ());
         assert_eq!(result.unwrap_err().raw_os_error(), Some(libc::EOPNOTSUPP));
     }
     assert_eq!(read(&file).unwrap(), "saved");
@@ -169,10 +227,7 @@ fn io_uring_neither_overwrites_a_racing_append_nor_cuts_it_off() {
     for (flags, bytes) in [(libc::RWF_APPEND, b" late".as_ptr() as usize), (0, 0)] {
         let write = |file: &File| {
             // With this flag the kernel reads its size at once, without a poll of the paused daemon.
-            rustix::fs::fcntl_setfl(
-                file,
-                rustix::fs::OFlags::NONBLOCK | rustix::fs::OFlags::DIRECT,
-            )?;
+            fcntl_setfl(file, OFlags::NONBLOCK | OFlags::DIRECT)?;
             uring(file, URING_WRITE, flags, (bytes as *const u8, 5), 100)
         };
         assert_overwrites_nothing(race_with_append(&cluster, write));
@@ -184,7 +239,7 @@ fn a_call_at_the_kernels_size_neither_overwrites_a_racing_append_nor_cuts_it_off
     let cluster = cluster(3);
     assert_overwrites_nothing(race_with_append(&cluster, append_by_flag));
     let fail = |file: &File| {
-        rustix::fs::fcntl_setfl(file, rustix::fs::OFlags::DIRECT)?;
+        fcntl_setfl(file, OFlags::DIRECT)?;
         submit(file, WRITE, 0, ptr::null(), 1, 100)
     };
     assert_overwrites_nothing(race_with_append(&cluster, fail));

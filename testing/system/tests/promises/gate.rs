@@ -365,6 +365,24 @@ fn the_gate_leaves_alone_the_flags_of_a_descriptor_that_the_parent_has_under_ano
     assert!(complaint.is_empty() || String::from_utf8_lossy(&complaint).contains("[Errno 22]"));
 }
 
+/// No process has the copy during the call, and its receiver could set `O_APPEND` at any time.
+#[test]
+fn the_gate_leaves_alone_the_flags_of_a_descriptor_whose_copy_is_in_a_socket() {
+    const SENDER: &str = "
+import errno, fcntl, os, socket, sys
+file, (near, far), (reader, writer) = os.open(sys.argv[1], os.O_RDWR), socket.socketpair(), os.pipe()
+socket.send_fds(near, [b'!'], [file])
+try:
+    assert os.read(reader, os.sendfile(writer, file, 0, 100)) == b'saved'
+except OSError as error:
+    assert error.errno == errno.EINVAL, error
+assert not fcntl.fcntl(file, fcntl.F_GETFL) & os.O_DIRECT, 'the flags were set'
+";
+    let (cluster, mut sender) = (cluster(3), std::process::Command::new("python3"));
+    let output = sender.args(["-c", SENDER]).arg(cluster.mount(2).join("inbox")).output().unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+}
+
 /// Pauses node 2's daemon, and returns once its lease has run out.
 fn let_lease_run_out(cluster: &Cluster) {
     cluster.pause(2).unwrap();

@@ -9,6 +9,8 @@
 //! could make that wait for ever.
 
 use std::fs;
+use std::path::Path;
+use std::sync::LazyLock;
 
 /// What the system call behind a request does.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -151,25 +153,38 @@ pub fn inspect(tid: u32) -> Option<Syscall> {
     })
 }
 
-/// Whether a thread's read or write cannot come from its own system call, if it is in one. `io_uring` makes a
-/// linked call as its submitter next leaves the kernel, and interrupts any wait of that thread to do so.
-pub fn is_interrupted_by_uring(tid: u32) -> bool {
-    /// A 32-bit x86 program's `pwritev2`, transfers and `io_submit`.
-    const OTHERS_32: &[libc::c_long] =
-        if cfg!(target_arch = "x86_64") { &[379, 187, 239, 313, 377, 248] } else { &[] };
+/// Whether the kernel's stacks have the names of their functions.
+static HAS_SYMBOLS: LazyLock<bool> = LazyLock::new(|| Path::new("/proc/kallsyms").exists());
 
-    let Some((Some(number), registers)) = registers(tid) else { return false };
-    let is_among = |lists: &[&[libc::c_long]]| lists.iter().any(|it| it.contains(&number));
-    match registers[..] {
-        [.., 0, 0] => false,
-        // Pipes, sockets and their like have no path.
-        [fd, ..] if is_among(&[&READS, &[libc::SYS_write, libc::SYS_writev]]) => {
-            fs::read_link(format!("/proc/{tid}/fd/{fd}")).is_ok_and(|it| it.is_relative())
-        }
-        _ => {
-            let others = &[libc::SYS_pwritev2, libc::SYS_io_submit];
-            !is_among(&[PLAIN, SPLICES, others, PLAIN_32, READS_32, OTHERS_32])
-        }
+/// What the kernel's stack shows of the read or write that a thread waits for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Stack {
+    /// `io_uring` has made it.
+    Uring,
+    Other,
+    /// Nothing yet, since the thread has a processor.
+    Running,
+    /// The kernel has no stack traces, or we may not inspect this thread.
+    Hidden,
+}
+
+/// The registers do not show `io_uring`. It makes a linked call as its submitter leaves any other system call,
+/// which may be a read or write of the same file.
+pub fn stack(tid: u32) -> Stack {
+    match fs::read_to_string(format!("/proc/{tid}/stack")) {
+        // These two are called through a table, and so are never inlined.
+        Ok(stack) if stack.contains(" io_read") || stack.contains(" io_write") => Stack::Uring,
+        Ok(stack) if stack.contains("fuse_") => Stack::Other,
+        Ok(_) if *HAS_SYMBOLS => Stack::Running,
+        _ => Stack::Hidden,
+    }
+}
+
+/// Whether no process can start to use `io_uring`.
+pub fn is_uring_disabled() -> bool {
+    match fs::read_to_string("/proc/sys/kernel/io_uring_disabled") {
+        Ok(setting) => setting.trim() == "2",
+        Err(error) => error.kind() == std::io::ErrorKind::NotFound,
     }
 }
 

@@ -140,14 +140,15 @@ fn apart(work: impl FnOnce() + Send + 'static) -> Option<JoinHandle<()>> {
 pub enum Direct {
     Set,
     /// The flag was left alone, because to set it could undo somebody's change of `O_APPEND`.
-    Shared,
+    Writable,
 }
 
 /// Sets `O_DIRECT` on a thread's descriptor of `file`. The kernel then splices from it by way of `read`.
 /// On this mount the flag changes nothing else.
 ///
 /// `F_SETFL` replaces all the flags, and so undoes any change since we read them. Only `O_APPEND` has an
-/// effect here, and only on a descriptor that can write.
+/// effect here, and only on a descriptor that can write. Nothing shows who else has such a descriptor, so its
+/// flags are never set.
 pub fn make_direct(tid: u32, source: RawFd, file: &Statx) -> Result<Direct, Errno> {
     let identity = |it: &Statx| (it.stx_dev_major, it.stx_dev_minor, it.stx_ino);
     let (looking, wanted) = (Looking::await_share(tid).ok_or(Errno::EPERM)?, identity(file));
@@ -156,15 +157,17 @@ pub fn make_direct(tid: u32, source: RawFd, file: &Statx) -> Result<Direct, Errn
         let Some(flags) = flags_of(tid, source) else { return };
         if flags & libc::O_DIRECT != 0 {
             return drop(sender.send(Direct::Set));
-        } else if flags & libc::O_ACCMODE != libc::O_RDONLY
-            && is_shared(tid, source, sys::is_same_open_file)
-        {
-            return drop(sender.send(Direct::Shared));
+        } else if flags & libc::O_ACCMODE != libc::O_RDONLY {
+            return drop(sender.send(Direct::Writable));
         }
         let Some(theirs) = borrow(tid, source) else { return };
         let how = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;
-        if statx(&theirs, "", how, StatxFlags::INO).is_ok_and(|it| identity(&it) == wanted) {
-            let set = fcntl_getfl(&theirs).and_then(|it| fcntl_setfl(&theirs, it | OFlags::DIRECT));
+        // The number may have been given to another open file since.
+        if statx(&theirs, "", how, StatxFlags::INO).is_ok_and(|it| identity(&it) == wanted)
+            && let Ok(flags) = fcntl_getfl(&theirs)
+            && !flags.intersects(OFlags::WRONLY | OFlags::RDWR)
+        {
+            let set = fcntl_setfl(&theirs, flags | OFlags::DIRECT);
             // Our copy must not outlive the caller's, or it would keep the file's locks.
             drop(theirs);
             _ = set.map(|()| sender.send(Direct::Set));
@@ -180,29 +183,6 @@ pub fn make_direct(tid: u32, source: RawFd, file: &Statx) -> Result<Direct, Errn
 fn flags_of(tid: u32, source: RawFd) -> Option<i32> {
     let info = fs::read_to_string(format!("/proc/{tid}/fdinfo/{source}")).ok()?;
     i32::from_str_radix(info.lines().find_map(|line| line.strip_prefix("flags:"))?.trim(), 8).ok()
-}
-
-/// Whether a waiting thread's descriptor can be used by another thread or process. Any process may have
-/// been sent a copy, so all are searched.
-fn is_shared(
-    tid: u32,
-    source: RawFd,
-    is_same: impl Fn((u32, u32), (u32, u32)) -> std::io::Result<bool>,
-) -> bool {
-    if fs::read_dir(format!("/proc/{tid}/task")).map_or(true, |mut it| it.nth(1).is_some()) {
-        return true;
-    }
-    let own = (tid, source.cast_unsigned());
-    let has_copy = |pid| {
-        let mut descriptors = numbers_in(&format!("/proc/{pid}/fd")).into_iter().flatten();
-        descriptors.any(|fd| is_same(own, (pid, fd)).unwrap_or(false))
-    };
-    numbers_in("/proc").is_none_or(|mut all| all.any(|pid| pid != tid && has_copy(pid)))
-}
-
-fn numbers_in(directory: &str) -> Option<impl Iterator<Item = u32> + use<>> {
-    let entries = fs::read_dir(directory).ok()?.map_while(Result::ok);
-    Some(entries.filter_map(|it| it.file_name().to_str()?.parse().ok()))
 }
 
 fn borrow(tid: u32, source: RawFd) -> Option<OwnedFd> {
@@ -229,21 +209,4 @@ pub fn may_lock_from_end(tid: u32, timeout: Duration) -> bool {
         drop(looking);
     });
     !matches!(whence.recv_timeout(timeout), Ok(Some(libc::SEEK_SET | libc::SEEK_CUR)))
-}
-
-/// Nothing in `/proc` counts the copies of an open file (M5s).
-#[test]
-#[should_panic(expected = "a stranger's descriptors are compared")]
-fn known_bug_a_first_transfer_searches_every_process() {
-    use std::process::{Command, Stdio};
-
-    let start = || Command::new("cat").stdin(Stdio::piped()).stdout(Stdio::null()).spawn().unwrap();
-    let (mut stranger, mut sender, compared) = (start(), start(), std::cell::Cell::new(0));
-    is_shared(sender.id(), 1, |_, (pid, _)| {
-        compared.set(compared.get() + u32::from(pid == stranger.id()));
-        Ok(false)
-    });
-    stranger.wait().unwrap();
-    sender.wait().unwrap();
-    assert_eq!(compared.get(), 0, "a stranger's descriptors are compared");
 }

@@ -157,8 +157,8 @@ impl Keeper {
         match callers::make_direct(tid, source, &attributes(file, AtFlags::STATX_DONT_SYNC)?)? {
             Direct::Set => Ok(()),
             // The daemon refuses the page with `EINVAL`, on which more programs fall back than on `EPERM`.
-            Direct::Shared if self.features.refuses_mappings => self.refresh(file, tid).map(drop),
-            Direct::Shared => Err(Errno::EPERM),
+            Direct::Writable if self.features.refuses_mappings => self.refresh(file, tid).map(drop),
+            Direct::Writable => Err(Errno::EPERM),
         }
     }
 

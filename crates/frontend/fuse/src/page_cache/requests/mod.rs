@@ -20,7 +20,7 @@ use emberfs_types::{
 };
 use rustix::process::geteuid;
 
-use super::inspection::{self, Syscall};
+use super::inspection::{self, Stack, Syscall};
 use super::poison::{LOOKUP_DIRECTORY, LOOKUP_DIRECTORY_ID, POISONED_SIZE, parse_lookup};
 use super::programs::Use;
 use super::protocol::Command;
@@ -60,12 +60,19 @@ pub struct Tracked {
     purpose: Purpose,
     /// Since when the call has been waiting for its caller to be inspected, if it is.
     inspecting: Option<Instant>,
-    /// It reads or writes through a descriptor with `O_NONBLOCK`.
-    is_nonblocking: bool,
+    /// It reads or writes, and has yet to be shown not to come from `io_uring`.
+    unchecked: Option<UncheckedIo>,
     /// The file whose size the kernel will take from the reply, whatever it has heard since.
     resizes: Option<FileId>,
     /// The mode and owner in its answer, if the kernel had yet to keep them.
     awaited_rights: Option<RightsVersion>,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct UncheckedIo {
+    since: Instant,
+    /// With `O_NONBLOCK`, `io_uring` makes its calls in the submitter's thread, without a probe.
+    is_nonblocking: bool,
 }
 
 #[derive(Debug)]
@@ -165,7 +172,7 @@ impl Tracked {
             writes_through: None,
             purpose,
             inspecting: None,
-            is_nonblocking: false,
+            unchecked: None,
             resizes: None,
             awaited_rights: None,
         }
@@ -213,9 +220,11 @@ impl PageCache {
         if direct.is_some() && !is_main_thread && inspection::is_uring_thread(header.pid) {
             return Err(Errno::EOPNOTSUPP);
         }
-        // With this flag io_uring makes its calls in the submitter's thread, without a probe.
-        let is_nonblocking = direct.is_some_and(|io| io.flags & libc::O_NONBLOCK != 0);
-        let mut is_suspect = is_nonblocking;
+        let unchecked = direct.map(|io| UncheckedIo {
+            since: now(),
+            is_nonblocking: io.flags & libc::O_NONBLOCK != 0,
+        });
+        let mut is_suspect = false;
         let is_lookup_directory =
             |name: &Name| file == FileId::ROOT && name.as_bytes() == LOOKUP_DIRECTORY.as_bytes();
         let (role, purpose) = match (&call.op, io) {
@@ -328,7 +337,7 @@ impl PageCache {
             writes_through: None,
             purpose,
             inspecting,
-            is_nonblocking,
+            unchecked,
             resizes,
             awaited_rights: None,
         })
@@ -360,6 +369,23 @@ impl PageCache {
         call: Call,
         callbacks: &impl CallbackView,
     ) -> Next {
+        if let Some(io) = request.unchecked.take() {
+            let waited = now() - io.since;
+            let is_refused = match inspection::stack(request.tid) {
+                Stack::Uring => true,
+                Stack::Other => false,
+                Stack::Running if waited < INSPECT_MAX => {
+                    request.unchecked = Some(io);
+                    return Next::Inspecting(call, now() + INSPECT_PAUSE.max(waited / 4));
+                }
+                Stack::Running | Stack::Hidden => {
+                    io.is_nonblocking && !inspection::is_uring_disabled()
+                }
+            };
+            if is_refused {
+                return Next::Reply(Err(Errno::EOPNOTSUPP));
+            }
+        }
         match (&request.purpose, &call.op) {
             (Purpose::ReadEarlier(data), _) => Next::Reply(Ok(Reply::Data(data.clone()))),
             // No other user may search it, and so none can hold its lock.
@@ -418,9 +444,6 @@ impl PageCache {
             }
             self.tracker.track(file, true);
             return Next::Call(call);
-        }
-        if request.is_nonblocking && inspection::is_interrupted_by_uring(request.tid) {
-            return Next::Reply(Err(Errno::EOPNOTSUPP));
         }
         request.role = PageCacheRole::Uncached;
         match (&request.purpose, &mut call.op, syscall) {
