@@ -70,11 +70,9 @@ although it still holds the data directory's lock. We inferred that from the cod
 `reloads_in_quick_succession_fail_no_call` failed in a full run on a quiet machine. Its set-up restarts all three nodes, and its first reload came 2.9 s later, as that outage ended. A daemon hands a wait
 that ended within 750 ms on to the next, so the third reload had only 250 ms left, and its start took longer. We inferred that from the log's times and the code.
 
-**That is a bug of the system, and it is not fixed.** A fix would hand on only the waits of threads whose system calls may still go on. It changes how every restart keeps the limit of 5 s, and we have not tried it.
-The bug has an expected failure in the engine. The test now waits until its node has no late call on record, so it covers four reloads, but no longer an outage just before them.
+That was a bug of the system. At first we only had the test wait until its node had no late call on record.
 
-An independent review judged that change weaker, and against our rule for fault tests, since the old test was right. The wait must go when the bug is fixed.
-It also noted that the expected failure shows only the handing on, with no real process, and that four reloads of 1.15 s each still fail the test.
+An independent review judged that change weaker, and against our rule for fault tests, since the old test was right. [The bug is now fixed](bugs/y24-quick-reloads-add-up.md), and the wait is gone.
 
 ## Case SH1c could not set up
 

@@ -1266,4 +1266,4 @@ The [independent tests of the fixes](independent-tests-of-0.4.md#of-the-first-fi
 Those repairs have had no second reader. Nor have the later changes to the cases E10r, E10u, V7, O13f, MA3, MA5b, NT11 and ST1, to the test of the guides, to
 `a_fail_stop_program_is_killed_when_an_upgrade_fails…`, or to three engine tests in which a dead caller's cancelled change now ends with `EINTR`.
 
-`reloads_in_quick_succession_fail_no_call` is [weaker than it was](../flaky-tests.md#reloads-in-quick-succession-y24), until Y24 is fixed.
+`reloads_in_quick_succession_fail_no_call` was [weakened](../flaky-tests.md#reloads-in-quick-succession-y24) until Y24 was fixed.

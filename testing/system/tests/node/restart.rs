@@ -242,14 +242,35 @@ fn a_supervisor_restarts_its_daemon_and_no_call_fails() {
 fn reloads_in_quick_succession_fail_no_call() {
     let cluster = restarting_cluster();
     let node = cluster.locate(&cluster.mount(1)).unwrap().replicas[0].0;
-    // The cluster's start is an outage of its own, which would be added to the reloads (Y24).
-    let (record, began) =
-        (config(&cluster, node).runtime_dir().join("waiting-since"), emberfs_shm::now());
-    let since = || fs::read_to_string(&record).ok()?.parse::<u64>().ok();
-    wait_for("no call to be late", || since().filter(|&it| it > began.0)).unwrap();
     for _ in 0..4 {
         end_daemon(&cluster, node, Signal::TERM);
         deliver(&cluster.mount(node).join("inbox"), b"hello").unwrap();
+    }
+}
+
+#[test]
+fn the_waits_for_slow_reloads_in_quick_succession_are_not_added_up() {
+    let cluster = restarting_cluster();
+    let node = cluster.locate(&cluster.mount(1)).unwrap().replicas[0].0;
+    let (supervisor, inbox) =
+        (cluster.supervisor(node).unwrap(), cluster.mount(node).join("inbox"));
+    for _ in 0..3 {
+        let daemon = format!("/proc/{}/stat", cluster.pid(node).unwrap());
+        let has_ended = || fs::read_to_string(&daemon).ok().filter(|it| it.contains(") Z "));
+        let ordered = emberfs_shm::now();
+        signal(&cluster, node, Signal::TERM);
+        send_signal(supervisor, Signal::STOP).unwrap();
+        let ended = wait_for("the daemon to end", has_ended);
+        thread::scope(|scope| {
+            scope.spawn(|| deliver(&inbox, b"hello").unwrap());
+            thread::sleep(Duration::from_secs(1));
+            send_signal(supervisor, Signal::CONT).unwrap();
+        });
+        ended.unwrap();
+        let record = config(&cluster, node).runtime_dir().join("waiting-since");
+        let since =
+            wait_for("a record", || fs::read_to_string(&record).ok()?.parse().ok()).unwrap();
+        assert!(emberfs_types::Instant(since) >= ordered, "an ended wait was handed on");
     }
 }
 

@@ -400,20 +400,6 @@ fn prompt_calls_do_not_keep_an_ended_stall_on_record_for_the_next_daemon() {
 }
 
 #[test]
-#[should_panic(expected = "the next daemon's calls are charged")]
-fn known_bug_a_restart_s_wait_is_not_handed_on_once_its_calls_have_ended() {
-    let mut rig = Rig::new();
-    let (open, began) = (rig.create(D), rig.now());
-    rig.run(Duration::from_secs(4));
-    rig.resume_waits(D, began);
-    for op in [durable(), Op::Sync, Op::Release] {
-        rig.call_as(PageCacheRole::Uncached, open, op).unwrap();
-    }
-    rig.run(Duration::from_millis(50));
-    assert_eq!(rig.waiting_since(D), None, "the next daemon's calls are charged");
-}
-
-#[test]
 fn a_late_administrative_call_costs_the_next_daemons_calls_no_time() {
     let mut rig = Rig::new();
     let top = Open { file: FileId::ROOT, ..rig.create(D) };

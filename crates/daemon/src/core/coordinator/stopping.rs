@@ -53,8 +53,13 @@ impl StopOrder {
             self.not_before = now() + QUEUE_PERIOD;
         }
         let age = now() - self.given;
+        // A late call may have further steps, so the next daemon's calls would be charged for its wait.
         let has_earlier_call = || {
-            common.mailboxes.ask_all(move |it| it.engine().has_call_as_old_as(age)).contains(&true)
+            common.node_state.waiting_since(now()).is_some_and(|began| began < self.given)
+                || common
+                    .mailboxes
+                    .ask_all(move |it| it.engine().has_call_as_old_as(age))
+                    .contains(&true)
         };
         age >= WAIT_MAX || (now() >= self.not_before && !has_earlier_call())
     }
