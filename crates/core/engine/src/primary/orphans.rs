@@ -25,6 +25,12 @@ const IDLE: Duration = Duration::from_millis(200);
 /// How long an unclaimed orphan is kept, for a caller that looked up its name just before it went.
 const GRACE: Duration = Duration::from_millis(200);
 
+/// What takes the place of [`BATCH`] in a round, and of [`GRACE`], while a change waits at the quota.
+const URGENT_BATCH: usize = 2048;
+const URGENT_GRACE: Duration = Duration::from_millis(40);
+/// How long such changes wait for one sweep, which a silent node holds up.
+const SWEEP_WAIT: Duration = Duration::from_secs(1);
+
 /// For this long after a disk has run short of room, a change that needs room waits instead of
 /// failing. Reclaiming can pause for as long, and the change must still commit before its deadline.
 pub(super) const ROOM_WAIT: Duration = Duration::from_secs(3);
@@ -38,8 +44,16 @@ pub(super) struct Reaper {
     awaited: BTreeSet<SessionId>,
     /// Where the next batch begins, so that files which stay open do not hide the rest.
     next: InodeId,
-    /// Orphans that nobody claimed, and when they may go.
+    /// Orphans that nobody claimed, and when that was found.
     reclaimable: BTreeMap<InodeId, Instant>,
+    /// When the present sweep of all the orphans began, unless it has had to pass over one.
+    sweep: Option<Instant>,
+    /// The beginning and end of a whole sweep whose finds have yet to be reclaimed.
+    swept: Option<(Instant, Instant)>,
+    /// Every orphan that nobody had open at this time has been reclaimed.
+    cleared: Instant,
+    /// Since when changes have waited for [`Self::cleared`] to advance.
+    urgent_since: Option<Instant>,
     /// The nodes whose changes wait for room, and until when.
     awaiting_room: BTreeMap<NodeId, Instant>,
 }
@@ -58,6 +72,28 @@ impl Reaper {
     pub fn start_over(&mut self) {
         self.awaited.clear();
         self.reclaimable.clear();
+        (self.sweep, self.swept) = (None, None);
+    }
+
+    /// Hastens the reclaiming of what was free when a change `arrived`. False if that is done, or is stuck.
+    pub fn hurry(&mut self, arrived: Instant, now: Instant) -> bool {
+        arrived >= self.cleared && now - *self.urgent_since.get_or_insert(now) < SWEEP_WAIT
+    }
+
+    fn end_round(&mut self, now: Instant) {
+        if self.next == InodeId(0)
+            && let Some(began) = self.sweep.take()
+        {
+            self.swept.get_or_insert((began, now));
+        }
+    }
+
+    fn note_clearing(&mut self) {
+        let is_reclaimed =
+            |&mut (_, end): &mut _| self.reclaimable.values().all(|&found| found > end);
+        if let Some((began, _)) = self.swept.take_if(is_reclaimed) {
+            (self.cleared, self.urgent_since) = (began, None);
+        }
     }
 
     /// The file is in use after all.
@@ -74,11 +110,21 @@ impl Primary {
             self.reaper.ask_at = env.shared.next_period(IDLE);
             self.ask_about_orphans(env.shared);
         }
+        self.reaper.note_clearing();
+        let is_urgent = self.reaper.urgent_since.is_some_and(|since| now - since < SWEEP_WAIT);
+        if is_urgent {
+            env.shared.wake_at(now + BUSY);
+            if self.reaper.awaited.is_empty() && self.reaper.swept.is_none() {
+                self.reaper.ask_at = self.reaper.ask_at.min(now + BUSY);
+            }
+        }
         env.shared.wake_at(self.reaper.ask_at);
         if self.reaper.reclaimable.is_empty() || !self.can_append(0, env) {
             return;
         }
-        let reclaimable = self.reaper.reclaimable.iter().filter(|&(_, &at)| now >= at);
+        let grace = if is_urgent { URGENT_GRACE } else { GRACE };
+        let reclaimable =
+            self.reaper.reclaimable.iter().filter(|&(_, &found)| now >= found + grace);
         let mut due: Vec<_> = reclaimable.map(|(&inode, _)| inode).take(BATCH).collect();
         if due.is_empty() {
             return;
@@ -159,19 +205,28 @@ impl Primary {
                     && !self.leases.is_leased(*inode)
                     && !self.reaper.reclaimable.contains_key(inode)
             };
+            let size = if self.reaper.urgent_since.is_some() { URGENT_BATCH } else { BATCH };
             let batch: Vec<_> =
-                self.fs.orphans_from(self.reaper.next).filter(is_eligible).take(BATCH).collect();
+                self.fs.orphans_from(self.reaper.next).filter(is_eligible).take(size).collect();
+            if self.reaper.next == InodeId(0) {
+                self.reaper.sweep = Some(shared.now);
+            }
             // The return of a lease can be lost, and only a recall makes up for that.
-            let is_passed = |inode: &InodeId| batch.get(BATCH - 1).is_none_or(|last| inode < last);
+            let is_passed = |inode: &InodeId| batch.get(size - 1).is_none_or(|last| inode < last);
             for inode in self.fs.orphans_from(self.reaper.next).take_while(is_passed) {
+                if batch.binary_search(&inode).is_err()
+                    && !self.reaper.reclaimable.contains_key(&inode)
+                {
+                    self.reaper.sweep = None;
+                }
                 if self.leases.is_leased(inode) {
                     self.leases.clear(shared.now, inode, SessionId::default(), Access::Change);
                 }
             }
             self.send_recalls(shared);
-            self.reaper.next = batch.get(BATCH - 1).map_or(InodeId(0), |last| last.next());
+            self.reaper.next = batch.get(size - 1).map_or(InodeId(0), |last| last.next());
             if batch.is_empty() {
-                return;
+                return self.reaper.end_round(shared.now);
             }
             self.reaper.round += 1;
             self.reaper.unclaimed = batch.into_iter().collect();
@@ -203,16 +258,17 @@ impl Primary {
         if round != reaper.round || !reaper.awaited.remove(&session) {
             return;
         }
-        reaper.unclaimed.retain(|inode| !in_use.contains(inode));
+        for inode in in_use {
+            reaper.unclaimed.remove(inode);
+        }
         if reaper.awaited.is_empty() {
             let unclaimed = std::mem::take(&mut reaper.unclaimed);
             if reaper.next != InodeId(0) && !unclaimed.is_empty() {
                 reaper.ask_at = shared.now + BUSY;
                 shared.wake_at(reaper.ask_at);
             }
-            reaper
-                .reclaimable
-                .extend(unclaimed.into_iter().map(|inode| (inode, shared.now + GRACE)));
+            reaper.reclaimable.extend(unclaimed.into_iter().map(|inode| (inode, shared.now)));
+            reaper.end_round(shared.now);
         }
     }
 }

@@ -18,35 +18,12 @@ use super::{Job, Primary};
 /// what one node may have written under leases, or the full logs of thirty processes.
 const MARGIN: u64 = 16 << 20;
 
-/// How long a change that exceeds the quota waits for removed files to be reclaimed.
-const RECLAIM_WAIT: Duration = Duration::from_secs(1);
+/// How long a change that exceeds the quota waits for removed files to be closed.
+const CLOSE_WAIT: Duration = Duration::from_secs(1);
 
 /// The kernel passes on the changes to one file or directory one at a time, so their waits add up (R11).
-/// Once a volume's changes have waited in vain for this long in all, none waits for as long again.
-const WAITS_MAX: Duration = Duration::from_secs(2);
-
-/// For how long the changes that were lately refused had waited. A wait that ends with room does not count.
-#[derive(Default)]
-pub(super) struct QuotaWaits {
-    total: Duration,
-    /// When the last of those waits ended.
-    last: Instant,
-}
-
-impl QuotaWaits {
-    /// The total, if a change that has waited since `arrived` is refused now. Overlaps count once.
-    fn total_with(&self, arrived: Instant, now: Instant) -> Duration {
-        let earlier = if arrived - self.last < WAITS_MAX { self.total } else { Duration::ZERO };
-        earlier + (now - arrived.max(self.last))
-    }
-
-    fn note_refusal(&mut self, arrived: Instant, now: Instant) {
-        let was_allowed = self.total_with(arrived, arrived) < WAITS_MAX;
-        if was_allowed && now > arrived {
-            *self = Self { total: self.total_with(arrived, now), last: now };
-        }
-    }
-}
+/// For this long after a refusal, a change waits only for the removed files that nobody has open.
+const REFUSAL_LASTS: Duration = Duration::from_secs(2);
 
 impl Primary {
     pub fn space(&self) -> VolumeSpace {
@@ -61,14 +38,16 @@ impl Primary {
     /// because removed files still count, and a write that follows an `rm` is expected to succeed.
     pub(super) fn refuse_over_quota(&mut self, job: &Job, now: Instant) -> Option<Outcome> {
         let has_orphans = self.fs.orphans_from(InodeId(0)).next().is_some();
-        let may_fit_soon = has_orphans
+        let (arrived, is_queued) = (job.arrived, job.arrived < self.is_over_quota_until);
+        if has_orphans
             && self.reaper.has_started(now)
-            && now - job.arrived < RECLAIM_WAIT
-            && self.quota_waits.total_with(job.arrived, now) < WAITS_MAX;
-        if may_fit_soon {
+            && (self.reaper.hurry(arrived, now) || (!is_queued && now - arrived < CLOSE_WAIT))
+        {
             return None;
         }
-        self.quota_waits.note_refusal(job.arrived, now);
+        if has_orphans {
+            self.is_over_quota_until = now + REFUSAL_LASTS;
+        }
         Some(Outcome::plain(Err(Errno::EDQUOT), self.commits.last()))
     }
 }

@@ -142,22 +142,31 @@ fn every_write_that_follows_a_removal_fits_in_the_quota() {
 }
 
 /// The kernel would queue these appends behind each other. Each gets room from another removal.
-#[test]
-#[should_panic(expected = "the last caller has waited too long")]
-fn known_bug_the_waits_of_writes_that_each_get_room_in_the_quota_do_not_add_up() {
+fn check_appends_after_removals<const N: usize>() {
     let mut rig = Rig::new();
-    let removals = [(); 30].map(|()| removable(&mut rig));
+    let removals = [(); N].map(|()| removable(&mut rig));
     let first = rig.create(D);
     let writers = [(); 30].map(|()| rig.open(D, first.file));
     let root = Open { file: FileId::ROOT, ..rig.create(A) };
-    rig.call(root, Op::Admin(AdminOp::SetQuota { bytes: Some(120), files: None })).unwrap();
+    rig.call(root, Op::Admin(AdminOp::SetQuota { bytes: Some(4 * N as u64), files: None }))
+        .unwrap();
     let began = rig.now();
-    for (removal, writer) in removals.into_iter().zip(writers) {
+    for (removal, writer) in removals.into_iter().zip(writers.into_iter().cycle()) {
         rig.call(root, removal).unwrap();
-        let answer = rig.call(writer, append("mail"));
-        assert!(matches!(answer, Ok(_) | Err(Errno::EDQUOT)));
+        rig.call(writer, append("mail")).unwrap();
     }
     assert!(rig.now() - began < Duration::from_secs(5), "the last caller has waited too long");
+}
+
+#[test]
+fn thirty_writes_that_each_get_room_in_the_quota_end_in_time() {
+    check_appends_after_removals::<30>();
+}
+
+#[test]
+#[should_panic(expected = "the last caller has waited too long")]
+fn known_bug_the_waits_of_writes_that_each_get_room_in_the_quota_do_not_add_up() {
+    check_appends_after_removals::<150>();
 }
 
 #[test]

@@ -1,0 +1,24 @@
+# SE4, PR5. A quota refused a write that fitted
+
+Found by the independent tests of quotas and of large numbers at 1156deb3.
+
+## How it showed
+
+A write that followed a removal got `EDQUOT`: at once if two changes had just been refused, and for 9 s if 3,000 removed files were open.
+
+## Cause
+
+A change waited a fixed second for removed files to go, and knew nothing of how far the search for them had come. That took 200 ms for each 64 open ones. After two seconds of waiting in vain, no change waited at all.
+
+## Fix
+
+A change is refused once a whole sweep of the removed files has begun after it arrived, and what that found has been reclaimed. While a change waits, the sweep goes on at once, in larger rounds, and a free file is kept for 40 ms in place of 200.
+The budget of waits is gone. If a silent node holds a sweep up for a second, changes are refused without it. E18 now takes over a hundred queued changes, where it took a dozen.
+
+## Cost
+
+At a quota, a refusal takes a round trip to each node that uses the volume, if a removed file is open.
+
+## Test
+
+The cases SE4a, SE4b and PR5, and `thirty_writes_that_each_get_room_in_the_quota_end_in_time`.
