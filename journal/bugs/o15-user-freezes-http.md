@@ -14,20 +14,20 @@ refused descriptors, but this one did not.
 
 ## Fix
 
-`events.sock` refuses descriptors too. That needs Linux 6.16. On an older kernel any user can still stall the node in
-this way, through any of its sockets, and `SECURITY.md` says so. No test can show that on a newer kernel.
+`events.sock` refuses descriptors too. That needs Linux 6.16. On an older kernel any user could still stall the node in
+this way, through any of its sockets, up to release 0.4.0. A node now refuses to start there.
 
 On such a kernel the close happens in whichever thread reads the message, or closes a connection or a listener that holds it unread. So no thread that serves calls could touch a
-user's socket, and the threads that did could all be used up. The only plain refusal is to close those sockets to users, which ends the library for them. We have built neither.
+user's socket, and the threads that did could all be used up. Closing those sockets to users would end the library for them without a word, so we refuse the kernel.
 
 ## Test
 
 `nobody_can_make_the_node_wait_by_giving_it_a_descriptor_to_close` now includes this socket, and fails at 3d6dfa5. The
-case O15 passes.
+case O15 passes. `releases_are_compared_by_their_numbers` has the refusal.
 
 ## Cost
 
-None.
+A server with Linux 6.9 to 6.15 needs a newer kernel.
 
 ## Attack
 

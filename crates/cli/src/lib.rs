@@ -51,6 +51,8 @@ use std::process::ExitCode;
 use anyhow::Result;
 use clap::{CommandFactory, Parser, Subcommand};
 use emberfs_types::NodeId;
+use rustix::fs::Mode;
+use rustix::process::umask;
 
 pub use self::manual::write_pages as write_manual_pages;
 pub use self::setup::{Tuning, etcd_settings};
@@ -220,6 +222,11 @@ pub fn exit_code(outcome: Result<ExitCode>) -> ExitCode {
 }
 
 fn run(command: Command) -> Result<ExitCode> {
+    if !matches!(command, Command::Exec(_)) {
+        // Nobody else may write to the keys, the settings or a node's state.
+        let shared = Mode::WGRP | Mode::WOTH;
+        umask(umask(shared) | shared);
+    }
     match command {
         Command::Status(arguments) => return Ok(status::run(&arguments)),
         Command::Exec(arguments) => return exec::run(&arguments),

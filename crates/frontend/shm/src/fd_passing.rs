@@ -42,7 +42,6 @@ pub fn receive<const BYTES: usize, const N: usize>(
 }
 
 /// Prevents any peer from sending a descriptor to a socket, or to the sockets that it accepts.
-/// Needs Linux 6.16.
 ///
 /// Reading a message that carries a descriptor closes that descriptor. If it is a socket with
 /// `SO_LINGER`, the close blocks for as long as the sender likes.

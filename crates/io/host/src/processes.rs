@@ -22,6 +22,9 @@ use crate::{ProcStatus, sys};
 
 /// Beyond this many live processes, or as many as there are descriptors for, new ones get `ENFILE`.
 const PROCESSES_MAX: usize = 1 << 16;
+/// Once the table is half full, new processes are charged to their real users. Each user may have this
+/// many of those for each place that is still free. Often one user owns all the mail.
+const HELD_PER_FREE: usize = 7;
 /// The store and the rest of the daemon keep a quarter of the descriptors. If that is less than this,
 /// they keep up to half.
 const RESERVE_MIN: usize = 4096;
@@ -40,6 +43,7 @@ pub struct Processes {
     exits: OwnedFd,
     by_pid: FxHashMap<u32, Watched>,
     capacity: usize,
+    charges: FxHashMap<u32, usize>,
     /// The last known process of threads other than main threads.
     pid_of_thread: FxHashMap<u32, u32>,
     /// Processes that a lookup found dead, and that have not been reported yet.
@@ -51,6 +55,7 @@ pub struct Processes {
 struct Watched {
     id: ProcessId,
     pidfd: Arc<OwnedFd>,
+    charged_to: Option<u32>,
 }
 
 impl Processes {
@@ -66,6 +71,7 @@ impl Processes {
             exits: epoll::create(epoll::CreateFlags::CLOEXEC)?,
             by_pid: FxHashMap::default(),
             capacity: PROCESSES_MAX.min(files - reserve),
+            charges: FxHashMap::default(),
             pid_of_thread: FxHashMap::default(),
             ended: Vec::new(),
         })
@@ -81,7 +87,7 @@ impl Processes {
         if let Some(id) = self.by_main_thread(pid.unwrap_or(tid))? {
             return Ok(id);
         }
-        let Some(pid) = thread_group(tid)? else { return Ok(Self::UNKNOWN) };
+        let Some(ProcStatus { tgid: pid, .. }) = status(tid)? else { return Ok(Self::UNKNOWN) };
         if self.pid_of_thread.len() == THREADS_MAX {
             self.pid_of_thread.clear();
         }
@@ -131,19 +137,32 @@ impl Processes {
             Err(error) if is_shortage(error.raw_os_error()) => return Err(Errno::ENFILE),
             _ => return Ok(None),
         };
-        if self.by_pid.len() == self.capacity {
-            return Err(Errno::ENFILE);
+        let (free, mut charged_to) = (self.capacity - self.by_pid.len(), None);
+        if free <= self.capacity / 2 {
+            let Some(ProcStatus { ids: [user, ..], .. }) = status(pid)? else { return Ok(None) };
+            if self.charges.get(&user).copied().unwrap_or(0) >= HELD_PER_FREE * free {
+                return Err(Errno::ENFILE);
+            }
+            charged_to = Some(user);
         }
         let started = rustix::fs::fstat(&pidfd).map_err(|_| Errno::ENFILE)?.st_ino;
         let key = epoll::EventData::new_u64(pid.into());
         epoll::add(&self.exits, &pidfd, key, epoll::EventFlags::IN).map_err(|_| Errno::ENFILE)?;
         let id = ProcessId { pid, started };
-        self.by_pid.insert(pid, Watched { id, pidfd: pidfd.into() });
+        self.by_pid.insert(pid, Watched { id, pidfd: pidfd.into(), charged_to });
+        if let Some(user) = charged_to {
+            *self.charges.entry(user).or_default() += 1;
+        }
         Ok(Some(id))
     }
 
     fn forget(&mut self, pid: u32) {
         let watched = self.by_pid.remove(&pid).expect("only watched processes are forgotten");
+        if let Some(user) = watched.charged_to
+            && let Some(held @ 2..) = self.charges.remove(&user)
+        {
+            self.charges.insert(user, held - 1);
+        }
         let key = epoll::EventData::new_u64(ENDED);
         epoll::modify(&self.exits, &watched.pidfd, key, epoll::EventFlags::IN)
             .expect("a watched process is in the set");
@@ -186,11 +205,29 @@ const fn is_shortage(errno: i32) -> bool {
     matches!(errno, libc::EMFILE | libc::ENFILE | libc::ENOMEM)
 }
 
-/// The pid of a thread's process, unless the thread is gone.
-fn thread_group(tid: u32) -> Result<Option<u32>, Errno> {
+/// `None` if the thread is gone.
+fn status(tid: u32) -> Result<Option<ProcStatus>, Errno> {
     match ProcStatus::read(tid) {
-        Ok(status) => Ok(Some(status.tgid)),
+        Ok(status) => Ok(Some(status)),
         Err(error) if error.raw_os_error().is_some_and(is_shortage) => Err(Errno::ENFILE),
         Err(_) => Ok(None),
+    }
+}
+
+#[test]
+fn one_user_cannot_fill_the_table() {
+    use std::os::unix::process::CommandExt;
+    use std::process::{Command, Stdio};
+
+    let mut table = Processes { capacity: 32, ..Processes::new().unwrap() };
+    let start = |uid| Command::new("cat").stdin(Stdio::piped()).uid(uid).spawn().unwrap();
+    for _ in 0..2 {
+        let (greedy, other) = ([1001; 32].map(start), start(1002));
+        assert_eq!(greedy.iter().filter(|it| table.identify(it.id()).is_ok()).count(), 30);
+        assert!(table.identify(other.id()).is_ok());
+        for mut child in greedy.into_iter().chain([other]) {
+            child.wait().unwrap();
+        }
+        assert_eq!(table.exited().len(), 31);
     }
 }

@@ -5,14 +5,14 @@ use std::fs;
 
 use rustix::thread::{CapabilitySet, capabilities};
 
-/// The first Linux that gives a dead daemon's requests to the next, and each pidfd an inode of its own.
-const LINUX_MIN: [u32; 2] = [6, 9];
+/// The first Linux whose sockets can refuse descriptors. Before it, any user can stall a node with one.
+const LINUX_MIN: [u32; 2] = [6, 16];
 
 /// Why a node cannot run here. Each message ends with the remedy.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 #[expect(missing_docs, reason = "the messages say it")]
 pub enum Unsupported {
-    #[error("Linux {0} is too old for a node: install 6.9 or later")]
+    #[error("Linux {0} is too old for a node: install 6.16 or later")]
     OldKernel(String),
     #[error(
         "a node needs CAP_SYS_ADMIN and CAP_SYS_PTRACE, and this process lacks {0}: \
@@ -60,10 +60,12 @@ pub fn check_privileges() -> Result<(), Unsupported> {
 
 #[test]
 fn releases_are_compared_by_their_numbers() {
-    for release in ["6.9.0", "6.12.124+deb13-amd64", "7.0-rc1"] {
+    for release in ["6.16.0", "6.18.5+deb13-amd64", "7.0-rc1"] {
         assert_eq!(check_release(release.into()), Ok(release.into()));
     }
-    for release in ["6.8.12-generic", "6.1.0-40-amd64", "5.15.0", ""] {
+    for release in
+        ["6.15.11", "6.12.124+deb13-amd64", "6.8.12-generic", "6.1.0-40-amd64", "5.15.0", ""]
+    {
         assert_eq!(check_release(release.into()), Err(Unsupported::OldKernel(release.into())));
     }
 }
