@@ -38,7 +38,11 @@ impl<A: SharedArea> Transaction<'_, A> {
             };
             inode.mode = mode & allowed;
         }
-        let chown = set.uid.is_some() || set.gid.is_some();
+        // This is `chown(-1, -1)`, which the kernel lets anybody make.
+        let is_empty = *set == SetAttr { opened: set.opened, ..SetAttr::default() };
+        let chown = set.uid.is_some()
+            || set.gid.is_some()
+            || (is_empty && access::acts_as_owner(caller, inode));
         if chown || set.drop_setid || (set.size.is_some() && !access::keeps_setid(caller, inode)) {
             inode.mode = access::without_setid(caller, inode);
         }

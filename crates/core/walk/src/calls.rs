@@ -216,9 +216,9 @@ impl Walker {
 
     async fn rename(&self, from: Place, to: Place, replace: bool) -> Result<Conclusion, Stop> {
         let (dir, name) = self.parent(from).await?;
-        let (to_dir, to_name) = self.parent(to).await?;
+        let (to_dir, to_name) = self.after_search(dir, self.parent(to).await).await?;
         decline_unless(dir.file.volume == to_dir.file.volume)?;
-        let (moved, inode) = self.lookup(dir, &name).await?;
+        let (moved, inode) = self.after_search(to_dir, self.lookup(dir, &name).await).await?;
         decline_unless(inode.kind != Kind::Directory || !self.directories.kernel_may_know(moved))?;
         let mode = if replace { RenameMode::Replace } else { RenameMode::NoReplace };
         let rename = Op::Rename { name, to_dir: to_dir.file.inode, to_name, mode };

@@ -148,6 +148,14 @@ impl Walker {
         Ok(inode)
     }
 
+    /// Leaves a bad path to the kernel if that would have refused to search `dir` first.
+    pub async fn after_search<T>(&self, dir: Reached, step: Result<T, Stop>) -> Result<T, Stop> {
+        if matches!(step, Err(Stop::Fail(Errno::ENOENT | Errno::ENOTDIR | Errno::ENAMETOOLONG))) {
+            self.search(dir).await?;
+        }
+        step
+    }
+
     pub async fn lookup(&self, dir: Reached, name: &Name) -> Result<(FileId, Inode), Stop> {
         self.find(dir.file, Op::Lookup(name.clone())).await
     }

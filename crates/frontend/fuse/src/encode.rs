@@ -86,6 +86,7 @@ fn put(out: &mut Vec<u8>, value: &(impl IntoBytes + Immutable)) {
 }
 
 fn attributes(file: FileId, inode: &Inode) -> abi::Attr {
+    crate::capabilities::note_attributes(file, inode);
     abi::Attr {
         ino: file.number(),
         size: inode.size,

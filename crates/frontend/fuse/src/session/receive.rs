@@ -210,6 +210,9 @@ fn admit(
                 Op::Allocate { drop_setid, .. } => *drop_setid = !capabilities::may_keep_setid(tid),
                 _ => {}
             }
+            if call.caller.groups.is_none() && capabilities::depends_on_groups(file, &call.op) {
+                capabilities::add_credentials(&mut call.caller, &call.op, tid);
+            }
             let writes_through = handle.filter(|_| call.op.changes_contents());
             inotify::redirect_lookup(header, &mut call)?;
             let mut tracked = page_cache.track(header, args, &mut call)?;
