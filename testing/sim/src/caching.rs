@@ -56,7 +56,7 @@ impl NodeCaching {
         if call.op == Op::Release
             && let Some((file, process)) = call.handle.and_then(|it| self.logging.remove(&it))
         {
-            self.loggers.remove(file, process);
+            self.loggers.remove(file, (process, 0));
         } else if !matches!(call.arrival, Arrival::Logged(_)) {
             self.calls.insert(id, (call.clone(), self.generations.latest()));
         }
@@ -73,10 +73,10 @@ impl NodeCaching {
         if let Some((file, handle)) = may_log
             && self.logging.insert(handle, (file, caller.process)).is_none()
         {
-            self.loggers.add(file, caller.process, &self.generations);
+            self.loggers.add(file, (caller.process, 0), &self.generations);
         }
         let identity = Some(Identity::default());
-        let mut batch = Batch::new(engine, &self.loggers, &caller, identity, BATCH_BYTES);
+        let mut batch = Batch::new(engine, &self.loggers, (&caller, 0), identity, BATCH_BYTES);
         if answer.is_ok() || matches!(op, Op::Lookup(_)) {
             batch.add_after(file, &op);
         }

@@ -60,6 +60,7 @@ pub struct Batch<'a> {
     source: &'a mut dyn Source,
     loggers: &'a Loggers,
     caller: &'a Caller,
+    channel: u32,
     identity: Option<Identity>,
     encoded: Vec<u8>,
     limit: usize,
@@ -73,13 +74,13 @@ impl<'a> Batch<'a> {
     pub fn new(
         source: &'a mut dyn Source,
         loggers: &'a Loggers,
-        caller: &'a Caller,
+        (caller, channel): (&'a Caller, u32),
         identity: Option<Identity>,
         limit: usize,
     ) -> Self {
         let encoded = postcard::to_extend(&identity, Vec::with_capacity(USUAL_BYTES));
         let encoded = encoded.expect("a vector grows");
-        Self { source, loggers, caller, identity, encoded, limit, last: None }
+        Self { source, loggers, caller, channel, identity, encoded, limit, last: None }
     }
 
     /// The encoded batch, for [`Cache::insert`](crate::Cache::insert).
@@ -165,7 +166,7 @@ impl<'a> Batch<'a> {
         if let Some((_, inode)) = self.last.filter(|&(last, _)| last == file) {
             return Some(inode);
         }
-        self.loggers.allow_caching(file, self.caller.process).then_some(())?;
+        self.loggers.allow_caching(file, (self.caller.process, self.channel)).then_some(())?;
         let (Reply::Found(_, inode), validity) =
             self.source.peek(self.caller, file, &Op::GetAttr)?
         else {
@@ -260,7 +261,7 @@ impl<'a> Batch<'a> {
     }
 
     fn push_contents(&mut self, file: FileId, offset: u64, len: u32, data: &[u8], valid: Validity) {
-        if self.loggers.allow_caching(file, self.caller.process) {
+        if self.loggers.allow_caching(file, (self.caller.process, self.channel)) {
             let value = Value::Contents { ends_file: data.len() < len as usize };
             self.push(Entry { key: Key::Contents { file, offset }, value, validity: valid }, data);
         }

@@ -10,43 +10,51 @@ use emberfs_types::{FileId, ProcessId};
 use crate::{Generations, Topic};
 
 /// The node's record of which processes may log writes to which files. It has at most one entry for
-/// each open descriptor.
+/// each open descriptor. A process can have two copies of the library, which know nothing of each
+/// other's writes. So it is told apart by its channels, each of which has its own cache.
 #[derive(Default)]
 pub struct Loggers {
-    descriptors: BTreeMap<(FileId, ProcessId), u32>,
+    descriptors: BTreeMap<(FileId, ProcessId, u32), u32>,
 }
 
 impl Loggers {
     /// Notes that a process is about to be allowed to log writes through one more descriptor.
-    pub fn add(&mut self, file: FileId, process: ProcessId, generations: &Generations) {
-        *self.descriptors.entry((file, process)).or_default() += 1;
+    pub fn add(
+        &mut self,
+        file: FileId,
+        (process, channel): (ProcessId, u32),
+        generations: &Generations,
+    ) {
+        *self.descriptors.entry((file, process, channel)).or_default() += 1;
         generations.revoke(Topic::File(file));
     }
 
     /// Undoes one [`Self::add`]. The engine must have the descriptor's last write before the next
     /// [`Batch`](crate::Batch) is made.
-    pub fn remove(&mut self, file: FileId, process: ProcessId) {
-        let count = self.descriptors.get_mut(&(file, process)).expect("it was added");
+    pub fn remove(&mut self, file: FileId, (process, channel): (ProcessId, u32)) {
+        let count = self.descriptors.get_mut(&(file, process, channel)).expect("it was added");
         *count -= 1;
         if *count == 0 {
-            self.descriptors.remove(&(file, process));
+            self.descriptors.remove(&(file, process, channel));
         }
     }
 
     /// Whether a process may log writes to a file.
     pub fn includes(&self, file: FileId, process: ProcessId) -> bool {
-        self.descriptors.contains_key(&(file, process))
+        self.descriptors.range((file, process, 0)..=(file, process, u32::MAX)).next().is_some()
     }
 
-    /// The processes that may log writes to a file.
-    pub fn of(&self, file: FileId) -> impl Iterator<Item = ProcessId> {
-        let from_here = self.descriptors.range((file, ProcessId::default())..);
-        from_here.map_while(move |(&(it, logger), _)| (it == file).then_some(logger))
+    /// The processes that may log writes to a file, once for each channel on which they may.
+    pub fn of(&self, file: FileId) -> impl Iterator<Item = (ProcessId, u32)> {
+        let from_here = self.descriptors.range((file, ProcessId::default(), 0)..);
+        from_here.map_while(move |(&(it, process, channel), _)| {
+            (it == file).then_some((process, channel))
+        })
     }
 
-    /// Whether a process may cache a file: it may not if another can log writes to it.
-    pub(crate) fn allow_caching(&self, file: FileId, process: ProcessId) -> bool {
-        self.of(file).all(|logger| logger == process) || is_planted(Bug::CacheDespiteLoggers)
+    /// Whether a process may cache a file for one channel: it may not if another can log writes to it.
+    pub(crate) fn allow_caching(&self, file: FileId, reader: (ProcessId, u32)) -> bool {
+        self.of(file).all(|logger| logger == reader) || is_planted(Bug::CacheDespiteLoggers)
     }
 }
 

@@ -73,7 +73,7 @@ impl Rig {
     /// The entries of a reply.
     fn batch(&mut self, calls: &[(FileId, Op, Reply)], since: Sequence) -> Vec<u8> {
         let caller = Caller::default();
-        let mut batch = Batch::new(&mut self.tree, &self.loggers, &caller, Some(OWNER), 1024);
+        let mut batch = Batch::new(&mut self.tree, &self.loggers, (&caller, 0), Some(OWNER), 1024);
         for (file, op, reply) in calls {
             batch.add_after(*file, op);
             batch.add_read(*file, (op, reply), since);
@@ -199,8 +199,16 @@ fn a_reply_that_a_write_has_overtaken_is_not_used() {
 
 #[test]
 fn a_file_is_not_cached_while_another_process_may_log_writes_to_it() {
-    let (own, other) = (ProcessId::default(), ProcessId { pid: 9, started: 0 });
-    let mut rig = opened();
+    check_beside_logger((ProcessId { pid: 9, started: 0 }, 0));
+}
+
+#[test]
+fn a_file_is_not_cached_while_another_copy_of_the_library_may_log_writes_to_it() {
+    check_beside_logger((ProcessId::default(), 1));
+}
+
+fn check_beside_logger(other: (ProcessId, u32)) {
+    let (own, mut rig) = ((ProcessId::default(), 0), opened());
     for process in [own, other] {
         rig.loggers.add(FILE, process, &rig.tree.0);
         assert_eq!(rig.hits(), [true, false, false]);

@@ -76,7 +76,7 @@ impl Rig {
 
     fn reply(&mut self, room: usize, fill: impl FnOnce(&mut Batch, &mut ReadAhead)) {
         let (loggers, caller) = (Loggers::default(), Caller::default());
-        let mut batch = Batch::new(&mut self.file, &loggers, &caller, None, room);
+        let mut batch = Batch::new(&mut self.file, &loggers, (&caller, 0), None, room);
         fill(&mut batch, &mut self.read_ahead);
         let batch = batch.finish();
         self.sent += batch.len();

@@ -87,7 +87,7 @@ impl Rig {
     fn reply(&mut self, fill: impl FnOnce(&mut Batch, &mut StatAhead)) {
         let (loggers, caller) = (Loggers::default(), Caller::default());
         let mut batch =
-            Batch::new(&mut self.dir, &loggers, &caller, Some(Identity::default()), 32 << 10);
+            Batch::new(&mut self.dir, &loggers, (&caller, 0), Some(Identity::default()), 32 << 10);
         fill(&mut batch, &mut self.stat_ahead);
         self.cache.insert(&batch.finish(), self.own_writes.count());
     }

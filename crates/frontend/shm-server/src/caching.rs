@@ -72,7 +72,7 @@ impl Server {
             return;
         }
         let loggers = &self.open_files.loggers;
-        let mut batch = Batch::new(source, loggers, walk.caller(), *identity, READ_MAX);
+        let mut batch = Batch::new(source, loggers, (walk.caller(), id.0), *identity, READ_MAX);
         // Such a call has missed the process's cache, perhaps at a name that the node did not look up.
         if only_looks {
             for (dir, name) in channel.dentries.names() {
@@ -125,7 +125,7 @@ impl Server {
         let caller = checked(channel.process);
         let taken = if let Reply::Data(data) = reply { data.len() } else { page.0.len() };
         let room = READ_MAX.saturating_sub(taken);
-        let mut batch = Batch::new(source, &self.open_files.loggers, &caller, None, room);
+        let mut batch = Batch::new(source, &self.open_files.loggers, (&caller, id.0), None, room);
         match (call, reply) {
             (FileCall::Read { offset, len }, _) => {
                 let exchange = (&Op::Read { offset, len }, reply);

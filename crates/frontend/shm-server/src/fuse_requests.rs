@@ -352,7 +352,7 @@ impl Server {
                     self.open_files.end_upgrade(open, id);
                     return Some(Ok(Reply::Done));
                 }
-                State::Real if entry.may_log => self.stop_logging_by(process),
+                State::Real if entry.logs_on.is_some() => self.stop_logging_by(process),
                 State::Real => Vec::new(),
                 State::Lazy | State::Closed(_) => continue,
             };

@@ -96,7 +96,8 @@ fn a_new_mode_of_the_top_directory_revokes_what_processes_have_cached() {
     let (mut rig, generations) = (Rig::new(), Generations::private(&[0; _]));
     let (loggers, caller, own_writes) = <(Loggers, Caller, OwnWrites)>::default();
     set_top(&mut rig, 0o755, 1);
-    let mut batch = Batch::new(rig.caching(D, generations.clone()), &loggers, &caller, None, 1000);
+    let mut batch =
+        Batch::new(rig.caching(D, generations.clone()), &loggers, (&caller, 0), None, 1000);
     batch.add_after(FileId::ROOT, &Op::GetAttr);
     let mut cache = Cache::boxed();
     cache.insert(&batch.finish(), own_writes.count());

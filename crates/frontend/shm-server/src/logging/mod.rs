@@ -94,7 +94,9 @@ impl Server {
             Ok(Reply::Written { .. }) => source.allow_logging(file),
             Ok(_)
                 if call == FileCall::SyncAndRenew
-                    && self.open_file(id, (file, open), W_OK).is_some_and(|it| it.may_log)
+                    && self
+                        .open_file(id, (file, open), W_OK)
+                        .is_some_and(|it| it.logs_on.is_some())
                     && source.allow_logging(file) =>
             {
                 true
@@ -144,8 +146,12 @@ impl Server {
                 self.channel(id).log.receiver.revoke();
             }
             Some(entry) => {
-                if !std::mem::replace(&mut entry.may_log, true) {
-                    self.open_files.loggers.add(file, process, &self.generations);
+                // The library closes a channel before it opens the next.
+                let earlier = entry.logs_on.replace(id);
+                if earlier != Some(id) {
+                    let loggers = &mut self.open_files.loggers;
+                    earlier.inspect(|it| loggers.remove(file, (process, it.0)));
+                    loggers.add(file, (process, id.0), &self.generations);
                 }
             }
         }
@@ -157,7 +163,7 @@ impl Server {
     }
 
     fn has_many_loggers(&self, process: ProcessId, file: FileId) -> bool {
-        let others = self.open_files.loggers.of(file).filter(|&it| it != process);
+        let others = self.open_files.loggers.of(file).filter(|&(it, _)| it != process);
         others.take(APPENDERS_MAX).count() == APPENDERS_MAX
     }
 
