@@ -549,3 +549,12 @@ test and its cost. An id is the letter of the review's area and a number. [The k
 - [AH6. An empty disk was refused as "not mounted"](bugs/ah6-empty-disk-is-refused.md)
 - [AH7. `doctor` passed a node that refused to start](bugs/ah7-doctor-misses-a-missing-disk.md)
 - [AH5. A peer without etcd refuses a node that has returned](bugs/ah5-peer-without-the-map-bars-a-node.md)
+- [Y24. The waits for quick reloads were added up](bugs/y24-quick-reloads-add-up.md)
+- [LI8. The linked crate missed a new umask or root](bugs/li8-crate-misses-umask.md)
+- [LI7. One copy of the library missed the other's write](bugs/li7-two-copies-of-the-library.md)
+- [LB2. An upgrade lost `O_NOFOLLOW`](bugs/lb2-upgrade-drops-nofollow.md)
+- [LI6. Threads got `EIO` from lazy directories in a takeover](bugs/li6-directory-upgrade-gives-up.md)
+- [SE6. Three differences from Linux's permission rules](bugs/se6-differences-in-permissions.md)
+- [SE4, PR5. A quota refused a write that fitted](bugs/se4-quota-refuses-what-fits.md)
+- [SE7. Under umask 0, everybody could write to a node's files](bugs/se7-open-umask.md)
+- [SE8. One user could fill a node's table of processes](bugs/se8-one-user-fills-the-processes.md)

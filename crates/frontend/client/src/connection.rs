@@ -168,6 +168,11 @@ impl Retry {
 }
 
 impl Process {
+    /// Whether the process is in the pause after a failure to connect.
+    pub fn has_failed_to_connect(&self, key: ChannelKey) -> bool {
+        self.channels.get(key.index()).is_some_and(|it| now() < Instant(it.retry_at.load(Relaxed)))
+    }
+
     /// Ends the pause after a failure to connect.
     pub fn retry_now(&self, key: ChannelKey) {
         if let Some(slot) = self.channels.get(key.index()) {
@@ -233,7 +238,7 @@ impl Process {
     pub fn reconnect(&self, key: ChannelKey, same: Option<Surroundings>) -> Option<()> {
         let slot = self.channels.get_or_init(key.index(), ChannelSlot::default)?;
         // A child that was made without the C library may be running in this memory.
-        if now() < Instant(slot.retry_at.load(Relaxed)) || self.pid != rustix::process::getpid() {
+        if self.has_failed_to_connect(key) || self.pid != rustix::process::getpid() {
             return None;
         }
         let _guards = (sys::BlockedSignals::new(), sys::NoCancellation::new());

@@ -84,8 +84,8 @@ pub mod calls {
         symlink,
     };
     pub use crate::settings::{
-        before_thread_changes, credentials_changed, leave_paths_to_kernel, umask_changed,
-        use_real_descriptors,
+        before_thread_changes, changes_are_reported, credentials_changed, leave_paths_to_kernel,
+        umask_changed, use_real_descriptors,
     };
     pub use crate::streams::{stream_closing, stream_opened};
     pub use crate::syncing::{sync_mount, sync_mounts};

@@ -26,6 +26,7 @@ const UMASK_UNKNOWN: u32 = u32::MAX;
 
 static IS_REAL: AtomicBool = AtomicBool::new(false);
 static IS_MIXED: AtomicBool = AtomicBool::new(false);
+static IS_INFORMED: AtomicBool = AtomicBool::new(false);
 static LEAVES_PATHS: AtomicBool = AtomicBool::new(false);
 static VERSION: AtomicU32 = AtomicU32::new(0);
 static UMASK: AtomicU32 = AtomicU32::new(UMASK_UNKNOWN);
@@ -75,6 +76,17 @@ pub fn leaves_paths_to_kernel() -> bool {
     LEAVES_PATHS.load(Relaxed)
 }
 
+/// Promises that the program reports each change to [`credentials_changed`], [`umask_changed`] or
+/// [`before_thread_changes`]. Without this promise, the node inspects the process for every call on a path.
+pub fn changes_are_reported() {
+    IS_INFORMED.store(true, SeqCst);
+}
+
+/// Whether the credentials, umask, root directory or mounts may have changed without a report.
+pub fn may_change_unseen() -> bool {
+    !IS_INFORMED.load(SeqCst) || wants_real_descriptors()
+}
+
 /// Says that the process may have changed its groups, capabilities, root directory or mounts.
 pub fn credentials_changed() {
     VERSION.fetch_add(1, SeqCst);
@@ -88,11 +100,10 @@ pub fn umask_changed(mask: u32) {
     known.is_none().then(credentials_changed);
 }
 
-/// What a call on a path tells the node. A program that bypasses the C library may have changed
-/// anything since its last call.
+/// What a call on a path tells the node.
 pub fn hints() -> Hints {
     let uid = geteuid().as_raw();
-    if wants_real_descriptors() {
+    if may_change_unseen() {
         return Hints { uid, version: VERSION.fetch_add(1, SeqCst).wrapping_add(1), umask: None };
     }
     Hints { uid, version: VERSION.load(SeqCst), umask: UMASK.load(SeqCst).try_into().ok() }

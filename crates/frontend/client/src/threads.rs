@@ -30,7 +30,7 @@ pub fn is_like_main_thread(process: &Process) -> bool {
         return true;
     }
     let now = now();
-    if now >= VERDICT.get().1 || settings::wants_real_descriptors() {
+    if now >= VERDICT.get().1 || settings::may_change_unseen() {
         let own = describe(c"/proc/thread-self/status", c"/proc/thread-self/root");
         let is_alike = own.is_some() && own == describe(c"/proc/self/status", c"/proc/self/root");
         VERDICT.set((is_alike, now + RECHECK_AFTER));

@@ -8,9 +8,10 @@
 use std::ffi::CStr;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd, RawFd};
 use std::sync::atomic::Ordering::SeqCst;
+use std::time::Duration;
 
-use emberfs_shm::{FileCall, Outcome, Probe, Request};
-use emberfs_types::{Errno, WAIT_MAX};
+use emberfs_shm::{FileCall, Outcome, Probe, Request, now};
+use emberfs_types::{CALL_DEADLINE, Errno, WAIT_MAX};
 use rustix::fs::{AtFlags, Mode, OFlags, SeekFrom, StatxFlags};
 use rustix::fs::{fcntl_setfl, fstat, open, seek, statx};
 use rustix::io::{Errno as Raw, FdFlags, fcntl_getfd};
@@ -173,7 +174,7 @@ pub fn upgrade_file_after(lazy: &Lazy, first: impl FnOnce(BorrowedFd)) -> Result
 }
 
 fn status_flags(lazy: &LazyFile) -> OFlags {
-    OFlags::from_bits_retain(lazy.flags.load(SeqCst).cast_unsigned()) - OFlags::NOFOLLOW
+    OFlags::from_bits_retain(lazy.flags.load(SeqCst).cast_unsigned())
 }
 
 /// Why an upgrade failed, as the call that needed it should say.
@@ -192,6 +193,9 @@ pub fn open_real_file(process: &Process, lazy: &LazyFile) -> Result<OwnedFd, Err
     let by_name = find_by_kept_path(lazy).and_then(|named| {
         // After this lookup, the node takes the thread's next open of the file for the upgrade.
         open(OFlags::PATH | OFlags::CLOEXEC).ok()?;
+        if flags.contains(OFlags::NOFOLLOW) {
+            return open_kept_path(lazy, flags);
+        }
         let number = rustix::path::DecInt::from_fd(&named);
         let link = b"/proc/thread-self/fd/".iter().chain(number.as_bytes()).copied();
         rustix::fs::open(ShortPath::<32>::collect(link)?.as_bytes(), flags, Mode::empty()).ok()
@@ -225,23 +229,40 @@ fn find_by_kept_path(lazy: &LazyFile) -> Option<OwnedFd> {
     is_on(found.as_fd(), lazy.key().mount.device, lazy.file().number()).then_some(found)
 }
 
+/// Opens a file by its path again, for `O_NOFOLLOW`, which no link in `/proc` passes and no later call can add.
+#[inline(never)]
+fn open_kept_path(lazy: &LazyFile, flags: OFlags) -> Option<OwnedFd> {
+    let path = lazy.kept_path();
+    let path = CStr::from_bytes_until_nul(&path).ok()?;
+    let found = open(path, flags | OFlags::NONBLOCK | OFlags::NOCTTY, Mode::empty()).ok()?;
+    if is_on(found.as_fd(), lazy.key().mount.device, lazy.file().number()) {
+        return Some(found);
+    }
+    // Another file has only just taken the name. Closing it would drop the process's locks on it.
+    std::mem::forget(found);
+    None
+}
+
 /// Opens a lazy directory by its current path, so that the kernel's dentry tree has it in the right
 /// place.
 #[inline(never)]
 fn open_directory(lazy: &Lazy, flags: OFlags) -> Result<OwnedFd, Errno> {
     /// How often the directory may move between being located and being opened.
     const TRIES: usize = 4;
+    const BUSY_PAUSE: Duration = Duration::from_millis(2);
     let (process, key, file) = (lazy.process, lazy.key(), lazy.file());
     let point = process.mounts.point(key.mount).ok_or(Errno::EIO)?;
     let mut path = [0; libc::PATH_MAX as usize];
     let (prefix, rest) = (point.as_bytes().len(), libc::PATH_MAX as usize - point.as_bytes().len());
     path[..prefix].copy_from_slice(point.as_bytes());
-    let mut error = Errno::EIO;
-    for _ in 0..TRIES {
+    let (mut error, mut tries, deadline) = (Errno::EIO, 0, now() + CALL_DEADLINE);
+    while tries < TRIES {
+        let mut was_asked = false;
         let request =
             Request::File { file, open: lazy.open(), call: FileCall::Locate { upgrade: true } };
         let located = process.with_connection(key, |connection| {
             let reply = connection.ask(&request, &[], Retry::Briefly)?;
+            was_asked = true;
             conclude(reply.outcome, |outcome| {
                 let Outcome::Data(len) = outcome else { return None };
                 if len as usize >= rest {
@@ -253,6 +274,12 @@ fn open_directory(lazy: &Lazy, flags: OFlags) -> Result<OwnedFd, Errno> {
                 Some(Ok(()))
             })
         });
+        // Other threads have all the channel's slots, or are still using one that must be replaced.
+        if !was_asked && !process.has_failed_to_connect(key) && now() < deadline {
+            sys::sleep(BUSY_PAUSE);
+            continue;
+        }
+        tries += 1;
         let Some(located) = located else {
             // A request through the mount waits for a daemon that is restarting.
             let _ = process.mounts.open_probe(

@@ -8,6 +8,15 @@ use libc::mode_t;
 use crate::hook::hook;
 use crate::trampoline::forward;
 
+#[used]
+#[unsafe(link_section = ".init_array")]
+static ON_LOAD: extern "C" fn() = {
+    extern "C" fn on_load() {
+        calls::changes_are_reported();
+    }
+    on_load
+};
+
 /// Makes a call that changes what the node must read from `/proc`.
 fn changing(prepare: fn(), next: impl FnOnce() -> c_int) -> c_int {
     prepare();
