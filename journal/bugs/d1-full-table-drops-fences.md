@@ -1,21 +1,28 @@
-# D1. A fence that finds the recovery table full is lost in a restart
+# D1. A fence that found the recovery table full was lost in a restart
 
-[The survey of limits](../checks/limits.md) found this by reading. It is open.
+[The survey of limits](../checks/limits.md) found this by reading.
 
-## How it shows
+## How it showed
 
 A node has nearly all the open files that it has room for, and a write through most of them gives `EIO`. Each of those takes a second slot for its fence, which fills the table.
-That needs about 250,000 descriptors, or 60,000 with the table of release 0.4. A later loss is fenced only in memory. After a restart of the daemon, its writer's `fsync` succeeds.
+That needs about 250,000 descriptors, or 60,000 with the table of release 0.4. A later loss was fenced only in memory. After a restart of the daemon, its writer's `fsync` succeeded.
 
 ## Cause
 
-A quarter of the table is kept for fences, but every open file can need one.
+A quarter of the table is kept for fences, but every open file and every process can need one.
 
-## What we considered
+## Fix
 
-An open could reserve its fence's slot too, which halves the limit on open files. The fence of a handle could be a mark in its open file's entry, which needs a new entry and a version.
-Neither bounds the fences of processes. A full fix is one reserved entry that says that fences are missing, so that the next daemon fences everybody. None of these has been tried.
+A fence can neither wait nor be refused, since its loss has already happened. Reserving a slot at each open would halve the limit on open files, and would not bound the fences of processes.
+
+So the last sixteenth of the table is now kept for entries whose number is bounded. A fence of a process or a handle that finds no other room is covered by its shard's one summary entry (`fencing/overflow.rs`).
+That names the newest such handle, and the latest start of such a process. The next daemon fences all handles and processes up to those. The entry has an existing form, so no version is needed.
+
+## Cost
+
+A restart with a summary gives `EIO` to older processes that lost nothing. If the summary covers a process, each later restart does so again until the machine reboots.
+After a rollback, release 0.4 ignores the summary.
 
 ## Test
 
-`known_bug_a_fence_that_finds_the_table_full_is_lost_in_a_restart` in the engine. It has not been shown on a real node.
+`a_fence_that_finds_the_table_full_outlives_restarts` in the engine, whose first form was the expected failure, and the two tests after it. It has not been shown on a real node.

@@ -9,7 +9,7 @@ use emberfs_types::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::{RecoveryEntry, Slot, Unconfirmed, Writers};
+use super::{RecoveryEntry, SUMMARY_PID, Slot, Summary, Unconfirmed, Writers};
 
 /// What a fence stops.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -54,6 +54,12 @@ pub(super) struct Fence {
     /// seen one fail. That is no report, since programs ignore a failed `stat`.
     #[serde(skip)]
     reads: Reads,
+}
+
+impl Fence {
+    pub const fn unreported(upto: Handle) -> Self {
+        Self { upto, is_reported: false, reads: Reads::Refused }
+    }
 }
 
 /// What a fence that has not been reported does to calls that change nothing.
@@ -109,10 +115,7 @@ impl<L: RecoveryTable> Writers<L> {
     pub fn lose(&mut self, Unconfirmed { process, volume, inodes }: Unconfirmed) {
         self.fences.losses += 1;
         if !is_planted(Bug::SkipFence) {
-            let upto = self.lock_holders.newest();
-            self.lock_holders.note_lost_change(upto);
-            let fence = Fence { upto, is_reported: false, reads: Reads::Refused };
-            self.set_fence(Scope::Volume(volume), fence);
+            self.fence_volume(volume);
         }
         if let Some(process) = process {
             // Nothing that a process reads can have rested on a lost write (R5). A change of names
@@ -137,6 +140,12 @@ impl<L: RecoveryTable> Writers<L> {
                 self.fence(Scope::Writes(process, file), false);
             }
         }
+    }
+
+    pub(super) fn fence_volume(&mut self, volume: VolumeId) {
+        let upto = self.lock_holders.newest();
+        self.lock_holders.note_lost_change(upto);
+        self.set_fence(Scope::Volume(volume), Fence::unreported(upto));
     }
 
     pub const fn losses(&self) -> u64 {
@@ -210,20 +219,28 @@ impl<L: RecoveryTable> Writers<L> {
     }
 
     fn set_fence(&mut self, scope: Scope, fence: Fence) {
-        // The last slots are kept for the filter, and for the fences that it cannot stand in for.
-        let must_use_filter = matches!(scope, Scope::File(_) | Scope::Writes(..))
-            && self.table.free_slots() <= self.table.slots() / 16;
-        let mut slot = None;
-        if !must_use_filter {
-            slot = self.store(&RecoveryEntry::Fence(scope, fence));
-        } else if !fence.is_reported {
-            self.add_to_filter(scope);
+        // The last slots are kept for the filter, the summaries, and the few entries that each volume has.
+        let has_room =
+            matches!(scope, Scope::Volume(_)) || self.table.free_slots() > self.table.slots() / 16;
+        let slot = has_room.then(|| self.store(&RecoveryEntry::Fence(scope, fence))).flatten();
+        match scope {
+            _ if slot.is_some() => self.remove_from_summary(scope),
+            Scope::File(file) | Scope::Writes(_, file) => {
+                if !fence.is_reported {
+                    self.add_to_filter(scope);
+                }
+                // The filter gives one error, but the file's older handles must fail for good.
+                if self.is_open(file) {
+                    self.add_to_summary(scope, fence.upto);
+                }
+            }
+            _ => self.add_to_summary(scope, fence.upto),
         }
         self.track_fence(scope, fence, slot);
     }
 
     fn track_fence(&mut self, scope: Scope, fence: Fence, slot: Option<Slot>) {
-        self.remove_fence(scope);
+        self.untrack_fence(scope);
         self.fences.by_scope.insert(scope, (fence, slot));
         match scope {
             Scope::File(file) if !self.is_open(file) => self.retire_fence(scope),
@@ -253,6 +270,11 @@ impl<L: RecoveryTable> Writers<L> {
     }
 
     pub(super) fn remove_fence(&mut self, scope: Scope) {
+        self.untrack_fence(scope);
+        self.remove_from_summary(scope);
+    }
+
+    fn untrack_fence(&mut self, scope: Scope) {
         let Some((fence, slot)) = self.fences.by_scope.remove(&scope) else { return };
         self.fences.evictable.remove(&(fence.upto, scope));
         match scope {
@@ -428,7 +450,12 @@ impl<L: RecoveryTable> Writers<L> {
     pub(super) fn recover_fences(&mut self, mut fences: Vec<(Scope, Fence, Slot)>) {
         // A crash while a fence was being replaced leaves two. The stricter comes last, and stays.
         fences.sort_by_key(|(_, fence, _)| (fence.upto, !fence.is_reported));
+        let mut summaries = Vec::new();
         for (scope, fence, slot) in fences {
+            if let Scope::Process(ProcessId { pid: SUMMARY_PID, started }, volume) = scope {
+                summaries.push((volume, Summary { upto: fence.upto, started }, slot));
+                continue;
+            }
             self.track_fence(scope, fence, Some(slot));
             match scope {
                 // This entry does not say whether it was a lock that the process lost.
@@ -442,6 +469,7 @@ impl<L: RecoveryTable> Writers<L> {
                 _ => {}
             }
         }
+        self.recover_summaries(summaries);
     }
 
     /// Stores the fences that found no slot until recovery had freed some.

@@ -58,6 +58,10 @@ impl Handles {
         older().any(|(handle, _)| is_own(handle)) || (older().next().is_some() && !has_opened())
     }
 
+    pub fn upto(&self, last: Handle) -> impl Iterator<Item = (Handle, FileId)> {
+        self.files.range(..=last).map(|(&handle, it)| (handle, it.0))
+    }
+
     pub fn volumes(&self) -> impl Iterator<Item = VolumeId> {
         self.counts.keys().map(|file| file.volume)
     }

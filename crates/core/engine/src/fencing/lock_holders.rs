@@ -11,7 +11,7 @@
 
 mod guards;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -24,7 +24,7 @@ use emberfs_types::{
 };
 use smallvec::SmallVec;
 
-use super::{Inspection, LostChange, LostLock};
+use super::{Inspection, LostChange, LostLock, Summary};
 use crate::message::{Probe, WaitId};
 use guards::Tags;
 pub(crate) use guards::{Guard, TagRequests};
@@ -64,6 +64,10 @@ struct Table {
     shareable: BTreeMap<VolumeId, Shareables>,
     inspected: BTreeMap<(ProcessId, VolumeId), Inspected>,
     losers: BTreeMap<ProcessId, Loser>,
+    /// The processes whose fences an earlier daemon may have had no room for, and those of them that have
+    /// been made losers for that.
+    suspects: Summary,
+    known_suspects: BTreeSet<ProcessId>,
     last_lost_change: LostChange,
     /// Each shard's, so that giving one needs the table only for reading.
     permits: [CachePadded<Mutex<Permits>>; ShardId::COUNT],
@@ -147,6 +151,13 @@ impl Table {
     fn add_loser(&mut self, process: ProcessId, newest: Handle) {
         let (number, upto) = (self.take_number(), Some(newest));
         self.losers.insert(process, Loser { number, upto, is_told: false, fenced_in: None });
+    }
+
+    fn add_suspect(&mut self, process: ProcessId) {
+        if self.known_suspects.insert(process) {
+            let earlier = self.losers.get(&process).and_then(|it| it.upto);
+            self.add_loser(process, self.suspects.upto.max(earlier.unwrap_or_default()));
+        }
     }
 
     fn permits(&self, shard: ShardId) -> MutexGuard<'_, Permits> {
@@ -482,7 +493,21 @@ impl LockHolders {
 
     /// A process's loss of a lock, unless that has fenced it in `volume` from the start.
     pub(super) fn loss(&self, process: ProcessId, volume: VolumeId) -> Option<Loser> {
-        self.read().losers.get(&process).copied().filter(|it| it.fenced_in != Some(volume))
+        let mut table = self.read();
+        if (1..=table.suspects.started).contains(&process.started)
+            && !table.known_suspects.contains(&process)
+        {
+            drop(table);
+            self.lock().add_suspect(process);
+            table = self.read();
+        }
+        table.losers.get(&process).copied().filter(|it| it.fenced_in != Some(volume))
+    }
+
+    /// Has each process that a summary covers count as the loser of a lock, from its next call on.
+    pub(super) fn suspect_all(&self, summary: Summary) {
+        let suspects = &mut self.lock().suspects;
+        *suspects = suspects.union(summary);
     }
 
     /// Notes that a change was lost while the handles up to this one were open.
@@ -510,6 +535,7 @@ impl LockHolders {
     pub fn forget(&self, process: ProcessId) {
         let mut table = self.lock();
         table.losers.remove(&process);
+        table.known_suspects.remove(&process);
         while let Some(at) = table.of_exited.iter().rposition(|it| it.0 == process) {
             let holder = table.of_exited.swap_remove(at);
             table.remove(holder);

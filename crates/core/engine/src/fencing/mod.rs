@@ -19,6 +19,7 @@ mod heirs;
 mod lock_holders;
 mod locks;
 mod mount_end;
+mod overflow;
 mod owed_errors;
 mod past;
 mod recovery;
@@ -43,6 +44,7 @@ pub use heirs::{Inspection, LostLock};
 pub(crate) use lock_holders::{Guard, LockHolders, Standing, TagRequests};
 use locks::{Locker, Locks};
 pub use mount_end::{end_mount, is_settled};
+use overflow::{Overflow, SUMMARY_PID, Summary};
 use owed_errors::OwedErrors;
 use past::PastSessions;
 pub use recovery::KeptSession;
@@ -60,6 +62,7 @@ pub(crate) struct Writers<L> {
     locks: Locks,
     fences: Fences,
     evicted: Evicted,
+    overflow: Overflow,
     owed: OwedErrors,
     told_syncs: ToldSyncs,
     heirs: Heirs,
@@ -76,6 +79,7 @@ impl<L: RecoveryTable> Writers<L> {
             changes: Changes::default(),
             locks: Locks::default(),
             fences: Fences::default(),
+            overflow: Overflow::default(),
             owed: OwedErrors::default(),
             told_syncs: ToldSyncs::default(),
             heirs: Heirs::default(),

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use emberfs_types::{Handle, ProcessId, RecoveryTable};
 
-use super::{Fence, RecoveryEntry, Scope};
+use super::{Fence, RecoveryEntry, SUMMARY_PID, Scope};
 
 /// Each entry with its slot. A supervisor keeps its release through upgrades, so it may not know them all.
 fn entries(table: &impl RecoveryTable) -> Vec<(u32, Option<RecoveryEntry>)> {
@@ -80,7 +80,7 @@ pub fn end_mount(
                 is_needed = is_needed || open.process.is_some_and(&mut is_alive);
             }
             RecoveryEntry::Fence(Scope::Process(process, _) | Scope::Writes(process, _), _) => {
-                is_needed = is_needed || is_alive(process);
+                is_needed = is_needed || process.pid == SUMMARY_PID || is_alive(process);
             }
             // Anybody's `fsync` or `syncfs` must fail for a lost change, even after its writer's exit.
             RecoveryEntry::Appended(..)

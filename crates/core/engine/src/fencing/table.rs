@@ -1,7 +1,7 @@
 //! The slots of the recovery table, and how they are shared out.
 //!
 //! Open files may fill a little over half of the table, and locks and writes three quarters. The rest is kept for
-//! fences, which cannot be refused.
+//! fences, which cannot be refused. Those that find no room even so are [summarized](super::overflow).
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard};

@@ -313,18 +313,56 @@ fn first_lookups_on_any_number_of_threads_do_not_count_as_a_seen_error() {
     assert!(!writers.refuses_read(&lookup, PageCacheRole::Uncached));
 }
 
-/// D1.
-#[test]
-#[should_panic(expected = "the restart has lifted the fence")]
-fn known_bug_a_fence_that_finds_the_table_full_is_lost_in_a_restart() {
+/// Fills a table with open files and the fences of their failed writes. Gives the last handle.
+fn overfill() -> (Writers<MemoryRecoveryTable>, u64) {
     let mut writers = start(MemoryRecoveryTable::new(SLOTS));
     let count = (1..).map_while(|it| writers.opened(Handle(it), FileId::ROOT)).count() as u64;
     for handle in 1..=count {
         writers.fence_failed_write(Handle(handle));
     }
+    (writers, count)
+}
+
+#[test]
+fn a_fence_that_finds_the_table_full_outlives_restarts() {
+    let later = ProcessId { pid: 3, started: 3 };
+    for restarts in 1..4 {
+        let (mut writers, count) = overfill();
+        writers.lose(Unconfirmed::of(&call(WRITER, 2, write())));
+        for _ in 0..restarts {
+            writers = start(writers.into_recovery_table());
+        }
+        assert!(writers.admit(&call(WRITER, 3, write())).is_err(), "the process is not fenced");
+        assert_eq!(writers.admit(&call(WRITER, 3, write())), Ok(()));
+        assert_eq!(writers.admit(&call(later, 3, write())), Ok(()));
+        assert!(writers.admit(&call(later, 2, Op::Sync)).is_err(), "the file is not fenced");
+        assert!(writers.report_losses(later, FileId::from_number(3)));
+        for handle in (1..=count).map(|it| Some(Handle(it))) {
+            assert!(writers.admit(&Call { handle, ..call(later, 1, write()) }).is_err());
+        }
+    }
+}
+
+#[test]
+fn a_fence_that_finds_the_table_full_outlives_its_mount() {
+    let (mut writers, _) = overfill();
     writers.lose(Unconfirmed::of(&call(WRITER, 2, write())));
-    let mut writers = start(writers.into_recovery_table());
-    assert!(writers.admit(&call(WRITER, 2, Op::Sync)).is_err(), "the restart has lifted the fence");
+    let mut table = writers.into_recovery_table();
+    assert!(end_mount(&mut table, |it| it == WRITER));
+    assert_eq!(start(table).admit(&call(WRITER, 3, write())), Err(EioCause::Fenced));
+}
+
+#[test]
+fn a_table_that_was_full_is_empty_once_its_files_are_closed() {
+    for restarts in [false, true] {
+        let (mut writers, count) = overfill();
+        if restarts {
+            writers = start(writers.into_recovery_table());
+        }
+        (1..=count).for_each(|it| writers.closed(Handle(it)));
+        assert_eq!(writers.report_losses(OTHER, FileId::ROOT), restarts);
+        assert!(!end_mount(&mut writers.into_recovery_table(), |_| true));
+    }
 }
 
 /// LI5.
