@@ -12,18 +12,18 @@ An inspection's finding that a process does not share a lock was kept for as lon
 
 ## Fix
 
-Once a lock is lost, or its session may have expired, an inspection clears only the changes that had arrived before it began. A process that has been found to share a lock is not inspected for it again, so it is fenced once.
+An inspection clears only the changes that had arrived before it began. A process that has been found to share a lock is not inspected for it again, so it is fenced once.
 
-We first distrusted inspections at all times. Then every change on a node with a `flock` in another volume waited for one. A change whose process died in that wait was dropped,
-which `a_change_that_has_been_sent_is_made_before_the_lock_passes_on` showed. We did not pursue that design.
+At first we applied that rule only once a lock might be lost. Such a worker's change then had no tag if it was sent while the lock was sure to be held, and a second fault could delay it until the lock had passed on.
+We had drawn back because `a_change_that_has_been_sent_is_made_before_the_lock_passes_on` failed. But that test ended its process before the change had been sent, and an unsent change of a dead process may be dropped.
 
-**So two gaps remain.** Such a worker's change has no tag if it is sent while the lock is still sure to be held, and a second fault can delay it until the lock has passed on. And the worker's reads succeed until its first change.
-`known_bug_a_handed_lock_does_not_guard…` in the engine shows the first. The second has no test.
+A process that is handed a descriptor whose lock is already lost can still read other files until its next change, which fails.
 
 ## Cost
 
-While a descriptor with a lost lock stays open, every change on that node waits for a look at its process's descriptors.
+While a node has a lock of an open file in one volume, each change that is sent to another node for another volume waits for a look at its process's descriptors, for at most 50 ms. Logged writes do not wait.
+While a descriptor with a lost lock stays open, every change on that node waits for such a look.
 
 ## Test
 
-`a_process_that_is_handed_a_lost_lock_after_its_inspection_is_fenced_once` in the engine, and the cases NL2a to NL2d.
+`a_process_that_is_handed_a_lost_lock_after_its_inspection_is_fenced_once` and `a_late_change_ends_with_a_lock_that_was_handed_over_after_its_processs_inspection` in the engine, and the cases NL2a to NL2d.

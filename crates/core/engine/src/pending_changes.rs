@@ -116,6 +116,8 @@ impl PendingChanges {
         let (closed, ancestors) = (Vec::new(), user.and_then(|it| it.ancestors.clone()));
         let probe = user.filter(|_| may_outlive_process).map(|it| Arc::clone(&it.probe));
         let unchecked = user.filter(|it| it.outlived < it.releases).map(|it| it.releases);
+        // No release tells a process whose ancestors are unknown to look.
+        let must_look = unchecked.is_some() || ancestors.is_none();
         let change = PendingChange {
             process,
             volume,
@@ -131,7 +133,7 @@ impl PendingChanges {
         drop(table);
 
         let Some(probe) = probe else { return Some(number) };
-        if probe.has_exited() || (unchecked.is_some() && probe.is_exiting()) {
+        if probe.has_exited() || (must_look && probe.is_exiting()) {
             self.end(number);
             return None;
         }
@@ -197,8 +199,9 @@ impl PendingChanges {
     /// Whether a change's process has ended, as far as anyone or an `observer` that started it can tell.
     pub fn has_lost_caller(&self, number: ChangeNumber, observer: Option<ProcessId>) -> bool {
         let ask = |it: &PendingChange| {
-            let both = it.ancestors.as_ref().zip(observer);
-            Some((it.probe.clone()?, both.is_some_and(|(pids, it)| pids.contains(&it.pid))))
+            let may_have_started =
+                |by: ProcessId| it.ancestors.as_ref().is_none_or(|pids| pids.contains(&by.pid));
+            Some((it.probe.clone()?, observer.is_some_and(may_have_started)))
         };
         let found = self.lock().changes.get(&number).and_then(ask);
         found.is_some_and(|(probe, is_ancestor)| {

@@ -6,8 +6,8 @@
 //!
 //! A lock of an open file is also that of whoever has inherited the file. Nobody is inspected for that
 //! until such a lock is lost, or its session may have expired. The exception is a call that would
-//! otherwise need a [tag](crate::tags). A descriptor can also arrive over a socket at any time. So once
-//! a lock may be lost, an inspection clears only the changes that had arrived before it began.
+//! otherwise need a [tag](crate::tags). A descriptor can also arrive over a socket at any time. So
+//! an inspection clears only the changes that had arrived before it began.
 
 mod guards;
 
@@ -429,14 +429,11 @@ impl LockHolders {
         if has_any { self.lock().take_number() } else { 0 }
     }
 
-    /// Forgets that a process was found, before a [mark](Self::mark_inspections), not to share locks that may have passed on.
-    pub fn expire_inspections(&self, process: ProcessId, mark: u64, now: Instant) {
+    /// Forgets that a process was found, before a [mark](Self::mark_inspections), not to share locks.
+    pub fn expire_inspections(&self, process: ProcessId, mark: u64) {
         if mark > 0 {
-            let Table { inspected, shareable, sessions, .. } = &mut *self.lock();
-            for ((_, volume), state) in inspected.range_mut(all_of(process)) {
-                let may_be_lost = shareable.get(volume).is_some_and(|it| it.lost > 0)
-                    || sessions.get(volume).is_none_or(|it| now >= it.1);
-                if may_be_lost && state.upto < mark {
+            for (_, state) in self.lock().inspected.range_mut(all_of(process)) {
+                if state.upto < mark {
                     state.upto = 0;
                 }
             }

@@ -455,10 +455,8 @@ fn a_late_change_ends_with_a_lock_that_was_handed_over_before_its_processs_inspe
     delay_workers_change(false);
 }
 
-/// NL2.
 #[test]
-#[should_panic(expected = "the change has been made without its lock")]
-fn known_bug_a_handed_lock_does_not_guard_the_change_of_a_process_that_was_inspected_before() {
+fn a_late_change_ends_with_a_lock_that_was_handed_over_after_its_processs_inspection() {
     delay_workers_change(true);
 }
 

@@ -136,6 +136,21 @@ fn a_change_that_reaches_its_engine_after_the_release_is_not_made() {
     });
 }
 
+/// It has too many ancestors to list, or one of them ended while they were being listed.
+#[test]
+fn the_late_change_of_a_child_with_unknown_ancestors_is_not_made() {
+    check(|mut family, end| {
+        let child = Open { pid: CHILD + 1, ..family.child };
+        let probe = family.data.use_library(child);
+        end(&probe);
+        family.release();
+        assert!(family.is_free());
+        family.data.begin(child, append("late"));
+        family.run();
+        family.contains("first ")
+    });
+}
+
 #[test]
 fn a_change_that_has_been_sent_is_made_before_the_lock_passes_on() {
     check(|mut family, end| {
@@ -143,6 +158,8 @@ fn a_change_that_has_been_sent_is_made_before_the_lock_passes_on() {
         let top = Open { file: FileId::root_of(family.child.file.volume), ..family.child };
         let handle = family.data.new_handle();
         let change = family.data.begin(Open { handle, ..top }, create("late"));
+        // It is sent once its process has been inspected.
+        run_both(&mut family.locks, &mut family.data, Duration::from_millis(5));
         end(&family.probe);
         family.release();
         let has_passed_early = family.is_free();
