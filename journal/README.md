@@ -502,7 +502,7 @@ test and its cost. An id is the letter of the review's area and a number. [The k
 - [AU1. A write landed after an earlier one that had given `EIO`](bugs/au1-write-after-eio.md)
 - [AF1, AF2. A write still followed one that the library had failed](bugs/af1-lazy-write-after-eio.md)
 - [AF6, AF7. A lock file outlived its maker after a rename](bugs/af6-renamed-lock-file-stays.md)
-- [AF3. `syncfs` through an old descriptor misses a loss after a second `open`](bugs/af3-syncfs-after-a-second-open.md)
+- [AF3. `syncfs` through an old descriptor missed a loss after a second `open`](bugs/af3-syncfs-after-a-second-open.md)
 - [SH5. A dead maker's lock file did not disappear](bugs/sh5-dead-makers-lock-file.md)
 - [OP10. The lock file of a process that had exited was still listed, and blocked `rmdir`](bugs/op10-lock-file-blocks-rmdir.md)
 - [SH2. One shell script's `flock` made a reload drop all of the node's locks in that volume](bugs/sh2-reload-drops-locks.md)

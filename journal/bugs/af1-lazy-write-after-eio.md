@@ -15,12 +15,14 @@ Only a node fenced a handle. With no daemon, B failed in its upgrade, so no writ
 
 The library marks a lazy file when it fails a change of its contents with `EIO`. It then fails that file's reads, changes and syncs, and never upgrades it.
 
-The gap stays open for a real descriptor beside a frozen daemon (AF2c). Other processes have that descriptor already, so the record of a doubt would have to name the handle. That has not been tried.
+Other processes may have a real descriptor already (AF2c), so there the node must fence the handle. After its first failure the library fails further writes to the volume without leaving a record.
+So a process's doubt now fences every real descriptor in that volume which it had upgraded or registered for writing. Registrations are recorded beside the upgrades, so that this also works if the frozen daemon is killed (AF2d).
 
 ## Cost
 
 A child gets `EBADF` for such a descriptor, as after any failed upgrade. If the file has a `flock`, its process can start no child until it closes the file.
+Those who share a descriptor with a process in doubt get `EIO` for it, even if the failed change was to another file. A registration takes one of the shard's 16,384 slots for lazy files, and without one the writes go through the mount.
 
 ## Test
 
-The cases AF1 and AF2b failed before the fix. AF2a, on the bare mount, was fixed with AU1c.
+The cases AF1 and AF2b to AF2d failed before the fix. AF2a, on the bare mount, was fixed with AU1c.

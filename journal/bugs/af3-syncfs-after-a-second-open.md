@@ -1,6 +1,6 @@
-# AF3. `syncfs` through an old descriptor misses a loss after a second `open`
+# AF3. `syncfs` through an old descriptor missed a loss after a second `open`
 
-The independent test of fences at 76abf206 found this remainder of [LI5](li5-loss-is-reported-once.md). It is open, and case AF3 shows it.
+The independent test of fences at 76abf206 found this remainder of [LI5](li5-loss-is-reported-once.md).
 
 ## How it showed
 
@@ -9,9 +9,17 @@ The manager opened the directory again, and its `syncfs` through the first descr
 
 ## Cause
 
-The request names a file but no handle. The node clears any caller that has opened the file since the loss, although it knows no opener from before a restart, and no heir.
+The request named a file but no handle. So the node cleared any caller that had opened the file since the loss.
 
-## What was tried
+## Fix
 
-We had the node count the caller's descriptors for the file in `/proc`, and clear it only if there was one. The case still failed, probably because `/proc` does not show a lazy descriptor's file.
-The next attempt should count those too. Clearing nobody is simpler, but then every `sync -f` of a directory would fail for as long as a server kept it open.
+The library asks with an `ioctl`, whose request names the handle. If that is refused, as by a daemon of 0.4, it asks in the old way.
+We had first counted the caller's descriptors in `/proc`, which failed, since that does not show a lazy descriptor's file.
+
+## Cost
+
+None. A process that still has the library of 0.4 keeps the bug until it is restarted.
+
+## Test
+
+Case AF3, which was an expected failure, and `a_syncfs_that_names_its_handle…` in the engine.

@@ -31,4 +31,4 @@ They now check that this fails, and that the same process can write through a ne
 That fix left a gap. While no daemon ran, only the writer was fenced, so its parent could write C through the same descriptor. The supervisor now also leaves an empty file that is named for the handle,
 and the next daemon fences that handle. An earlier release ignores the file. The case AU1c held AC before this change.
 
-From reading, the same gap remains where the library gives up on a frozen daemon, since its record names no handle ([AF2c](af1-lazy-write-after-eio.md)).
+The same gap was closed later where the library gives up on a frozen daemon ([AF2c](af1-lazy-write-after-eio.md)).

@@ -26,6 +26,11 @@ The request carries no handle, so the node goes by the handles that the caller h
 The node cannot tell that caller from one who has done the work again, and does not know which directories lie above a file. We considered failing once for each directory.
 But every job with a directory of its own would then fail, for as long as the machine stays up.
 
+**No rule that ever lets such a call succeed can close this case.** Suppose that the node lets the nth new process's `syncfs` of a directory succeed, after n - 1 have failed. Those calls are the same whether they came from the job, which has given up, or from strangers.
+In the second history the nth call is the job's own, and succeeds over its loss. Ancestors do not tell the two apart, since one shell or service manager can start them all.
+So the only full fix fails every `syncfs` until the lost data is written again, which may never happen and which the node cannot recognize.
+Since `close` now waits for the commit, the case needs a writer that ignores the error of `close`, exits with its file open, or changes only names.
+
 ## Cost
 
 A loss gives more errors. A stopped node keeps its runtime directory while one is owed.

@@ -4,7 +4,7 @@
 //! or lost (R6). So a sync sends nothing, and only watches those that it found.
 
 use emberfs_types::{
-    CALL_DEADLINE, CallId, FileId, Instant, Journal, Position, ProcessId, RecoveryTable,
+    CALL_DEADLINE, CallId, FileId, Handle, Instant, Journal, Position, ProcessId, RecoveryTable,
     SharedArea, VolumeId,
 };
 
@@ -69,7 +69,12 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
     }
 
     /// Whether a process's `syncfs` of a descriptor for `file` must fail for an earlier loss.
-    pub fn report_losses(&mut self, process: ProcessId, file: FileId) -> bool {
-        self.writers.report_losses(process, file)
+    pub fn report_losses(
+        &mut self,
+        process: ProcessId,
+        file: FileId,
+        handle: Option<Handle>,
+    ) -> bool {
+        self.writers.report_losses(process, file, handle)
     }
 }

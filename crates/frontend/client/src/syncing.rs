@@ -12,7 +12,7 @@ use rustix::io::Errno as Raw;
 use crate::io::is_on_mount;
 use crate::mounts::ShortPath;
 use crate::open_file::{cached_stat, may_be_on_mount};
-use crate::sys::NoCancellation;
+use crate::sys::{self, NoCancellation};
 
 /// What follows the kernel's `syncfs` of a real descriptor.
 pub fn sync_mount(fd: BorrowedFd) -> Result<(), Errno> {
@@ -20,8 +20,13 @@ pub fn sync_mount(fd: BorrowedFd) -> Result<(), Errno> {
     if cached_stat(fd).is_some_and(|cached| !may_be_on_mount(&cached)) {
         return Ok(());
     }
-    match fgetxattr(fd, SyncProbe::Syncfs.name(), &mut [0u8; 0]) {
-        Ok(_) | Err(Raw::NODATA) => Ok(()),
+    // An earlier daemon or a sandbox refuses the `ioctl` with some other error.
+    let answer = is_on_mount(fd)
+        .then(|| sys::ask_for_syncfs(fd))
+        .filter(|it| matches!(*it, Err(Raw::NODATA | Raw::IO)));
+    match answer.unwrap_or_else(|| fgetxattr(fd, SyncProbe::Syncfs.name(), &mut [0u8; 0]).map(drop))
+    {
+        Ok(()) | Err(Raw::NODATA) => Ok(()),
         // This is how other file systems refuse the name.
         Err(Raw::OPNOTSUPP | Raw::INVAL | Raw::RANGE | Raw::ACCESS | Raw::PERM)
             if !is_on_mount(fd) =>

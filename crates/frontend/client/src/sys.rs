@@ -10,7 +10,9 @@ use std::ops::{Deref, DerefMut};
 use std::os::fd::{AsRawFd, BorrowedFd, FromRawFd, OwnedFd, RawFd};
 use std::ptr;
 
+use emberfs_shm::SyncProbe;
 use rustix::io::{DupFlags, fcntl_getfd};
+use rustix::ioctl::{NoArg, ioctl};
 use rustix::mm::{Advice, MapFlags, ProtFlags, madvise, mmap_anonymous, munmap};
 
 /// Does something and puts `errno` back.
@@ -45,6 +47,12 @@ pub fn this_thread() -> usize {
 pub const fn borrow<'a>(fd: RawFd) -> BorrowedFd<'a> {
     // SAFETY: the library stands in for the C library, which would use the number in the same way.
     unsafe { BorrowedFd::borrow_raw(fd) }
+}
+
+/// Sends [`SyncProbe::IOCTL`] through a descriptor on the mount.
+pub fn ask_for_syncfs(fd: BorrowedFd) -> rustix::io::Result<()> {
+    // SAFETY: the request has no argument, so the kernel touches no memory.
+    unsafe { ioctl(fd, NoArg::<{ SyncProbe::IOCTL }>::new()) }
 }
 
 /// Makes one of the program's descriptors a copy of another.

@@ -51,6 +51,7 @@ pub mod opcode {
     pub const SETLKW: u32 = 33;
     pub const CREATE: u32 = 35;
     pub const INTERRUPT: u32 = 36;
+    pub const IOCTL: u32 = 39;
     pub const POLL: u32 = 40;
     pub const BATCH_FORGET: u32 = 42;
     pub const FALLOCATE: u32 = 43;
@@ -158,6 +159,7 @@ layouts! {
     }
     WriteOut { size: u32, padding: u32 }
     FallocateIn { fh: u64, offset: u64, len: u64, mode: i32, padding: u32 }
+    IoctlIn { fh: u64, flags: u32, command: u32, argument: u64, in_size: u32, out_size: u32 }
     PollIn { fh: u64, kernel_handle: u64, flags: u32, events: u32 }
     PollOut { events: u32, padding: u32 }
     LseekIn { fh: u64, offset: u64, whence: i32, padding: u32 }

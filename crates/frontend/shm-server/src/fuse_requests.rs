@@ -317,7 +317,10 @@ impl Server {
         let (process, file) = (call.caller.process, call.file);
         self.forget_closed(process, handle);
         let open = OpenFile { process, file, handle, access, is_directory: false };
-        self.open_files.add_real(probe.open_id(), open).then_some(Reply::Done).ok_or(Errno::ENOLCK)
+        self.open_files
+            .add_real(probe.open_id(), open, self.awaited.len())
+            .then_some(Reply::Done)
+            .ok_or(Errno::ENOLCK)
     }
 
     /// Forgets the closed registrations of a descriptor, except those that a logged write may still

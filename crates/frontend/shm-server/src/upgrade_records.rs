@@ -3,6 +3,9 @@
 //! An upgrade ends with the close of a temporary descriptor, which must not drop the process's `fcntl`
 //! locks. That close can reach the next daemon, or be sent again to it after a crash. A record has the
 //! slot that its file had while it was lazy, until that file is closed. So none displaces another.
+//!
+//! A kernel descriptor that is registered for writing is recorded like a finished upgrade. So the next daemon
+//! knows every shared descriptor through which the library may have failed a write.
 
 use std::path::{Path, PathBuf};
 
@@ -13,6 +16,9 @@ use crate::open_files::{OpenFile, RECOVERY_TABLE_SLOTS};
 
 /// A file, the thread that upgrades it, and the id of the close if that has come.
 type Record = (OpenFile, u32, Option<u64>);
+
+/// The thread in the record of a registration. No caller has this id.
+const NO_THREAD: u32 = u32::MAX;
 
 pub struct UpgradeRecords {
     table: MappedRecoveryTable,
@@ -47,6 +53,18 @@ impl UpgradeRecords {
 
     pub fn begin(&mut self, slot: u32, open: OpenFile, thread: u32) {
         self.put(slot, (open, thread, None));
+    }
+
+    pub fn register(&mut self, slot: u32, open: OpenFile) {
+        self.put(slot, (open, NO_THREAD, Some(0)));
+    }
+
+    /// Clears an earlier daemon's records of a descriptor that is being registered again, and gives their slots.
+    pub fn clear_registration(&mut self, open: OpenFile) -> Vec<u32> {
+        let over = self.inherited.extract_if(.., |(_, (it, thread, _))| {
+            (it.process, it.handle, *thread) == (open.process, open.handle, NO_THREAD)
+        });
+        over.map(|(slot, _)| slot).inspect(|&slot| self.table.clear(slot)).collect()
     }
 
     /// Records which close has ended the upgrade in a slot.

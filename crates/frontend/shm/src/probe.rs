@@ -128,6 +128,10 @@ pub enum SyncProbe {
 }
 
 impl SyncProbe {
+    /// An `ioctl` without an argument that stands for [`Self::Syncfs`], and whose request names the descriptor.
+    /// Release 0.4 gives `ENOTTY`.
+    pub const IOCTL: u32 = 0xeb01;
+
     /// The attribute's name.
     pub const fn name(self) -> &'static CStr {
         match self {

@@ -45,13 +45,22 @@ impl ToldSyncs {
 
 impl<L: RecoveryTable> Writers<L> {
     /// Whether a process's `syncfs` of a descriptor for `file` must fail. That counts as the report.
-    pub fn report_losses(&mut self, process: ProcessId, file: FileId) -> bool {
+    /// Neither the kernel nor an earlier library names the descriptor's `handle`.
+    pub fn report_losses(
+        &mut self,
+        process: ProcessId,
+        file: FileId,
+        handle: Option<Handle>,
+    ) -> bool {
         let own = self.fences_of(process).filter(|it| matches!(it, Scope::Process(..)));
         let unreported: Vec<_> =
             self.volume_fences().chain(own).filter(|&it| self.is_unreported(it)).collect();
         let loss = self.lock_holders.last_lost_change();
         let is_caller_tied = self.fences_of(process).any(|it| self.is_unreported(it))
-            || self.handles.may_use_older(process, file, loss.upto);
+            || handle.map_or_else(
+                || self.handles.may_use_older(process, file, loss.upto),
+                |it| it <= loss.upto && self.handles.file(it).is_some(),
+            );
         let is_file_tied = self.is_unreported(Scope::File(file));
 
         let mut must_fail = !unreported.is_empty();

@@ -61,7 +61,7 @@ fn a_file_that_was_never_made_leaves_no_fence() {
     let mut writers = start(writers.into_recovery_table());
     assert_eq!(writers.settle(VolumeId::ROOT, &[(Epoch(1), Index(1)), (Epoch(2), Index(10))]), 2);
     writers.forget(WRITER);
-    assert!(writers.report_losses(OTHER, FileId::ROOT));
+    assert!(writers.report_losses(OTHER, FileId::ROOT, None));
     let left: Vec<_> = writers.fences.scopes().collect();
     assert_eq!(left, [Scope::File(FileId::ROOT), Scope::Volume(VolumeId::ROOT)]);
 }
@@ -76,19 +76,31 @@ fn a_strangers_syncfs_does_not_use_up_the_error_of_those_whom_a_loss_concerns() 
         writers.opened_by(slot, None, holder, Handle(1), held);
         writers.lose(Unconfirmed::of(&call(WRITER, 2, write())));
         assert_eq!(writers.admit(&call(WRITER, 4, write())), Err(EioCause::Fenced));
-        assert!(writers.report_losses(stranger, unrelated));
+        assert!(writers.report_losses(stranger, unrelated, None));
         if restarts {
             writers = start(writers.into_recovery_table());
         }
         for (process, file) in [(job, lost), (holder, held), (WRITER, unrelated)] {
-            assert!(writers.report_losses(process, file), "{process:?}");
-            assert!(!writers.report_losses(process, file), "{process:?} has been told");
+            assert!(writers.report_losses(process, file, None), "{process:?}");
+            assert!(!writers.report_losses(process, file, None), "{process:?} has been told");
         }
         let slot = writers.reserve().unwrap();
         writers.opened_by(slot, None, OTHER, Handle(2), held);
-        assert!(!writers.report_losses(OTHER, held), "its descriptor is newer than the loss");
+        assert!(!writers.report_losses(OTHER, held, None), "its descriptor is newer than the loss");
         assert_eq!(writers.admit(&call(OTHER, 2, Op::Sync)), Err(EioCause::Fenced));
     }
+}
+
+#[test]
+fn a_syncfs_that_names_its_handle_fails_only_if_that_is_older_than_the_loss() {
+    let mut writers = start(MemoryRecoveryTable::new(SLOTS));
+    writers.opened(Handle(1), FileId::ROOT);
+    writers.lose(Unconfirmed::of(&call(WRITER, 2, write())));
+    assert!(writers.report_losses(WRITER, FileId::ROOT, None));
+    let slot = writers.reserve().unwrap();
+    writers.opened_by(slot, None, OTHER, Handle(2), FileId::ROOT);
+    let failures = [2, 1, 1].map(|it| writers.report_losses(OTHER, FileId::ROOT, Some(Handle(it))));
+    assert_eq!(failures, [false, true, false]);
 }
 
 #[test]
@@ -115,7 +127,7 @@ fn a_new_mount_reports_the_loss_of_a_writer_that_has_exited() {
     assert!(end_mount(&mut table, |_| false), "the table would be discarded");
     assert!(is_settled(&table));
     let mut writers = start(table);
-    assert!(writers.report_losses(OTHER, FileId::ROOT));
+    assert!(writers.report_losses(OTHER, FileId::ROOT, None));
     assert_eq!(writers.admit(&call(OTHER, 2, Op::Sync)), Err(EioCause::Fenced));
     assert!(!end_mount(&mut writers.into_recovery_table(), |_| false));
 }
@@ -336,7 +348,7 @@ fn a_fence_that_finds_the_table_full_outlives_restarts() {
         assert_eq!(writers.admit(&call(WRITER, 3, write())), Ok(()));
         assert_eq!(writers.admit(&call(later, 3, write())), Ok(()));
         assert!(writers.admit(&call(later, 2, Op::Sync)).is_err(), "the file is not fenced");
-        assert!(writers.report_losses(later, FileId::from_number(3)));
+        assert!(writers.report_losses(later, FileId::from_number(3), None));
         for handle in (1..=count).map(|it| Some(Handle(it))) {
             assert!(writers.admit(&Call { handle, ..call(later, 1, write()) }).is_err());
         }
@@ -360,7 +372,7 @@ fn a_table_that_was_full_is_empty_once_its_files_are_closed() {
             writers = start(writers.into_recovery_table());
         }
         (1..=count).for_each(|it| writers.closed(Handle(it)));
-        assert_eq!(writers.report_losses(OTHER, FileId::ROOT), restarts);
+        assert_eq!(writers.report_losses(OTHER, FileId::ROOT, None), restarts);
         assert!(!end_mount(&mut writers.into_recovery_table(), |_| true));
     }
 }
@@ -372,8 +384,8 @@ fn known_bug_a_syncfs_of_a_directory_misses_a_loss_that_a_stranger_was_told_of()
     let mut writers = start(MemoryRecoveryTable::new(SLOTS));
     writers.lose(Unconfirmed::of(&call(WRITER, 2, write())));
     writers.forget(WRITER);
-    assert!(writers.report_losses(OTHER, FileId::from_number(3)));
+    assert!(writers.report_losses(OTHER, FileId::from_number(3), None));
     let next_step = ProcessId { pid: 3, started: 3 };
-    let has_failed = writers.report_losses(next_step, FileId::ROOT);
+    let has_failed = writers.report_losses(next_step, FileId::ROOT, None);
     assert!(has_failed, "the syncfs has succeeded over a lost write");
 }

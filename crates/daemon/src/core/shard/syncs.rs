@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
 
-use emberfs_types::{CallId, EioCause, FileId, ProcessId, ShardId};
+use emberfs_types::{CallId, EioCause, FileId, Handle, ProcessId, ShardId};
 
 use super::Shard;
 use crate::core::Mailboxes;
@@ -12,15 +12,19 @@ use crate::core::Mailboxes;
 /// One request, which all the shards share.
 pub struct NodeSync {
     id: CallId,
-    /// The caller and the file that it has named, if it can be given an error.
-    caller: Option<(ProcessId, FileId)>,
+    /// The caller and the descriptor that it has named, if it can be given an error.
+    caller: Option<(ProcessId, FileId, Option<Handle>)>,
     shards_left: AtomicUsize,
     has_failed: AtomicBool,
     has_timed_out: AtomicBool,
 }
 
 impl NodeSync {
-    pub fn begin(id: CallId, caller: Option<(ProcessId, FileId)>, mailboxes: &Mailboxes) {
+    pub fn begin(
+        id: CallId,
+        caller: Option<(ProcessId, FileId, Option<Handle>)>,
+        mailboxes: &Mailboxes,
+    ) {
         let (has_failed, has_timed_out) = Default::default();
         let shards_left = ShardId::COUNT.into();
         let sync = Arc::new(Self { id, caller, shards_left, has_failed, has_timed_out });
@@ -36,7 +40,9 @@ impl NodeSync {
 impl Shard {
     /// This follows the waits of all shards, since any of those may end with a loss that concerns this one's files.
     fn report_losses(&mut self, sync: &NodeSync) {
-        let has_lost = sync.caller.is_some_and(|(it, file)| self.engine.report_losses(it, file));
+        let has_lost = sync
+            .caller
+            .is_some_and(|(it, file, handle)| self.engine.report_losses(it, file, handle));
         sync.has_failed.fetch_or(has_lost, SeqCst);
         if sync.shards_left.fetch_sub(1, SeqCst) == 1 {
             let outcome = match (sync.has_failed.load(SeqCst), sync.has_timed_out.load(SeqCst)) {

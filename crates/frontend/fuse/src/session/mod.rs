@@ -49,7 +49,7 @@ pub enum Request {
     StatFs(CallId, VolumeId),
     /// A wait for the commit of every change that has returned on this machine, to be answered with
     /// [`Session::answer_sync`]. It has its process and file if an error can be given, as by `syncfs`.
-    Sync(CallId, Option<(ProcessId, FileId)>),
+    Sync(CallId, Option<(ProcessId, FileId, Option<emberfs_types::Handle>)>),
     /// The library has added an inotify watch on this file. It needs no answer.
     Watch(FileId),
 }

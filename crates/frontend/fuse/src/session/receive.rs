@@ -3,7 +3,7 @@
 use emberfs_host::{Handles, Processes};
 use emberfs_shm::SyncProbe;
 use emberfs_types::{
-    Arrival, Call, Caller, EioCause, Errno, FileId, LockOwner, Op, Premise, Recipient,
+    Arrival, Call, Caller, EioCause, Errno, FileId, Handle, LockOwner, Op, Premise, Recipient,
 };
 use zerocopy::IntoBytes;
 
@@ -170,15 +170,15 @@ fn admit(
             unanswered.insert(id, Unanswered { tracked, awaits: Awaits::Space });
             return Ok(Some(Request::StatFs(id, file.volume)));
         }
-        opcode::SYNCFS | opcode::GETXATTR
-            if let Some(kind) = sync_kind(header.opcode, Arguments(args.0)) =>
+        opcode::SYNCFS | opcode::GETXATTR | opcode::IOCTL
+            if let Some((kind, handle)) = sync_kind(header.opcode, Arguments(args.0)) =>
         {
             let process =
                 (kind == SyncProbe::Syncfs).then(|| processes.identify(tid)).transpose()?;
             let tracked = Tracked::plain(unique, tid, file);
-            let awaits = Awaits::Sync { is_probe: header.opcode == opcode::GETXATTR };
+            let awaits = Awaits::Sync { is_probe: header.opcode != opcode::SYNCFS };
             unanswered.insert(id, Unanswered { tracked, awaits });
-            return Ok(Some(Request::Sync(id, process.map(|it| (it, file)))));
+            return Ok(Some(Request::Sync(id, process.map(|it| (it, file, handle)))));
         }
         opcode => decode(opcode, file, Arguments(args.0), handles, |it| directories.resolve(it))?,
     };
@@ -251,15 +251,19 @@ const fn is_open_to_anybody(opcode: u32) -> bool {
     )
 }
 
-/// Which sync a request asks for, if any.
-fn sync_kind(opcode: u32, mut args: Arguments) -> Option<SyncProbe> {
+/// Which sync a request asks for, if any, and through which handle.
+fn sync_kind(opcode: u32, mut args: Arguments) -> Option<(SyncProbe, Option<Handle>)> {
     if opcode == opcode::SYNCFS {
-        return Some(SyncProbe::Syncfs);
+        return Some((SyncProbe::Syncfs, None));
+    } else if opcode == opcode::IOCTL {
+        let abi::IoctlIn { fh, command, .. } = args.take().ok()?;
+        return (command == SyncProbe::IOCTL).then_some((SyncProbe::Syncfs, Some(Handle(fh))));
     }
     args.take::<abi::XattrIn>().ok()?;
     [SyncProbe::Sync, SyncProbe::Syncfs]
         .into_iter()
         .find(|it| it.name().to_bytes_with_nul() == args.0)
+        .map(|it| (it, None))
 }
 
 fn callers_lock_owner(opcode: u32, mut args: Arguments) -> Option<LockOwner> {
