@@ -13,7 +13,6 @@ import rig
 
 def case():
     cluster = rig.Dev()
-    cluster.allow_reloads(3)
     cluster.volume("v")
     path = cluster.mount(3) + "/v/file"
     parent = rig.Process(rig.LIBRARY)
@@ -29,7 +28,10 @@ def case():
         tasks = f"/proc/{daemon}/task"
         rig.until("the stop", lambda: all(b") T " in rig.contents(f"{tasks}/{it}/stat") for it in os.listdir(tasks)))
     second = parent.ask(f"os.pwrite({fd}, b'B', 1)")
-    os.kill(daemon, signal.SIGKILL if rig.VARIANT == "killed" and not rig.CONTROL else signal.SIGCONT)
+    if rig.VARIANT == "killed" and not rig.CONTROL:
+        cluster.fault("kill 3"), cluster.fault("start 3")
+    else:
+        os.kill(daemon, signal.SIGCONT)
     rig.need(second == (1 if rig.CONTROL else "EIO"), f"the second write gave {second}")
     rig.until("the volume", lambda: rig.serves(cluster.mount(3) + "/v"))
     status = parent.ask(f"__import__('subprocess').call(['printf', 'C'], stdout={fd})")
