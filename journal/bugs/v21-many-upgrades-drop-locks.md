@@ -37,3 +37,11 @@ An independent review read how entries join and leave the list, and found nothin
 A second review tried the limit of 1,024 records, and lost a lock. A seccomp filter held one thread before its temporary close, another process made 1,100 upgrades in half a second, and the daemon was reloaded or killed.
 A second thread then locked the same file, and the first thread's close dropped that lock. Another machine got it, while its holder wrote and synced without an error.
 The lock held with 900 upgrades, and without the restart. A lock that was taken before the restart was not lost silently.
+
+## Reloads from and to release 0.3
+
+The records got a new form in 0.4, and each release emptied the other's table. A thread could so lose a lock that it took between such a reload and another thread's temporary close.
+
+A daemon now converts the unfinished records of 0.3 (`an_upgrade_that_release_0_3_has_left_unfinished_is_known`). Release 0.3 cannot be taught the reverse.
+So at version 2 a stopping daemon fences the descriptors of a process that has threads and an unfinished upgrade. That costs such a process an `EIO` even if the next daemon is new.
+That half has no test, and does not cover a crash that is followed by a start of 0.3.

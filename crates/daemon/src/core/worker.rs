@@ -131,7 +131,7 @@ impl Worker {
                     Order::Fail(error) => return Err(error),
                     Order::Stop => {
                         let shards = self.shards.iter().filter_map(|it| self.pool.remove(it.id));
-                        let kept: Vec<_> = shards.map(|shard| shard.kept_sessions()).collect();
+                        let kept: Vec<_> = shards.map(|mut shard| shard.kept_sessions()).collect();
                         emberfs_spin::lock(&self.common.kept_sessions).extend(kept);
                         return Ok(());
                     }

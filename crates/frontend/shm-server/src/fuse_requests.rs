@@ -196,7 +196,7 @@ impl Server {
 
     /// The processes whose next close of some file is only the end of an upgrade. A daemon without
     /// their records would take it for a real one, and drop their `fcntl` locks on that file.
-    pub fn upgrading(&self) -> impl Iterator<Item = ProcessId> {
+    pub fn upgrading(&self) -> impl Iterator<Item = (ProcessId, VolumeId)> {
         self.open_files.upgrading()
     }
 

@@ -84,11 +84,18 @@ impl Shard {
 
     /// As [`Engine::kept_sessions`](emberfs_engine::Engine::kept_sessions), with the library's calls.
     /// There are none if the next daemon could drop a lock without fencing its holder.
-    pub(in crate::core) fn kept_sessions(&self) -> Option<Vec<emberfs_engine::KeptSession>> {
-        let kept = self.engine.kept_sessions().filter(|_| self.library.is_settled())?;
+    pub(in crate::core) fn kept_sessions(&mut self) -> Option<Vec<emberfs_engine::KeptSession>> {
         // Until version 3 the next daemon may be of release 0.3, which cannot read our records of upgrades.
-        let is_at_risk = self.common.version.get() < Version::V3
-            && self.library.upgrading().any(|it| self.engine.is_lock_holder(it));
+        let may_go_back = self.common.version.get() < Version::V3;
+        let mut is_at_risk = false;
+        for (process, volume) in self.library.upgrading().filter(|_| may_go_back) {
+            is_at_risk |= self.engine.is_lock_holder(process);
+            // Another thread could take its first lock just before that close.
+            if emberfs_host::ProcStatus::has_several_threads(process.pid) {
+                self.engine.handle_doubt(process, volume);
+            }
+        }
+        let kept = self.engine.kept_sessions().filter(|_| self.library.is_settled())?;
         Some(if is_at_risk { Vec::new() } else { kept })
     }
 
