@@ -216,6 +216,11 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
         self.deliver_loopback();
     }
 
+    /// Records for the next daemon which errors have been given in other shards.
+    pub fn confine_fences(&mut self) {
+        self.writers.confine_fences();
+    }
+
     /// The open files that have lost their locks.
     pub fn lost_locks(&self) -> impl Iterator<Item = LostLock> {
         self.writers.lost_locks()

@@ -66,6 +66,7 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
             self.shared.wake = Instant::NEVER;
             self.shared.stalls.forget_old(self.shared.now);
             self.writers.forget_passed_deadlines(self.shared.now);
+            self.writers.confine_fences();
             for route in self.routes.values_mut() {
                 route.tick(&mut self.writers, &mut self.shared);
                 route.search(&self.namespace, &mut self.shared);

@@ -2,7 +2,9 @@
 
 use std::collections::BTreeSet;
 
-use emberfs_types::{CallId, Epoch, FileId, Handle, Position, ProcessId, RecoveryTable, VolumeId};
+use emberfs_types::{
+    CallId, Epoch, FileId, Handle, InodeId, Position, ProcessId, RecoveryTable, VolumeId,
+};
 use serde::{Deserialize, Serialize};
 
 use super::{Fence, Locker, Scope, Unconfirmed, evicted, owed_errors};
@@ -53,7 +55,15 @@ pub(super) enum RecoveryEntry {
     Provisional(Unconfirmed, Position, Handle),
 }
 
+/// No file has this number, so a [`RecoveryEntry::Told`] with it is about a whole volume.
+pub(super) const WHOLE_VOLUME: InodeId = InodeId(0);
+
 impl RecoveryEntry {
+    /// Says that a process's fence on this volume calls for no error in any other. Release 0.4 discards it.
+    pub const fn confining(process: ProcessId, volume: VolumeId) -> Self {
+        Self::Told(FileId { volume, inode: WHOLE_VOLUME }, process)
+    }
+
     pub const fn volume(&self) -> VolumeId {
         match *self {
             Self::Open(_, file)

@@ -93,6 +93,10 @@ pub(super) struct Fences {
     refused_lookups: BTreeMap<(ProcessId, VolumeId), BTreeSet<u32>>,
     /// The writer of each [`Scope::File`] fence that is known to stand for one process's changes alone.
     sole_losers: BTreeMap<FileId, ProcessId>,
+    /// The unreported [`Scope::Process`] fences that the next daemon would extend to every volume.
+    unconfined: BTreeSet<(ProcessId, VolumeId)>,
+    /// The others, each with the [entry](RecoveryEntry::confining) that says so.
+    confined: BTreeMap<(ProcessId, VolumeId), Slot>,
     /// How many changes this daemon has lost.
     losses: u64,
 }
@@ -219,6 +223,7 @@ impl<L: RecoveryTable> Writers<L> {
     }
 
     fn set_fence(&mut self, scope: Scope, fence: Fence) {
+        self.unconfine(scope);
         // The last slots are kept for the filter, the summaries, and the few entries that each volume has.
         let has_room =
             matches!(scope, Scope::Volume(_)) || self.table.free_slots() > self.table.slots() / 16;
@@ -245,6 +250,9 @@ impl<L: RecoveryTable> Writers<L> {
         match scope {
             Scope::File(file) if !self.is_open(file) => self.retire_fence(scope),
             Scope::Writes(..) => self.retire_fence(scope),
+            Scope::Process(process, volume) if !fence.is_reported => {
+                self.fences.unconfined.insert((process, volume));
+            }
             _ => {}
         }
     }
@@ -272,6 +280,34 @@ impl<L: RecoveryTable> Writers<L> {
     pub(super) fn remove_fence(&mut self, scope: Scope) {
         self.untrack_fence(scope);
         self.remove_from_summary(scope);
+        self.unconfine(scope);
+    }
+
+    /// Records which unreported fences concern only their own volume, because their process has lost no
+    /// lock or has had the error for that elsewhere. That error may have come from another shard.
+    pub fn confine_fences(&mut self) {
+        let is_due = |&(process, _): &_| !self.lock_holders.is_owed_error(process);
+        for key @ (process, volume) in
+            self.fences.unconfined.extract_if(.., is_due).collect::<Vec<_>>()
+        {
+            if !self.fences.confined.contains_key(&key)
+                && let Some(slot) = self.store_if_room(&RecoveryEntry::confining(process, volume))
+            {
+                self.fences.confined.insert(key, slot);
+            }
+        }
+    }
+
+    fn unconfine(&mut self, scope: Scope) {
+        if let Scope::Process(process, volume) = scope {
+            let slot = self.fences.confined.remove(&(process, volume));
+            self.free(slot);
+        }
+    }
+
+    pub(super) fn recover_confinement(&mut self, process: ProcessId, volume: VolumeId, slot: Slot) {
+        let spare = self.fences.confined.insert((process, volume), slot);
+        self.free(spare);
     }
 
     fn untrack_fence(&mut self, scope: Scope) {
@@ -280,6 +316,7 @@ impl<L: RecoveryTable> Writers<L> {
         match scope {
             Scope::Process(process, volume) => {
                 self.fences.refused_lookups.remove(&(process, volume));
+                self.fences.unconfined.remove(&(process, volume));
             }
             Scope::File(file) => _ = self.fences.sole_losers.remove(&file),
             _ => {}
@@ -459,7 +496,10 @@ impl<L: RecoveryTable> Writers<L> {
             self.track_fence(scope, fence, Some(slot));
             match scope {
                 // This entry does not say whether it was a lock that the process lost.
-                Scope::Process(process, volume) if !fence.is_reported => {
+                Scope::Process(process, volume)
+                    if !fence.is_reported
+                        && !self.fences.confined.contains_key(&(process, volume)) =>
+                {
                     self.lock_holders.lose(process, volume, None, false);
                 }
                 Scope::Locks(process, volume) => {

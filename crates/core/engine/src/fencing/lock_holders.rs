@@ -524,6 +524,10 @@ impl LockHolders {
         }
     }
 
+    pub(super) fn is_owed_error(&self, process: ProcessId) -> bool {
+        self.read().losers.get(&process).is_some_and(|it| !it.is_told)
+    }
+
     pub(super) fn is_told(&self, process: ProcessId) -> bool {
         self.read().losers.get(&process).is_some_and(|it| it.is_told)
     }

@@ -139,7 +139,7 @@ impl<L: RecoveryTable> Writers<L> {
     }
 
     /// Like open files, these entries leave half the table to locks, writes and fences.
-    fn store_if_room(&mut self, entry: &RecoveryEntry) -> Option<Slot> {
+    pub(super) fn store_if_room(&mut self, entry: &RecoveryEntry) -> Option<Slot> {
         (self.table.free_slots() > self.table.slots() / 2).then(|| self.store(entry))?
     }
 

@@ -108,6 +108,9 @@ impl<L: RecoveryTable> Writers<L> {
                     lost_locks.push((Locker { owner: Some(owner), ..locker }, slot));
                 }
                 RecoveryEntry::Fence(scope, fence) => fences.push((scope, fence, slot)),
+                RecoveryEntry::Told(file, process) if file.inode == super::entry::WHOLE_VOLUME => {
+                    this.recover_confinement(process, file.volume, slot);
+                }
                 RecoveryEntry::Owed(..)
                 | RecoveryEntry::Told(..)
                 | RecoveryEntry::Present(..)

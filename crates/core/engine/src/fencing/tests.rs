@@ -309,6 +309,26 @@ fn a_former_holders_descriptors_in_other_volumes_stay_fenced_through_restarts() 
     assert_eq!(data.admit(&change_elsewhere()), Err(EioCause::Fenced));
 }
 
+#[test]
+fn a_restart_repeats_no_error_that_another_volume_has_given_but_gives_that_of_a_later_loss() {
+    let by_name = Call { handle: None, ..change_elsewhere() };
+    for loses_again in [false, true] {
+        let [mut locks, mut data] = start_both(&MemoryRecoveryTable::new(SLOTS));
+        lock_root(&mut locks);
+        locks.end_session(VolumeId::ROOT);
+        assert_eq!(data.admit(&by_name), Err(EioCause::Fenced));
+        locks.confine_fences();
+        if loses_again {
+            lock_root(&mut locks);
+            locks.end_session(VolumeId::ROOT);
+            locks.confine_fences();
+        }
+        let [mut locks, mut data] = start_both(&merged([locks, data]));
+        assert_eq!(data.admit(&by_name).is_err(), loses_again);
+        assert_eq!(locks.admit(&call(WRITER, 1, write())), Err(EioCause::Fenced));
+    }
+}
+
 /// The kernel repeats a thread's first failed lookup, so that error is never seen.
 #[test]
 fn first_lookups_on_any_number_of_threads_do_not_count_as_a_seen_error() {

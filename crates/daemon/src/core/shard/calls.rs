@@ -85,6 +85,7 @@ impl Shard {
     /// As [`Engine::kept_sessions`](emberfs_engine::Engine::kept_sessions), with the library's calls.
     /// There are none if the next daemon could drop a lock without fencing its holder.
     pub(in crate::core) fn kept_sessions(&mut self) -> Option<Vec<emberfs_engine::KeptSession>> {
+        self.engine.confine_fences();
         // Until version 3 the next daemon may be of release 0.3, which cannot read our records of upgrades.
         let may_go_back = self.common.version.get() < Version::V3;
         let mut is_at_risk = false;
