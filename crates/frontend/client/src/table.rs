@@ -165,6 +165,14 @@ impl Entry {
         (FileId::from_number(self.file.load(SeqCst)), OpenId(self.open.load(SeqCst)))
     }
 
+    /// Forgets a real descriptor's id. The node would go on accepting that of a directory.
+    pub fn forget_id(&self) {
+        // Most entries are never written, and so take no memory.
+        if self.open.load(SeqCst) != 0 {
+            self.open.store(0, SeqCst);
+        }
+    }
+
     pub fn set_real(&self, file: FileId, open: OpenId) {
         self.file.store(file.number(), SeqCst);
         self.open.store(open.0, SeqCst);
