@@ -520,7 +520,7 @@ test and its cost. An id is the letter of the review's area and a number. [The k
 - [SH1, LI3, LI12, Y14. A change outlived its caller](bugs/sh1-change-outlives-its-caller.md)
 - [LI13. Another thread's lock outlived `exec`](bugs/li13-lock-outlives-exec.md)
 - [H5, E10c. A write was lost after its program had closed the file and ended](bugs/h5-close-and-exit-wait.md)
-- [AL2. Before `finalize`, `close` fails in an outage although its writes are committed](bugs/al2-close-before-finalize.md)
+- [AL2. Before `finalize`, `close` failed in an outage although its writes were committed](bugs/al2-close-before-finalize.md)
 - [AL3. A node's stop killed an idle `fail_stop` program](bugs/al3-exit-guard-gets-a-program-killed.md)
 - [AL6. `sendfile` between duplicates of a descriptor overwrote the following bytes](bugs/al6-sendfile-to-a-duplicate.md)
 - [D1. A fence that found the recovery table full was lost in a restart](bugs/d1-full-table-drops-fences.md)

@@ -1,6 +1,6 @@
-# AL2. Before `finalize`, `close` fails in an outage although its writes are committed
+# AL2. Before `finalize`, `close` failed in an outage although its writes were committed
 
-The independent test of the library's fixes after 1156deb3 found it. It is a regression from the fix of [H5](h5-close-and-exit-wait.md), and is still open.
+The independent test of the library's fixes after 1156deb3 found it. It is a regression from the fix of [H5](h5-close-and-exit-wait.md).
 
 ## How it showed
 
@@ -10,12 +10,12 @@ A process wrote a file, and another node read the data. The writer's node was th
 
 Before version 4 the library cannot send `Flush`, so it upgrades the descriptor and lets the kernel's close wait. An upgrade needs the primary.
 
-## Why it is not fixed
+## Fix
 
-The first idea was to offer `Flush` at every cluster version, since it goes only to the local daemon. But the request stays in the process log while it waits.
-After a rollback, the old daemon would stop reading at that record, and take the log for garbled. That idea was dropped after reading the code, and was not tried.
-Ignoring the upgrade's error would hide real losses again. A fix needs a way to ask that leaves nothing in the log, such as a probe through the mount.
+Before version 4 the library asks through the mount, by unlocking a reserved range of its exit guard. That needs no primary. A daemon of 0.4 refuses it, and the library then upgrades the descriptor as before.
+
+We did not offer `Flush` at every version, since that request stays in the process log while it waits. After a rollback, the old daemon would take the log for garbled.
 
 ## Test
 
-Cases AL2a and AL2b, as expected failures.
+Cases AL2a and AL2b, which were expected failures.

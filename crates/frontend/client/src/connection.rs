@@ -346,6 +346,17 @@ impl Connection {
         check().or_else(|| self.probe_lock_owner(process).and_then(|()| check()))
     }
 
+    /// Asks through the exit guard for the commit of a lazy file's changes. `None` if the node cannot be asked so.
+    pub fn flush_through_mount(&self, process: &Process, open: emberfs_shm::OpenId) -> Served<()> {
+        self.guard_exit(process)?;
+        let guard = self.key.lock_owner().number()?;
+        let range = emberfs_shm::FlushProbe(open).range();
+        let answer = sys::lock(sys::borrow(guard), libc::F_UNLCK, range);
+        // Another thread may have taken the number for a file of the program's.
+        (self.key.lock_owner().number() == Some(guard)).then_some(())?;
+        matches!(answer, Ok(()) | Err(libc::EIO)).then(|| answer.map_err(Errno))
+    }
+
     /// Publishes a write that nobody will wait for. Returns whether it did.
     pub fn log(&self, request: &Request, payload: &[IoSlice], generation: Generation) -> bool {
         self.sender.log(request, payload, generation).map(|it| self.announce(it)).is_ok()

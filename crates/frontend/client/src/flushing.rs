@@ -46,7 +46,11 @@ pub fn flush(lazy: &Lazy) -> Served<()> {
     }
     let request = Request::File { file: lazy.file(), open: lazy.open(), call: FileCall::Flush };
     lazy.process.serve(lazy.key(), |connection| {
-        (connection.version >= Version::V4).then_some(())?;
+        if connection.version < Version::V4 {
+            return lazy
+                .changes
+                .commit(|| connection.flush_through_mount(lazy.process, lazy.open()));
+        }
         lazy.changes.commit(|| done(connection.ask(&request, &[], Retry::Briefly)?.outcome))
     })
 }

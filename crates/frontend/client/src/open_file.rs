@@ -282,7 +282,7 @@ impl OpenFile<'_> {
         };
         let number = LAST.fetch_add(1, Relaxed) % (u32::MAX >> 1) + 1;
         let probe = LockProbe { channel: self.connection.channel, number };
-        if kinds.iter().any(|&kind| sys::lock(self.fd, kind, probe.range()).is_none()) {
+        if kinds.iter().any(|&kind| sys::lock(self.fd, kind, probe.range()).is_err()) {
             entry.set_foreign();
             return None;
         }

@@ -226,7 +226,7 @@ pub fn interrupts(signal: c_int) -> bool {
 }
 
 /// `F_SETLK`, from the first to the last byte of `range`.
-pub fn lock(fd: BorrowedFd, kind: c_int, (start, end): (u64, u64)) -> Option<()> {
+pub fn lock(fd: BorrowedFd, kind: c_int, (start, end): (u64, u64)) -> Result<(), c_int> {
     let lock = libc::flock {
         l_type: kind as i16,
         l_whence: libc::SEEK_SET as i16,
@@ -236,8 +236,9 @@ pub fn lock(fd: BorrowedFd, kind: c_int, (start, end): (u64, u64)) -> Option<()>
     };
     let fd = fd.as_raw_fd();
     // SAFETY: this command only reads a `flock`, which outlives the call.
-    quietly(|| unsafe { libc::syscall(libc::SYS_fcntl, fd, libc::F_SETLK, &raw const lock) })
-        .map(drop)
+    let call = || unsafe { libc::syscall(libc::SYS_fcntl, fd, libc::F_SETLK, &raw const lock) };
+    let errno = || std::io::Error::last_os_error().raw_os_error().unwrap_or_default();
+    preserving_errno(|| if call() == 0 { Ok(()) } else { Err(errno()) })
 }
 
 /// Runs as the library is loaded. Later, the C library's lock on its fork handlers might be held.

@@ -8,7 +8,7 @@
 //! because the kernel accepts the size in a reply to a create even if it knows a newer one.
 
 use emberfs_host::Origin;
-use emberfs_shm::{LockProbe, OpenId, Probe};
+use emberfs_shm::{FlushProbe, LockProbe, OpenId, Probe};
 use emberfs_types::{
     Answer, Call, CallId, Caller, Cookie, Errno, FileId, Handle, Inode, InodeId, Kind, Lock,
     LockMode, LockOwner, Op, ProcessId, R_OK, Recipient, Reply, ShardId, Timestamp, VolumeId, W_OK,
@@ -299,6 +299,15 @@ impl Server {
                     channel.lock_owner.get_or_insert(lock.owner);
                 }
                 self.hold_close(id, call.caller.process, origin.thread, *lock);
+                return Intercepted::Held;
+            }
+            &Op::Lock { lock: Lock { mode: LockMode::Unlocked, start, end, .. }, .. }
+                if let Some(FlushProbe(open)) = FlushProbe::from_range(start, end)
+                    && let Some(entry) = self.open_files.get(call.caller.process, open) =>
+            {
+                let OpenFile { process, file, handle, .. } = entry.open;
+                let open = Some((file, handle));
+                self.outputs.push(crate::Output::Close { id, process, open, began: self.now });
                 return Intercepted::Held;
             }
             _ => Err(Errno::EPERM),
