@@ -45,6 +45,8 @@ pub struct Inspection {
     pub locks: Vec<LostLock>,
     /// For the inspector to set: the process had already lost its descriptors, so it may have had any of them.
     pub was_too_late: bool,
+    /// The process is known to have lost a lock already.
+    pub is_loser: bool,
     pub(crate) volume: VolumeId,
     /// The number of the latest lock that this covers.
     pub(super) upto: u64,

@@ -212,7 +212,15 @@ impl Table {
             |it: &Shareable| LostLock { taker: it.lock.taker.filter(|_| !it.has_left), ..it.lock };
         let mut locks: Vec<_> = self.unchecked(process, volume).map(lock).collect();
         locks.sort_by_key(|lock| lock.handle);
-        Some(Inspection { process, locks, was_too_late: false, volume, upto: self.serial })
+        let is_loser = self.losers.contains_key(&process);
+        Some(Inspection {
+            process,
+            locks,
+            was_too_late: false,
+            is_loser,
+            volume,
+            upto: self.serial,
+        })
     }
 }
 

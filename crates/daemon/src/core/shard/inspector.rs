@@ -52,7 +52,9 @@ impl Shard {
         let (id, common) = (self.id, Arc::downgrade(&self.common));
         let (mount, mounts) = (self.inspector.mount.clone(), self.inspector.mounts.clone());
         let user = ProcStatus::read(inspection.process.pid).map_or(u32::MAX, |it| it.ids[0]);
-        listing.push(user, move || {
+        // A crowd that has lost its locks must not hold up the processes that had none.
+        let queue = user ^ (u32::from(inspection.is_loser) << 31);
+        listing.push(queue, move || {
             let own = Descriptors::of(inspection.process.pid, &mount);
             let (mut ended, present): (Vec<_>, Vec<_>) =
                 inspection.locks.iter().copied().partition(|lock| mounts.has_ended(lock.handle));
@@ -81,7 +83,7 @@ impl Shard {
                     shard.engine.handle_inspected(&inspection, &found);
                 });
             };
-            if is_clear { conclude() } else { probing.push(user, conclude) }
+            if is_clear { conclude() } else { probing.push(queue, conclude) }
         });
         Ok(())
     }
