@@ -212,14 +212,14 @@ impl Core {
             thread.join().expect("a panic ends the daemon");
         }
         common.mount.record_postponed();
-        if common.is_store_damaged.load(Relaxed) {
-            std::mem::forget(common);
-            return Err(Error::StoreDamaged);
-        }
         let kept = std::mem::take(&mut *emberfs_spin::lock(&common.kept_sessions));
         // An unanswered request may be a close, which an old kernel would not send again.
         if !common.mount.session().owes_answers() {
             restart::keep_sessions(&common.runtime_dir, kept);
+        }
+        if common.is_store_damaged.load(Relaxed) {
+            std::mem::forget(common);
+            return Err(Error::StoreDamaged);
         }
         let outcome = if common.has_copies_back() { Err(Error::CopiesAreBack) } else { Ok(()) };
         let store = Arc::into_inner(common).expect("every part has been dropped").store;
