@@ -33,10 +33,6 @@ pub fn fail(errno: c_int) -> c_int {
     -1
 }
 
-fn quietly(call: impl FnOnce() -> c_long) -> Option<c_long> {
-    Some(preserving_errno(call)).filter(|&result| result != -1)
-}
-
 /// Tells this thread from the process's others. It is never zero.
 pub fn this_thread() -> usize {
     // SAFETY: the call has no requirements.
