@@ -59,17 +59,23 @@ pub fn dup3(from: BorrowedFd, to: RawFd, close_on_exec: bool) {
     let _ = rustix::io::dup3(from, &mut to, flags);
 }
 
-/// Closes one of the library's own descriptors. On the mount that can fail, and frees the number all the
-/// same. rustix asserts that it does not fail, and the C library's `close` and `syscall` are hooked.
-pub fn close(fd: RawFd) {
-    // SAFETY: the caller has checked that the number is the library's, and does not use it again. The
-    // kernel changes no other registers than these.
+/// Makes a system call on one of the library's own descriptors, which the hooked `syscall` would refuse.
+/// An error comes as its negative number.
+///
+/// # Safety
+///
+/// The arguments must be valid for the call.
+unsafe fn unhooked(number: c_long, fd: RawFd, [second, third]: [c_long; 2]) -> c_long {
+    let result;
+    // SAFETY: the kernel changes no other registers than these.
     unsafe {
         #[cfg(target_arch = "x86_64")]
         std::arch::asm!(
             "syscall",
-            inlateout("rax") libc::SYS_close => _,
+            inlateout("rax") number => result,
             in("rdi") c_long::from(fd),
+            in("rsi") second,
+            in("rdx") third,
             lateout("rcx") _,
             lateout("r11") _,
             options(nostack),
@@ -77,13 +83,28 @@ pub fn close(fd: RawFd) {
         #[cfg(target_arch = "aarch64")]
         std::arch::asm!(
             "svc 0",
-            in("x8") libc::SYS_close,
-            inlateout("x0") c_long::from(fd) => _,
+            in("x8") number,
+            inlateout("x0") c_long::from(fd) => result,
+            in("x1") second,
+            in("x2") third,
             options(nostack),
         );
         #[cfg(not(any(target_arch = "x86_64", target_arch = "aarch64")))]
-        rustix::io::close(fd);
+        {
+            result = preserving_errno(|| match libc::syscall(number, fd, second, third) {
+                -1 => -c_long::from(*libc::__errno_location()),
+                result => result,
+            });
+        }
     }
+    result
+}
+
+/// Closes one of the library's own descriptors. On the mount that can fail, and frees the number all the
+/// same. rustix asserts that it does not fail.
+pub fn close(fd: RawFd) {
+    // SAFETY: the caller has checked that the number is the library's, and does not use it again.
+    unsafe { unhooked(libc::SYS_close, fd, [0; 2]) };
 }
 
 pub fn is_open(fd: RawFd) -> bool {
@@ -230,11 +251,12 @@ pub fn lock(fd: BorrowedFd, kind: c_int, (start, end): (u64, u64)) -> Result<(),
         l_len: (end - start + 1).cast_signed(),
         l_pid: 0,
     };
-    let fd = fd.as_raw_fd();
+    let arguments = [libc::F_SETLK.into(), (&raw const lock) as c_long];
     // SAFETY: this command only reads a `flock`, which outlives the call.
-    let call = || unsafe { libc::syscall(libc::SYS_fcntl, fd, libc::F_SETLK, &raw const lock) };
-    let errno = || std::io::Error::last_os_error().raw_os_error().unwrap_or_default();
-    preserving_errno(|| if call() == 0 { Ok(()) } else { Err(errno()) })
+    match unsafe { unhooked(libc::SYS_fcntl, fd.as_raw_fd(), arguments) } {
+        0 => Ok(()),
+        error => Err(-error as c_int),
+    }
 }
 
 /// Runs as the library is loaded. Later, the C library's lock on its fork handlers might be held.
