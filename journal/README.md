@@ -563,3 +563,8 @@ test and its cost. An id is the letter of the review's area and a number. [The k
 - [SE4, PR5. A quota refused a write that fitted](bugs/se4-quota-refuses-what-fits.md)
 - [SE7. Under umask 0, everybody could write to a node's files](bugs/se7-open-umask.md)
 - [SE8. One user could fill a node's table of processes](bugs/se8-one-user-fills-the-processes.md)
+- [ST2. A bad sector at the end of a table stopped a node for good](bugs/st2-bad-sector-in-a-table.md)
+- [ST6. A disk that gave errors took the mount down](bugs/st6-failing-disk-stops-the-mount.md)
+- [ST9, DE4. An index took no writes although its disk had room again](bugs/st9-index-stays-read-only.md)
+- [ST8. A node with a hung disk stopped following the map](bugs/st8-hung-disk-stops-the-map.md)
+- [ST5. A primary with a full disk neither repaired a block nor handed over](bugs/st5-full-primary-keeps-its-damage.md)

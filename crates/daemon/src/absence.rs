@@ -15,7 +15,6 @@ use emberfs_admin::Config;
 use emberfs_journal::{FileJournal, Options, Recovery};
 use emberfs_net::ClusterVersion;
 use emberfs_types::Version;
-use rustix::io::Errno;
 use tracing::{Span, error, warn};
 
 use crate::disk_presence::Disks;
@@ -37,15 +36,12 @@ pub struct Absence {
 
 impl Absence {
     /// Takes the error of a claim on the data directory, and gives it back unless the disk has failed or is missing.
-    /// A file system answers a failed disk with `EIO`, or by refusing all writes.
     pub fn of_disk(disks: Disks, error: Error) -> Result<Self, Error> {
         let reason = match &error {
             Error::DiskMissing { .. } | Error::DiskInDoubt { .. } | Error::Displaced(_) => {
                 error.to_string()
             }
-            Error::File(_, cause)
-                if matches!(Errno::from_io_error(cause), Some(Errno::IO | Errno::ROFS)) =>
-            {
+            Error::File(..) if error.is_disk_failure() => {
                 format!("its disk has failed ({error}). Repair or replace the disk")
             }
             _ => return Err(error),

@@ -73,7 +73,12 @@ fn live(config: Result<Config, Error>, path: &Path) -> Result<(), (Exit, Error)>
     let _span = tracing::info_span!("daemon", node = config.node.0).entered();
     inherited(PROOF_VARIABLE).map_err(cannot_start)?;
     let since = restart::waiting_since(&config.runtime_dir());
-    // The next daemon serves the mount without the copies, until it has read their index.
+    // The next daemon serves the mount without the copies, until their disk works.
+    let unless_disk_failed = |(exit, error): (Exit, Error)| {
+        let is_news = error.is_disk_failure() && disk_presence::suspect_disks(&config);
+        (if is_news && !matches!(error, Error::Flush(_)) { Exit::StartAgain } else { exit }, error)
+    };
+    // Or until it has read their index.
     let rebuild = |error| match emberfs_rocks::request_rebuild(&config.store_dir()) {
         Ok(()) => (Exit::StartAgain, error),
         Err(error) => (Exit::Failed, Error::File(config.store_dir(), error)),
@@ -83,13 +88,16 @@ fn live(config: Result<Config, Error>, path: &Path) -> Result<(), (Exit, Error)>
         .map_err(|error| match &error {
             Error::Store(cause) if cause.is_disk_failure() => rebuild(error),
             _ => cannot_start(error),
-        })?;
-    core.run(since).map_err(|error| match error {
-        Error::Device(DeviceError::Unmounted) => (Exit::Unmounted, error),
-        Error::StoreHasRoom | Error::CopiesAreBack => (Exit::StartAgain, error),
-        Error::StoreDamaged => rebuild(error),
-        _ => (Exit::Failed, error),
-    })
+        })
+        .map_err(unless_disk_failed)?;
+    core.run(since)
+        .map_err(|error| match error {
+            Error::Device(DeviceError::Unmounted) => (Exit::Unmounted, error),
+            Error::StoreHasRoom | Error::CopiesAreBack => (Exit::StartAgain, error),
+            Error::StoreDamaged => rebuild(error),
+            _ => (Exit::Failed, error),
+        })
+        .map_err(unless_disk_failed)
 }
 
 /// Also returns since when calls may have been waiting, which is later than `since` if none is.
@@ -172,6 +180,7 @@ fn open(
         .map_or_else(|| shared_area::open(config, &shelves, || mailboxes.store_waker()), Ok)?;
     let slow_disks = slow_disks::SlowDisks::new(config, drives, &store, shelves);
     if absence.is_none() {
+        disk_presence::trust_disks(config);
         disk_presence::watch(
             config,
             [FileJournal::path(&config.journal_dir()), config.store_dir()],

@@ -19,6 +19,7 @@ use std::thread;
 use std::time::Duration;
 
 use emberfs_admin::Config;
+use emberfs_journal::FileJournal;
 use emberfs_shm::mount_table::{self, Escaped};
 use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
 use serde::{Deserialize, Serialize};
@@ -32,6 +33,8 @@ use crate::{Error, dirs, identity};
 const RECORD: &str = "disks.json";
 /// In the runtime directory, from the moment when a daemon loses its files until the next claim.
 const DISPLACED: &str = "displaced";
+/// In the runtime directory, from an error of a disk until a daemon has opened the copies again.
+const SUSPECT: &str = "suspect-disk";
 const WATCH_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Where a directory is, or would be made.
@@ -89,6 +92,16 @@ impl Place {
     }
 }
 
+/// Has later claims test the disks, since the page cache can answer an ordinary one. False if they did already.
+pub fn suspect_disks(config: &Config) -> bool {
+    File::create_new(config.runtime_dir().join(SUSPECT)).is_ok()
+}
+
+/// Undoes [`suspect_disks`].
+pub fn trust_disks(config: &Config) {
+    _ = fs::remove_file(config.runtime_dir().join(SUSPECT));
+}
+
 /// The disks of a node's `data_dir`, journal and shared area.
 #[derive(Clone)]
 pub struct Disks {
@@ -105,7 +118,7 @@ impl Disks {
 
     /// As [`Self::claim`], for a supervisor, which forgets what the node's last run knew.
     pub(crate) fn claim_afresh(&self) -> Result<dirs::Claim, Error> {
-        for name in [RECORD, DISPLACED] {
+        for name in [RECORD, DISPLACED, SUSPECT] {
             _ = fs::remove_file(self.config.runtime_dir().join(name));
         }
         self.claim()
@@ -123,6 +136,9 @@ impl Disks {
             return Err(Error::Displaced(dir.into()));
         }
         let claim = identity::claim_data(&self.config)?;
+        if runtime_dir.join(SUSPECT).exists() {
+            self.probe()?;
+        }
         // Until the lock kept it busy, the disk could still be unmounted.
         let places = self.check(&records)?;
         for record in records.iter().filter(|it| read(it) != places) {
@@ -133,6 +149,21 @@ impl Disks {
         }
         _ = fs::remove_file(runtime_dir.join(DISPLACED));
         Ok(claim)
+    }
+
+    /// Fails unless each disk flushes a write, and the journal's file can be opened. A full disk passes.
+    fn probe(&self) -> Result<(), Error> {
+        let flush = |dir: &Path| {
+            let path = dir.join("probe");
+            let written = dirs::replace_durably(&path, "\n");
+            _ = fs::remove_file(path);
+            written
+        };
+        let journal = FileJournal::path(&self.config.journal_dir());
+        let opened = File::open(&journal).map(drop).map_err(Error::file(&journal));
+        let mut errors =
+            identity::disks(&self.config).map(flush).chain([opened]).filter_map(Result::err);
+        errors.find(Error::is_disk_failure).map_or(Ok(()), Err)
     }
 
     /// Fails if a supervisor would refuse to start for a missing disk. It changes nothing.

@@ -134,6 +134,12 @@ impl Error {
         matches!(self, Self::DiskMissing { .. } | Self::DiskInDoubt { .. })
     }
 
+    /// Whether the journal, or another file outside the shared area, is on a disk that has failed.
+    pub(crate) fn is_disk_failure(&self) -> bool {
+        matches!(self, Self::File(_, cause) | Self::Log(_, emberfs_journal::OpenError::Io(cause)) | Self::Flush(cause)
+            if emberfs_rocks::is_disk_error(cause))
+    }
+
     pub(crate) fn file(path: &Path) -> impl FnOnce(io::Error) -> Self {
         move |error| Self::File(path.into(), error)
     }

@@ -347,7 +347,8 @@ impl VolumeCopy {
             if is_nowhere {
                 repairs.hurry_queue();
             }
-            repairs.failed_rounds += u32::from(!answers.is_empty());
+            repairs.failed_rounds +=
+                u32::from(!answers.is_empty() || cx.disk.full_since().is_some());
             return;
         };
         let (transfer, at_least) = (TransferId(cx.serial()), self.area.offered);

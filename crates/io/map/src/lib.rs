@@ -10,6 +10,7 @@
 mod embedded;
 mod etcd;
 mod format;
+mod kept_file;
 mod migration;
 mod removals;
 mod restore;
@@ -27,6 +28,7 @@ use serde::{Deserialize, Serialize};
 
 pub use embedded::Embedded;
 pub use etcd::Etcd;
+pub use kept_file::KeptFile;
 pub use migration::{MigrationProgress, Nonces};
 pub use restore::KnownEntries;
 pub use seal::SealKey;

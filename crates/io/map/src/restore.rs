@@ -6,8 +6,8 @@
 //! whichever of the other nodes is up. The same goes for [removals](crate::removals).
 
 use std::collections::BTreeMap;
-use std::fs::{self, File};
-use std::io::{self, ErrorKind, Write};
+use std::fs;
+use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 use std::sync::{Mutex, MutexGuard};
 
@@ -16,6 +16,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tracing::warn;
 
+use crate::kept_file::{self, KeptFile};
 use crate::removals::{Removal, Removals};
 use crate::{Entry, Error, Map, Swap};
 
@@ -25,7 +26,8 @@ pub struct KnownEntries {
     placements: Mutex<BTreeMap<VolumeId, Placement>>,
     members: Mutex<BTreeMap<NodeId, Member>>,
     /// Where the members are kept. The placements are in the journal.
-    file: Option<PathBuf>,
+    file: Option<KeptFile>,
+    watermark_file: Option<PathBuf>,
     pub(crate) removals: Removals,
     /// Whether the node runs without its journal, and so cannot say that it has written back its entries.
     pub lacks_journal: bool,
@@ -50,13 +52,14 @@ impl KnownEntries {
             placements: Mutex::new(held.into_iter().map(|it| (it.volume, it)).collect()),
             members: Mutex::new(members.into_iter().map(|it| (it.node, it)).collect()),
             removals: Removals::open(file.with_file_name("removed.jsonl")),
-            file: Some(file),
+            watermark_file: Some(file.with_file_name("map-watermark.json")),
+            file: Some(KeptFile::new(file)),
             lacks_journal: false,
         }
     }
 
     pub(crate) fn watermark_file(&self) -> Option<PathBuf> {
-        Some(self.file.as_ref()?.with_file_name("map-watermark.json"))
+        self.watermark_file.clone()
     }
 
     pub(crate) fn keep_placement(&self, entry: Placement) {
@@ -82,10 +85,9 @@ impl KnownEntries {
                 }
             }
         }
-        if let Some(file) = self.file.as_ref().filter(|_| is_news)
-            && let Err(error) = write(file, &members.values().collect::<Vec<_>>())
-        {
-            warn!(file = %file.display(), "cannot keep the list of nodes: {error}");
+        if let Some(file) = self.file.as_ref().filter(|_| is_news) {
+            let all: Vec<_> = members.values().collect();
+            file.set(serde_json::to_vec(&all).expect("members can be encoded"));
         }
     }
 
@@ -165,7 +167,7 @@ fn put_back(map: &dyn Map, known: &Placement) -> Result<(), Error> {
     }
 }
 
-fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+pub(crate) fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().expect("nothing panics while it holds the memory")
 }
 
@@ -179,9 +181,5 @@ pub(crate) fn read<T: Default + DeserializeOwned>(file: &Path) -> io::Result<T> 
 
 /// Replaces a file of JSON.
 pub(crate) fn write(file: &Path, contents: &impl Serialize) -> io::Result<()> {
-    let draft = file.with_added_extension("new");
-    let mut written = File::create(&draft)?;
-    written.write_all(&serde_json::to_vec(contents)?)?;
-    written.sync_all()?;
-    fs::rename(draft, file)
+    kept_file::replace(file, &serde_json::to_vec(contents)?)
 }

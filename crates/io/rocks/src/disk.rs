@@ -45,6 +45,8 @@ struct Open {
     index: DB,
     /// Set if the disk was too full to open the index for writing.
     is_read_only: bool,
+    /// Set once a write has exceeded a quota. RocksDB resumes by itself only after `ENOSPC`.
+    has_met_quota: AtomicBool,
     segments: Segments,
     segment_bytes: u64,
     table: Mutex<Table>,
@@ -108,6 +110,7 @@ impl Disk {
         Ok(Self(Arc::new(Open {
             index,
             is_read_only,
+            has_met_quota: false.into(),
             segments,
             segment_bytes: sizes.segment,
             table,
@@ -144,8 +147,9 @@ impl Disk {
         snapshot
     }
 
+    /// Whether the index takes no write until it is opened again.
     pub(crate) fn is_read_only(&self) -> bool {
-        self.0.is_read_only
+        self.0.is_read_only || self.0.has_met_quota.load(Relaxed)
     }
 
     /// Brings the spare copies up to date after a flush or a compaction, as far as it can.
@@ -276,7 +280,7 @@ impl Medium for Disk {
         // and resumes only when none is pending. It refuses a write at once. So this write comes
         // first, even if it is empty.
         self.0.write(summary::deletion(&self.0.index, &empty)?)?;
-        self.0.index.flush().map_err(|error| fault(&error))?;
+        self.0.index.flush().map_err(|error| self.0.fault(&error))?;
         self.refresh_spares();
         let mut table = lock(&self.0.table);
         let empty = empty.into_iter().filter_map(|id| table.usage.remove(&id).map(|_| id));
@@ -367,7 +371,17 @@ impl Open {
         }
         let mut options = WriteOptions::default();
         options.disable_wal(true);
-        self.index.write_opt(rows, &options).map_err(|error| fault(&error))
+        self.index.write_opt(rows, &options).map_err(|error| self.fault(&error))
+    }
+
+    /// Damage makes the node restart, so a shortage of resources must not be mistaken for it.
+    fn fault(&self, error: &rocksdb::Error) -> Fault {
+        if is_full(error) {
+            self.has_met_quota.fetch_or(says(error, [OVER_QUOTA]), Relaxed);
+            return Fault::Full;
+        }
+        assert!(is_damage(error), "cannot write the index of the shared area: {error}");
+        damage(error).into()
     }
 
     fn load(&self, address: Address, into: &mut [u8]) -> bool {
@@ -509,12 +523,14 @@ impl DiskBatch<'_> {
 }
 
 /// RocksDB distinguishes the causes of an I/O error only in its message.
-fn says(error: &rocksdb::Error, phrases: [&str; 2]) -> bool {
+fn says<const N: usize>(error: &rocksdb::Error, phrases: [&str; N]) -> bool {
     phrases.iter().any(|phrase| error.as_ref().contains(phrase))
 }
 
+const OVER_QUOTA: &str = "Disk quota exceeded";
+
 fn is_full(error: &rocksdb::Error) -> bool {
-    says(error, ["No space left on device", "Disk quota exceeded"])
+    says(error, ["No space left on device", OVER_QUOTA])
 }
 
 pub fn open_error(error: rocksdb::Error) -> OpenError {
@@ -528,20 +544,19 @@ pub fn open_error(error: rocksdb::Error) -> OpenError {
 
 pub fn is_damage(error: &rocksdb::Error) -> bool {
     matches!(error.kind(), ErrorKind::Corruption | ErrorKind::NotFound)
-        || says(error, ["Input/output error", "No such file or directory"])
+        || says(
+            error,
+            [
+                "Input/output error",
+                "Structure needs cleaning",
+                "Bad message",
+                "No such file or directory",
+            ],
+        )
 }
 
 pub fn damage(error: &rocksdb::Error) -> Damage {
     tracing::error!(%error, "cannot read the index of the shared area");
     damaged_tables::note(error);
     Damage::Store
-}
-
-/// Damage makes the node restart, so a shortage of resources must not be mistaken for it.
-fn fault(error: &rocksdb::Error) -> Fault {
-    if is_full(error) {
-        return Fault::Full;
-    }
-    assert!(is_damage(error), "cannot write the index of the shared area: {error}");
-    damage(error).into()
 }

@@ -123,9 +123,9 @@ fn next_aside(dir: &Path) -> io::Result<PathBuf> {
     names.find_map(if_unused).expect("a directory holds fewer names than that")
 }
 
-/// Whether a file system blames its disk for an error.
-fn is_disk_error(error: &io::Error) -> bool {
-    error.raw_os_error() == Some(libc::EIO)
+/// Whether a file system blames its disk for an error. It may answer a failed disk by refusing all writes.
+pub fn is_disk_error(error: &io::Error) -> bool {
+    matches!(error.raw_os_error(), Some(libc::EIO | libc::EROFS | libc::EUCLEAN | libc::EBADMSG))
 }
 
 /// Makes the name of a file or directory durable.

@@ -106,8 +106,8 @@ pub struct Shared {
     pub digestion_limit: AtomicU64,
     /// The space monitor's last reading. It has a lock of its own, which is never held across a system call.
     space: Mutex<Space>,
-    /// If the store could only be opened for reading: the free space at which to try again.
-    reopen_at: Option<u64>,
+    /// The free space from which an index that takes no write may be opened again.
+    reopen_at: u64,
     wants_reopening: AtomicBool,
     pretends_full: AtomicBool,
     events: Sender<StoreEvent>,
@@ -158,8 +158,10 @@ impl Service {
 
         let (events, received) = mpsc::channel();
         let (found, findings) = mpsc::channel();
+        // With more than this, the disk has lacked inodes, or met a quota.
+        let (free, ballast) = (space_monitor.free(), sizes.ballast);
         let reopen_at =
-            disk.is_read_only().then(|| space_monitor.free() + space_monitor.sizes.ballast / 2);
+            ballast / 2 + if disk.is_read_only() && free < 2 * ballast { free } else { 0 };
         let shared = Arc::new(Shared {
             disk,
             medium,
@@ -266,7 +268,7 @@ impl Service {
         self.shared.space()
     }
 
-    /// Whether the store was opened for reading only, because the disk had no room at all, and there
+    /// Whether the index takes no write, because the disk had no room at all or met a quota, and there
     /// is room now. It changes nothing until it has been stopped and started again.
     pub fn wants_reopening(&self) -> bool {
         self.shared.wants_reopening.load(Relaxed)
@@ -372,9 +374,11 @@ impl Shared {
         let mut space_monitor = lock(&self.space_monitor);
         space_monitor.pretend_full(self.pretends_full.load(Relaxed));
         let mut space = space_monitor.refresh();
-        if let Some(enough) = self.reopen_at {
+        if self.disk.is_read_only() {
             space = Space { available: 0, low: true, level: SpaceLevel::Full, ..space };
-            self.wants_reopening.fetch_or(space_monitor.free() >= enough, Relaxed);
+            if !self.wants_reopening.load(Relaxed) && space_monitor.free() >= self.reopen_at {
+                self.wants_reopening.store(space_monitor.takes_new_file(), Relaxed);
+            }
         }
         let level = space.level;
         if std::mem::replace(&mut *lock(&self.space), space).level != level {

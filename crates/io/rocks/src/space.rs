@@ -28,6 +28,7 @@ use serde::{Deserialize, Serialize};
 use crate::config::{Config, Sizes};
 
 const BALLAST: &str = "ballast";
+const PROBE: &str = "probe";
 pub const RESERVE: &str = "reserve";
 
 /// While space is tight, digestion is held to the rate that would use up what is left in this time.
@@ -162,6 +163,14 @@ impl SpaceMonitor {
         self.free
     }
 
+    /// Whether a file of half the ballast's size can be made. The free space shows neither inodes nor quotas.
+    pub fn takes_new_file(&self) -> bool {
+        let path = self.dir.join(PROBE);
+        let made = allocate(&path, self.sizes.ballast / 2);
+        drop(fs::remove_file(path));
+        made.is_ok()
+    }
+
     /// Whether this many bytes of new contents may be written. It may let go of the ballast, and of
     /// some of the reserve.
     pub fn make_room(&mut self, bytes: u64) -> bool {
@@ -218,9 +227,7 @@ impl SpaceMonitor {
     }
 
     fn allocate_ballast(&mut self) {
-        let allocated = File::create(self.dir.join(BALLAST))
-            .and_then(|file| Ok(fallocate(file, FallocateFlags::empty(), 0, self.sizes.ballast)?));
-        if let Err(error) = allocated {
+        if let Err(error) = allocate(&self.dir.join(BALLAST), self.sizes.ballast) {
             tracing::warn!(%error, "cannot hold back room for a full disk");
         }
         self.has_ballast = true;
@@ -232,6 +239,10 @@ impl SpaceMonitor {
             self.free = if self.pretends_full { 0 } else { disk.f_bavail * disk.f_frsize };
         }
     }
+}
+
+fn allocate(path: &Path, len: u64) -> io::Result<()> {
+    Ok(fallocate(File::create(path)?, FallocateFlags::empty(), 0, len)?)
 }
 
 pub fn release_ballast(dir: &Path) {

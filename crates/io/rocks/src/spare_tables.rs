@@ -119,14 +119,31 @@ pub fn restore(index: &Path, wanted: impl Fn(&str) -> bool) -> Result<Vec<String
 }
 
 /// Makes a file hold `bytes` at `offset`, and creates it if need be. Says whether it had to write.
-pub fn overwrite(path: &Path, offset: u64, bytes: &[u8]) -> io::Result<bool> {
+///
+/// The kernel must read a page to write a part of it. So a page that cannot be read is mended only if
+/// `bytes` cover it, up to the end of the file. Any other stays damaged.
+pub fn overwrite(path: &Path, mut offset: u64, mut bytes: &[u8]) -> io::Result<bool> {
+    const PAGE: u64 = 4096;
     let file = File::options().read(true).write(true).create(true).truncate(false).open(path)?;
-    let mut found = vec![0; bytes.len()];
-    let differs = file.read_exact_at(&mut found, offset).is_err() || found != bytes;
-    if differs {
-        file.write_all_at(bytes, offset)?;
+    let mut has_written = false;
+    while !bytes.is_empty() {
+        let (page, rest) = bytes.split_at(bytes.len().min((PAGE - offset % PAGE) as usize));
+        let (mut found, end) = (vec![0; page.len()], offset + page.len() as u64);
+        let must_write = match file.read_exact_at(&mut found, offset) {
+            Ok(()) => found != page,
+            Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => true,
+            Err(_) if offset.is_multiple_of(PAGE) && end >= file.metadata()?.len() => {
+                file.set_len(offset)?;
+                true
+            }
+            Err(_) => end - offset == PAGE,
+        };
+        if must_write {
+            file.write_all_at(page, offset)?;
+        }
+        (has_written, offset, bytes) = (has_written || must_write, end, rest);
     }
-    Ok(differs)
+    Ok(has_written)
 }
 
 fn parse(spare: &[u8]) -> Option<(u64, &[u8])> {

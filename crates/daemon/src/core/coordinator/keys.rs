@@ -7,12 +7,11 @@
 //! its lease, so it cannot go on serving a thief for long unless that replica has not heard either.
 
 use std::cmp::Ordering;
-use std::fs::{self, File};
-use std::io::{self, Write};
 use std::path::Path;
 use std::time::Duration;
 
 use emberfs_admin::certificate::{REVOCATIONS_FILE, load_tls};
+use emberfs_map::KeptFile;
 use emberfs_net::{Lane, Tls};
 use emberfs_shm::now;
 use emberfs_types::{Instant, NodeId, ShardId};
@@ -29,11 +28,17 @@ pub struct Keys {
     /// The map's list, as it was last seen. Until there is one, the shards listen to no peer.
     in_map: Option<Vec<u8>>,
     announce_at: Instant,
+    file: KeptFile,
 }
 
 impl Keys {
-    pub fn new(tls: Tls) -> Self {
-        Self { tls, in_map: None, announce_at: now() }
+    pub fn new(tls: Tls, data_dir: &Path) -> Self {
+        Self {
+            tls,
+            in_map: None,
+            announce_at: now(),
+            file: KeptFile::new(data_dir.join(REVOCATIONS_FILE)),
+        }
     }
 
     pub const fn tls(&self) -> &Tls {
@@ -118,27 +123,12 @@ impl Coordinator {
 
     /// Returns once every shard has closed the connections that the credentials rule out.
     fn apply_keys(&self) {
-        let Some(Keys { tls, in_map: Some(_), .. }) = &self.keys else { return };
+        let Some(Keys { tls, in_map: Some(_), file, .. }) = &self.keys else { return };
         let shared = tls.clone();
         self.common
             .mailboxes
             .ask_all(move |shard| shard.configure_links(|net| net.set_tls(shared, now())));
         info!(keys = ?tls.status(), "using these certificates");
-        let file = self.about.config.data_dir.join(REVOCATIONS_FILE);
-        if let Err(error) = save(&file, &tls.revocations().pem) {
-            warn!(file = %file.display(), "only the map keeps the revocations; check this disk: {error}");
-        }
+        file.set(tls.revocations().pem.clone());
     }
-}
-
-fn save(file: &Path, list: &[u8]) -> io::Result<()> {
-    if fs::read(file).unwrap_or_default() == list {
-        return Ok(());
-    }
-    let draft = file.with_added_extension("new");
-    let mut written = File::create(&draft)?;
-    written.write_all(list)?;
-    written.sync_all()?;
-    fs::rename(draft, file)?;
-    File::open(file.parent().expect("a file is in a directory"))?.sync_all()
 }

@@ -132,7 +132,7 @@ impl Coordinator {
             move_feed,
             resolver: Resolver::start(mailbox.clone())?,
             responder: Responder::start(mailbox.clone(), common.store.snapshots())?,
-            keys: tls.map(Keys::new),
+            keys: tls.map(|tls| Keys::new(tls, &about.config.data_dir)),
             lookups: Lookups::default(),
             members: Members::new(&about.config),
             probes: Probes::default(),
