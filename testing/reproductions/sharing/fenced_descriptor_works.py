@@ -26,7 +26,11 @@ def case():
     until("node 3", lambda: serves(f"{cluster.mount(3)}/v"))
     need(holder.ask("os.write(file, b'x')") == "EIO", "the holder is not fenced")
     made = [it.split("(")[0] for it in (OTHERS if CONTROL else CALLS) if not failed(holder.ask(f"os.{it}"))]
-    return not made, f"on the fenced descriptor these succeeded: {made}"
+    path = f"'{cluster.mount(3)}/v/file'"
+    sound = [holder.ask(f"os.chmod({it}, 0o640)") for it in (path, f"os.open({path}, os.O_RDWR)", "file")]
+    return not made and (CONTROL or sound == [None, None, "EIO"]), (
+        f"on the fenced descriptor these succeeded: {made}; by path, through a new and the old descriptor: {sound}"
+    )
 
 
 main(case)

@@ -221,6 +221,11 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
         self.writers.confine_fences();
     }
 
+    /// A handle of a file that fails for a process, and whether the process may have a sound one too.
+    pub fn fenced_handle(&self, process: ProcessId, file: FileId) -> Option<(Handle, bool)> {
+        self.writers.fenced_handle(process, file)
+    }
+
     /// The open files that have lost their locks.
     pub fn lost_locks(&self) -> impl Iterator<Item = LostLock> {
         self.writers.lost_locks()

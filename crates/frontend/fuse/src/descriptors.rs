@@ -55,6 +55,13 @@ impl Descriptors {
         self.open.iter().flatten().filter(move |it| it.1 == file).map(|&(fd, _)| (self.pid, fd))
     }
 
+    /// Leaves out all descriptors but one.
+    #[must_use]
+    pub fn only(mut self, fd: u32) -> Self {
+        self.open.iter_mut().for_each(|open| open.retain(|it| it.0 == fd));
+        self
+    }
+
     /// Has a prober find out which open files the process has on `files`. That fails if the node may
     /// not trace the process.
     pub fn identify(

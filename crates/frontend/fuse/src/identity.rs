@@ -37,7 +37,8 @@ const LINGERING_MAX: usize = 256;
 /// What the mount calls an open file.
 #[derive(Clone, Copy, Debug)]
 pub struct Identity {
-    handle: Handle,
+    /// Its handle.
+    pub handle: Handle,
     /// The owner of its open-file-description locks, less the top bit.
     owner: u64,
 }

@@ -476,6 +476,20 @@ impl<L: RecoveryTable> Writers<L> {
             || self.fences.by_scope.range(handle(0)..handle(u64::MAX)).any(is_on_file)
     }
 
+    /// A handle of a file that fails for a process, and whether the process may have a sound one too.
+    pub fn fenced_handle(&self, process: ProcessId, file: FileId) -> Option<(Handle, bool)> {
+        self.is_open(file).then_some(())?;
+        let own = self.fences.by_scope.get(&Scope::Process(process, file.volume)).map(|it| it.0);
+        let upto = self.missing_fence(process, file.volume, false).or(own).map(|it| it.upto);
+        let scope = |number| Scope::Handle(Handle(number), VolumeId::ROOT);
+        let failed = self.fences.by_scope.range(scope(0)..scope(u64::MAX)).filter_map(|it| {
+            if let Scope::Handle(handle, _) = *it.0 { Some(handle) } else { None }
+        });
+        let older = upto.into_iter().flat_map(|it| self.handles.upto(it)).map(|it| it.0);
+        let handle = older.chain(failed).filter(|&it| self.handles.file(it) == Some(file)).max()?;
+        Some((handle, self.handles.has_opened_after(process, file, handle)))
+    }
+
     pub fn fenced(&self) -> BTreeSet<ProcessId> {
         let process = |scope: &Scope| match *scope {
             Scope::Process(process, _) => Some(process),

@@ -63,7 +63,7 @@ impl Shard {
                     let (process, open) = (call.caller.process, Some((call.file, handle)));
                     self.closes.insert(id, Close { process, open, began: self.now });
                 }
-                self.admit(id, call);
+                self.admit_with_handle(id, call);
             }
         }
     }
@@ -182,7 +182,7 @@ impl Shard {
         self.engine.handle_close(id, close).is_none_or(|answer| self.answer(id, answer))
     }
 
-    fn admit(&mut self, id: CallId, call: Call) {
+    pub(super) fn admit(&mut self, id: CallId, call: Call) {
         self.activity.begin(id, &call);
         self.admission.push(id, call, self.now);
         self.hand_in_admitted();

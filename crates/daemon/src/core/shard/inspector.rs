@@ -15,6 +15,7 @@ use emberfs_admin::Config;
 use emberfs_engine::{Inspection, LostLock};
 use emberfs_fuse::Descriptors;
 use emberfs_host::{ProcStatus, Processes};
+use emberfs_types::{Call, CallId, Recipient};
 
 use super::Shard;
 use super::lanes::Lanes;
@@ -44,6 +45,37 @@ impl Inspector {
 }
 
 impl Shard {
+    /// Admits a call from the mount. The kernel names no handle for `fchmod` and the like. So if that handle
+    /// may be fenced, it is first found out from the caller.
+    pub(super) fn admit_with_handle(&mut self, id: CallId, mut call: Call) {
+        let lacks_handle = call.handle.is_none() && call.op.mutates() && !call.op.changes_names();
+        let fenced =
+            lacks_handle.then(|| self.engine.fenced_handle(call.caller.process, call.file));
+        let (Some((fenced, may_have_other)), Recipient::Kernel(thread)) =
+            (fenced.flatten(), call.caller.recipient)
+        else {
+            return self.admit(id, call);
+        };
+        let Ok((_, probing)) = self.inspector.lanes() else {
+            return self.admit(id, Call { handle: Some(fenced), ..call });
+        };
+        let (shard, common) = (self.id, Arc::downgrade(&self.common));
+        let mount = self.inspector.mount.clone();
+        probing.push(call.caller.uid, move || {
+            let used = emberfs_fuse::descriptor_of_change(thread)
+                .map(|fd| Descriptors::of(call.caller.process.pid, &mount).only(fd));
+            if let Some(used) = used.filter(|it| it.has(call.file)) {
+                // No prober can identify a directory.
+                let open = used.identify(&[call.file], &mount, prober()).unwrap_or_default();
+                let known = open.first().map(|it| it.handle);
+                call.handle = known.or_else(|| (!may_have_other).then_some(fenced));
+            }
+            if let Some(common) = common.upgrade() {
+                common.mailboxes.tell(shard, move |shard: &mut Shard| shard.admit(id, call));
+            }
+        });
+    }
+
     pub(super) fn inspect(&mut self, mut inspection: Inspection) -> Result<(), Error> {
         inspection.locks.retain(|lock| {
             lock.taker.is_none_or(|taker| !self.library.has_lazy(taker, lock.handle))

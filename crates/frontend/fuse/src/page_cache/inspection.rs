@@ -116,6 +116,35 @@ pub fn is_renaming(tid: u32) -> bool {
     registers(tid).and_then(|it| it.0).is_some_and(|number| RENAMES.contains(&number))
 }
 
+/// The system call of a thread that has sent a request, once it has fallen asleep. That takes `tries` at most.
+fn sleeping_call(tid: u32, tries: u32) -> Option<(libc::c_long, Vec<u64>)> {
+    let look = |_| {
+        registers(tid).or_else(|| {
+            std::thread::sleep(std::time::Duration::from_micros(100));
+            None
+        })
+    };
+    let (number, registers) = (0..tries).find_map(look)?;
+    Some((number?, registers))
+}
+
+/// The descriptor through which a thread is changing a file's attributes, unless it has given a path.
+/// This can take a second.
+pub fn descriptor_of_change(tid: u32) -> Option<u32> {
+    const FCHMODAT2: libc::c_long = 452;
+    let is_empty = |flags: u64| flags as i32 & libc::AT_EMPTY_PATH != 0;
+    let (number, registers) = sleeping_call(tid, 5000)?;
+    let &[fd, path, _, fourth, fifth, ..] = &registers[..] else { return None };
+    let has_no_path = match number {
+        libc::SYS_fchmod | libc::SYS_fchown | libc::SYS_fsetxattr | libc::SYS_fremovexattr => true,
+        libc::SYS_utimensat => path == 0 || is_empty(fourth),
+        libc::SYS_fchownat => is_empty(fifth),
+        FCHMODAT2 => is_empty(fourth),
+        _ => false,
+    };
+    u32::try_from(fd as i32).ok().filter(|_| has_no_path)
+}
+
 /// Whether a thread is known to be in one of the [`READS`].
 pub fn is_plain_read(tid: u32) -> bool {
     registers(tid).and_then(|it| it.0).is_some_and(|number| READS.contains(&number))
