@@ -109,8 +109,10 @@ impl Route {
         for (&request_id, sent) in
             self.sent.iter_mut().filter(|(_, it)| it.pending.waits_for_lock())
         {
-            let Op::Lock { lock: Lock { owner: owner @ LockOwner::Range(_), .. }, .. } =
-                sent.pending.call.op
+            let Op::Lock {
+                lock: Lock { owner: owner @ LockOwner::Range(_), pid: ..Lock::NO_PROCESS, .. },
+                ..
+            } = sent.pending.call.op
             else {
                 continue;
             };
