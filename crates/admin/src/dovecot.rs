@@ -18,3 +18,19 @@ pub static DOVECOT: LazyLock<DovecotSettings> = LazyLock::new(|| {
     let text = include_str!("../../../examples/dovecot/emberfs.toml");
     toml::from_str(text).expect("the example is valid")
 });
+
+impl crate::Protections {
+    /// Leaves out a default that release 0.4 lacks, so that nodes do not seem to differ in a rolling upgrade.
+    #[must_use]
+    pub fn comparable(mut self) -> Self {
+        self.lock_files.remove("subscriptions.lock");
+        self
+    }
+}
+
+#[test]
+fn the_default_lock_files_compare_equal_to_those_of_release_0_4() {
+    let lock_files = DOVECOT.lock_files.iter().cloned().collect();
+    let names = crate::Protections { fail_stop: [].into(), lock_files }.comparable().lock_files;
+    assert_eq!(Vec::from_iter(names), ["dovecot*.log.newlock", "dovecot-uidlist.lock"]);
+}

@@ -63,7 +63,7 @@ impl From<&Status> for Summary {
             available_bytes: status.space.available,
             disk_full: status.engine.replication.space_low,
             keys: status.keys.clone(),
-            protections: status.protections.clone(),
+            protections: status.protections.clone().map(Protections::comparable),
             problems: status.problems(),
             rebuilds: status.rebuilds(),
             erased_through: Vec::new(),
