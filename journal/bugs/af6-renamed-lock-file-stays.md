@@ -17,7 +17,7 @@ The route forgot a lock after every successful rename, but in AF6 the primary ha
 
 The primary answers a rename that leaves a lock in place with the file and its mark, and the route then keeps the lock. A rename with `RENAME_NOREPLACE` moves a holder's lock to the new name.
 
-A holder of two lock files still gets `EBUSY` for a rename of one over the other (AF7b). A request has one bit for "the caller holds this name", and it would need two.
+A holder of two lock files got `EBUSY` for a rename of one over the other (AF7b), since a request has one bit for "the caller holds this name". From version 4 on, a premise speaks for the second name.
 A hard link to a lock file stays an ordinary name, as documented.
 
 ## Cost
@@ -26,4 +26,4 @@ A route of release 0.4 would not understand that answer. So until version 4, the
 
 ## Test
 
-The cases AF6 and AF7a failed before the fix. The engine has `a_rename_that_does_nothing_leaves_a_lock_file_with_its_holder` and `a_lock_moves_with_a_rename_that_replaces_nothing`.
+The cases AF6, AF7a and AF7b failed before the fix. The engine has `a_rename_that_does_nothing_leaves_a_lock_file_with_its_holder` and `a_lock_moves_with_a_rename_that_replaces_nothing`.

@@ -15,7 +15,13 @@ def case():
     for path in new, old:
         holder.must(f"os.close(os.open({path!r}, os.O_CREAT | os.O_EXCL | os.O_WRONLY))")
     answer = holder.ask(f"os.rename({old!r}, {new!r})")
-    return not rig.failed(answer), f"the rename gave {answer or 0}"
+    stranger = rig.Process()
+    removal = stranger.ask(f"os.unlink({new!r})")
+    holder.child.kill()
+    has_ended = rig.eventually(lambda: stranger.ask(f"os.listdir({box!r})") == [], 10)
+    return not rig.failed(answer) and removal == "EBUSY" and has_ended, (
+        f"the rename gave {answer or 0}, and a stranger's removal {removal}; it ended with its holder: {has_ended}"
+    )
 
 
 rig.main(case)
