@@ -31,6 +31,10 @@ pub trait ProcessProbe: Send + Sync {
     fn has_exited(&self) -> bool;
     /// Whether it has let go of its descriptors. That comes earlier, and the reader of its pipe can see it.
     fn is_exiting(&self) -> bool;
+    /// Whether an `exec` may have given it a program without the library.
+    fn may_lack_library(&self) -> bool {
+        false
+    }
 }
 
 /// A change's place in the order of arrival at the node.
@@ -265,6 +269,12 @@ impl PendingChanges {
         {
             ancestors.iter().for_each(|pid| count_down(&mut table.descendants, pid));
         }
+    }
+
+    /// Whether the program that a process is now running has the library.
+    pub fn has_library(&self, process: ProcessId) -> bool {
+        let probe = self.lock().users.get(&process).map(|it| Arc::clone(&it.probe));
+        probe.is_some_and(|it| !it.may_lack_library())
     }
 
     /// Whether the process may have begun a change that has not reached an engine yet.

@@ -136,6 +136,21 @@ extern "C" fn close_range_by_number(_: usize, first: u32, last: u32, flags: u32)
     crate::descriptors::close_range(first, last, flags).into()
 }
 
+/// The kernel may pass neither `sync` nor `syncfs` on to the node.
+extern "C" fn sync_by_number(number: usize, fd: usize) -> isize {
+    let result = unsafe { whole_system_call(number, fd, 0, 0, 0, 0, 0) };
+    calls::in_call(|| {
+        if number.cast_signed() as libc::c_long == libc::SYS_sync {
+            calls::sync_mounts();
+        } else if result == 0
+            && let Some(Err(errno)) = crate::hook::descriptor(integer(fd)).map(calls::sync_mount)
+        {
+            return Failure::with(errno.0);
+        }
+        result
+    })
+}
+
 /// The mount refuses transfers, so the library makes them even for `syscall()`.
 fn system_call_or_transfer(arguments: &Arguments) -> Result<Option<*const c_void>, Errno> {
     match arguments[0].cast_signed() as libc::c_long {
@@ -143,6 +158,7 @@ fn system_call_or_transfer(arguments: &Arguments) -> Result<Option<*const c_void
             Ok(Some(crate::transfer::by_number as *const c_void))
         }
         libc::SYS_close => Ok(Some(close_by_number as *const c_void)),
+        libc::SYS_sync | libc::SYS_syncfs => Ok(Some(sync_by_number as *const c_void)),
         libc::SYS_close_range => Ok(Some(close_range_by_number as *const c_void)),
         // These do not come back to the frame that made them.
         libc::SYS_clone | libc::SYS_clone3 | libc::SYS_rt_sigreturn => {

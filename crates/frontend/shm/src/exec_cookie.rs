@@ -10,7 +10,8 @@
 #![allow(unsafe_code)]
 
 use std::ffi::c_int;
-use std::os::fd::BorrowedFd;
+use std::fs::File;
+use std::os::fd::{AsFd, BorrowedFd};
 use std::{io, mem, ptr};
 
 /// The top half of the timer's value. No address has it, so no other timer does.
@@ -34,6 +35,12 @@ impl ExecCookie {
             libc::syscall(libc::SYS_timer_create, clock, &raw const event, &raw mut timer)
         };
         if result == 0 { Ok(Self(timer)) } else { Err(io::Error::last_os_error()) }
+    }
+
+    /// Whether a process is seen to have any cookie.
+    pub fn is_any_in(pid: u32) -> bool {
+        File::open(format!("/proc/{pid}/timers"))
+            .is_ok_and(|it| !Self::channels(it.as_fd()).is_empty())
     }
 
     /// The channels whose cookies a process has, given its open `timers`. Only its newest fifty
@@ -65,9 +72,6 @@ fn golden() {
 
 #[cfg(test)]
 mod tests {
-    use std::fs::File;
-    use std::os::fd::AsFd;
-
     use super::*;
 
     #[test]

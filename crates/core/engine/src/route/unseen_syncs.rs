@@ -12,5 +12,5 @@ pub(super) fn must_commit_first(call: &Call, shared: &Shared) -> bool {
     !shared.config.kernel_passes_sync
         && matches!(call.caller.recipient, Recipient::Kernel(_))
         && !matches!(call.op, Op::Lock { .. })
-        && (call.handle.is_none() || !shared.pending_changes.has_log(call.caller.process))
+        && (call.handle.is_none() || !shared.pending_changes.has_library(call.caller.process))
 }

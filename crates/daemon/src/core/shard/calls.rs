@@ -319,6 +319,10 @@ struct KernelProbe {
 }
 
 impl ProcessProbe for KernelProbe {
+    fn may_lack_library(&self) -> bool {
+        !emberfs_shm::ExecCookie::is_any_in(self.pid)
+    }
+
     fn has_exited(&self) -> bool {
         !emberfs_host::is_alive(&self.pidfd)
     }
