@@ -76,7 +76,7 @@ impl Mounts {
     }
 
     /// Kills the `fail_stop` programs that have a file or their working directory on any of these mounts,
-    /// which must all have ended. They would get errors for their old files, and go on with new ones.
+    /// which are all ending. They would get errors for their old files, and go on with new ones.
     pub fn kill_users(&self, fail_stop: &FailStop) -> Result<(), Error> {
         let lazy = emberfs_shm_server::lazy_file_users(&self.runtime_dir)
             .map_err(|error| Error::Log("table of open files", error))?;
@@ -96,6 +96,18 @@ impl Mounts {
             }
         }
         Ok(())
+    }
+
+    /// Kills those programs before `end_mount` fails their waiting calls. The search can itself wait for a
+    /// process that waits for the mount, so it is given only a second's start.
+    pub fn kill_users_before(&self, fail_stop: &FailStop, end_mount: impl FnOnce()) {
+        let (done, finished) = std::sync::mpsc::channel();
+        std::thread::scope(|scope| {
+            let search = move || done.send(self.kill_users(fail_stop).is_ok());
+            _ = std::thread::Builder::new().spawn_scoped(scope, search);
+            _ = finished.recv_timeout(std::time::Duration::from_secs(1));
+            end_mount();
+        });
     }
 
     /// False if a process sees that a device number has since gone to another file system.

@@ -299,6 +299,9 @@ impl Connection {
         };
         let cache = ProcessCache::new()?;
         HISTORY.forget();
+        if handshake.fail_stop {
+            crate::mount_end::watch(key.mount);
+        }
         Some(Self {
             sender: Sender::map(log.as_fd()).ok()?,
             control,

@@ -40,6 +40,7 @@ mod kept_paths;
 mod locks;
 mod logging;
 mod mappings;
+mod mount_end;
 mod mounts;
 mod mutex;
 mod nesting;

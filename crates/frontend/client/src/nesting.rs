@@ -24,7 +24,7 @@ fn depth() -> Option<&'static AtomicU32> {
 pub fn in_call<T>(call: impl FnOnce() -> T) -> T {
     let depth = depth();
     depth.map(|depth| depth.fetch_add(1, SeqCst));
-    let result = call();
+    let result = crate::mount_end::checking(call);
     // A handler may have forked, which empties the child's counters.
     depth.map(|depth| depth.fetch_update(SeqCst, SeqCst, |depth| depth.checked_sub(1)));
     result

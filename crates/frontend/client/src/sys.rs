@@ -26,10 +26,18 @@ pub fn preserving_errno<T>(act: impl FnOnce() -> T) -> T {
     }
 }
 
+pub fn errno() -> c_int {
+    std::io::Error::last_os_error().raw_os_error().unwrap_or_default()
+}
+
+pub fn replace_errno(errno: c_int) -> c_int {
+    // SAFETY: the C library gives the address of this thread's own `errno`.
+    unsafe { libc::__errno_location().replace(errno) }
+}
+
 /// Sets `errno`, and gives -1.
 pub fn fail(errno: c_int) -> c_int {
-    // SAFETY: the C library gives the address of this thread's own `errno`.
-    unsafe { *libc::__errno_location() = errno };
+    replace_errno(errno);
     -1
 }
 

@@ -1,0 +1,24 @@
+# RL2. Cyrus answered "550 User unknown" while its node stopped
+
+The independent test of the clients at a3776512 found this remainder of [NL4](nl4-cyrus-bounces.md).
+
+## How it showed
+
+Workers that were in the middle of a command refused good addresses, and listed no folders.
+
+## Cause
+
+The supervisor ended the mount before it killed the programs in `fail_stop`. Their calls got `ECONNABORTED` or `ENOTCONN`, and they answered first. After a kill of the whole node, nobody killed them until the next start.
+
+## Fix
+
+The supervisor also kills them before it ends the mount. And the library kills its own process if a call gives one of those errors and the mount is found dead.
+A program without the library, or one that has never reached the node, still sees the errors of a node that was killed whole.
+
+## Cost
+
+Such an error from a socket costs a `fail_stop` program one lookup on the mount.
+
+## Test
+
+The cases RL2a and RL2b failed before the fix.
