@@ -403,6 +403,8 @@ pub(crate) enum ToSession {
     CheckClosed(CloseCheck),
     /// These reads wait their turn at a slow disk that works, so their time starts again. Since version 3.
     Queued(Vec<RequestId>),
+    /// Another process wants to remove this lock file, which has not changed for long. Since version 4.
+    StaleLockFile(InodeId),
 }
 
 /// A `flock`, and the call that it keeps out.

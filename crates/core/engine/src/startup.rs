@@ -110,7 +110,7 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
         for (session, slots) in kept {
             let route =
                 routes.entry(session.volume).or_insert_with_key(|&it| Route::new(it, now, 1));
-            route.resume(session, slots, node_state.pending_changes.next(), &mut writers);
+            route.resume(session, slots, node_state.pending_changes.next(), now, &mut writers);
         }
         let mut replicator = Replicator::new(replication, journal, records, stored, started, now)
             .sharing(node_state.totals.clone());

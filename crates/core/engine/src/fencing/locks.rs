@@ -3,7 +3,8 @@
 use std::collections::BTreeMap;
 
 use emberfs_types::{
-    Call, FileId, Handle, LockOwner, Name, PageCacheRole, ProcessId, RecoveryTable, VolumeId,
+    Call, FileId, Handle, Instant, LockOwner, Name, PageCacheRole, ProcessId, RecoveryTable,
+    VolumeId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -36,8 +37,9 @@ impl Locker {
     }
 }
 
-/// A lock file's holder, the file unless another process has taken it as a lock since, and its entry.
-type HeldLockFile = (ProcessId, Option<FileId>, Slot);
+/// A lock file's holder, the file unless another process has taken it as a lock since, when this daemon
+/// learned of it, and its entry.
+type HeldLockFile = (ProcessId, Option<FileId>, Instant, Slot);
 
 #[derive(Default)]
 pub(super) struct Locks {
@@ -106,23 +108,37 @@ impl<L: RecoveryTable> Writers<L> {
         self.free(held.map(|(_, slot)| slot));
     }
 
-    pub fn made_lock_file(&mut self, slot: Slot, call: &Call, name: &Name, file: FileId) {
+    pub fn made_lock_file(
+        &mut self,
+        slot: Slot,
+        call: &Call,
+        name: &Name,
+        file: FileId,
+        now: Instant,
+    ) {
         let process = call.caller.process;
         self.put(&slot, &RecoveryEntry::Lock(file.volume, Locker::new(Some(process), None)));
-        self.track_lock_file(slot, call, name, file);
+        self.track_lock_file(slot, call, name, file, now);
     }
 
     /// Notes a lock file whose entry is in `slot` already.
-    pub fn track_lock_file(&mut self, slot: Slot, call: &Call, name: &Name, file: FileId) {
+    pub fn track_lock_file(
+        &mut self,
+        slot: Slot,
+        call: &Call,
+        name: &Name,
+        file: FileId,
+        now: Instant,
+    ) {
         let process = call.caller.process;
         self.add_holder(&slot, call, None);
-        for (_, overridden, _) in self.locks.files.values_mut() {
+        for (_, overridden, ..) in self.locks.files.values_mut() {
             overridden.take_if(|it| *it == file);
         }
         let older = self
             .locks
             .files
-            .insert((call.file, name.clone(), process), (process, Some(file), slot));
+            .insert((call.file, name.clone(), process), (process, Some(file), now, slot));
         self.free(older.map(|(.., slot)| slot));
     }
 
@@ -138,14 +154,26 @@ impl<L: RecoveryTable> Writers<L> {
 
     /// Whether a live process holds this file as a lock.
     pub fn is_lock_file(&self, file: FileId) -> bool {
-        self.locks.files.values().any(|&(_, held, _)| held == Some(file))
+        self.locks.files.values().any(|&(_, held, ..)| held == Some(file))
+    }
+
+    /// Takes a lock file from its holder, if that has had it for long enough. Gives the holder, who is now fenced.
+    pub fn lose_lock_file(
+        &mut self,
+        file: FileId,
+        is_stale: impl Fn(Instant) -> bool,
+    ) -> Option<ProcessId> {
+        let is_it = |_: &_, it: &mut HeldLockFile| it.1 == Some(file) && is_stale(it.2);
+        let (_, (holder, .., slot)) = self.locks.files.extract_if(.., is_it).next()?;
+        self.lose_lock(file.volume, Locker::new(Some(holder), None), slot);
+        Some(holder)
     }
 
     /// Takes the lock files that a process has left.
     pub fn take_lock_files(&mut self, process: ProcessId) -> Vec<FileId> {
         let left = self.locks.files.extract_if(.., |_, (holder, ..)| *holder == process);
         let (files, slots): (Vec<_>, Vec<_>) =
-            left.map(|(_, (_, file, slot))| (file, slot)).unzip();
+            left.map(|(_, (_, file, _, slot))| (file, slot)).unzip();
         self.free(slots);
         files.into_iter().flatten().collect()
     }
@@ -186,7 +214,7 @@ impl<L: RecoveryTable> Writers<L> {
     /// The lock files in a volume. `None` if one's file has since become a lock by another name.
     pub fn lock_files_to_keep(&self, volume: VolumeId) -> Option<Vec<KeptLockFile>> {
         (self.locks.files.iter().filter(|((dir, ..), _)| dir.volume == volume))
-            .map(|((dir, name, _), &(holder, file, _))| {
+            .map(|((dir, name, _), &(holder, file, ..))| {
                 Some(KeptLockFile { dir: dir.inode, name: name.clone(), file: file?.inode, holder })
             })
             .collect()
@@ -223,7 +251,7 @@ impl<L: RecoveryTable> Writers<L> {
     pub(super) fn lose_locks_in(&mut self, volume: VolumeId) -> usize {
         let locks = self.locks.by_owner.extract_if(.., |(file, _), _| file.volume == volume);
         let files = self.locks.files.extract_if(.., |(dir, ..), _| dir.volume == volume);
-        let files = files.map(|(_, (process, _, slot))| (Locker::new(Some(process), None), slot));
+        let files = files.map(|(_, (process, .., slot))| (Locker::new(Some(process), None), slot));
         let lost: Vec<_> = locks.map(|(_, lock)| lock).chain(files).collect();
         let count = lost.len();
         for (locker, slot) in lost {

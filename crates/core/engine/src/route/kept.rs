@@ -67,6 +67,7 @@ impl Route {
         kept: KeptSession,
         slots: Vec<Slot>,
         since: ChangeNumber,
+        now: emberfs_types::Instant,
         writers: &mut Writers<L>,
     ) {
         self.session = Session::Unconfirmed(kept.id);
@@ -94,7 +95,7 @@ impl Route {
             kept.lock_files.into_iter().zip(slots)
         {
             let call = call_on(dir, holder, None);
-            writers.track_lock_file(slot, &call, &name, FileId { inode: file, ..call.file });
+            writers.track_lock_file(slot, &call, &name, FileId { inode: file, ..call.file }, now);
             self.holdings.made_lock_file(&call, &name, file, since);
         }
     }
@@ -147,7 +148,7 @@ fn a_kept_lock_keeps_its_entry_in_the_recovery_table() {
     let (mut writers, mut kept) = recover(table, &[offered]);
     let (session, slots) = kept.pop().unwrap();
     let since = crate::pending_changes::PendingChanges::default().next();
-    Route::new(volume, Instant(0), 1).resume(session, slots, since, &mut writers);
+    Route::new(volume, Instant(0), 1).resume(session, slots, since, Instant(0), &mut writers);
     assert!(writers.may_hold_lock(file, LockOwner::Range(1)));
     assert_eq!(entries(&writers.into_recovery_table()), before);
 }

@@ -149,7 +149,7 @@ impl Route {
                     undo = Some(disowning(call.caller.process, file));
                 } else if let Some(slot) = sent.lock.take() {
                     let call = &Call { file: dir, ..call.clone() };
-                    writers.made_lock_file(slot, call, name, file);
+                    writers.made_lock_file(slot, call, name, file, shared.now);
                     let since = shared.pending_changes.next();
                     self.holdings.made_lock_file(call, name, file.inode, since);
                 }

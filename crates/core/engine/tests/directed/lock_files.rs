@@ -125,6 +125,27 @@ fn nobody_else_can_take_a_lock_file_from_its_live_holder() {
 }
 
 #[test]
+fn a_lock_file_that_has_not_changed_for_long_can_be_removed_once_its_holder_is_fenced() {
+    for (node, is_touched) in [(A, false), (D, false), (D, true)] {
+        let mut rig = Rig::new();
+        let (holder, rival) = (make(&mut rig, node, LOCK, 1000), process(B, 999));
+        rig.run(Duration::from_secs(90));
+        assert_eq!(rig.call(rival, remove(LOCK)), Err(Errno::EBUSY));
+        if is_touched {
+            let Ok(Reply::Found(file, _)) = look_up(&mut rig, holder, LOCK) else {
+                panic!("no file")
+            };
+            let touch = SetAttr { mode: Some(0o640), ..SetAttr::default() };
+            rig.call(Open { file, ..holder }, Op::SetAttr(touch)).unwrap();
+        }
+        rig.run(Duration::from_secs(30));
+        assert_eq!(rig.call(rival, remove(LOCK)) == Err(Errno::EBUSY), is_touched);
+        assert_eq!(look_up(&mut rig, rival, LOCK).is_ok(), is_touched);
+        assert_eq!(rig.call(holder, create("guarded")).is_ok(), is_touched);
+    }
+}
+
+#[test]
 fn a_holder_that_has_lost_its_lock_file_does_not_take_away_the_next_holders() {
     for node in [B, D] {
         let mut rig = Rig::new();
