@@ -24,6 +24,9 @@ The holder's node answers only if no unlock is under way. Otherwise the unlock i
 A refused `flock` takes one more round trip, or 250 ms if the holder's node does not answer. A node that takes longer than that to read its queue
 still causes the needless refusal. The messages are new in version 3.
 
+That remainder is J7, and `known_bug_a_closed_files_lock_is_granted…` shows it. We tried waiting until the holder's session ends. Then every request that must not wait took a lease term if the holder's node was cut off,
+and waited likewise behind an unlock that was held for a change. Three tests of the engine that require a prompt refusal failed, so we undid that.
+
 ## Locks of open file descriptions
 
 These still ended just after their close, since the kernel's request does not tell them from a process's `fcntl` locks. Under the library, another node was refused after 39 of 40 closes.

@@ -31,6 +31,19 @@ fn known_bug_a_closed_files_lock_is_refused_until_the_cluster_is_finalized() {
     overtake_a_release(Version::V2);
 }
 
+/// J7.
+#[test]
+#[should_panic(expected = "the lock has outlasted its close")]
+fn known_bug_a_closed_files_lock_is_granted_although_its_node_is_slow() {
+    let (mut rig, holder, rival) = with_holder_and_rival();
+    rig.delay(|from, _, _| from == D);
+    rig.begin(holder, Op::Release);
+    let locking = rig.begin(rival, flock(rival));
+    rig.run(Duration::from_millis(500));
+    rig.heal();
+    rig.finish(locking).expect("the lock has outlasted its close");
+}
+
 fn overtake_a_release(version: Version) {
     let (mut rig, holder, rival) = with_holder_and_rival();
     rig.set_version(version);

@@ -129,6 +129,8 @@ fn a_lock_file_that_has_not_changed_for_long_can_be_removed_once_its_holder_is_f
     for (node, is_touched) in [(A, false), (D, false), (D, true)] {
         let mut rig = Rig::new();
         let (holder, rival) = (make(&mut rig, node, LOCK, 1000), process(B, 999));
+        // A date that jumps ahead is not enough.
+        rig.date.seconds += 1000;
         rig.run(Duration::from_secs(90));
         assert_eq!(rig.call(rival, remove(LOCK)), Err(Errno::EBUSY));
         if is_touched {
