@@ -574,3 +574,4 @@ test and its cost. An id is the letter of the review's area and a number. [The k
 - [ST9, DE4. An index took no writes although its disk had room again](bugs/st9-index-stays-read-only.md)
 - [ST8. A node with a hung disk stopped following the map](bugs/st8-hung-disk-stops-the-map.md)
 - [ST5. A primary with a full disk neither repaired a block nor handed over](bugs/st5-full-primary-keeps-its-damage.md)
+- [J4. The library missed the threads of `SIGEV_THREAD`](bugs/j4-threads-of-notifications.md)

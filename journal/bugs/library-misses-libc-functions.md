@@ -21,4 +21,4 @@ Each new release of the C library needs its new exports classified. We did not t
 
 ## What remains
 
-The test sees only the C library of the machine that runs it. The threads that the C library starts for `SIGEV_THREAD` do not pass through `pthread_create`, so the library takes a process that has no others for single-threaded.
+The test sees only the C library of the machine that runs it.

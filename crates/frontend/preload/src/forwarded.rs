@@ -105,11 +105,19 @@ forward!(@ Prepare::Replaceable(|_| Ok(before_spawn().err().map(|_| failed_spawn
 hook!(pidfd_spawn | pidfd_spawnp(a: usize, b: usize, c: usize, d: usize, e: usize, f: usize) -> c_int,
     |next| before_spawn().map_or_else(|errno| errno.0, |()| match next() { -1 => libc::ENOSYS, result => result }));
 forward!(@ Prepare::Replaceable(|_| Ok(before_spawn().err().map(|_| failed_popen as *const c_void))); popen);
-forward!(|_| calls::before_thread(); pthread_create thrd_create);
+forward!(|_| calls::before_thread(); pthread_create thrd_create getaddrinfo_a);
+forward!(|arguments| unsafe { before_notification(arguments[1] as *const libc::sigevent) }; timer_create mq_notify);
 forward!(@ Prepare::Fallible(|_| before_clone()); clone __clone);
 // These make their calls later, from threads of the C library's own.
-forward!(|_| calls::use_real_descriptors();
+forward!(|_| { calls::before_thread(); calls::use_real_descriptors(); };
     aio_read aio_read64 aio_write aio_write64 aio_fsync aio_fsync64 lio_listio lio_listio64);
+
+/// The C library starts the thread of a notification without passing through `pthread_create`.
+unsafe fn before_notification(event: *const libc::sigevent) {
+    if unsafe { event.as_ref() }.is_some_and(|it| it.sigev_notify == libc::SIGEV_THREAD) {
+        calls::before_thread();
+    }
+}
 
 pub fn before_spawn() -> Result<(), Errno> {
     calls::before_child().map(|()| calls::upgrade_all())
