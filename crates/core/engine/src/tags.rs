@@ -92,7 +92,8 @@ pub(crate) enum Reliance {
     Local(Box<Guard>),
     /// None of these may have been revoked.
     Tags(Vec<Tag>),
-    /// Version 2 has no notes. The locks last until this time on the primary's clock.
+    /// Version 2 has no notes. The locks last until this time on the primary's clock. A primary whose clock may
+    /// stop makes no change on that basis.
     Until(Instant),
 }
 

@@ -43,7 +43,7 @@ causes! {
     Fenced "fenced" "the process or the file lost a write or a lock earlier",
     LostWrite "lost_write" "the primary changed before it took this write from the process log",
     Remote "remote" "the volume's primary failed the call, and has the cause in its own log",
-    Blocked "blocked" "the primary waited too long for a lease, journal space, its disk or a repair",
+    Blocked "blocked" "the primary waited too long for a lease, journal space, its disk or a repair, or the change needs `emberfs finalize`",
     Damaged "damaged" "the block is damaged on every copy that can be reached",
     VolumeClosed "volume_closed" "the directory belongs to a volume that is being made or removed, or is not in the map",
     LeaseExpiring "lease_expiring" "this node's lease on the file is running out",

@@ -411,7 +411,7 @@ fn the_change_of_an_heir_that_dies_before_its_inspection_does_not_outlast_the_lo
 
 #[test]
 fn at_version_2_a_deadline_stops_a_late_change_and_nothing_new_is_sent() {
-    for mut locks in [Rig::new(), Rig::of_guests()] {
+    for (mut locks, first) in [(Rig::new(), write("old")), (Rig::of_guests(), READ)] {
         let mut data = locks.second_shard();
         locks.set_version(Version::V2);
         data.set_version(Version::V2);
@@ -421,7 +421,7 @@ fn at_version_2_a_deadline_stops_a_late_change_and_nothing_new_is_sent() {
             let is_new = Rc::clone(&is_new);
             rig.lose(move |_, _, message| message.contains("Tag") && is_new.replace(true));
         }
-        pair.call(pair.writer, write("old")).unwrap();
+        pair.call(pair.writer, first).unwrap();
         pair.locks.isolate(&[D]);
         pair.data.delay(|from, _, message| from == D && message.contains("Call"));
         pair.data.begin(pair.writer, write("late"));
@@ -460,21 +460,63 @@ fn a_late_change_ends_with_a_lock_that_was_handed_over_after_its_processs_inspec
     delay_workers_change(true);
 }
 
-/// C5. The write's deadline is on the clock of its primary, which has stopped.
-#[test]
-#[should_panic(expected = "the change has been made without its lock")]
-fn known_bug_a_late_change_outlasts_its_lock_until_the_cluster_is_finalized() {
-    let mut locks = Rig::new();
-    let mut data = locks.second_shard_with_guests(&[D]);
+/// The cluster is at version 2, and the second volume's copies are guests. The process is on `D`.
+fn unfinalized_guests(mut locks: Rig, trusting: &[NodeId]) -> Pair {
+    let mut data = locks.second_shard_with_guests(trusting);
     locks.set_version(Version::V2);
     data.set_version(Version::V2);
-    let mut pair = Pair::of(locks, data, D);
+    Pair::of(locks, data, D)
+}
+
+#[test]
+fn at_version_2_a_late_change_ends_with_its_lock_although_the_clocks_of_all_copies_stop() {
+    let mut pair = unfinalized_guests(Rig::new(), &[D]);
     pair.data.paused = vec![A, B, C];
     pair.data.begin(pair.writer, write("late"));
     pair.run(MOMENT);
     pair.locks.isolate(&[D]);
     pair.run(EXPIRY);
     pair.assert_late_call_is_refused(D);
+}
+
+#[test]
+fn a_guest_refuses_only_guarded_changes_and_only_until_the_cluster_is_finalized() {
+    let mut pair = unfinalized_guests(Rig::new(), &[D]);
+    let stranger = pair.data.open(B, pair.writer.file);
+    pair.call(stranger, write("old")).unwrap();
+    pair.call(pair.writer, READ).unwrap();
+    let second = Open { pid: pair.holder.pid, ..pair.data.create(D) };
+    assert_eq!(pair.call(second, write("new")), Err(Errno::EIO));
+
+    pair.data.delay(|_, _, message| message.contains("GuardedCall"));
+    let change = pair.data.begin(pair.writer, write("mail"));
+    pair.run(MOMENT);
+    pair.locks.set_version(Version::V3);
+    pair.data.set_version(Version::V3);
+    pair.data.heal();
+    pair.finish(change).unwrap();
+    assert_eq!(pair.contents(), "mail");
+}
+
+/// C5r. The read's deadline is on the clock of its primary, and its reply is checked by that of its own node.
+#[test]
+#[should_panic(expected = "the next holder's write has been read under the lock")]
+fn known_bug_a_late_read_outlasts_its_lock_until_the_cluster_is_finalized() {
+    let mut pair = unfinalized_guests(Rig::of_guests(), &[]);
+    let next = pair.data.open(B, pair.writer.file);
+    pair.data.delay(|from, _, message| from == D && message.contains("Call"));
+    let read = pair.data.begin(pair.writer, READ);
+    pair.run(MOMENT);
+    (pair.locks.paused, pair.data.paused) = (vec![D], vec![A, B, C, D]);
+    pair.run(EXPIRY + SECOND);
+    assert!(pair.rival_gets_lock());
+    pair.data.paused = vec![D];
+    pair.data.begin(next, write("next"));
+    pair.run(MOMENT);
+    pair.data.paused.clear();
+    pair.data.heal();
+    let is_new = matches!(pair.finish(read), Ok(Reply::Data(data)) if !data.is_empty());
+    assert!(!is_new, "the next holder's write has been read under the lock");
 }
 
 #[test]

@@ -1,0 +1,30 @@
+# C5 at version 2. A change outlasted its lock until `finalize`
+
+Found when release 0.4 [replaced the causal clock](c5-revoke-before-granting.md), and listed among its known issues.
+
+## How it showed
+
+At version 2, all copies of a volume were paused with their clocks stopped, while a write was on its way to them. The writer's lock in another volume passed on. The copies woke, and made the write.
+
+## Cause
+
+Version 2 has no tags. Such a change carries only a deadline on its primary's clock.
+
+## Fix
+
+A primary that does not trust its clock makes no change that carries a deadline. At version 2 it answers `EIO`. Once the cluster is finalized it drops the call, which is resent with a tag.
+
+We did not put the causal clock back. It never covered a primary that has heard from no running clock, which is the case in the test.
+
+## Cost
+
+On virtual machines at version 2, a process that holds a lock in one volume cannot change another. That includes a process that an inspection has not cleared within 50 ms of having inherited a `flock`.
+`doctor` warns of it at the reload. Upgrades from version 3, and nodes that trust their clocks, pay nothing.
+
+## What remains
+
+A read still goes by the deadline (C5r). It is wrong only if the reader's clock stopped too. Every lookup is such a read, so refusing them would fail each path that a lock holder walks through the root volume.
+
+## Test
+
+`at_version_2_a_late_change_ends_with_its_lock…` in the engine's `revocation` is the former expected failure. `a_guest_refuses_only_guarded_changes…` covers the refusal and its end.
