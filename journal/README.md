@@ -485,6 +485,8 @@ test and its cost. An id is the letter of the review's area and a number. [The k
 - [A handover dropped the replies to committed writes](bugs/handover-drops-committed-replies.md)
 - [ST1. A node made a copy beneath the mount point of a missing disk](bugs/st1-copy-under-the-mount-point.md)
 - [CO1. A give-up outlasted the node's return, and let an old disk win](bugs/co1-give-up-outlasts-return.md)
+- [C5 at version 2. A change outlasted its lock until `finalize`](bugs/c5-guest-refuses-a-deadline.md)
+- [O1 closed. A cluster of release 0.2 ran without an id](bugs/o1-no-service-without-an-id.md)
 - [CM2. A refused `give-up` of several nodes had given up some](bugs/cm2-refused-give-up-acts.md)
 - [OP1. After `accept-loss`, an old erasure hid later mail from restores](bugs/op1-erasure-hides-later-mail.md)
 - [OP6. After `accept-loss`, the schedule pruned the backups of the lost mail](bugs/op6-schedule-buries-lost-mail.md)

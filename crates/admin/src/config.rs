@@ -500,6 +500,13 @@ impl Config {
         ClusterId::qualify(&self.cluster, self.cluster_id)
     }
 
+    /// Whether release 0.2 founded the cluster, and it has yet to get an id. A cluster of `emberfs dev`
+    /// has a random name instead.
+    pub fn needs_migration(&self) -> bool {
+        let is_dev = self.first_version.is_some() && self.cluster.starts_with("dev-");
+        self.cluster_id.is_none() && !is_dev
+    }
+
     /// The name that the cluster's backups carry. A migration does not change it, so that the backups
     /// from before and after it are one history.
     pub fn name_in_backups(&self) -> String {

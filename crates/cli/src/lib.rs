@@ -154,8 +154,8 @@ enum Command {
     /// run `emberfs migrate --apply migration.json` there, and start the node. This cannot be undone.
     /// If either step is interrupted, run it again. A server that is down can take its step later.
     ///
-    /// The cluster gets an id, and a key that authenticates the entries of its map. A cluster that was
-    /// finalized under release 0.3 also runs without those, and can be migrated at any later time.
+    /// The cluster gets an id, and a key that authenticates the entries of its map. No node of this
+    /// release starts without those.
     Migrate(migrate::Migrate),
     /// Check that some nodes, a rack or a site can be stopped while every volume stays available
     ///

@@ -105,6 +105,7 @@ fn start(config: &Config, path: &Path, since: Instant) -> Result<(Core, Instant)
     if env::var_os(GATE_VARIABLE).is_none_or(|it| it != "1") {
         return Err(Error::MountLacksGate);
     }
+    identity::expect_id(config)?;
     let disks = Disks::new(config, path);
     // The next daemon assumes that this one is gone once it gets the lock, so only our exit may
     // release it.
@@ -149,7 +150,6 @@ fn open(
         Some(_) => absence::cluster_version(config),
         None => identity::cluster_version(config)?,
     };
-    tls.iter().try_for_each(|it| identity::check_authority(config, it))?;
     let (mailboxes, inboxes) = Mailboxes::new(config.engine_threads())?;
 
     let recovery_table = MappedRecoveryTable::open(&config.runtime_dir(), version.get())

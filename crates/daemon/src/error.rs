@@ -53,10 +53,9 @@ pub enum Error {
     )]
     OtherAuthority(PathBuf),
     #[error(
-        "{} is at protocol version 1, which this release does not run. Nothing has been changed. Stop \
-         every node, run `emberfs migrate --dir DIR` on the administrator's machine, and then run \
-         `emberfs migrate --apply migration.json` on each server. If the cluster has been finalized \
-         under release 0.3, and only this node missed that, add `first_version = 2` to its config.toml instead",
+        "{} is of a cluster that release 0.2 founded, which has no `cluster_id`. Nothing has been changed. \
+         Stop every node, run `emberfs migrate --dir DIR` on the administrator's machine, and then run \
+         `emberfs migrate --apply migration.json` on each server. Until then, use the earlier release",
         .0.display()
     )]
     Unmigrated(PathBuf),

@@ -20,7 +20,7 @@ const IDENTITY: &str = "identity.toml";
 const SPARE_IDENTITY: &str = "identity.spare.toml";
 /// A directory that has one of these has been used by some node.
 const SIGNS_OF_USE: [&str; 3] = ["journal", "log/journal", "store/index"];
-/// Lists the serial numbers of the authorities that the node last trusted.
+/// Lists the serial numbers of the authorities that the node last trusted. Releases 0.3 and 0.4 wrote it.
 const AUTHORITIES: &str = "authorities.json";
 
 #[derive(Serialize, Deserialize)]
@@ -59,8 +59,13 @@ pub fn cluster_version(config: &Config) -> Result<ClusterVersion, Error> {
     Ok(ClusterVersion::new(current, Version::SUPPORTED, record))
 }
 
-/// Tells apart the clusters that release 0.2 founded, which have no ids until they are migrated, by
-/// their authorities.
+/// Fails for a cluster without an id. Nothing would tell its disks, its map and its removed volumes from
+/// others of the same name.
+pub fn expect_id(config: &Config) -> Result<(), Error> {
+    if config.needs_migration() { Err(Error::Unmigrated(config.data_dir.clone())) } else { Ok(()) }
+}
+
+/// For a migration: tells apart the clusters that have no ids yet, by their authorities.
 pub fn check_authority(config: &Config, tls: &Tls) -> Result<(), Error> {
     // Only `emberfs dev` keeps its map in a directory, and it gives each cluster a random name.
     if matches!(config.map, emberfs_map::Location::Etcd(_)) {
@@ -69,8 +74,7 @@ pub fn check_authority(config: &Config, tls: &Tls) -> Result<(), Error> {
     check_authorities(config, &tls.status().authorities)
 }
 
-/// A rotation trusts the old key beside the new one for a while, so a node's successive lists of
-/// authorities always overlap.
+/// A rotation trusts the old key beside the new one for a while, so the recorded list overlaps the present one.
 fn check_authorities(config: &Config, trusted: &[Serial]) -> Result<(), Error> {
     let has_other = |dir: &&Path| {
         let known = fs::read(dir.join(AUTHORITIES)).ok();
@@ -80,7 +84,6 @@ fn check_authorities(config: &Config, trusted: &[Serial]) -> Result<(), Error> {
     if let Some(dir) = disks(config).find(has_other) {
         return Err(Error::OtherAuthority(dir.join(AUTHORITIES)));
     }
-    record_authorities(config, trusted);
     Ok(())
 }
 
@@ -92,18 +95,6 @@ fn check_revocations(config: &Config, tls: &Tls) -> Result<(), Error> {
         && !dirs::exists(&config.data_dir.join(AUTHORITIES))?
         && fs::read(&path).is_ok_and(|list| tls.is_of_other_authority(&list));
     if is_foreign { Err(Error::OtherAuthority(path)) } else { Ok(()) }
-}
-
-/// Keeps what [`check_authorities`] needs. A record that cannot be updated is removed.
-pub fn record_authorities(config: &Config, trusted: &[Serial]) {
-    let text = serde_json::to_string(trusted).expect("numbers are plain data");
-    for dir in disks(config).filter(|_| config.first_version.is_none()) {
-        let path = dir.join(AUTHORITIES);
-        if let Err(error) = overwrite(&path, &text) {
-            warn!("cannot write {}: {error}", path.display());
-            _ = fs::remove_file(path);
-        }
-    }
 }
 
 /// The cluster version that a node's directories name. Fails if this build may not open them.
@@ -285,21 +276,16 @@ pub mod tests {
         assert_eq!(start(&config(dir.path(), None)).unwrap().get(), Version::OLDEST_RUNNABLE);
     }
 
-    /// Starts a node of a cluster that release 0.2 founded, which trusts these authorities.
-    fn start_under(dir: &Path, authorities: &str) -> Result<(), Error> {
-        let config = config(dir, None);
-        start(&config)?;
-        check_authorities(&config, &serde_json::from_str::<Vec<_>>(authorities).unwrap())
-    }
-
     #[test]
     fn a_finalized_cluster_of_release_0_2_is_told_from_another_of_its_name_by_its_authority() {
         let dir = tempfile::tempdir().unwrap();
-        for rotation in ["[1]", "[1, 2]", "[2]"] {
-            start_under(dir.path(), rotation).unwrap();
-        }
-        let refusal = start_under(dir.path(), "[3]");
-        assert!(matches!(refusal, Err(Error::OtherAuthority(_))));
+        fs::write(dir.path().join(AUTHORITIES), "[1, 2]").unwrap();
+        let check = |trusted| {
+            let trusted: Vec<_> = serde_json::from_str(trusted).unwrap();
+            check_authorities(&config(dir.path(), None), &trusted)
+        };
+        ["[1]", "[1, 2]", "[2]"].into_iter().try_for_each(check).unwrap();
+        assert!(matches!(check("[3]"), Err(Error::OtherAuthority(_))));
     }
 
     #[test]
@@ -360,11 +346,10 @@ pub mod tests {
     }
 
     #[test]
-    fn a_node_that_missed_finalizing_under_release_0_3_starts_once_its_configuration_says_so() {
-        let dir = tempfile::tempdir().unwrap();
-        let config = Config { first_version: Some(Version::V2), ..config(dir.path(), None) };
-        fs::write(dir.path().join(IDENTITY), identity(&config, Version(1))).unwrap();
-        assert_eq!(start(&config).unwrap().get(), Version::V2);
+    fn a_first_version_that_was_added_by_hand_does_not_stand_in_for_an_id() {
+        let with = |id| Config { first_version: Some(Version::V2), ..config("data".as_ref(), id) };
+        assert!(matches!(expect_id(&with(None)), Err(Error::Unmigrated(_))));
+        expect_id(&with(Some(1))).unwrap();
     }
 
     #[test]

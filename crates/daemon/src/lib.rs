@@ -49,7 +49,7 @@ use emberfs_admin::Config;
 pub use dirs::remove_runtime;
 pub use disk_presence::Disks;
 pub use error::Error;
-pub use identity::check_identities;
+pub use identity::{check_identities, expect_id};
 pub use migration::MigratingDirs;
 
 /// Runs a node until SIGINT or SIGTERM.

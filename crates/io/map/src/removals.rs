@@ -335,15 +335,6 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "a later volume is taken for the removed one")]
-    fn known_bug_until_a_migration_volumes_from_version_1_are_told_apart_only_by_number_and_path() {
-        let removals = Removals::default();
-        removals.keep_order(VolumeId(1), Some("/a".into()), None);
-        let is_revival = removals.is_revival(&live(1, "/a", 1));
-        assert!(!is_revival, "a later volume is taken for the removed one");
-    }
-
-    #[test]
     fn a_disk_that_fails_holds_up_no_order_and_gets_it_later() {
         let dir = tempfile::tempdir().unwrap();
         let file = dir.path().join("data/removed");

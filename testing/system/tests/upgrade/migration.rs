@@ -239,11 +239,20 @@ fn a_migration_refuses_running_nodes_and_whatever_is_a_namesakes() {
     let namesake = emberfs_net::Authority::generate(&name).unwrap();
     let its_list = namesake.sign_revocations(&name, 0, &[].into()).unwrap();
 
-    // A cluster that was finalized under release 0.3 runs without a migration.
+    // With a first version, the nodes of `emberfs dev` stand in for those of an earlier release.
+    let [comment, setting] = ["# A comment.", "first_version = 2"];
+    let configs: Vec<_> = old.cluster.nodes().map(|node| old.config(node)).collect();
+    let replace = |from, to| {
+        for file in &configs {
+            edit(file, |text| text.replace(from, to));
+        }
+    };
+    replace(comment, setting);
     old.cluster.run().unwrap();
     deliver(&old.cluster.mount(1).join("mail/late"), b"mail").unwrap();
     old.expect_refusal(&old.first_step(), "these nodes are running: 1, 2, 3");
     old.cluster.stop(Signal::TERM).unwrap();
+    replace(setting, comment);
     let without_id = old.map();
     let store = |list| wait_for("the map", || without_id.set_revocations(None, list).ok()).unwrap();
     store(its_list.as_bytes());
@@ -260,7 +269,6 @@ fn a_migration_refuses_running_nodes_and_whatever_is_a_namesakes() {
         ("data/revoked.pem", its_list.clone(), "under another authority"),
         ("data/authorities.json", "[1]".into(), "under another authority"),
     ] {
-        fs::remove_file(dirs[1].join("authorities.json")).unwrap();
         fs::write(dirs[0].join(file), contents).unwrap();
         let spoilt = files_in(&dirs);
         old.expect_refusal(&old.second_step(1), reason);
@@ -276,10 +284,17 @@ fn a_migration_refuses_running_nodes_and_whatever_is_a_namesakes() {
 
 #[test]
 fn a_node_on_an_unmigrated_directory_says_what_to_run() {
-    let mut old = Old::new(Version(1), None);
-    let data = [old.cluster.node_dir(1).join("data")];
-    let before = files_in(&data);
-    let failure = old.cluster.run().unwrap_err().to_string();
-    assert!(failure.contains("emberfs migrate --dir"), "{failure}");
-    assert!(before.iter().all(|(path, contents)| fs::read(path).unwrap() == *contents));
+    for version in [Version(1), Version::V2] {
+        let mut old = Old::new(version, None);
+        let data = [old.cluster.node_dir(1).join("data")];
+        let before = files_in(&data);
+        let failure = old.cluster.run().unwrap_err().to_string();
+        assert!(failure.contains("emberfs migrate --dir"), "{failure}");
+        assert!(before.iter().all(|(path, contents)| fs::read(path).unwrap() == *contents));
+
+        // The unit runs this before a reload, so the earlier release's daemon stays.
+        let doctor = old.cluster.command().args(["doctor", "--config"]).arg(old.config(1)).output();
+        let screen = String::from_utf8(doctor.unwrap().stdout).unwrap();
+        assert!(screen.contains("FAIL  cluster"), "{screen}");
+    }
 }

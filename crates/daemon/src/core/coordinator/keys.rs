@@ -115,7 +115,6 @@ impl Coordinator {
         for list in [&keys.tls.revocations().pem].into_iter().chain(&keys.in_map) {
             tls.offer_revocations(list);
         }
-        crate::identity::record_authorities(&self.about.config, &tls.status().authorities);
         keys.tls = tls;
         self.apply_keys();
         Ok(())
