@@ -487,6 +487,12 @@ test and its cost. An id is the letter of the review's area and a number. [The k
 - [CO1. A give-up outlasted the node's return, and let an old disk win](bugs/co1-give-up-outlasts-return.md)
 - [C5 at version 2. A change outlasted its lock until `finalize`](bugs/c5-guest-refuses-a-deadline.md)
 - [O1 closed. A cluster of release 0.2 ran without an id](bugs/o1-no-service-without-an-id.md)
+- [CM1. `ok-to-stop` said yes although no other copy could reach etcd](bugs/cm1-ok-to-stop-without-the-map.md)
+- [CM3. A forgotten node said that it was healthy and ready](bugs/cm3-forgotten-node-looks-healthy.md)
+- [CM4. `finalize` succeeded while every node ran the old release](bugs/cm4-finalize-on-old-nodes.md)
+- [ST10. `disk drain` succeeded while the node still needed the disk](bugs/st10-drain-ends-early.md)
+- [NT2r. `accept-loss` and `locate` took a new volume for the one above it](bugs/nt2r-accept-loss-of-the-wrong-volume.md)
+- [Other commands that succeeded without evidence, or stopped halfway](bugs/commands-without-evidence.md)
 - [CM2. A refused `give-up` of several nodes had given up some](bugs/cm2-refused-give-up-acts.md)
 - [OP1. After `accept-loss`, an old erasure hid later mail from restores](bugs/op1-erasure-hides-later-mail.md)
 - [OP6. After `accept-loss`, the schedule pruned the backups of the lost mail](bugs/op6-schedule-buries-lost-mail.md)

@@ -29,6 +29,12 @@ const UNREPAIRABLE: &str = "Some blocks are damaged on every copy that can be re
 const BARE_PRIMARY: &str = "Old mail gives EIO, because the primary cannot reach its slow disk, and no \
     other copy has taken over. Bring back a disk or a node.";
 
+/// Commands recognize these two in a [summary](crate::summary::Summary), so their words must stay.
+pub(crate) const MAP_NOT_LOADED: &str =
+    "This node has not loaded the map yet. Check etcd, and `map` in the configuration.";
+pub(crate) const MAP_DOWN: &str =
+    "The map does not answer, or is full, so a failed primary cannot be replaced. Check etcd.";
+
 /// From best to worst. The values are exit codes, and those that monitoring systems expect.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -198,7 +204,10 @@ impl Status {
             [] => routes.is_empty() || routes.iter().any(|route| !route.unreachable),
             _ => copies.iter().any(|copy| copy.waiting_for.is_none()),
         };
-        reaches_one && !self.placements.is_empty() && !self.is_unmounted
+        let is_refused = self.is_forgotten
+            || self.unsupported_protocol.is_some()
+            || self.keys.as_ref().is_some_and(|keys| keys.is_revoked);
+        reaches_one && !is_refused && !self.placements.is_empty() && !self.is_unmounted
     }
 
     /// A volume's top directory within the cluster's namespace.
@@ -218,7 +227,13 @@ impl Status {
             (
                 self.placements.is_empty(),
                 Health::Unavailable,
-                "This node has not loaded the map yet. Check etcd, and `map` in the configuration.",
+                MAP_NOT_LOADED,
+            ),
+            (
+                self.is_forgotten,
+                Health::Unavailable,
+                "This node has been forgotten, so its peers refuse it. Stop it, or enroll this server \
+                 under a new number.",
             ),
             (
                 self.is_unmounted,
@@ -228,7 +243,7 @@ impl Status {
             (
                 self.map_down && !self.placements.is_empty(),
                 Health::Degraded,
-                "The map does not answer, or is full, so a failed primary cannot be replaced. Check etcd.",
+                MAP_DOWN,
             ),
             (
                 self.engine.replication.stalled,

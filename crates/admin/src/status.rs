@@ -43,6 +43,9 @@ pub struct Status {
     /// Whether the mount has been detached, as by `umount -l`, while something keeps it in use.
     #[serde(default)]
     pub is_unmounted: bool,
+    /// Whether the map has the node as forgotten.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_forgotten: bool,
     /// Why the node does without its copies, if it does.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub absence: Option<String>,

@@ -6,7 +6,7 @@ use emberfs_replication::{RoleName, VolumeStatus};
 use emberfs_types::{AcceptedLoss, NodeId, Timestamp, VolumeId, VolumeSpace};
 use serde::{Deserialize, Serialize};
 
-use crate::health::Problem;
+use crate::health::{MAP_DOWN, MAP_NOT_LOADED, Problem};
 use crate::status::{Protections, Protocol, Rebuilds, Status};
 
 /// A node's answer to a [query](emberfs_net::Query), which is sent as JSON.
@@ -39,6 +39,13 @@ pub struct Summary {
     pub erased_through: Vec<(VolumeId, Timestamp)>,
     /// The losses that have been accepted in the volumes that it serves, oldest first.
     pub accepted_losses: Vec<(VolumeId, AcceptedLoss)>,
+}
+
+impl Summary {
+    /// Whether the node could claim a volume in the map, as far as it knows.
+    pub fn reaches_map(&self) -> bool {
+        self.problems.iter().all(|it| ![MAP_NOT_LOADED, MAP_DOWN].contains(&&*it.what))
+    }
 }
 
 impl From<&Status> for Summary {

@@ -8,6 +8,7 @@ use emberfs_admin::{self as admin, Request};
 use emberfs_replication::{Loss, WaitingFor};
 use emberfs_types::Position;
 
+use crate::volume_of::is_top;
 use crate::{links, list, print, status};
 
 #[derive(Args)]
@@ -25,6 +26,14 @@ pub struct Arguments {
 pub fn run(Arguments { path, all, yes }: &Arguments) -> Result<()> {
     let path = &links::follow_existing(path)?;
     let (named, node) = (admin::locate(path)?, status::ask(path)?);
+    // If this node has not heard of the volume that is meant, it names the one above.
+    ensure!(
+        *all || is_top(path, &named)?,
+        "this node knows no volume whose top is {}, which it takes for a part of {}. Name a \
+         volume's top directory, on a node that holds a copy",
+        path.display(),
+        named.path
+    );
     let mut copies = node.engine.replication.volumes.clone();
     copies.retain(|copy| *all || copy.volume == named.volume);
     ensure!(

@@ -92,6 +92,14 @@ impl Cluster {
         Ok(nodes)
     }
 
+    /// Fails if the map is full, so that a command begins nothing that it could not finish.
+    pub fn expect_writable(&self) -> Result<()> {
+        match with_retries(|| self.map.alarm())? {
+            Some(alarm) => bail!("the map refuses writes ({}): see `emberfs doctor`", alarm.trim()),
+            None => Ok(()),
+        }
+    }
+
     pub fn fleet(&self) -> Result<Fleet> {
         Ok(Fleet::new(&self.members()?))
     }
@@ -190,6 +198,7 @@ impl Cluster {
             }
             return Ok(());
         }
+        self.expect_writable()?;
         let mut waiting: VecDeque<_> = targets.into_iter().map(Move::new).collect();
         let (mut under_way, mut arrived) = (Vec::<Move>::new(), 0);
         let (fleet, mut down) = (self.fleet()?, BTreeSet::new());
@@ -324,6 +333,18 @@ impl Move {
     }
 }
 
+/// Stores a node's entry. Fails if the map has kept a later one instead.
+pub fn store_member(map: &dyn Map, member: &Member) -> Result<()> {
+    with_retries(|| map.set_member(member))?;
+    let is_alike = |it: &Member| *it == Member { version: it.version, ..member.clone() };
+    ensure!(
+        with_retries(|| map.members())?.iter().any(is_alike),
+        "node {}'s entry in the map has been changed meanwhile; run this command again",
+        member.node
+    );
+    Ok(())
+}
+
 /// Repeats a call to the map, so that one election in etcd does not end an hour's work.
 pub fn with_retries<T>(call: impl Fn() -> Result<T, emberfs_map::Error>) -> Result<T> {
     let start = Instant::now();
@@ -363,4 +384,14 @@ pub fn wait_for<T>(what: &str, mut poll: impl FnMut() -> Option<T>) -> Result<T>
         ensure!(Instant::now() < deadline, "timed out after a minute, waiting for {what}");
         thread::sleep(Duration::from_millis(20));
     }
+}
+
+#[test]
+fn a_change_of_a_node_fails_if_a_later_entry_has_overtaken_it() {
+    let dir = tempfile::tempdir().unwrap();
+    let map = emberfs_map::Embedded::open(dir.path()).unwrap();
+    let read = Member::new(NodeId(1), "mail1:7400".into());
+    store_member(&map, &Member { version: 2, ..read.clone() }).unwrap();
+    let draining = Member { state: emberfs_types::MemberState::Draining, ..read.clone() };
+    assert!(store_member(&map, &draining.replacing(Some(&read))).is_err());
 }

@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::fmt::Write;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use emberfs_admin::health::{Health, Problem};
 use emberfs_admin::{Protections, Protocol, Rebuilds};
 use emberfs_types::{Member, MemberState, NodeId, Placement, Version, VolumeId, VolumeSpace};
@@ -66,6 +66,10 @@ impl Report {
         let advice = "cannot list the cluster's nodes and volumes. Check etcd; `emberfs status` \
                       without --cluster works without it";
         let members = cluster.map.members().context(advice)?;
+        ensure!(
+            !members.is_empty(),
+            "the map lists no nodes: see \"The map is down, or lost\" in the runbook"
+        );
         // A large map takes a while to list, so that is done while the nodes answer.
         let (survey, placements) = std::thread::scope(|scope| {
             let placements = scope.spawn(|| cluster.map.list());

@@ -45,12 +45,14 @@ impl Finalize {
 
         let mut survey = Survey::take(&cluster.config, &members)?;
         let newest = survey.answers().map(|(_, summary)| summary.protocol.newest).max();
-        let version: Version = newest.context("no node answers; see `emberfs status --cluster`")?;
+        let newest = newest.context("no node answers; see `emberfs status --cluster`")?;
+        // This release may be installed everywhere, and running nowhere.
+        let version = newest.max(Version::NEWEST);
         let unready = lagging(&survey, &|it| it.newest == version);
         ensure!(
             unready.is_empty(),
-            "these nodes are down, or do not support protocol version {version}: {}. Start or \
-             upgrade them, or name them with --without",
+            "these nodes are down, or do not support protocol version {version}: {}. Start them, \
+             or upgrade and reload them, or name them with --without",
             list(unready)
         );
 

@@ -16,7 +16,7 @@ use emberfs_placement::{COPIES, Fleet};
 use emberfs_types::{Member, MemberState, NodeId, Placement};
 use serde::Serialize;
 
-use crate::cluster::{Cluster, with_retries};
+use crate::cluster::{Cluster, store_member};
 use crate::status::or_only_mount;
 use crate::survey::Survey;
 use crate::{node_id, print};
@@ -177,8 +177,7 @@ impl Subject {
         );
         let mut held = Vec::new();
         if state != MemberState::Active {
-            held = cluster.volumes()?;
-            held.retain(|placement| placement.copies.contains(&node));
+            held = held_by(&cluster, node)?;
             ensure!(
                 held.is_empty() || may_hold_copies,
                 "node {node} holds {} copies; drain it first, or give --abandon-copies",
@@ -201,15 +200,29 @@ impl Subject {
             return Ok(());
         }
         let changed = Member { state, ..member.clone() }.replacing(Some(member));
-        with_retries(|| cluster.map.set_member(&changed))?;
+        store_member(&*cluster.map, &changed)?;
         print(&format!("Node {node} is {word}."));
         if state == MemberState::Forgotten {
             print(&format!(
                 "Its files can undo this until `emberfs keys revoke {node}` has run, as it does with --remote."
             ));
         }
-        follow_moves(&cluster, node, held)
+        if state == MemberState::Active {
+            return Ok(());
+        }
+        // A copy may have been on its way to the node.
+        loop {
+            follow_moves(&cluster, node, held)?;
+            held = held_by(&cluster, node)?;
+            if held.is_empty() {
+                return Ok(());
+            }
+        }
     }
+}
+
+fn held_by(cluster: &Cluster, node: NodeId) -> Result<Vec<Placement>> {
+    Ok(cluster.volumes()?.into_iter().filter(|it| it.copies.contains(&node)).collect())
 }
 
 /// Waits until these volumes have left the node. Fails if all that remain stay without a primary,

@@ -14,7 +14,7 @@ use clap::Args;
 use emberfs_admin::{self as admin, Request};
 use emberfs_types::{Member, MemberState, NodeId, Placement, Version};
 
-use crate::cluster::{Cluster, with_retries};
+use crate::cluster::{Cluster, store_member, with_retries};
 use crate::status::or_only_mount;
 use crate::survey::Survey;
 use crate::{list, node_id, print};
@@ -147,6 +147,25 @@ fn exposure(volumes: &[Placement], survey: &Survey, lost: &BTreeSet<NodeId>) -> 
     (!exposed.is_empty()).then_some(text)
 }
 
+/// Describes a volume that a stopped node leads, and that no other copy could claim in the map.
+fn lack_of_successor(
+    volumes: &[Placement],
+    survey: &Survey,
+    stopped: &BTreeSet<NodeId>,
+) -> Option<String> {
+    let reaches_map = |&node: &NodeId| matches!(survey.of(node), Some(Ok(it)) if it.reaches_map());
+    volumes.iter().filter(|it| stopped.contains(&it.primary)).find_map(|it| {
+        let others = it.copies.iter().filter(|node| !stopped.contains(node));
+        (!others.clone().any(reaches_map)).then(|| {
+            format!(
+                "Nodes {} cannot take over {}, since they do not reach the map.",
+                list(others),
+                it.path
+            )
+        })
+    })
+}
+
 impl OkToStop {
     pub fn run(&self) -> Result<()> {
         self.scope.numbered()?;
@@ -167,7 +186,9 @@ impl OkToStop {
             return Ok(Some(format!("The map refuses writes, so no volume can move: {alarm}")));
         }
         let volumes = cluster.volumes()?;
-        Ok(exposure(&volumes, &Survey::take(&cluster.config, &members)?, &stopped))
+        let survey = Survey::take(&cluster.config, &members)?;
+        let exposure = exposure(&volumes, &survey, &stopped);
+        Ok(exposure.or_else(|| lack_of_successor(&volumes, &survey, &stopped)))
     }
 }
 
@@ -227,7 +248,7 @@ impl GiveUp {
         }
         for member in members.iter().filter(|it| lost.contains(&it.node) && !it.is_given_up) {
             let given_up = Member { is_given_up: true, ..member.clone() }.replacing(Some(member));
-            with_retries(|| cluster.map.set_member(&given_up))
+            store_member(&*cluster.map, &given_up)
                 .context("only some of the nodes have been given up; run the command again")?;
         }
         Ok(())

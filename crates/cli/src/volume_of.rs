@@ -9,6 +9,7 @@ use std::path::Path;
 use anyhow::{Context, Result, ensure};
 use emberfs_admin::{self as admin, Request, Response, mounts};
 use emberfs_types::{AdminOp, FileId, Placement, Reply, VolumeId};
+use rustix::io::Errno;
 
 use crate::cluster::Cluster;
 use crate::show::safe;
@@ -29,6 +30,28 @@ pub fn volume_of(path: &Path) -> Result<Placement> {
         safe(path)
     );
     Ok(located)
+}
+
+/// As [`volume_of`], for any user, and while the volume is down. A node that follows the map is believed.
+pub fn volume_by_node(path: &Path) -> Result<Placement> {
+    let located = admin::locate(path)?;
+    // Every lookup fails in a directory that is covered by a volume of which the node has not heard.
+    let may_be_covered = || {
+        let probe = path.join(".emberfs-locate").symlink_metadata();
+        probe.is_err_and(|error| Errno::from_io_error(&error) == Some(Errno::IO))
+    };
+    ensure!(
+        is_top(path, &located)? || !crate::status::ask(path)?.map_down || !may_be_covered(),
+        "cannot tell whether {} is in the volume {}, or in a newer one: neither it nor the map answers",
+        safe(path),
+        located.path
+    );
+    Ok(located)
+}
+
+/// Whether `path` names the volume's top directory.
+pub fn is_top(path: &Path, volume: &Placement) -> Result<bool> {
+    Ok(mounts::containing(path)?.is_some_and(|(_, inside)| inside == Path::new(&volume.path)))
 }
 
 /// Whether `path` is known to be a file of this volume, which no other volume covers. A covered

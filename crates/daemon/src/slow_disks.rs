@@ -175,13 +175,18 @@ impl SlowDisks {
             }
         };
         let mut disks: Vec<_> = drives.iter().map(describe).collect();
-        for pack in self.cold.packs() {
+        // In this order, a pack that dies in between is counted.
+        let packs = self.cold.packs();
+        let dying = BTreeSet::from_iter(self.cold.dying_packs());
+        for pack in packs {
             let id = Some(pack.shelf);
             let at = disks.iter().position(|it| it.id == id).unwrap_or_else(|| {
                 disks.push(SlowDisk { id, ..SlowDisk::default() });
                 disks.len() - 1
             });
-            let (disk, used) = (&mut disks[at], if pack.is_held { pack.len } else { pack.live });
+            let is_kept =
+                pack.is_held || (unwanted.contains(&pack.shelf) && dying.contains(&pack.name.id));
+            let (disk, used) = (&mut disks[at], if is_kept { pack.len } else { pack.live });
             disk.volumes.extend((used > 0).then_some(pack.name.volume));
             disk.is_refilling |= used > 0 && !disk.works() && unwanted.contains(&pack.shelf);
             disk.content_bytes += used;

@@ -2,6 +2,7 @@
 """Node 4's daemon loses its connection to etcd, and a volume is then created on the other three and gets mail. `backup run` of that volume is given on node 4.
 
 VARIANT `path`: node 4 cannot reach etcd. VARIANT `recursive`: only its old connections hang, as after a cut, and the command is `backup run -r MOUNT`.
+VARIANT `locate`: as `path`, but the command is `locate`, which must fail or name that volume.
 Right (docs/backup.md): "`run` returns when the backups exist", so it fails, or the mail can be restored. The control leaves the connections alone.
 """
 
@@ -42,6 +43,10 @@ def case():
     must(f"emberfs volume create --primary 1 --replicas 2,3 {c.mount(1)}/v")
     mail = deliver(f"{c.mount(1)}/v/ada", 30)
     time.sleep(0 if rig.VARIANT == "recursive" else 12)
+    if rig.VARIANT == "locate":
+        code, said = say(f"emberfs locate {c.mount(4)}/v/ada")
+        must(f"emberfs locate {c.mount(4)}/elsewhere")
+        return bool(code) or said.rstrip().endswith("/v"), f"`locate` has exit code {code}: {said}"
     code, _ = say(
         f"emberfs backup run -r {c.mount(4)}" if rig.VARIANT == "recursive" else f"emberfs backup run {c.mount(4)}/v"
     )

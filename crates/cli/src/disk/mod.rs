@@ -104,21 +104,28 @@ pub fn run(Arguments { command, mount }: &Arguments) -> Result<()> {
         Command::Drain { disk, .. } => node.drain(&node.find(disk)?)?,
         Command::Replace { dir, force } => node.replace(dir, *force)?,
         Command::Age { .. } => {
-            let has_disk = node.disks()?.disks.iter().any(SlowDisk::is_active);
+            let has_disk = node.contents()?.disks.iter().any(SlowDisk::is_active);
             ensure!(has_disk, "this node has no slow disk that works: see `emberfs disk add`");
             node.wait_for_digests()?;
             node.carry_out(DiskOrder::Age)?;
         }
         Command::Clean { .. } => {
-            let disks = node.disks()?.disks;
+            let disks = node.contents()?.disks;
+            if let Some(disk) = disks.iter().find(|it| !it.works()) {
+                bail!(
+                    "unknown packs are kept until this node is healthy, and {} does not work",
+                    disk.name()
+                );
+            }
             disks
                 .iter()
-                .filter(|it| it.works())
                 .filter_map(|it| it.id)
                 .try_for_each(|id| node.carry_out(DiskOrder::Clean(id)))?;
         }
     }
-    if !matches!(command, Command::List { .. }) {
+    if matches!(command, Command::List { .. }) {
+        node.contents()?;
+    } else {
         print(&table(&node.disks()?.disks));
     }
     Ok(())
@@ -130,6 +137,15 @@ struct Node(PathBuf);
 impl Node {
     fn disks(&self) -> Result<SlowDisks> {
         Ok(status::ask(&self.0)?.slow_disks)
+    }
+
+    /// As [`Self::disks`], but fails unless the node knows what they hold.
+    fn contents(&self) -> Result<SlowDisks> {
+        let status = status::ask(&self.0)?;
+        if let Some(reason) = status.absence {
+            bail!("the node cannot tell what its slow disks hold, because {reason}");
+        }
+        Ok(status.slow_disks)
     }
 
     fn order(&self, order: DiskOrder) -> Result<()> {
@@ -158,10 +174,14 @@ impl Node {
     }
 
     /// Waits until `check` has no more progress to show. The daemon may be reloaded meanwhile.
-    fn wait(&self, mut check: impl FnMut(SlowDisks) -> Result<Option<String>>) -> Result<()> {
+    fn wait(
+        &self,
+        look: fn(&Self) -> Result<SlowDisks>,
+        mut check: impl FnMut(SlowDisks) -> Result<Option<String>>,
+    ) -> Result<()> {
         let mut answered = Instant::now();
         loop {
-            match self.disks() {
+            match look(self) {
                 Ok(disks) => {
                     let progress = check(disks)?;
                     show::progress(progress.as_deref().unwrap_or_default());
@@ -179,7 +199,7 @@ impl Node {
 
     fn wait_for_label(&self, dir: &Path, label: &Label) -> Result<()> {
         let began = Instant::now();
-        self.wait(|all| {
+        self.wait(Self::disks, |all| {
             let disk = all.disks.into_iter().find(|it| it.dir.as_deref() == Some(dir));
             let disk = disk.context("`cold_dirs` has been changed meanwhile")?;
             let is_seen = disk.works() && disk.id == Some(label.disk);
@@ -237,7 +257,7 @@ impl Node {
             Some(_) => it.id == disk.id,
             None => it.dir.is_none(),
         };
-        let mut others = self.disks()?;
+        let mut others = self.contents()?;
         let meant: Vec<_> = others.disks.extract_if(.., is_meant).collect();
         let needed = meant.iter().map(|it| it.content_bytes).sum();
         ensure!(
@@ -258,16 +278,17 @@ impl Node {
     }
 
     fn replace(&self, dir: &Path, force: bool) -> Result<()> {
+        self.contents()?;
         self.add(dir, force)?;
         // A daemon that has never seen a disk cannot tell where it was. A refill erases nothing.
-        let missing = self.disks()?.disks.into_iter().filter(|it| !it.works());
+        let missing = self.contents()?.disks.into_iter().filter(|it| !it.works());
         let missing: Vec<_> = missing.filter_map(|it| it.id).collect();
         missing.iter().try_for_each(|&id| self.order(DiskOrder::Refill(id)))?;
         self.wait_until_empty(&missing)
     }
 
     fn wait_until_empty(&self, ids: &[ShelfId]) -> Result<()> {
-        self.wait(|all| {
+        self.wait(Self::contents, |all| {
             let mut left = 0;
             for disk in all.disks.iter().filter(|it| it.id.is_some_and(|id| ids.contains(&id))) {
                 ensure!(disk.is_draining || !disk.works(), "{} is in use again", disk.name());
@@ -297,7 +318,7 @@ impl Node {
     fn carry_out(&self, order: DiskOrder) -> Result<()> {
         let daemon = status::ask(&self.0)?.pid;
         self.order(order)?;
-        self.wait(|all| match &all.error {
+        self.wait(Self::contents, |all| match &all.error {
             Some(error) => bail!("{error}"),
             None => Ok(summary(&all).filter(|_| all.is_busy)),
         })?;

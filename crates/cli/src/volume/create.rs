@@ -115,6 +115,7 @@ impl Create {
 
     pub fn run(&self) -> Result<()> {
         let cluster = Cluster::behind(&self.paths[0])?;
+        cluster.expect_writable()?;
         let (fleet, mut known) = (self.candidates(&cluster)?, KnownVolumes::default());
         // A node checks in after it has put its volumes and removals back, so this precedes the listing.
         let may_lack_numbers = with_retries(|| cluster.map.may_lack_numbers())? && {

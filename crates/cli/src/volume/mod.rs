@@ -14,7 +14,6 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use clap::{Args, Subcommand};
-use emberfs_admin as admin;
 use emberfs_admin::moves::Location;
 use emberfs_placement::Target;
 use emberfs_types::{NodeId, Placement};
@@ -22,7 +21,7 @@ use serde::Serialize;
 
 use crate::cluster::{Cluster, wait_for};
 use crate::survey::Survey;
-use crate::volume_of::volume_of;
+use crate::volume_of::{volume_by_node, volume_of};
 use crate::{links, list, node_id, print, show, status};
 
 #[derive(Args)]
@@ -130,7 +129,7 @@ pub fn create_missing(paths: &[PathBuf], quiet: bool) -> Result<()> {
 
 pub fn locate(Locate { path, no_follow, json }: &Locate) -> Result<()> {
     let path = if *no_follow { path.clone() } else { links::follow(path)? };
-    let placement = admin::locate(&path)?;
+    let placement = volume_by_node(&path)?;
     let shown = Location::from(&placement);
     print(&if *json { serde_json::to_string(&shown)? } else { table(&[shown]) });
     Ok(())

@@ -58,6 +58,7 @@ struct Audience {
 impl Remove {
     pub fn run(&self) -> Result<()> {
         let cluster = Cluster::behind(&self.paths[0])?;
+        cluster.expect_writable()?;
         let (mut volumes, mut removed) = (BTreeMap::new(), BTreeMap::new());
         let stored = with_retries(|| cluster.map.list())?;
         let mut shown = stored.clone();

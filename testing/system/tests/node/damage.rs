@@ -203,6 +203,8 @@ fn only_the_operator_restarts_a_volume_from_a_copy_that_was_away() {
     let said = String::from_utf8_lossy(&preview.stdout);
     assert!(!preview.status.success() && said.contains("from node 3's copy"), "{said}");
     wait_for_loss(&cluster);
+    let unknown = cluster.emberfs(&[&"accept-loss", &mount.join("new-volume"), &"--yes"]);
+    assert!(unknown.unwrap_err().to_string().contains("knows no volume whose top"));
     cluster.emberfs(&[&"accept-loss", &mount, &"--yes"]).unwrap();
     assert_everywhere(&cluster, "inbox", &messages[0]);
     cluster.wait_until_healthy().unwrap();

@@ -300,7 +300,7 @@ impl Packs {
     }
 
     /// The packs that are dead, but perhaps not durably.
-    pub(super) fn dying(&self) -> Vec<PackId> {
+    pub fn dying(&self) -> Vec<PackId> {
         let table = self.table();
         let dying = table.entries.iter().filter(|(_, it)| it.is_dead() && it.retired.is_none());
         dying.map(|(&id, _)| id).collect()

@@ -191,6 +191,7 @@ impl Coordinator {
             uptime: now() - self.about.started,
             map_down: self.map.is_down() || self.map.refuses_writes(),
             lacks_gate: false,
+            is_forgotten: self.members.is_forgotten(self.about.config.node),
             confirm_within: self.about.config.confirm_within(),
             is_unmounted: emberfs_admin::mounts::leads_to(&self.about.config.mount, &runtime_dir)
                 .is_ok_and(|it| !it),

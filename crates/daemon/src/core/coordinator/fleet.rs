@@ -52,7 +52,11 @@ impl Members {
 
     /// Those of them in a node's group.
     pub fn expected_beside(&self, node: NodeId) -> impl Iterator<Item = NodeId> {
-        self.group_of(node).filter(|&peer| self.fleet.state(peer) != Some(MemberState::Forgotten))
+        self.group_of(node).filter(|&peer| !self.is_forgotten(peer))
+    }
+
+    pub fn is_forgotten(&self, node: NodeId) -> bool {
+        self.fleet.state(node) == Some(MemberState::Forgotten)
     }
 
     /// Those of a node's volumes that have two copies in one rack or site.

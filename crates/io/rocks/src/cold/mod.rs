@@ -213,6 +213,11 @@ impl Cold {
         self.0.medium.packs().all()
     }
 
+    /// The packs that are dead, but that a crash would bring back into use.
+    pub fn dying_packs(&self) -> Vec<emberfs_store::PackId> {
+        self.0.medium.packs().dying()
+    }
+
     /// The packs with live bytes that cannot be reached.
     pub fn unreachable_packs(&self) -> Vec<Pack> {
         self.0.medium.packs().unreachable()

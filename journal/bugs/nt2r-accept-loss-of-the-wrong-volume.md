@@ -1,0 +1,24 @@
+# NT2r. `accept-loss` and `locate` took a new volume for the one above it
+
+Suspected in the fix of [NT2](nt2-backup-of-the-wrong-volume.md).
+
+## How it showed
+
+On a node that had not heard of a volume, `locate` named the volume above. `accept-loss --yes` on a path below a waiting volume accepted that volume's loss.
+
+## Cause
+
+Both took the node's copy of the map on trust, so that they would work in an outage.
+
+## Fix
+
+`accept-loss` takes only a volume's top directory, as its help always said. On a node that has lost the map, `locate` names a volume for a path below its top only if a lookup there does not give `EIO`.
+A node that has not yet noticed the loss of the map is still believed.
+
+## Cost
+
+`locate` fails for such a path while both its volume and the map are down.
+
+## Test
+
+Case NT2r, and the test of `accept-loss` in `node::damage`.
