@@ -493,6 +493,12 @@ test and its cost. An id is the letter of the review's area and a number. [The k
 - [ST10. `disk drain` succeeded while the node still needed the disk](bugs/st10-drain-ends-early.md)
 - [NT2r. `accept-loss` and `locate` took a new volume for the one above it](bugs/nt2r-accept-loss-of-the-wrong-volume.md)
 - [Other commands that succeeded without evidence, or stopped halfway](bugs/commands-without-evidence.md)
+- [CO6. A move while etcd was full stopped the volume](bugs/co6-handover-with-a-full-map.md)
+- [DE1. A watch on a member of etcd whose disk hung brought no news](bugs/de1-watch-on-a-hung-member.md)
+- [CO5. A watch that had missed over 4 MB never resumed](bugs/co5-watch-never-resumes.md)
+- [CO2. A slow etcd stopped a restarted daemon](bugs/co2-slow-map-stops-a-restart.md)
+- [CO4. A volume whose first nodes were retired could not be found without etcd](bugs/co4-moved-volume-needs-the-map.md)
+- [DE5. After a cut from etcd, a takeover waited for TCP's backoff](bugs/de5-etcd-connections-stay-stuck.md)
 - [CM2. A refused `give-up` of several nodes had given up some](bugs/cm2-refused-give-up-acts.md)
 - [OP1. After `accept-loss`, an old erasure hid later mail from restores](bugs/op1-erasure-hides-later-mail.md)
 - [OP6. After `accept-loss`, the schedule pruned the backups of the lost mail](bugs/op6-schedule-buries-lost-mail.md)

@@ -37,7 +37,6 @@ use etcd_client::{
     GetResponse, Identity, KeyValue, StatusResponse, TlsOptions, Txn, TxnOp, TxnOpResponse,
 };
 use tokio::runtime::{self, Runtime};
-use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 use tracing::warn;
 
@@ -297,16 +296,16 @@ impl Etcd {
     {
         let first = self.answered_last.load(Relaxed);
         let (replies, mut inbox) = tokio::sync::mpsc::unbounded_channel();
-        let mut attempts = JoinSet::new();
         for turn in 0..self.members.len() {
             let index = (first + turn) % self.members.len();
             let (member, replies) = (Arc::clone(&self.members[index]), replies.clone());
             let read = read.clone();
-            attempts.spawn(async move {
+            // A call that has begun runs to its end, since only its timeout shows a silent connection.
+            tokio::spawn(async move {
                 if turn > 0 {
                     sleep(hedge * turn as u32).await;
                 }
-                loop {
+                while !replies.is_closed() {
                     let reply = member.call(CALL_TIMEOUT, read.clone()).await;
                     let _ = replies.send((index, reply));
                     sleep(ASK_AGAIN).await;
@@ -548,6 +547,7 @@ fn connect_options(settings: &EtcdSettings) -> Result<ConnectOptions, Error> {
     // A member that has lost its leader must fail our watch, or it would look like a quiet map.
     let mut options = ConnectOptions::new()
         .with_require_leader(true)
+        .with_connect_timeout(SILENCE_MAX)
         .with_keep_alive(KEEP_ALIVE.0, KEEP_ALIVE.1)
         .with_keep_alive_while_idle(false);
     let trust = |ca| Ok(TlsOptions::new().ca_certificate(Certificate::from_pem(read("ca", ca)?)));

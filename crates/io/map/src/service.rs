@@ -33,11 +33,15 @@ const RETRY_PAUSE: Duration = Duration::from_millis(50);
 /// How long after the beginning of a stop the node may still wait for its last watermark.
 const STOP_TIMEOUT: Duration = Duration::from_millis(500);
 
+/// How long a new daemon waits for its first listing. Calls wait too, and its kept sessions run out.
+const LISTING_WAIT: Duration = Duration::from_millis(500);
+
 /// When the entries of all nodes were asked for, and what a later read has found.
 type Reread = (emberfs_types::Instant, Vec<Member>);
 
 /// Threads that serve one node's requests and follow the map for it. They end after it is dropped.
 pub struct Service {
+    started: Instant,
     shared: Arc<Shared>,
     events: mpsc::Receiver<MapEvent>,
     members: mpsc::Receiver<Vec<Member>>,
@@ -140,8 +144,16 @@ impl Service {
             shared.lock().queue.batch_reads();
         }
         let (warm_ups, wanted) = mpsc::sync_channel(1);
-        let service =
-            Self { shared, events, members, rereads, revocations, warm_ups, stopping: None };
+        let service = Self {
+            started: Instant::now(),
+            shared,
+            events,
+            members,
+            rereads,
+            revocations,
+            warm_ups,
+            stopping: None,
+        };
         service.spawn("map-watch", Shared::follow)?;
         service.spawn("map-alarm", move |shared| shared.watch_alarms(&wanted))?;
         service.spawn("map-timer", Shared::expire)?;
@@ -163,6 +175,11 @@ impl Service {
     /// Whether the watch has failed, and no other has been made since.
     pub fn is_down(&self) -> bool {
         self.shared.is_down.load(Relaxed)
+    }
+
+    /// Whether the map is down, or too slow for the node's start to wait for it.
+    pub fn is_down_or_late(&self) -> bool {
+        self.is_down() || (self.started.elapsed() >= LISTING_WAIT && !self.shared.lock().open)
     }
 
     /// Whether the service follows the map, and has put back all that the node knew better.

@@ -171,3 +171,20 @@ fn a_service_sends_a_nodes_claims_together_but_only_once_that_is_allowed() {
     let (transactions, failures) = count_transactions();
     assert!(transactions <= 4 + failures, "{transactions} transactions");
 }
+
+#[test]
+fn a_watch_that_has_missed_more_than_one_reply_holds_is_not_resumed_again() {
+    let etcd = EtcdCluster::start(&[]).unwrap();
+    let map = open(&etcd);
+    let mut entries =
+        create(&*map, [Placement { path: "/x".repeat(150_000), ..entry(0) }].into_iter());
+    let mut watch = wait_for("a watch", || map.watch(Some(NodeId(1))).ok()).unwrap();
+    wait_for("the listing", || watch.next(Duration::ZERO).ok()).unwrap();
+    for _ in 0..16 {
+        entries = claim_all(&*map, &entries, 1).into_values().collect();
+    }
+    assert!(wait_for("the map", || watch.resume().ok()).unwrap());
+    let mut is_given_up =
+        || watch.next(Duration::ZERO).is_err() && matches!(watch.resume(), Ok(false));
+    wait_for("the end of the watch", || is_given_up().then_some(())).unwrap();
+}

@@ -10,11 +10,12 @@ use emberfs_replication::VolumeStatus;
 use emberfs_replication::WaitingFor;
 use emberfs_shm::now;
 use emberfs_types::{
-    Instant, LeaseTerm, Member, MemberState, NodeId, Placement, ShardId, Version, VolumeId,
+    Instant, LeaseTerm, MapRequest, Member, MemberState, NodeId, Placement, ShardId, Version,
+    VolumeId,
 };
 use tracing::{debug, info};
 
-use super::Coordinator;
+use super::{Coordinator, Notice};
 use crate::core::wire::Control;
 
 /// How often a node whose volumes wait for a given-up node reads the nodes' entries.
@@ -78,8 +79,13 @@ impl Members {
 impl Coordinator {
     pub(super) fn learn_members(&mut self, members: Vec<Member>) {
         let configured = self.about.config.peers.clone();
+        let is_any_retired = (members.iter())
+            .any(|it| it.state == MemberState::Forgotten && !self.members.is_forgotten(it.node));
         self.members.by_node.extend(members.iter().map(|member| (member.node, member.clone())));
         self.members.fleet = Fleet::new(self.members.by_node.values());
+        if is_any_retired {
+            self.find_moved_volumes();
+        }
         self.report_unheard();
         let term = LeaseTerm::of_cluster(self.members.by_node.values());
         self.common.mailboxes.tell_all(move |shard| {
@@ -94,6 +100,21 @@ impl Coordinator {
                 // A node that returns must confirm nothing while the map has it as given up (R13).
                 let is_barred = member.state == MemberState::Forgotten || member.is_given_up;
                 net.bar(member.node, is_barred, now());
+            }
+        });
+    }
+
+    /// Reads the entries that still name a forgotten node here. This node is not told of other nodes' moves, and
+    /// without the map it finds a volume only through the nodes that last held it.
+    fn find_moved_volumes(&self) {
+        let (me, nodes) = (self.about.config.node, self.members.by_node.keys().copied());
+        let gone: BTreeSet<_> = nodes.filter(|&it| self.members.is_forgotten(it)).collect();
+        let coordinator = self.common.mailboxes.coordinator().clone();
+        self.common.mailboxes.tell(ShardId::FIRST, move |shard| {
+            for (volume, copies) in shard.engine().holders() {
+                if !copies.contains(&me) && copies.iter().any(|it| gone.contains(it)) {
+                    coordinator.post(Notice::AskMap(MapRequest::Read(volume)));
+                }
             }
         });
     }

@@ -2,7 +2,7 @@
 //!
 //! The cache is memory of the supervisor's, and everything is added to it before the engines hear of
 //! it. So a daemon that starts from it is no worse informed than one that had stayed up and been cut
-//! off from the map, which R21 allows for. A daemon that reaches the map does not use it.
+//! off from the map, which R21 allows for. A daemon that soon lists the map does not use it.
 //!
 //! Each line has the cluster's name, a key, a rank and JSON. Of the lines with one key, the last of the highest rank counts.
 //! The root volume's line comes last in a listing, so a cache without it is incomplete.
@@ -149,13 +149,15 @@ impl MapCache {
 }
 
 impl Coordinator {
-    /// Starts from the cache, if the map has failed before this daemon could list it.
+    /// Starts from the cache, if the map fails or is slow before this daemon has listed it.
     pub(super) fn fall_back_on_cache(&mut self) {
-        let all = if self.map.is_down() { self.map_cache.recall() } else { Vec::new() };
+        let all = if self.map.is_down_or_late() { self.map_cache.recall() } else { Vec::new() };
         if all.is_empty() {
             return;
         }
-        warn!("the map does not answer, so this daemon goes on with what the last one knew");
+        warn!(
+            "the map does not answer in time, so this daemon goes on with what the last one knew"
+        );
         let (nodes, volumes): (Vec<_>, Vec<_>) =
             all.into_iter().partition(|heard| matches!(heard, Heard::Node(_)));
         let member = |heard| if let Heard::Node(member) = heard { Some(member) } else { None };

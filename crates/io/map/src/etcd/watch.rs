@@ -6,18 +6,28 @@
 //! that etcd still has the same history. A new era shows that it has not. Old etcd disks could also
 //! have a different history under the same revision numbers, so the client checks that the last
 //! notification on each key is still there.
+//!
+//! A member whose disk hangs answers pings and keeps its watches open, but brings no news. It cannot
+//! answer a linearizable read either, so the watch makes one there every few seconds.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use emberfs_types::{NodeId, VolumeId};
 use etcd_client::{Client, EventType, GetOptions, KeyValue, WatchOptions, WatchStream};
-use tokio::time::timeout;
+use tokio::sync::mpsc;
+use tokio::time::{sleep, timeout};
 
 use super::swaps::SEPARATOR;
-use super::{Etcd, NEWS, NODES, PAGE, VOLUMES, era, revision_of};
+use super::{CALL_TIMEOUT, Etcd, HEDGE_READ, Member, NEWS, NODES, PAGE, VOLUMES, era, revision_of};
 use crate::format::Era;
 use crate::{Entry, Error, Watch};
+
+/// How often the watched member must answer a read.
+const PROBE_EVERY: Duration = Duration::from_secs(2);
+/// How soon another member must answer for the watch to move. If all are slow, moving only adds to their load.
+const OTHER_MEMBER_TIMEOUT: Duration = Duration::from_millis(700);
 
 pub(super) struct Watcher {
     map: Etcd,
@@ -27,13 +37,51 @@ pub(super) struct Watcher {
     unlisted: Option<Unlisted>,
     /// The news for everyone, and then that for the node. With no node, every volume is watched.
     bookmarks: Vec<Bookmark>,
-    stream: WatchStream,
+    subscription: Subscription,
     /// The values of the list of revoked certificates that have yet to be taken.
     revocations: Vec<Vec<u8>>,
     /// The revision last reported of each volume. News on one key can overtake that on the other.
     latest: BTreeMap<VolumeId, i64>,
     /// Whether a new era has begun, or forged news has come, which may come with a forged entry.
     must_list_again: bool,
+}
+
+/// A stream of news from one member.
+struct Subscription {
+    stream: WatchStream,
+    member: Arc<Member>,
+    /// Has a message when a read at that member has timed out.
+    timeouts: mpsc::Receiver<()>,
+}
+
+impl Subscription {
+    fn new(map: &Etcd, member: Arc<Member>, stream: WatchStream) -> Self {
+        let (report, timeouts) = mpsc::channel(1);
+        let (probed, key) = (Arc::clone(&member), map.unused_key());
+        map.runtime.spawn(async move {
+            while !report.is_closed() {
+                sleep(PROBE_EVERY).await;
+                let key = key.clone();
+                let read = async move |mut client: Client| client.get(key, None).await;
+                // A refusal is an answer. A node whose user has been deleted must keep its watch.
+                if timeout(CALL_TIMEOUT, probed.call(2 * CALL_TIMEOUT, read)).await.is_err() {
+                    _ = report.try_send(());
+                }
+            }
+        });
+        Self { stream, member, timeouts }
+    }
+
+    /// Whether the member has stopped answering reads, while another answers them.
+    fn is_stalled(&mut self, map: &Etcd) -> bool {
+        let read = async {
+            let (key, options) = (map.unused_key(), GetOptions::new());
+            timeout(OTHER_MEMBER_TIMEOUT, map.get_async(key.as_bytes(), &options, HEDGE_READ)).await
+        };
+        self.timeouts.try_recv().is_ok()
+            && matches!(map.runtime.block_on(read), Ok(Ok(_)))
+            && !Arc::ptr_eq(map.last_to_answer(), &self.member)
+    }
 }
 
 /// What the listing has yet to report: the members, and the volumes from the greatest number down.
@@ -91,9 +139,9 @@ impl Watcher {
         let counting = GetOptions::new().with_prefix().with_count_only().with_revision(listed_at);
         let count = map.get(map.table(VOLUMES).as_bytes(), &counting)?.count();
         let from = u32::try_from(count).unwrap_or(0).saturating_sub(PAGE);
-        let (stream, revocations) = subscribe(map, &bookmarks)?;
+        let (subscription, revocations) = subscribe(map, &bookmarks)?;
         Ok(Self {
-            stream,
+            subscription,
             revocations: vec![revocations],
             map: map.clone(),
             era,
@@ -147,9 +195,18 @@ impl Watch for Watcher {
             return Ok(page);
         }
         let ended = |why: &str| Error::Unreachable(format!("the watch has ended: {why}"));
-        match self.map.runtime.block_on(async { timeout(wait_max, self.stream.message()).await }) {
+        let stream = &mut self.subscription.stream;
+        match self.map.runtime.block_on(async { timeout(wait_max, stream.message()).await }) {
+            Err(_) if self.subscription.is_stalled(&self.map) => {
+                Err(ended("its member answers no read"))
+            }
             Err(_) => Ok(Vec::new()),
-            Ok(Err(error)) => Err(ended(&error.to_string())),
+            Ok(Err(error)) => {
+                let error = error.to_string();
+                // etcd sends all that has been missed in one reply, and would do so again.
+                self.must_list_again |= error.contains("too large");
+                Err(ended(&error))
+            }
             Ok(Ok(None)) => Err(ended("the member closed it")),
             Ok(Ok(Some(news))) if news.canceled() => Err(ended(news.cancel_reason())),
             Ok(Ok(Some(news))) => {
@@ -188,7 +245,7 @@ impl Watch for Watcher {
             }
         }
         let revocations;
-        (self.stream, revocations) = subscribe(&self.map, &self.bookmarks)?;
+        (self.subscription, revocations) = subscribe(&self.map, &self.bookmarks)?;
         self.revocations.push(revocations);
         Ok(true)
     }
@@ -200,7 +257,7 @@ fn is_for_no_node(bookmarks: &[Bookmark]) -> bool {
 
 /// Asks the member that answered last for all that follows the bookmarks. Also returns the list of
 /// revoked certificates, whose later values the stream brings.
-fn subscribe(map: &Etcd, bookmarks: &[Bookmark]) -> Result<(WatchStream, Vec<u8>), Error> {
+fn subscribe(map: &Etcd, bookmarks: &[Bookmark]) -> Result<(Subscription, Vec<u8>), Error> {
     let revoked = Bookmark::read(map, &map.revoked_key(), 0)?;
     let after = |mark: &Bookmark| WatchOptions::new().with_start_revision(mark.revision + 1);
     let everyone = &bookmarks[0];
@@ -208,10 +265,13 @@ fn subscribe(map: &Etcd, bookmarks: &[Bookmark]) -> Result<(WatchStream, Vec<u8>
         Some(own) => (own.key.clone(), after(own)),
         None => (map.table(VOLUMES), after(everyone).with_prefix()),
     };
-    map.call(async |mut client: Client| {
+    let member = Arc::clone(map.last_to_answer());
+    let stream = map.runtime.block_on(member.call(CALL_TIMEOUT, async |mut client: Client| {
         let mut stream = client.watch(everyone.key.clone(), Some(after(everyone))).await?;
         stream.watch(key, Some(options)).await?;
         stream.watch(revoked.key.clone(), Some(after(&revoked))).await?;
-        Ok((stream, revoked.last.map(|(_, value)| value).unwrap_or_default()))
-    })
+        Ok(stream)
+    }))?;
+    let revocations = revoked.last.map(|(_, value)| value).unwrap_or_default();
+    Ok((Subscription::new(map, member, stream), revocations))
 }
