@@ -10,11 +10,15 @@ After `give-up --site`, a primary lost only its path to etcd. A node of that sit
 
 Since the fix for CO1, a node bars a peer that its own view of the map has as given up. Only that view lifts the bar.
 
-## Why it is open
+## Fix
 
-No fix was built. Taking the returned node's word would bring CO1 back, since its withdrawal may be older than the give-up that the peer knows.
-A sound fix passes the newer entry between peers, with something that orders it against the give-up. That changes the protocol.
+A node that has lost the map asks its group once a second about the nodes that it bars. It lifts a bar if a peer has a later version of that node's entry, without the give-up.
+It then knows what a late watch would have told it. The returned node's own word would bring CO1 back, since its withdrawal may be older than the give-up.
+
+## Cost
+
+Two new messages, at version 4. Until `finalize`, or if no node of the group has heard of the withdrawal, the bar lasts until the map answers.
 
 ## Test
 
-Case AH5 is an expected failure.
+Case AH5.

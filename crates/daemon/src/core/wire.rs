@@ -62,6 +62,10 @@ pub enum Control {
     WantsUsage(emberfs_admin::usage::Query),
     /// Replies to the query with this id. Version 3.
     Usage(u64, emberfs_admin::usage::Progress),
+    /// Asks which of these nodes are no longer given up. Version 4.
+    WantsWithdrawals(Vec<NodeId>),
+    /// Replies with those nodes, and the versions of their entries in the map. Version 4.
+    Withdrawals(Vec<(NodeId, u32)>),
 }
 
 #[test]

@@ -29,6 +29,8 @@ pub struct Members {
     leveler: Leveler,
     /// When the nodes' entries may next be read for a give-up.
     reread_at: Instant,
+    /// When the peers may next be asked about give-ups.
+    ask_peers_at: Instant,
 }
 
 impl Members {
@@ -36,8 +38,8 @@ impl Members {
         let grace = Duration::from_secs(config.repair_after_s);
         let (planner, leveler) =
             (Planner::new(config.node, grace), Leveler::new(config.node, grace));
-        let (by_node, fleet, reread_at) = Default::default();
-        Self { by_node, fleet, planner, leveler, reread_at }
+        let (by_node, fleet, reread_at, ask_peers_at) = Default::default();
+        Self { by_node, fleet, planner, leveler, reread_at, ask_peers_at }
     }
 
     /// Notes that a node has answered a probe.
@@ -163,6 +165,52 @@ impl Coordinator {
         });
         for node in awaited.filter(|&node| fleet.is_given_up(node)).collect::<BTreeSet<_>>() {
             self.give_up_on(node, asked);
+        }
+    }
+
+    /// Without the map, only its peers can tell this node that one which it bars has withdrawn its give-up.
+    pub(super) fn ask_for_withdrawals(&mut self, now: Instant) {
+        if now < self.members.ask_peers_at
+            || !self.map.is_down()
+            || self.common.version.get() < Version::V4
+        {
+            return;
+        }
+        self.members.ask_peers_at = now + REREAD_INTERVAL;
+        let me = self.about.config.node;
+        let given_up = self.members.by_node.values().filter(|it| it.is_given_up);
+        let barred: Vec<_> = given_up
+            .map(|it| it.node)
+            .filter(|&it| it != me && !self.members.is_forgotten(it))
+            .collect();
+        if !barred.is_empty() {
+            for peer in
+                self.members.expected_beside(me).filter(|it| *it != me && !barred.contains(it))
+            {
+                self.send(peer, Control::WantsWithdrawals(barred.clone()));
+            }
+        }
+    }
+
+    pub(super) fn report_withdrawals(&self, asker: NodeId, nodes: &[NodeId]) {
+        let known = nodes.iter().filter_map(|node| self.members.by_node.get(node));
+        let versions = known.filter(|it| !it.is_given_up).map(|it| (it.node, it.version));
+        self.send(asker, Control::Withdrawals(versions.collect()));
+    }
+
+    /// Takes the withdrawals that the map has stored after the give-ups known here, as a late watch would.
+    pub(super) fn learn_withdrawals(&mut self, versions: &[(NodeId, u32)]) {
+        let withdraw = |&(node, version): &(NodeId, u32)| {
+            let known = self.members.by_node.get(&node)?;
+            (known.is_given_up && version > known.version).then(|| Member {
+                is_given_up: false,
+                version,
+                ..known.clone()
+            })
+        };
+        let returned: Vec<_> = versions.iter().filter_map(withdraw).collect();
+        if !returned.is_empty() {
+            self.learn_members(returned);
         }
     }
 

@@ -194,6 +194,7 @@ impl Coordinator {
                 self.continue_probes(now);
                 self.ask_for_version();
                 self.ask_for_map_checks();
+                self.ask_for_withdrawals(now);
                 self.announce_revocations(now);
                 self.slow_disks.update();
                 self.plan(now);
@@ -293,6 +294,8 @@ impl Coordinator {
                 self.send(from, Control::Usage(query.id, progress));
             }
             Control::Usage(id, progress) => self.usage_scans.handle_reply(id, progress),
+            Control::WantsWithdrawals(nodes) => self.report_withdrawals(from, &nodes),
+            Control::Withdrawals(versions) => self.learn_withdrawals(&versions),
             Control::Finalized => {}
             Control::CheckMap => self.answer_map_check(from),
             Control::CheckedMap => self.settle_map_check(from),
