@@ -13,6 +13,7 @@ use crate::backup;
 
 /// A node's status.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[expect(clippy::struct_excessive_bools, reason = "each is an independent fault")]
 pub struct Status {
     /// The cluster's name.
     pub cluster: String,
