@@ -117,6 +117,7 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
             }
             Stage::Made(appended, leased) => {
                 appended.is_some_and(|last| self.writers.has_appended_upto(volume, last))
+                    || (close.open.is_none() && route.is_disowning_for(close.process))
                     || route.leased_writes().next().is_some_and(|first| Some(first) <= *leased)
             }
         }

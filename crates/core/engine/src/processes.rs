@@ -183,6 +183,20 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
         if !self.shared.pending_changes.has_log(process) {
             self.writers.lock_holders.forget(process);
         }
+        self.disown_lock_files(process);
+    }
+
+    /// Gives up the lock files of a process if it `is_exiting`, so that its exit's [close](crate::Close) can wait for that.
+    pub fn end_lock_files(&mut self, process: ProcessId, is_exiting: impl FnOnce() -> bool) {
+        if self.writers.has_lock_file(process) && is_exiting() {
+            self.shared.pending_changes.abandon(process, None);
+            self.shared.pending_changes.void(|it| it.process == process);
+            self.writers.keep_holder_until_exit(process);
+            self.disown_lock_files(process);
+        }
+    }
+
+    fn disown_lock_files(&mut self, process: ProcessId) {
         for file in self.writers.take_lock_files(process) {
             let route = self.routes.get_mut(&file.volume).expect("a lock file keeps its route");
             route.disown_lock_file(process, file, &mut self.writers, &mut self.shared);

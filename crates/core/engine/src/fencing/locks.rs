@@ -56,10 +56,14 @@ impl Locks {
         self.files.keys().any(|(dir, ..)| dir.volume == volume)
     }
 
-    pub fn forget(&mut self, process: ProcessId, node: &LockHolders) {
+    fn keep_holder(&self, process: ProcessId, node: &LockHolders) {
         for &(holder, _) in self.holders.values().filter(|((it, _), _)| *it == process) {
             node.keep_after_exit(holder);
         }
+    }
+
+    pub fn forget(&mut self, process: ProcessId, node: &LockHolders) {
+        self.keep_holder(process, node);
         for (locker, _) in self.by_owner.values_mut() {
             locker.exited = locker.process.take_if(|taker| *taker == process).or(locker.exited);
         }
@@ -167,6 +171,15 @@ impl<L: RecoveryTable> Writers<L> {
         let (_, (holder, .., slot)) = self.locks.files.extract_if(.., is_it).next()?;
         self.lose_lock(file.volume, Locker::new(Some(holder), None), slot);
         Some(holder)
+    }
+
+    pub fn has_lock_file(&self, process: ProcessId) -> bool {
+        self.locks.files.values().any(|it| it.0 == process)
+    }
+
+    /// Goes on counting a process as the holder of its present locks, for its last calls in other shards.
+    pub fn keep_holder_until_exit(&self, process: ProcessId) {
+        self.locks.keep_holder(process, &self.lock_holders);
     }
 
     /// Takes the lock files that a process has left.

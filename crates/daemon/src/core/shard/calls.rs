@@ -192,6 +192,10 @@ impl Shard {
 
     /// Answers a close, now or once its changes are committed. Returns whether the engine has new input.
     fn close(&mut self, id: CallId, close: Close) -> bool {
+        if close.open.is_none() {
+            let is_exiting = || emberfs_host::ProcStatus::all_lack_descriptors(close.process.pid);
+            self.engine.end_lock_files(close.process, is_exiting);
+        }
         self.engine.handle_close(id, close).is_none_or(|answer| self.answer(id, answer))
     }
 
