@@ -213,6 +213,75 @@ fn a_file_that_loses_several_names_elsewhere_ends_its_watch() {
 }
 
 #[test]
+fn an_open_file_that_loses_several_names_elsewhere_ends_its_watch_when_it_is_closed() {
+    let cluster = cluster();
+    shell(&cluster, 1, false, "cd box/tmp; : >a; ln a b; ln a c");
+    let tmp = cluster.mount(2).join("box/tmp");
+    let mut of_file = Watcher::on(&tmp.join("a"), Mask::IN_DELETE_SELF);
+    let mut of_other = watch_new(&cluster, 2, NAMES);
+    let open = ["b", "c"].map(|name| File::open(tmp.join(name)).unwrap());
+    shell(&cluster, 1, false, "rm box/tmp/*; : >box/new/end");
+    of_other.until("CREATE end");
+    drop(open);
+    assert_eq!(of_file.until("IGNORED")[0].0, "DELETE_SELF");
+}
+
+/// Swaps `box` and `box/new` on node 1. Node 2's kernel cannot move a dentry below itself, so the directory that
+/// was `box` is opened there as a substitute.
+fn open_substitute(cluster: &Cluster) -> OwnedFd {
+    let inner = open_path(&new(cluster, 2));
+    shell(cluster, 1, false, "mv box/new outer; mv box outer");
+    rustix::fs::openat(inner, "box", OFlags::PATH | OFlags::CLOEXEC, Mode::empty()).unwrap()
+}
+
+fn below(dir: &OwnedFd, name: &str) -> PathBuf {
+    format!("/proc/self/fd/{}/{name}", std::os::fd::AsRawFd::as_raw_fd(dir)).into()
+}
+
+#[test]
+fn a_change_in_a_moved_directory_that_the_kernel_has_twice_gives_a_rescan() {
+    let cluster = cluster();
+    let mut watcher = Watcher::on(&cluster.mount(2).join("box"), NAMES);
+    watcher.settle(&cluster.mount(1).join("box"));
+    let mut moved = File::create(cluster.mount(2).join("moved")).unwrap();
+    let dir = open_substitute(&cluster);
+    let mut expect_rescan = |change: &mut dyn FnMut()| {
+        watcher.settle(&cluster.mount(1).join("outer/box"));
+        change();
+        watcher.until("DELETE .emberfs-rescanned");
+    };
+    let mut made = None;
+    expect_rescan(&mut || made = File::create(below(&dir, "made")).ok());
+    expect_rescan(&mut || made.as_ref().unwrap().write_all(b"news").unwrap());
+    expect_rescan(&mut || {
+        fs::rename(cluster.mount(2).join("moved"), below(&dir, "moved")).unwrap();
+    });
+    expect_rescan(&mut || moved.write_all(b"news").unwrap());
+}
+
+#[test]
+fn a_watch_that_would_hear_nothing_of_a_moved_directory_is_refused() {
+    let cluster = cluster();
+    let (dir, inotify) = (open_substitute(&cluster), Inotify::init(InitFlags::IN_CLOEXEC).unwrap());
+    assert_eq!(inotify.add_watch(&below(&dir, ""), NAMES), Err(nix::errno::Errno::ESTALE));
+}
+
+/// The notifier has no descriptor free for longer than it takes to fail twenty times.
+#[test]
+fn an_event_that_cannot_be_raised_for_long_ends_in_a_rescan() {
+    use rustix::process::{Pid, Resource, Rlimit, getrlimit, prlimit};
+    let cluster = cluster();
+    let mut watcher = watch_new(&cluster, 2, NAMES);
+    let pid = Pid::from_raw(notifier(&cluster, 2).unwrap().cast_signed());
+    let none = Rlimit { current: Some(0), ..getrlimit(Resource::Nofile) };
+    let usual = prlimit(pid, Resource::Nofile, none).unwrap();
+    deliver(&cluster, 1, "message");
+    thread::sleep(std::time::Duration::from_secs(6));
+    prlimit(pid, Resource::Nofile, usual).unwrap();
+    watcher.until_any(&["MOVED_TO message", "DELETE .emberfs-rescanned"]);
+}
+
+#[test]
 fn a_follower_of_a_busy_file_reads_all_of_it_upon_events_alone() {
     const LINES: u64 = 2000;
     let cluster = cluster();

@@ -132,7 +132,8 @@ impl Core {
         parts: Parts,
     ) -> Result<Self, Error> {
         let Parts { mailboxes, inboxes, store, started, node_state, .. } = parts;
-        let (watches, notifier) = watches::start(&session, &config.mount, &mailboxes)?;
+        let (watches, notifier) =
+            watches::start(&session, &config.mount, &config.runtime_dir(), &mailboxes)?;
         let mount = Mount::new(session, &config.runtime_dir())?;
         let completions = Completions::start(polling::completion_threads(config.polling))?;
         let (keeper, version) = (Some(inheritance::log_keeper()?), parts.version.clone());

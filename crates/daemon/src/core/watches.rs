@@ -15,6 +15,7 @@ use crate::Error;
 pub fn start(
     session: &Session,
     mount: &Path,
+    runtime_dir: &Path,
     mailboxes: &Mailboxes,
 ) -> Result<(Arc<Watches>, Notifier), Error> {
     let mailboxes = mailboxes.clone();
@@ -24,7 +25,7 @@ pub fn start(
             None => shard.engine().unwatch(file),
         });
     };
-    let watches = Watches::find(mount, session.suspects(), tell)?;
+    let watches = Watches::find(mount, runtime_dir, session.suspects(), tell)?;
     let mut program = Command::new("/proc/self/exe");
     program.arg0("emberfs-notifier").args(std::env::args_os().skip(1));
     let notifier = Notifier::new(program, mount, watches.clone())?;

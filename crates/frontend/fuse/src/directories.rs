@@ -21,6 +21,10 @@
 //! A wrong guess costs a lookup, leaves the `ESTALE`, or gives a substitute needlessly. That matters to
 //! a process that keeps it, since the kernel has a path and a table of locks for each node id. But every
 //! node id always means the right directory.
+//!
+//! The kernel also raises inotify events by node id. So no watch may be added by way of a substitute, and a
+//! change that comes through one gives its directory a rescan. For that, a file that is found in a
+//! substitute is followed as a directory is.
 
 use std::fs::{self, File};
 use std::hash::BuildHasher;
@@ -70,6 +74,12 @@ pub struct Directories {
     attempts: FxHashMap<Dentry, Attempt>,
     /// The unanswered requests that can give a directory a dentry.
     asked: FxHashMap<u64, Dentry>,
+    /// Those that create and open a file in a substitute, with that substitute.
+    creating: FxHashMap<u64, u64>,
+    /// The unanswered changes whose events the kernel will raise on substitutes, with their directories.
+    changing: FxHashMap<u64, Vec<FileId>>,
+    /// The directories that have had such a change.
+    unreported: Vec<FileId>,
     table: Option<File>,
     free_slots: Vec<usize>,
 }
@@ -168,7 +178,7 @@ pub const fn in_same_volume(node: u64) -> FileId {
     }
 }
 
-const fn is_substitute(node: u64) -> bool {
+pub const fn is_substitute(node: u64) -> bool {
     node & SUBSTITUTE == SUBSTITUTE
 }
 
@@ -226,8 +236,12 @@ impl Directories {
                 dentries = renamed(header, args);
                 dentries.iter().flatten().for_each(|it| _ = self.attempts.remove(it));
             }
+            opcode::CREATE if is_substitute(header.node) => {
+                self.creating.insert(header.unique, header.node);
+            }
             _ => {}
         }
+        self.note_change(header, dentries[1]);
         let Some(mut thread) = self.threads.remove(&header.pid) else { return };
         self.requests += 1;
         match thread.last.take() {
@@ -248,6 +262,40 @@ impl Directories {
             _ => None,
         });
         self.threads.insert(header.pid, thread);
+    }
+
+    /// Notes the substitutes on which the kernel will raise a request's events.
+    fn note_change(&mut self, header: &abi::InHeader, new_name: Option<Dentry>) {
+        use opcode::{
+            CREATE, FALLOCATE, LINK, MKDIR, MKNOD, REMOVEXATTR, RENAME, RENAME2, RMDIR, SETATTR,
+            SETXATTR, SYMLINK, UNLINK, WRITE,
+        };
+        let other = match header.opcode {
+            _ if crate::inotify::is_echo(header) => return,
+            CREATE | MKNOD | MKDIR | SYMLINK | LINK | UNLINK | RMDIR => None,
+            RENAME | RENAME2 => new_name.map(|it| it.0),
+            WRITE | SETATTR | FALLOCATE | SETXATTR | REMOVEXATTR => {
+                self.nodes.get(&header.node).map(|it| it.parent)
+            }
+            _ => return,
+        };
+        let substitutes = other.into_iter().chain([header.node]).filter(|&it| is_substitute(it));
+        let dirs: Vec<_> = substitutes.flat_map(|it| self.resolve(it)).collect();
+        self.changing.extend((!dirs.is_empty()).then_some((header.unique, dirs)));
+    }
+
+    /// Notes that a rename may take a file's dentry to `new_name`.
+    pub fn note_moving_file(&mut self, file: FileId, Dentry(parent, _): Dentry) {
+        if is_substitute(parent) {
+            self.count(file.number(), file.number(), parent);
+            // The kernel has not been given the file again.
+            self.nodes.entry(file.number()).and_modify(|it| it.lookups -= 1);
+        }
+    }
+
+    /// The next directory whose watches have missed a change.
+    pub fn pop_unreported(&mut self) -> Option<FileId> {
+        self.unreported.pop()
     }
 
     /// The kernel had a dentry with another node id than it was `given`, and has dropped it.
@@ -310,6 +358,18 @@ impl Directories {
     /// directory a dentry.
     pub fn note_answer(&mut self, unique: u64, tid: u32, answer: &Answer) -> Option<u64> {
         let dentry = self.asked.remove(&unique);
+        self.unreported
+            .extend(self.changing.remove(&unique).filter(|_| answer.is_ok()).into_iter().flatten());
+        if let Some(parent) = self.creating.remove(&unique).or(dentry.map(|it| it.0))
+            && let Ok(Reply::Found(file, inode)) = answer
+            && inode.kind != Kind::Directory
+        {
+            // Its dentry in a substitute stays while it is open, whatever other one it gets.
+            let known = self.nodes.get(&file.number()).map(|it| it.parent);
+            if let Some(substitute) = Some(parent).filter(|&it| is_substitute(it)).or(known) {
+                self.count(file.number(), file.number(), substitute);
+            }
+        }
         if let (Some(dentry), Ok(Reply::Found(file, _))) = (dentry, answer)
             && self.attempts.get(&dentry).is_some_and(|it| it.dir != file.number())
         {

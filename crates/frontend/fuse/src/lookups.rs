@@ -47,6 +47,8 @@ struct Thread {
     found: Option<Found>,
     /// It has made no request since then but lookups.
     is_in_a_row: bool,
+    /// The file that the first of those lookups found, unless that is a directory. It is a rename's source.
+    first_file: Option<FileId>,
 }
 
 #[derive(Debug)]
@@ -111,6 +113,11 @@ impl Lookups {
         Some((found.file, found.links))
     }
 
+    /// The file that a thread's rename moves, unless that is a directory.
+    pub fn moved_file(&mut self, tid: u32) -> Option<FileId> {
+        self.thread(tid)?.first_file
+    }
+
     /// Must see the call that a request has become.
     pub fn note_call(&mut self, unique: u64, call: &Call) {
         if let Some(asked) = self.asked.get_mut(&unique) {
@@ -171,6 +178,9 @@ impl Lookups {
         if self.threads.len() == THREADS_MAX {
             self.older = std::mem::take(&mut self.threads);
         }
-        self.threads.insert(tid, Thread { found, is_in_a_row: true });
+        let first_file = self.thread(tid).filter(|it| it.is_in_a_row).and_then(|it| it.first_file);
+        let first_file =
+            first_file.or(found.as_ref().filter(|it| !it.is_directory).map(|it| it.file));
+        self.threads.insert(tid, Thread { found, is_in_a_row: true, first_file });
     }
 }

@@ -59,6 +59,8 @@ struct KnownFile {
     unreported: BTreeSet<(Changed, Option<NodeId>)>,
     /// Whether the next sweep must find its known names too.
     sweeps_afresh: bool,
+    /// The kernels that have moved it, with `None` for the library.
+    movers: BTreeSet<Option<NodeId>>,
 }
 
 impl KnownFile {
@@ -106,6 +108,16 @@ impl WatchedNames {
     pub fn remove(&mut self, file: InodeId, place: &Place) {
         let was_known = self.files.get_mut(&file).is_some_and(|it| it.places.remove(place));
         self.places -= usize::from(was_known);
+    }
+
+    pub fn note_move(&mut self, file: InodeId, own_kernel: Option<NodeId>) {
+        self.files.entry(file).and_modify(|it| _ = it.movers.insert(own_kernel));
+    }
+
+    /// Whether a file is known to have been moved without a node's kernel. That kernel may have looked up the old
+    /// name just before, and opened the file just after.
+    pub fn was_moved_past(&self, file: InodeId, node: NodeId) -> bool {
+        self.files.get(&file).is_some_and(|it| it.movers.iter().any(|&mover| mover != Some(node)))
     }
 
     /// Reports a change under the file's known names, and has the others searched for.

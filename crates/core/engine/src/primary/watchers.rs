@@ -1,5 +1,5 @@
 //! The primary's end of the [subscriptions](crate::watching): it turns edits into events, and sends them
-//! once they are committed. Without a subscriber, each hook only tests that a map is empty.
+//! once they are committed.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -9,6 +9,7 @@ use emberfs_types::{
     Op, PageCacheRole, Place, Reply, SharedArea, Subject, Timestamp, WatchEvent,
 };
 
+use super::callbacks::Callbacks;
 use super::watched_names::WatchedNames;
 use super::{Env, Job, Primary};
 use crate::Shared;
@@ -163,6 +164,27 @@ fn inode_after(edit: &Edit, file: InodeId) -> Option<&Inode> {
     })
 }
 
+/// The node through whose kernel a call has come.
+fn kernel_of(job: Option<&Job>) -> Option<NodeId> {
+    job.filter(|it| it.request.role != PageCacheRole::Bypassed).map(|it| it.node)
+}
+
+/// The files and directories that gain or lose a name in an edit.
+fn files_with_new_names(edit: &Edit) -> impl Iterator<Item = (InodeId, &Inode)> {
+    let dirs = || {
+        edit.changes.iter().filter_map(|change| match change {
+            Change::PutEntry { dir, .. } | Change::RemoveEntry { dir, .. } => Some(dir),
+            _ => None,
+        })
+    };
+    edit.changes.iter().filter_map(move |change| match change {
+        Change::PutInode(id, inode) if dirs().next().is_some() && dirs().all(|dir| dir != id) => {
+            Some((*id, inode))
+        }
+        _ => None,
+    })
+}
+
 impl Watchers {
     pub fn expire(&mut self, now: Instant) {
         self.subscribers.nodes.retain(|_, it| now < it.expires);
@@ -196,20 +218,26 @@ impl Watchers {
         }
     }
 
-    /// Must see every edit of a file or a name, with the index that it is about to get.
-    pub fn note_edit(&mut self, index: Index, edit: &Edit, job: Option<&Job>) {
+    fn note_edit(&mut self, index: Index, edit: &Edit, job: Option<&Job>, callbacks: &Callbacks) {
         if self.subscribers.nodes.is_empty() {
             return;
         }
+        let own_kernel = kernel_of(job);
         let mut events = self.events_of_names(edit);
-        let own_kernel = job.filter(|it| it.request.role != PageCacheRole::Bypassed);
-        let own_kernel = own_kernel.map(|it| it.node);
+        if edit.changes.iter().any(|it| matches!(it, Change::RemoveEntry { .. })) {
+            files_with_new_names(edit).for_each(|it| self.names.note_move(it.0, own_kernel));
+        }
         if let Some(&CallRequest { inode, ref op, .. }) = job.map(|it| &it.request)
             && let Some(changed) = Changed::by(op)
         {
             events.push(changed.event(Subject::Itself(inode)));
             if let Some(after) = inode_after(edit, inode) {
-                self.names.report(inode, after, (changed, own_kernel), &self.subscribers);
+                // A kernel reports a change under the name by which the file was opened.
+                let knows_name = own_kernel.filter(|&node| {
+                    !callbacks.may_have_old_name(inode, node)
+                        && !self.names.was_moved_past(inode, node)
+                });
+                self.names.report(inode, after, (changed, knows_name), &self.subscribers);
             }
         }
         self.queue(index, &events, own_kernel);
@@ -234,7 +262,7 @@ impl Watchers {
     }
 
     fn events_of_names(&mut self, edit: &Edit) -> Vec<WatchEvent> {
-        let (mut added, mut removed, mut files) = (Vec::new(), None, Vec::new());
+        let (mut added, mut removed) = (Vec::new(), None);
         for change in &edit.changes {
             match change {
                 Change::PutEntry { dir, name, entry } => {
@@ -243,7 +271,6 @@ impl Watchers {
                 Change::RemoveEntry { dir, name } => {
                     removed = Some(Place { dir: *dir, name: name.clone() });
                 }
-                Change::PutInode(id, inode) => files.push((*id, inode)),
                 _ => {}
             }
         }
@@ -251,8 +278,7 @@ impl Watchers {
         if places().next().is_none() {
             return Vec::new();
         }
-        // What remains has gained or lost a name.
-        files.retain(|&(id, _)| places().all(|place| place.dir != id));
+        let mut files: Vec<_> = files_with_new_names(edit).collect();
         for &(id, _) in &files {
             places().for_each(|place| self.names.remove(id, place));
         }
@@ -287,6 +313,14 @@ impl Watchers {
 }
 
 impl Primary {
+    /// Must see every edit of a file or a name, just before it is appended.
+    pub(super) fn note_edit(&mut self, edit: &Edit, job: Option<&Job>) {
+        for (file, _) in files_with_new_names(edit) {
+            self.callbacks.note_new_names(file, kernel_of(job));
+        }
+        self.watchers.note_edit(self.commits.last().next(), edit, job, &self.callbacks);
+    }
+
     pub(super) fn handle_watch<J, S: SharedArea>(
         &mut self,
         node: NodeId,

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use emberfs_types::PageCacheRole::{Cached, Uncached};
 use emberfs_types::{
     Create, Errno, FileId, InodeId, Kind, Name, NodeId, Op, Place, RenameMode, Reply, Subject,
     Version, WatchEvent,
@@ -279,6 +280,29 @@ fn a_node_is_not_told_what_its_own_kernel_has_done() {
     let id = rig.begin_mounted(open, create("mounted"));
     rig.finish(id).unwrap();
     assert_eq!((heard(rig, A), heard(rig, B)), (vec![created("mounted")], vec![]));
+}
+
+#[test]
+fn a_kernel_is_told_of_its_own_write_to_a_file_that_it_may_have_under_an_old_name() {
+    let orders = [["watch", "open", "move"], ["open", "move", "watch"], ["watch", "move", "open"]];
+    for (order, mover) in orders.into_iter().flat_map(|it| [(it, B), (it, D)]) {
+        let rig = &mut Rig::new();
+        let top = Open { file: FileId::ROOT, ..rig.create(mover) };
+        let file = Open { node: D, handle: rig.new_handle(), ..make(rig, top, "old") };
+        for step in order {
+            let (name, to_name, mode) = (place("old").name, place("new").name, RenameMode::Replace);
+            let rename = Op::Rename { name, to_dir: InodeId::ROOT, to_name, mode };
+            match step {
+                "watch" => rig.watch(D, FileId::ROOT),
+                "open" => _ = rig.call_as(Cached, file, Op::Open { access: 6 }).unwrap(),
+                _ => _ = rig.call_as(Uncached, top, rename).unwrap(),
+            }
+            heard(rig, D);
+        }
+        rig.call_as(Uncached, file, write("news")).unwrap();
+        let expected = (mover != D).then(|| written("new"));
+        assert_eq!(heard(rig, D), expected.as_slice(), "{order:?}");
+    }
 }
 
 #[test]

@@ -309,6 +309,13 @@ impl Shard {
             let rescan = move |shard: &mut Self| shard.engine.handle_unreported_change(volume);
             self.common.mailboxes.tell(ShardId::of(volume), rescan);
         }
+        while let Some(dir) = session.pop_unreported_directory() {
+            if self.common.watches.has(dir) {
+                let rescan =
+                    emberfs_types::WatchEvent::Rescan { inode: dir.inode, is_urgent: true };
+                self.common.notifier.notify(dir.volume, vec![rescan]);
+            }
+        }
         self.tend_at = next.min(queues_due);
         drop(session);
         for (id, call) in again {

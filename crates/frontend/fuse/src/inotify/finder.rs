@@ -3,7 +3,7 @@
 //! The library reports each watch that it adds. On the bare mount, `inotify_add_watch` makes the same requests
 //! as `stat`, so a process that has made those is a *suspect*, and its descriptors are read from `/proc`.
 //! Nothing reports the end of a watch, which only a *sweep* of all processes shows. A sweep also finds the
-//! watches that an earlier daemon served.
+//! watches that an earlier daemon served, and those of a suspect that has exited and left its descriptor to another.
 //!
 //! Reading `/proc` can block, so it has two threads of its own. Each rests in proportion to its work.
 
@@ -19,18 +19,20 @@ use emberfs_types::{CALL_DEADLINE, FileId, Instant, VolumeId, WatchStart};
 use rustc_hash::{FxHashMap, FxHashSet};
 use rustix::fs::{AtFlags, CWD, Dir, Mode, OFlags, StatxFlags, readlinkat_raw, statx};
 
+use super::watch_list::WatchList;
+
 /// The least and the greatest pause before suspects are looked at, and its ratio to the last look.
 const LOOK_PAUSE: [Duration; 2] = [Duration::from_millis(5), Duration::from_millis(500)];
 const LOOK_RATIO: u32 = 50;
 /// The least pause between sweeps, and its ratio to the last sweep.
 const SWEEP_PAUSE: Duration = Duration::from_secs(30);
 const SWEEP_RATIO: u32 = 200;
+/// The least pause if a suspect has exited unseen. The ratio is then that of the looks.
+const EARLY_SWEEP_PAUSE: Duration = Duration::from_secs(1);
 /// A change from this long before a daemon started is taken to have been missed.
 const RESTART: Duration = Duration::from_secs(10);
 /// Further threads are left to the next sweep.
 const SUSPECTS_MAX: usize = 1 << 16;
-/// Further inodes are not watched. The kernel needs over 1 GiB for as many.
-const WATCHES_MAX: usize = 1 << 20;
 
 /// The threads that may have added a watch. Each step of a path asks for a directory's attributes, and then
 /// looks a name up. `inotify_add_watch` asks once more, with no lookup.
@@ -110,28 +112,36 @@ type Listener = Box<dyn Fn(FileId, Option<WatchStart>) + Send + Sync>;
 
 /// The watched inodes of one mount.
 pub struct Watches {
-    /// When each was last seen to be watched.
+    /// When each was last seen to be watched. The kernel's own limit on watches bounds this.
     seen: Mutex<FxHashMap<FileId, Instant>>,
     listener: Listener,
     suspects: Arc<Suspects>,
     /// Whether there has been a suspect since the last sweep.
     had_suspects: AtomicBool,
+    /// Whether one has exited since then, while it may have had a watch that is unknown.
+    has_lost_suspect: AtomicBool,
+    list: WatchList,
 }
 
 impl Watches {
     /// Looks for watches until this process ends. The listener must not block.
     pub fn find(
         mount: &Path,
+        runtime_dir: &Path,
         suspects: Arc<Suspects>,
         listener: impl Fn(FileId, Option<WatchStart>) + Send + Sync + 'static,
     ) -> io::Result<Arc<Self>> {
         let device = device_of(mount)?;
-        let (seen, had_suspects) = Default::default();
-        let this = Arc::new(Self { seen, listener: Box::new(listener), suspects, had_suspects });
+        let this = Arc::new(Self::new(suspects, Box::new(listener), WatchList::at(runtime_dir)));
         let (looker, sweeper) = (this.clone(), this.clone());
         thread::Builder::new().name("watches".into()).spawn(move || looker.look(device))?;
         thread::Builder::new().name("watches".into()).spawn(move || sweeper.sweep(device))?;
         Ok(this)
+    }
+
+    fn new(suspects: Arc<Suspects>, listener: Listener, list: WatchList) -> Self {
+        let (seen, had_suspects, has_lost_suspect) = Default::default();
+        Self { seen, listener, suspects, had_suspects, has_lost_suspect, list }
     }
 
     fn seen(&self) -> MutexGuard<'_, FxHashMap<FileId, Instant>> {
@@ -141,11 +151,11 @@ impl Watches {
     /// Notes that an inode is watched. A suspect may have watched it first, and will get no rescan of its own.
     pub fn add(&self, file: FileId, start: WatchStart) {
         let mut seen = self.seen();
-        let has_room = seen.len() < WATCHES_MAX && file.volume != VolumeId::RESERVED;
         match seen.entry(file) {
             Entry::Occupied(mut known) => _ = known.insert(now()),
-            Entry::Vacant(new) if has_room => {
+            Entry::Vacant(new) if file.volume != VolumeId::RESERVED => {
                 new.insert(now());
+                self.list.add(file);
                 let start = match start {
                     WatchStart::Added(at) => WatchStart::Added(self.suspects.earliest_start(at)),
                     WatchStart::Resumed(_) => start,
@@ -159,6 +169,11 @@ impl Watches {
     /// The inodes that are watched, or were lately.
     pub fn all(&self) -> Vec<FileId> {
         self.seen().keys().copied().collect()
+    }
+
+    /// Whether an inode is watched, or was lately.
+    pub fn has(&self, file: FileId) -> bool {
+        self.seen().contains_key(&file)
     }
 
     fn look(&self, device: u64) {
@@ -179,7 +194,9 @@ impl Watches {
         taken.extend(self.suspects.take().into_iter().map(|pid| (pid, began + CALL_DEADLINE)));
         self.had_suspects.fetch_or(!taken.is_empty(), Relaxed);
         taken.retain(|&pid, until| {
-            let Some(files) = watched_by(pid, device) else { return false };
+            let watched = watched_by(pid, device);
+            self.has_lost_suspect.fetch_or(watched.is_err(), Relaxed);
+            let Ok(Some(files)) = watched else { return false };
             for file in files {
                 self.add(file, WatchStart::Added(began));
             }
@@ -190,26 +207,45 @@ impl Watches {
 
     fn sweep(&self, device: u64) {
         let mut last = Instant(now().0.saturating_sub(RESTART.as_nanos() as u64));
-        loop {
-            let began = now();
+        for is_first in std::iter::once(true).chain(std::iter::repeat(false)) {
+            let (began, worked) = (now(), emberfs_shm::thread_cpu_time());
+            self.had_suspects.store(false, Relaxed);
+            self.has_lost_suspect.store(false, Relaxed);
             let names = fs::read_dir("/proc").into_iter().flatten().flatten();
             let pids = names.filter_map(|it| it.file_name().to_str()?.parse().ok());
             // This process has thousands of descriptors, whose entries in `/proc` would slow its exit.
-            for pid in pids.filter(|&it| it != std::process::id()) {
-                for file in watched_by(pid, device).unwrap_or_default() {
-                    self.add(file, WatchStart::Resumed(last));
-                }
+            let others = pids.filter(|&it| it != std::process::id());
+            let found: Vec<_> =
+                others.filter_map(|pid| watched_by(pid, device).ok()?).flatten().collect();
+            let routine = began + SWEEP_PAUSE.max((now() - began) * SWEEP_RATIO);
+            // A new watch is left to the next look, which knows when it began, and so may spare it a rescan.
+            if !is_first && !found.iter().all(|&file| self.has(file)) {
+                thread::sleep(2 * LOOK_PAUSE[1]);
+            }
+            for file in found {
+                self.add(file, WatchStart::Resumed(last));
             }
             // One sweep can miss a descriptor that is passing from process to process.
-            for (file, _) in self.seen().extract_if(|_, seen| *seen < last) {
-                (self.listener)(file, None);
-            }
+            self.forget(|seen| seen < last && began - seen > SWEEP_PAUSE);
             last = began;
-            thread::sleep((now() - began) * SWEEP_RATIO);
-            thread::sleep(SWEEP_PAUSE.saturating_sub(now() - began));
-            while !self.had_suspects.swap(false, Relaxed) && self.seen().is_empty() {
-                thread::sleep(SWEEP_PAUSE);
-            }
+            self.await_sweep(routine, emberfs_shm::thread_cpu_time().saturating_sub(worked));
+        }
+    }
+
+    fn forget(&self, has_ended: impl Fn(Instant) -> bool) {
+        let mut seen = self.seen();
+        for (file, _) in seen.extract_if(|_, at| has_ended(*at)) {
+            (self.listener)(file, None);
+        }
+        self.list.replace(seen.keys());
+    }
+
+    /// Rests after a sweep that has had a processor for the time of `work`. The next is due at `routine`.
+    fn await_sweep(&self, routine: Instant, work: Duration) {
+        thread::sleep(EARLY_SWEEP_PAUSE.max(work * LOOK_RATIO));
+        let is_needed = || self.had_suspects.load(Relaxed) || !self.seen().is_empty();
+        while !(self.has_lost_suspect.load(Relaxed) || now() >= routine && is_needed()) {
+            thread::sleep(EARLY_SWEEP_PAUSE);
         }
     }
 }
@@ -220,28 +256,30 @@ fn device_of(path: &Path) -> io::Result<u64> {
     Ok(u64::from(found.stx_dev_major) << 20 | u64::from(found.stx_dev_minor))
 }
 
-/// The inodes on a device that a process watches, if it has an inotify descriptor.
-fn watched_by(pid: u32, device: u64) -> Option<FxHashSet<FileId>> {
-    let mut files = FxHashSet::default();
-    for fd in inotify_descriptors(pid).ok().filter(|it| !it.is_empty())? {
+/// The inodes on a device that a process watches, if it has an inotify descriptor. Fails if it has exited.
+fn watched_by(pid: u32, device: u64) -> io::Result<Option<FxHashSet<FileId>>> {
+    let (mut files, descriptors) = (FxHashSet::default(), inotify_descriptors(pid)?);
+    for fd in &descriptors {
         let info = fs::read_to_string(format!("/proc/{pid}/fdinfo/{fd}")).unwrap_or_default();
         files.extend(info.lines().filter_map(|line| parse_watch(line, device)));
     }
-    Some(files)
+    Ok((!descriptors.is_empty()).then_some(files))
 }
 
 fn inotify_descriptors(pid: u32) -> io::Result<Vec<String>> {
     let flags = OFlags::DIRECTORY | OFlags::CLOEXEC;
     let mut dir = Dir::new(rustix::fs::open(format!("/proc/{pid}/fd"), flags, Mode::empty())?)?;
-    let mut found = Vec::new();
+    let (mut found, mut has_any) = (Vec::new(), false);
     while let Some(Ok(entry)) = dir.read() {
         let mut link = [0; 20];
         let len = readlinkat_raw(dir.fd()?, entry.file_name(), &mut link[..]).unwrap_or(0);
+        has_any |= len > 0;
         if link[..len] == *b"anon_inode:inotify" {
             found.push(entry.file_name().to_string_lossy().into_owned());
         }
     }
-    Ok(found)
+    // A zombie still has its directory.
+    has_any.then_some(found).ok_or_else(|| io::ErrorKind::NotFound.into())
 }
 
 fn parse_watch(line: &str, device: u64) -> Option<FileId> {
@@ -263,10 +301,10 @@ mod tests {
 
     /// The watches of a mount on which this process has just become a suspect, and their starts.
     fn suspecting_this_process() -> (Watches, Receiver<Option<WatchStart>>) {
-        let ((seen, suspects, had_suspects), (tell, starts)) =
-            (Default::default(), mpsc::channel());
+        let (tell, starts) = mpsc::channel();
         let listener = Box::new(move |_, start| tell.send(start).unwrap());
-        let watches = Watches { seen, listener, suspects, had_suspects };
+        let watches =
+            Watches::new(Arc::default(), listener, WatchList::at("/nonexistent".as_ref()));
         watches.suspects.note_check(1, std::process::id());
         (watches, starts)
     }

@@ -7,12 +7,14 @@
 //!
 //! Invariants:
 //! - No request of the notifier reaches the engine as a change.
-//! - The kernel is never given invented attributes for an inode that exists. What an echo creates, moves or removes
+//! - Until the mount ends, the kernel is never given invented attributes for an inode that exists. What an echo creates, moves or removes
 //!   is a *phantom*, whose dentry the next lookup of that name replaces.
 //! - The notifier's requests are known by their group, so a new daemon can answer those that are resent.
 
 pub mod finder;
+pub mod last_rescan;
 pub mod notifier;
+pub mod watch_list;
 
 use std::sync::Arc;
 
@@ -71,6 +73,10 @@ impl Finding {
     }
 }
 
+pub fn is_echo(header: &abi::InHeader) -> bool {
+    Finding::of(header).is_some()
+}
+
 const fn is_phantom(node: u64) -> bool {
     node >> (SERIAL_BITS + 1) == PHANTOM >> (SERIAL_BITS + 1)
 }
@@ -78,6 +84,17 @@ const fn is_phantom(node: u64) -> bool {
 fn phantom(node: u64) -> Reply {
     let kind = if node & 1 == 0 { Kind::File } else { Kind::Directory };
     Reply::Found(FileId::from_number(node), Inode::empty(kind, 0o700, Timestamp::default()))
+}
+
+fn reply(device: &Device, unique: u64, kind: ReplyKind, answer: &Answer) {
+    let mut out = Vec::new();
+    let body = answer.as_ref().map(|reply| encode(kind, reply, &mut out));
+    device.reply(unique, body.map_err(|&errno| errno));
+}
+
+/// The file's number that a name in the echo directory stands for.
+fn number_in(name: &[u8]) -> Option<u64> {
+    str::from_utf8(name).ok()?.parse().ok()
 }
 
 /// The session's part.
@@ -150,9 +167,7 @@ impl Inotify {
             }
             _ => return false,
         };
-        let mut out = Vec::new();
-        let body = answer.as_ref().map(|reply| encode(kind, reply, &mut out));
-        device.reply(header.unique, body.map_err(|&errno| errno));
+        reply(device, header.unique, kind, &answer);
         true
     }
 
@@ -234,7 +249,7 @@ impl Inotify {
 /// Turns the notifier's lookup of a number into a request for that file's attributes.
 pub fn redirect_lookup(header: &abi::InHeader, call: &mut Call) -> Result<(), Errno> {
     if let (ECHO_DIRECTORY_ID, Op::Lookup(name)) = (header.node, &call.op) {
-        let number = str::from_utf8(name.as_bytes()).ok().and_then(|it| it.parse().ok());
+        let number = number_in(name.as_bytes());
         let number = number.filter(|_| Finding::of(header).is_some()).ok_or(Errno::ENOENT)?;
         (call.file, call.op) = (FileId::from_number(number), Op::GetAttr);
     }

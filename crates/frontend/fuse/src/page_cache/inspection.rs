@@ -31,6 +31,8 @@ pub enum Syscall {
     /// A thread of the kernel, such as a loop device's. Its writes mean what they say, but they may be
     /// asynchronous.
     Kernel,
+    /// `inotify_add_watch`.
+    Watch,
     /// Any other call, or a thread that we may not inspect.
     Unknown,
 }
@@ -176,6 +178,7 @@ pub fn inspect(tid: u32) -> Option<Syscall> {
         (_, [.., 0, 0]) if name_of(tid).starts_with(b"io") => Syscall::Unknown,
         (_, [.., 0, 0]) => Syscall::Kernel,
         (Some(libc::SYS_io_uring_enter), _) => Syscall::Uring,
+        (Some(libc::SYS_inotify_add_watch), _) => Syscall::Watch,
         (Some(libc::SYS_io_submit), _) => Syscall::Submit,
         (Some(libc::SYS_pwritev2), &[.., flags, _, _]) => match flags as i32 {
             flags if flags & libc::RWF_APPEND != 0 => Syscall::Append,
@@ -221,7 +224,10 @@ pub fn stack(tid: u32) -> Stack {
 pub fn is_uring_disabled() -> bool {
     match fs::read_to_string("/proc/sys/kernel/io_uring_disabled") {
         Ok(setting) => setting.trim() == "2",
-        Err(error) => error.kind() == std::io::ErrorKind::NotFound,
+        // A kernel without `io_uring` lacks the setting.
+        Err(error) => {
+            error.kind() == std::io::ErrorKind::NotFound && Path::new("/proc/sys").exists()
+        }
     }
 }
 

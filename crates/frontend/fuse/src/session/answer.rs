@@ -193,6 +193,11 @@ impl Session {
         self.unreported.pop()
     }
 
+    /// A directory whose watches need a rescan, since the kernel has raised a change's event on a second inode for it.
+    pub fn pop_unreported_directory(&mut self) -> Option<FileId> {
+        self.directories.pop_unreported()
+    }
+
     /// Answers a [`StatFs`](super::Request::StatFs) with the volume's quota if it has one, and else with the disk.
     pub fn answer_statfs(&mut self, id: CallId, disk: Space, volume: VolumeSpace) {
         const BLOCK: u32 = 4096;

@@ -96,6 +96,12 @@ impl Session {
             postponed.extend(is_new.then_some(id));
             return None;
         }
+        if matches!(header.opcode, opcode::RENAME | opcode::RENAME2)
+            && let Some(file) = self.lookups.moved_file(header.pid)
+            && let [_, Some(new_name)] = crate::directories::renamed(&header, Arguments(args.0))
+        {
+            self.directories.note_moving_file(file, new_name);
+        }
         let victim = self.lookups.note_request(&header, Arguments(args.0));
         let arrival = if is_new { Arrival::Waiting } else { Arrival::Repeated };
         let mut request =

@@ -3,7 +3,9 @@
 //! Invariant: no call leaves the mount. Root makes these calls on names that users choose, and a file system
 //! that is mounted on such a name would really make the change.
 
-use std::ffi::CStr;
+use std::cell::RefCell;
+use std::collections::BTreeSet;
+use std::ffi::{CStr, CString};
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
 use std::path::Path;
 
@@ -27,6 +29,8 @@ const PATH_ONLY: OFlags = OFlags::PATH.union(OFlags::NOFOLLOW).union(OFlags::CLO
 pub struct Echo {
     volume: VolumeId,
     directory: OwnedFd,
+    /// The removed files that the kernel may still have a dentry for, by number.
+    removed: RefCell<BTreeSet<u64>>,
 }
 
 impl Echo {
@@ -37,7 +41,9 @@ impl Echo {
         rustix::process::chdir(mount)?;
         let directory = look_up(fs::CWD, ECHO_DIRECTORY)?;
         let is_ours = cached(&directory)?.stx_ino == ECHO_DIRECTORY_ID;
-        is_ours.then_some(Self { volume, directory }).ok_or(Errno::XDEV)
+        is_ours
+            .then_some(Self { volume, directory, removed: RefCell::default() })
+            .ok_or(Errno::XDEV)
     }
 
     /// Fails with `ENOMEM` if a name is in use for a directory, and with `EXDEV` if a mount covers it.
@@ -126,12 +132,32 @@ impl Echo {
         }
     }
 
+    pub fn has_removed(&self) -> bool {
+        !self.removed.borrow().is_empty()
+    }
+
+    /// Drops the dentries of removed files that have come within reach. One that a program has open hides the
+    /// older ones until it is closed.
+    pub fn drop_removed(&self) {
+        for number in self.removed.take() {
+            match sys::open_node(number).map_err(|error| errno(&error)) {
+                Err(Errno::STALE) => continue,
+                Ok(file) if path_of(&file).is_ok_and(|it| !is_dropped(&it)) => {
+                    _ = self.drop_dentries(file);
+                }
+                _ => {}
+            }
+            self.removed.borrow_mut().insert(number);
+        }
+    }
+
     /// The kernel raises `IN_DELETE_SELF` as it drops the last dentry, which a failed lookup makes it do.
     /// A file can have a dentry for each of its former names, and its handle leads to one at a time.
     fn drop_dentries(&self, mut file: OwnedFd) -> Result<()> {
         let (number, kind, mut last) = (cached(&file)?.stx_ino, kind_of(&file)?, None);
+        self.removed.borrow_mut().extend((kind != FileType::Directory).then_some(number));
         loop {
-            let path = fs::readlink(format!("/proc/self/fd/{}", file.as_raw_fd()), Vec::new())?;
+            let path = path_of(&file)?;
             if last.as_ref() == Some(&path) {
                 return Ok(());
             }
@@ -151,7 +177,7 @@ impl Echo {
         _ = fs::openat2(fs::CWD, path, PATH_ONLY, Mode::empty(), ResolveFlags::NO_SYMLINKS);
         // An echo may have left a dentry inside a directory just as its name was dropped. The kernel frees
         // that only by dropping another name, so the directory gets one.
-        if kind_of(file)? == FileType::Directory && path.to_bytes().ends_with(b" (deleted)") {
+        if kind_of(file)? == FileType::Directory && is_dropped(path) {
             _ = look_up(&self.directory, number);
         }
         find(Finding::Nothing)?;
@@ -198,6 +224,14 @@ const fn phantom(is_directory: bool) -> Finding {
 
 fn create(dir: BorrowedFd, name: &[u8]) -> Result<()> {
     fs::mknodat(dir, name, FileType::RegularFile, Mode::RWXU, 0)
+}
+
+fn path_of(file: &OwnedFd) -> Result<CString> {
+    fs::readlink(format!("/proc/self/fd/{}", file.as_raw_fd()), Vec::new())
+}
+
+fn is_dropped(path: &CStr) -> bool {
+    path.to_bytes().ends_with(b" (deleted)")
 }
 
 fn is_removed(file: &OwnedFd) -> Result<bool> {

@@ -5,8 +5,9 @@
 //! so one that is down holds up no other.
 
 mod backlog;
-mod echo;
+pub(super) mod echo;
 
+use std::collections::BTreeSet;
 use std::io::{self, BufReader, Read, Write};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
@@ -17,7 +18,7 @@ use std::thread;
 use std::time::Duration;
 
 use emberfs_host::now;
-use emberfs_types::{Instant, VolumeId, WatchEvent};
+use emberfs_types::{InodeId, Instant, VolumeId, WatchEvent};
 use rustc_hash::FxHashMap;
 use rustix::io::Errno;
 
@@ -38,9 +39,9 @@ const LINGER: Duration = Duration::from_secs(1);
 const ROUTINE_PAUSE: Duration = Duration::from_millis(5);
 /// Those of each such period are made together, so that the engine threads can sleep in between.
 const ROUTINE_BATCH: Duration = Duration::from_millis(200);
-/// An echo that fails is followed by a rescan after this pause, unless so many have failed in a row.
-const RETRY_PAUSE: Duration = Duration::from_millis(200);
-const FAILURES_MAX: u32 = 20;
+/// An echo that fails is followed by a rescan after this pause, until one succeeds. Removed files that the kernel
+/// still has are looked at as often.
+const RETRY_PAUSE: Duration = Duration::from_millis(500);
 
 type Batch = (VolumeId, Vec<WatchEvent>);
 
@@ -114,6 +115,12 @@ pub fn run_notifier(mount: &Path) -> io::Result<()> {
 
 type Volumes = FxHashMap<VolumeId, (Backlog, Arc<Condvar>)>;
 
+enum Task {
+    Raise(WatchEvent),
+    /// See [`RETRY_PAUSE`].
+    Retry,
+}
+
 struct Workers {
     mount: PathBuf,
     /// The volumes that have a thread.
@@ -142,50 +149,81 @@ impl Workers {
     }
 
     fn work(self: &Arc<Self>, volume: VolumeId) {
-        let (mut echo, mut turn, mut failures) = (None, None, 0);
-        while let Some(event) = self.next(volume, &mut turn) {
-            let mut raise = || match &mut echo {
-                Some(echo) => Echo::raise(echo, &event),
-                none => none.insert(Echo::enter(&self.mount, volume)?).raise(&event),
-            };
-            let (began, raised) = (now(), raise());
-            self.volumes().entry(volume).and_modify(|it| it.0.note_echo(&event, now() - began));
-            match raised {
-                Ok(()) => failures = 0,
-                Err(error) if failures == FAILURES_MAX => {
-                    eprintln!("an inotify event of volume {volume} is lost: {error}");
-                }
-                Err(error) => {
+        let (mut echo, mut turn) = (None, None);
+        let (mut failed, mut retry_at) = (BTreeSet::new(), None);
+        let rescan = |inodes: &mut dyn Iterator<Item = InodeId>| {
+            let rescans = inodes.map(|inode| WatchEvent::Rescan { inode, is_urgent: true });
+            self.push((volume, rescans.collect())).expect("the volume has its thread");
+        };
+        while let Some(task) = self.next(volume, &mut turn, retry_at) {
+            match task {
+                Task::Raise(event) => match self.raise(&mut echo, volume, &event) {
+                    Ok(()) => {}
                     // These only say that the name has a directory's dentry, or a mount.
-                    if !matches!(error, Errno::NOMEM | Errno::XDEV) {
-                        failures += 1;
-                        thread::sleep(RETRY_PAUSE);
+                    Err(Errno::NOMEM | Errno::XDEV)
+                        if !matches!(event, WatchEvent::Rescan { .. }) =>
+                    {
+                        rescan(&mut event.inodes());
                     }
-                    let rescan = |inode| WatchEvent::Rescan { inode, is_urgent: true };
-                    let rescans = event.inodes().map(rescan).collect();
-                    self.push((volume, rescans)).expect("the volume has its thread");
+                    Err(_) => failed.extend(event.inodes()),
+                },
+                Task::Retry => {
+                    retry_at = None;
+                    rescan(&mut std::mem::take(&mut failed).into_iter());
+                    echo.iter().for_each(Echo::drop_removed);
                 }
+            }
+            if !failed.is_empty() || echo.as_ref().is_some_and(Echo::has_removed) {
+                retry_at.get_or_insert_with(|| now() + RETRY_PAUSE);
             }
         }
     }
 
-    /// Waits for a volume's next event. `turn` is the thread's time for a rescan that is not urgent.
-    fn next(&self, volume: VolumeId, turn: &mut Option<Instant>) -> Option<WatchEvent> {
+    fn raise(
+        &self,
+        echo: &mut Option<Echo>,
+        volume: VolumeId,
+        event: &WatchEvent,
+    ) -> Result<(), Errno> {
+        let mut raise = || match &mut *echo {
+            Some(echo) => echo.raise(event),
+            none => none.insert(Echo::enter(&self.mount, volume)?).raise(event),
+        };
+        let (began, raised) = (now(), raise());
+        self.volumes().entry(volume).and_modify(|it| it.0.note_echo(event, now() - began));
+        raised
+    }
+
+    /// Waits for a volume's next task. `turn` is the thread's time for a rescan that is not urgent.
+    fn next(
+        &self,
+        volume: VolumeId,
+        turn: &mut Option<Instant>,
+        retry_at: Option<Instant>,
+    ) -> Option<Task> {
         let (mut volumes, leave_at) = (self.volumes(), now() + LINGER);
         loop {
             let (backlog, has_events) = volumes.get_mut(&volume).expect("its thread removes it");
-            if let Some(event) = backlog.pop() {
-                return Some(event);
+            if retry_at.is_some_and(|at| at <= now()) {
+                return Some(Task::Retry);
+            } else if let Some(event) = backlog.pop() {
+                return Some(Task::Raise(event));
             }
             let has_routine = backlog.has_routine();
-            let until =
-                if has_routine { *turn.get_or_insert_with(|| self.take_turn()) } else { leave_at };
+            let until = if has_routine {
+                *turn.get_or_insert_with(|| self.take_turn())
+            } else if retry_at.is_some() {
+                Instant::NEVER
+            } else {
+                leave_at
+            };
             if now() < until {
+                let until = retry_at.map_or(until, |at| at.min(until));
                 let waited = has_events.clone().wait_timeout(volumes, until - now());
                 volumes = waited.expect("no thread panics").0;
             } else if has_routine {
                 *turn = None;
-                return backlog.pop_routine();
+                return backlog.pop_routine().map(Task::Raise);
             } else {
                 volumes.remove(&volume);
                 return None;

@@ -29,6 +29,7 @@ use super::transfers::{Plan, Transfers};
 use super::{CallbackView, PageCache};
 use crate::abi::{self, opcode};
 use crate::decode::Arguments;
+use crate::directories::is_substitute;
 
 /// How far from the end of a file a lock may be counted. The library's probes lie much further away.
 const NEAR_POISONED_SIZE: u64 = 1 << 48;
@@ -224,7 +225,8 @@ impl PageCache {
             since: now(),
             is_nonblocking: io.flags & libc::O_NONBLOCK != 0,
         });
-        let mut is_suspect = false;
+        // A watch on a directory's substitute would hear nothing.
+        let mut is_suspect = header.opcode == opcode::GETATTR && is_substitute(header.node);
         let is_lookup_directory =
             |name: &Name| file == FileId::ROOT && name.as_bytes() == LOOKUP_DIRECTORY.as_bytes();
         let (role, purpose) = match (&call.op, io) {
@@ -450,6 +452,7 @@ impl PageCache {
             (_, _, Syscall::Uring) | (Purpose::Truncate(_), _, Syscall::Submit) => {
                 return Next::Reply(Err(Errno::EOPNOTSUPP));
             }
+            (_, _, Syscall::Watch) => return Next::Reply(Err(Errno::ESTALE)),
             (_, _, Syscall::Plain | Syscall::Splice) | (_, Op::Write(_), Syscall::Kernel) => {}
             (_, Op::Write(write), Syscall::Append) => write.offset = None,
             (Purpose::Write { end, .. }, Op::Write(write), _) if write.offset.is_none() => {

@@ -1,0 +1,53 @@
+//! Gives every watch a rescan as its mount ends.
+//!
+//! The kernel raises `IN_UNMOUNT` only once no process has a descriptor or its working directory on the dead
+//! mount. The invalidator outlives the daemon and the supervisor, so it makes the echoes, and answers them itself.
+//! The attributes that it invents mislead nobody, since every later request fails.
+
+use emberfs_types::{Errno, FileId, Inode, Kind, Reply, Timestamp, WatchEvent};
+use rustix::process::geteuid;
+
+use super::notifier::echo::Echo;
+use super::{ECHO_DIRECTORY_ID, Finding, Inotify, number_in, reply};
+use crate::abi::{self, opcode};
+use crate::decode::Arguments;
+use crate::device::Device;
+use crate::encode::ReplyKind;
+use crate::page_cache::POISONED_SIZE;
+
+/// Raises the rescans. Another thread must [`answer`] meanwhile.
+pub fn raise(files: &[FileId], mount: &std::path::Path) {
+    for file in files {
+        let rescan = WatchEvent::Rescan { inode: file.inode, is_urgent: true };
+        let Ok(echo) = Echo::enter(mount, file.volume) else { break };
+        _ = echo.raise(&rescan);
+    }
+}
+
+/// Answers a request if it is part of an echo, and returns whether it did.
+pub fn answer(
+    inotify: &mut Inotify,
+    device: &Device,
+    header: &abi::InHeader,
+    mut args: Arguments,
+) -> bool {
+    let Some(finding) = Finding::of(header) else { return false };
+    if inotify.answer(device, header, Arguments(args.0)) {
+        return true;
+    }
+    let (reply_kind, node, kind) = match (header.opcode, header.node) {
+        (opcode::GETATTR, node) => (ReplyKind::Attributes, Some(node), Some(Kind::Directory)),
+        (opcode::SETATTR, node) => (ReplyKind::Attributes, Some(node), finding.kind()),
+        (opcode::LOOKUP, ECHO_DIRECTORY_ID) => {
+            (ReplyKind::Entry, args.string().ok().and_then(number_in), Some(Kind::Directory))
+        }
+        _ => return false,
+    };
+    let found = node.zip(kind).map(|(node, kind)| {
+        let empty = Inode::empty(kind, 0o700, Timestamp::default());
+        let inode = Inode { uid: geteuid().as_raw(), size: POISONED_SIZE, ..empty };
+        Reply::Found(FileId::from_number(node), inode)
+    });
+    reply(device, header.unique, reply_kind, &found.ok_or(Errno::EIO));
+    true
+}

@@ -1,0 +1,32 @@
+# SH6, Y21, J34. inotify gave neither an event nor a rescan
+
+SH6 was found by the independent test of sharing at 1156deb3, Y21 by [a review of ended watches](../checks/failed-changes-and-ended-watches.md), and J34 by [the review of limits](../checks/limits.md).
+
+## How each showed, its cause and its fix
+
+**SH6a.** Another machine moved an open file into a watched directory, and a write through that descriptor was reported only under the old name. The primary sent no event to the node whose kernel had made the write, and that kernel goes by its dentry.
+A callback now records that its node may have an old name, and the node then gets the events of its own writes too. A new primary assumes that of every callback that is registered again.
+A move between a lookup and its open meets no callback, so the table of watched names also records who has moved a file.
+We did not send every node all of its own writes, since each local write would then have two events.
+
+**SH6b.** A process added a watch and exited before the finder looked at it. The next sweep was up to 30 s away. A suspect that exits unseen now brings the sweep forward.
+
+**SH6c.** A node was restarted while a process kept the old mount busy, so the kernel raised no `IN_UNMOUNT`. The invalidator now raises a last rescan as the mount ends, and answers its requests itself.
+It reads the watches from a file that the daemon keeps, since a sweep would delay every stop. Only a false `IN_DELETE_SELF` could end such a watch, and a program might then delete its own copy, so we did not send that.
+If all of a node's processes are killed at once, the connection is aborted, and no call that raises such an event can succeed on it any more.
+
+**SH6d.** A change that came through a [substitute](f8-moved-directory-estale.md) raised its event on that inode, which nobody watched. It now gives the directory a rescan, and so does a write to a file whose dentry is in a substitute.
+The same mistake made a watch deaf if it was added on a substitute. That call now gives `ESTALE`. Its last request looks like a step of its path, so the error also meets a path that only passes through a substitute.
+
+**Y21.** A removed file's open dentry hid its older ones from the notifier. The notifier now looks again twice a second until the kernel has dropped the inode. That needs no table of names, and survives a restart.
+
+**J34.** An event was dropped after 20 failures, and a node followed at most 1,048,576 inodes. The rescan is now repeated until it succeeds, and only the kernel's limit on watches applies.
+
+## Tests
+
+Cases SH6a to SH6d, and `a_kernel_is_told_of_its_own_write…` in the engine's directed tests. In `inotify.rs`: `an_open_file_that_loses_several_names…`, `a_change_in_a_moved_directory…`, `a_watch_that_would_hear_nothing…` and `an_event_that_cannot_be_raised…`.
+No test has a million watches.
+
+## Cost
+
+Some writes have two events. While short-lived processes use the bare mount, sweeps take up to 2% of a processor. A node stops later by the time of one rescan for each watch.
