@@ -265,6 +265,7 @@ test and its cost. An id is the letter of the review's area and a number. [The k
 - [M4. `fchmod` goes by the owner that the kernel last saw](bugs/m4-stale-owner.md)
 - [M5. `sendfile` on the bare mount gives old bytes, zeros, torn writes or a false end of file](bugs/m5-stale-page-cache.md)
 - [M5f. The gate can undo another thread's `F_SETFL`](bugs/m5f-gate-undoes-a-flag.md)
+- [J30 to J33, J36. At five limits the mount went on with a guess](bugs/j30-the-mount-guesses-at-its-limits.md)
 - [SH6, Y21, J34. inotify gave neither an event nor a rescan](bugs/sh6-inotify-gives-no-event.md)
 - [M6. Two machines hold the same exclusive lock after an ordinary takeover](bugs/m6-lock-from-poisoned-end.md)
 - [M7. Small writes failed when every disk was slow](bugs/m7-small-writes-fail-on-slow-disks.md)

@@ -31,3 +31,14 @@ A lookup or `stat` of a file with several links can wait for a few milliseconds 
 
 A review linked one file, and removed or renamed over those links, from nine processes on three nodes, and none of about 18,000 rounds gave `ENOENT`, against 569 errors before the fix. The first review's script had none in 32,713 calls.
 Beside a remover that went to sleep after each `unlink`, none of 230,000 calls of `stat` took over 7 ms. The remainders were not tried.
+
+## Every removal is followed (M13)
+
+The review of the causes at 1156deb3 proposed to follow every removal, and to hold every reply about its file, so that the held lookup would correct the count. With that alone the test passed, but a trace showed another reason.
+The kernel discards the held reply, which is older than the `unlink`. It was `fs.protected_hardlinks` that fetched the count again, and it does not for a set-id file. So a held lookup by `link` now gets `ESTALE` if the removal
+took the count to 0, and the kernel repeats it. Such a lookup also waits beyond 500 ms, since `link` needs the remover's lock anyway.
+
+`a_link_beside_the_removal_of_what_seemed_the_last_link_finds_its_file` fails without the fix. A lookup or `stat` of a file now waits for an `unlink` of it that is under way on the same mount.
+
+One order remains: the `link` has its lookup's reply before the `unlink` sends its request, although the new name is younger than the lookup of that `unlink`. The `link` may then be waiting for the inode's lock, and makes no request before it fails.
+Only refusing the `unlink` would help, which is a false error too. `known_bug_a_link_whose_lookup_precedes…` shows it.

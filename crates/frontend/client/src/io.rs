@@ -352,7 +352,7 @@ pub fn write_as(
             (None, Backing::Real(..)) => return None,
         };
         if served.is_none() && appends {
-            refresh(fd);
+            _ = refresh(fd);
         }
         served
     })
@@ -415,7 +415,7 @@ pub fn truncate(fd: BorrowedFd, size: u64) -> Served<()> {
             && flags.contains(OFlags::APPEND)
             && cached.stx_size != size
         {
-            refresh(fd);
+            _ = refresh(fd);
         }
         Some(result)
     })
@@ -439,22 +439,28 @@ pub fn allocate(fd: BorrowedFd, mode: i32, offset: u64, len: u64) -> Served<()> 
 }
 
 /// Refreshes the kernel's cached attributes of a file. `mmap` and the offset after an append use
-/// those without asking the node. Returns whether the file is on a mount.
-pub fn refresh(fd: BorrowedFd) -> bool {
-    // The kernel returns our result without caching it if it has cached another reply meanwhile,
-    // even an older one. That other request was sent before ours, so only a few can be outstanding.
-    const TRIES: usize = 16;
+/// those without asking the node. Fails if the kernel may still have too small a size.
+pub fn refresh(fd: BorrowedFd) -> Result<(), Errno> {
     let remembered = || kernel_stat(fd).map(|(.., cached)| cached.stx_size);
-    if remembered().is_none() {
-        return false;
-    }
+    let fetch = || match rustix::fs::fstat(fd) {
+        Ok(fresh) => Ok(fresh.st_size.cast_unsigned()),
+        Err(error) => Err(Errno(error.raw_os_error())),
+    };
+    remembered().map_or(Ok(()), |_| fetch_until_kept(fetch, remembered))
+}
+
+/// The kernel returns a size without caching it if it has cached another reply meanwhile, even an older one.
+fn fetch_until_kept(
+    fetch: impl Fn() -> Result<u64, Errno>,
+    remembered: impl Fn() -> Option<u64>,
+) -> Result<(), Errno> {
+    const TRIES: usize = 16;
     for _ in 0..TRIES {
-        let Ok(fresh) = rustix::fs::fstat(fd) else { return false };
-        if remembered() >= Some(fresh.st_size.cast_unsigned()) {
-            break;
+        if Some(fetch()?) <= remembered() {
+            return Ok(());
         }
     }
-    true
+    Err(Errno::EAGAIN)
 }
 
 /// Whether a descriptor, lazy or real, is on a mount.
@@ -468,4 +474,11 @@ pub fn offset(fd: BorrowedFd) -> Option<u64> {
         Some(offset) => offset.ok(),
         None => kernel_stat(fd).and_then(|_| rustix::fs::tell(fd).ok()),
     }
+}
+
+#[test]
+fn a_refresh_succeeds_only_once_the_kernel_has_kept_the_size() {
+    assert_eq!(fetch_until_kept(|| Ok(5), || Some(5)), Ok(()));
+    assert_eq!(fetch_until_kept(|| Ok(5), || Some(4)), Err(Errno::EAGAIN));
+    assert_eq!(fetch_until_kept(|| Err(Errno::EIO), || Some(4)), Err(Errno::EIO));
 }

@@ -6,7 +6,7 @@ use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use emberfs_types::{Errno, IO_MAX};
+use emberfs_types::{Errno, IO_MAX, Instant};
 use rustix::fs::{Mode, OFlags};
 use rustix::io::Errno as Os;
 use zerocopy::IntoBytes;
@@ -38,9 +38,21 @@ pub struct PendingReply {
     body: Result<Vec<u8>, Errno>,
     /// This is set once the kernel has the reply.
     pub(crate) is_delivered: Option<Arc<AtomicBool>>,
+    pub(crate) needs_size: Option<SizeNeed>,
+}
+
+/// A thread that will use the kernel's size once it has its reply, and how long it can wait for that to be right.
+#[derive(Clone, Copy, Debug)]
+pub struct SizeNeed {
+    pub tid: u32,
+    pub until: Instant,
 }
 
 impl PendingReply {
+    pub(crate) fn fail(self, errno: Errno) {
+        Self { body: Err(errno), ..self }.deliver();
+    }
+
     /// Ends the request.
     pub fn deliver(self) {
         self.device.reply(self.unique, self.body.as_deref().map_err(|&errno| errno));
@@ -114,6 +126,7 @@ impl Device {
             unique,
             body: body.map(<[u8]>::to_vec),
             is_delivered: None,
+            needs_size: None,
         }
     }
 

@@ -12,13 +12,13 @@ use std::sync::LazyLock;
 
 use emberfs_host::ProcStatus;
 use emberfs_shm::mount_table;
-use emberfs_types::IdRange;
+use emberfs_types::{Errno, IdRange};
 
 use crate::{Features, abi, sys};
 
 /// What a request has in place of an id. It matches no file's owner.
 pub const NO_ID: u32 = u32::MAX;
-/// No more of a caller's mounts are read, since an engine thread waits for that.
+/// No more of a caller's mounts are read, since an engine thread waits for that. Its calls are then refused.
 const MOUNTS_MAX: usize = 512;
 
 pub static ARE_ALLOWED: LazyLock<bool> = LazyLock::new(|| Features::inherited().allows_id_maps);
@@ -72,9 +72,12 @@ impl IdMap {
 /// The maps of a thread's users and groups, if the file system stores the ids that it has inside its container.
 /// That is assumed if all its mounts of emberfs are id-mapped. A nested namespace does not count, since any user
 /// of the container could make one, and choose an id there.
-pub fn of_container(tid: u32) -> Option<[IdMap; 2]> {
-    (*ARE_ALLOWED && is_in_child_namespace(tid)? && has_only_mapped_mounts(tid)?)
-        .then(|| ["uid_map", "gid_map"].map(|name| IdMap::read(&tid.to_string(), name)))
+pub fn of_container(tid: u32) -> Result<Option<[IdMap; 2]>, Errno> {
+    let is_contained = *ARE_ALLOWED && is_in_child_namespace(tid) == Some(true);
+    let table = is_contained.then(|| File::open(format!("/proc/{tid}/mountinfo")));
+    let Some(Ok(table)) = table else { return Ok(None) };
+    let maps = || ["uid_map", "gid_map"].map(|name| IdMap::read(&tid.to_string(), name));
+    Ok(has_only_mapped_mounts(&table)?.then(maps))
 }
 
 fn is_in_child_namespace(tid: u32) -> Option<bool> {
@@ -83,9 +86,8 @@ fn is_in_child_namespace(tid: u32) -> Option<bool> {
     Some(parent.metadata().ok()?.ino() == fs::metadata("/proc/self/ns/user").ok()?.ino())
 }
 
-fn has_only_mapped_mounts(tid: u32) -> Option<bool> {
-    let table = File::open(format!("/proc/{tid}/mountinfo")).ok()?;
-    let (mut verdict, mut allowance) = (None, MOUNTS_MAX);
+fn has_only_mapped_mounts(table: &File) -> Result<bool, Errno> {
+    let (mut verdict, mut allowance) = (None, MOUNTS_MAX + 1);
     let visit = |line: mount_table::Line| {
         if line.node.is_some() {
             *verdict.get_or_insert(true) &= line.is_id_mapped;
@@ -93,8 +95,22 @@ fn has_only_mapped_mounts(tid: u32) -> Option<bool> {
         allowance -= 1;
         if allowance == 0 { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
     };
-    mount_table::read(table.as_fd(), visit).ok()?;
-    verdict
+    let is_whole = mount_table::read(table.as_fd(), visit).is_ok() && allowance > 0;
+    (is_whole || verdict == Some(false)).then_some(verdict == Some(true)).ok_or(Errno::EACCES)
+}
+
+#[test]
+fn a_container_is_not_judged_by_a_part_of_its_mounts() {
+    let judge = |first: &str, others: usize| {
+        let line = |options| format!("1 1 0:9 / /mail {options} - fuse.emberfs /run/emberfs rw\n");
+        let others = "2 1 0:8 / /tmp rw - tmpfs tmpfs rw\n".repeat(others);
+        let table = tempfile::NamedTempFile::new().unwrap();
+        fs::write(&table, line(first) + &others).unwrap();
+        has_only_mapped_mounts(table.as_file())
+    };
+    assert_eq!(judge("rw,idmapped", MOUNTS_MAX - 1), Ok(true));
+    assert_eq!(judge("rw,idmapped", MOUNTS_MAX), Err(Errno::EACCES));
+    assert_eq!(judge("rw", MOUNTS_MAX), Ok(false));
 }
 
 #[test]

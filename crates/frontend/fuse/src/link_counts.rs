@@ -4,14 +4,17 @@
 //! does so when the caller next runs. If another thread has been given the new count before that, the count can
 //! reach 0, and `link` then gives `ENOENT` without a request. So such replies wait until the caller has
 //! [taken](LateReplies) its own. The kernel holds the inode's lock until then, so a file has one removal at a time.
+//!
+//! If the remover's lookup found one link, the count reaches 0 although another machine may have given the file a
+//! name since. The kernel discards the count in a reply that has waited, so a `link` is made to repeat its lookup.
 
 use std::time::Duration;
 
-use emberfs_types::{Answer, FileId, Instant, Reply};
-use rustc_hash::FxHashMap;
+use emberfs_types::{Answer, Errno, FileId, Instant, Reply};
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::device::PendingReply;
-use crate::page_cache::{LateReplies, Tracked};
+use crate::page_cache::{LateReplies, Tracked, is_linking};
 
 /// How long a reply waits for a remover that gets no processor, and how often that is looked at.
 const HOLD_MAX: Duration = Duration::from_millis(500);
@@ -24,9 +27,24 @@ pub struct LinkCounts {
     removals: LateReplies,
     /// The removals that have no answer yet, by request, each with its file and the count that it found.
     asked: FxHashMap<u64, (FileId, u32)>,
+    /// The files whose removal has been answered, and takes the kernel's count to 0.
+    emptied: FxHashSet<FileId>,
     /// The replies that wait for a file's removal, and since when.
-    held: FxHashMap<FileId, (Instant, Vec<PendingReply>)>,
+    held: FxHashMap<FileId, (Instant, Vec<Held>)>,
     swept: Instant,
+}
+
+#[derive(Debug)]
+struct Held {
+    reply: PendingReply,
+    /// Its thread, if it answers a lookup.
+    looker: Option<u32>,
+}
+
+impl Held {
+    fn is_for_link(&self) -> bool {
+        self.looker.is_some_and(is_linking)
+    }
 }
 
 impl LinkCounts {
@@ -54,23 +72,28 @@ impl LinkCounts {
     /// Must see every reply. Gives it back unless it has to wait.
     pub fn pass(
         &mut self,
-        &Tracked { unique, only_asks, .. }: &Tracked,
+        &Tracked { unique, tid, only_asks, .. }: &Tracked,
+        is_lookup: bool,
         answer: &Answer,
         mut reply: PendingReply,
         now: Instant,
     ) -> Option<PendingReply> {
         match answer {
-            Ok(Reply::Found(file, inode)) if only_asks => {
+            Ok(Reply::Found(file, _)) if only_asks => {
                 let Some(removal) = self.removals.get(*file) else { return Some(reply) };
-                // A reply that does not show the removal yet must not wait for its commit.
-                let is_earlier = self.asked.values().any(|it| it.0 == *file && inode.links >= it.1);
-                if !is_earlier && !removal.is_taken() {
-                    self.held.entry(*file).or_insert((now, Vec::new())).1.push(reply);
+                if !removal.is_taken() {
+                    self.held
+                        .entry(*file)
+                        .or_insert((now, Vec::new()))
+                        .1
+                        .push(Held { reply, looker: is_lookup.then_some(tid) });
                     return None;
                 }
             }
             Ok(_) => {
-                if let Some((file, _)) = self.asked.remove(&unique) {
+                if let Some((file, links)) = self.asked.remove(&unique) {
+                    self.emptied
+                        .extend((links == 1 && self.removals.get(file).is_some()).then_some(file));
                     reply.is_delivered = self.removals.answer(file, &mut 0);
                 }
             }
@@ -90,13 +113,24 @@ impl LinkCounts {
         for file in self.removals.taken(|file, _| sweeps || self.held.contains_key(&file)) {
             self.end(file);
         }
-        let overdue = self.held.extract_if(|_, (since, _)| now - *since >= HOLD_MAX);
-        overdue.flat_map(|(_, (_, replies))| replies).for_each(PendingReply::deliver);
+        for (since, held) in self.held.values_mut().filter(|it| now - it.0 >= HOLD_MAX) {
+            // A `link` would have to wait for the remover in any case.
+            held.extract_if(.., |it| !it.is_for_link()).for_each(|it| it.reply.deliver());
+            *since = now;
+        }
+        self.held.retain(|_, it| !it.1.is_empty());
         if self.held.is_empty() { Instant::NEVER } else { now + POLL }
     }
 
     fn end(&mut self, file: FileId) {
         self.removals.remove(file);
-        self.held.remove(&file).into_iter().flat_map(|it| it.1).for_each(PendingReply::deliver);
+        let is_emptied = self.emptied.remove(&file);
+        for held in self.held.remove(&file).into_iter().flat_map(|it| it.1) {
+            if is_emptied && held.is_for_link() {
+                held.reply.fail(Errno::ESTALE);
+            } else {
+                held.reply.deliver();
+            }
+        }
     }
 }

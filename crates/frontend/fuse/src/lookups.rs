@@ -58,7 +58,7 @@ struct Found {
     is_directory: bool,
     changed: Timestamp,
     links: u32,
-    /// Its directory and its name, if it has other links.
+    /// Its directory and its name, unless it is a directory.
     link: Option<(FileId, Name)>,
 }
 
@@ -99,7 +99,7 @@ impl Lookups {
         found.filter(|it| it.is_directory && Some(it.dentry) == victim).map(|it| it.file)
     }
 
-    /// If a thread's call removes one of several links, gives their file and their number.
+    /// If a thread's call removes a link, gives its file and how many links that had.
     pub fn removed_link(&mut self, tid: u32, call: &Call) -> Option<(FileId, u32)> {
         let (dir, name) = match &call.op {
             Op::Remove { name, directory: false } => (call.file, name),
@@ -138,7 +138,8 @@ impl Lookups {
             return None;
         };
         let target = asked.dentry;
-        let (dir, other_name) = self.same_source(tid, target, file)?.link.clone()?;
+        let (dir, other_name) =
+            self.same_source(tid, target, file).filter(|it| it.links >= 2)?.link.clone()?;
         let asked = self.asked.get_mut(&unique)?;
         let call = asked.call.as_ref().filter(|it| it.file.volume == dir.volume)?;
         let Op::Lookup(name) = call.op.clone() else { return None };
@@ -165,7 +166,7 @@ impl Lookups {
                 return;
             }
             let link = match call {
-                Some(Call { file: dir, op: Op::Lookup(name), .. }) if has_links => {
+                Some(Call { file: dir, op: Op::Lookup(name), .. }) if !is_directory => {
                     Some((dir, name))
                 }
                 _ => None,

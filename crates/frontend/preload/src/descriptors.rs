@@ -135,8 +135,8 @@ fn upgraded(fd: c_int, next: impl FnOnce() -> c_int) -> c_int {
 /// The same for a call that goes by the kernel's size, which knows nothing of logged writes.
 fn upgraded_and_refreshed(fd: c_int, next: impl FnOnce() -> c_int) -> c_int {
     upgraded(fd, || {
-        descriptor(fd).map(calls::refresh);
-        next()
+        let refreshed = descriptor(fd).map_or(Ok(()), calls::refresh);
+        refreshed.map_or_else(|errno| fail(errno.0).into(), |()| next())
     })
 }
 
@@ -154,7 +154,7 @@ fn set_flags(fd: c_int, flags: c_int, next: impl FnOnce() -> c_int) -> c_int {
         || {
             // A raw append will go by the kernel's size, which knows nothing of logged writes.
             if flags & libc::O_APPEND != 0 {
-                descriptor(fd).map(calls::refresh);
+                _ = descriptor(fd).map(calls::refresh);
             }
             upgraded(fd, next)
         },

@@ -161,7 +161,7 @@ unsafe extern "C" fn mmap(
     let file = descriptor(fd).filter(|_| flags & libc::MAP_ANONYMOUS == 0);
     let map = || {
         file.map_or(Ok(()), |_| calls::upgrade(fd))?;
-        file.map(calls::refresh);
+        file.map_or(Ok(()), calls::refresh)?;
         let is_shared_for_reading = flags & libc::MAP_SHARED != 0 && access & libc::PROT_WRITE == 0;
         let flags = if is_shared_for_reading && file.is_some_and(calls::map_privately) {
             flags & !libc::MAP_TYPE | libc::MAP_PRIVATE

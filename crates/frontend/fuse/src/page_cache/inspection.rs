@@ -113,6 +113,11 @@ const RENAMES: &[libc::c_long] = &[
     libc::SYS_rename,
 ];
 
+/// Whether a thread is asleep in a `link`.
+pub fn is_linking(tid: u32) -> bool {
+    registers(tid).and_then(|it| it.0).is_some_and(|number| LINKS.contains(&number))
+}
+
 /// Whether a thread is asleep in a rename.
 pub fn is_renaming(tid: u32) -> bool {
     registers(tid).and_then(|it| it.0).is_some_and(|number| RENAMES.contains(&number))

@@ -14,8 +14,9 @@ use rustc_hash::FxHashMap;
 use zerocopy::{FromBytes, IntoBytes};
 
 const TABLE: &str = "transfers";
-/// Slots are used in turn, so a transfer is forgotten once this many others have begun.
-const SLOTS: usize = 1 << 16;
+/// A thread has one slot at most. Those of ended threads are freed when the table has this many, and again
+/// whenever the number in use has doubled.
+const SWEEP_MIN: usize = 1 << 10;
 const NO_OFFSET: u64 = u64::MAX;
 
 /// A thread, its file, the offset of its first read, and the length that is to be atomic. Zeros are a free slot.
@@ -26,7 +27,9 @@ pub struct Unfinished {
     table: Option<File>,
     records: Vec<Record>,
     slots: FxHashMap<u32, usize>,
-    next: usize,
+    free: Vec<usize>,
+    /// How many slots were in use after the last sweep.
+    swept: usize,
 }
 
 impl Unfinished {
@@ -35,11 +38,12 @@ impl Unfinished {
         let table =
             File::options().write(true).create(true).truncate(false).mode(0o600).open(&path)?;
         let bytes = fs::read(&path)?;
-        let chunks = bytes.chunks_exact(size_of::<Record>()).take(SLOTS);
+        let chunks = bytes.chunks_exact(size_of::<Record>());
         let records: Vec<_> = chunks.flat_map(Record::read_from_bytes).collect();
         let used = records.iter().enumerate().filter(|(_, record)| record[0] != 0);
         let slots = used.map(|(slot, record)| (record[0] as u32, slot)).collect();
-        Ok(Self { table: Some(table), next: records.len() % SLOTS, records, slots })
+        let free = (0..records.len()).rev().filter(|&slot| records[slot][0] == 0).collect();
+        Ok(Self { table: Some(table), records, slots, free, swept: 0 })
     }
 
     fn put(&mut self, slot: usize, record: Record) {
@@ -52,18 +56,26 @@ impl Unfinished {
 
     pub fn begin(&mut self, tid: u32, file: FileId, len: u32) {
         self.end(tid);
-        let slot = self.next;
-        self.next = (slot + 1) % SLOTS;
-        if let Some(&[earlier, ..]) = self.records.get(slot) {
-            self.slots.remove(&(earlier as u32));
+        if self.slots.len() >= SWEEP_MIN.max(2 * self.swept) {
+            self.sweep();
         }
+        let slot = self.free.pop().unwrap_or(self.records.len());
         self.slots.insert(tid, slot);
         self.put(slot, [tid.into(), file.number(), NO_OFFSET, u64::from(len).min(IO_MAX as u64)]);
+    }
+
+    fn sweep(&mut self) {
+        let has_ended = |tid: &u32| matches!(fs::exists(format!("/proc/{tid}")), Ok(false));
+        for tid in self.slots.keys().copied().filter(has_ended).collect::<Vec<_>>() {
+            self.end(tid);
+        }
+        self.swept = self.slots.len();
     }
 
     pub fn end(&mut self, tid: u32) {
         if let Some(slot) = self.slots.remove(&tid) {
             self.put(slot, Record::default());
+            self.free.push(slot);
         }
     }
 
@@ -94,4 +106,15 @@ fn the_next_daemon_tells_a_transfers_first_read_from_its_later_ones() {
     assert_eq!(goes_on(begun, [10, 109, 110]), [false, true, false]);
     assert_eq!(goes_on(announced, [50, 60, 150]), [false, true, false]);
     assert_eq!(goes_on(ended, [20, 30, 40]), [false; 3]);
+}
+
+#[test]
+fn a_stalled_transfer_outlasts_any_number_of_others_and_those_of_ended_threads_are_freed() {
+    const NO_THREAD: u32 = 1 << 23;
+    let (mut all, file, stalled) = (Unfinished::default(), FileId::ROOT, std::process::id());
+    all.begin(stalled, file, 100);
+    all.note_read(stalled, file, 0);
+    (0..70_000).for_each(|it| all.begin(NO_THREAD + it, file, 100));
+    assert!(all.note_read(stalled, file, 50));
+    assert!(all.records.len() <= 1024);
 }

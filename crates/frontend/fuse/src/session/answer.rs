@@ -78,6 +78,11 @@ impl Session {
             self.deferred.iter().map(|it| self.unanswered[&it.0].tracked.file).collect();
         let callbacks = &WithRequests(callbacks, &self.unanswered);
         let (mut due, mut again) = (self.page_cache.tick(now, &files, callbacks), Vec::new());
+        while let Some((file, reply)) = self.page_cache.pop_expired() {
+            let tid = reply.needs_size.map_or(0, |it| it.tid);
+            self.fail_stop.before_error(tid, Errno::EIO);
+            reply.fail(EioCause::Timeout.report(file, tid));
+        }
         due = self.inspecting.iter().map(|&(.., at)| at).fold(due, Instant::min);
         let inspected = self.inspecting.extract_if(.., |&mut (.., at)| at <= now);
         again.extend(inspected.map(|(id, call, _)| (id, call)));
@@ -172,10 +177,16 @@ impl Session {
         let body = body.map_err(|&errno| errno);
         if body.map_or(0, <[u8]>::len) <= PENDING_MAX {
             let mut reply = self.device.wrap(unique, body);
-            reply.is_delivered = is_delivered;
+            (reply.is_delivered, reply.needs_size) = (is_delivered, tracked.needs_size);
             match held {
                 Some(held) => held.push(reply),
-                None => self.replies.extend(self.link_counts.pass(&tracked, &answer, reply, now)),
+                None => self.replies.extend(self.link_counts.pass(
+                    &tracked,
+                    matches!(reply_kind, ReplyKind::Entry),
+                    &answer,
+                    reply,
+                    now,
+                )),
             }
         } else {
             self.device.reply(unique, body);

@@ -210,14 +210,14 @@ fn admit(
             let mut call = Call { caller, file, handle, op, arrival };
             match &mut call.op {
                 op if capabilities::depends_on_owner(op) => {
-                    capabilities::add_credentials(&mut call.caller, op, tid);
+                    capabilities::add_credentials(&mut call.caller, op, tid)?;
                 }
                 // Unlike a write, this request does not say whether the caller has `CAP_FSETID`.
                 Op::Allocate { drop_setid, .. } => *drop_setid = !capabilities::may_keep_setid(tid),
                 _ => {}
             }
             if call.caller.groups.is_none() && capabilities::depends_on_groups(file, &call.op) {
-                capabilities::add_credentials(&mut call.caller, &call.op, tid);
+                capabilities::add_credentials(&mut call.caller, &call.op, tid)?;
             }
             let writes_through = handle.filter(|_| call.op.changes_contents());
             inotify::redirect_lookup(header, &mut call)?;
@@ -231,16 +231,16 @@ fn admit(
             call
         }
         Decoded::Opening(opening) => {
+            let mut caller = caller;
+            if header.opcode == opcode::OPEN {
+                capabilities::add_credentials(&mut caller, &opening.call().2, tid)?;
+            }
             if header.opcode == opcode::OPEN && opening.has_o_direct() {
                 page_cache.begin_direct_open(unique, file)?;
             }
             if let (opcode::OPEN, Some(wanted)) = (header.opcode, opening.exclusive_use()) {
                 let begun = page_cache.begin_use(unique, file, wanted);
                 begun.inspect_err(|_| page_cache.untracked.end_request(unique))?;
-            }
-            let mut caller = caller;
-            if header.opcode == opcode::OPEN {
-                capabilities::add_credentials(&mut caller, &opening.call().2, tid);
             }
             step(unanswered, unique, tid, opening, caller, arrival)
         }

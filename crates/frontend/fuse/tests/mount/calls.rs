@@ -279,33 +279,62 @@ fn a_link_beside_the_removal_of_another_link_finds_its_file() {
     assert_eq!(errno(linked), libc::EPERM);
 }
 
-/// Another machine gives the file a second name after the `unlink` has looked it up. So the kernel lowers
-/// its count of links from 1 to 0, and the `link` fails without a request.
-#[test]
-#[should_panic(expected = "the file is not found")]
-fn known_bug_a_link_beside_the_removal_of_what_seemed_the_last_link_finds_its_file() {
+/// A file with the names `message` and `trash/copy`, and a count of one link, as if another machine had made the
+/// first after an `unlink` had looked up the second. The calls that `wait` get no answer at first.
+fn with_uncounted_link(wait: fn(&Op) -> bool) -> Machine {
     let machine = Machine::new();
     fs::write(machine.path("copy"), "").unwrap();
+    // For this mode a `link` fetches no attributes, whatever `fs.protected_hardlinks` is.
+    rustix::fs::chmod(machine.path("copy"), rustix::fs::Mode::SUID).unwrap();
     for dir in ["inbox", "trash"] {
         fs::create_dir(machine.path(dir)).unwrap();
     }
-    machine.answer_with(|files, call| {
+    machine.answer_with(move |files, call| {
         if matches!(call.op, Op::Rename { .. }) {
             files.link("copy", "message");
         }
-        let mut answer = (!matches!(call.op, Op::Remove { .. })).then(|| files.execute(call))?;
+        let mut answer = (!wait(&call.op)).then(|| files.execute(call))?;
         if let Ok(emberfs_types::Reply::Found(_, inode)) = &mut answer {
             inode.links = 1;
         }
         Some(answer)
     });
     fs::rename(machine.path("copy"), machine.path("trash/copy")).unwrap();
+    machine
+}
+
+/// The kernel lowers its count of links from 1 to 0, upon which a `link` would fail without a request.
+#[test]
+fn a_link_beside_the_removal_of_what_seemed_the_last_link_finds_its_file() {
+    let machine = with_uncounted_link(|op| matches!(op, Op::Remove { .. }));
     let linked = std::thread::scope(|scope| {
-        scope.spawn(|| fs::remove_file(machine.path("trash/copy")).unwrap());
+        scope.spawn(|| {
+            fs::remove_file(machine.path("trash/copy")).unwrap();
+            fs::metadata(machine.path("")).unwrap();
+        });
         machine.await_call(|call| matches!(call.op, Op::Remove { .. }));
         let linking =
             scope.spawn(|| fs::hard_link(machine.path("message"), machine.path("inbox/new")));
-        machine.await_call(|call| matches!(&call.op, Op::Lookup(it) if it.as_bytes() == b"new"));
+        machine
+            .await_call(|call| matches!(&call.op, Op::Lookup(it) if it.as_bytes() == b"message"));
+        // If that lookup has its reply, this gives the kernel time to take it.
+        std::thread::sleep(std::time::Duration::from_millis(100));
+        machine.answer_waiting(true);
+        linking.join().unwrap()
+    });
+    assert_eq!(errno(linked), libc::EPERM);
+}
+
+#[test]
+#[should_panic(expected = "the file is not found")]
+fn known_bug_a_link_whose_lookup_precedes_such_a_removal_finds_its_file() {
+    let is_new = |op: &Op| matches!(op, Op::Lookup(it) if it.as_bytes() == b"new");
+    let machine = with_uncounted_link(is_new);
+    let linked = std::thread::scope(|scope| {
+        let linking =
+            scope.spawn(|| fs::hard_link(machine.path("message"), machine.path("inbox/new")));
+        machine.await_call(|call| is_new(&call.op));
+        fs::remove_file(machine.path("trash/copy")).unwrap();
         machine.answer_waiting(true);
         linking.join().unwrap()
     });

@@ -277,7 +277,7 @@ impl PageCache {
         }
         match purpose {
             Purpose::InvalidatorLookup(..) if answer.is_ok() => {
-                tracker.update_sizes(file, Sizes::looked_up);
+                tracker.note_lookup(file);
             }
             Purpose::Write { .. } | Purpose::Truncate(_) | Purpose::SizeAfterTruncate(_) => {
                 tracker.update_sizes(file, Sizes::locked);

@@ -29,6 +29,7 @@ use super::transfers::{Plan, Transfers};
 use super::{CallbackView, PageCache};
 use crate::abi::{self, opcode};
 use crate::decode::Arguments;
+use crate::device::SizeNeed;
 use crate::directories::is_substitute;
 
 /// How far from the end of a file a lock may be counted. The library's probes lie much further away.
@@ -38,6 +39,9 @@ const NEAR_POISONED_SIZE: u64 = 1 << 48;
 /// far, but at least after `INSPECT_PAUSE`. After `INSPECT_MAX` it counts as unknown.
 const INSPECT_PAUSE: Duration = Duration::from_micros(50);
 const INSPECT_MAX: Duration = Duration::from_secs(1);
+
+/// How long after its request a call may still wait for a slow invalidation.
+const AWAITING_SIZE: Duration = Duration::from_secs(3);
 
 /// What is known of a request that has no reply yet.
 #[derive(Debug)]
@@ -58,6 +62,7 @@ pub struct Tracked {
     pub uses_open_file: bool,
     /// The handle through which it changes the contents of a file.
     pub writes_through: Option<emberfs_types::Handle>,
+    pub needs_size: Option<SizeNeed>,
     purpose: Purpose,
     /// Since when the call has been waiting for its caller to be inspected, if it is.
     inspecting: Option<Instant>,
@@ -171,6 +176,7 @@ impl Tracked {
             change: Change::None,
             uses_open_file: false,
             writes_through: None,
+            needs_size: None,
             purpose,
             inspecting: None,
             unchecked: None,
@@ -326,6 +332,9 @@ impl PageCache {
         };
         let (unique, tid, inspecting) = (header.unique, header.pid, is_suspect.then(now));
         let uses_open_file = tracker.is_open(call.file) && call.caller.premise.is_none();
+        // The gate asks on behalf of a call that uses the size.
+        let needs_size = matches!(purpose, Purpose::Seek)
+            || is_invalidator && matches!(purpose, Purpose::SyncOrStat);
         let resizes = tracker.note_request(call, unique, tid);
         Ok(Tracked {
             unique,
@@ -337,6 +346,7 @@ impl PageCache {
             change: Change::None,
             uses_open_file,
             writes_through: None,
+            needs_size: needs_size.then(|| SizeNeed { tid, until: now() + AWAITING_SIZE }),
             purpose,
             inspecting,
             unchecked,

@@ -3,6 +3,7 @@ use std::os::unix::net::UnixStream;
 
 use emberfs_types::{Arrival, Caller, Index, Invalidation, LockOwner, Position, ShardId, VolumeId};
 
+use super::super::poison::LOOKUPS_MAX;
 use super::super::protocol::{Connection, Report, frame};
 use super::super::sizes::Sizes;
 use super::*;
@@ -184,4 +185,58 @@ fn a_read_after_a_takeover_does_not_fail_because_the_size_is_slow_to_restore() {
         };
         assert_eq!(answer, if has_primary { data } else { Err(Errno::EIO) });
     }
+}
+
+/// An open file that another machine has truncated, and whose invalidation has begun.
+fn being_truncated() -> (PageCache, UnixStream) {
+    let ((stream, invalidator), file) = (UnixStream::pair().unwrap(), FileId::ROOT);
+    let mut cache = PageCache::new(-1, crate::Features::default());
+    cache.tracker.attach(Connection::new(stream, 0).unwrap(), Vec::new());
+    cache.opened(file, Handle(1), 1000, false);
+    let position = Position { index: Index(1), ..Position::default() };
+    let (size, shrunk, foreign, start, end) = (10, true, true, 0, u64::MAX);
+    cache.invalidate(Invalidation { file, size, shrunk, foreign, start, end, position }, false);
+    (cache, invalidator)
+}
+
+fn get_attributes(handle: Option<Handle>) -> (Call, Answer) {
+    let (caller, file) = (Caller::default(), FileId::ROOT);
+    let inode = Inode { size: 10, ..Inode::empty(Kind::File, 0, Timestamp::default()) };
+    let call = Call { caller, file, handle, op: Op::GetAttr, arrival: Arrival::Waiting };
+    (call, Ok(Reply::Found(file, inode)))
+}
+
+#[test]
+fn an_invalidation_does_not_end_while_the_kernel_discards_every_lookup() {
+    let ((mut cache, mut invalidator), file) = (being_truncated(), FileId::ROOT);
+    for (lookups, is_kept) in [(LOOKUPS_MAX, false), (LOOKUPS_MAX, false), (2, true)] {
+        for _ in 0..lookups {
+            let (call, mut answer) = get_attributes(None);
+            let purpose = Purpose::InvalidatorLookup(call, 1);
+            cache.before_reply(&Tracked { purpose, ..Tracked::plain(1, 1, file) }, &mut answer);
+        }
+        invalidator.write_all(&frame(&Report::Invalidated(file))).unwrap();
+        cache.poll_invalidator();
+        assert_eq!(cache.pop_invalidated().is_some(), is_kept);
+    }
+}
+
+#[test]
+fn no_call_uses_the_old_size_during_a_slow_invalidation() {
+    let ((mut cache, _invalidator), file) = (being_truncated(), FileId::ROOT);
+    let ((mut call, _), (kernel, device)) =
+        (get_attributes(Some(Handle(1))), UnixStream::pair().unwrap());
+    call.caller.process.pid = 1;
+    let header = abi::InHeader { opcode: opcode::GETATTR, unique: 2, ..Default::default() };
+    let seek = cache.track(&header, Arguments(&[]), &mut call).unwrap();
+    let mut reply = crate::device::Device::new(device.into()).unwrap().wrap(2, Ok(&[]));
+    reply.needs_size = seek.needs_size.map(|it| SizeNeed { until: now(), ..it });
+    cache.tracker.held_replies(file).unwrap().push(reply);
+    cache.raise_size(emberfs_types::CallId(3), file, 20, false);
+    for round in 0..10 {
+        cache.tick(now() + Duration::from_secs(round), &[], &Until(Instant::NEVER));
+    }
+    assert_eq!(rustix::io::ioctl_fionread(&kernel), Ok(0), "the seek has its reply");
+    assert!(cache.pop_expired().is_some() && cache.pop_raised().is_none());
+    assert!(cache.tracker.may_have_old_size(file) && cache.may_have_been_stale(file));
 }

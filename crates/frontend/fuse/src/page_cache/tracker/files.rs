@@ -35,7 +35,7 @@ pub struct OpenFile {
     pub was_crossed: bool,
     /// The mode, owner and group in the last reply.
     pub rights: Option<(u16, u32, u32)>,
-    /// The kernel is being made to keep those.
+    /// The kernel is being made to keep those, or a size that it has discarded many times.
     pub is_taking_rights: bool,
     /// It was first opened with `O_DIRECT`, and so has no [backing file](crate::backing).
     pub lacks_backing: bool,

@@ -1,16 +1,19 @@
 //! The queue of each file's invalidations, and the replies that wait for them.
 
 use emberfs_host::now;
-use emberfs_types::{CallId, FileId, Inode, Invalidation, Position, ShardId, Timestamp};
+use emberfs_types::{CallId, FileId, Inode, Instant, Invalidation, Position, ShardId, Timestamp};
 
 use super::Tracker;
 use super::files::OpenFile;
 use super::resizing::Truncation;
 use crate::device::PendingReply;
+use crate::page_cache::poison::LOOKUPS_MAX;
 use crate::page_cache::protocol::Command;
+use crate::page_cache::sizes::Sizes;
 
-/// No reply is held for more rounds than this. Its caller may hold a kernel lock that the
-/// invalidator needs.
+/// A reply that does not depend on the kernel's size is held for so many rounds at most. Its caller may hold a kernel lock that the
+/// invalidator needs. The invalidation is then *overdue*, and the calls that would use the kernel's size
+/// wait or fail until it has ended.
 const HOLD_ROUNDS: u32 = 5;
 
 #[derive(Debug)]
@@ -23,18 +26,24 @@ pub struct PendingInvalidation {
     appends: Vec<CallId>,
     /// How many rounds it has lasted.
     rounds: u32,
+    /// How many of the invalidator's lookups have been answered since it was last sent.
+    lookups: usize,
 }
 
 impl PendingInvalidation {
-    /// Delivers the replies that have been held for too long, and returns the appends that have.
-    pub fn count_round(&mut self) -> Vec<CallId> {
+    /// Delivers the replies that have been held for too long, but returns those that must fail.
+    pub fn count_round(&mut self, now: Instant) -> Vec<PendingReply> {
         self.rounds += 1;
-        if self.rounds <= HOLD_ROUNDS {
+        if !self.is_overdue() {
             return Vec::new();
         }
-        self.held.drain(..).for_each(PendingReply::deliver);
+        self.held.extract_if(.., |it| it.needs_size.is_none()).for_each(PendingReply::deliver);
         self.holds_truncation = false;
-        std::mem::take(&mut self.appends)
+        self.held.extract_if(.., |it| it.needs_size.is_some_and(|need| need.until <= now)).collect()
+    }
+
+    const fn is_overdue(&self) -> bool {
+        self.rounds > HOLD_ROUNDS
     }
 }
 
@@ -61,7 +70,7 @@ impl Tracker {
             Some(Truncation::Answered(_)) => truncation.take().is_some(),
             None => false,
         };
-        let (holds_truncation, held, appends, rounds) = Default::default();
+        let (holds_truncation, held, appends, rounds, lookups) = Default::default();
         let invalidation = PendingInvalidation {
             change,
             follows_truncation,
@@ -69,6 +78,7 @@ impl Tracker {
             held,
             appends,
             rounds,
+            lookups,
         };
         match self.files.invalidations_mut(file) {
             [] => self.begin(invalidation),
@@ -104,6 +114,18 @@ impl Tracker {
 
     pub fn is_invalidating(&self, file: FileId) -> bool {
         !self.files.invalidations(file).is_empty()
+    }
+
+    pub(super) fn is_overdue(&self, file: FileId) -> bool {
+        self.files.invalidations(file).iter().any(PendingInvalidation::is_overdue)
+    }
+
+    /// Notes the answer to one of the invalidator's lookups.
+    pub fn note_lookup(&mut self, file: FileId) {
+        self.update_sizes(file, Sizes::looked_up);
+        if let Some(present) = self.files.invalidations_mut(file).first_mut() {
+            present.lookups += 1;
+        }
     }
 
     /// If the file is being invalidated, the queue in which a reply waits until that is done.
@@ -176,10 +198,23 @@ impl Tracker {
     pub(super) fn handle_invalidated(&mut self, file: FileId) {
         let was_for_size = self.looks_up_size(file);
         let mut invalidations = self.files.take_invalidations(file).into_iter();
-        let ended = invalidations.next().expect("one is being made");
+        let mut ended = invalidations.next().expect("one is being made");
+        let was_extended = self.files.open(file).is_some_and(|it| it.refreshes.was_extended);
+        if std::mem::take(&mut ended.lookups) >= LOOKUPS_MAX && !was_extended {
+            // The end of each write makes the kernel discard a lookup, so the writes' replies wait from now on.
+            if let Some(open) = self.files.open_mut(file) {
+                open.is_taking_rights = true;
+            }
+            ended.rounds = 0;
+            self.send_invalidation(ended);
+            return self.files.entry(file).invalidations.extend(invalidations);
+        }
+        if ended.is_overdue() {
+            self.doubt_size(file);
+        }
         if let Some(OpenFile { sizes, refreshes, .. }) = self.files.open_mut(file) {
             sizes.end_invalidation(ended.change.size);
-            if sizes.has_given_up() && refreshes.was_extended {
+            if sizes.has_given_up() {
                 refreshes.miss(was_for_size);
             }
             refreshes.end(sizes.has_kept_lookup(), now());

@@ -93,9 +93,9 @@ impl Tracker {
         self.restores.includes(file) || self.expiring(file).is_some()
     }
 
-    /// Whether the kernel may have kept an old size, through an outage or a missed refresh.
+    /// Whether the kernel may have kept an old size, through an outage, a missed refresh or a slow invalidation.
     pub fn may_have_old_size(&self, file: FileId) -> bool {
-        self.may_have_missed_size(file) || self.has_lapsed(file)
+        self.may_have_missed_size(file) || self.has_lapsed(file) || self.is_overdue(file)
     }
 
     /// Whether a file's deadline has passed, and its size has not been restored since.
@@ -105,7 +105,9 @@ impl Tracker {
     }
 
     pub fn may_have_been_stale(&self, file: FileId) -> bool {
-        self.has_lapsed(file) || self.files.cached(file).is_some_and(|it| now() < it.in_doubt_until)
+        self.has_lapsed(file)
+            || self.is_overdue(file)
+            || self.files.cached(file).is_some_and(|it| now() < it.in_doubt_until)
     }
 
     /// Notes that the kernel may have had an old size until now, although no deadline has passed.

@@ -27,6 +27,7 @@ use rustc_hash::FxHashMap;
 use super::invalidator::process::resume;
 use super::late_replies::LateReplies;
 use super::protocol::{Command, Connection, Report};
+use crate::device::PendingReply;
 use files::{Cached, Files};
 use lapses::Restores;
 
@@ -60,6 +61,8 @@ pub struct Tracker {
     pub invalidated: VecDeque<Invalidation>,
     /// The library's appends whose new size the kernel now knows.
     pub raised: VecDeque<CallId>,
+    /// The replies that have waited for their file's size for too long.
+    pub expired: Vec<(FileId, PendingReply)>,
     /// Whether the invalidator may busy-poll while other machines are writing.
     pub may_poll: bool,
     /// Each shard makes its own rounds, over its own volumes.
@@ -172,7 +175,7 @@ impl Tracker {
         let (now, mut closed) = (now(), Vec::new());
         self.files.change_all_of(callbacks.shard(), |file, record| {
             for invalidation in &mut record.invalidations {
-                self.raised.extend(invalidation.count_round());
+                self.expired.extend(invalidation.count_round(now).into_iter().map(|it| (file, it)));
             }
             closed.extend(record.cached.take_if(|_| !callbacks.covers(file)).map(|_| file));
             if record.cached.is_none() && record.open.is_none() {
