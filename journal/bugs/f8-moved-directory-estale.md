@@ -74,3 +74,8 @@ We had the daemon refuse to open a substitute, with `ESTALE`. The second holder 
 failed. That is the bug which this page is about. The lock still did not exclude another machine, and the old `..` remained. So the change was not kept.
 
 The kernel sends nothing for a lock on a directory, for `..` or for `getcwd`. The only requests that could be refused in their place are those that open or enter any directory, since each may be moved or locked later.
+
+## Attempts outlive the daemon (F8-restart)
+
+The daemon now records each attempt with its thread in the runtime directory, and clears it once it has succeeded or the thread has had its substitute. The next daemon so answers the kernel's second try as the last one would have,
+and gives no other thread a needless substitute. That costs two small writes for each attempt. The expected failure is now `a_moved_directory_is_found_although_the_daemon_dies…`.

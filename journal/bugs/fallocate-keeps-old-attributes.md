@@ -45,3 +45,8 @@ From 22 to 33% of the locks from the end gave `EIO`. For callers outside the nod
 One lookup that meets one `fallocate` puts the size in doubt for 500 ms, even if only the mode has changed. In one run such callers also got the error on a file that had had a single `fallocate`, beside writes and another machine's truncations.
 
 A change of mode [no longer has that effect](new-mode-refuses-locks.md). A truncation still does.
+
+## Why the needless errors stay (M5-fallocate)
+
+The kernel keeps a lookup only if no `fallocate` of the file is under way or ends between the request and the taking of its reply. Holding back replies makes such a gap between [writes](j30-the-mount-guesses-at-its-limits.md), but not here:
+an `fallocate` is under way from before its request until after its reply, whether we delay it or refuse it. So nothing that the daemon answers can give the kernel the new size or mode, and without the errors the calls would use the old ones.

@@ -48,6 +48,7 @@ Another review also tried to overwrite a record with `RWF_APPEND` after a slow `
 A third review attacked that repair on real nodes. The script for `EPERM` had none in 100 rounds, and that for `RWF_APPEND` lost none of 40 records. Another machine then truncated and grew files at random, beside loops of `fchmod` and `futimens`.
 All 448 calls with `RWF_APPEND` added their byte at the end. Of 472 calls of `copy_file_range`, 462 gave the right length and none a wrong one. The other 10 still gave `EPERM`, with no fault. By reading, that is the refusal which the repair keeps for a file that has grown.
 `known_bug_a_copy_beside_a_chmod…` shows it. The kernel has cut the copy short before the gate sees the call, so without the refusal it could give a false end of file.
+The gate is not told the length that is left, and cannot have the kernel repeat a call, so it can only choose between that risk and an error (M5-copy).
 
 ## Beside `fallocate`
 

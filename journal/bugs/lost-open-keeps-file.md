@@ -30,3 +30,11 @@ The recovery table has one more kind of entry in version 2. A daemon keeps the i
 
 An independent review killed the daemons of four nodes 24 times, under 16 processes that opened 40 files about 160,000 times, four of them under the library. No `open` failed, and the descriptors that were still held could read their files after those had been removed. Once they were closed, every file was freed.
 When the kills came so fast that the supervisor failed the waiting calls, eight files were not freed, which fits what remains above.
+
+## An open that fails without a daemon (M14)
+
+Whoever fails an open that a daemon had read now lists its request in the runtime directory, and the next daemon closes that request's handle, in the engine and in the table for `ETXTBSY`.
+Each entry has the time of the refusal, because a later mount uses the same ids, and a supervisor of 0.4 would not remove the list. Such a supervisor lists nothing either, so the fix needs the restart that ends an upgrade.
+A killed caller needs no entry, since the kernel keeps a request that has been read until it has its reply.
+
+`opens_that_fail_while_their_daemon_is_down_keep_no_space` fails without the fix.

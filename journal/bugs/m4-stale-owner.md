@@ -41,3 +41,8 @@ Root without capabilities could still change a directory that it had ceased to o
 A review attacked the callbacks for directories on real nodes, and found nothing. After each of 495 `chown`s on another machine, the new owner's `fchmod` succeeded and the former owner's gave `EPERM`.
 The directories included a volume's top, moved and removed ones, and ones that another process kept changing. Three stayed open through a reload, a crash and a handover.
 While a node that had the directory open was frozen, a `chown` elsewhere took 3 s, and a `chmod` or a new file was not delayed. A cluster with nodes of 0.2 was not tried.
+
+## Why the error stays on a node that is cut off
+
+The kernel compares the caller with the one owner that it has cached, before it sends a request. That node cannot know the new owner, and no owner matches every caller, so no value that we could store turns `EPERM` into `EIO`.
+Marking the inode as bad at each lapse would, but would break every open directory for good after a short outage. Mounting without `default_permissions` would move all checks of permissions into the daemon. The call could not succeed in either case.

@@ -31,3 +31,8 @@ None that we know of.
 
 An independent review had root without capabilities use files that another machine had just given mode 000, and an owner of 0, 1 or 1001. It opened them for reading, for writing and with `O_TRUNC`, and read a user attribute.
 All 48 calls gave `EACCES`, as on tmpfs. Half of them ran beside a loop of `fallocate`, which keeps the old mode in the kernel. These calls were made on the mount itself, and not through an overlay. By reading, the trust covers only files of user 0, and only reads.
+
+## Why the rest stays
+
+The kernel's stack, which now [shows io_uring](m1-io-uring-position.md#the-kernels-stack), would also show that overlayfs makes an open. But it does not show who mounted the overlay, and any user can mount one in a user namespace.
+To trust such opens would let that user read a file by a mode that the kernel has kept too long, which a loop of `fallocate` arranges. We judged that from the code, and kept the needless error.

@@ -55,7 +55,7 @@ pub fn has_waiting_calls(device: BorrowedFd) -> bool {
 
 /// Fails some of the mount's calls, and has the next daemon fence those whose changes are in doubt.
 pub fn refuse(outage: &mut Outage, config: &Config) -> Result<(), DeviceError> {
-    outage.refuse_recording(|thread, volume, handle| {
+    outage.refuse_recording(Some(&config.runtime_dir()), |thread, volume, handle| {
         let process = Processes::new().and_then(|mut it| Ok(it.identify(thread)?));
         process
             .and_then(|it| {

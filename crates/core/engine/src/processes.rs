@@ -151,6 +151,11 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
         self.shared.note_fences(1);
     }
 
+    /// Closes the handle that an earlier daemon opened for a call which has failed since, if that `is_lost`.
+    pub fn undo_open(&mut self, id: CallId, is_lost: impl FnOnce(Handle) -> bool) {
+        self.writers.undo_open(id, is_lost);
+    }
+
     /// Fences a handle through which the mount itself has failed a write with `EIO`.
     pub fn handle_failed_write(&mut self, handle: Handle) {
         if self.writers.fence_failed_write(handle) {

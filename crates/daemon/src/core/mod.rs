@@ -135,6 +135,14 @@ impl Core {
         let (watches, notifier) =
             watches::start(&session, &config.mount, &config.runtime_dir(), &mailboxes)?;
         let mount = Mount::new(session, &config.runtime_dir())?;
+        for open in emberfs_fuse::RefusedOpen::take_all(&config.runtime_dir()) {
+            let is_lost = move |handle| open.has_lost(handle);
+            mount.session().page_cache().undo_open(open.id, is_lost);
+            for shard in ShardId::all() {
+                mailboxes
+                    .tell(shard, move |it: &mut Shard| it.engine().undo_open(open.id, is_lost));
+            }
+        }
         let completions = Completions::start(polling::completion_threads(config.polling))?;
         let (keeper, version) = (Some(inheritance::log_keeper()?), parts.version.clone());
         let library =

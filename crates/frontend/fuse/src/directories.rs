@@ -46,6 +46,11 @@ const TABLE: &str = "directories";
 /// An entry of that file: a node id, its directory, its parent, and the last parent that was certain.
 type Record = [u64; 4];
 
+/// Another such file, with the attempts whose threads may yet need a substitute. An entry is a thread, a directory
+/// and a parent, and its place follows from the thread. One that is overwritten only leaves the `ESTALE`.
+const ATTEMPTS: &str = "attempts";
+type AttemptRecord = [u64; 3];
+
 /// A substitute's id is this, its directory's volume, and a serial number.
 const SUBSTITUTE: u64 = FileId { volume: VolumeId::RESERVED, inode: InodeId(1 << 43) }.number();
 const SERIAL_BITS: u32 = 23;
@@ -81,6 +86,7 @@ pub struct Directories {
     /// The directories that have had such a change.
     unreported: Vec<FileId>,
     table: Option<File>,
+    attempts_table: Option<File>,
     free_slots: Vec<usize>,
 }
 
@@ -161,12 +167,14 @@ impl Thread {
     }
 }
 
-/// Forgets the directories of an earlier mount.
-pub fn discard_directories(runtime_dir: &Path) -> io::Result<()> {
-    match fs::remove_file(runtime_dir.join(TABLE)) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
-        result => result,
-    }
+/// Forgets the directories and the refused opens of an earlier mount.
+pub fn discard_mount_state(runtime_dir: &Path) -> io::Result<()> {
+    [TABLE, ATTEMPTS, crate::refused_opens::LIST].into_iter().try_for_each(|name| {
+        match fs::remove_file(runtime_dir.join(name)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+            result => result,
+        }
+    })
 }
 
 /// A file in the volume of `node`, for one who has no [`Directories`].
@@ -185,11 +193,12 @@ pub const fn is_substitute(node: u64) -> bool {
 impl Directories {
     /// Takes over from the last daemon, and keeps a table for the next.
     pub fn open(runtime_dir: &Path) -> io::Result<Self> {
-        let path = runtime_dir.join(TABLE);
-        let table =
-            File::options().write(true).create(true).truncate(false).mode(0o600).open(&path)?;
+        let [path, attempts] = [TABLE, ATTEMPTS].map(|it| runtime_dir.join(it));
+        let open =
+            |it| File::options().write(true).create(true).truncate(false).mode(0o600).open(it);
+        let (table, attempts_table) = (Some(open(&path)?), Some(open(&attempts)?));
         // The kernel may still use a substitute that could not be recorded, so its id is not used again.
-        let mut this = Self { table: Some(table), serial: now().0 >> 10, ..Self::default() };
+        let mut this = Self { table, attempts_table, serial: now().0 >> 10, ..Self::default() };
         for (slot, record) in fs::read(&path)?.chunks_exact(size_of::<Record>()).enumerate() {
             let [node, dir, parent, former] = Record::read_from_bytes(record).expect("it is whole");
             let known = Node { dir, parent, former, lookups: 1, slot };
@@ -199,6 +208,12 @@ impl Directories {
                 this.free_slots.push(twice.slot);
             } else if node != dir {
                 this.substitutes.insert((dir, parent), node);
+            }
+        }
+        for record in fs::read(&attempts)?.chunks_exact(size_of::<AttemptRecord>()) {
+            let [tid, dir, parent] = AttemptRecord::read_from_bytes(record).expect("it is whole");
+            if this.nodes.get(&dir).is_some_and(|it| it.parent == parent && it.former != parent) {
+                this.threads.entry(tid as u32).or_default().attempts[3] = (dir, parent);
             }
         }
         Ok(this)
@@ -248,7 +263,12 @@ impl Directories {
             Some(last) if header.opcode == opcode::LOOKUP && dentries[0] == Some(last.dentry) => {
                 self.note_revalidated(header.pid, &mut thread, last);
             }
-            Some(last) => self.note_looked_up(&mut thread, last, header.node),
+            Some(last) => {
+                self.note_looked_up(&mut thread, last, header.node);
+                if last.node != last.dir || last.is_attempt && header.node == last.node {
+                    self.store_attempt(header.pid, (0, 0));
+                }
+            }
             None => {}
         }
         thread.requests = [thread.requests[1], self.requests];
@@ -411,6 +431,7 @@ impl Directories {
             self.attempts.clear();
         }
         if given.is_attempt {
+            self.store_attempt(tid, (dir, parent));
             let first = Attempt { dir, only_by: Some(tid), ended: None };
             self.attempts.entry(dentry).or_insert(first).only_by.take_if(|it| *it != tid);
         }
@@ -496,6 +517,12 @@ impl Directories {
     fn store(&self, node: u64) {
         let Node { dir, parent, former, slot, .. } = self.nodes[&node];
         self.write(slot, [node, dir, parent, former]);
+    }
+
+    fn store_attempt(&self, tid: u32, (dir, parent): (u64, u64)) {
+        let record: AttemptRecord = [tid.into(), dir, parent];
+        let at = tid as usize % RECENT_MAX * size_of::<AttemptRecord>();
+        _ = self.attempts_table.as_ref().map(|it| it.write_at(record.as_bytes(), at as u64));
     }
 
     /// If the file system is full, the next daemon may give `ESTALE` for this directory.

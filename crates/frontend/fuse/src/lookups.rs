@@ -6,8 +6,9 @@
 //! - If the call succeeds, the kernel marks the directory that it had found as removed, and nothing undoes
 //!   that. So the call names that directory as its [premise](emberfs_types::Premise).
 //! - If a rename's source and target are one file, the kernel succeeds without a request. They also seem
-//!   so if another machine has made the same rename between the two lookups. The second then fails with
-//!   `ESTALE`, upon which the kernel starts again. Only a rename makes two lookups in a row, since every
+//!   so if another machine has made the same rename between the two lookups. The second then finds nothing,
+//!   so that the kernel asks the primary. An exchange needs a target, and gets `ESTALE`, upon which the kernel
+//!   starts again. Only a rename makes two lookups in a row, since every
 //!   step of a path begins with a request for its directory's attributes.
 //!
 //! No series of lookups can show that two names were links of one file at once. So the primary is asked for
@@ -21,6 +22,7 @@ use rustc_hash::FxHashMap;
 use crate::abi::{self, opcode};
 use crate::decode::Arguments;
 use crate::directories::{Dentry, dentry, in_same_volume};
+use crate::page_cache::is_moving;
 
 /// Once this many threads are known, those that have made no lookup since the last such time are forgotten.
 const THREADS_MAX: usize = 1 << 14;
@@ -162,7 +164,7 @@ impl Lookups {
             };
             if misleads {
                 // The source is kept, since the kernel asks again if this was a revalidation.
-                *answer = Err(Errno::ESTALE);
+                *answer = Err(withhold_target(tid));
                 return;
             }
             let link = match call {
@@ -173,6 +175,9 @@ impl Lookups {
             };
             found = Some(Found { dentry, file, is_directory, changed, links: inode.links, link });
         } else if confirming.is_some() {
+            if *answer == Err(Errno::ESTALE) {
+                *answer = Err(withhold_target(tid));
+            }
             // Here too the source is kept.
             return;
         }
@@ -184,4 +189,9 @@ impl Lookups {
             first_file.or(found.as_ref().filter(|it| !it.is_directory).map(|it| it.file));
         self.threads.insert(tid, Thread { found, is_in_a_row: true, first_file });
     }
+}
+
+/// The error for a lookup of a rename's target that would mislead the kernel.
+fn withhold_target(tid: u32) -> Errno {
+    if is_moving(tid) { Errno::ENOENT } else { Errno::ESTALE }
 }

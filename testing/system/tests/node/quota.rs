@@ -140,3 +140,33 @@ fn a_quota_on_one_users_directory_is_refused_and_changes_nothing() {
     assert_eq!(statvfs(&ada).unwrap().f_files, 100);
     assert_eq!(used(&cluster, &ada), used(&cluster, &top(1)));
 }
+
+/// The cut stops each thread in one of its requests, and so some in the `open` itself.
+#[test]
+fn opens_that_fail_while_their_daemon_is_down_keep_no_space() {
+    let (cluster, user) = with_quota("--quota-bytes", "1M");
+    let free = || rustix::fs::statvfs(user(1)).unwrap().f_bfree;
+    let (empty, path) = (free(), user(2).join("message"));
+    fs::write(&path, vec![1; 1 << 19]).unwrap();
+    wait_for("the file to count", || (free() < empty).then_some(())).unwrap();
+    let have_begun = std::sync::Barrier::new(65);
+    std::thread::scope(|scope| {
+        for _ in 0..64 {
+            scope.spawn(|| {
+                _ = fs::File::open(&path);
+                have_begun.wait();
+                while fs::File::open(&path).is_ok() {}
+            });
+        }
+        have_begun.wait();
+        (0..20).for_each(|_| _ = fs::File::open(&path));
+        cluster
+            .cut(2, None, emberfs_harness::Direction::Both)
+            .and_then(|()| cluster.kill(2))
+            .unwrap();
+    });
+    cluster.heal(2).and_then(|()| cluster.start(2)).unwrap();
+    wait_for("the node to be back", || fs::metadata(&path).ok()).unwrap();
+    fs::remove_file(user(1).join("message")).unwrap();
+    wait_for("the file to be freed", || (free() == empty).then_some(())).unwrap();
+}

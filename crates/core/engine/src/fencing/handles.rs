@@ -130,9 +130,9 @@ impl<L: RecoveryTable> Writers<L> {
         self.handles.openers.insert(handle, process);
     }
 
-    /// Closes the handle that an earlier daemon opened for a call which is now repeated with `handle`.
-    pub fn undo_open(&mut self, id: CallId, handle: Handle) {
-        if let Some(lost) = self.handles.earlier_opens.remove(&id).filter(|&it| it != handle) {
+    /// Closes the handle that an earlier daemon opened for a call, if that `is_lost`.
+    pub fn undo_open(&mut self, id: CallId, is_lost: impl FnOnce(Handle) -> bool) {
+        if let Some(lost) = self.handles.earlier_opens.remove(&id).filter(|&it| is_lost(it)) {
             self.closed(lost);
         }
     }

@@ -160,6 +160,13 @@ pub fn descriptor_of_change(tid: u32) -> Option<u32> {
     u32::try_from(fd as i32).ok().filter(|_| has_no_path)
 }
 
+/// Whether a thread is asleep in a rename whose target need not exist.
+pub fn is_moving(tid: u32) -> bool {
+    let Some((Some(number), registers)) = registers(tid) else { return false };
+    let flags = registers.get(4).filter(|_| number == libc::SYS_renameat2);
+    RENAMES.contains(&number) && flags.is_none_or(|it| it & u64::from(libc::RENAME_EXCHANGE) == 0)
+}
+
 /// Whether a thread is known to be in one of the [`READS`].
 pub fn is_plain_read(tid: u32) -> bool {
     registers(tid).and_then(|it| it.0).is_some_and(|number| READS.contains(&number))

@@ -57,8 +57,8 @@ impl Programs {
     }
 
     /// Removes such a handle, since the kernel never had the reply.
-    pub fn undo_open(&mut self, id: u64) -> Option<Handle> {
-        self.inherited.remove(&id).filter(|&handle| self.remove(handle))
+    pub fn undo_open(&mut self, id: u64, is_lost: impl FnOnce(Handle) -> bool) -> Option<Handle> {
+        self.inherited.remove(&id).filter(|&handle| is_lost(handle) && self.remove(handle))
     }
 
     /// Returns whether the handle had either use.

@@ -7,9 +7,9 @@ use std::path::PathBuf;
 use std::process::{Child, Command};
 
 use emberfs_types::{Call, Errno, Name, Op, Premise, RenameMode, Reply};
-use rustix::fs::{AtFlags, FlockOperation, flock, statat};
+use rustix::fs::{AtFlags, CWD, FlockOperation, RenameFlags, flock, renameat_with, statat};
 
-use crate::machine::Machine;
+use crate::machine::{Machine, eventually};
 
 /// Two machines. The first has cached every directory.
 fn machines() -> (Machine, Machine) {
@@ -178,10 +178,8 @@ fn a_new_daemon_knows_where_the_kernel_has_each_directory() {
     rename(&here, "1/second", "2/second");
 }
 
-/// The new daemon does not know that the kernel is already repeating the call.
 #[test]
-#[should_panic(expected = "StaleNetworkFileHandle")]
-fn known_bug_a_moved_directory_is_not_found_if_the_daemon_dies_between_the_kernels_two_tries() {
+fn a_moved_directory_is_found_although_the_daemon_dies_between_the_kernels_two_tries() {
     let (mut here, there) = machines();
     let _held = Held::rename(&here);
     rename(&there, "0/folder", "1/folder");
@@ -356,6 +354,7 @@ fn pass_token(step: i64) {
         if let Op::Lookup(name) = &call.op {
             let (from, to) =
                 if name.as_bytes() == b"free" { ("held", "free") } else { ("free", "held") };
+            await_sleep(call);
             _ = files.execute(&renaming(call, from, to));
         }
         let mut answer = files.execute(call);
@@ -367,24 +366,40 @@ fn pass_token(step: i64) {
     });
     for _ in 0..3 {
         let error = fs::rename(here.path("free"), here.path("held")).expect_err("it has not won");
-        assert_eq!(error.raw_os_error(), Some(libc::ESTALE));
+        assert_eq!(error.raw_os_error(), Some(libc::ENOENT));
     }
+}
+
+/// Waits until a caller can be inspected, as it can after a round trip to a primary.
+fn await_sleep(call: &Call) {
+    let emberfs_types::Recipient::Kernel(tid) = call.caller.recipient else { unreachable!() };
+    let state = || fs::read_to_string(format!("/proc/{tid}/syscall")).unwrap();
+    eventually(|| (!state().starts_with("running")).then_some(()));
+}
+
+#[test]
+fn a_rename_that_loses_a_race_twice_gets_enoent() {
+    assert_eq!(lose_race_twice(RenameFlags::empty()), libc::ENOENT);
 }
 
 /// The kernel repeats a call only once.
 #[test]
 #[should_panic(expected = "the loser gets ESTALE")]
-fn known_bug_a_rename_that_loses_a_race_twice_gets_no_estale() {
+fn known_bug_an_exchange_that_loses_a_race_twice_gets_no_estale() {
+    assert_ne!(lose_race_twice(RenameFlags::EXCHANGE), libc::ESTALE, "the loser gets ESTALE");
+}
+
+fn lose_race_twice(flags: RenameFlags) -> i32 {
     let here = Machine::new();
     fs::create_dir(here.path("job")).unwrap();
     here.answer_with(|files, call| {
         if let Op::Lookup(name) = &call.op {
             let (from, to) =
                 if name.as_bytes() == b"job" { ("taken", "job") } else { ("job", "taken") };
+            await_sleep(call);
             _ = files.execute(&renaming(call, from, to));
         }
         Some(files.execute(call))
     });
-    let error = fs::rename(here.path("job"), here.path("taken")).unwrap_err();
-    assert_ne!(error.raw_os_error(), Some(libc::ESTALE), "the loser gets ESTALE");
+    renameat_with(CWD, here.path("job"), CWD, here.path("taken"), flags).unwrap_err().raw_os_error()
 }

@@ -6,8 +6,8 @@ use std::os::fd::AsFd;
 use std::os::unix::fs::FileExt;
 use std::thread::{self, JoinHandle};
 
-use emberfs_fuse::{Features, MountError, Outage, mount, unmount};
-use emberfs_host::FailStop;
+use emberfs_fuse::{Features, MountError, Outage, RefusedOpen, mount, unmount};
+use emberfs_host::{FailStop, Handles};
 use emberfs_types::{Arrival, Call, Op};
 
 use crate::errno;
@@ -107,10 +107,8 @@ fn an_open_whose_reply_is_lost_is_repeated_with_a_new_handle() {
     assert!(closed.handle == second && second != first);
 }
 
-/// The engine and the table for `ETXTBSY` both keep the handle, until its open is repeated or it is released.
 #[test]
-#[should_panic(expected = "the file stays open")]
-fn known_bug_an_open_that_fails_after_its_daemon_has_made_it_is_undone() {
+fn an_open_that_fails_after_its_daemon_has_made_it_is_recorded_for_the_next() {
     let mut machine = Machine::new();
     let path = machine.path("file");
     fs::write(&path, "").unwrap();
@@ -121,12 +119,11 @@ fn known_bug_an_open_that_fails_after_its_daemon_has_made_it_is_undone() {
     machine.kill();
     let mut outage =
         Outage::begin(machine.device.as_fd(), Features::default(), FailStop::default()).unwrap();
-    eventually(|| outage.refuse().ok().filter(|()| opening.is_finished()));
+    let runtime_dir = tempfile::tempdir().unwrap();
+    let mut refuse = || outage.refuse_recording(Some(runtime_dir.path()), |_, _, _| true);
+    eventually(|| refuse().ok().filter(|()| opening.is_finished()));
     assert_eq!(errno(opening.join().unwrap()), libc::EIO);
 
-    drop(outage);
-    machine.start();
-    fs::metadata(machine.path("file")).unwrap();
-    let is_undone = machine.take_calls().iter().any(|it| is_open(it) || it.handle == handle);
-    assert!(is_undone, "the file stays open");
+    let [open] = RefusedOpen::take_all(runtime_dir.path())[..] else { panic!("it stays open") };
+    assert!(open.has_lost(handle.unwrap()) && !open.has_lost(Handles::default().allocate()));
 }
