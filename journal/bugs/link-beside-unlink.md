@@ -34,8 +34,8 @@ Beside a remover that went to sleep after each `unlink`, none of 230,000 calls o
 
 ## Every removal is followed (M13)
 
-The review of the causes at 1156deb3 proposed to follow every removal, and to hold every reply about its file, so that the held lookup would correct the count. With that alone the test passed, but a trace showed another reason.
-The kernel discards the held reply, which is older than the `unlink`. It was `fs.protected_hardlinks` that fetched the count again, and it does not for a set-id file. So a held lookup by `link` now gets `ESTALE` if the removal
+The review of the causes at 1156deb3 proposed to follow every removal, and to hold every reply about its file, so that the held lookup would correct the count. That is enough if the kernel has dropped the inode meanwhile.
+If the file is open, the kernel discards the held reply, which is older than the `unlink`. So a held lookup by `link` now gets `ESTALE` if the removal
 took the count to 0, and the kernel repeats it. Such a lookup also waits beyond 500 ms, since `link` needs the remover's lock anyway.
 
 `a_link_beside_the_removal_of_what_seemed_the_last_link_finds_its_file` fails without the fix. A lookup or `stat` of a file now waits for an `unlink` of it that is under way on the same mount.

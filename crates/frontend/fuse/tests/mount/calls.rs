@@ -307,6 +307,7 @@ fn with_uncounted_link(wait: fn(&Op) -> bool) -> Machine {
 #[test]
 fn a_link_beside_the_removal_of_what_seemed_the_last_link_finds_its_file() {
     let machine = with_uncounted_link(|op| matches!(op, Op::Remove { .. }));
+    let _keeps_inode = fs::File::open(machine.path("trash/copy")).unwrap();
     let linked = std::thread::scope(|scope| {
         scope.spawn(|| {
             fs::remove_file(machine.path("trash/copy")).unwrap();
