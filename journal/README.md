@@ -593,3 +593,5 @@ test and its cost. An id is the letter of the review's area and a number. [The k
 - [ST8. A node with a hung disk stopped following the map](bugs/st8-hung-disk-stops-the-map.md)
 - [ST5. A primary with a full disk neither repaired a block nor handed over](bugs/st5-full-primary-keeps-its-damage.md)
 - [J4. The library missed the threads of `SIGEV_THREAD`](bugs/j4-threads-of-notifications.md)
+- [RC1, RC4. A damaged inode or directory kept a node down, or without its copies](bugs/rc1-damaged-metadata.md)
+- [RC3. A flipped bit on one disk was written into the map](bugs/rc3-flipped-bit-reaches-the-map.md)

@@ -7,6 +7,7 @@
 
 #![forbid(unsafe_code)]
 
+mod checked_json;
 mod embedded;
 mod etcd;
 mod format;

@@ -18,7 +18,7 @@ use emberfs_types::{Epoch, Placement, VolumeId};
 use serde::{Deserialize, Serialize};
 use tracing::warn;
 
-use crate::{Error, Map, Swap};
+use crate::{Error, Map, Swap, checked_json};
 
 /// The epoch of a false removal once the copies have corrected it. No entry is older.
 const VOID: Epoch = Epoch(0);
@@ -110,7 +110,7 @@ impl Removals {
             Vec::new()
         });
         // A crash can leave part of a line, for a removal that had not been confirmed.
-        let lines = bytes.split(|&byte| byte == b'\n').flat_map(serde_json::from_slice::<Removal>);
+        let lines = bytes.split(|&byte| byte == b'\n').flat_map(checked_json::decode::<Removal>);
         let all = lines.map(|it| (it.volume, it)).collect();
         let state = Mutex::new(State { all, ..State::default() });
         Self { state, added: Condvar::new(), file: Some(file) }
@@ -217,7 +217,7 @@ fn append(path: &Path, removals: &[Removal]) -> io::Result<()> {
     let mut lines = Vec::new();
     for removal in removals {
         lines.push(b'\n');
-        serde_json::to_writer(&mut lines, removal)?;
+        lines.extend(checked_json::encode(removal));
     }
     let mut file = File::options().append(true).create(true).open(path)?;
     file.write_all(&lines)?;

@@ -18,7 +18,7 @@ use tracing::warn;
 
 use crate::kept_file::{self, KeptFile};
 use crate::removals::{Removal, Removals};
-use crate::{Entry, Error, Map, Swap};
+use crate::{Entry, Error, Map, Swap, checked_json};
 
 /// What a node remembers of the map.
 #[derive(Default)]
@@ -87,7 +87,7 @@ impl KnownEntries {
         }
         if let Some(file) = self.file.as_ref().filter(|_| is_news) {
             let all: Vec<_> = members.values().collect();
-            file.set(serde_json::to_vec(&all).expect("members can be encoded"));
+            file.set(checked_json::encode(&all));
         }
     }
 
@@ -175,11 +175,11 @@ pub(crate) fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
 pub(crate) fn read<T: Default + DeserializeOwned>(file: &Path) -> io::Result<T> {
     match fs::read(file) {
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(T::default()),
-        bytes => Ok(serde_json::from_slice(&bytes?)?),
+        bytes => Ok(checked_json::decode(&bytes?)?),
     }
 }
 
 /// Replaces a file of JSON.
 pub(crate) fn write(file: &Path, contents: &impl Serialize) -> io::Result<()> {
-    kept_file::replace(file, &serde_json::to_vec(contents)?)
+    kept_file::replace(file, &checked_json::encode(contents))
 }

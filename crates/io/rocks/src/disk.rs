@@ -83,7 +83,7 @@ impl Disk {
         sizes: Sizes,
     ) -> Result<Self, OpenError> {
         let segments = Segments::open(&dir.join("segments"))?;
-        let found = segments.list()?;
+        let found = list_segments(&segments)?;
         let index = dir.join(index);
         let has_index = index.join("CURRENT").try_exists()?;
         if !found.is_empty() && !has_index {
@@ -224,6 +224,17 @@ impl Disk {
     pub(crate) fn property(&self, name: &PropName) -> u64 {
         self.0.index.property_int_value(name).ok().flatten().unwrap_or(0)
     }
+}
+
+/// A directory that cannot be read has lost its segments, unless the error [passes](crate::read_errors).
+pub fn list_segments(segments: &Segments) -> Result<Vec<u64>, OpenError> {
+    segments.list().map_err(|error| {
+        if crate::is_disk_error(&error) {
+            OpenError::Damaged(format!("its segments cannot be listed: {error}"))
+        } else {
+            error.into()
+        }
+    })
 }
 
 fn usage_key(segment: u64) -> Vec<u8> {

@@ -46,7 +46,10 @@ pub fn probe(index: &Path) -> Result<(), OpenError> {
             continue;
         }
         for entry in fs::read_dir(dir)?.take(SAMPLES) {
-            let entry = entry?;
+            let Ok(entry) = entry else {
+                failed += 1;
+                break;
+            };
             if !entry.file_type()?.is_file() {
                 continue;
             }

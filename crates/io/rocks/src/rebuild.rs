@@ -20,9 +20,9 @@ use rocksdb::{DB, Options, WriteBatch};
 use rustix::fs::{CWD, RenameFlags, renameat_with};
 
 use crate::config::{Config, Sizes, index_options};
-use crate::disk::{INDEX, open_error, put_usage};
+use crate::disk::{INDEX, list_segments, open_error, put_usage};
 use crate::salvage::{self, BATCH_BYTES};
-use crate::segments::Usage;
+use crate::segments::{Segments, Usage};
 use crate::{
     Disk, OpenError, damaged_tables, next_aside, read_errors, spare_manifest, spare_tables, splice,
     summary, sync_parent,
@@ -49,6 +49,7 @@ pub fn is_rebuild_requested(dir: &Path) -> bool {
 pub fn rebuild(dir: &Path, config: &Config, sizes: Sizes) -> Result<(), OpenError> {
     let index = dir.join(INDEX);
     read_errors::probe(&index)?;
+    read_errors::confirm(&index, || list_segments(&Segments::open(&dir.join("segments"))?))?;
     match splice_index(dir, config, sizes) {
         Ok(true) => return Ok(()),
         Ok(false) => {}
@@ -191,7 +192,7 @@ impl Copier {
     }
 
     fn finish(mut self, dir: &Path) -> io::Result<()> {
-        let segments = crate::segments::Segments::open(&dir.join("segments"))?;
+        let segments = Segments::open(&dir.join("segments"))?;
         for (&segment, &(used, _)) in &self.segments {
             put_usage(
                 &mut self.batch,

@@ -72,7 +72,7 @@ impl SpaceMonitor {
     pub fn new(dir: &Path, config: &Config) -> io::Result<Self> {
         let disk = statvfs(dir)?;
         let total = disk.f_blocks * disk.f_frsize;
-        let (sizes, has_ballast) = (Sizes::new(config, total), dir.join(BALLAST).try_exists()?);
+        let (sizes, has_ballast) = (Sizes::new(config, total), dir.join(BALLAST).exists());
         let reserved = fs::metadata(dir.join(RESERVE)).map_or(0, |file| file.blocks() * 512);
         let (free, reclaimable, level, pretends_full) = Default::default();
         Ok(Self {

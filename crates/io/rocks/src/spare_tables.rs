@@ -110,12 +110,19 @@ pub fn restore(index: &Path, wanted: impl Fn(&str) -> bool) -> Result<Vec<String
         if spare.file_name() != SPARE_MANIFEST
             && wanted(&table)
             && let Some((offset, bytes)) = parse(&read_spare(index, spare.file_name())?)
-            && overwrite(&index.join(&table), offset, bytes)?
+            && overwrite(&index.join(&table), offset, bytes).or_else(unless_inode_is_damaged)?
         {
             restored.push(table);
         }
     }
     Ok(restored)
+}
+
+/// Such a table stays as it is, and its rows become a gap.
+fn unless_inode_is_damaged(error: io::Error) -> io::Result<bool> {
+    matches!(error.raw_os_error(), Some(libc::EUCLEAN | libc::EBADMSG))
+        .then_some(false)
+        .ok_or(error)
 }
 
 /// Makes a file hold `bytes` at `offset`, and creates it if need be. Says whether it had to write.
