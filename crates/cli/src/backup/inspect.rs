@@ -160,6 +160,13 @@ impl Prune {
                 );
             }
         }
+        let unreadable: Vec<_> = volumes.into_iter().flat_map(|it| it.unreadable).collect();
+        ensure!(
+            unreadable.is_empty(),
+            "these manifests give an input/output error, so all the objects that they may need are \
+             kept: {}. Check the repository's disk",
+            unreadable.join(", ")
+        );
         Ok(())
     }
 

@@ -10,7 +10,7 @@ use clap::Args;
 use emberfs_admin::backup::{Message, Order, Report, Stage};
 use emberfs_admin::{self as admin, Request, Response};
 use emberfs_backup::{Access, Repository, Summary, in_run};
-use emberfs_types::{AdminOp, Errno, FileId, Placement, TrashOp};
+use emberfs_types::{AdminOp, FileId, Placement, TrashOp};
 use serde_json::{Value, json};
 
 use super::{Location, summary_json, time};
@@ -305,8 +305,7 @@ impl Task {
     fn settle(&self) -> Result<bool> {
         let request = Request::VolumeAdmin(FileId::root_of(self.order.volume), AdminOp::Settle);
         match admin::ask(&self.path, &request)? {
-            // A volume that has other trouble, such as full disks, needs its backup all the more.
-            Response::VolumeAdmin(answer) => Ok(!matches!(answer, Err(Errno::EIO | Errno::ESTALE))),
+            Response::VolumeAdmin(answer) => Ok(answer.is_ok()),
             other => bail!(other.unexpected()),
         }
     }

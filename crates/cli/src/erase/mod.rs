@@ -104,7 +104,9 @@ impl Arguments {
         }
         let open = || {
             let access = self.location.access(Some(&target.path))?;
-            anyhow::Ok(Some((access.url.clone(), Repository::open(&access)?)))
+            let (repository, config) = (Repository::open(&access)?, &target.cluster.config);
+            repository.check_name(&config.name_in_backups(), config.cluster_id)?;
+            anyhow::Ok(Some((access.url, repository)))
         };
         open().context("the volume's backups cannot be opened (--skip-backup leaves them alone)")
     }

@@ -10,6 +10,7 @@
 //! locks/VOLUME/BACKUP_PARENT   a backup that is running
 //! damaged/VOLUME/BACKUP_N      an object that has been found damaged
 //! erasures/VOLUME/PATH/TIME_…  a path that no restore may take from earlier backups
+//! clusters/NAME                which migrated cluster has this name
 //! catalogs/VOLUME              names the backups and locks, in case a listing lacks one
 //! catalogs/volumes             names the volumes, likewise
 //! ```
@@ -35,6 +36,7 @@ mod erasures;
 mod error;
 mod index;
 mod manifest;
+mod namesakes;
 mod parallel;
 mod prune;
 mod repository;
@@ -43,6 +45,8 @@ mod sets;
 mod storage;
 #[cfg(test)]
 mod test_site;
+#[cfg(test)]
+mod upkeep_tests;
 mod verify;
 
 pub use backup::{BackupOptions, Progress};

@@ -275,9 +275,9 @@ impl VolumeStore<'_> {
         self.storage().exists(&self.manifest_name(id))
     }
 
-    /// Whether a backup that has been complete is gone, and not by `prune`, which deletes the receipt first.
+    /// Whether a backup that has been complete is gone, and not by `prune`, which deletes the manifest last.
     pub fn has_lost_manifest(&self, id: BackupId) -> Result<bool> {
-        Ok(!self.has_manifest(id)? && self.storage().exists(&self.receipt_name(id))?)
+        Ok(!self.has_manifest(id)? && (self.storage().exists(&self.receipt_name(id))? || self.is_entered_as_done(id)?))
     }
 
     pub fn manifest_name(&self, id: BackupId) -> String {

@@ -18,7 +18,7 @@ pub struct Site {
     /// The time of the next change.
     pub now: Timestamp,
     pub repository: Repository,
-    _dir: TempDir,
+    pub dir: TempDir,
 }
 
 impl Site {
@@ -33,7 +33,7 @@ impl Site {
             losses: Vec::new(),
             now,
             repository,
-            _dir: dir,
+            dir,
         }
     }
 

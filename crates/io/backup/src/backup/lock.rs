@@ -19,7 +19,7 @@ use crate::manifest::{BackupId, ObjectId};
 use crate::repository::VolumeStore;
 use crate::{Error, Result, parallel};
 
-const ABANDONED_AFTER: TimeDelta = TimeDelta::hours(6);
+pub const ABANDONED_AFTER: TimeDelta = TimeDelta::hours(6);
 /// How far a node's clock may be from the store's. S3 refuses requests at about this skew.
 const SKEW_MAX: TimeDelta = TimeDelta::minutes(15);
 /// How far a node's clock may be behind the store's and still date a backup. S3 gives whole seconds.

@@ -5,9 +5,12 @@
 //! have fixed names, before it uploads anything. Whatever a catalog has and a listing lacks is then
 //! asked for by name.
 //!
-//! An entry says only that an object may exist, so `prune` need not write here. Every write is
+//! An entry says only that an object may exist. Every write is
 //! conditional, so no backup undoes another's entry. A backup also enters all that the listings show, which
 //! mends a catalog that was lost.
+//!
+//! A backup that is complete also enters `done/BACKUP`, which only `prune` takes out. So the loss of both its
+//! manifest and its receipt shows. Earlier releases ignore such lines.
 
 #[cfg(test)]
 mod tests;
@@ -24,6 +27,7 @@ use crate::{Error, Repository, Result, parallel};
 
 /// The catalog of the volumes' prefixes.
 pub const VOLUMES: &str = "catalogs/volumes";
+const DONE: &str = "done/";
 /// How often a backup writes a catalog that others keep replacing.
 const WRITES_MAX: u32 = 32;
 /// The longest pause after the first write that another has beaten.
@@ -43,7 +47,11 @@ fn parse(bytes: &[u8]) -> Lines {
     String::from_utf8_lossy(bytes).lines().map(Into::into).collect()
 }
 
-/// Replaces a catalog by what `wanted` makes of it, until it lacks none of that.
+fn done(line: &str) -> Option<BackupId> {
+    line.strip_prefix(DONE)?.parse().ok()
+}
+
+/// Replaces a catalog by what `wanted` makes of it, until it lacks none of that, and calls no other backup done.
 fn update(storage: &Storage, name: &str, wanted: impl Fn(&Lines) -> Result<Lines>) -> Result<()> {
     let text = |lines: Lines| Vec::from_iter(lines).join("\n").into_bytes();
     for attempt in 1..=WRITES_MAX {
@@ -58,7 +66,7 @@ fn update(storage: &Storage, name: &str, wanted: impl Fn(&Lines) -> Result<Lines
         };
         let stored = seen.as_ref().map(|it| parse(&it.bytes)).unwrap_or_default();
         let wanted = wanted(&stored)?;
-        if wanted.is_subset(&stored) {
+        if wanted.is_subset(&stored) && stored.difference(&wanted).all(|it| done(it).is_none()) {
             return Ok(());
         }
         if !storage.put_if(name, seen, text(wanted))? {
@@ -112,7 +120,27 @@ impl VolumeStore<'_> {
 
     /// The backups that are known to have been complete, oldest first.
     pub fn receipts(&self) -> Result<Vec<BackupId>> {
-        self.existing("receipts", &self.catalog()?)
+        let catalog = self.catalog()?;
+        let mut all: BTreeSet<_> = catalog.iter().filter_map(|line| done(line)).collect();
+        all.extend(self.existing::<BackupId>("receipts", &catalog)?);
+        Ok(Vec::from_iter(all))
+    }
+
+    /// Whether the catalog says that a backup has been complete, and has not been pruned.
+    pub fn is_entered_as_done(&self, id: BackupId) -> Result<bool> {
+        Ok(self.catalog()?.contains(&format!("{DONE}{id}")))
+    }
+
+    pub fn enter_as_done(&self, id: BackupId) -> Result<()> {
+        let line = [format!("{DONE}{id}")].into();
+        update(self.storage(), &self.catalog_name(), |stored| Ok(stored | &line))
+    }
+
+    pub fn enter_as_pruned(&self, ids: &BTreeSet<BackupId>) -> Result<()> {
+        let stays = |line: &&String| done(line).is_none_or(|id| !ids.contains(&id));
+        update(self.storage(), &self.catalog_name(), |stored| {
+            Ok(stored.iter().filter(stays).cloned().collect())
+        })
     }
 
     /// The locks of the backups that are running, or that have died.
@@ -127,7 +155,8 @@ impl VolumeStore<'_> {
             let locks: Vec<Lock> = self.existing("locks", stored)?.into_iter().chain(own).collect();
             let ended = [self.existing("manifests", stored)?, self.existing("receipts", stored)?];
             let ids = ended.into_iter().flatten().chain(locks.iter().map(|lock| lock.backup));
-            Ok(ids.map(|id| id.to_string()).chain(locks.iter().map(Lock::to_string)).collect())
+            let names = ids.map(|id| id.to_string()).chain(locks.iter().map(Lock::to_string));
+            Ok(names.chain(stored.iter().filter(|it| done(it).is_some()).cloned()).collect())
         })?;
         if own.is_none() {
             return Ok(());

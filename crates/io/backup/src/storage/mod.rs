@@ -13,11 +13,12 @@ use bytes::Bytes;
 use chrono::{DateTime, Utc};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
+use object_store::client::{HttpError, HttpErrorKind};
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
 use object_store::{
-    BackoffConfig, ClientConfigKey, ObjectStore, ObjectStoreExt, PutMode, RetryConfig,
+    BackoffConfig, ClientConfigKey, ObjectStore, ObjectStoreExt, PutMode, PutPayload, RetryConfig,
     UpdateVersion,
 };
 use rustix::io::Errno;
@@ -34,8 +35,18 @@ const RETRY_FOR: Duration = Duration::from_mins(5);
 /// The same for the first request, whose failure usually means a wrong address.
 const FIRST_RETRY_FOR: Duration = Duration::from_secs(8);
 const BACKOFF_MAX: Duration = Duration::from_secs(3);
+/// The pause before a request is repeated that the S3 client has given up.
+const PAUSE: Duration = Duration::from_millis(500);
+/// On a slow link, an upload of this size can outlast the S3 client's limit for a whole request.
+const LARGE_UPLOAD: usize = 256 << 10;
+/// The limits for one attempt at such an upload. Nothing tells a slow link from a dead connection, so each
+/// attempt gets four times as long as the last has taken.
+const UPLOAD_SECONDS_MIN: u64 = 30;
+const UPLOAD_SECONDS_MAX: u64 = 480;
 /// How many ranged reads one call has in flight.
 const CONCURRENT_READS: usize = 8;
+
+type Answer<T> = object_store::Result<T>;
 
 /// Returns the reason to stop, once there is one.
 pub type Cancel = Box<dyn Fn() -> Option<String> + Send + Sync>;
@@ -67,12 +78,19 @@ pub struct Seen {
 pub struct Storage {
     url: String,
     store: Box<dyn ObjectStore>,
+    /// An S3 client without a limit for a whole request, unless the operator has set one.
+    for_large_uploads: Option<Box<dyn ObjectStore>>,
+    upload_seconds: AtomicU64,
+    retry_for: Duration,
     /// Taken when the storage is dropped.
     runtime: Option<Runtime>,
     cancel: Cancel,
     downloaded: AtomicU64,
     #[cfg(test)]
     pub spoil_listing: Option<SpoilListing>,
+    /// The objects that give `EIO`.
+    #[cfg(test)]
+    pub faulty: Vec<String>,
 }
 
 impl Storage {
@@ -88,9 +106,17 @@ impl Storage {
 
     fn new(url: &str, variables: &BTreeMap<String, String>, retry_for: Duration) -> Result<Self> {
         let failed = |cause: String| Error::Storage { repository: url.into(), cause };
+        let mut for_large_uploads = None;
         let store: Box<dyn ObjectStore> = match url.split_once("://") {
             Some(("s3", rest)) => {
-                s3(rest, variables, retry_for).map_err(|error| failed(error.to_string()))?
+                let connect = |it: &_| s3(rest, it, retry_for).map_err(|it| failed(it.to_string()));
+                let timeout = Some(AmazonS3ConfigKey::Client(ClientConfigKey::Timeout));
+                if variables.keys().all(|name| setting(name) != timeout) {
+                    let mut patient = variables.clone();
+                    patient.insert("AWS_TIMEOUT".into(), format!("{}s", DEADLINE.as_secs()));
+                    for_large_uploads = Some(connect(&patient)?);
+                }
+                connect(variables)?
             }
             Some(_) => return Err(failed("it is neither a directory nor s3://BUCKET".into())),
             None => {
@@ -103,11 +129,16 @@ impl Storage {
         Ok(Self {
             url: url.into(),
             store,
+            for_large_uploads,
+            upload_seconds: AtomicU64::new(UPLOAD_SECONDS_MIN),
+            retry_for,
             runtime: Some(runtime.build().map_err(|error| failed(error.to_string()))?),
             cancel: Box::new(|| None),
             downloaded: AtomicU64::new(0),
             #[cfg(test)]
             spoil_listing: None,
+            #[cfg(test)]
+            faulty: Vec::new(),
         })
     }
 
@@ -126,12 +157,28 @@ impl Storage {
 
     /// Stores an object, atomically and durably.
     pub fn put(&self, name: &str, bytes: Vec<u8>) -> Result<()> {
-        let path = name.into();
-        let put = self.wait(self.store.put(&path, bytes.into()))?;
+        let patient = self.for_large_uploads.as_ref().filter(|_| bytes.len() >= LARGE_UPLOAD);
+        let (path, bytes) = (name.into(), PutPayload::from(bytes));
+        let put = self.repeat(async || match patient {
+            Some(store) => self.limit_upload(store.put(&path, bytes.clone())).await,
+            None => self.store.put(&path, bytes.clone()).await,
+        })?;
         put.map(drop).map_err(|error| self.failed(&error))
     }
 
-    /// As [`Self::put`], if the object is still as it was seen, or still missing. Returns whether it was stored.
+    async fn limit_upload<T>(&self, upload: impl Future<Output = Answer<T>>) -> Answer<T> {
+        let (began, limit) = (Instant::now(), self.upload_seconds.load(Relaxed));
+        let outcome = tokio::time::timeout(Duration::from_secs(limit), upload).await;
+        let next = (4 * began.elapsed().as_secs()).min(UPLOAD_SECONDS_MAX);
+        self.upload_seconds.fetch_max(next, Relaxed);
+        outcome.map_err(|late| {
+            let source = HttpError::new(HttpErrorKind::Timeout, late).into();
+            object_store::Error::Generic { store: "S3", source }
+        })?
+    }
+
+    /// As [`Self::put`], if the object is still as it was seen, or still missing. Returns false if it was not,
+    /// which may be the work of an attempt whose answer was lost.
     pub fn put_if(&self, name: &str, seen: Option<Seen>, bytes: Vec<u8>) -> Result<bool> {
         use object_store::Error::{AlreadyExists, NotImplemented, Precondition};
         if !self.url.contains("://") {
@@ -143,7 +190,8 @@ impl Storage {
         }
         let (path, mode) =
             (name.into(), seen.map_or(PutMode::Create, |it| PutMode::Update(it.version)));
-        match self.wait(self.store.put_opts(&path, bytes.clone().into(), mode.into()))? {
+        let put = || self.store.put_opts(&path, bytes.clone().into(), mode.clone().into());
+        match self.repeat(put)? {
             Ok(_) => Ok(true),
             Err(AlreadyExists { .. } | Precondition { .. }) => Ok(false),
             // The operator has set `AWS_CONDITIONAL_PUT=disabled`.
@@ -157,7 +205,11 @@ impl Storage {
     }
 
     pub fn get_for_update(&self, name: &str) -> Result<Seen> {
-        let read = self.wait(async {
+        #[cfg(test)]
+        if self.faulty.iter().any(|it| it == name) {
+            return Err(Error::Faulty(name.into()));
+        }
+        let read = self.repeat(async || {
             let found = self.store.get(&name.into()).await?;
             let version = UpdateVersion { e_tag: found.meta.e_tag.clone(), version: None };
             Ok(Seen { bytes: found.bytes().await?, version })
@@ -169,7 +221,7 @@ impl Storage {
 
     /// An object's size, and when it was stored by the store's clock, if it exists.
     pub fn find(&self, name: &str) -> Result<Option<Listed>> {
-        match self.wait(self.store.head(&name.into()))? {
+        match self.repeat(async || self.store.head(&name.into()).await)? {
             Err(object_store::Error::NotFound { .. }) => Ok(None),
             found => Ok(Some(found.map_err(|error| self.failed(&error))?.into())),
         }
@@ -187,7 +239,7 @@ impl Storage {
 
     async fn get_range(&self, name: &str, range: Range<u64>) -> Result<Bytes> {
         let path = name.into();
-        match self.store.get_range(&path, range.clone()).await {
+        match self.repeated(|| self.store.get_range(&path, range.clone())).await {
             Ok(bytes) if bytes.len() as u64 == range.end - range.start => {
                 self.downloaded.fetch_add(bytes.len() as u64, Relaxed);
                 Ok(bytes)
@@ -204,8 +256,8 @@ impl Storage {
     /// Objects below a prefix, at any depth. Some may be missing, and some may have been deleted.
     pub fn list(&self, prefix: &str) -> Result<Vec<Listed>> {
         if self.url.contains("://") {
-            let listing = self.store.list(Some(&prefix.into())).map_ok(Listed::from);
-            return self.wait(listing.try_collect())?.map_err(|error| self.failed(&error));
+            let list = || self.store.list(Some(&prefix.into())).map_ok(Listed::from).try_collect();
+            return self.repeat(list)?.map_err(|error| self.failed(&error));
         }
         let (top, below) = (self.url.clone(), prefix.to_owned());
         let walk = async { tokio::task::spawn_blocking(move || walk(&top, &below)).await? };
@@ -219,9 +271,44 @@ impl Storage {
 
     /// Deletes an object. It is no error if somebody else has.
     pub fn delete(&self, name: &str) -> Result<()> {
-        match self.wait(self.store.delete(&name.into()))? {
+        match self.repeat(async || self.store.delete(&name.into()).await)? {
             Ok(()) | Err(object_store::Error::NotFound { .. }) => Ok(()),
             Err(error) => Err(self.failed(&error)),
+        }
+    }
+
+    /// The files below a prefix that a [`Self::put`] in a directory is writing, or has left in a crash.
+    /// Each has its object's name, a `#` and a number.
+    pub fn unfinished(&self, prefix: &str) -> Result<Vec<Listed>> {
+        let mut found = if self.url.contains("://") { Vec::new() } else { self.list(prefix)? };
+        found.retain(|it| it.name.rsplit_once('#').is_some_and(|it| it.1.parse::<u32>().is_ok()));
+        Ok(found)
+    }
+
+    /// Deletes one of those, whose name the client refuses.
+    pub fn delete_unfinished(&self, name: &str) -> Result<()> {
+        let path = std::path::Path::new(&self.url).join(name);
+        let remove = move || std::fs::remove_file(path);
+        match self.wait(async { tokio::task::spawn_blocking(remove).await? })? {
+            Err(error) if error.kind() != io::ErrorKind::NotFound => Err(self.failed(&error)),
+            _ => Ok(()),
+        }
+    }
+
+    fn repeat<T>(&self, request: impl AsyncFn() -> Answer<T>) -> Result<Answer<T>> {
+        self.wait(self.repeated(request))
+    }
+
+    /// The S3 client repeats no request whose answer has begun, and no conditional write or deletion
+    /// that may have arrived. All of ours can be repeated.
+    async fn repeated<T>(&self, request: impl AsyncFn() -> Answer<T>) -> Answer<T> {
+        let began = Instant::now();
+        loop {
+            match request().await {
+                Err(error) if is_fault_of_link(&error) && began.elapsed() < self.retry_for => {}
+                answer => return answer,
+            }
+            tokio::time::sleep(PAUSE).await;
         }
     }
 
@@ -282,6 +369,13 @@ fn walk(top: &str, prefix: &str) -> io::Result<Vec<Listed>> {
     found
         .filter(|it| !matches!(it, Err(error) if error.kind() == io::ErrorKind::NotFound))
         .collect()
+}
+
+/// Whether a request has timed out, or its connection has broken.
+fn is_fault_of_link(error: &object_store::Error) -> bool {
+    let causes = std::iter::successors(Some(error as &dyn std::error::Error), |it| it.source());
+    let mut kinds = causes.filter_map(|it| it.downcast_ref().map(HttpError::kind));
+    kinds.any(|kind| kind != HttpErrorKind::InvalidRequest)
 }
 
 /// Whether a directory's disk could not read a sector, or its file system found a wrong checksum.
@@ -379,28 +473,5 @@ fn s3(
     Ok(Box::new(PrefixStore::new(store, Path::parse(prefix)?)))
 }
 
-#[test]
-fn a_read_outlasts_a_store_that_asks_it_to_slow_down() {
-    use std::io::{BufRead, BufReader, Write};
-
-    let server = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
-    let endpoint = format!("http://{}", server.local_addr().unwrap());
-    std::thread::spawn(move || {
-        for status in [503; 7].into_iter().chain([200]) {
-            let (mut client, _) = server.accept().unwrap();
-            BufReader::new(&client).lines().map(io::Result::unwrap).find(String::is_empty);
-            write!(
-                client,
-                "HTTP/1.1 {status} -\r\nConnection: close\r\nContent-Length: 4\r\n\r\nmail"
-            )
-            .unwrap();
-        }
-    });
-    let variables = [
-        ("AWS_ENDPOINT_URL", &*endpoint),
-        ("AWS_ACCESS_KEY_ID", "x"),
-        ("AWS_SECRET_ACCESS_KEY", "x"),
-    ];
-    let variables = variables.map(|(name, value)| (name.into(), value.into())).into();
-    assert_eq!(Storage::connect("s3://bucket", &variables).unwrap().get("inbox").unwrap(), "mail");
-}
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,73 @@
+//! Requests to an S3 store that answers poorly.
+
+use std::io::{BufRead, BufReader, Read, Write};
+use std::net::{TcpListener, TcpStream};
+use std::thread;
+
+use super::*;
+
+/// `serve` gets each request's number, and its connection once all of it has been read.
+fn storage(serve: fn(usize, TcpStream), more: &[(&str, &str)]) -> Storage {
+    let server = TcpListener::bind("127.0.0.1:0").unwrap();
+    let endpoint = format!("http://{}", server.local_addr().unwrap());
+    thread::spawn(move || {
+        for (number, client) in server.incoming().map(io::Result::unwrap).enumerate() {
+            let mut reader = BufReader::new(&client);
+            let head = (&mut reader).lines().map(io::Result::unwrap).take_while(|it| !it.is_empty());
+            let length = head.filter_map(|it| it.strip_prefix("content-length: ")?.parse::<u64>().ok());
+            let length = length.sum();
+            io::copy(&mut reader.take(length), &mut io::sink()).unwrap();
+            thread::spawn(move || serve(number, client));
+        }
+    });
+    let variables = [
+        ("AWS_ENDPOINT_URL", &*endpoint),
+        ("AWS_ACCESS_KEY_ID", "x"),
+        ("AWS_SECRET_ACCESS_KEY", "x"),
+    ];
+    let variables = variables.iter().chain(more).map(|&(name, value)| (name.into(), value.into()));
+    Storage::connect("s3://bucket", &variables.collect()).unwrap()
+}
+
+/// The connection ends `cut` bytes before the body does.
+fn answer(mut client: TcpStream, status: u16, body: &str, cut: usize) {
+    let head = format!("Connection: close\r\nETag: 1\r\nContent-Length: {}", body.len());
+    _ = write!(client, "HTTP/1.1 {status} -\r\n{head}\r\n\r\n{}", &body[..body.len() - cut]);
+}
+
+#[test]
+fn a_read_outlasts_a_store_that_asks_it_to_slow_down() {
+    let serve = |number, client| answer(client, if number < 7 { 503 } else { 200 }, "mail", 0);
+    assert_eq!(storage(serve, &[]).get("inbox").unwrap(), "mail");
+}
+
+#[test]
+fn a_request_whose_answer_is_cut_short_is_repeated() {
+    let list = |number, client| answer(client, 200, "<ListBucketResult/>", usize::from(number == 0));
+    assert!(storage(list, &[]).list("data").unwrap().is_empty());
+    let lack = |number, client| answer(client, 404, "<Error/>", usize::from(number == 0));
+    assert!(matches!(storage(lack, &[]).get("inbox"), Err(Error::Missing(_))));
+}
+
+#[test]
+fn a_conditional_write_and_a_deletion_are_repeated_after_a_timeout() {
+    let serve = |number, mut client: TcpStream| match number {
+        0 => _ = client.read(&mut [0]),
+        _ => answer(client, 200, "<DeleteResult><Deleted><Key>a</Key></Deleted></DeleteResult>", 0),
+    };
+    let storage = || storage(serve, &[("AWS_TIMEOUT", "1s")]);
+    assert!(storage().put_if("a", None, Vec::new()).unwrap());
+    storage().delete("a").unwrap();
+}
+
+#[test]
+fn an_upload_that_runs_out_of_time_gets_more() {
+    let serve = |_, client| {
+        thread::sleep(Duration::from_secs(2));
+        answer(client, 200, "", 0);
+    };
+    let storage = storage(serve, &[]);
+    storage.upload_seconds.store(1, Relaxed);
+    storage.put("pack", vec![0; LARGE_UPLOAD]).unwrap();
+    assert!(storage.upload_seconds.load(Relaxed) >= 8);
+}
