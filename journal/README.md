@@ -467,6 +467,15 @@ test and its cost. An id is the letter of the review's area and a number. [The k
 - [OP14. Before `finalize`, a restore lacked a moved file and did not say so](bugs/op14-moved-file-before-finalize.md)
 - [SE5. A user's control characters reached root's terminal](bugs/se5-names-reach-the-terminal.md)
 - [`verify` passed although a volume had no backup](bugs/verify-misses-a-volume.md)
+- [OP7, DE2 and OP12. A poor link to S3 failed a command, or kept a backup from ending](bugs/op7-requests-to-s3-are-not-repeated.md)
+- [A lost backup looked pruned, and `prune` stopped or passed over objects](bugs/prune-and-verify-pass-over-objects.md)
+- [BK8. Two migrated clusters of one name pruned and erased each other's backups](bugs/bk8-two-clusters-of-one-name.md)
+- [BK9. `verify` missed a volume that no set named](bugs/bk9-verify-misses-a-volume.md)
+- [BK10. A fixed directory was restored with a time that it had never shown](bugs/bk10-times-of-fixed-directories.md)
+- [BK2 and OP11b. Erasures were known only by their paths](bugs/bk2-erasure-of-a-shared-message.md)
+- [SE3 and BK5. `erase` and `undelete` failed on long paths, and `erase` on names that are not UTF-8](bugs/se3-unusual-paths.md)
+- [AR3c. The backup of a half-restored inner volume passed for whole](bugs/ar3c-half-restored-inner-volume.md)
+- [NT1r, AD1r and NT10b. Three judgements relied on a backup's date alone](bugs/nt1r-dates-and-other-volumes.md)
 - [BK3. Nothing was restored below a volume without a backup](bugs/bk3-restore-below-a-missing-volume.md)
 - [BK6. After an erasure and a rename, a restore called a sound backup unreadable](bugs/bk6-erased-files-look-like-damage.md)
 - [OP9. A restore that was killed while it made volumes did not resume](bugs/op9-restore-killed-making-volumes.md)

@@ -44,7 +44,7 @@ whenever the journal is read.
 **Backups keep the plain name.** A backup carries the cluster's name and id. With a new id, every schedule would
 have stopped, taking the old backups for another cluster's, and a restore would have brought back volumes that
 were removed after the migration. So a migrated cluster has the setting `migrated`, and its backups carry no id.
-Two migrated clusters of one name must therefore still not share a repository.
+Two migrated clusters of one name must therefore still not share a repository, and [the second is refused](bugs/bk8-two-clusters-of-one-name.md).
 
 **A namesake is kept out by its authority, one last time.** The first step checks who signed the map's list of
 revocations. The second checks the server's `ca.pem`, and the disk's list and record of authorities. A disk

@@ -22,3 +22,8 @@ More reads for each volume. If the root volume has busy mail of its own, most su
 ## Test
 
 Cases AR1a, AR1b and AR1c.
+
+## Is a warning enough?
+
+We looked at AR1b and AR1c again, and kept it. The promise is that a moved file is restored, or that the restore says that it may be missing. The command has restored all that its path's backup holds.
+The other files are another volume's removals, most of which are expunges, so a failure would meet nearly every such restore and nothing could clear it. The runbook has the step that fetches them.

@@ -13,7 +13,7 @@ The fix of OP4 looked for the marker only in the directory that was asked for.
 ## Fix
 
 A restore looks in each directory that it lists, and in each one above its path, also in the backups of the volumes above. Another volume's marker counts unless the path's backups are over a minute older than it, or of another cluster.
-If only an inner volume is backed up during the restore, no backup has the marker. That is open, as case AR3c.
+If only an inner volume is backed up during the restore, no backup had the marker. That was [AR3c](ar3c-half-restored-inner-volume.md).
 
 ## Cost
 

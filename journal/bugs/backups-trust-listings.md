@@ -46,3 +46,9 @@ A command about many volumes lists each by itself, 16 at a time.
 
 Two backups that write one catalog at the same moment can undo each other's entries. Each enters itself again when it commits, along with all that is listed.
 So harm needs that race and a wrong listing together, before the volume's next backup. Backups by release 0.3 are in no catalog until the volume's next backup by this one.
+
+## Without conditional writes (J2)
+
+Catalogs are now written conditionally, so the race needs `AWS_CONDITIONAL_PUT=disabled`. The manual allows that only for a store with exact listings, and every reader adds the listing to the catalog.
+`with_exact_listings_a_catalog_that_a_stalled_writer_has_set_back_costs_nothing` shows that an undone entry then hides nothing.
+With neither, we see no fix: a stalled writer can overwrite any object with a known name, and only a listing finds any other.

@@ -12,7 +12,7 @@ The file stays because the trash has its name in `tmp`, and `undelete` knew noth
 
 ## Fix
 
-`undelete` asks the volume whether each name was erased after the removal. At first it counted the paths above too, which caused [AR2](ar2-undelete-skips-a-renamed-home.md). That relies on the path, and on the volume's record of its last 1,024 erasures. After a rename above the erased path, a file that stayed can still come back under the new path. That is open, as case OP11b.
+`undelete` asks the volume whether each name was erased after the removal. At first it counted the paths above too, which caused [AR2](ar2-undelete-skips-a-renamed-home.md). That relies on the path, and on the volume's record of its last 1,024 erasures. After a rename above the erased path, a file that stayed could still come back under the new path. That was [OP11b](bk2-erasure-of-a-shared-message.md).
 
 ## Cost
 

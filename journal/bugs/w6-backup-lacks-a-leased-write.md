@@ -46,3 +46,8 @@ Case W6b, by the same review, heals the cut after half a second and demands that
 
 An independent review killed two of a volume's three nodes. When they returned after 45 s, `backup run --recursive` succeeded after 49 s.
 When they did not return, it backed up the other volume, named the missing one, and exited with 1 after 55 s.
+
+## Full disks (J3)
+
+The suspicion above does not hold. `Settle` adds no record, so it is never refused for lack of space, and every version that runs has it. The command now takes only its success for one.
+In case J3 the disks are really full. The call succeeds there, and the backup itself is stopped, so the command fails.

@@ -52,6 +52,8 @@ pub fn ask(path: &Path, request: &Request) -> Result<Response, Error> {
 /// The placement of the volume that holds `path`, as the node behind that path knows it.
 pub fn locate(path: &Path) -> Result<Placement, Error> {
     let (mount, inside) = find(path)?;
+    // A request is UTF-8, and so is every volume's path.
+    let inside = inside.iter().take_while(|name| name.to_str().is_some()).collect();
     match ask_at(&mount.runtime_dir, &Request::Locate(inside))? {
         Response::Located(placement) => Ok(placement),
         other => Err(other.unexpected()),

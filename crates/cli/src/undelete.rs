@@ -1,6 +1,8 @@
 //! `emberfs undelete`: puts removed files back from their volume's trash.
 
+pub mod erased;
 mod filed;
+mod long_paths;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::OsStr;
@@ -15,7 +17,7 @@ use chrono::{DateTime, Utc};
 use clap::Args;
 use emberfs_admin::mounts;
 use emberfs_types::{
-    AdminOp, Errno, FileId, InodeId, Kind, Removal, Reply, Timestamp, Trash, TrashOp, VolumeId,
+    AdminOp, Errno, FileId, InodeId, Kind, Removal, Reply, Trash, TrashOp, Version, VolumeId,
     erasure_tag,
 };
 use serde_json::json;
@@ -23,8 +25,9 @@ use serde_json::json;
 use crate::cluster::Cluster;
 use crate::show::safe;
 use crate::times::parse_since;
-use crate::{print, show};
+use crate::{print, show, status};
 use filed::{InFolders, folder_of};
+use long_paths::{BYTES_MAX, DEPTH_MAX, is_too_long, reach, symlink_metadata};
 
 /// Dovecot gives a Maildir's folder this name before it empties it. It never shows such a directory, and
 /// removes it again with the next folder.
@@ -97,9 +100,14 @@ pub fn run(arguments: &Arguments) -> Result<()> {
         erased,
         folders,
     };
-    let mut outcome = Ok(());
+    let (mut outcome, mut too_deep) = (Ok(()), None);
     while let Some(directory) = waiting.pop().filter(|_| outcome.is_ok()) {
-        outcome = work.fill(&directory).map(|below| waiting.extend(below));
+        if is_too_long(&directory.path) {
+            let start = directory.path.iter().take(work.path.iter().count() + 2);
+            too_deep = Some(start.collect::<PathBuf>());
+        } else {
+            outcome = work.fill(&directory).map(|below| waiting.extend(below));
+        }
     }
     work.report(arguments.json);
     outcome?;
@@ -108,6 +116,12 @@ pub fn run(arguments: &Arguments) -> Result<()> {
         let time = complete_since.format("%FT%TZ");
         eprintln!(
             "Warning: the trash of {volume} lacks files that were removed before {time}. {advice}."
+        );
+    }
+    if let Some(start) = too_deep.map(safe) {
+        bail!(
+            "paths of over {DEPTH_MAX} names or {BYTES_MAX} bytes, as below {start}, were passed over. \
+             Move such a directory higher up, and give the command again"
         );
     }
     ensure!(
@@ -173,13 +187,13 @@ fn may_be_lock(removal: &Removal) -> bool {
 }
 
 fn id_of(path: &Path) -> Result<FileId> {
-    let found = fs::symlink_metadata(path).with_context(|| safe(path))?;
+    let found = symlink_metadata(path).with_context(|| safe(path))?;
     Ok(FileId::from_number(found.ino()))
 }
 
 /// The wanted names in a directory, each with its file and whether that is a directory.
 fn list(dir: &Path, is_wanted: impl Fn(&Path) -> bool) -> Result<Vec<(PathBuf, FileId, bool)>> {
-    let entries = match fs::read_dir(dir) {
+    let entries = match reach(dir, Path::read_dir) {
         Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory) => {
             return Ok(Vec::new());
         }
@@ -188,11 +202,12 @@ fn list(dir: &Path, is_wanted: impl Fn(&Path) -> bool) -> Result<Vec<(PathBuf, F
     let describe = |entry: fs::DirEntry| {
         let is_directory = entry.file_type()?.is_dir();
         // A listing gives the directory that a volume covers, and not the volume's own.
-        let id =
-            if is_directory { id_of(&entry.path())? } else { FileId::from_number(entry.ino()) };
-        Ok((entry.path(), id, is_directory))
+        let path = dir.join(entry.file_name());
+        let id = if is_directory { id_of(&path)? } else { FileId::from_number(entry.ino()) };
+        Ok((path, id, is_directory))
     };
-    let entries = entries.filter(|it| it.as_ref().map_or(true, |it| is_wanted(&it.path())));
+    let entries =
+        entries.filter(|it| it.as_ref().map_or(true, |it| is_wanted(&dir.join(it.file_name()))));
     entries.map(|entry| describe(entry?)).collect()
 }
 
@@ -203,7 +218,7 @@ fn files_below(path: &Path, volume: VolumeId) -> Result<BTreeSet<InodeId>> {
         for (path, id, is_directory) in list(&dir, |_| true)? {
             if id.volume == volume {
                 files.insert(id.inode);
-                waiting.extend(is_directory.then_some(path));
+                waiting.extend((is_directory && !is_too_long(&path)).then_some(path));
             } else {
                 eprintln!(
                     "Note: {} is another volume, and needs a command of its own.",
@@ -306,7 +321,7 @@ impl Undelete {
                 continue;
             }
             // An erased directory does not come back, so nor does anything that it held.
-            if self.erased_at(&path)? >= Some(removal.time) {
+            if self.is_erased(removal, &path)? {
                 self.erased.insert(path);
                 continue;
             }
@@ -315,7 +330,7 @@ impl Undelete {
                 || set_aside.contains(&removal.inode)
                 || self.filed.contains(&(removal.inode, folder_of(&dir.path)))
             {
-                self.linked.extend(fs::symlink_metadata(&path).is_err().then_some(path));
+                self.linked.extend(symlink_metadata(&path).is_err().then_some(path));
                 continue;
             }
             let shown = self.place_of(&dir.path, removal);
@@ -369,16 +384,16 @@ impl Undelete {
         dir.join(name)
     }
 
-    /// When exactly this path was last erased.
-    fn erased_at(&self, path: &Path) -> Result<Option<Timestamp>> {
-        let inside = Path::new("/").join(path.strip_prefix(&self.cluster.config.mount)?);
-        let op = AdminOp::Trash(TrashOp::FindErasure(erasure_tag(&inside.to_string_lossy())));
-        match self.cluster.administer(FileId::root_of(self.volume), op)? {
-            Ok(Reply::Erased(time)) => Ok(time),
-            other => {
-                bail!("the volume's primary answered {other:?}. Give the command again to go on")
-            }
-        }
+    /// Whether an erasure of the path that a removal now has, or of its name, has covered it.
+    fn is_erased(&self, removal: &Removal, path: &Path) -> Result<bool> {
+        let (cluster, volume) = (&self.cluster, self.volume);
+        let inside = Path::new("/").join(path.strip_prefix(&cluster.config.mount)?);
+        let op = TrashOp::FindErasure(erasure_tag(inside.as_os_str().as_bytes()));
+        // Another directory may have had that path at the time. Before version 4, nothing tells.
+        let is_at_erased_path = erased::ask(cluster, volume, op)? >= Some(removal.time)
+            && (status::ask(&cluster.config.mount)?.protocol.in_use < Version::V4
+                || erased::is_freed(cluster, volume, removal.inode)?);
+        Ok(is_at_erased_path || erased::is_name_erased(cluster, volume, removal)?)
     }
 
     fn put_back(
@@ -388,7 +403,7 @@ impl Undelete {
         path: &Path,
     ) -> Result<Result<Option<FileId>, Errno>> {
         let Some(dir) = dir.id.filter(|_| !self.dry_run) else {
-            let is_taken = self.restored.contains(path) || fs::symlink_metadata(path).is_ok();
+            let is_taken = self.restored.contains(path) || symlink_metadata(path).is_ok();
             return Ok(if is_taken { Err(Errno::EEXIST) } else { Ok(None) });
         };
         let op = TrashOp::Undelete { offset: removal.span.start, inode: removal.inode };
@@ -403,10 +418,10 @@ impl Undelete {
         removal: &Removal,
         shown: &Path,
     ) -> Result<Result<Option<FileId>, Errno>> {
-        if fs::symlink_metadata(shown).is_ok() {
+        if symlink_metadata(shown).is_ok() {
             self.folders.insert(shown.into());
             // The directory is filled only if its owner owns the Maildir too.
-            let owner = |path| fs::symlink_metadata(path).map(|it| it.uid());
+            let owner = |path| symlink_metadata(path).map(|it| it.uid());
             return Ok(Err(if owner(shown)? == owner(&dir.path)? {
                 Errno::EEXIST
             } else {
@@ -416,11 +431,12 @@ impl Undelete {
         let hidden = dir.path.join(DOVECOT_TRASHED);
         if !self.dry_run {
             // An interrupted command may have left it, empty.
-            _ = fs::remove_dir(&hidden);
+            _ = reach(&hidden, |it| fs::remove_dir(it));
         }
         let outcome = self.put_back(dir, removal, &hidden)?;
         if outcome.is_ok() && !self.dry_run {
-            fs::rename(&hidden, shown).with_context(|| safe(&hidden))?;
+            reach(&hidden, |from| reach(shown, |to| fs::rename(from, to)))
+                .with_context(|| safe(&hidden))?;
         }
         self.folders.extend(outcome.is_ok().then(|| shown.into()));
         Ok(outcome)

@@ -59,7 +59,7 @@ class Plant(rig.Cluster):
 
     count = 0
 
-    def __init__(self, size=3, tail="", etcd=None, trusted=True):
+    def __init__(self, size=3, tail="", etcd=None, trusted=True, name=None):
         Plant.count += 1
         self.number, self.name, self.nodes, self.tail = Plant.count, f"c{Plant.count}", {}, tail
         self.dir, self.trusted = f"{WORK}/{self.name}", trusted
@@ -67,7 +67,8 @@ class Plant(rig.Cluster):
             etcd or rig.start_etcd("etcd", "http")
             must(f"emberfs backup init {REPO}")
         servers = " ".join(f"{self.address(n)}@r{n}" for n in range(1, size + 1))
-        must(f"emberfs init --dir {self.dir} --name {self.name} {etcd or '--etcd http://127.0.0.1:2379'} {servers}")
+        etcd = etcd or "--etcd http://127.0.0.1:2379"
+        must(f"emberfs init --dir {self.dir} --name {name or self.name} {etcd} {servers}")
         self.size = size
 
     def up(self):

@@ -4,12 +4,12 @@ use std::collections::BTreeSet;
 use std::ffi::OsString;
 use std::fmt::Write;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use clap::Args;
 use emberfs_backup::{BackupId, Member, Pruned, Repository, Retention, Summary, Verified};
 use serde_json::{Value, json};
 
-use super::{Location, summary_json, time, with_progress};
+use super::{Location, summary_json, time, unsaved, with_progress};
 use crate::{print, show};
 
 const UNKNOWN_VOLUME: &str = "(unknown volume)";
@@ -77,7 +77,12 @@ fn listed_json(backup: &Summary) -> Value {
     json
 }
 
-pub fn verify(repository: &Repository, selection: &Selection, json: bool) -> Result<()> {
+pub fn verify(
+    repository: &Repository,
+    location: &Location,
+    selection: &Selection,
+    json: bool,
+) -> Result<()> {
     let path = selection.path.as_encoded_bytes();
     let verified = with_progress("read", None, |progress| repository.verify(path, progress))?;
     let bad: Vec<_> = verified.iter().filter(|it| !it.bad_objects.is_empty()).collect();
@@ -103,7 +108,13 @@ pub fn verify(repository: &Repository, selection: &Selection, json: bool) -> Res
         }
         print(&format!("{} of {} backups are good.", verified.len() - bad.len(), verified.len()));
     }
-    let unsaved = repository.unsaved_volumes(path)?;
+    let mut unsaved = repository.unsaved_volumes(path)?;
+    let unknown = unsaved::in_cluster(repository, location, selection.path.as_ref());
+    for path in unknown.context("cannot check that each of the cluster's volumes has a backup")? {
+        if unsaved.iter().all(|it| it.path != path) {
+            unsaved.push(Member { path, backup: None });
+        }
+    }
     for Member { path, backup } in &unsaved {
         match backup {
             Some(id) => eprintln!("The backup of {path} as of {} is gone.", time(*id)),

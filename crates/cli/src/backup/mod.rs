@@ -4,6 +4,7 @@ mod inherit;
 mod inspect;
 mod restore;
 mod run;
+mod unsaved;
 
 use std::path::{self, Path, PathBuf};
 use std::sync::mpsc::{self, RecvTimeoutError};
@@ -80,7 +81,7 @@ pub fn run(Arguments { command, location, json }: Arguments) -> Result<()> {
         Command::Init => init(&location, json),
         Command::Run(run) => run.run(&location, json),
         Command::List(selection) => inspect::list(&open()?, &selection, json),
-        Command::Verify(selection) => inspect::verify(&open()?, &selection, json),
+        Command::Verify(selection) => inspect::verify(&open()?, &location, &selection, json),
         Command::Prune(prune) => prune.run(&open()?, &location, json),
         Command::Restore(restore) => restore.run(&open()?, json),
     }
@@ -132,12 +133,15 @@ impl Location {
         Ok((url, key_file))
     }
 
+    fn config_file(&self, near: Option<&Path>) -> Result<PathBuf> {
+        match self.config.clone().or_else(|| packaged_config().filter(|_| near.is_none())) {
+            Some(file) => Ok(file),
+            None => status::config_file(&status::or_only_mount(near)?),
+        }
+    }
+
     fn settings(&self, near: Option<&Path>) -> Result<Settings> {
-        let file =
-            match self.config.clone().or_else(|| packaged_config().filter(|_| near.is_none())) {
-                Some(file) => file,
-                None => status::config_file(&status::or_only_mount(near)?)?,
-            };
+        let file = self.config_file(near)?;
         Config::load(&file)?.backup.with_context(|| format!("{} has no [backup]", file.display()))
     }
 }

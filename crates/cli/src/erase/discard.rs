@@ -12,6 +12,7 @@ use emberfs_types::{AdminOp, Answer, Errno, FileId, InodeId, Removal, TrashOp};
 
 use super::target::{Files, Target};
 use crate::show::safe;
+use crate::undelete::erased;
 use crate::{show, undelete};
 
 /// Each call waits for a commit.
@@ -26,10 +27,28 @@ const REMIND_EVERY: Duration = Duration::from_secs(30);
 pub struct Found {
     /// Those that lost a name at or below the path.
     pub own: Files,
-    /// Those that lost one elsewhere, where somebody may want it back.
-    others: BTreeSet<InodeId>,
+    /// The removals of the path itself.
+    tops: Vec<Removal>,
+    /// The removals elsewhere, by file.
+    others: BTreeMap<InodeId, Vec<Removal>>,
     /// How far the log has been read.
     tail: u64,
+}
+
+impl Found {
+    /// Whether a file has lost a name elsewhere that no erasure has covered, so that somebody may want it back.
+    fn is_wanted(&self, target: &Target, inode: InodeId) -> Result<bool> {
+        let (cluster, volume) = (&target.cluster, target.placement.volume);
+        for removal in self.others.get(&inode).into_iter().flatten() {
+            let is_erased = erased::is_name_erased(cluster, volume, removal)?
+                || (self.others.contains_key(&removal.dir)
+                    && erased::is_freed(cluster, volume, removal.dir)?);
+            if !is_erased {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
 }
 
 /// `live` is what has a name at or below the path, or had one a moment ago.
@@ -44,15 +63,18 @@ pub fn in_trash(target: &Target, live: &Files) -> Result<Found> {
     }
     // Any directory on the way may have been removed and made again.
     let (mut path, mut level) = (cluster.path(&target.placement.path), vec![InodeId::ROOT]);
+    let mut tops = Vec::new();
     for name in target.within_volume()? {
+        tops.clear();
         path.push(name);
         let present = fs::symlink_metadata(&path).map(|it| FileId::from_number(it.ino()));
         let present = present.ok().filter(|it| it.volume == volume).map(|it| it.inode);
         for dir in std::mem::replace(&mut level, Vec::from_iter(present)) {
             let removals = by_directory.entry(dir).or_default();
             let former = removals.extract_if(.., |it| it.name.as_bytes() == name.as_bytes());
-            level.extend(former.map(|removal| removal.inode));
+            tops.extend(former);
         }
+        level.extend(tops.iter().map(|removal| removal.inode));
     }
     let mut own: Files = level.into_iter().map(|inode| (inode, target.path.clone())).collect();
     let mut waiting: Vec<_> = own.clone().into_iter().chain(live.clone()).collect();
@@ -64,8 +86,11 @@ pub fn in_trash(target: &Target, live: &Files) -> Result<Found> {
         }
     }
     own.retain(|inode, _| !live.contains_key(inode));
-    let others = by_directory.into_values().flatten().map(|it| it.inode).collect();
-    Ok(Found { own, others, tail: trash.tail })
+    let mut others = BTreeMap::<_, Vec<_>>::new();
+    for removal in by_directory.into_values().flatten() {
+        others.entry(removal.inode).or_default().push(removal);
+    }
+    Ok(Found { own, tops, others, tail: trash.tail })
 }
 
 /// Fails if the cluster's version is too old for [`all`]. The top directory has a name, so it stays.
@@ -79,9 +104,12 @@ pub fn all(target: &Target, removed: &Files) -> Result<usize> {
     let mut found = in_trash(target, removed)?;
     let mut files = removed.clone();
     files.append(&mut found.own);
-    let (mut shared, mut remind_at) = (0, Instant::now() + FIRST_REMINDER);
+    let (mut shared, mut remind_at) = (BTreeSet::new(), Instant::now() + FIRST_REMINDER);
     loop {
-        shared += files.extract_if(.., |inode, _| found.others.contains(inode)).count();
+        for &inode in files.keys() {
+            shared.extend(found.is_wanted(target, inode)?.then_some(inode));
+        }
+        files.retain(|inode, _| !shared.contains(inode));
         let mut has_unread_removals = false;
         let inodes: Vec<_> = files.keys().copied().collect();
         for inodes in inodes.chunks(CALLS_AT_ONCE) {
@@ -93,7 +121,7 @@ pub fn all(target: &Target, removed: &Files) -> Result<usize> {
                         has_unread_removals = true;
                         continue;
                     }
-                    Err(Errno::EMLINK) => shared += 1,
+                    Err(Errno::EMLINK) => _ = shared.insert(*inode),
                     Err(errno) => bail!("{}: {errno}", safe(&files[inode])),
                     Ok(_) => {}
                 }
@@ -101,7 +129,13 @@ pub fn all(target: &Target, removed: &Files) -> Result<usize> {
             }
         }
         show::progress("");
-        let Some(example) = files.values().next_back() else { return Ok(shared) };
+        let Some(example) = files.values().next_back() else {
+            let spared = found.tops.iter().filter(|it| shared.contains(&it.inode));
+            for tag in spared.map(Removal::erasure_tag).collect::<BTreeSet<_>>() {
+                target.record_tag(tag)?;
+            }
+            return Ok(shared.len());
+        };
         if has_unread_removals {
             let before = std::mem::replace(&mut found, in_trash(target, removed)?);
             ensure!(found.tail > before.tail, "{}: {}", safe(example), Errno::ESTALE);

@@ -6,9 +6,10 @@
 mod discard;
 mod report;
 mod target;
+mod tree;
 
+use std::io;
 use std::path::PathBuf;
-use std::{fs, io};
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
@@ -75,9 +76,7 @@ fn erase(
     // The operator may have taken long to answer.
     let files = target.list()?;
     if !files.is_empty() {
-        let path = &target.path;
-        let removed = if path.is_dir() { fs::remove_dir_all(path) } else { fs::remove_file(path) };
-        removed.with_context(|| format!("cannot remove {target}"))?;
+        target.remove()?;
     }
     let spared = discard::all(target, &files)?;
     ensure!(

@@ -1,18 +1,22 @@
 //! The path that is to be erased, and the checks that keep a mistake from reaching anything else.
 
 use std::collections::BTreeMap;
-use std::io::ErrorKind;
-use std::os::unix::fs::{DirEntryExt, MetadataExt};
+use std::os::fd::OwnedFd;
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::MetadataExt;
 use std::path::{self, Component, Path, PathBuf};
 use std::{fmt, fs};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use emberfs_admin::mounts;
 use emberfs_backup::Erasure;
-use emberfs_types::{AdminOp, FileId, InodeId, Placement, Reply, Timestamp, TrashOp, erasure_tag};
+use emberfs_types::{FileId, InodeId, Placement, Timestamp, TrashOp, erasure_tag};
+use rustix::fs::AtFlags;
 
+use super::tree::{self, Entry};
 use crate::cluster::Cluster;
 use crate::show::safe;
+use crate::undelete;
 use crate::volume_of::volume_of;
 
 /// Files of one volume, each with one of its paths.
@@ -25,7 +29,7 @@ pub struct Target {
     /// The volume that holds it.
     pub placement: Placement,
     /// The path as the cluster names it.
-    inside: String,
+    inside: PathBuf,
     name_in_backups: String,
 }
 
@@ -53,9 +57,9 @@ impl Target {
         }
         let mut found = way.filter_map(|step| fs::symlink_metadata(step).ok());
         ensure!(found.all(|it| it.dev() == device), outside());
-        let (placement, inside) = (volume_of(&path)?, cluster.inside(&path)?);
+        let placement = volume_of(&path)?;
         ensure!(
-            placement.path != inside,
+            Path::new(&placement.path) != inside,
             "{shown} is the top of a volume. Erase the users in it, or see `emberfs volume remove`"
         );
         let name_in_backups = cluster.config.name_in_backups();
@@ -71,51 +75,58 @@ impl Target {
             let shown = safe(&point);
             ensure!(!point.starts_with(&self.path), "{shown} is a mount point; unmount it first");
         }
-        let top = match fs::symlink_metadata(&self.path) {
-            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Files::new()),
-            found => found.with_context(|| self.to_string())?,
-        };
         let mut files = Files::new();
-        let mut waiting = vec![(self.path.clone(), top.ino(), top.is_dir())];
-        while let Some((path, number, is_directory)) = waiting.pop() {
-            let file = FileId::from_number(number);
-            ensure!(file.volume == self.placement.volume, "{} is in another volume", safe(&path));
-            if is_directory {
-                for entry in fs::read_dir(&path).with_context(|| safe(&path))? {
-                    let entry = entry?;
-                    waiting.push((entry.path(), entry.ino(), entry.file_type()?.is_dir()));
-                }
-            }
-            files.insert(file.inode, path);
-        }
+        let enter = |Entry { shown, number, .. }: &Entry| {
+            let file = FileId::from_number(*number);
+            ensure!(file.volume == self.placement.volume, "{} is in another volume", safe(shown));
+            files.insert(file.inode, shown.clone());
+            Ok(())
+        };
+        tree::walk(&self.path, enter, |_, _| Ok(()))?;
         Ok(files)
+    }
+
+    /// Removes all that [`Self::list`] has just found.
+    pub fn remove(&self) -> Result<()> {
+        let remove = |dir: &OwnedFd, entry: &Entry| {
+            let flags = if entry.is_directory { AtFlags::REMOVEDIR } else { AtFlags::empty() };
+            match rustix::fs::unlinkat(dir, &entry.name, flags) {
+                Err(rustix::io::Errno::NOENT) => Ok(()),
+                other => other,
+            }
+        };
+        tree::walk(&self.path, |_| Ok(()), remove).with_context(|| format!("cannot remove {self}"))
     }
 
     /// The way to the path from the top of its volume.
     pub fn within_volume(&self) -> Result<&Path> {
-        Ok(Path::new(&self.inside).strip_prefix(&self.placement.path)?)
+        Ok(self.inside.strip_prefix(&self.placement.path)?)
     }
 
     /// When the path was last erased, if its volume remembers that.
     pub fn erased_at(&self) -> Result<Option<Timestamp>> {
-        self.ask(TrashOp::FindErasure)
+        self.ask(TrashOp::FindErasure(erasure_tag(self.bytes())))
     }
 
     pub fn record_erasure(&self) -> Result<Timestamp> {
-        self.ask(TrashOp::RecordErasure)?.context("the volume has not recorded it")
+        self.record_tag(erasure_tag(self.bytes()))
+    }
+
+    pub fn record_tag(&self, tag: u64) -> Result<Timestamp> {
+        self.ask(TrashOp::RecordErasure(tag))?.context("the volume has not recorded it")
     }
 
     pub fn erasure(&self, time: Timestamp) -> Erasure<'_> {
         let Placement { volume, path: ref top, .. } = self.placement;
-        Erasure { path: &self.inside, time, cluster: &self.name_in_backups, volume, top }
+        Erasure { path: self.bytes(), time, cluster: &self.name_in_backups, volume, top }
     }
 
-    fn ask(&self, op: fn(u64) -> TrashOp) -> Result<Option<Timestamp>> {
-        let op = AdminOp::Trash(op(erasure_tag(&self.inside)));
-        match self.cluster.administer(FileId::root_of(self.placement.volume), op)? {
-            Ok(Reply::Erased(time)) => Ok(time),
-            other => bail!("the volume's primary answered {other:?}. See `emberfs status`"),
-        }
+    fn bytes(&self) -> &[u8] {
+        self.inside.as_os_str().as_bytes()
+    }
+
+    fn ask(&self, op: TrashOp) -> Result<Option<Timestamp>> {
+        undelete::erased::ask(&self.cluster, self.placement.volume, op)
     }
 }
 

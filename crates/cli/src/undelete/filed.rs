@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 use anyhow::Result;
 use emberfs_types::{InodeId, Kind};
 
-use super::{Directory, MAILDIR_STAGES, Undelete, list};
+use super::{Directory, MAILDIR_STAGES, Undelete, is_too_long, list};
 
 /// Files, each with a [folder](folder_of).
 pub type InFolders = BTreeSet<(InodeId, PathBuf)>;
@@ -27,6 +27,9 @@ impl Undelete {
         let mut waiting = BTreeMap::from([(top.path.clone(), top.former.clone())]);
         let mut existing = BTreeSet::from([top.path.clone()]);
         while let Some((dir, former)) = waiting.pop_first() {
+            if is_too_long(&dir) {
+                continue;
+            }
             for removal in former.iter().filter_map(|it| self.removals.get(it)).flatten() {
                 if removal.kind == Kind::Directory {
                     waiting.entry(self.place_of(&dir, removal)).or_default().push(removal.inode);

@@ -99,6 +99,11 @@ pub struct Removal {
 }
 
 impl Removal {
+    /// The [tag](erasure_tag) of this name in its directory, wherever that is moved. No path has a zero byte.
+    pub fn erasure_tag(&self) -> u64 {
+        erasure_tag(&[&[0][..], &self.dir.0.to_le_bytes(), self.name.as_bytes()].concat())
+    }
+
     /// The bytes to append to the log.
     pub fn encode(&self) -> Vec<u8> {
         postcard::to_extend(self, Vec::with_capacity(128)).expect("a vector grows")
@@ -152,6 +157,6 @@ pub enum TrashOp {
 }
 
 /// The number by which a volume remembers an erased path, so that it need not keep the user's name.
-pub fn erasure_tag(path: &str) -> u64 {
-    SipHasher13::new().hash(path.as_bytes())
+pub fn erasure_tag(path: &[u8]) -> u64 {
+    SipHasher13::new().hash(path)
 }

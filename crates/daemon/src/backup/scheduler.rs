@@ -77,7 +77,10 @@ impl Scheduler<'_> {
             else {
                 continue;
             };
-            let open = || Repository::open(&self.settings.access()?);
+            let open = || {
+                let repository = Repository::open(&self.settings.access()?)?;
+                repository.check_name(&cluster, self.context.config.cluster_id).map(|()| repository)
+            };
             let latest = match repository.get_or_insert_with(open) {
                 Ok(repository) => repository
                     .latest(&placement.path, &cluster, volume)

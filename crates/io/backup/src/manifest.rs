@@ -226,7 +226,7 @@ impl Seen {
 /// wholly in use. So an erasure must end the chain.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Chain {
-    /// The first backup, unless release 0.3 has taken part.
+    /// The first backup, unless release 0.3 has taken part, or that backup has bytes that another volume has erased.
     pub start: Option<BackupId>,
     /// The volume's last erasure of which that has no bytes.
     pub erased_through: Option<Timestamp>,

@@ -277,7 +277,8 @@ impl VolumeStore<'_> {
 
     /// Whether a backup that has been complete is gone, and not by `prune`, which deletes the manifest last.
     pub fn has_lost_manifest(&self, id: BackupId) -> Result<bool> {
-        Ok(!self.has_manifest(id)? && (self.storage().exists(&self.receipt_name(id))? || self.is_entered_as_done(id)?))
+        Ok(!self.has_manifest(id)?
+            && (self.storage().exists(&self.receipt_name(id))? || self.is_entered_as_done(id)?))
     }
 
     pub fn manifest_name(&self, id: BackupId) -> String {

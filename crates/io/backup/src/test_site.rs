@@ -27,14 +27,7 @@ impl Site {
         let access = Access::from_env(dir.path().display().to_string(), Secret::generate());
         Repository::init(&access, || Ok(())).unwrap();
         let (repository, now) = (Repository::open(&access).unwrap(), Timestamp::default());
-        Self {
-            disk: MemoryMedium::new(),
-            records: 0,
-            losses: Vec::new(),
-            now,
-            repository,
-            dir,
-        }
+        Self { disk: MemoryMedium::new(), records: 0, losses: Vec::new(), now, repository, dir }
     }
 
     /// Restarts the volume empty. Its records keep their epoch, as they can after a restore of the map.

@@ -1,9 +1,9 @@
-//! `prune` and `verify` in a repository that has lost objects, or cannot read them.
+//! A repository that has lost objects, cannot read them, or has wrong dates.
 
 use std::fs;
 use std::path::PathBuf;
 
-use emberfs_types::InodeId;
+use emberfs_types::{Change, Edit, InodeId, MetaKey, Timestamp, Trash, TrashMark};
 
 use crate::backup::Lock;
 use crate::test_site::Site;
@@ -73,9 +73,12 @@ fn prune_keeps_a_manifest_that_cannot_be_read_if_no_later_backup_is_whole() {
 fn prune_does_its_work_although_a_listed_manifest_is_gone() {
     let (mut site, [first, _, gone, _]) = Site::with_backups();
     let stale = site.repository.storage.list("manifests").unwrap();
-    site.repository.storage.spoil_listing = Some(Box::new(move |prefix, listed| {
-        if prefix.starts_with("manifests") { stale.clone() } else { listed }
-    }));
+    site.repository.storage.spoil_listing =
+        Some(Box::new(
+            move |prefix, listed| {
+                if prefix.starts_with("manifests") { stale.clone() } else { listed }
+            },
+        ));
     fs::remove_file(site.path_of("manifests", gone)).unwrap();
     assert_eq!(site.keep_last(2).removed, [first]);
 }
@@ -106,4 +109,21 @@ fn with_exact_listings_a_catalog_that_a_stalled_writer_has_set_back_costs_nothin
     assert_eq!(site.repository.plan_restore(b"/", None).unwrap().backups()[0].id, newest);
     assert_eq!(site.keep_last(1).removed, [first]);
     assert_eq!(site.bad_backups(), []);
+}
+
+#[test]
+fn a_backup_that_its_primary_dates_later_does_not_pass_for_an_earlier_time() {
+    let (mut site, [_]) = Site::with_backups();
+    let true_date = chrono::Utc::now() + chrono::TimeDelta::hours(2);
+    let time = Timestamp { seconds: true_date.timestamp(), nanos: 0 };
+    let mark = Some(TrashMark { run: 0, time, offset: 0 });
+    let trash = Trash { log: InodeId(99), mark, ..Trash::default() };
+    site.digest(&Edit::of([Change::put_meta(MetaKey::Trash, &trash)]));
+    let date = site.back_up().id.time();
+    let passes = |at| {
+        let plan = site.repository.plan_restore(b"/", at).unwrap();
+        plan.check(&site.dir.path().join("into"), crate::RestoreOptions::default()).is_ok()
+    };
+    assert!(!passes(Some(date + chrono::TimeDelta::hours(1))));
+    assert!(passes(None) && passes(Some(date)) && passes(Some(true_date)));
 }

@@ -4,6 +4,7 @@ mod bad_input;
 mod contents;
 mod erase;
 mod erased_removals;
+mod erasing_shared;
 mod moved_links;
 mod orders;
 mod publishing;

@@ -60,3 +60,25 @@ fn a_restore_misses_a_volume_that_is_younger_than_the_backup_just_above_it() {
     let report = repo.ok(&[&"restore", &"/", &"--into", &into, &"--allow-missing-volumes"]);
     assert_eq!(report["missing_volumes"], serde_json::json!(["/from/inner"]));
 }
+
+#[test]
+fn a_half_restored_volume_has_its_own_marker_until_either_restore_ends() {
+    let (cluster, repo) = (healthy(builder()), Repo::in_directory());
+    let ([from, to], top) = (two_volumes(&cluster), cluster.mount(1));
+    shell(&top, "head -c 4M /dev/urandom | tee from/m > to/m");
+    repo.ok(&[&"run", &"--recursive", &top]);
+    shell(&top, "rm */m");
+    let set_quota = |bytes: &str| {
+        for volume in [&from, &to] {
+            cluster.emberfs(&[&"volume", &"set", volume, &"--quota-bytes", &bytes]).unwrap();
+        }
+    };
+    set_quota("2M");
+    repo.fails(&[&"restore", &"/", &"--into", &top], "quota");
+    assert_eq!(shell(&top, "find . -name 'EMBERFS-RESTORE-INCOMPLETE*' | wc -l"), "3\n");
+    set_quota("1G");
+    repo.ok(&[&"restore", &"/to", &"--into", &to, &"--overwrite"]);
+    assert_eq!(shell(&to, "ls -A"), "m\n");
+    repo.ok(&[&"restore", &"/", &"--into", &top, &"--overwrite"]);
+    assert_eq!(shell(&top, "find . -type f | sort"), "./from/m\n./to/m\n");
+}

@@ -9,24 +9,25 @@
 //! ends with `_HISTORY` unless that is the volume's first.
 //!
 //! Other volumes' backups are compared by date, and may have theirs from a clock that is ahead. If one that
-//! already exists is dated after the erasure, a second record has its date, and an origin that no volume has.
+//! exists or is running is dated after the erasure, a second record has its date, and an origin that no volume has.
 
 use std::collections::BTreeSet;
+use std::os::unix::ffi::OsStrExt;
 use std::sync::Mutex;
 
 use emberfs_types::{Epoch, InodeId, Name, Timestamp, VolumeId};
 
 use crate::index::{Index, Key, Part, Value};
-use crate::manifest::{BackupId, Origin, Summary, date};
+use crate::manifest::{BackupId, Manifest, Origin, Summary, date};
 use crate::repository::VolumeStore;
-use crate::restore::has_in_trash;
+use crate::restore::{has_in_trash, held_in_trash};
 use crate::{Error, Repository, Result, parallel};
 
 /// An erasure, as its volume has recorded it.
 #[derive(Clone, Copy, Debug)]
 pub struct Erasure<'a> {
     /// What was erased, from the top of the file system.
-    pub path: &'a str,
+    pub path: &'a [u8],
     /// When.
     pub time: Timestamp,
     /// The cluster's name in backups.
@@ -166,7 +167,7 @@ impl Repository {
         let record = self.record_of(erasure)?;
         for volume in self.holders(erasure)? {
             let kind = volume.erasures_kind();
-            for it in volume.extension_of(&record)?.iter().chain([&record]) {
+            for it in volume.extension_of(&record, erasure.top)?.iter().chain([&record]) {
                 self.storage.put_permanent(&kind, &format!("{kind}{}", it.name()))?;
             }
         }
@@ -245,7 +246,7 @@ impl Repository {
 
     /// The erasure's own volume, those that were once at or below its path, and any above that held it.
     fn holders(&self, erasure: Erasure<'_>) -> Result<Vec<VolumeStore<'_>>> {
-        let (path, own) = (erasure.path.as_bytes(), self.volume(erasure.top.as_bytes()));
+        let (path, own) = (erasure.path, self.volume(erasure.top.as_bytes()));
         let (mut others, prefix) = (self.volumes_below(path)?, self.prefix(path));
         for above in self.volumes_above(path)? {
             // Its packs can outlast the last backup that showed the path.
@@ -280,7 +281,7 @@ impl Repository {
         &self,
         Erasure { path, time, cluster, volume, top }: Erasure<'_>,
     ) -> Result<Record> {
-        let (prefix, origin) = (self.prefix(path.as_bytes()), self.origin(cluster, volume));
+        let (prefix, origin) = (self.prefix(path), self.origin(cluster, volume));
         let newest =
             self.newest_readable(top)?.filter(|it| it.is_in_history_of(cluster, volume, &[]));
         let history = newest.and_then(|it| it.addenda.history).unwrap_or_default();
@@ -302,24 +303,45 @@ impl VolumeStore<'_> {
         }))
     }
 
-    /// The record that hides an erased path in the backups here that are another volume's, and are dated after the erasure.
-    fn extension_of(&self, record: &Record) -> Result<Option<Record>> {
-        for id in self.backups()?.into_iter().rev().take_while(|id| id.time() > date(record.time)) {
+    /// Whether a backup may have, in its tree or in its trash, a file that another volume has erased.
+    pub(crate) fn holds_what_another_erased(&self, manifest: &Manifest) -> Result<bool> {
+        let (repository, backup) = (self.repository, &manifest.summary);
+        let mut earlier = self.erasures()?;
+        earlier.retain(|it| !it.is_from(repository, &backup.origin));
+        if earlier.is_empty() || earlier.iter().any(|it| it.follows(repository, backup)) {
+            return Ok(!earlier.is_empty());
+        }
+        let erased = Erased { repository, later: BTreeSet::new(), earlier };
+        let mut held = match held_in_trash(self, manifest) {
+            Err(Error::Unreadable(_)) => return Ok(true),
+            held => held?.into_iter(),
+        };
+        Ok(held.any(|(path, it)| erased.covers_removal(path.as_os_str().as_bytes(), it.time)))
+    }
+
+    /// The record that hides an erased path in the backups here that are dated after the erasure, and are
+    /// not of its own volume, which is at `top`.
+    fn extension_of(&self, record: &Record, top: &str) -> Result<Option<Record>> {
+        // A backup writes its manifest before it deletes its lock.
+        let is_own = self.prefix == self.repository.volume(top.as_bytes()).prefix;
+        let mut last = if is_own { None } else { self.locks()?.pop().map(|lock| lock.backup) };
+        let is_later = |id: &BackupId| id.time() > date(record.time);
+        for id in self.backups()?.into_iter().rev().take_while(is_later) {
             let origin = match self.manifest(id) {
                 Err(error) if error.is_damage() => continue,
                 manifest => manifest?.summary.origin,
             };
             if !record.is_from(self.repository, &origin) {
-                let (seconds, nanos) = (id.time().timestamp(), id.time().timestamp_subsec_nanos());
-                return Ok(Some(Record {
-                    prefix: record.prefix.clone(),
-                    time: Timestamp { seconds, nanos },
-                    origin: record.origin_of_extension(self.repository),
-                    history: Epoch(0),
-                }));
+                last = last.max(Some(id));
+                break;
             }
         }
-        Ok(None)
+        Ok(last.filter(is_later).map(BackupId::time).map(|time| Record {
+            prefix: record.prefix.clone(),
+            time: Timestamp { seconds: time.timestamp(), nanos: time.timestamp_subsec_nanos() },
+            origin: record.origin_of_extension(self.repository),
+            history: Epoch(0),
+        }))
     }
 
     fn erasures_kind(&self) -> String {

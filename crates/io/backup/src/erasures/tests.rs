@@ -1,7 +1,7 @@
 //! Searches the decrypted packs of a repository for an erased message.
 
 use chrono::{TimeDelta, Utc};
-use emberfs_types::{Change, Edit, MetaKey};
+use emberfs_types::{Change, Edit, Inode, Kind, MetaKey, Removal, Trash};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
@@ -18,11 +18,28 @@ const DAN: InodeId = InodeId(14);
 const MARKER: &[u8] = b"a message that is to be erased";
 const TIME: Timestamp = Timestamp { seconds: 1, nanos: 2 };
 const ERASURE: Erasure<'static> =
-    Erasure { path: "/ada", time: TIME, cluster: "mail", volume: VolumeId::ROOT, top: "/" };
+    Erasure { path: b"/ada", time: TIME, cluster: "mail", volume: VolumeId::ROOT, top: "/" };
 
 impl Site {
     fn remove_marker(&mut self, name: &str, inode: InodeId) {
         self.unlink(name, Change::RemoveInode { inode, size: MARKER.len() as u64 });
+    }
+
+    fn move_marker_to_trash(&mut self) {
+        let (log, name) = (InodeId(20), Name::new(b"ada").unwrap());
+        let (span, time, dir) = (0..0, self.now, InodeId::ROOT);
+        let data = Removal { span, time, dir, inode: ADA, kind: Kind::File, is_empty: false, name }
+            .encode();
+        let hidden = |size| Inode { links: 0, ..self.file(size) }.hidden(0);
+        let (file, logged) = (hidden(MARKER.len()), hidden(data.len()));
+        self.unlink("ada", Change::PutInode(ADA, file));
+        let trash = Trash { log, tail: data.len() as u64, ..Trash::default() };
+        let changes = vec![
+            Change::PutInode(log, logged),
+            Change::Write { inode: log, offset: 0, fresh: true },
+            Change::put_meta(MetaKey::Trash, &trash),
+        ];
+        self.digest(&Edit { changes, data: data.into() });
     }
 
     fn erase(&mut self) {
@@ -167,6 +184,42 @@ fn another_volumes_erasure_leads_to_one_purge() {
     site.prune();
     assert_eq!(site.repository.remains_of(erasure).unwrap(), Remains::default());
     assert!(site.decrypt(extent).is_err());
+}
+
+#[test]
+fn a_full_backup_whose_trash_has_what_another_volume_has_erased_is_not_clean() {
+    let mut site = Site::new();
+    site.deliver("ada", ADA, MARKER);
+    site.deliver_other("bob", BOB);
+    site.back_up();
+    site.move_marker_to_trash();
+    let time = Timestamp { seconds: Utc::now().timestamp() - 60, nanos: 0 };
+    let erasure = Erasure { time, volume: VolumeId(1), ..ERASURE };
+    site.repository.record_erasure(erasure).unwrap();
+
+    let extent = site.extent(&site.back_up_with(|it| it.full = true).unwrap(), ADA);
+    for _ in 0..3 {
+        site.prune();
+        let is_clean = site.repository.remains_of(erasure).unwrap() == Remains::default();
+        assert!(!is_clean || site.decrypt(extent).is_err());
+        site.back_up();
+    }
+    site.prune();
+    assert_eq!(site.repository.remains_of(erasure).unwrap(), Remains::default());
+    assert_eq!(site.back_up().uploaded_bytes, 0);
+}
+
+#[test]
+fn an_erasure_counts_for_another_volumes_running_backup_whatever_its_date() {
+    let mut site = Site::new();
+    site.deliver("ada", ADA, MARKER);
+    let earlier = site.back_up();
+    let ahead = Utc::now() + TimeDelta::minutes(5);
+    let id = crate::backup::Lock::take(&site.repository.volume(b"/"), ahead, 0).unwrap().backup;
+    site.repository
+        .record_erasure(Erasure { volume: VolumeId(1), top: "/ada", ..ERASURE })
+        .unwrap();
+    assert!(site.repository.erased_from(&Summary { id, ..earlier }).unwrap().covers(b"/ada"));
 }
 
 #[test]

@@ -123,6 +123,16 @@ impl Marker {
         ))
     }
 
+    /// Marks the volume at `top`, which is restored as a part of the target and is backed up by itself. Returns
+    /// the marker's path in the target, unless it is that of the volume's own restore.
+    pub fn put_in_volume(&self, target: &Target, top: &Path) -> Result<Option<PathBuf>> {
+        let path = top.join(&self.name);
+        match &self.found {
+            None => target.make_note(&path, &self.first_line).map(|()| Some(path)),
+            Some(text) => Ok(self.first_line.starts_with(text).then_some(path)),
+        }
+    }
+
     /// Locks the marker, and makes it durable with these terms. The lock lasts until the file is closed.
     pub fn claim(&self, target: &Target, terms: &Terms) -> Result<File> {
         let is_busy = || {

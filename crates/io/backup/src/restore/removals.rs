@@ -13,7 +13,7 @@ use super::plan::attributes;
 use super::target::Target;
 use super::tree::DEPTH_MAX;
 use crate::index::{Index, Part, Value};
-use crate::manifest::{Manifest, SavedTrash};
+use crate::manifest::{Manifest, SavedTrash, Summary};
 use crate::repository::VolumeStore;
 use crate::{Progress, Result, parallel};
 
@@ -55,12 +55,26 @@ pub fn has_in_trash(
     Manifest { summary, runs, .. }: Manifest,
     path: &[u8],
 ) -> Result<bool> {
-    let Some(trash) = summary.addenda.trash.as_ref().filter(|it| !it.span.is_empty()) else {
-        return Ok(false);
+    let found = all_of(&Index::for_lookups(volume.clone(), runs), &summary)?;
+    Ok(found.iter().any(|(it, _)| it.starts_with(OsStr::from_bytes(path))))
+}
+
+/// The removals whose files a backup holds, each with its path from the top of the file system.
+pub fn held_in_trash(
+    volume: &VolumeStore<'_>,
+    Manifest { summary, runs, .. }: &Manifest,
+) -> Result<Vec<(PathBuf, Removal)>> {
+    let index = Index::for_lookups(volume.clone(), runs.clone());
+    without_erased(&index, all_of(&index, summary)?)
+}
+
+fn all_of(index: &Index<'_>, backup: &Summary) -> Result<Vec<(PathBuf, Removal)>> {
+    let Some(trash) = backup.addenda.trash.as_ref().filter(|it| !it.span.is_empty()) else {
+        return Ok(Vec::new());
     };
-    let found = find(&Index::for_lookups(volume.clone(), runs), trash, Path::new(""), |_| true)?;
-    let top = Path::new(&summary.origin.path);
-    Ok(found.iter().any(|(it, _)| top.join(it).starts_with(OsStr::from_bytes(path))))
+    let (found, top) =
+        (find(index, trash, Path::new(""), |_| true)?, Path::new(&backup.origin.path));
+    Ok(found.into_iter().map(|(path, removal)| (top.join(path), removal)).collect())
 }
 
 /// Leaves out the removals whose files an erasure has freed. The directories above the erased path may have

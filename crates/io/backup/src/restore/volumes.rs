@@ -33,6 +33,8 @@ pub struct Filled {
     pub tops: Directories,
     pub missing: Vec<PathBuf>,
     pub displaced: Vec<PathBuf>,
+    /// The volumes below the path in which nothing has been skipped.
+    pub whole: BTreeSet<PathBuf>,
 }
 
 impl Filled {
@@ -41,6 +43,7 @@ impl Filled {
             self.tops.extend(other.tops);
             self.missing.extend(other.missing);
             self.displaced.extend(other.displaced);
+            self.whole.extend(other.whole);
         }
     }
 }
@@ -90,7 +93,8 @@ impl Volumes<'_> {
         if let Some(attributes) = attributes {
             tops.insert(path, (attributes, download_xattrs(index, inode, &attributes)?));
         }
-        Ok(Filled { tops, missing: missing.into_inner(), displaced: displaced.into_inner() })
+        let (missing, displaced) = (missing.into_inner(), displaced.into_inner());
+        Ok(Filled { tops, missing, displaced, whole: BTreeSet::new() })
     }
 
     /// Restores the volumes below the path. They go by depth, since an outer one enters an inner one's top.
@@ -100,14 +104,17 @@ impl Volumes<'_> {
             by_depth.entry(top(backup).len()).or_default().push(backup);
         }
         let restore = |backup: &Summary| {
+            let (path, skipped) = (plan.relative(&top(backup)), target.skipped());
             let restored = plan.repository.index(backup).and_then(|index| {
                 plan.start(backup, &index)?.map(|start| self.restore(&index, start)).transpose()
             });
-            Ok(target.or_skip(&plan.relative(&top(backup)), restored)?.flatten())
+            let mut filled = target.or_skip(&path, restored)?.flatten().unwrap_or_default();
+            filled.whole.extend((target.skipped() == skipped).then_some(path));
+            Ok(filled)
         };
         let threads = if target.is_emberfs() { AT_ONCE } else { 1 };
         for backups in by_depth.into_values() {
-            all.add(parallel::map_on(threads, backups, restore)?.into_iter().flatten());
+            all.add(parallel::map_on(threads, backups, restore)?);
         }
         Ok(())
     }

@@ -13,8 +13,10 @@ fn storage(serve: fn(usize, TcpStream), more: &[(&str, &str)]) -> Storage {
     thread::spawn(move || {
         for (number, client) in server.incoming().map(io::Result::unwrap).enumerate() {
             let mut reader = BufReader::new(&client);
-            let head = (&mut reader).lines().map(io::Result::unwrap).take_while(|it| !it.is_empty());
-            let length = head.filter_map(|it| it.strip_prefix("content-length: ")?.parse::<u64>().ok());
+            let head =
+                (&mut reader).lines().map(io::Result::unwrap).take_while(|it| !it.is_empty());
+            let length =
+                head.filter_map(|it| it.strip_prefix("content-length: ")?.parse::<u64>().ok());
             let length = length.sum();
             io::copy(&mut reader.take(length), &mut io::sink()).unwrap();
             thread::spawn(move || serve(number, client));
@@ -43,7 +45,8 @@ fn a_read_outlasts_a_store_that_asks_it_to_slow_down() {
 
 #[test]
 fn a_request_whose_answer_is_cut_short_is_repeated() {
-    let list = |number, client| answer(client, 200, "<ListBucketResult/>", usize::from(number == 0));
+    let list =
+        |number, client| answer(client, 200, "<ListBucketResult/>", usize::from(number == 0));
     assert!(storage(list, &[]).list("data").unwrap().is_empty());
     let lack = |number, client| answer(client, 404, "<Error/>", usize::from(number == 0));
     assert!(matches!(storage(lack, &[]).get("inbox"), Err(Error::Missing(_))));
