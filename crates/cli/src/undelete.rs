@@ -16,6 +16,7 @@ use anyhow::{Context, Result, bail, ensure};
 use chrono::{DateTime, Utc};
 use clap::Args;
 use emberfs_admin::mounts;
+use emberfs_backup::is_left_by_restore;
 use emberfs_types::{
     AdminOp, Errno, FileId, InodeId, Kind, Removal, Reply, Trash, TrashOp, Version, VolumeId,
     erasure_tag,
@@ -314,7 +315,8 @@ impl Undelete {
             // A deleted folder's index says so, and Dovecot would refuse to open the folder.
             let is_dead_index = self.folders.contains(&dir.path)
                 && removal.name.as_bytes().starts_with(b"dovecot.index");
-            if (is_lock && path != wanted)
+            let is_restores_own = is_left_by_restore(removal, dir.former.contains(&removal.dir));
+            if ((is_lock || is_restores_own) && path != wanted)
                 || is_dead_index
                 || !(path.starts_with(&wanted) || (is_directory && concerns(&path)))
             {
@@ -362,6 +364,7 @@ impl Undelete {
                 Err(errno) => bail!("{}: {errno}. Give the command again to go on", safe(&path)),
             }
         }
+        self.drop_earlier_names(below.values());
         Ok(below.into_values().collect())
     }
 

@@ -81,13 +81,23 @@ impl S3Server {
         Ok(kill_process(Pid::from_child(&self.process), signal)?)
     }
 
+    /// Whether the bucket has an object of this name.
+    pub fn has(&self, object: &str) -> bool {
+        self.request(&format!("/{object}"), &["--head"]).is_ok()
+    }
+
     fn create_bucket(&self) -> Result<()> {
+        self.request("", &["--request", "PUT", "--retry", "20", "--retry-delay", "1"])
+    }
+
+    fn request(&self, path: &str, options: &[&str]) -> Result<()> {
         let output = Command::new("curl")
-            .args(["--silent", "--show-error", "--fail", "--retry", "20", "--retry-delay", "1"])
-            .args(["--noproxy", "*", "--request", "PUT", "--aws-sigv4", "aws:amz:us-east-1:s3"])
+            .args(["--silent", "--show-error", "--fail"])
+            .args(options)
+            .args(["--noproxy", "*", "--aws-sigv4", "aws:amz:us-east-1:s3"])
             .args(["--header", "x-amz-content-sha256: UNSIGNED-PAYLOAD"])
             .args(["--user", &format!("{ACCESS_KEY}:{SECRET_KEY}")])
-            .arg(format!("http://{}/{}", self.ports[0].address(), Self::BUCKET))
+            .arg(format!("http://{}/{}{path}", self.ports[0].address(), Self::BUCKET))
             .output()?;
         ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
         Ok(())

@@ -166,7 +166,7 @@ impl Prune {
             for &id in &pruned.kept_for_damage {
                 eprintln!(
                     "Warning: the backup of {path} as of {} is kept because the later ones are \
-                     damaged. See `emberfs backup verify`.",
+                     damaged or half restored. See `emberfs backup verify`.",
                     time(id)
                 );
             }

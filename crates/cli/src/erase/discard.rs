@@ -130,8 +130,8 @@ pub fn all(target: &Target, removed: &Files) -> Result<usize> {
         }
         show::progress("");
         let Some(example) = files.values().next_back() else {
-            let spared = found.tops.iter().filter(|it| shared.contains(&it.inode));
-            for tag in spared.map(Removal::erasure_tag).collect::<BTreeSet<_>>() {
+            let staying = found.tops.iter().filter(|it| shared.contains(&it.inode));
+            for tag in staying.map(Removal::erasure_tag).collect::<BTreeSet<_>>() {
                 target.record_tag(tag)?;
             }
             return Ok(shared.len());

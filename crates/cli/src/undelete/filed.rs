@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 
 use anyhow::Result;
-use emberfs_types::{InodeId, Kind};
+use emberfs_types::{InodeId, Kind, Removal};
 
 use super::{Directory, MAILDIR_STAGES, Undelete, is_too_long, list};
 
@@ -21,6 +21,34 @@ pub fn folder_of(dir: &Path) -> PathBuf {
 }
 
 impl Undelete {
+    /// A message that has come back may have been renamed within its Maildir, and removed again. So of its
+    /// removals from these directories, which have one parent, only the last counts.
+    pub(super) fn drop_earlier_names<'a>(
+        &mut self,
+        directories: impl Iterator<Item = &'a Directory>,
+    ) {
+        let is_stage = |it: &&Directory| {
+            it.path.starts_with(&self.path)
+                && MAILDIR_STAGES[1..].iter().any(|stage| it.path.ends_with(stage))
+        };
+        let numbers = |it: &'a Directory| it.former.iter().copied().chain(it.id.map(|id| id.inode));
+        let numbers: Vec<_> = directories.filter(is_stage).flat_map(numbers).collect();
+        // A copy in the same folder is a link with another unique name.
+        let message = |it: &Removal| {
+            let unique = it.name.as_bytes().split(|byte| b":,".contains(byte)).next();
+            (it.inode, unique.map(<[u8]>::to_vec))
+        };
+        let mut all: Vec<_> =
+            numbers.iter().filter_map(|it| self.removals.get(it)).flatten().collect();
+        all.sort_by_key(|it| it.span.start);
+        let last: BTreeMap<_, _> = all.into_iter().map(|it| (message(it), it.span.start)).collect();
+        for number in numbers {
+            self.removals
+                .entry(number)
+                .and_modify(|all| all.retain(|it| last[&message(it)] == it.span.start));
+        }
+    }
+
     /// The files that have been moved within a removed directory, each with the folder that it has left.
     pub(super) fn filed_below(&self, top: &Directory) -> Result<InFolders> {
         let (mut then, mut now) = (InFolders::new(), InFolders::new());

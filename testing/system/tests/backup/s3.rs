@@ -120,6 +120,12 @@ fn mail_accepted_before_a_backup_survives_crashes_and_the_loss_of_the_cluster() 
     }
 }
 
+/// A first backup enters its volume in the catalog once it has opened the repository and taken its snapshot.
+fn wait_for_snapshot(server: &S3Server) {
+    wait_for("the backup's snapshot", || server.has("some/prefix/catalogs/volumes").then_some(()))
+        .unwrap();
+}
+
 #[test]
 fn a_frozen_object_store_holds_up_neither_fsync_nor_the_journal() {
     let server = S3Server::start(&env::temp_dir()).unwrap();
@@ -128,7 +134,7 @@ fn a_frozen_object_store_holds_up_neither_fsync_nor_the_journal() {
     let mount = cluster.mount(1);
     deliver(&mount.join("ballast"), &noise(0, BALLAST / 2)).unwrap();
     let mut run = repo.command(&[&"run", &mount]).stdout(Stdio::null()).spawn().unwrap();
-    wait_for("the backup to begin", || busy_node(&cluster)).unwrap();
+    wait_for_snapshot(&server);
     thread::sleep(Duration::from_secs(2));
     server.signal(Signal::STOP).unwrap();
 
@@ -157,7 +163,7 @@ fn a_backup_that_waits_for_the_store_gives_way_before_deleted_files_fill_the_dis
     }
     let mut command = repo.command(&[&"run", &inboxes[0]]);
     let run = thread::spawn(move || expect_failure(&mut command, "disk is filling up"));
-    wait_for("the backup to begin", || busy_node(&cluster)).unwrap();
+    wait_for_snapshot(&server);
     thread::sleep(Duration::from_secs(2));
     server.signal(Signal::STOP).unwrap();
 

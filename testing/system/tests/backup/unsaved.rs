@@ -2,8 +2,8 @@
 
 use std::fs;
 
-use crate::trash::{shell, two_volumes};
-use crate::{Repo, builder, healthy, text};
+use crate::trash::{shell, two_volumes, undelete};
+use crate::{Repo, builder, healthy, json_of, text};
 
 #[test]
 fn verify_misses_a_volume_without_a_backup_and_a_backup_that_has_left_no_trace() {
@@ -81,4 +81,17 @@ fn a_half_restored_volume_has_its_own_marker_until_either_restore_ends() {
     assert_eq!(shell(&to, "ls -A"), "m\n");
     repo.ok(&[&"restore", &"/", &"--into", &top, &"--overwrite"]);
     assert_eq!(shell(&top, "find . -type f | sort"), "./from/m\n./to/m\n");
+}
+
+#[test]
+fn a_finished_restores_marker_does_not_come_back_with_its_directory() {
+    let (cluster, repo) = (healthy(builder()), Repo::in_directory());
+    let (top, home) = (cluster.mount(1), cluster.mount(1).join("ada"));
+    shell(&top, "mkdir ada; echo mail > ada/m");
+    repo.run(&top);
+    shell(&top, "mv ada aside");
+    repo.ok(&[&"restore", &"/ada", &"--into", &home]);
+    shell(&top, "rm -r ada");
+    json_of(&mut undelete(&home));
+    assert_eq!(shell(&home, "ls -A"), "m\n");
 }

@@ -8,23 +8,30 @@ use std::ffi::OsStr;
 use std::fs::{self, File, TryLockError};
 use std::io::{self, Read, Write};
 use std::os::fd::OwnedFd;
+use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use chrono::{DateTime, SecondsFormat, Utc};
-use emberfs_types::Kind;
+use emberfs_types::{InodeId, Kind, Name, Removal};
 use rustix::fs::{Mode, OFlags};
 use rustix::io::Errno;
 use rustix::process::geteuid;
 use serde::{Deserialize, Serialize};
 
 use super::contents::{download, next_extent, open_inode};
+use super::plan::{names, resolve};
 use super::target::{Target, in_proc};
+use super::temporary::Temporaries;
 use super::tree::Listing;
-use crate::index::Index;
-use crate::{BackupId, Error, Result, Summary, date};
+use crate::index::{Index, Part, Value};
+use crate::{BackupId, Error, Repository, Result, Summary, date};
 
 const NAME: &str = "EMBERFS-RESTORE-INCOMPLETE";
+/// The first line has the restored path between these.
+const OPENING: &str = "A restore of ";
+const CLOSING: &str = " into this directory is running, or has failed. Files are missing. To finish \
+    it, give the same command again with --overwrite.\n";
 
 /// The backups that a restore has chosen, by their ids.
 #[derive(Clone, Serialize, Deserialize)]
@@ -163,6 +170,63 @@ impl Marker {
     }
 }
 
+/// Removes a marker from the target. It is emptied first, since `undelete` may find it in the trash.
+pub fn remove(target: &Target, path: &Path) -> Result<()> {
+    let file = File::from(
+        target.open_beneath(path, OFlags::RDWR | OFlags::NONBLOCK).map_err(target.error(path))?,
+    );
+    // The directory's owner may have put another file there.
+    if text_if_own(&file).map_err(target.error(path))?.is_some_and(|it| it.starts_with(OPENING)) {
+        file.set_len(0).map_err(target.error(path))?;
+    }
+    target.remove(path)
+}
+
+/// Whether a removed file is one that a restore had made for itself. A marker that was in force
+/// does not count if it comes back `with_its_directory`.
+pub fn is_left_by_restore(removal: &Removal, with_its_directory: bool) -> bool {
+    let name = OsStr::from_bytes(removal.name.as_bytes());
+    let is_spent_marker = is_name(name) && (removal.is_empty || !with_its_directory);
+    removal.kind != Kind::Directory && (is_spent_marker || Temporaries::maker_of(name).is_some())
+}
+
+/// The directories of a backup whose restores in place were unfinished. This reads its whole index.
+pub fn half_restored_in(repository: &Repository, backup: &Summary) -> Result<BTreeSet<PathBuf>> {
+    let (index, mut found) = (repository.index(backup)?, BTreeSet::new());
+    let all = Index::for_scans(index.volume().clone(), index.runs().to_vec());
+    let mut rows = all.scan(all.runs().len());
+    while let Some((key, value)) = rows.next()? {
+        let (Part::Entry(name), Value::Entry { inode, is_directory: false }) = (key.part, value)
+        else {
+            continue;
+        };
+        if is_name(OsStr::from_bytes(Name::from(name).as_bytes()))
+            && let Some((text, _)) = text_in_backup(&index, inode)?
+            && let Some((path, _)) =
+                text.strip_prefix(OPENING).and_then(|it| it.split_once(CLOSING))
+            && let Ok(inside) = Path::new(path).strip_prefix(&backup.origin.path)
+            && let Some(way) = names(inside.as_os_str().as_bytes())
+            && resolve(&index, &way)?.is_some_and(|(dir, _)| dir == key.inode)
+        {
+            found.insert(path.into());
+        }
+    }
+    Ok(found)
+}
+
+/// The start of a file in a backup and its time, unless it is another user's, who must not be able to stop a restore.
+fn text_in_backup(index: &Index<'_>, inode: InodeId) -> Result<Option<(String, DateTime<Utc>)>> {
+    let (kept, mut rows) = open_inode(index, inode)?;
+    if kept.is(Kind::File)
+        && [0, geteuid().as_raw()].contains(&kept.uid)
+        && let Some((0, extent)) = next_extent(&mut rows)?
+    {
+        let text = String::from_utf8_lossy(&download(index, &[extent])?[0]).into();
+        return Ok(Some((text, date(kept.mtime))));
+    }
+    Ok(None)
+}
+
 /// Whether the restore with this id may have a marker in a directory, or in one above it.
 pub fn exists_above(dir: &OwnedFd, id: &str) -> io::Result<bool> {
     let id_in = |text: String| Some(serde_json::from_str::<Terms>(text.lines().last()?).ok()?.id);
@@ -184,14 +248,10 @@ pub fn unfinished_since(
 ) -> Result<Option<DateTime<Utc>>> {
     for (inode, _) in listing.files.iter().filter(|(_, path)| path.file_name().is_some_and(is_name))
     {
-        let (kept, mut rows) = open_inode(index, *inode)?;
-        // No other user may be able to stop a restore.
-        if kept.is(Kind::File)
-            && [0, geteuid().as_raw()].contains(&kept.uid)
-            && let Some((0, extent)) = next_extent(&mut rows)?
-            && download(index, &[extent])?[0].starts_with(first_line(restored).as_bytes())
+        if let Some((text, time)) = text_in_backup(index, *inode)?
+            && text.starts_with(&first_line(restored))
         {
-            return Ok(Some(date(kept.mtime)));
+            return Ok(Some(time));
         }
     }
     Ok(None)
@@ -207,11 +267,7 @@ pub fn half_restored(restored: &Path) -> String {
 }
 
 fn first_line(restored: &Path) -> String {
-    format!(
-        "A restore of {} into this directory is running, or has failed. Files are missing. To finish \
-         it, give the same command again with --overwrite.\n",
-        restored.display()
-    )
+    format!("{OPENING}{}{CLOSING}", restored.display())
 }
 
 fn is_name(name: &OsStr) -> bool {
