@@ -478,6 +478,7 @@ test and its cost. An id is the letter of the review's area and a number. [The k
 - [NT1r, AD1r and NT10b. Three judgements relied on a backup's date alone](bugs/nt1r-dates-and-other-volumes.md)
 - [RT1. `prune` removed the last whole backup in favour of a half-restored one](bugs/rt1-prune-keeps-a-half-restored-backup.md)
 - [RT5 and RT4. `undelete` brought back a spent marker, and a message twice](bugs/rt5-undelete-revives-a-marker.md)
+- [A running restore brought back an erased path, and succeeded](bugs/restore-passes-over-a-new-erasure.md)
 - [BK3. Nothing was restored below a volume without a backup](bugs/bk3-restore-below-a-missing-volume.md)
 - [BK6. After an erasure and a rename, a restore called a sound backup unreadable](bugs/bk6-erased-files-look-like-damage.md)
 - [OP9. A restore that was killed while it made volumes did not resume](bugs/op9-restore-killed-making-volumes.md)

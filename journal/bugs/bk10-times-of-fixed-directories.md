@@ -9,15 +9,15 @@ After a restore, `/` and the top of a volume with another inside had other times
 ## Cause
 
 The note had said that the time at which a directory became fixed is the wrong one. But that is what `stat` shows, so most such directories were right.
-A volume's top took the times of its inode, which go on changing unseen. The time of `volume set-top` was ignored.
+A volume's top took the times of its inode, which go on changing unseen. And `volume set-top` gave `/` a time that no backup had.
 
 ## Fix
 
-Every directory above a restored volume gets the times that it showed.
+Every directory above a restored volume gets the times that it showed. Above a volume, `set-top` changes only the `ctime`, as `chmod` does.
 
 ## Cost and limits
 
-None.
+After a `set-top`, nodes of 0.4 show another time for `/`.
 
 ## Test
 

@@ -214,7 +214,10 @@ impl Namespace {
     /// The attributes of a fixed directory.
     pub fn attributes(&self, dir: FileId) -> Option<Inode> {
         let set = self.top.filter(|_| dir == FileId::ROOT).map(|(_, shown)| shown);
-        set.or_else(|| self.fixed.get(&dir)?.first().copied())
+        let fixed = self.fixed.get(&dir).and_then(|it| it.first().copied());
+        // Like `chmod`, the setting leaves alone the times that the volumes, and so their backups, have.
+        let Inode { atime, mtime, .. } = fixed.or(set)?;
+        Some(Inode { atime, mtime, ..set.or(fixed)? })
     }
 
     /// Whether the caller may look up the names that the map has in a directory.

@@ -125,6 +125,13 @@ impl Erased<'_> {
         self.has_any_below(&self.repository.prefix(path))
     }
 
+    /// The erased paths at, above or below `path`, as pseudonyms.
+    pub fn around(&self, path: &[u8]) -> Vec<String> {
+        let prefix = self.repository.prefix(path);
+        let is_related = |it: &&String| it.starts_with(&prefix) || prefix.starts_with(*it);
+        self.later.iter().filter(is_related).cloned().collect()
+    }
+
     /// Whether a file that lost this path at that time was erased with it.
     pub fn covers_removal(&self, path: &[u8], time: Timestamp) -> bool {
         let mut since = self.earlier.iter().filter(|record| time <= record.time);

@@ -223,6 +223,25 @@ fn an_erasure_counts_for_another_volumes_running_backup_whatever_its_date() {
 }
 
 #[test]
+fn a_restore_fails_if_its_files_are_erased_while_it_runs() {
+    let mut site = Site::new();
+    site.deliver("ada", ADA, MARKER);
+    site.back_up();
+    site.repository.record_erasure(ERASURE).unwrap();
+    // The record shows once the restore has written the file.
+    std::fs::remove_dir_all(site.dir.path().join("catalogs/erasures")).unwrap();
+    let into = site.dir.path().join("into");
+    let file = into.join("ada");
+    site.repository.storage.spoil_listing = Some(Box::new(move |prefix, listed| {
+        if prefix.starts_with("erasures") && !file.exists() { Vec::new() } else { listed }
+    }));
+    let plan = site.repository.plan_restore(b"/", None).unwrap();
+    let restored =
+        plan.restore(&into, crate::RestoreOptions::default(), &crate::Progress::default());
+    assert!(restored.unwrap_err().to_string().contains("erased meanwhile"));
+}
+
+#[test]
 fn a_record_is_read_back_from_its_name() {
     let mut rng = StdRng::seed_from_u64(1);
     for _ in 0..1000 {
