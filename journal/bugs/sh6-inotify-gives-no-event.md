@@ -22,9 +22,13 @@ The same mistake made a watch deaf if it was added on a substitute. That call no
 
 **J34.** An event was dropped after 20 failures, and a node followed at most 1,048,576 inodes. The rescan is now repeated until it succeeds, and only the kernel's limit on watches applies.
 
+**A write as a watch begins.** We found this beside SH6b. A new watch got a rescan only if its inode's time of change was recent, and a write to a file leaves its directory's time alone.
+The primary now keeps the time of the last write in each directory, in 256 shared entries. If another primary takes over before the watch is known, the watch gets the rescan of every takeover.
+Shared entries would make all of a busy volume's rescans urgent after a takeover, so when over 32 watches are sent together the table is not used, and each gets a paced rescan.
+
 ## Tests
 
-Cases SH6a to SH6d, and `a_kernel_is_told_of_its_own_write…` in the engine's directed tests. In `inotify.rs`: `an_open_file_that_loses_several_names…`, `a_change_in_a_moved_directory…`, `a_watch_that_would_hear_nothing…` and `an_event_that_cannot_be_raised…`.
+Cases SH6a to SH6d, and `a_kernel_is_told_of_its_own_write…` and `a_write_before_the_primary_knows…` in the engine's directed tests. In `inotify.rs`: `an_open_file_that_loses_several_names…`, `a_change_in_a_moved_directory…`, `a_watch_that_would_hear_nothing…` and `an_event_that_cannot_be_raised…`.
 No test has a million watches.
 
 ## Cost

@@ -21,6 +21,10 @@ use crate::message::Attempt;
 /// How long a message waits for its acknowledgement before it is sent again.
 pub(crate) const RESEND: Duration = Duration::from_millis(200);
 
+/// In an update that adds more watches, as after a takeover, a directory's age leaves out the writes to its files.
+/// Those are known only roughly, and would make every rescan urgent. Each watch gets at least a routine one instead.
+pub const FEW_WATCHES: usize = 32;
+
 /// From a watching node. It opens the subscription, keeps it alive, and acknowledges events.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct WatchRequest {

@@ -14,7 +14,7 @@ use super::watched_names::WatchedNames;
 use super::{Env, Job, Primary};
 use crate::Shared;
 use crate::message::{Attempt, CallRequest, Response};
-use crate::watching::{RESEND, WatchNews, WatchRequest, WatchResponse};
+use crate::watching::{FEW_WATCHES, RESEND, WatchNews, WatchRequest, WatchResponse};
 
 /// A subscriber that has been silent for this long is forgotten.
 const EXPIRY: Duration = Duration::from_secs(10);
@@ -27,6 +27,32 @@ pub(super) struct Watchers {
     subscribers: Subscribers,
     serials: u64,
     names: WatchedNames,
+    last_changes: LastChanges,
+}
+
+/// When the files in each directory last changed, which a directory's own times do not show. Directories share
+/// 256 entries by their hashes, and `None` stands for all. A false match costs only a rescan.
+#[derive(Default)]
+struct LastChanges(BTreeMap<Option<u8>, Timestamp>);
+
+impl LastChanges {
+    fn note(&mut self, file: &Inode) {
+        let dir = match file.links {
+            0 => return,
+            _ if file.kind == Kind::Directory => Some(NameHint::hash(file.parent)),
+            1 => file.name_hint().map(NameHint::dir_hash),
+            _ => None,
+        };
+        let last = self.0.entry(dir.map(|it| it as u8)).or_default();
+        *last = file.ctime.max(*last);
+    }
+
+    /// The time of the last change that a watch on this inode would have heard of.
+    fn of(&self, id: InodeId, inode: &Inode) -> Timestamp {
+        let keys = [None, Some(NameHint::hash(id) as u8)];
+        let inside = keys.iter().filter_map(|it| self.0.get(it).copied());
+        inside.filter(|_| inode.kind == Kind::Directory).fold(inode.ctime, Timestamp::max)
+    }
 }
 
 /// A primary numbers the watches as they begin.
@@ -219,6 +245,11 @@ impl Watchers {
     }
 
     fn note_edit(&mut self, index: Index, edit: &Edit, job: Option<&Job>, callbacks: &Callbacks) {
+        if let Some(job) = job.filter(|it| Changed::by(&it.request.op).is_some())
+            && let Some(after) = inode_after(edit, job.request.inode)
+        {
+            self.last_changes.note(after);
+        }
         if self.subscribers.nodes.is_empty() {
             return;
         }
@@ -327,7 +358,7 @@ impl Primary {
         WatchRequest { attempt, heard, sent, update }: WatchRequest,
         env: &mut Env<'_, J, S>,
     ) {
-        let Watchers { subscribers, serials, .. } = &mut self.watchers;
+        let Watchers { subscribers, serials, last_changes, .. } = &mut self.watchers;
         let subscriber = subscribers.nodes.entry(node).or_default();
         if subscriber.serial == 0 || subscriber.attempt != attempt {
             *serials += 1;
@@ -346,7 +377,10 @@ impl Primary {
             }
             update.remove.iter().for_each(|&inode| _ = subscriber.inodes.remove(&with_hash(inode)));
             let age = |&id| match self.fs.inode(env.area, id) {
-                Ok(Some(inode)) => Some(between(inode.ctime, env.shared.wall)),
+                Ok(Some(inode)) if update.add.len() > FEW_WATCHES => {
+                    Some(between(inode.ctime, env.shared.wall))
+                }
+                Ok(Some(inode)) => Some(between(last_changes.of(id, &inode), env.shared.wall)),
                 Ok(None) => Some(Duration::ZERO),
                 Err(_) => None,
             };

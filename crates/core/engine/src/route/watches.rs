@@ -11,7 +11,7 @@ use emberfs_types::{
 use super::barriers::is_change;
 use super::{Pending, Route};
 use crate::message::{Attempt, Request};
-use crate::watching::{RESEND, WatchNews, WatchRequest, WatchResponse, WatchUpdate};
+use crate::watching::{FEW_WATCHES, RESEND, WatchNews, WatchRequest, WatchResponse, WatchUpdate};
 use crate::{Engine, Output, Shared};
 
 const KEEPALIVE: Duration = Duration::from_millis(500);
@@ -54,8 +54,12 @@ impl Watches {
             .flat_map(|(update, starts)| update.add.into_iter().zip(starts))
             .collect();
         starts.extend(self.unsent.iter().filter_map(|(&inode, &start)| Some((inode, start?))));
-        let resumed = WatchStart::Resumed(self.up_to_date);
-        let start = |&inode| (inode, Some(starts.get(&inode).copied().unwrap_or(resumed)));
+        // A new primary does not know when a directory's files were last written, so new watches need a rescan too.
+        let start = |&inode| {
+            let (WatchStart::Added(at) | WatchStart::Resumed(at)) =
+                starts.get(&inode).copied().unwrap_or(WatchStart::Resumed(self.up_to_date));
+            (inode, Some(WatchStart::Resumed(at)))
+        };
         self.unsent = self.inodes.iter().map(start).collect();
     }
 
@@ -229,8 +233,15 @@ impl Route {
                 else {
                     return;
                 };
+                let are_many = update.add.len() > FEW_WATCHES;
+                let routine =
+                    |inode| are_many.then_some(WatchEvent::Rescan { inode, is_urgent: false });
                 let added = update.add.into_iter().zip(starts).zip(ages);
-                added.filter_map(|((it, start), age)| rescan(it, start, age, shared.now)).collect()
+                added
+                    .filter_map(|((it, start), age)| {
+                        rescan(it, start, age, shared.now).or_else(|| routine(it))
+                    })
+                    .collect()
             }
         };
         if !events.is_empty() {

@@ -270,6 +270,23 @@ fn a_subscription_that_has_expired_is_resumed_with_a_rescan() {
     assert_eq!(heard(rig, D), [URGENT]);
 }
 
+/// The write leaves the directory's own time of change alone.
+#[test]
+fn a_write_before_the_primary_knows_of_its_directorys_watch_gives_a_rescan() {
+    for is_inside in [true, false] {
+        let rig = &mut Rig::new();
+        let top = Open { file: FileId::ROOT, ..rig.create(A) };
+        let dir = if is_inside { top } else { make_dir(rig, top, "other") };
+        let file = make(rig, dir, "log");
+        pass_time(rig);
+        rig.lose(|_, _, text| text.contains("Watch"));
+        rig.watch(D, FileId::ROOT);
+        rig.call(file, write("news")).unwrap();
+        rig.heal();
+        assert_eq!(heard(rig, D), is_inside.then_some(URGENT).as_slice());
+    }
+}
+
 #[test]
 fn a_node_is_not_told_what_its_own_kernel_has_done() {
     let rig = &mut Rig::new();
@@ -335,8 +352,7 @@ fn a_failed_write_gives_its_directory_a_rescan_only_after_it_is_made() {
         assert_eq!(rig.finish(id), Err(Errno::EIO));
         assert_eq!(heard(rig, D), []);
         rig.heal();
-        let rescan = WatchEvent::Rescan { inode: InodeId::ROOT, is_urgent: false };
-        assert_eq!(heard(rig, D), is_made.then_some(rescan).as_slice());
+        assert_eq!(heard(rig, D), is_made.then_some(URGENT).as_slice());
     }
 }
 
