@@ -7,14 +7,26 @@ forked: the process that added the watch exits at once, and another keeps the de
   Two seconds later node 2 writes. Control: the first process lives for a second.
 restarted: node 3 is restarted while a process there has its working directory on the mount. Node 2 then writes.
   Control: nobody is inside the mount, and the watch gets `IN_UNMOUNT`.
+killed: the same, but all of the node's processes are killed at once.
 Right ("inotify reports the changes of every machine"): the watch gets `IN_MODIFY`, a rescan or `IN_UNMOUNT` within 8 s.
 """
 
 import os
+import signal
 import time
 
-from rig import CONTROL, VARIANT, WORK, Dev, Process, eventually, main
+from rig import CONTROL, VARIANT, WORK, Dev, Process, eventually, main, spawn, until
 from watcher import Watcher
+
+
+def kill_and_start(cluster: Dev) -> None:
+    pids = cluster.pids(3)
+    for how in signal.SIGSTOP, signal.SIGKILL:
+        for role in "invalidator", "daemon", "supervisor":
+            os.kill(pids[role], how)
+    until("the node to stop", lambda: not cluster.pids(3))
+    spawn(f"emberfs node --config {cluster.config(3)}", "node3")
+    until("a healthy cluster", lambda: cluster.is_healthy(3, "--cluster"))
 
 
 def case():
@@ -30,20 +42,20 @@ def case():
             time.sleep(CONTROL)
             os._exit(0)
         os.waitpid(child, 0)
-    elif VARIANT == "restarted":
+    elif VARIANT in ("restarted", "killed"):
         file, bystander = os.open(f"{far}/watched/file", os.O_WRONLY | os.O_CREAT), Process()
         bystander.must(f"os.chdir('{WORK if CONTROL else near}')")
         watcher.watch(f"{near}/watched")
         time.sleep(3)
         watcher.events(0.1)
-        cluster.allow_reloads(3)
+        kill_and_start(cluster) if VARIANT == "killed" else cluster.allow_reloads(3)
     else:
         file, mover = os.open(f"{near}/old/file", os.O_WRONLY | os.O_CREAT), near if CONTROL else far
         watcher.watch(f"{near}/watched"), watcher.watch(f"{near}/old")
         time.sleep(1)
         os.rename(f"{mover}/old/file", f"{mover}/watched/file")
     time.sleep(2)
-    events = watcher.events(0.1) * (VARIANT == "restarted")
+    events = watcher.events(0.1) * (VARIANT in ("restarted", "killed"))
     os.write(file, b"news"), os.fsync(file)
     is_told = eventually(
         lambda: events.extend(watcher.events(0.5))
