@@ -514,6 +514,7 @@ test and its cost. An id is the letter of the review's area and a number. [The k
 - [CO2. A slow etcd stopped a restarted daemon](bugs/co2-slow-map-stops-a-restart.md)
 - [CO4. A volume whose first nodes were retired could not be found without etcd](bugs/co4-moved-volume-needs-the-map.md)
 - [DE5. After a cut from etcd, a takeover waited for TCP's backoff](bugs/de5-etcd-connections-stay-stuck.md)
+- [ST4. A slow disk that ext4 had made read-only counted as writable](bugs/st4-aborted-disk-counts-as-writable.md)
 - [CM2. A refused `give-up` of several nodes had given up some](bugs/cm2-refused-give-up-acts.md)
 - [OP1. After `accept-loss`, an old erasure hid later mail from restores](bugs/op1-erasure-hides-later-mail.md)
 - [OP6. After `accept-loss`, the schedule pruned the backups of the lost mail](bugs/op6-schedule-buries-lost-mail.md)

@@ -9,6 +9,7 @@ use std::num::NonZeroU64;
 use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Mutex;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use emberfs_store::{PackId, PackName, Priority, ShelfError, ShelfId, ShelfSpace};
@@ -35,6 +36,9 @@ pub struct Directory {
     top: File,
     emulator: Option<Emulator>,
     bad_reads: Mutex<VecDeque<(Access, Instant)>>,
+    /// Whether a call has given `EROFS` while the mount was shown as writable, as on ext4 after an error.
+    /// Only a new mount ends that, and it gets a new process.
+    is_aborted: AtomicBool,
 }
 
 /// A pack, an offset and a length.
@@ -54,7 +58,7 @@ impl Directory {
         let (id, top) = (Label::read(".".as_ref(), &order.owner)?.disk, File::open(".")?);
         top.try_lock().map_err(|_| Trouble::InUse)?;
         let emulator = order.allows_faults.then(Emulator::default);
-        Ok(Self { order, id, top, emulator, bad_reads: Mutex::default() })
+        Ok(Self { order, id, top, emulator, bad_reads: Mutex::default(), is_aborted: false.into() })
     }
 
     /// Checks that the disk works, and is still at its path.
@@ -67,7 +71,8 @@ impl Directory {
             return Err(Trouble::Failed("another disk has taken its place".into()));
         }
         let stat = fstatvfs(&self.top).map_err(io::Error::from)?;
-        let is_read_only = stat.f_flag.contains(StatVfsMountFlags::RDONLY);
+        let is_read_only =
+            stat.f_flag.contains(StatVfsMountFlags::RDONLY) || self.is_aborted.load(Relaxed);
         let free = if is_read_only { 0 } else { stat.f_bavail * stat.f_frsize };
         let space = ShelfSpace { total: stat.f_blocks * stat.f_frsize, free };
         Ok(Vitals { label, space, is_read_only })
@@ -80,8 +85,11 @@ impl Directory {
             Errno::from_io_error(error),
             Some(Errno::IO | Errno::BADMSG | Errno::UCLEAN | Errno::NODATA)
         );
+        let Ok(vitals) = self.probe() else { return ShelfError::Unavailable };
+        if error.kind() == ErrorKind::ReadOnlyFilesystem && !vitals.is_read_only {
+            self.is_aborted.store(true, Relaxed);
+        }
         match error.kind() {
-            _ if self.probe().is_err() => ShelfError::Unavailable,
             ErrorKind::NotFound => ShelfError::Missing,
             ErrorKind::StorageFull | ErrorKind::QuotaExceeded | ErrorKind::ReadOnlyFilesystem => {
                 ShelfError::Full
