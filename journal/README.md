@@ -515,6 +515,9 @@ test and its cost. An id is the letter of the review's area and a number. [The k
 - [CO4. A volume whose first nodes were retired could not be found without etcd](bugs/co4-moved-volume-needs-the-map.md)
 - [DE5. After a cut from etcd, a takeover waited for TCP's backoff](bugs/de5-etcd-connections-stay-stuck.md)
 - [ST4. A slow disk that ext4 had made read-only counted as writable](bugs/st4-aborted-disk-counts-as-writable.md)
+- [RT2. `ok-to-stop` said yes although the remaining copies could not reach each other](bugs/rt2-ok-to-stop-with-replicas-apart.md)
+- [RT3. `node drain` succeeded, and the node then got a copy](bugs/rt3-drained-node-gets-a-copy.md)
+- [RT6. After a cancelled rebuild, `disk drain` and `disk replace` did not end](bugs/rt6-cancelled-rebuild-blocks-a-drain.md)
 - [CM2. A refused `give-up` of several nodes had given up some](bugs/cm2-refused-give-up-acts.md)
 - [OP1. After `accept-loss`, an old erasure hid later mail from restores](bugs/op1-erasure-hides-later-mail.md)
 - [OP6. After `accept-loss`, the schedule pruned the backups of the lost mail](bugs/op6-schedule-buries-lost-mail.md)

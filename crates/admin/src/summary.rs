@@ -1,6 +1,7 @@
 //! The part of a node's status that it reports to commands on other servers.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use emberfs_replication::{RoleName, VolumeStatus};
 use emberfs_types::{AcceptedLoss, NodeId, Timestamp, VolumeId, VolumeSpace};
@@ -8,6 +9,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::health::{MAP_DOWN, MAP_NOT_LOADED, Problem};
 use crate::status::{Protections, Protocol, Rebuilds, Status};
+
+/// How long a peer may take to answer before it is among [`Summary::silent_peers`].
+pub const PROBE_WAIT: Duration = Duration::from_millis(200);
 
 /// A node's answer to a [query](emberfs_net::Query), which is sent as JSON.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -33,6 +37,10 @@ pub struct Summary {
     pub sound_copies: Vec<(VolumeId, Vec<NodeId>)>,
     /// The other copies of its volumes with which it is in contact, as their primary or their replica.
     pub hears: BTreeSet<NodeId>,
+    /// The other copies of its volumes that have not answered the probe which an earlier query caused. A status lacks it.
+    pub silent_peers: BTreeSet<NodeId>,
+    /// The nodes that have a replica of a volume that it serves, or are being given one. The map learns that later.
+    pub replica_nodes: BTreeSet<NodeId>,
     /// The new copies that it is filling.
     pub rebuilds: Rebuilds,
     /// For each copy, the time of the last erasure whose contents have left the node's store. A status lacks it.
@@ -74,6 +82,10 @@ impl From<&Status> for Summary {
             problems: status.problems(),
             rebuilds: status.rebuilds(),
             erased_through: Vec::new(),
+            silent_peers: BTreeSet::new(),
+            replica_nodes: (served.clone())
+                .flat_map(|copy| copy.replicas.iter().map(|it| it.node).chain(copy.joining))
+                .collect(),
             accepted_losses: (served.clone())
                 .flat_map(|copy| copy.accepted_losses.iter().map(|&loss| (copy.volume, loss)))
                 .collect(),

@@ -13,10 +13,10 @@ use emberfs_admin::{self as admin, Config, Request, Response, load_tls, mounts};
 use emberfs_map::Map;
 use emberfs_map::Swap;
 use emberfs_placement::{Fleet, Step, Target};
-use emberfs_types::Member;
 use emberfs_types::{
     AdminOp, Answer, FileId, Junction, JunctionStage, NodeId, Placement, Reply, VolumeId,
 };
+use emberfs_types::{Member, MemberState};
 
 use crate::presence::absent;
 use crate::survey::Survey;
@@ -235,14 +235,14 @@ impl Cluster {
         }
         ensure!(
             arrived == total,
-            "{} of {total} moves were skipped, as these nodes are down: {}. Start or drain them",
+            "{} of {total} moves were skipped, as these nodes are down: {}. Start or drain them, unless they have just been drained",
             total - arrived,
             list(down)
         );
         Ok(())
     }
 
-    /// The nodes that are down or revoked, of those that have been waited for a while.
+    /// The nodes that are down, revoked or drained, of those that have been waited for a while.
     fn absent_destinations(&self, under_way: &mut [Move]) -> Result<BTreeSet<NodeId>> {
         let (now, mut awaited) = (Instant::now(), BTreeSet::new());
         for planned_move in under_way.iter_mut().filter(|planned_move| planned_move.probe_at <= now)
@@ -253,7 +253,10 @@ impl Cluster {
         if awaited.is_empty() {
             return Ok(awaited);
         }
-        self.unusable(self.members()?.into_iter().filter(|it| awaited.contains(&it.node)).collect())
+        let members = self.members()?.into_iter().filter(|it| awaited.contains(&it.node));
+        let (active, drained): (Vec<_>, Vec<_>) =
+            members.partition(|it| it.state == MemberState::Active);
+        Ok(self.unusable(active)?.into_iter().chain(drained.iter().map(|it| it.node)).collect())
     }
 
     /// Asks for the next step if it is time to. Returns whether the volume has arrived.
@@ -392,6 +395,6 @@ fn a_change_of_a_node_fails_if_a_later_entry_has_overtaken_it() {
     let map = emberfs_map::Embedded::open(dir.path()).unwrap();
     let read = Member::new(NodeId(1), "mail1:7400".into());
     store_member(&map, &Member { version: 2, ..read.clone() }).unwrap();
-    let draining = Member { state: emberfs_types::MemberState::Draining, ..read.clone() };
+    let draining = Member { state: MemberState::Draining, ..read.clone() };
     assert!(store_member(&map, &draining.replacing(Some(&read))).is_err());
 }

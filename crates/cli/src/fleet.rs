@@ -22,6 +22,7 @@ use crate::survey::Survey;
 use crate::{node_id, print};
 
 const POLL: Duration = Duration::from_millis(250);
+const SURVEY_EVERY: Duration = Duration::from_secs(2);
 /// How often a drain asks whether its volumes have primaries. A takeover is shorter.
 const CHECK_EVERY: Duration = Duration::from_secs(10);
 
@@ -210,13 +211,28 @@ impl Subject {
         if state == MemberState::Active {
             return Ok(());
         }
-        // A copy may have been on its way to the node.
-        loop {
-            follow_moves(&cluster, node, held)?;
-            held = held_by(&cluster, node)?;
-            if held.is_empty() {
-                return Ok(());
+        follow_moves(&cluster, node, held)?;
+        follow_late_copies(&cluster, node)
+    }
+}
+
+/// Waits until no copy is on its way to the node, and those that have arrived have left again.
+fn follow_late_copies(cluster: &Cluster, node: NodeId) -> Result<()> {
+    let mut reported = None;
+    loop {
+        // A primary knows of a new copy before the map does, so it is asked first.
+        let survey = Survey::take(&cluster.config, &cluster.members()?)?;
+        let source = survey.answers().find(|it| it.1.replica_nodes.contains(&node)).map(|it| it.0);
+        let held = held_by(cluster, node)?;
+        if !held.is_empty() {
+            follow_moves(cluster, node, held)?;
+        } else if let Some(source) = source {
+            if reported.replace(source) != Some(source) {
+                print(&format!("Waiting for a copy that node {source} is making on node {node}."));
             }
+            thread::sleep(SURVEY_EVERY);
+        } else {
+            return Ok(());
         }
     }
 }

@@ -22,6 +22,8 @@ use crate::{list, node_id, print};
 /// How many copies a volume needs to commit.
 const QUORUM: usize = 2;
 const POLL: Duration = Duration::from_secs(1);
+/// Enough surveys for two nodes to connect in the meantime.
+const SURVEYS_MAX: usize = 10;
 /// How many volumes a refusal names.
 const SHOWN_MAX: usize = 10;
 
@@ -166,6 +168,19 @@ fn lack_of_successor(
     })
 }
 
+/// Describes a volume whose remaining copies do not reach each other.
+fn cut_link(volumes: &[Placement], survey: &Survey, stopped: &BTreeSet<NodeId>) -> Option<String> {
+    volumes.iter().find_map(|Placement { path, copies, .. }| {
+        let others: Vec<_> = copies.iter().copied().filter(|it| !stopped.contains(it)).collect();
+        let [one, two] = others[..] else { return None };
+        let misses =
+            |node, peer| matches!(survey.of(node), Some(Ok(it)) if it.silent_peers.contains(&peer));
+        (misses(one, two) || misses(two, one)).then(|| {
+            format!("Nodes {one} and {two} would be left with {path}, and do not reach each other.")
+        })
+    })
+}
+
 impl OkToStop {
     pub fn run(&self) -> Result<()> {
         self.scope.numbered()?;
@@ -186,9 +201,19 @@ impl OkToStop {
             return Ok(Some(format!("The map refuses writes, so no volume can move: {alarm}")));
         }
         let volumes = cluster.volumes()?;
-        let survey = Survey::take(&cluster.config, &members)?;
-        let exposure = exposure(&volumes, &survey, &stopped);
-        Ok(exposure.or_else(|| lack_of_successor(&volumes, &survey, &stopped)))
+        // Each survey has the nodes probe each other, and the next reports who has not answered.
+        let mut cut = None;
+        for round in 0..SURVEYS_MAX {
+            let survey = Survey::take(&cluster.config, &members)?;
+            let objection = exposure(&volumes, &survey, &stopped)
+                .or_else(|| lack_of_successor(&volumes, &survey, &stopped));
+            cut = cut_link(&volumes, &survey, &stopped);
+            if objection.is_some() || (round > 0 && cut.is_none()) {
+                return Ok(objection);
+            }
+            thread::sleep(admin::summary::PROBE_WAIT);
+        }
+        Ok(cut)
     }
 }
 

@@ -218,6 +218,17 @@ fn a_rebuild_is_cancelled_once_the_old_copy_is_back_and_has_caught_up() {
 }
 
 #[test]
+fn a_rebuild_is_cancelled_if_its_new_node_is_drained() {
+    let (mut nodes, mut planner) = (members(8, 2), Planner::new(NodeId(1), GRACE));
+    let mut copies = [led(0, [-3, 5])];
+    assert_eq!(begin_rebuilds(&mut planner, &Fleet::new(&nodes), &mut copies), 1);
+    let joining = copies[0].joining.unwrap();
+    nodes.iter_mut().find(|it| it.node == joining).unwrap().state = MemberState::Draining;
+    let orders = planner.decide(Instant(0) + GRACE, &Fleet::new(&nodes), &copies);
+    assert_eq!(orders, [Order::Cancel(VolumeId(0), joining)]);
+}
+
+#[test]
 fn a_new_primary_soon_carries_on_with_an_unfinished_copy() {
     for node in [4, 6, 7, 8].map(NodeId) {
         let (fleet, mut planner) = (Fleet::new(&members(8, 1)), Planner::new(NodeId(1), GRACE));

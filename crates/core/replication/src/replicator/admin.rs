@@ -126,7 +126,7 @@ impl<J: Journal> Replicator<J> {
         {
             tracing::info!(
                 volume = volume.0,
-                "membership: unchanged, as the old copy has recovered"
+                "membership: unchanged, as the new copy is no longer wanted"
             );
             leading.drop_learner();
         }

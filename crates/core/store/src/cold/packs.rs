@@ -117,7 +117,7 @@ impl Packs {
     }
 
     /// Some of them. A server has too many to copy them all every second.
-    pub(super) fn matching(&self, is_wanted: impl Fn(&Pack) -> bool) -> Vec<Pack> {
+    pub fn matching(&self, is_wanted: impl Fn(&Pack) -> bool) -> Vec<Pack> {
         self.table().entries.values().map(|entry| entry.pack).filter(is_wanted).collect()
     }
 

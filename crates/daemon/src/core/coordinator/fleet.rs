@@ -233,6 +233,10 @@ impl Coordinator {
 
     /// Begins a step with a volume that this node leads.
     pub(super) fn take_step(&self, volume: VolumeId, step: Step) -> Result<(), String> {
+        let (Step::HandOver(to) | Step::Replace { joining: to, .. }) = step;
+        if self.members.fleet.state(to).is_some_and(|it| it != MemberState::Active) {
+            return Err(format!("node {to} is not active"));
+        }
         let begun = self.common.mailboxes.ask(ShardId::of(volume), move |shard| match step {
             Step::HandOver(to) => shard.engine().move_volume(volume, to),
             Step::Replace { leaving, joining } => {

@@ -1,6 +1,7 @@
 //! Threads that do the coordinator's blocking work: name resolution, answering queries, and serving
 //! admin clients. They last as long as the daemon.
 
+use std::collections::BTreeSet;
 use std::net::ToSocketAddrs;
 use std::path::Path;
 use std::sync::mpsc::RecvTimeoutError::Timeout;
@@ -55,18 +56,19 @@ impl Resolver {
 }
 
 /// Answers each query with the node's [`Summary`].
-pub struct Responder(SyncSender<Query>);
+pub struct Responder(SyncSender<(Query, BTreeSet<NodeId>)>);
 
 impl Responder {
     pub fn start(coordinator: Mailbox<Notice>, store: Snapshots) -> io::Result<Self> {
-        let (queries, waiting) = mpsc::sync_channel::<Query>(QUERIES_MAX);
+        let (queries, waiting) = mpsc::sync_channel::<(Query, _)>(QUERIES_MAX);
         thread::Builder::new().name("queries".into()).spawn(move || {
-            for query in waiting {
+            for (query, silent_peers) in waiting {
                 let (reply, outcome) = mpsc::sync_channel(1);
                 coordinator.post(Notice::Admin(Request::Status, reply));
                 if let Ok(Ok(Response::Status(status))) = outcome.recv()
                     && let erased_through = Vec::from_iter(store.erased_through())
-                    && let summary = (Summary { erased_through, ..Summary::from(&*status) })
+                    && let summary =
+                        (Summary { erased_through, silent_peers, ..Summary::from(&*status) })
                     && let Ok(summary) = serde_json::to_vec(&summary)
                 {
                     _ = query.answer(&summary);
@@ -76,8 +78,8 @@ impl Responder {
         Ok(Self(queries))
     }
 
-    pub fn answer(&self, query: Query) {
-        _ = self.0.try_send(query);
+    pub fn answer(&self, query: Query, silent_peers: BTreeSet<NodeId>) {
+        _ = self.0.try_send((query, silent_peers));
     }
 }
 

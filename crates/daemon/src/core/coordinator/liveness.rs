@@ -9,6 +9,7 @@ use std::collections::BTreeSet;
 use std::sync::mpsc::SyncSender;
 use std::time::Duration;
 
+use emberfs_admin::summary::PROBE_WAIT;
 use emberfs_admin::{Outcome, Response};
 use emberfs_shm::now;
 use emberfs_types::{Instant, NodeId, ShardId, Version, VolumeId};
@@ -111,6 +112,21 @@ impl Coordinator {
         for node in copies.into_iter().flatten().filter(|&it| it != self.about.config.node) {
             self.send(node, Control::Missing(node));
         }
+    }
+
+    /// Probes the other copies of this node's volumes, and returns those that owe an earlier answer. Replicas
+    /// send each other nothing until a takeover, so nothing else would show that their link is cut.
+    pub(super) fn probe_peers(&mut self) -> BTreeSet<NodeId> {
+        let me = self.about.config.node;
+        let mut peers: BTreeSet<_> = self.common.mailboxes.ask(ShardId::FIRST, move |shard| {
+            let held = shard.engine().holders().filter(|(_, copies)| copies.contains(&me));
+            held.flat_map(|(_, copies)| copies).copied().filter(|&it| it != me).collect()
+        });
+        peers.retain(|&peer| {
+            self.send(peer, Control::Missing(peer));
+            *self.probed_at.entry(peer).or_insert_with(now) + PROBE_WAIT <= now()
+        });
+        peers
     }
 
     pub(super) fn answer_probe(&self, asker: NodeId, missing: NodeId) {

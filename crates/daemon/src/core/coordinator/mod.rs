@@ -14,6 +14,7 @@ mod scrubs;
 mod stopping;
 mod volumes;
 
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -96,6 +97,8 @@ pub struct Coordinator {
     lookups: Lookups,
     members: Members,
     probes: Probes,
+    /// When each peer was first [probed](Self::probe_peers) since its last answer.
+    probed_at: BTreeMap<NodeId, Instant>,
     /// Whether a peer has answered a probe since this daemon started.
     has_heard_version: bool,
     map_checks: MapChecks,
@@ -136,6 +139,7 @@ impl Coordinator {
             lookups: Lookups::default(),
             members: Members::new(&about.config),
             probes: Probes::default(),
+            probed_at: BTreeMap::new(),
             has_heard_version: false,
             map_checks: MapChecks::default(),
             scrubs: Scrubs::default(),
@@ -257,7 +261,10 @@ impl Coordinator {
             Notice::StoreDamaged => {
                 self.stopping.get_or_insert_with(|| Stopping::begin(&self.common));
             }
-            Notice::Query(query) => self.responder.answer(query),
+            Notice::Query(query) => {
+                let silent_peers = self.probe_peers();
+                self.responder.answer(query, silent_peers);
+            }
             Notice::AskMap(request) => self.ask_map(request),
             Notice::Remember(entry) => self.map.remember(*entry),
             Notice::LookUp(peer, name) => self.resolver.look_up(peer, name),
@@ -281,6 +288,7 @@ impl Coordinator {
             Control::Missing(node) => self.answer_probe(from, node),
             Control::Heard(node) => {
                 self.has_heard_version = true;
+                self.probed_at.remove(&from);
                 self.probes.handle_sighting(from, node, now());
                 self.members.handle_answer(node, now());
             }

@@ -3,7 +3,7 @@
 //! A chunk with a piece of a pack takes a detour through one of these threads on its way to the digest
 //! thread, and so do the jobs of its import that come meanwhile. Nothing else waits for the slow disk.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Mutex;
 use std::sync::mpsc::{self, Sender};
 use std::thread;
@@ -12,6 +12,7 @@ use std::time::{Duration, Instant};
 use emberfs_store::{Seedbed, ShelfId};
 use emberfs_types::{StoreEvent, StoreJob, VolumeId};
 
+use super::ShelfState;
 use crate::lock;
 use crate::maintenance::succeeded;
 use crate::service::Shared;
@@ -22,6 +23,8 @@ const THREADS: usize = 12;
 
 /// How long the packs of an import that has been given up are kept for the next.
 const HOLD_MAX: Duration = Duration::from_hours(2);
+/// The same, if the operator waits for their disk to be empty.
+const HOLD_IN_THE_WAY_MAX: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub struct Seeds(Mutex<State>);
@@ -113,9 +116,13 @@ impl Seeds {
 
     /// Ends the holds that are over, and reports what a source must know if that has changed.
     pub(super) fn tick(&self, shared: &Shared) {
+        let in_the_way = holding_unwanted_disks(shared);
         let mut state = lock(&self.0);
-        let is_idle = |seed: &Seed| seed.jobs.is_empty() && seed.used.elapsed() > HOLD_MAX;
-        let idle: BTreeMap<_, _> = state.copies.extract_if(.., |_, seed| is_idle(seed)).collect();
+        let is_idle = |volume: &VolumeId, seed: &mut Seed| {
+            let limit = if in_the_way.contains(volume) { HOLD_IN_THE_WAY_MAX } else { HOLD_MAX };
+            seed.jobs.is_empty() && seed.used.elapsed() > limit
+        };
+        let idle: BTreeMap<_, _> = state.copies.extract_if(.., is_idle).collect();
         drop(state);
         let mut writer = lock(&shared.writer);
         let (holding, known) =
@@ -130,6 +137,13 @@ impl Seeds {
             shared.report(StoreEvent::TakesPacks(known));
         }
     }
+}
+
+/// The copies that hold packs on a disk which is being drained or replaced.
+fn holding_unwanted_disks(shared: &Shared) -> BTreeSet<VolumeId> {
+    let (held, homes) = (shared.medium.packs().matching(|it| it.is_held), lock(&shared.cold.homes));
+    let in_the_way = held.iter().filter(|it| homes.state(it.shelf) != ShelfState::Active);
+    in_the_way.map(|it| it.name.volume).collect()
 }
 
 /// The disks that may be given a new copy.
