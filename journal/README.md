@@ -518,6 +518,9 @@ test and its cost. An id is the letter of the review's area and a number. [The k
 - [RT2. `ok-to-stop` said yes although the remaining copies could not reach each other](bugs/rt2-ok-to-stop-with-replicas-apart.md)
 - [RT3. `node drain` succeeded, and the node then got a copy](bugs/rt3-drained-node-gets-a-copy.md)
 - [RT6. After a cancelled rebuild, `disk drain` and `disk replace` did not end](bugs/rt6-cancelled-rebuild-blocks-a-drain.md)
+- [BC1. In an upgrade from 0.3 on virtual machines, processes without a lock got `EIO`](bugs/bc1-guests-refuse-bystanders.md)
+- [BC2. A daemon that had started from its cache said that it was healthy](bugs/bc2-healthy-before-the-listing.md)
+- [`give-up` succeeded on a node that was itself cut off](bugs/give-up-from-a-cut-off-node.md)
 - [CM2. A refused `give-up` of several nodes had given up some](bugs/cm2-refused-give-up-acts.md)
 - [OP1. After `accept-loss`, an old erasure hid later mail from restores](bugs/op1-erasure-hides-later-mail.md)
 - [OP6. After `accept-loss`, the schedule pruned the backups of the lost mail](bugs/op6-schedule-buries-lost-mail.md)

@@ -18,7 +18,7 @@ We did not put the causal clock back. It never covered a primary that has heard 
 
 ## Cost
 
-On virtual machines at version 2, a process that holds a lock in one volume cannot change another. That includes a process that an inspection has not cleared within 50 ms of having inherited a `flock`.
+On virtual machines at version 2, a process that holds a lock in one volume cannot change another. [BC1](bc1-guests-refuse-bystanders.md) showed that the cost was wider.
 `doctor` warns of it at the reload. Upgrades from version 3, and nodes that trust their clocks, pay nothing.
 
 ## What remains

@@ -393,6 +393,16 @@ fn a_file_that_is_made_while_its_volume_is_being_removed_is_not_destroyed() {
 }
 
 #[test]
+fn a_node_that_is_cut_off_gives_up_nobody() {
+    let cluster = racked(4).start().unwrap();
+    cluster.cut(2, None, Direction::Both).unwrap();
+    for line in ["give-up 3 @2", "node forget 3 @2 --abandon-copies"] {
+        let refusal = run(&cluster, line).unwrap_err();
+        assert!(refusal.contains("alive"), "{refusal}");
+    }
+}
+
+#[test]
 fn a_node_is_not_given_up_while_anyone_hears_it() {
     let cluster = racked(4).start().unwrap();
     cluster.cut(3, Some(2), Direction::Both).unwrap();

@@ -23,6 +23,9 @@ use crate::{Output, Shared};
 /// sent as if the process had. A note would be quicker, but makes one volume's locks depend on another.
 const INSPECTION_WAIT: Duration = Duration::from_millis(50);
 
+/// The same among guests at version 2, whose primaries refuse a guarded change.
+const INSPECTION_WAIT_BEFORE_REFUSAL: Duration = Duration::from_secs(3);
+
 /// How often a waiting call has other routes ask their primaries.
 const ASK_INTERVAL: Duration = Duration::from_millis(50);
 
@@ -100,8 +103,11 @@ impl Route {
             return Ok(Some(Guarded { guard, reliance, reading: None }));
         }
         let suspected = shared.lock_holders.suspected(&guard);
+        let may_be_refused =
+            shared.version < Version::V3 && !shared.config.trusts_clock && is_change(op);
+        let longest = if may_be_refused { INSPECTION_WAIT_BEFORE_REFUSAL } else { INSPECTION_WAIT };
         if !suspected.is_empty()
-            && shared.now < *wait.inspected_by.get_or_insert(shared.now + INSPECTION_WAIT)
+            && shared.now < *wait.inspected_by.get_or_insert(shared.now + longest)
         {
             for volume in suspected {
                 writers.inspect(process, volume);

@@ -498,6 +498,16 @@ fn a_guest_refuses_only_guarded_changes_and_only_until_the_cluster_is_finalized(
     assert_eq!(pair.contents(), "mail");
 }
 
+#[test]
+fn at_version_2_a_slow_inspection_does_not_get_a_strangers_change_refused() {
+    let mut pair = unfinalized_guests(Rig::of_guests(), &[A, B, C, D]);
+    let stranger = Open { pid: 1000, ..pair.writer };
+    pair.data.uninspectable.push(stranger.pid);
+    let change = pair.data.begin(stranger, write("mail"));
+    pair.run(SECOND);
+    assert_eq!(pair.data.answer(change), None, "it has not waited for the inspection");
+}
+
 /// C5r. The read's deadline is on the clock of its primary, and its reply is checked by that of its own node.
 #[test]
 #[should_panic(expected = "the next holder's write has been read under the lock")]

@@ -189,7 +189,7 @@ impl Coordinator {
             unsupported_protocol: self.common.version.refused(),
             pid: std::process::id(),
             uptime: now() - self.about.started,
-            map_down: self.map.is_down() || self.map.refuses_writes(),
+            map_down: self.map.is_down_or_late() || self.map.refuses_writes(),
             lacks_gate: false,
             is_forgotten: self.members.is_forgotten(self.about.config.node),
             confirm_within: self.about.config.confirm_within(),

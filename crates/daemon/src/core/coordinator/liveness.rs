@@ -33,11 +33,20 @@ struct Probe {
     concerned: BTreeSet<NodeId>,
     /// Whether they are to give the node up if nobody hears it.
     gives_up: bool,
+    /// Whether any other node has answered. Otherwise it may be this node that is cut off.
+    has_contact: bool,
     began: Instant,
     reply: SyncSender<Outcome>,
 }
 
 impl Probes {
+    /// Notes that another node has answered.
+    pub fn note_contact(&mut self, peer: NodeId) {
+        for probe in &mut self.0 {
+            probe.has_contact |= peer != probe.missing;
+        }
+    }
+
     /// Ends the probes for a node, because `observer` hears it.
     pub fn handle_sighting(&mut self, observer: NodeId, node: NodeId, now: Instant) {
         let is_answered = |it: &mut Probe| it.missing == node && now - it.began >= LISTEN_FROM;
@@ -73,7 +82,14 @@ impl Coordinator {
             _ = reply.send(Err(format!("node {missing} holds no copy of any volume")));
         } else {
             concerned.remove(&me);
-            self.probes.0.push(Probe { missing, concerned, gives_up, began: now(), reply });
+            self.probes.0.push(Probe {
+                missing,
+                concerned,
+                gives_up,
+                has_contact: false,
+                began: now(),
+                reply,
+            });
         }
     }
 
@@ -81,6 +97,21 @@ impl Coordinator {
     pub(super) fn continue_probes(&mut self, now: Instant) {
         for probe in std::mem::take(&mut self.probes.0) {
             let (missing, is_over) = (probe.missing, now - probe.began >= LISTEN_UNTIL);
+            if !probe.has_contact {
+                if is_over {
+                    let doubt =
+                        format!("no other node answers this one, so node {missing} may be alive");
+                    _ = probe
+                        .reply
+                        .send(Err(doubt + ". Start a second node, or repair the network"));
+                    continue;
+                }
+                let me = self.about.config.node;
+                let near: BTreeSet<_> = self.members.group_of(me).collect();
+                for &node in near.union(&probe.concerned).filter(|it| ![me, missing].contains(it)) {
+                    self.send(node, Control::Missing(node));
+                }
+            }
             if !is_over || probe.gives_up {
                 let message = if is_over { Control::GiveUp } else { Control::Missing };
                 for &node in &probe.concerned {

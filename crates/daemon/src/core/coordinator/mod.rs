@@ -289,6 +289,9 @@ impl Coordinator {
             Control::Heard(node) => {
                 self.has_heard_version = true;
                 self.probed_at.remove(&from);
+                if from != self.about.config.node {
+                    self.probes.note_contact(from);
+                }
                 self.probes.handle_sighting(from, node, now());
                 self.members.handle_answer(node, now());
             }
