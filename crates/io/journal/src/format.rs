@@ -80,8 +80,8 @@ pub(crate) struct Anchor {
     /// Where the oldest entry that matters is, and the checksum of the one before it.
     pub tail: U64,
     pub tail_previous: U64,
-    /// The id of the daemon's latest run, and the address at which it resumed. From that address
-    /// on, only that run's entries are valid.
+    /// The id of the daemon's latest run, and how far the journal was flushed when that run wrote
+    /// this anchor. From that address on, only that run's entries are valid.
     pub run: U32,
     pub resumed: U64,
 }
@@ -232,6 +232,16 @@ impl<M: Medium> Ring<M> {
     pub fn header(&self, address: u64) -> Option<Header> {
         let header: Header = read(&self.medium, RING_START + address % self.capacity);
         (header.address == address && header.size() <= self.capacity).then_some(header)
+    }
+
+    /// Everything in the ring that could be a header, of any lap.
+    pub fn headers(&self) -> impl Iterator<Item = Header> {
+        (0..self.capacity).step_by(HEADER as usize).filter_map(|offset| {
+            let header: Header = read(&self.medium, RING_START + offset);
+            let address = header.address.get();
+            let is_here = address % PAGE == offset % PAGE && address % self.capacity == offset;
+            (is_here && header.size() <= self.capacity).then_some(header)
+        })
     }
 
     /// The entry's body, if its checksum holds.

@@ -10,8 +10,9 @@
 //! - Ordinary records may not fill the ring: space is reserved for no-op records and the other
 //!   entries. Those in turn leave enough space to copy live entries forward. So a volume that
 //!   releases nothing costs only its own bytes.
-//! - Only a later entry shows that an entry was flushed, and so that harm to it is damage and not a
-//!   crash. When none follows by itself, a *flush marker* is appended (R17).
+//! - Only a later entry or anchor shows that an entry was flushed, and so that harm to it is damage
+//!   and not a crash. An entry is reported as durable only once that evidence is durable too. When
+//!   none follows by itself, a *flush marker* is appended (R17).
 
 use std::io;
 use std::ops::Range;
@@ -31,8 +32,10 @@ const SIZE_MIN: u64 = 64 * PAGE;
 /// A batch of pages on its way to being durable.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Flush {
-    /// What is durable once this batch and all before it are.
+    /// What may be reported as durable once this batch and all before it are on the disk.
     pub mark: JournalMark,
+    /// What is on the disk by then.
+    written: JournalMark,
     /// The address at which its entries end.
     pub(crate) end: u64,
     /// Its entries, those that wrapped around, and its anchor.
@@ -51,7 +54,7 @@ impl Flush {
 struct Geometry {
     segment: u64,
     body_max: u64,
-    /// The space that is reserved for copying live entries forward.
+    /// The space that is reserved for the last flush marker, and for copying live entries forward.
     copy_reserve: u64,
     /// The space that ordinary records may not use.
     reserve: u64,
@@ -64,7 +67,7 @@ impl Geometry {
         let segment = 1 << (size * PAGE).isqrt().ilog2();
         let body_max = (size / 8).min(RECORD_MAX as u64);
         let copy_padding = copy_padding(capacity, segment);
-        let copy_reserve = segment + entry_size(body_max) + copy_padding;
+        let copy_reserve = PAGE + segment + entry_size(body_max) + copy_padding;
         // Seals must be able to leave enough dead space behind for copying to be worth starting.
         let reserve = copy_reserve + copy_padding + (capacity / 256).max(4 * PAGE);
         Self { segment, body_max, copy_reserve, reserve }
@@ -117,12 +120,15 @@ pub struct Log<M> {
     batch: u64,
     head: Cursor,
     limit: u64,
-    /// Marks, which count entries and anchors: all written, all in a batch, and all durable.
+    /// Marks, which count entries and anchors: all written, all in a batch, and all on the disk.
     written: JournalMark,
     batched: JournalMark,
     flushed: JournalMark,
-    /// The volume of the last entry, unless that is a flush marker.
-    unmarked: Option<VolumeId>,
+    /// What the newest entry or anchor shows to be on the disk, and what the newest flushed one does.
+    marked: JournalMark,
+    durable: JournalMark,
+    /// The last entry that a caller appended, and its volume.
+    appended: (JournalMark, VolumeId),
 }
 
 impl<M: Medium> Log<M> {
@@ -184,7 +190,9 @@ impl<M: Medium> Log<M> {
             written: JournalMark(0),
             batched: JournalMark(0),
             flushed: JournalMark(0),
-            unmarked: None,
+            marked: JournalMark(0),
+            durable: JournalMark(0),
+            appended: (JournalMark(0), VolumeId::ROOT),
         };
         Ok((log, recovery))
     }
@@ -204,7 +212,7 @@ impl<M: Medium> Log<M> {
             }
         }
         log.geometry = geometry;
-        if let Some(flush) = log.begin_flush() {
+        while let Some(flush) = log.begin_flush() {
             log.complete(&flush)?;
         }
         Ok(log)
@@ -215,15 +223,18 @@ impl<M: Medium> Log<M> {
         &self.ring.medium
     }
 
-    /// How far the journal is durable.
+    /// How far the journal is durable: recovery finds these entries, or reports damage.
     pub fn flushed(&self) -> JournalMark {
-        self.flushed
+        self.durable
     }
 
-    /// Closes a batch of all that has been written since the last, if anything has. Reclaiming
-    /// happens here too, so call it after releasing and after a flush, and not only after appending.
+    /// Closes a batch of all that has been written since the last, if anything has. Reclaiming and
+    /// marking happen here too, so call it after releasing and after a flush, and not only after appending.
     pub fn begin_flush(&mut self) -> Option<Flush> {
         self.reclaim();
+        if self.needs_marker() {
+            self.write_marker();
+        }
         if self.written == self.batched {
             return None;
         }
@@ -235,7 +246,7 @@ impl<M: Medium> Log<M> {
         let [entries, wrapped] = self.ring.locate(self.batch..self.head.address);
         self.batch = self.head.address;
         let pages = [entries, wrapped, std::mem::take(&mut self.anchor_page)];
-        Some(Flush { mark: self.written, end, pages })
+        Some(Flush { mark: self.marked, written: self.written, end, pages })
     }
 
     /// Flushes a batch on this thread. Batches complete in the order in which they began.
@@ -245,43 +256,48 @@ impl<M: Medium> Log<M> {
         Ok(())
     }
 
-    /// Records that this batch and all earlier ones are durable.
+    /// Records that this batch and all earlier ones are on the disk.
     pub(crate) fn confirm(&mut self, flush: &Flush) {
-        assert!(flush.mark > self.flushed, "batches complete in order");
-        self.flushed = flush.mark;
+        assert!(flush.written > self.flushed, "batches complete in order");
+        self.flushed = flush.written;
+        self.durable = self.durable.max(flush.mark);
         self.confirmed = self.confirmed.max(flush.end);
         if matches!(self.reclaim, Reclaim::Anchored(mark) if mark <= self.flushed) {
             self.limit = limit(&self.ring, &self.anchor);
             self.reclaim = Reclaim::Idle;
         }
+        // In memory, a marker is in place as soon as it is written.
+        if self.ring.medium.is_volatile() {
+            if self.needs_marker() {
+                let is_idle = self.written == self.flushed;
+                self.write_marker();
+                if is_idle {
+                    (self.written, self.confirmed) = (self.flushed, self.head.address);
+                }
+            }
+            self.durable = self.marked;
+        }
     }
 
-    /// Where the entries end, if no flush marker follows them yet.
-    pub(crate) fn unmarked_end(&self) -> Option<u64> {
-        self.unmarked.map(|_| self.head.address)
+    /// Whether an appended entry is on the disk, and nothing shows that yet. The reserve has room
+    /// only for the marker that covers every entry.
+    fn needs_marker(&self) -> bool {
+        let (appended, _) = self.appended;
+        let reserve = if appended <= self.flushed { 0 } else { self.geometry.copy_reserve };
+        self.marked < appended.min(self.flushed) && HEADER + reserve <= self.free()
     }
 
-    /// Appends a flush marker if one is needed, everything before it is durable, and there is room.
-    /// Returns whether it must be flushed.
-    pub fn mark_flushed(&mut self) -> bool {
-        let has_room = HEADER + PAGE + self.geometry.reserve <= self.free();
-        let Some(volume) = self.unmarked.filter(|_| self.flushed == self.written && has_room)
-        else {
-            return false;
-        };
+    fn write_marker(&mut self) {
+        let (_, volume) = self.appended;
         // A truncation that removes nothing, which every release can read.
         let (kind, volume, index) = (kind::TRUNCATE.into(), volume.0.into(), u64::MAX.into());
         self.write(Header { kind, volume, index, ..Header::default() }, &[]);
-        self.unmarked = None;
-        if self.ring.medium.is_volatile() {
-            (self.written, self.confirmed) = (self.flushed, self.head.address);
-        }
-        self.written > self.flushed
     }
 
     /// Whether [`Self::begin_flush`] has anything to do.
     pub(crate) fn has_work(&self) -> bool {
         self.written > self.batched
+            || self.needs_marker()
             || match self.reclaim {
                 Reclaim::Idle => self.should_drop_oldest(),
                 Reclaim::Copied(mark) => mark <= self.flushed,
@@ -323,7 +339,7 @@ impl<M: Medium> Log<M> {
         self.ring.write(&header, body);
         self.live.apply(&header);
         self.head = header.end();
-        self.unmarked = Some(VolumeId(header.volume.get()));
+        self.marked = self.flushed;
         self.written.0 += 1;
     }
 
@@ -342,6 +358,9 @@ impl<M: Medium> Log<M> {
             let tail = self.live.tail();
             self.anchor.tail = tail.address.into();
             self.anchor.tail_previous = tail.previous.into();
+            // The copies are about to be the only ones, so damage to them must not pass for a crash.
+            self.anchor.resumed = self.confirmed.into();
+            self.marked = self.flushed;
             self.anchor_page = self.anchor.write_next(&mut self.ring);
             self.written.0 += 1;
             self.reclaim = Reclaim::Anchored(self.written);
@@ -420,6 +439,7 @@ impl<M: Medium> Journal for Log<M> {
         let (kind, volume, epoch, index) =
             (kind.into(), volume.0.into(), epoch.into(), index.into());
         self.write(Header { kind, volume, epoch, index, ..Header::default() }, body);
+        self.appended = (self.written, VolumeId(volume.get()));
         Ok(self.written)
     }
 

@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 use std::io;
 
-use emberfs_types::{CopyMetadata, JournalCopy, RECORD_MAX, Record, Undecodable, VolumeId};
+use emberfs_types::{CopyMetadata, JournalCopy, Record, Undecodable, VolumeId};
 use zerocopy::IntoBytes;
 
 use crate::format::{self, Anchor, Cursor, HEADER, Header, LABELS, Label, MAGIC, Ring, VERSION};
@@ -192,15 +192,12 @@ pub fn read_journal(medium: impl Medium) -> Result<Recovery, OpenError> {
 
 /// How far the journal had been flushed, going by the anchor and by good entries beyond `end`.
 fn confirmed(ring: &Ring<impl Medium>, anchor: Anchor, end: u64) -> u64 {
-    // Near the end, try every possible offset. Further on, it is enough to try the pages at which a
-    // batch would start.
-    let far = (end + ring.capacity.min(2 * RECORD_MAX as u64)).next_multiple_of(PAGE);
-    let near = (end / HEADER..far / HEADER).map(|n| n * HEADER);
-    let further = (far / PAGE..(end + 2 * ring.capacity) / PAGE).map(|n| n * PAGE);
-    let later_entry = near
-        .chain(further)
-        .filter_map(|address| ring.header(address))
+    // The only evidence may be a flush marker in the middle of a page, any distance away. If the
+    // newer anchor is lost, it may even be on a later lap.
+    let mut later: Vec<Header> = (ring.headers())
         .filter(|header| header.run == anchor.run && header.confirmed.get() > end)
-        .rfind(|header| ring.body(header).is_some());
-    later_entry.map_or(anchor.resumed, |header| header.confirmed).get()
+        .collect();
+    later.sort_unstable_by_key(|header| header.confirmed.get());
+    let newest = later.iter().rfind(|header| ring.body(header).is_some());
+    newest.map_or(0, |header| header.confirmed.get()).max(anchor.resumed.get())
 }

@@ -16,7 +16,7 @@ use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicI32, AtomicU64, AtomicUsize};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, mpsc};
 use std::thread::{self, JoinHandle};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use emberfs_types::{CaughtUp, Index, Journal, JournalEntry, JournalFull, JournalMark, VolumeId};
 use rustix::event::{EventfdFlags, eventfd};
@@ -29,10 +29,6 @@ use crate::{Flush, Log, Medium, Recovery, RestartProof};
 
 /// The flusher waits for a larger write than this, since the kernel might do only a part of it.
 const SUBMIT_MAX: u64 = 64 << 20;
-
-/// How long the journal must be idle before it gets a flush marker. A busy one needs none, and a
-/// commit that comes meanwhile would wait behind the marker's flush.
-const MARKER_DELAY: Duration = Duration::from_millis(10);
 
 /// One shard's handle on the node's journal.
 ///
@@ -325,9 +321,6 @@ impl Shared {
 
     fn confirm(&self, state: &mut State, flush: &Flush) {
         state.log.confirm(flush);
-        if self.is_volatile {
-            state.log.mark_flushed();
-        }
         if let Some(marker) = &mut state.flushed_marker {
             marker.write(0, &state.log.confirmed().to_le_bytes());
         }
@@ -335,7 +328,7 @@ impl Shared {
             proof.note_flush(&state.log);
         }
         self.publish_fill(&state.log);
-        self.flushed.store(flush.mark.0, SeqCst);
+        self.flushed.store(state.log.flushed().0, SeqCst);
     }
 
     fn run_flusher(&self, spin: Duration, mut disk: impl FnMut(&Flush) -> io::Result<()>) {
@@ -366,25 +359,8 @@ impl Shared {
             }
             let is_wanted = || self.is_flusher_busy.load(Relaxed).then_some(());
             if emberfs_spin::poll(spin, thread::yield_now, is_wanted).is_none() {
-                self.sleep();
+                thread::park();
             }
-        }
-    }
-
-    /// Parks the flusher. If the journal then stays idle, it appends a flush marker.
-    fn sleep(&self) {
-        let Some(end) = self.lock().log.unmarked_end() else { return thread::park() };
-        let began = Instant::now();
-        while let Some(left) = MARKER_DELAY.checked_sub(began.elapsed()) {
-            if self.is_flusher_busy.load(Relaxed) && self.lock().submitted.is_none() {
-                return;
-            }
-            thread::park_timeout(left);
-        }
-        let mut state = self.lock();
-        let is_idle = state.log.unmarked_end() == Some(end) && !self.is_flusher_busy.load(Relaxed);
-        if is_idle && state.log.mark_flushed() {
-            self.is_flusher_busy.store(true, Relaxed);
         }
     }
 

@@ -9,7 +9,10 @@ use std::io;
 use std::ops::Range;
 use std::rc::Rc;
 
-use emberfs_journal::{Damaged, Flush, Log, Medium, OpenError, PAGE, Recovery, SimMedium};
+use emberfs_journal::{
+    Damaged, Flush, Log, Medium, OpenError, PAGE, RecordPlace, Recovery, SimMedium, read_journal,
+    record_places,
+};
 use emberfs_types::{
     CopyMetadata, Epoch, Index, Integrity, Journal, JournalCopy, JournalEntry, JournalMark,
     Membership, Placement, Position, Record, VolumeId,
@@ -19,6 +22,8 @@ use rand::{Rng, SeedableRng};
 
 const SIZE: u64 = 512 << 10;
 const RING_START: u64 = 3 * PAGE;
+/// A batch of one page, and its flush marker.
+const FLUSH: u64 = 2 * PAGE;
 const LABELS: [u64; 3] = [0, PAGE + PAGE / 2, 2 * PAGE + PAGE / 2];
 
 type Copies = BTreeMap<VolumeId, JournalCopy>;
@@ -348,7 +353,7 @@ fn damage_to_a_confirmed_entry_costs_only_that_entry_and_is_reported_once() {
         settle(&mut log);
     }
     let mut disk = log.medium().clone();
-    disk.damage(RING_START + 2 * PAGE + 500);
+    disk.damage(RING_START + 2 * FLUSH + 500);
     let (log, found, damage) = open(disk, 2);
     assert_eq!((found, damage), (vec![1, 2, 4, 5], Some(Damaged::Entries(1))));
     let (log, found, damage) = open(log.medium().clone(), 3);
@@ -409,7 +414,7 @@ fn a_copy_keeps_knowing_what_damage_may_have_cost_it() {
     // Volume 1's last record is damaged in its body, and then in its header.
     for (offset, is_end_known) in [(500, true), (60, false)] {
         let mut disk = log.medium().clone();
-        disk.damage(RING_START + 2 * PAGE + offset);
+        disk.damage(RING_START + 2 * FLUSH + offset);
         let (log, _) = open_or_salvage(disk, 2);
         let copies = Log::open(log.medium().crashed(1), 3).unwrap().1.copies;
         let [other, damaged] = [0, 1].map(|volume| &copies[&VolumeId(volume)]);
@@ -446,7 +451,7 @@ fn a_copy_remembers_the_damaged_records_that_began_or_ended_an_epoch() {
     }
     settle(&mut log);
     let mut disk = log.medium().clone();
-    (2..=4).for_each(|index| disk.damage(RING_START + index * PAGE + 500));
+    (2..=4).for_each(|index| disk.damage(RING_START + index * FLUSH + 500));
     let (log, _) = open_or_salvage(disk, 2);
     let copies = Log::open(log.medium().crashed(1), 3).unwrap().1.copies;
     let bounds = copies[&volume].metadata.as_ref().unwrap().integrity.damaged_epoch_bounds;
@@ -477,33 +482,42 @@ fn the_format_does_not_change_without_its_version() {
     assert_eq!(crc_fast::checksum(crc_fast::CrcAlgorithm::Crc32Iscsi, &bytes), 4_020_216_516);
 }
 
-/// The damage that is reported after the last record is flushed, `then` is done, and the record is damaged.
-fn damage_to_the_last_flush(then: impl Fn(&mut Log<SimMedium>)) -> Option<Damaged> {
-    let (mut log, ..) = open(SimMedium::new(SIZE), 1);
-    assert!(append(&mut log, 0, 1, 1000));
-    assert!(!log.mark_flushed(), "a marker must not vouch for what is not flushed");
-    settle(&mut log);
-    then(&mut log);
+/// What recovery reports after a crash at this moment, if the newest version of a record is damaged.
+fn damage_to_record(log: &Log<SimMedium>, index: u64) -> Option<Damaged> {
     let mut disk = log.medium().crashed(1);
-    assert_eq!(open(disk.clone(), 2).1, [1]);
-    disk.damage(RING_START + 500);
-    open(disk, 2).2
+    let is_it = |it: &RecordPlace| (it.volume, it.position.index) == (VolumeId::ROOT, Index(index));
+    disk.damage(record_places(disk.clone()).into_iter().rfind(is_it).unwrap().body_offset?);
+    read_journal(disk).unwrap().damage
 }
 
 #[test]
-fn a_flush_marker_shows_that_the_last_record_was_damaged_and_not_torn() {
-    let mark = |log: &mut Log<SimMedium>| {
-        assert!(log.mark_flushed());
-        settle(log);
-        assert!(!log.mark_flushed());
-    };
-    assert_eq!(damage_to_the_last_flush(mark), Some(Damaged::Entries(1)));
+fn damage_to_a_flush_just_before_a_crash_is_reported() {
+    for (count, is_busy) in [(1, false), (1, true), (400, true), (u64::MAX, false)] {
+        let (mut log, ..) = open(SimMedium::new(32 * SIZE), 1);
+        assert!((1..=count).take_while(|&index| append(&mut log, 0, index, 30_000)).count() > 0);
+        // The last case fills the reserve too.
+        let seal = |_| log.append(VolumeId::ROOT, &JournalEntry::Seal(Epoch(1))).ok();
+        let mark = (0..count).map_while(seal).last().unwrap();
+        while log.flushed() < mark {
+            let flush = log.begin_flush().unwrap();
+            assert!(!is_busy || append(&mut log, 1, 1, 100));
+            log.complete(&flush).unwrap();
+        }
+        assert!(damage_to_record(&log, 1).is_some(), "taken for a crash, with {count} records");
+    }
 }
 
 #[test]
-#[should_panic(expected = "the damage was taken for a crash")]
-fn known_bug_damage_to_a_flush_just_before_a_crash_is_reported() {
-    assert!(damage_to_the_last_flush(|_| {}).is_some(), "the damage was taken for a crash");
+fn damage_to_a_record_that_was_copied_forward_last_is_reported() {
+    let (mut log, ..) = open(SimMedium::new(SIZE), 1);
+    assert!(append(&mut log, 0, 1, 100));
+    for index in 1..200 {
+        assert!(append(&mut log, 1, index, 4000));
+        settle(&mut log);
+        log.release(VolumeId(1), Index(index));
+        settle(&mut log);
+        assert!(damage_to_record(&log, 1).is_some(), "taken for a crash, after {index} records");
+    }
 }
 
 /// A disk with one page that cannot be read.
@@ -556,7 +570,7 @@ fn an_unreadable_page_never_shortens_a_log_unnoticed_and_costs_nothing_if_it_is_
         batch.for_each(|index| assert!(append(&mut log, 0, index, 3 * PAGE as usize - 64)));
     }
     settle(&mut log);
-    let used = RING_START..RING_START + 17 * PAGE;
+    let used = RING_START..RING_START + 21 * PAGE;
     for page in (0..SIZE).step_by(PAGE as usize) {
         let mut disk = log.medium().clone();
         disk.write(page, &[0; PAGE as usize]);
