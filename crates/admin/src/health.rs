@@ -339,6 +339,12 @@ impl Status {
                  Its copy is kept, and not used. See \"A node that was given up returns\" in the runbook."
                     .into(),
             );
+        } else if copy.withholds_import {
+            risks.push(
+                "This node's copy does not catch up, because it may have the last sound version of \
+                 damaged data. See \"Damaged blocks\" in the runbook."
+                    .into(),
+            );
         } else if is_behind && copy.waiting_for.is_none() {
             risks.push("This node's copy is catching up by itself.".into());
         }

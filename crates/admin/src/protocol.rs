@@ -95,6 +95,8 @@ pub enum Request {
     /// Passes a query to a node that has a copy of its volume. Gives [`Response::Usage`] if that node has
     /// replied since the client last asked, and otherwise [`Response::Done`].
     Usage(NodeId, usage::Query),
+    /// Lets this node's copy catch up, although it may have the last sound version of some data (R18).
+    AcceptImport(VolumeId),
 }
 
 /// A fault to inject.

@@ -1,4 +1,5 @@
-//! `emberfs accept-loss`: the only way in which a volume restarts empty or older than it was (R17).
+//! `emberfs accept-loss`: the only way in which a volume restarts empty or older than it was (R17),
+//! or a copy drops what may be the last sound version of some data (R18).
 
 use std::path::PathBuf;
 
@@ -10,6 +11,9 @@ use emberfs_types::Position;
 
 use crate::volume_of::is_top;
 use crate::{links, list, print, status};
+
+const IMPORT: &str = "the copies that can be reached are damaged where this node has older data, \
+    which may still be current. This node's copy catches up, and THAT DATA WILL BE LOST.";
 
 #[derive(Args)]
 pub struct Arguments {
@@ -41,12 +45,23 @@ pub fn run(Arguments { path, all, yes }: &Arguments) -> Result<()> {
         "this node holds no copy of the volume; run the command on one of nodes {}",
         list(&named.copies)
     );
+    let withholding: Vec<_> =
+        copies.iter().filter(|copy| copy.withholds_import).map(|copy| copy.volume).collect();
     let losses = copies.into_iter().filter_map(|copy| match copy.waiting_for {
         Some(WaitingFor::Loss(loss)) => Some((copy.volume, loss)),
         _ => None,
     });
     let losses: Vec<_> = losses.collect();
-    ensure!(!losses.is_empty(), "no loss is waiting to be accepted; see `emberfs status`");
+    ensure!(
+        !losses.is_empty() || !withholding.is_empty(),
+        "no loss is waiting to be accepted; see `emberfs status`"
+    );
+    for volume in withholding {
+        print(&format!("volume {}: {IMPORT}", node.path_of(volume)));
+        if *yes {
+            admin::ask(path, &Request::AcceptImport(volume))?;
+        }
+    }
     for (volume, loss) in losses {
         print(&format!("volume {}: {}", node.path_of(volume), describe(&loss)));
         if *yes {

@@ -201,6 +201,11 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
         self.replicator.set_unheard(self.shared.now, nodes);
     }
 
+    /// See [`emberfs_replication::Replicator::accept_import`].
+    pub fn accept_import(&mut self, volume: VolumeId) -> bool {
+        self.replicator.accept_import(volume)
+    }
+
     /// See [`emberfs_replication::Replicator::accept_loss`].
     pub fn accept_loss(&mut self, volume: VolumeId, best: emberfs_types::Position) -> bool {
         self.replicator.accept_loss(self.shared.now, volume, best)

@@ -266,6 +266,7 @@ impl Node {
                 StoreEvent::Exported(
                     id,
                     Chunk {
+                        is_loss_accepted: false,
                         snapshot,
                         epoch_ends: Vec::new(),
                         last: true,

@@ -232,26 +232,43 @@ fn replay(
     Ok(reached)
 }
 
-/// The `lost` ranges, with stamps that are as exact as the log allows for a copy that has digested up
-/// to `since`. Keys that the log shows to have been removed are left out.
+/// What the log says of a copy's lost ranges.
+pub struct Refined {
+    /// The ranges, with stamps that are as exact as the log allows, and without the keys that were removed.
+    pub lost: LostRanges,
+    /// The parts that it does not show to have been written.
+    pub doubtful: KeyRanges,
+}
+
+impl Refined {
+    fn unaided(lost: &LostRanges) -> Self {
+        let mut doubtful = KeyRanges::default();
+        doubtful.extend(lost.iter().map(|(keys, _)| (keys.clone(), ())));
+        Self { lost: lost.clone(), doubtful }
+    }
+}
+
+/// Refines the `lost` ranges for a copy that has digested up to `since`.
 pub fn refine(
     view: &impl View,
     volume: VolumeId,
     lost: &LostRanges,
     since: Index,
-) -> Result<LostRanges, Damage> {
+) -> Result<Refined, Damage> {
     let mut exact = LostRanges::default();
     exact.extend(lost.iter().filter(|it| it.1 > since).map(|(keys, _)| (keys.clone(), since)));
     if exact.is_empty() {
-        return Ok(lost.clone());
+        return Ok(Refined::unaided(lost));
     }
     // The keys that keep their stamps from `lost`, because changes have split them into too many parts.
     let mut coarse = KeyRanges::default();
     let mut is_too_fine = false;
+    let mut doubtful = KeyRanges::default();
     let reached = replay(view, volume, since, |Logged { index, target, is_removal }| {
         for keys in target.keys(volume).iter().filter(|_| !is_too_fine) {
             for (part, stamp) in lost.within(keys).filter(|&(_, stamp)| stamp > since) {
                 if matches!(target, Target::Span(..)) {
+                    doubtful.insert(part.clone(), ());
                     exact.insert(part, index.min(stamp));
                 } else if is_removal || index > stamp {
                     // What was written after the loss is stored.
@@ -272,14 +289,17 @@ pub fn refine(
         }
     })?;
     if is_too_fine {
-        return Ok(lost.clone());
+        return Ok(Refined::unaided(lost));
     }
     for (keys, ()) in coarse.iter() {
         exact.remove(keys);
         exact.extend(lost.within(keys));
+        doubtful.extend(lost.within(keys).map(|(keys, _)| (keys, ())));
     }
-    exact.extend(lost.iter().filter(|it| it.1 <= since || it.1 > reached).cloned());
-    Ok(exact)
+    let is_unlogged = |it: &&(Range<Key>, Index)| it.1 <= since || it.1 > reached;
+    exact.extend(lost.iter().filter(is_unlogged).cloned());
+    doubtful.extend(exact.iter().filter(is_unlogged).map(|(keys, _)| (keys.clone(), ())));
+    Ok(Refined { lost: exact, doubtful })
 }
 
 /// The keys that span a quarter of the allowed number of parts, where those lie closest together. Among
@@ -319,7 +339,13 @@ impl Writes {
         let offsets =
             |it: Range<Key>| Some(key::end_of(&it.start).ok()?..key::end_of(&it.end).ok()?);
         let unwritten = self.spans.outside(keys).into_iter().filter_map(offsets);
-        let mut parts: Vec<_> = unwritten.filter(|_| stamp <= self.reached).collect();
+        let parts = unwritten.filter(|_| stamp <= self.reached);
+        parts.flat_map(|part| self.unlogged_parts(inode, &part)).collect()
+    }
+
+    /// The parts of `bytes` that are not known to have been written.
+    pub fn unlogged_parts(&self, inode: InodeId, bytes: &Range<u64>) -> Vec<Range<u64>> {
+        let mut parts = vec![bytes.clone()];
         let writes = self.by_file.get(&inode).into_iter().flatten();
         for write in writes.filter(|it| it.start < bytes.end && bytes.start < it.end) {
             let around = |it: Range<u64>| {

@@ -8,6 +8,7 @@
 //! ```
 //!
 //! A chunk of a seeded export ends with `Body::seeded`, and has format 6 if that has a piece of a pack.
+//! `Body::doubtful` follows that, unless it is empty.
 //!
 //! Every item gives the current state of some part of the snapshot, not a change to it. An export
 //! omits only what no record after `since` has touched. So an interrupted import can restart from a
@@ -23,10 +24,11 @@ use emberfs_types::{
 };
 use serde::{Deserialize, Serialize};
 
+use crate::View;
 use crate::cold::Seeded;
 use crate::extent::EXTENT_MAX;
 use crate::key::{self, Key, Versioned};
-use crate::lost::LostRanges;
+use crate::lost::{self, LostRanges};
 use crate::ranges::KeyRanges;
 use crate::writer::{FORMAT, FORMAT_WITH_PACKS};
 
@@ -54,6 +56,10 @@ pub struct Body {
     /// Empty unless the importer has asked for packs. It came with version 3.
     #[serde(skip)]
     pub seeded: Seeded,
+    /// The lost rows and damaged bytes that are not known to have changed after `since`, although
+    /// an import replaces them. It came with version 4.
+    #[serde(skip)]
+    pub doubtful: KeyRanges,
 }
 
 /// Where an export began, and how far it has come with this chunk.
@@ -141,16 +147,30 @@ impl Body {
     pub fn seal(&self, epoch_ends: Vec<Position>) -> (Chunk, u32) {
         let header = [[0; 4], self.format().to_le_bytes()].concat();
         let mut body = postcard::to_extend(self, header).expect("a vector grows");
-        if !self.older.is_empty() || self.progress.is_some() || !self.seeded.is_empty() {
+        let has_seeded = !self.seeded.is_empty() || !self.doubtful.is_empty();
+        if !self.older.is_empty() || self.progress.is_some() || has_seeded {
             body.extend(key::encode(&(&self.older, self.progress)));
         }
-        if !self.seeded.is_empty() {
+        if has_seeded {
             body = postcard::to_extend(&self.seeded, body).expect("a vector grows");
+        }
+        if !self.doubtful.is_empty() {
+            body.extend(key::encode(&self.doubtful));
         }
         let checksum = crc_fast::crc32_iscsi(&body[4..]);
         body[..4].copy_from_slice(&checksum.to_le_bytes());
         let (snapshot, last, damaged) = (self.snapshot, self.last, self.damaged());
-        (Chunk { snapshot, epoch_ends, last, damaged, body: body.into() }, checksum)
+        (
+            Chunk {
+                snapshot,
+                epoch_ends,
+                last,
+                damaged,
+                body: body.into(),
+                is_loss_accepted: false,
+            },
+            checksum,
+        )
     }
 
     const fn format(&self) -> u32 {
@@ -195,6 +215,22 @@ impl Body {
         }
     }
 
+    /// Whether importing this would drop what may be the last sound version of a row or a byte.
+    pub fn endangers(&self, copy: &impl View) -> Result<bool, Damage> {
+        let blocks = self.damaged().into_iter().filter_map(|damage| {
+            let Damage::Block(volume, Block { inode, start, end }) = damage else { return None };
+            Some(key::bytes(volume, inode, &(start..end)))
+        });
+        for damaged in blocks.chain(self.unread.lost.iter().map(|(keys, _)| keys.clone())) {
+            for (keys, ()) in self.doubtful.within(&damaged) {
+                if lost::has_any(copy, &keys)? {
+                    return Ok(true);
+                }
+            }
+        }
+        Ok(false)
+    }
+
     /// The inverse of [`Self::seal`], if the chunk is well formed.
     pub fn open(chunk: &Chunk) -> Option<(Self, u32)> {
         let (checksum, rest) = chunk.body.split_first_chunk()?;
@@ -208,7 +244,11 @@ impl Body {
             let seeded;
             ((body.older, body.progress), seeded) = postcard::take_from_bytes(end).ok()?;
             if !seeded.is_empty() {
-                body.seeded = key::decode(seeded).ok()?;
+                let doubtful;
+                (body.seeded, doubtful) = postcard::take_from_bytes(seeded).ok()?;
+                if !doubtful.is_empty() {
+                    body.doubtful = key::decode(doubtful).ok()?;
+                }
             }
         }
         let agrees = body.snapshot == chunk.snapshot
@@ -317,6 +357,7 @@ mod tests {
             older: KeyRanges::default(),
             progress: None,
             seeded: Seeded::default(),
+            doubtful: KeyRanges::default(),
         }
     }
 

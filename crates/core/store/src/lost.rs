@@ -222,6 +222,19 @@ fn covered_by(key: &[u8], value: &[u8]) -> Result<Range<Key>, Damage> {
     Ok(key::extent(key::volume_of(key)?, key::inode_of(key)?, span.start)..key.into())
 }
 
+/// Whether a row accounts for any of `keys`.
+pub fn has_any(view: &impl View, keys: &Range<Key>) -> Result<bool, Damage> {
+    // An extent's key may lie beyond the range.
+    let mut rows = view.scan(&keys.start[..]..key::VOLUMES.end);
+    while let Some((key, value)) = rows.next()? {
+        let covered = covered_by(key, value)?;
+        if covered.end > keys.start {
+            return Ok(covered.start < keys.end);
+        }
+    }
+    Ok(false)
+}
+
 /// A range in which a medium could not read its rows. It lies between two readable rows, or extends
 /// to an end of the key space.
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -209,6 +209,10 @@ impl<M: Medium> Writer<M> {
             let medium = this.medium.clone();
             patch::mend(&medium.view(), own, volume, &mut body.items)?;
             body.drop_older_damage();
+            if !chunk.is_loss_accepted && body.endangers(&medium.view())? {
+                this.imports.remove(&volume);
+                return Ok(StoreEvent::ImportWithheld(volume, this.copy(volume)));
+            }
             let mut batch = medium.batch();
             if !body.seeded.refer(&mut batch, volume) {
                 return Ok(this.refuse_import(volume));

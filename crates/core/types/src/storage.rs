@@ -311,6 +311,7 @@ impl ExportId {
 
 /// What a copy that is behind asks of an export.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[expect(clippy::struct_excessive_bools, reason = "they are independent choices")]
 pub struct Wanted {
     /// It has everything up to here, and wants what has changed since.
     pub since: Index,
@@ -328,6 +329,10 @@ pub struct Wanted {
     /// this from the cluster version.
     #[serde(skip)]
     pub takes_names: bool,
+    /// Whether it may be told which of the source's damage it may still have a current version of. The
+    /// source sets this likewise.
+    #[serde(skip)]
+    pub takes_doubts: bool,
 }
 
 /// One chunk of a snapshot transfer, about a megabyte. Chunks are imported in order, each once.
@@ -344,6 +349,10 @@ pub struct Chunk {
     pub damaged: Vec<Damage>,
     /// Known only to the store.
     pub body: Bytes,
+    /// Whether that damage may replace data that could still be current. The importer sets this at
+    /// the operator's word.
+    #[serde(skip)]
+    pub is_loss_accepted: bool,
 }
 
 /// Work for the shared area. Jobs take effect in the order given, but may be reported out of it.
@@ -405,6 +414,8 @@ pub enum StoreEvent {
     /// A chunk was malformed, out of order or of too old a snapshot. Its import has ended, and the
     /// copy is as described.
     ImportFailed(VolumeId, StoredCopy),
+    /// The same, for a chunk whose damage would replace data of the copy that may still be current (R18).
+    ImportWithheld(VolumeId, StoredCopy),
     /// A step of unstaging has been done, and the copy is now as described.
     Unstaged(VolumeId, StoredCopy),
     /// Some files have been erased. The next job should start at this inode, if any are left.
@@ -457,6 +468,7 @@ impl StoreEvent {
             Self::Digested(volume, _)
             | Self::Imported(volume, _)
             | Self::ImportFailed(volume, _)
+            | Self::ImportWithheld(volume, _)
             | Self::Unstaged(volume, _)
             | Self::Erased(volume, _)
             | Self::Inspected(volume, _)

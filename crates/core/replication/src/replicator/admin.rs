@@ -159,4 +159,10 @@ impl<J: Journal> Replicator<J> {
         }
         is_expected
     }
+
+    /// The operator lets this node's copy import damage over data that may be current (R18). Returns
+    /// false, and does nothing, unless the copy is withholding such an import.
+    pub fn accept_import(&mut self, volume: VolumeId) -> bool {
+        self.copies.mark_dirty(volume).is_some_and(crate::copy::VolumeCopy::accept_import)
+    }
 }

@@ -63,6 +63,11 @@ impl<J: Journal> Replicator<J> {
                     copy.handle_import_failed(cx, stored);
                 }
             }
+            StoreEvent::ImportWithheld(volume, stored) => {
+                if let Some(copy) = copies.mark_dirty(volume) {
+                    copy.handle_import_withheld(cx, stored);
+                }
+            }
             StoreEvent::Unstaged(volume, stored) => {
                 if let Some(copy) = copies.mark_dirty(volume) {
                     copy.handle_unstaged(stored);

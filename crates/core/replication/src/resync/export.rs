@@ -141,7 +141,11 @@ impl VolumeCopy {
         self.exports.forget(cx, importer);
         let id = ExportId::new(ShardId::of(self.volume), cx.serial());
         cx.exports.insert(id, self.volume);
-        let wanted = Wanted { takes_names: cx.version >= Version::V3, ..fetch.wanted };
+        let wanted = Wanted {
+            takes_names: cx.version >= Version::V3,
+            takes_doubts: cx.version >= Version::V4,
+            ..fetch.wanted
+        };
         cx.store(StoreJob::BeginExport(id, self.volume, wanted));
         if let Some(known) = known_packs {
             cx.store(StoreJob::SeedExport(id, known));

@@ -231,6 +231,8 @@ impl Contents {
 
 #[derive(Clone, Default)]
 pub struct FakeStore {
+    /// Whether any damage in a chunk would replace data that may be current.
+    pub has_last_version: bool,
     pub now: BTreeMap<VolumeId, Contents>,
     pub durable: BTreeMap<VolumeId, Contents>,
     /// Bytes added to each chunk that it exports, as if files were large.
@@ -349,7 +351,14 @@ impl FakeStore {
         let mut body = postcard::to_stdvec(&(header, rows)).unwrap();
         body.resize(body.len() + self.padding, 0);
         let snapshot = snapshot.stored.digested;
-        let chunk = Chunk { snapshot, epoch_ends, last, damaged, body: body.into() };
+        let chunk = Chunk {
+            snapshot,
+            epoch_ends,
+            last,
+            damaged,
+            body: body.into(),
+            is_loss_accepted: false,
+        };
         vec![StoreEvent::Exported(id, chunk)]
     }
 
@@ -365,6 +374,10 @@ impl FakeStore {
         }
         if copy.is_refusing {
             return vec![StoreEvent::ImportFailed(volume, copy.stored)];
+        }
+        if self.has_last_version && !chunk.damaged.is_empty() && !chunk.is_loss_accepted {
+            copy.is_refusing = true;
+            return vec![StoreEvent::ImportWithheld(volume, copy.stored)];
         }
         let part = Some(Staged::Part(chunk.snapshot.index));
         if header.resumed.is_some() {

@@ -17,7 +17,7 @@ use emberfs_types::{
 };
 
 use crate::changed::Found;
-use crate::changes::{self, Writes};
+use crate::changes::{self, Refined, Writes};
 use crate::chunk::{Body, Item, Page, Progress, Run, Unread};
 use crate::cold::{Seeded, Seeks, Sower};
 use crate::extent::Extent;
@@ -34,7 +34,7 @@ const ROW_COST: usize = 32;
 /// How many changed keys the exports share between their windows. Each takes about 200 bytes.
 const WINDOW_KEYS: usize = 1 << 19;
 
-/// The most ranges in [`Body::older`].
+/// The most ranges in [`Body::older`]. Beyond as many, [`Body::doubtful`] names whole runs.
 const OLDER_MAX: usize = 4096;
 
 /// Beyond every inode.
@@ -79,6 +79,7 @@ impl<S: View> Exports<S> {
             since: wanted.since,
             removals_only: wanted.removals_only,
             takes_names: wanted.takes_names,
+            takes_doubts: wanted.takes_doubts,
             resume: wanted.resume.filter(|_| !wanted.removals_only),
             place: Cursor::default(),
             found: None,
@@ -136,6 +137,7 @@ struct Export<S> {
     since: Index,
     removals_only: bool,
     takes_names: bool,
+    takes_doubts: bool,
     /// As in [`Wanted`]. It only spares rows and bytes. Whether the importer may keep what is damaged
     /// here is still judged by `since`, which errs on the safe side.
     resume: Option<ResumePoint>,
@@ -145,7 +147,7 @@ struct Export<S> {
     /// The checksum of the last chunk.
     previous: Option<u32>,
     /// What the change log says, once it has been needed.
-    lost: Option<LostRanges>,
+    lost: Option<Refined>,
     writes: Option<Writes>,
     sower: Option<Sower>,
 }
@@ -188,9 +190,16 @@ impl<S: View> Export<S> {
         }
 
         if self.removals_only && self.place.inode == END {
-            let (damaged, body) = Default::default();
+            let (damaged, body, is_loss_accepted) = Default::default();
             let snapshot = copy.digested;
-            return Ok(Some(Chunk { snapshot, epoch_ends, last: true, damaged, body }));
+            return Ok(Some(Chunk {
+                snapshot,
+                epoch_ends,
+                last: true,
+                damaged,
+                body,
+                is_loss_accepted,
+            }));
         }
 
         if self.resume.is_some_and(|it| !it.is_within(copy.digested, &epoch_ends)) {
@@ -216,18 +225,22 @@ impl<S: View> Export<S> {
         }
         self.place = place;
 
-        let lost = match self.lost.take() {
-            Some(exact) => exact,
+        let refined = match self.lost.take() {
+            Some(refined) => refined,
             None => changes::refine(&self.snapshot, self.volume, &lost, self.since)?,
         };
+        let unread = self.unread_among(&refined.lost, &items, metadata.is_some())?;
+        let (older, mut doubtful) = self.older_damage(&items)?;
+        doubtful.extend(unread.lost.iter().flat_map(|(keys, _)| refined.doubtful.within(keys)));
         let body = Body {
             volume: self.volume,
             since: self.since,
             snapshot: copy.digested,
             last: metadata.as_ref().is_some_and(|page| page.ends),
             follows: self.previous,
-            unread: self.unread_among(&lost, &items, metadata.is_some())?,
-            older: self.older_damage(&items)?,
+            unread,
+            older,
+            doubtful: if self.takes_doubts { doubtful } else { KeyRanges::default() },
             progress: self.resume.map(|point| Progress {
                 resumed: (point != ResumePoint::default()).then_some(point),
                 reached: (self.place.inode, self.place.offset),
@@ -236,7 +249,7 @@ impl<S: View> Export<S> {
             metadata,
             seeded: budget.seeded,
         };
-        self.lost = Some(lost);
+        self.lost = Some(refined);
         let (chunk, checksum) = body.seal(epoch_ends);
         self.previous = Some(checksum);
         Ok(Some(chunk))
@@ -249,9 +262,10 @@ impl<S: View> Export<S> {
         staged.map_or(self.since, |it| it.since.max(self.since))
     }
 
-    /// The damaged bytes of these items that are sent only because a digest merged them with later ones.
-    fn older_damage(&mut self, items: &[Item<Run>]) -> Result<KeyRanges, Damage> {
-        let mut older = KeyRanges::default();
+    /// The damaged bytes of these items that are sent only because a digest merged them with later ones,
+    /// and those of which that may be true too.
+    fn older_damage(&mut self, items: &[Item<Run>]) -> Result<(KeyRanges, KeyRanges), Damage> {
+        let (mut older, mut doubtful) = (KeyRanges::default(), KeyRanges::default());
         for item in items {
             let Item::File { id, extents, .. } = item else { continue };
             for run in extents.iter().filter(|run| run.is_damaged()) {
@@ -261,11 +275,17 @@ impl<S: View> Export<S> {
                 };
                 let block = run.block(*id);
                 let parts = writes.older_parts(*id, block.start..block.end, run.stamp);
-                let parts = parts.iter().take(OLDER_MAX.saturating_sub(older.len()));
-                older.extend(parts.map(|bytes| (key::bytes(self.volume, *id, bytes), ())));
+                let keys = |bytes: &Range<u64>| (key::bytes(self.volume, *id, bytes), ());
+                older.extend(parts.iter().take(OLDER_MAX.saturating_sub(older.len())).map(keys));
+                let parts = writes.unlogged_parts(*id, &(block.start..block.end));
+                if doubtful.len() + parts.len() <= OLDER_MAX {
+                    doubtful.extend(parts.iter().map(keys));
+                } else {
+                    doubtful.extend([keys(&(block.start..block.end))]);
+                }
             }
         }
-        Ok(older)
+        Ok((older, doubtful))
     }
 
     /// The keys whose rows a chunk with these items may wrongly leave out.

@@ -90,6 +90,15 @@ impl Coordinator {
                         .into())
                 }
             }
+            Request::AcceptImport(volume) => {
+                let accept = move |shard: &mut Shard| shard.engine().accept_import(volume);
+                if mailboxes.ask(ShardId::of(volume), accept) {
+                    warn!(%volume, "the operator lets damage replace this copy's data");
+                    Ok(Response::Done)
+                } else {
+                    Err("this node's copy no longer waits; see `emberfs status`".into())
+                }
+            }
             Request::Activity => {
                 let windows = mailboxes.ask_all(|shard| shard.activity().look());
                 Ok(Response::Activity(crate::activity::busiest(windows)))

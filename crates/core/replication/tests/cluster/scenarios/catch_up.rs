@@ -718,3 +718,31 @@ fn a_heavily_damaged_primary_hands_over_although_it_is_replacing_a_copy() {
     world.scrub(A);
     expect_primary(&mut world, &[B, C], ms(150));
 }
+
+#[test]
+fn a_withheld_import_goes_on_once_a_source_is_sound_or_the_loss_is_accepted() {
+    for is_accepted in [false, true] {
+        let mut world = running();
+        world.crash(C);
+        world.run(ms(5000));
+        let file = InodeId(status(&world, A).committed.0 - 200);
+        for node in [A, B] {
+            world.damage(node, V, file);
+        }
+        world.node(C).disk.store.has_last_version = true;
+        world.start(C);
+        assert_eq!(world.act(C, |core, _| core.accept_import(V)), Some(false));
+        assert!(longest_stall(&mut world, ms(20_000)) < ms(50));
+        assert!(status(&world, C).withholds_import);
+        assert!(stored(&mut world, C).digested.index.0 < file.0);
+        assert!(status(&world, A).pressure < 0.5, "writers wait for a copy that cannot catch up");
+        if is_accepted {
+            assert_eq!(world.act(C, |core, _| core.accept_import(V)), Some(true));
+        } else {
+            world.node(B).disk.store.now.get_mut(&V).unwrap().damaged.clear();
+        }
+        world.run(ms(10_000));
+        assert!(stored(&mut world, C).digested.index.0 > file.0);
+        assert!(!status(&world, C).withholds_import);
+    }
+}
