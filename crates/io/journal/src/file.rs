@@ -120,8 +120,9 @@ impl FileJournal {
         lock.sync_all()?;
         let (mut read, mut gone_on, mut has_restored) = (Vec::new(), BTreeSet::new(), false);
         // Only the journals after it show that a copy has waited, so none is used before all those are read.
-        for path in kept_journals(dir)?.into_values().rev() {
-            let Some(whole) = read_kept_journal(&path) else { break };
+        let kept = kept_journals(dir)?;
+        for path in kept.values().rev() {
+            let Some(whole) = read_kept_journal(path) else { break };
             has_restored |= restore_copies(&mut recovery, whole, &mut gone_on);
             read.push(path);
         }
@@ -132,7 +133,8 @@ impl FileJournal {
         // What was not given back may be nowhere else, as after an accepted loss.
         if gone_on.is_empty() {
             read.iter().rev().try_for_each(fs::remove_file)?;
-        } else {
+        } else if read.len() == kept.len() {
+            // Until then, other copies may still need an earlier journal, and so all that follow it.
             disown_kept_journals(dir)?;
         }
 

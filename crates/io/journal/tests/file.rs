@@ -386,6 +386,27 @@ fn a_kept_journal_is_used_only_if_all_later_ones_show_that_the_copy_has_waited()
 }
 
 #[test]
+fn a_volume_that_has_gone_on_does_not_cost_another_its_unreadable_journal() {
+    let options = Options { size: Options::SIZE_MIN, ..Options::default() };
+    let [dir, first, second] = [(); 3].map(|()| tempfile::tempdir().unwrap());
+    write_marked(first.path(), Integrity { is_complete: true, ..Integrity::default() }, &[1, 2, 3]);
+    for (dir, index) in [(&second, 1), (&dir, 2)] {
+        write_marked(dir.path(), Integrity::default(), &[1]);
+        let (mut journal, _) = FileJournal::open(dir.path(), options).unwrap();
+        journal.append(VolumeId(7), &JournalEntry::Record(record(index))).unwrap();
+        commit(&mut journal, 1);
+    }
+    let kept = [1, 2].map(|number| dir.path().join(format!("journal.unreadable-{number}")));
+    std::fs::write(&kept[0], b"").unwrap();
+    std::fs::rename(second.path().join("journal"), &kept[1]).unwrap();
+    let start = || records(&FileJournal::open(dir.path(), options).unwrap().1).len();
+    assert_eq!(start(), 1);
+    assert!(kept[0].exists(), "the unreadable journal is given up");
+    std::fs::rename(first.path().join("journal"), &kept[0]).unwrap();
+    assert_eq!([start(), start()], [3, 3]);
+}
+
+#[test]
 fn a_journal_that_was_kept_but_not_replaced_opens() {
     let options = Options { size: Options::SIZE_MIN, ..Options::default() };
     let dir = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();

@@ -33,6 +33,10 @@ const FILL_MAX: f64 = 0.94;
 /// has lost both replicas leaves space for the others.
 const UNCOMMITTED_SHARE: u64 = 4;
 
+/// Beyond this fill, no change is admitted to a volume whose other copies are silent. Nothing frees
+/// its records while they are, and many such volumes together would stop the sound ones.
+const FILL_ALONE: f64 = 0.25;
+
 /// The most that a primary keeps in memory alone while it leaves a sick disk. It is enough for the
 /// writes that several nodes have made under their leases, which must be committed first.
 const UNWRITTEN_MAX: u64 = 32 << 20;
@@ -58,7 +62,14 @@ impl VolumeCopy {
         self.has_reserve(cx, len)
             && self.fits_journal(cx, len)
             && cx.journal.fill() <= FILL_MAX
+            && (cx.journal.fill() < FILL_ALONE || !self.is_alone(cx))
             && !self.serving().is_some_and(|it| it.has_spent_last_room(cx))
+    }
+
+    /// Whether all the other copies have fallen silent.
+    fn is_alone(&self, cx: &Cx<'_>) -> bool {
+        self.members.current().majority() > 1
+            && self.others(cx.config.node).all(|node| !cx.is_live(node))
     }
 
     /// A primary that is leaving a sick disk needs a few records to hand over. The replicas commit

@@ -226,3 +226,16 @@ fn a_replica_that_is_given_up_between_its_digest_and_its_checkpoint_is_kept_apar
     let copy = status(&world, B);
     assert!(copy.diverged && !copy.trusted, "it goes on from a record that the others lack");
 }
+
+#[test]
+fn many_volumes_that_have_lost_both_replicas_leave_half_of_the_journal_to_others() {
+    let setup = Setup { volumes: 36, log_bytes: 1 << 20, record_bytes: 1000, ..Setup::default() };
+    let mut world = World::unstarted(1, setup);
+    world.write_interval = Some(ms(30));
+    world.each(World::start);
+    world.run(ms(2000));
+    world.isolate(A);
+    world.run(ms(10_000));
+    let fill = world.act(A, |core, _| core.journal_mut().fill()).unwrap();
+    assert!((0.2..0.5).contains(&fill), "the journal is filled to {fill}");
+}
