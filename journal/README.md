@@ -323,6 +323,11 @@ test and its cost. An id is the letter of the review's area and a number. [The k
 - [S8. An import dropped the last sound version](bugs/s8-import-drops-last-version.md)
 - [S8 again. A few thousand changes made an import drop every lost row](bugs/s8-many-changes-drop-every-lost-row.md)
 - [S8 again. An import that was far behind dropped every lost row](bugs/s8-import-far-behind.md)
+- [S8 and J26. An import dropped data that may have been current](bugs/s8-import-withheld.md)
+- [S9. Damage to the last flush passed for a torn write](bugs/s9-flush-confirmed-before-its-marker.md)
+- [J27. A volume forgot its older accepted losses](bugs/j27-forgotten-losses.md)
+- [AD2r. One volume made the node give up another's journal](bugs/ad2r-kept-journal-given-up.md)
+- [PR9. Volumes without a quorum filled the journals](bugs/pr9-lost-volumes-fill-the-journal.md)
 - [S9a. Two lost indexes needed `accept-loss`, although nothing was lost](bugs/s9a-two-lost-indexes.md)
 - [S9b. One bad byte in the index stopped a volume while a copy was away](bugs/s9b-damaged-index-and-absent-copy.md)
 - [S9c. Damage to the last flush lost a write silently](bugs/s9c-last-flush-damaged.md)

@@ -132,7 +132,12 @@ impl World {
             world.is_whole()
                 && world.nodes().all(|node| Some(node) == gone || world.is_repaired(node))
         };
-        self.wait_until("every volume is served and every copy has caught up", has_recovered)?;
+        let limit = PROGRESS_TIMEOUT.max(2 * self.longest_import());
+        self.wait_up_to(
+            limit,
+            "every volume is served and every copy has caught up",
+            has_recovered,
+        )?;
         if self.is_planning {
             self.await_rebuilds(gone)?;
             self.wait_until("the last move has ended", has_recovered)?;

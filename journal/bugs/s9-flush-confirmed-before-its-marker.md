@@ -1,0 +1,34 @@
+# S9. Damage to the last flush passed for a torn write
+
+Found by the review of 3d6dfa5. It is what the fix of [S9c](s9c-last-flush-damaged.md) left.
+
+## How it showed
+
+The only two copies that had a write crashed within 10 ms of its flush, and it was damaged in both journals. The volume went on without it, and reported nothing.
+
+## Cause
+
+Only a later entry shows that a bad one had been flushed. A write was confirmed before any such entry was on the disk.
+
+## Fix
+
+The journal reports an entry as durable only once a later batch, which says that it was flushed, is on the disk too. A busy journal's next batch does that, and an idle one gets a flush marker at once. The reserve has a page for the last marker.
+
+The cheaper form confirms once all three copies have flushed, or two have also flushed the marker. We did not build it. It needs a second kind of acknowledgement, would do nothing before `finalize`, and would leave seals and memberships unprotected.
+
+The same mistake was in two more places. Records that had been copied forward became the only version with nothing after them, so the anchor that drops the originals now says how far the journal is flushed.
+And recovery looked for distant evidence only at the starts of pages. It now looks at every offset. The format is unchanged.
+
+Damage to both a record and everything after it still looks like a torn write. That takes two damaged pages in each of two journals.
+
+## Cost
+
+On a disk, a commit waits for two flushes, and a lone one takes one more page of the ring. On tmpfs a marker needs no flush. COST
+
+## Test
+
+`damage_to_a_flush_just_before_a_crash_is_reported`, which was an expected failure, and `damage_to_a_record_that_was_copied_forward_last_is_reported`.
+
+The new timing made seed 18 of the simulator's `--packs` refill a disk with 17 MB in chunks of 4 KiB. That alone took 18.4 of the 20 s that a recovery may take. The limit is now twice the time of such an import, if that is longer.
+
+The simulator's `damage_journals` stays as it is. Its seed 71032257 is not this bug: there the damage was reported, and the only sound record was on a replaced copy, which cannot offer records.
