@@ -23,7 +23,8 @@ Damage to both a record and everything after it still looks like a torn write. T
 
 ## Cost
 
-On a disk, a commit waits for two flushes, and a lone one takes one more page of the ring. On tmpfs a marker needs no flush. COST
+On a disk, a commit waits for two flushes, and a lone one takes one more page of the ring. On tmpfs a marker needs no flush.
+One writer of 4 KiB on three nodes, on a very busy machine, had medians of 0.34, 0.49 and 4.36 ms before, and 0.84, 3.19 and 3.05 ms after, in alternating runs. The old programs were a release build and the new ones were not, so that is only a rough guide.
 
 ## Test
 
