@@ -123,10 +123,10 @@ pub struct Log<M> {
     /// Marks, which count entries and anchors: all written, all in a batch, and all on the disk.
     written: JournalMark,
     batched: JournalMark,
-    flushed: JournalMark,
+    on_disk: JournalMark,
     /// What the newest entry or anchor shows to be on the disk, and what the newest flushed one does.
     marked: JournalMark,
-    durable: JournalMark,
+    flushed: JournalMark,
     /// The last entry that a caller appended, and its volume.
     appended: (JournalMark, VolumeId),
 }
@@ -189,9 +189,9 @@ impl<M: Medium> Log<M> {
             head,
             written: JournalMark(0),
             batched: JournalMark(0),
-            flushed: JournalMark(0),
+            on_disk: JournalMark(0),
             marked: JournalMark(0),
-            durable: JournalMark(0),
+            flushed: JournalMark(0),
             appended: (JournalMark(0), VolumeId::ROOT),
         };
         Ok((log, recovery))
@@ -225,7 +225,7 @@ impl<M: Medium> Log<M> {
 
     /// How far the journal is durable: recovery finds these entries, or reports damage.
     pub fn flushed(&self) -> JournalMark {
-        self.durable
+        self.flushed
     }
 
     /// Closes a batch of all that has been written since the last, if anything has. Reclaiming and
@@ -258,24 +258,24 @@ impl<M: Medium> Log<M> {
 
     /// Records that this batch and all earlier ones are on the disk.
     pub(crate) fn confirm(&mut self, flush: &Flush) {
-        assert!(flush.written > self.flushed, "batches complete in order");
-        self.flushed = flush.written;
-        self.durable = self.durable.max(flush.mark);
+        assert!(flush.written > self.on_disk, "batches complete in order");
+        self.on_disk = flush.written;
+        self.flushed = self.flushed.max(flush.mark);
         self.confirmed = self.confirmed.max(flush.end);
-        if matches!(self.reclaim, Reclaim::Anchored(mark) if mark <= self.flushed) {
+        if matches!(self.reclaim, Reclaim::Anchored(mark) if mark <= self.on_disk) {
             self.limit = limit(&self.ring, &self.anchor);
             self.reclaim = Reclaim::Idle;
         }
         // In memory, a marker is in place as soon as it is written.
         if self.ring.medium.is_volatile() {
             if self.needs_marker() {
-                let is_idle = self.written == self.flushed;
+                let is_idle = self.written == self.on_disk;
                 self.write_marker();
                 if is_idle {
-                    (self.written, self.confirmed) = (self.flushed, self.head.address);
+                    (self.written, self.confirmed) = (self.on_disk, self.head.address);
                 }
             }
-            self.durable = self.marked;
+            self.flushed = self.marked;
         }
     }
 
@@ -283,8 +283,8 @@ impl<M: Medium> Log<M> {
     /// only for the marker that covers every entry.
     fn needs_marker(&self) -> bool {
         let (appended, _) = self.appended;
-        let reserve = if appended <= self.flushed { 0 } else { self.geometry.copy_reserve };
-        self.marked < appended.min(self.flushed) && HEADER + reserve <= self.free()
+        let reserve = if appended <= self.on_disk { 0 } else { self.geometry.copy_reserve };
+        self.marked < appended.min(self.on_disk) && HEADER + reserve <= self.free()
     }
 
     fn write_marker(&mut self) {
@@ -300,7 +300,7 @@ impl<M: Medium> Log<M> {
             || self.needs_marker()
             || match self.reclaim {
                 Reclaim::Idle => self.should_drop_oldest(),
-                Reclaim::Copied(mark) => mark <= self.flushed,
+                Reclaim::Copied(mark) => mark <= self.on_disk,
                 Reclaim::Anchored(_) => false,
             }
     }
@@ -339,7 +339,7 @@ impl<M: Medium> Log<M> {
         self.ring.write(&header, body);
         self.live.apply(&header);
         self.head = header.end();
-        self.marked = self.flushed;
+        self.marked = self.on_disk;
         self.written.0 += 1;
     }
 
@@ -354,13 +354,13 @@ impl<M: Medium> Log<M> {
                 self.reclaim = Reclaim::Copied(self.written);
             }
         }
-        if matches!(self.reclaim, Reclaim::Copied(mark) if mark <= self.flushed) {
+        if matches!(self.reclaim, Reclaim::Copied(mark) if mark <= self.on_disk) {
             let tail = self.live.tail();
             self.anchor.tail = tail.address.into();
             self.anchor.tail_previous = tail.previous.into();
             // The copies are about to be the only ones, so damage to them must not pass for a crash.
             self.anchor.resumed = self.confirmed.into();
-            self.marked = self.flushed;
+            self.marked = self.on_disk;
             self.anchor_page = self.anchor.write_next(&mut self.ring);
             self.written.0 += 1;
             self.reclaim = Reclaim::Anchored(self.written);
