@@ -19,12 +19,22 @@ from rig import CONTROL, VARIANT, WORK, Dev, Process, eventually, main, spawn, u
 from watcher import Watcher
 
 
+def has_ended(pid: int) -> bool:
+    """Whether all of a process's threads have closed its descriptors."""
+    try:
+        with open(f"/proc/{pid}/status") as file:
+            status = file.read()
+    except OSError:
+        return True
+    return "State:\tZ" in status and "Threads:\t1\n" in status
+
+
 def kill_and_start(cluster: Dev) -> None:
     pids = cluster.pids(3)
     for how in signal.SIGSTOP, signal.SIGKILL:
         for role in "invalidator", "daemon", "supervisor":
             os.kill(pids[role], how)
-    until("the node to stop", lambda: not cluster.pids(3))
+    until("the node to stop", lambda: all(map(has_ended, pids.values())))
     spawn(f"emberfs node --config {cluster.config(3)}", "node3")
     until("a healthy cluster", lambda: cluster.is_healthy(3, "--cluster"))
 
