@@ -282,12 +282,6 @@ class Operator(Site):
             # The second command fails if the first has left it nothing.
             self.disturbed(f"undelete {{m}}/{home} --since 1h", fails=None)
             self.mail |= drop(self.trash, home)
-            # RT4: a message that came back earlier, and was flagged and removed again, returns under both names.
-            n = self.pick(self.process)
-            for name in sorted(below(self.mail, home)):
-                while name.endswith("S"):
-                    name = name[:-1]
-                    Path(f"m{n}/{name}").unlink(missing_ok=True)
 
     @step(2, version=4)
     def erase(self):
