@@ -620,3 +620,7 @@ test and its cost. An id is the letter of the review's area and a number. [The k
 - [J4. The library missed the threads of `SIGEV_THREAD`](bugs/j4-threads-of-notifications.md)
 - [RC1, RC4. A damaged inode or directory kept a node down, or without its copies](bugs/rc1-damaged-metadata.md)
 - [RC3. A flipped bit on one disk was written into the map](bugs/rc3-flipped-bit-reaches-the-map.md)
+- [CO3. The wait of the library's probe was not counted](bugs/co3-probe-is-not-counted.md)
+- [CO7. A freeze of the local daemon was not counted](bugs/co7-freeze-is-not-counted.md)
+- [AL5. A close waited afresh after a restart of its daemon](bugs/al5-close-starts-afresh.md)
+- [AL4. Threads that shared an offset waited for a frozen daemon in turn](bugs/al4-threads-wait-in-turn.md)

@@ -26,6 +26,7 @@ mod disk_presence;
 mod eio_log;
 mod ended_mounts;
 mod error;
+mod freezes;
 mod http;
 mod identity;
 mod inheritance;

@@ -4,13 +4,14 @@
 //! lost (R6). So a close sends nothing. Its error lifts no fence, since few programs look at it.
 
 use emberfs_types::{
-    Answer, CALL_DEADLINE, CallId, EioCause, FileId, Handle, Instant, Journal, Position, ProcessId,
-    RecoveryTable, Reply, SharedArea, VolumeId,
+    Answer, CALL_DEADLINE, CallId, EioCause, FileId, Handle, Instant, Journal, LATE, Position,
+    ProcessId, RecoveryTable, Reply, SharedArea, VolumeId,
 };
 
 use crate::Engine;
 use crate::fencing::Unconfirmed;
 use crate::message::RequestId;
+use crate::stalls::Stall;
 
 /// The close of a descriptor, or the end of a program.
 #[derive(Clone, Copy, Debug)]
@@ -36,6 +37,8 @@ impl Close {
 pub(crate) struct WaitingClose {
     id: CallId,
     pub close: Close,
+    /// The restart or freeze that it may have waited through. That counts only while the primary is silent.
+    pub behind: Option<Stall>,
     left: Vec<(VolumeId, Stage)>,
 }
 
@@ -58,7 +61,8 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
         let left = routes
             .map(|(&volume, route)| (volume, Stage::Logged(route.logged_writes_of(&close))))
             .collect();
-        let mut waiting = WaitingClose { id, close, left };
+        let behind = self.shared.stalls.before_close(close.process, close.began);
+        let mut waiting = WaitingClose { id, close, behind, left };
         let answer = self.poll_close(&mut waiting);
         self.closes.extend(answer.is_none().then_some(waiting));
         answer
@@ -76,15 +80,22 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
 
     fn poll_close(
         &mut self,
-        WaitingClose { close, left, .. }: &mut WaitingClose,
+        WaitingClose { close, behind, left, .. }: &mut WaitingClose,
     ) -> Option<Answer> {
         left.retain_mut(|(volume, stage)| self.holds_close(close, *volume, stage));
         let cutoffs = left.iter().map(|(volume, _)| self.routes[volume].cutoff());
-        let deadline = cutoffs.max().unwrap_or_default().min(close.began + CALL_DEADLINE);
+        let is_silent = left.iter().all(|&(volume, _)| self.is_primary_silent(volume));
+        let began =
+            behind.filter(|_| is_silent).map_or(close.began, |it| it.began().min(close.began));
+        let deadline = cutoffs.max().unwrap_or_default().min(began + CALL_DEADLINE);
         if self.shared.now < deadline {
+            if self.shared.now - close.began >= LATE {
+                self.shared.stalls.note_unanswered(began, self.shared.now);
+            }
             self.shared.wake_soon();
             return None;
         }
+        behind.inspect(|&it| self.shared.stalls.note_close(close.process, it, self.shared.now));
         Some(match close.open {
             // As on Linux, a close does not repeat an error that its descriptor has just given.
             Some((file, handle))

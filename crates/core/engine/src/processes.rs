@@ -38,6 +38,11 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
         self.shared.stalls.note_declined(caller, self.shared.now);
     }
 
+    /// Learns that the library has sent a probe, which shares the deadline of the call that needed it (R11).
+    pub fn handle_probe(&self, caller: &emberfs_types::Caller) {
+        self.shared.stalls.note_probe(caller, self.shared.now);
+    }
+
     pub(crate) fn route_call(&mut self, id: CallId, mut call: Call, role: PageCacheRole) {
         if let Some(answer) = self.namespace.answer(&mut call) {
             return self.shared.answer(id, answer);

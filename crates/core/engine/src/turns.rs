@@ -5,8 +5,8 @@ use std::time::Duration;
 use emberfs_replication as replication;
 use emberfs_replication::Notice;
 use emberfs_types::{
-    Epoch, Instant, Journal, NodeId, ProcessId, RecoveryTable, ShardId, SharedArea, Timestamp,
-    VolumeId,
+    CALL_DEADLINE, Epoch, Instant, Journal, NodeId, ProcessId, RecoveryTable, ShardId, SharedArea,
+    TIMING, Timestamp, VolumeId,
 };
 
 use crate::fetching::Promotion;
@@ -17,27 +17,51 @@ use crate::{Engine, Message, Output, message, primary};
 /// A gap between turns that means this node was not running, rather than its peers not answering.
 const PAUSE: Duration = Duration::from_secs(1);
 
+/// A call that began in a freeze has at least this long afterwards, in which its node finds the primary again.
+const AFTER_FREEZE: Duration = Duration::from_secs(1);
+
+/// A longer freeze is excused whole, as a pause of the machine is. Its first calls are overdue in any case.
+const FREEZE_MAX: Duration = TIMING.promised_wait().saturating_sub(AFTER_FREEZE);
+
 impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
     /// Sets the clocks. They must be read after the calls and messages that are then handed in, so
     /// that a lease is checked after the call began (R10).
     pub fn set_time(&mut self, now: Instant, wall: Timestamp) {
         if now - self.shared.wake > PAUSE {
-            let late = now - self.shared.wake;
-            tracing::warn!(
-                ?late,
-                "the daemon was not running; the library gives EIO after 5 s of that"
-            );
-            self.routes.values_mut().for_each(|route| route.handle_pause(late, now));
-            self.primaries.values_mut().for_each(|primary| primary.handle_pause(now));
-            self.shared.stalls.handle_pause(late, now);
-            for waiting in &mut self.closes {
-                waiting.close.began = now.min(waiting.close.began + late);
-            }
-            self.shared.wake = now;
+            self.wake_from_pause(now - self.shared.wake, now);
         }
         self.shared.now = now;
         self.shared.wall = wall;
         self.shared.batch += 1;
+    }
+
+    /// Learns that the daemon has been frozen since `began` while its callers ran, so that their calls have
+    /// used up that time (R11). It comes before the [`Self::set_time`] that ends the freeze.
+    pub fn handle_freeze(&mut self, began: Instant, now: Instant) {
+        if now - began <= FREEZE_MAX {
+            let excused = (now - began + AFTER_FREEZE).saturating_sub(CALL_DEADLINE);
+            if now - self.shared.wake > PAUSE {
+                self.wake_from_pause(excused, now);
+            }
+            self.shared.stalls.note_freeze(began + excused, now);
+        }
+    }
+
+    /// Leaves the `excused` part of a pause out of every call's wait.
+    fn wake_from_pause(&mut self, excused: Duration, now: Instant) {
+        let late = now - self.shared.wake;
+        tracing::warn!(
+            ?late,
+            "the daemon was not running; the library gives EIO after 5 s of that"
+        );
+        self.routes.values_mut().for_each(|route| route.handle_pause(excused, now));
+        self.primaries.values_mut().for_each(|primary| primary.handle_pause(now));
+        self.shared.stalls.handle_pause(excused, now);
+        for waiting in &mut self.closes {
+            waiting.close.began = now.min(waiting.close.began + excused);
+            waiting.behind = waiting.behind.map(|it| it.later_by(excused));
+        }
+        self.shared.wake = now;
     }
 
     /// Takes a message from the same shard of a peer.

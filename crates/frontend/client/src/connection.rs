@@ -37,7 +37,7 @@ use crate::sys;
 use crate::turns::{HISTORY, Turn};
 
 /// A call fails when its node has not run for this long (R11).
-const NODE_TIMEOUT: Duration = WAIT_MAX;
+pub const NODE_TIMEOUT: Duration = WAIT_MAX;
 /// How often a sleeping waiter makes sure that its node is still there.
 const CHECK_EVERY: Duration = Duration::from_millis(50);
 /// The same for a poll on a node with many channels. After a stall, the checks of thousands would take the node's cores.
@@ -379,26 +379,45 @@ impl Connection {
 
     /// Makes a request and waits for its outcome. `None` if nothing has been done.
     pub fn ask(&self, request: &Request, payload: &[IoSlice], retry: Retry) -> Option<Reply<'_>> {
+        self.ask_within(NODE_TIMEOUT, request, payload, retry)
+    }
+
+    /// The same for a call that has a shorter `timeout` for a daemon that is known to be frozen.
+    pub fn ask_within(
+        &self,
+        timeout: Duration,
+        request: &Request,
+        payload: &[IoSlice],
+        retry: Retry,
+    ) -> Option<Reply<'_>> {
         if self.is_frozen() && (self.sender.is_closed() || !request.mutates()) {
-            return self.wait_for_thaw(request);
+            return self.wait_for_thaw(request, timeout);
         }
         let before = self.before(request);
         let waiter = retry.publish(|| self.sender.ask(request, payload))?;
-        let outcome = self.wait(&waiter, request);
+        let outcome = self.wait(&waiter, request, timeout);
         self.cache.insert(&waiter, before);
         Some(Reply { outcome, waiter })
     }
 
     /// Whether a call has given up on the daemon, which has neither run nor died since.
-    fn is_frozen(&self) -> bool {
+    pub fn is_frozen(&self) -> bool {
         let frozen_at = self.frozen_at.load(Relaxed);
         frozen_at != u64::MAX && frozen_at == self.control.heartbeat().0 && !self.control.is_dead()
+    }
+
+    /// Waits for up to `timeout` for a frozen daemon to go on or to die.
+    pub fn stays_frozen(&self, timeout: Duration) -> bool {
+        (0..timeout.as_millis() / CHECK_EVERY.as_millis()).all(|_| {
+            sys::sleep(CHECK_EVERY);
+            self.is_frozen()
+        })
     }
 
     /// Fails a call unless the frozen daemon goes on or dies in time. Only then may the call go to the
     /// kernel, where it would wait without limit (R11).
     #[cold]
-    fn wait_for_thaw(&self, request: &Request) -> Option<Reply<'_>> {
+    fn wait_for_thaw(&self, request: &Request, timeout: Duration) -> Option<Reply<'_>> {
         // A change that fails must fence its process, and no daemon would learn of this one.
         let is_fenced = matches!(request, Request::File { file, .. }
             if u64::from(file.volume.0) == self.doubted.load(Relaxed));
@@ -407,10 +426,7 @@ impl Connection {
         {
             return None;
         }
-        for _ in 0..NODE_TIMEOUT.as_millis() / CHECK_EVERY.as_millis() {
-            sys::sleep(CHECK_EVERY);
-            self.is_frozen().then_some(())?;
-        }
+        self.stays_frozen(timeout).then_some(())?;
         let waiter = Retry::Briefly.publish(|| self.sender.unpublished())?;
         Some(Reply { outcome: Outcome::Failed(Errno::EIO), waiter })
     }
@@ -418,11 +434,11 @@ impl Connection {
     /// Makes a further request in the slot of a reply.
     pub fn ask_again(&self, reply: &mut Reply, request: &Request) -> Option<()> {
         Retry::Briefly.publish(|| reply.waiter.ask_again(request))?;
-        reply.outcome = self.wait(&reply.waiter, request);
+        reply.outcome = self.wait(&reply.waiter, request, NODE_TIMEOUT);
         Some(())
     }
 
-    fn wait(&self, waiter: &Waiter, request: &Request) -> Outcome {
+    fn wait(&self, waiter: &Waiter, request: &Request, timeout: Duration) -> Outcome {
         self.announce(waiter.published);
         let waits_for_lock = matches!(request, Request::File { call, .. } if call.waits());
         let is_sync =
@@ -435,7 +451,7 @@ impl Connection {
             let outcome = if waits_for_lock {
                 self.sleep_for_lock(waiter, request)
             } else {
-                self.sleep(waiter, request)
+                self.sleep(waiter, request, timeout)
             };
             was_slow.store(now() - began > SLOW * self.poll_limit(BUSY_POLL_MAX), Relaxed);
             outcome
@@ -536,7 +552,7 @@ impl Connection {
         };
         while self.tell(&Request::Cancel { slot: waiter.slot() }).is_none() && self.is_usable() {}
         // The lock may have been granted meanwhile.
-        match self.sleep(waiter, request) {
+        match self.sleep(waiter, request, NODE_TIMEOUT) {
             Outcome::Declined if is_interrupted => Outcome::Failed(Errno::EINTR),
             outcome => outcome,
         }
@@ -561,7 +577,7 @@ impl Connection {
         })
     }
 
-    fn sleep(&self, waiter: &Waiter, request: &Request) -> Outcome {
+    fn sleep(&self, waiter: &Waiter, request: &Request, timeout: Duration) -> Outcome {
         // The timeout counts checks, not clock time, so that it excludes any time that this process
         // spends frozen.
         let gives_way = request.is_poll() && self.polls_among_many();
@@ -588,7 +604,7 @@ impl Connection {
             }
             let last = heartbeat.replace(self.control.heartbeat());
             stalled_for = if last == heartbeat { stalled_for + step } else { step };
-            if stalled_for >= NODE_TIMEOUT {
+            if stalled_for >= if self.is_frozen() { timeout } else { NODE_TIMEOUT } {
                 self.frozen_at.store(heartbeat.unwrap_or_default().0, Relaxed);
                 return self.give_up(waiter, request);
             }

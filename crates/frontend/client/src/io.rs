@@ -10,7 +10,7 @@ use rustix::fs::OFlags;
 use rustix::io::ReadWriteFlags;
 use rustix::process::{Resource, getrlimit};
 
-use crate::connection::{conclude, done};
+use crate::connection::{NODE_TIMEOUT, conclude, done};
 use crate::descriptors::{lazy, may_be_lazy};
 use crate::open_file::{Backing, Descriptor, Offset, OpenFile, kernel_stat};
 use crate::open_file::{begin_call, with_descriptor, with_descriptor_while};
@@ -336,18 +336,18 @@ pub fn write_as(
         let (appends, sync) = (flags & libc::O_APPEND != 0, flags & libc::O_DSYNC != 0);
         let target = Target { offset, appends, sync };
         let len = total(data)?;
-        let write = |own: Option<&Offset>| {
-            descriptor.serve(|open| match len {
+        let write = |own: Option<&Offset>, timeout| {
+            descriptor.serve_within(timeout, |open| match len {
                 0 => Some(Ok(0)),
                 1..=IO_MAX => open.write_once(data, len, (target, own)),
                 _ => open.write_in_pieces(data, len, (target, own)),
             })
         };
         let served = match (offset, descriptor.backing) {
-            (Some(_), _) => write(None),
+            (Some(_), _) => write(None, NODE_TIMEOUT),
             (None, Backing::Lazy(_)) => {
                 touch(data);
-                descriptor.lock_offset().and_then(|own| write(Some(&own)))
+                descriptor.lock_offset_in_time().and_then(|(own, left)| write(Some(&own), left))
             }
             (None, Backing::Real(..)) => return None,
         };
@@ -362,13 +362,15 @@ pub fn write_as(
 pub fn read(fd: BorrowedFd, buffers: &mut [IoSliceMut], offset: Option<u64>) -> Served<usize> {
     serve_transfer(fd, |descriptor| {
         let len = descriptor.flags_for(OFlags::RDONLY).and(total(buffers))?;
-        let mut read = |offset| descriptor.serve(|open| open.read_at(buffers, offset, len));
+        let mut read = |offset, timeout| {
+            descriptor.serve_within(timeout, |open| open.read_at(buffers, offset, len))
+        };
         if let Some(offset) = offset {
-            return read(offset);
+            return read(offset, NODE_TIMEOUT);
         }
-        let own = descriptor.lock_offset()?;
+        let (own, left) = descriptor.lock_offset_in_time()?;
         let start = own.get()?;
-        Some(read(start)?.inspect(|&found| own.set(fd, start + found as u64)))
+        Some(read(start, left)?.inspect(|&found| own.set(fd, start + found as u64)))
     })
 }
 

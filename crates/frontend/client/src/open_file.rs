@@ -12,13 +12,14 @@ use std::ops::Deref;
 use std::os::fd::{AsRawFd, BorrowedFd};
 use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::time::Duration;
 
 use emberfs_shm::{FileCall, LockProbe, OpenId, Outcome, Request};
 use emberfs_types::{Errno, FileId};
 use rustix::fs::{AtFlags, OFlags, Statx, StatxFlags};
 use rustix::fs::{fcntl_getfl, makedev, statx};
 
-use crate::connection::{ChannelKey, Connection, Reply, Retry};
+use crate::connection::{ChannelKey, Connection, NODE_TIMEOUT, Reply, Retry};
 use crate::logging::Grant;
 use crate::mounts::{MountId, Unsure};
 use crate::mutex::Guard;
@@ -42,6 +43,7 @@ pub struct Descriptor<'a> {
 pub struct OpenFile<'a> {
     descriptor: Descriptor<'a>,
     pub connection: &'a Connection,
+    timeout: Duration,
 }
 
 impl<'a> Deref for OpenFile<'a> {
@@ -144,9 +146,18 @@ pub fn with_descriptor_while<T>(
 
 impl<'a> Descriptor<'a> {
     pub fn serve<T>(self, call: impl FnOnce(&OpenFile) -> Served<T>) -> Served<T> {
+        self.serve_within(NODE_TIMEOUT, call)
+    }
+
+    /// Serves a call that may wait only for `timeout` for a daemon that is known to be frozen.
+    pub fn serve_within<T>(
+        self,
+        timeout: Duration,
+        call: impl FnOnce(&OpenFile) -> Served<T>,
+    ) -> Served<T> {
         self.process.serve(self.key, |connection| {
             let process = self.process;
-            let served = call(&OpenFile { descriptor: self, connection });
+            let served = call(&OpenFile { descriptor: self, connection, timeout });
             // Programs take the loss of an open file as badly as `EIO`.
             if connection.fail_stop && matches!(served, Some(Err(Errno::ESTALE))) {
                 process.fail_stop();
@@ -167,6 +178,20 @@ impl<'a> Descriptor<'a> {
         let Backing::Lazy(lazy) = self.backing else { return None };
         let offset = Offset { lazy, _guard: lazy.lock.take_while(self.signals) };
         (!lazy.has_real_descriptor()).then_some(offset)
+    }
+
+    /// The same for a read or a write, with what is left of its time for a frozen daemon. It waits for one
+    /// without the offset, or the threads that share that would wait in turn (R11).
+    pub fn lock_offset_in_time(&self) -> Option<(Offset<'a>, Duration)> {
+        let began = emberfs_shm::now();
+        let offset = self.lock_offset()?;
+        if self.process.with_old_connection(self.key, |it| Some(it.is_frozen())) != Some(true) {
+            return Some((offset, NODE_TIMEOUT));
+        }
+        drop(offset);
+        let left = NODE_TIMEOUT.saturating_sub(emberfs_shm::now() - began);
+        self.process.with_old_connection(self.key, |it| Some(it.stays_frozen(left)));
+        Some((self.lock_offset()?, Duration::ZERO))
     }
 
     pub fn id(&self) -> Option<OpenId> {
@@ -238,7 +263,8 @@ impl OpenFile<'_> {
             if request.mutates() {
                 self.connection.guard_exit(self.process)?;
             }
-            let reply = self.connection.ask(&request, payload, self.retry())?;
+            let reply =
+                self.connection.ask_within(self.timeout, &request, payload, self.retry())?;
             if request.mutates() {
                 self.note_change();
             }

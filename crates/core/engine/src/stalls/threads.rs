@@ -28,8 +28,13 @@ impl ThreadId {
         Self(call.caller.process, Task::Walk(u32::MAX), None)
     }
 
-    pub const fn of_walk(caller: &Caller) -> Self {
+    pub const fn of_task(caller: &Caller) -> Self {
         Self(caller.process, caller.task, None)
+    }
+
+    /// Stands for a call that the library is about to make, having sent a probe through the kernel.
+    pub const fn probed(process: ProcessId) -> Self {
+        Self(process, Task::Thread(u32::MAX - 1), None)
     }
 
     /// Stands for a walk that the library is about to leave to the kernel. It does not say in which thread.
@@ -49,6 +54,8 @@ pub(super) struct Thread {
     pub stall: Option<Stall>,
     /// The same, if it has overtaken no other thread.
     pub alone: Option<Stall>,
+    /// The request itself was answered late.
+    pub was_late: bool,
 }
 
 /// What can follow a request within its system call.
@@ -89,7 +96,11 @@ impl Sequel {
 
 impl Thread {
     pub fn new(id: CallId, call: &Call, stall: Option<Stall>, now: Instant) -> Self {
-        Self { seen: now, id, sequel: Sequel::of(call), stall, alone: stall }
+        Self { seen: now, id, sequel: Sequel::of(call), stall, alone: stall, was_late: false }
+    }
+
+    pub fn late(id: CallId, call: &Call, stall: Option<Stall>, now: Instant) -> Self {
+        Self { was_late: true, ..Self::new(id, call, stall, now) }
     }
 
     /// A short read passes on only its own wait, which is not known until it has been answered.

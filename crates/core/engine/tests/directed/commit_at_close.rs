@@ -78,3 +78,27 @@ fn a_close_does_not_repeat_the_error_of_its_descriptors_fsync() {
     assert_eq!(rig.call(writer, Op::Sync), Err(Errno::EIO));
     assert_eq!(rig.close(writer, false), Ok(Reply::Done));
 }
+
+#[test]
+fn the_closes_of_an_exit_have_five_seconds_for_a_frozen_daemon_and_an_outage() {
+    let (mut rig, writer, _) = with_doomed_write();
+    let began = rig.now();
+    rig.freeze_daemon(A, Duration::from_secs(3));
+    assert_exits_in_time(&mut rig, writer, began);
+}
+
+#[test]
+fn the_closes_of_an_exit_have_five_seconds_for_a_restart_and_an_outage() {
+    let (mut rig, writer, _) = with_doomed_write();
+    let began = rig.now();
+    rig.run(Duration::from_secs(3));
+    rig.crash(A);
+    rig.resume_waits(A, began);
+    assert_exits_in_time(&mut rig, writer, began);
+}
+
+fn assert_exits_in_time(rig: &mut Rig, writer: Open, began: emberfs_types::Instant) {
+    assert_eq!(rig.close(writer, false), Err(Errno::EIO));
+    assert_eq!(rig.close(writer, true), Ok(Reply::Done));
+    assert!(rig.now() - began < Duration::from_secs(5), "it took {:?}", rig.now() - began);
+}

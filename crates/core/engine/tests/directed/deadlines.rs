@@ -688,3 +688,59 @@ fn an_unlock_that_was_held_for_a_write_does_not_start_afresh_when_it_is_sent() {
     rig.finish(unlock).unwrap();
     assert_in_time(&rig, began);
 }
+
+#[test]
+fn a_probe_and_the_call_that_needed_it_have_five_seconds_together() {
+    for is_probe in [true, false] {
+        let mut rig = Rig::new();
+        let top = Open { file: FileId::ROOT, ..rig.create(D) };
+        let began = rig.now();
+        rig.task = emberfs_types::Task::Thread(1);
+        delayed(&mut rig, top, Op::GetAttr, 3000).unwrap();
+        if is_probe {
+            rig.probe(top);
+        }
+        rig.task = emberfs_types::Task::Walk(1);
+        rig.lose(|_, _, message| message.contains("CallRequest"));
+        let step = rig.begin_as(PageCacheRole::Bypassed, top, lookup("mail"));
+        rig.run(began + Duration::from_millis(4900) - rig.now());
+        assert_eq!(rig.answer(step), is_probe.then_some(Err(Errno::EIO)));
+    }
+}
+
+#[test]
+fn a_call_has_five_seconds_for_its_frozen_daemon_and_an_unreachable_primary() {
+    for role in [PageCacheRole::Uncached, PageCacheRole::Bypassed] {
+        for (millis, was_taken) in
+            [1500, 2500, 3600].into_iter().flat_map(|it| [(it, true), (it, false)])
+        {
+            let mut rig = Rig::new();
+            let open = rig.create(D);
+            rig.isolate(&[D]);
+            let (began, taken) =
+                (rig.now(), was_taken.then(|| rig.begin_as(role, open, durable())));
+            rig.freeze_daemon(D, Duration::from_millis(millis));
+            let call = taken.unwrap_or_else(|| rig.begin_as(role, open, durable()));
+            assert_eq!(rig.finish(call), Err(Errno::EIO));
+            assert_in_time(&rig, began);
+        }
+    }
+}
+
+#[test]
+fn a_freeze_of_over_a_lease_term_fails_no_later_change() {
+    for (node, millis) in
+        [A, B, D].into_iter().flat_map(|node| (3000..6000).step_by(200).map(move |it| (node, it)))
+    {
+        let mut rig = Rig::new();
+        let open = rig.create(node);
+        rig.call(open, durable()).unwrap();
+        rig.freeze_daemon(node, Duration::from_millis(millis));
+        let (woke, answer) = (rig.now(), rig.call_as(PageCacheRole::Uncached, open, durable()));
+        assert!(
+            answer.is_ok(),
+            "node {node}, after {millis} ms: {answer:?} in {:?}",
+            rig.now() - woke
+        );
+    }
+}

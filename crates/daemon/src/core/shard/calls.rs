@@ -42,7 +42,10 @@ impl Shard {
             self.engine.note_lock_owner(call.caller.process, owner);
         }
         match self.library.intercept(id, &mut call, origin) {
-            Intercepted::Answered(answer) => _ = self.answer_mount(id, answer),
+            Intercepted::Answered(answer) => {
+                self.engine.handle_probe(&call.caller);
+                self.answer_mount(id, answer);
+            }
             Intercepted::Held => _ = self.admit_library_calls(),
             // Through `/dev/fd`, a real descriptor would lead past the fence to the wrong file. The upgrade's
             // lookup has waited for the primary, so any such loss is known by now.

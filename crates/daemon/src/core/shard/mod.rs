@@ -278,7 +278,12 @@ impl Shard {
             || lately >= self.deadline
             || self.library.has_records();
         if is_due {
-            self.now = now();
+            let last_turn = std::mem::replace(&mut self.now, now());
+            if self.now - self.deadline.max(last_turn) > emberfs_types::LATE
+                && let Some(began) = crate::freezes::began(&self.common.runtime_dir, self.now)
+            {
+                self.engine.handle_freeze(began.max(last_turn), self.now);
+            }
             self.engine.set_time(self.now, wall_clock());
             self.engine.set_version(self.common.version.get());
             self.activity.set_time(self.now);
