@@ -16,6 +16,8 @@ use emberfs_types::LEASE_TERM;
 
 /// A directory in the runtime directory. Each engine thread that is serving has a file there, named by its id.
 const THREADS: &str = "engine-threads";
+/// A file beside it, which the last of them leaves.
+const STOPPED: &str = "engine-threads-stopped";
 
 const LOOK_GAP_MIN: Duration = Duration::from_millis(100);
 /// A longer gap between two looks counts as only this much, since the whole machine may have been paused.
@@ -33,7 +35,21 @@ pub fn watched<T>(runtime_dir: &Path, serve: impl FnOnce() -> T) -> T {
     }
     let outcome = serve();
     _ = fs::remove_file(path);
+    if fs::remove_dir(dir).is_ok() {
+        _ = fs::write(runtime_dir.join(STOPPED), "");
+    }
     outcome
+}
+
+/// Whether the daemon will take no further call. It may still wait without limit for a disk that hangs.
+pub fn has_stopped_serving(runtime_dir: &Path) -> bool {
+    runtime_dir.join(STOPPED).exists()
+}
+
+/// Forgets the threads of the last daemon. It must come before the start of the next.
+pub fn forget_threads(runtime_dir: &Path) {
+    _ = fs::remove_dir_all(runtime_dir.join(THREADS));
+    _ = fs::remove_file(runtime_dir.join(STOPPED));
 }
 
 /// What to do with a daemon that is stuck.
@@ -53,10 +69,8 @@ pub struct Watchdog {
 }
 
 impl Watchdog {
-    /// Comes before the daemon's start, since it forgets the threads of the last one.
     pub fn new(runtime_dir: &Path) -> Self {
         let dir = runtime_dir.join(THREADS);
-        _ = fs::remove_dir_all(&dir);
         Self { dir, looked: Instant::now(), timers: Timers::default() }
     }
 
