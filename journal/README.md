@@ -624,3 +624,7 @@ test and its cost. An id is the letter of the review's area and a number. [The k
 - [CO7. A freeze of the local daemon was not counted](bugs/co7-freeze-is-not-counted.md)
 - [AL5. A close waited afresh after a restart of its daemon](bugs/al5-close-starts-afresh.md)
 - [AL4. Threads that shared an offset waited for a frozen daemon in turn](bugs/al4-threads-wait-in-turn.md)
+- [H7-reload. A reload beside a hung disk kept calls without limit](bugs/h7-reload-on-a-hung-disk.md)
+- [Y22. A reload beside an unreachable primary fails calls on sound volumes](bugs/y22-reload-fails-sound-volumes.md)
+- [Y23. Five seeds of the simulator gave an unexplained `EIO`](bugs/y23-five-seeds.md)
+- [AU2, and two other runs of the audit that broke a time limit](bugs/au2-leads-of-the-audit.md)

@@ -29,7 +29,7 @@ const RESEND_MAX: Duration = Duration::from_millis(500);
 /// After this long without an acknowledgement, the other volume counts as unreachable.
 const OVERDUE: Duration = Duration::from_secs(1);
 
-/// How often the map is then read. It tells only a volume's holders where that has gone.
+/// The most time between two readings of the map. It tells only a volume's holders where that has gone.
 const MAP_INTERVAL: Duration = Duration::from_secs(10);
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -70,13 +70,19 @@ impl Entry {
             shared.send(copy, volume, Epoch::default(), revoke);
         }
         self.ask_at = now + (waited / 16).clamp(RESEND_MIN, RESEND_MAX);
-        if waited >= OVERDUE / 4
-            && !copies.contains(&shared.config.node)
-            && self.read_map.is_none_or(|at| now - at >= MAP_INTERVAL)
-        {
-            self.read_map = Some(now);
+        if !copies.contains(&shared.config.node) && self.take_map_reading(now) {
             shared.outputs.push_back(Output::Map(MapRequest::Read(volume)));
         }
+    }
+
+    /// Whether the map is to be read now. That backs off, since the first reading may come in the middle of a move.
+    fn take_map_reading(&mut self, now: Instant) -> bool {
+        let last = self.read_map.unwrap_or(self.retires);
+        let is_due = now - last >= ((last - self.retires) / 4).clamp(OVERDUE / 4, MAP_INTERVAL);
+        if is_due {
+            self.read_map = Some(now);
+        }
+        is_due
     }
 }
 
@@ -204,6 +210,20 @@ impl Primary {
             self.settle_locks(env);
         }
     }
+}
+
+/// The simulator's seed 530052125.
+#[test]
+fn a_revocation_soon_finds_a_volume_that_has_moved_since_the_first_reading_of_the_map() {
+    let (session, volume) = (SessionId(1), VolumeId(1));
+    let note = Note { node: NodeId(1), session, volume, files: LockedFiles::default() };
+    let mut entry = Entry::new(note, Instant(0));
+    let readings: Vec<_> = (0..600_000)
+        .step_by(50)
+        .filter(|&millis| entry.take_map_reading(Instant(0) + Duration::from_millis(millis)))
+        .collect();
+    assert!(readings.iter().any(|it| (2000..2600).contains(it)), "{readings:?}");
+    assert!(readings.len() < 80, "{readings:?}");
 }
 
 #[test]

@@ -272,3 +272,34 @@ fn a_handover_does_not_end_the_wait_for_an_unreachable_node_before_its_callbacks
     rig.call(writer, write("new")).and_then(|_| rig.call(writer, Op::Sync)).unwrap();
     assert!(rig.now() >= rig.callbacks_until(D));
 }
+
+/// The primary is lost, and then a node that has a callback on another file.
+fn sync_after_takeover(is_handing_over: bool) {
+    let mut rig = Rig::new();
+    let (writer, other) = (rig.create(C), rig.create(C));
+    rig.call_as(PageCacheRole::Cached, Open { node: D, ..other }, Op::Open { access: 4 }).unwrap();
+    rig.run(Duration::from_secs(7));
+    if is_handing_over {
+        rig.deaf_to_map = vec![A];
+        rig.begin_handover(A, B);
+    }
+    rig.run(Duration::from_millis(100));
+    rig.isolate(&[A, D]);
+    rig.run(emberfs_types::LEASE_TERM);
+    let lease_ended = rig.now();
+    rig.call(writer, write("new")).and_then(|_| rig.call(writer, Op::Sync)).unwrap();
+    let late = rig.now() - lease_ended;
+    assert!(late < Duration::from_secs(2), "the takeover was late by {late:?}");
+}
+
+#[test]
+fn a_takeover_does_not_wait_for_the_callbacks_of_a_second_lost_node() {
+    sync_after_takeover(false);
+}
+
+/// AU2.
+#[test]
+#[should_panic(expected = "the takeover was late")]
+fn known_bug_a_takeover_after_an_unfinished_handover_does_not_wait_for_a_second_lost_node() {
+    sync_after_takeover(true);
+}

@@ -744,3 +744,15 @@ fn a_freeze_of_over_a_lease_term_fails_no_later_change() {
         );
     }
 }
+
+/// Y22. The kernel does not say how long a request has waited for the daemon.
+#[test]
+#[should_panic(expected = "the call has failed early")]
+fn known_bug_a_call_that_began_late_in_a_restart_has_its_own_deadline() {
+    let mut rig = Rig::new();
+    let (open, stopped) = (rig.create(D), rig.now());
+    rig.run(Duration::from_secs(4));
+    rig.reload(D);
+    rig.resume_waits(D, stopped);
+    delayed(&mut rig, open, durable(), 1000).expect("the call has failed early");
+}

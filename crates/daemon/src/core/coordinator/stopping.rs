@@ -15,7 +15,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use emberfs_shm::now;
-use emberfs_types::{Instant, NodeId, ShardId, TIMING, VolumeId};
+use emberfs_types::{Instant, NodeId, ShardId, TIMING, VolumeId, WAIT_MAX};
 
 use crate::core::Common;
 use crate::core::shard::Shard;
@@ -61,8 +61,7 @@ impl StopOrder {
                     .ask_all(move |it| it.engine().has_call_as_old_as(age))
                     .contains(&true)
         };
-        // Only by then has every such wait been forgotten.
-        age >= TIMING.promised_wait() || (now() >= self.not_before && !has_earlier_call())
+        age >= WAIT_MAX || (now() >= self.not_before && !has_earlier_call())
     }
 }
 
