@@ -180,3 +180,14 @@ fn a_paused_primarys_late_reply_does_not_count_its_pause_twice() {
     liveness.renewed(at(10_250), Duration::from_millis(930), whole, Duration::ZERO, at(12_070));
     assert!(liveness.cutoff() >= at(9_800) + TIMING.silence_max());
 }
+
+/// Y23. A link that heals delivers the oldest replies first.
+#[test]
+#[should_panic(expected = "calls still fail at once")]
+fn known_bug_a_call_waits_while_the_replies_that_a_cut_held_back_are_arriving() {
+    let at = |millis| Instant(0) + Duration::from_millis(millis);
+    let (mut liveness, whole) = (Liveness::new(at(10_000)), LeaseTerm::LONGEST);
+    (10_000..15_000).step_by(100).for_each(|millis| liveness.renewal_sent(at(millis)));
+    liveness.renewed(at(10_000), whole.duration(), whole, Duration::ZERO, at(15_000));
+    assert!(!liveness.refuses(false, at(15_000)), "calls still fail at once");
+}
