@@ -27,3 +27,5 @@ Nothing changes under a supervisor of 0.4, or if the supervisor is frozen too.
 Cases CO7a and CO7b, which now give `EIO` after 4.3 s. In the engine, `a_call_has_five_seconds_for_its_frozen_daemon_and_an_unreachable_primary` and `a_freeze_of_over_a_lease_term_fails_no_later_change`.
 
 The last began as a test of every length. It showed that a primary which wakes after 2 s takes a write while its replicas are already electing another. That write fails when the takeover ends the session, well before its deadline.
+
+Our first version took a slow start for a freeze. `a_slow_start_on_a_new_mount_does_not_shorten_the_deadline_of_the_first_call` caught that.

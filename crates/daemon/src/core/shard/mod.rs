@@ -280,6 +280,7 @@ impl Shard {
         if is_due {
             let last_turn = std::mem::replace(&mut self.now, now());
             if self.now - self.deadline.max(last_turn) > emberfs_types::LATE
+                && last_turn != Instant::default()
                 && let Some(began) = crate::freezes::began(&self.common.runtime_dir, self.now)
             {
                 self.engine.handle_freeze(began.max(last_turn), self.now);
