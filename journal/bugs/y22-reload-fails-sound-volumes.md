@@ -12,7 +12,7 @@ The daemon stopped 4.3 s after the cut, just as the stuck calls had failed. Thei
 
 ## Fix
 
-Since fa2745ce a stop waits until such a record has lapsed. No call failed in six reloads, which came 0.02 to 2 s after the cut.
+Since b3924108 a stop waits until such a record has lapsed. No call failed in six reloads, which came 0.02 to 2 s after the cut.
 
 ## What is left
 

@@ -18,7 +18,7 @@ def case():
     disk = f"{WORK}/data3"
     must(f"truncate -s 4G image && mkfs.ext4 -q -m 0 image && mkdir {disk}")
     must(f"mount -o loop,noinit_itable image {disk} && rmdir {disk}/lost+found")
-    c = Fleet()
+    c = Fleet(settings="")  # Without polling, the hang is in an engine thread, where the watchdog sees it.
     c.volume("v")
     save("m1/v/mail", b"mail")
     reader, longest = Process(), 0

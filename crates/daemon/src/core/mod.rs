@@ -120,8 +120,6 @@ pub struct Core {
     common: Arc<Common>,
     polling: Polling,
     flusher: Option<Flusher>,
-    /// Whoever drops the journal last waits for its disk, and that must be no thread that still serves.
-    journal: Option<FileJournal>,
     workers: Vec<Worker>,
     coordinator: Coordinator,
 }
@@ -195,16 +193,15 @@ impl Core {
         polling::prioritize(parts.journal.flusher_id());
         // Otherwise the flusher polls on a processor of its own, or nothing polls, or it has no work.
         let shares_processor = config.polling == Polling::Auto && !parts.journal.is_volatile();
-        let mut journal = Some(parts.journal);
-        let flusher = journal.take_if(|_| shares_processor).map(Flusher::new);
+        let flusher = shares_processor.then(|| Flusher::new(parts.journal));
         emberfs_shm_server::give_turns(&common.runtime_dir)?;
-        Ok(Self { common, polling: config.polling, flusher, journal, workers, coordinator })
+        Ok(Self { common, polling: config.polling, flusher, workers, coordinator })
     }
 
     /// Serves until a signal says to stop, or until the node cannot go on. The calling thread is the
     /// first engine thread. The first calls may have been waiting `since` before the daemon started.
     pub fn run(self, since: Instant) -> Result<(), Error> {
-        let Self { common, polling, flusher, journal, mut workers, coordinator } = self;
+        let Self { common, polling, flusher, mut workers, coordinator } = self;
         if restart::has_waiting_calls(common.mount.session().as_fd()) {
             common.node_state.resume_waits(since, now());
         }
@@ -217,13 +214,12 @@ impl Core {
         }
         if let Err(error) = workers.remove(0).run(polling, flusher) {
             common.record_wait(Some(now()));
-            std::mem::forget((common, journal));
+            std::mem::forget(common);
             return Err(error);
         }
         for thread in threads {
             thread.join().expect("a panic ends the daemon");
         }
-        drop(journal);
         common.mount.record_postponed();
         let kept = std::mem::take(&mut *emberfs_spin::lock(&common.kept_sessions));
         // An unanswered request may be a close, which an old kernel would not send again.
