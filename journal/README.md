@@ -485,6 +485,7 @@ test and its cost. An id is the letter of the review's area and a number. [The k
 - [RT5 and RT4. `undelete` brought back a spent marker, and a message twice](bugs/rt5-undelete-revives-a-marker.md)
 - [A running restore brought back an erased path, and succeeded](bugs/restore-passes-over-a-new-erasure.md)
 - [A test froze the store before its backup had begun](bugs/test-freezes-the-store-too-early.md)
+- [BB1 to BB7. The fixes of backups and erasures had seven regressions](bugs/bb1-regressions-of-the-backup-fixes.md)
 - [BK3. Nothing was restored below a volume without a backup](bugs/bk3-restore-below-a-missing-volume.md)
 - [BK6. After an erasure and a rename, a restore called a sound backup unreadable](bugs/bk6-erased-files-look-like-damage.md)
 - [OP9. A restore that was killed while it made volumes did not resume](bugs/op9-restore-killed-making-volumes.md)

@@ -12,7 +12,7 @@ Only the target's top had a marker, and that is in another volume.
 
 ## Fix
 
-A restore in place gives each volume below its path a marker before it restores any file. The marker has no terms, so a restore of that volume alone takes it over. It stays in a volume where a file may have been skipped.
+A restore in place gives each empty volume below its path a marker before it restores any file, and each other one during its turn. The marker has no terms, so a restore of that volume alone takes it over. It stays in a volume where a file may have been skipped.
 
 ## Cost and limits
 

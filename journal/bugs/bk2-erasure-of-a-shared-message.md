@@ -13,11 +13,11 @@ A message of two erased users stayed in the trash and in new backups. After a re
 ## Fix
 
 A removal counts as erased if its directory has been freed. If the erased path is a file that stays, the volume also records its name by its directory's number.
-`undelete` believes a path's record only if the removed file or directory has been freed.
+`undelete` believes a path's record for a directory only if that has been freed.
 
 ## Cost and limits
 
-More calls for each shared file and each undeleted name. The erasure of a single file that stays takes two of a volume's 1,024 records. If release 0.4 made such an erasure, `undelete` brings the name back, as that release does.
+More calls for each shared file and each undeleted name. The erasure of a single file that stays takes two of a volume's records. See also [BB1](bb1-regressions-of-the-backup-fixes.md).
 
 ## Test
 

@@ -17,7 +17,7 @@ We did not put the list of volumes in every manifest, since that grows with the 
 
 ## Cost and limits
 
-On such a server `verify` fails while the map does not answer, after it has reported on the backups. Elsewhere it still knows only the sets.
+On such a server `verify` waits 15 s and warns if the map does not answer. Elsewhere it still knows only the sets.
 
 ## Test
 

@@ -392,9 +392,11 @@ impl Undelete {
         let (cluster, volume) = (&self.cluster, self.volume);
         let inside = Path::new("/").join(path.strip_prefix(&cluster.config.mount)?);
         let op = TrashOp::FindErasure(erasure_tag(inside.as_os_str().as_bytes()));
-        // Another directory may have had that path at the time. Before version 4, nothing tells.
+        // An erased directory has been freed, so any other had another path then. But release 0.4 has
+        // spared files without recording their names.
         let is_at_erased_path = erased::ask(cluster, volume, op)? >= Some(removal.time)
-            && (status::ask(&cluster.config.mount)?.protocol.in_use < Version::V4
+            && (removal.kind != Kind::Directory
+                || status::ask(&cluster.config.mount)?.protocol.in_use < Version::V4
                 || erased::is_freed(cluster, volume, removal.inode)?);
         Ok(is_at_erased_path || erased::is_name_erased(cluster, volume, removal)?)
     }

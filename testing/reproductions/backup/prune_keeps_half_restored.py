@@ -38,7 +38,8 @@ def case():
     for name, data in mail.items():
         rig.save(f"{v}/{name}", data)
     whole = re.search(r'"id":"(.*?)"', must(f"emberfs backup run --json {v} {REPO}"))[1]
-    must(f"rm -r {v}/ada")
+    must(f"rm -r {v}/ada && emberfs volume set {v} --quota-files 10")
+    rig.until("the removed files to stop counting", lambda: run(f"touch {v}/probe")[0] == 0)
 
     # A quota stops the restore part of the way, as a kill or a reboot would.
     restore = f"emberfs backup restore /v/ada --into {v}/ada {REPO} --at {whole}"

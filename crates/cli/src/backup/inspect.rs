@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::ffi::OsString;
 use std::fmt::Write;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use clap::Args;
 use emberfs_backup::{BackupId, Member, Pruned, Repository, Retention, Summary, Verified};
 use serde_json::{Value, json};
@@ -110,7 +110,10 @@ pub fn verify(
     }
     let mut unsaved = repository.unsaved_volumes(path)?;
     let unknown = unsaved::in_cluster(repository, location, selection.path.as_ref());
-    for path in unknown.context("cannot check that each of the cluster's volumes has a backup")? {
+    let unknown = unknown.inspect_err(|error| {
+        eprintln!("Warning: the cluster may have volumes that no backup names, and cannot be asked: {error:#}");
+    });
+    for path in unknown.unwrap_or_default() {
         if unsaved.iter().all(|it| it.path != path) {
             unsaved.push(Member { path, backup: None });
         }

@@ -4,6 +4,8 @@
 //! come from one of its old folders. Its other old folders still want it back.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ffi::OsStr;
+use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::Result;
@@ -22,7 +24,7 @@ pub fn folder_of(dir: &Path) -> PathBuf {
 
 impl Undelete {
     /// A message that has come back may have been renamed within its Maildir, and removed again. So of its
-    /// removals from these directories, which have one parent, only the last counts.
+    /// removals from these directories, which have one parent, only those of its last name count.
     pub(super) fn drop_earlier_names<'a>(
         &mut self,
         directories: impl Iterator<Item = &'a Directory>,
@@ -31,7 +33,13 @@ impl Undelete {
             it.path.starts_with(&self.path)
                 && MAILDIR_STAGES[1..].iter().any(|stage| it.path.ends_with(stage))
         };
-        let numbers = |it: &'a Directory| it.former.iter().copied().chain(it.id.map(|id| id.inode));
+        let numbers = |it: &'a Directory| {
+            it.former
+                .iter()
+                .copied()
+                .chain(it.id.map(|id| id.inode))
+                .map(|number| (number, &it.path))
+        };
         let numbers: Vec<_> = directories.filter(is_stage).flat_map(numbers).collect();
         // A copy in the same folder is a link with another unique name.
         let message = |it: &Removal| {
@@ -39,13 +47,14 @@ impl Undelete {
             (it.inode, unique.map(<[u8]>::to_vec))
         };
         let mut all: Vec<_> =
-            numbers.iter().filter_map(|it| self.removals.get(it)).flatten().collect();
+            numbers.iter().filter_map(|it| self.removals.get(&it.0)).flatten().collect();
         all.sort_by_key(|it| it.span.start);
-        let last: BTreeMap<_, _> = all.into_iter().map(|it| (message(it), it.span.start)).collect();
-        for number in numbers {
-            self.removals
-                .entry(number)
-                .and_modify(|all| all.retain(|it| last[&message(it)] == it.span.start));
+        let last: BTreeMap<_, _> =
+            all.into_iter().map(|it| (message(it), it.name.clone())).collect();
+        for (number, dir) in numbers {
+            let all = self.removals.entry(number).or_default();
+            let dropped = all.extract_if(.., |it| last[&message(it)] != it.name);
+            self.linked.extend(dropped.map(|it| dir.join(OsStr::from_bytes(it.name.as_bytes()))));
         }
     }
 

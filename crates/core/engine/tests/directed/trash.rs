@@ -184,9 +184,9 @@ fn a_volume_remembers_its_latest_erasures_in_order_although_the_clock_stands_sti
         Ok(Reply::Erased(time)) => time,
         other => panic!("{other:?}"),
     };
-    let times: Vec<_> = (0..1025).map(|tag| time_of(rig, TrashOp::RecordErasure(tag))).collect();
+    let times: Vec<_> = (0..2049).map(|tag| time_of(rig, TrashOp::RecordErasure(tag))).collect();
     assert!(times.is_sorted_by(|earlier, later| earlier < later));
     rig.hand_over(A, B);
-    let found = [0, 1, 1024].map(|tag| time_of(rig, TrashOp::FindErasure(tag)));
-    assert_eq!(found, [None, times[1], times[1024]]);
+    let found = [0, 1, 2048].map(|tag| time_of(rig, TrashOp::FindErasure(tag)));
+    assert_eq!(found, [None, times[1], times[2048]]);
 }

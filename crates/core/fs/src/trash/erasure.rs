@@ -8,8 +8,8 @@ use emberfs_types::{Change, Errno, InodeId, MetaKey, Reply, SharedArea, Timestam
 use crate::transaction::{Outcome, Transaction, require};
 use crate::xattrs;
 
-/// How many erasures a volume remembers. A new primary loads them all.
-const ERASURES_MAX: usize = 1024;
+/// How many records a volume keeps. An erasure can take two. A new primary loads them all.
+const ERASURES_MAX: usize = 2048;
 
 impl<A: SharedArea> Transaction<'_, A> {
     /// The file's removal stays in the log, whose purge then finds nothing to free.

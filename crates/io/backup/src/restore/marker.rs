@@ -205,10 +205,12 @@ pub fn half_restored_in(repository: &Repository, backup: &Summary) -> Result<BTr
             && let Some((path, _)) =
                 text.strip_prefix(OPENING).and_then(|it| it.split_once(CLOSING))
             && let Ok(inside) = Path::new(path).strip_prefix(&backup.origin.path)
-            && let Some(way) = names(inside.as_os_str().as_bytes())
-            && resolve(&index, &way)?.is_some_and(|(dir, _)| dir == key.inode)
         {
-            found.insert(path.into());
+            let way = names(inside.as_os_str().as_bytes()).unwrap_or_default();
+            // The text has lost the bytes that are not UTF-8.
+            let is_in_place = path.contains(char::REPLACEMENT_CHARACTER)
+                || resolve(&index, &way)?.is_some_and(|(dir, _)| dir == key.inode);
+            found.extend(is_in_place.then(|| PathBuf::from(path)));
         }
     }
     Ok(found)
@@ -261,7 +263,8 @@ pub fn unfinished_since(
 pub fn half_restored(restored: &Path) -> String {
     format!(
         "the backup of {} lacks files, because it was taken while a restore there was \
-         unfinished. Give --at with a time before that restore",
+         unfinished. Give --at with a time before that restore. For later backups, finish it, \
+         or remove {NAME} there",
         restored.display()
     )
 }

@@ -21,7 +21,7 @@ use emberfs_types::{InodeId, Name, Removal, Timestamp, TrashMark};
 use super::plan::top;
 use super::target::Target;
 use super::tree::{self, Listing, Tree};
-use super::{RestorePlan, removals, vanished};
+use super::{RestorePlan, is_left_by_restore, removals, vanished};
 use crate::index::Index;
 use crate::manifest::{BackupId, Manifest, SavedTrash, Summary, date, in_run};
 use crate::{Error, Progress, Result, parallel};
@@ -313,7 +313,8 @@ impl Search<'_> {
                 let erased = self.plan.repository.erased_from(backup)?;
                 let above = Path::new(&backup.origin.path).join(&inside);
                 found.retain(|(path, it)| {
-                    !erased.covers_removal(above.join(path).as_os_str().as_bytes(), it.time)
+                    !is_left_by_restore(it, false)
+                        && !erased.covers_removal(above.join(path).as_os_str().as_bytes(), it.time)
                 });
                 // Otherwise a file that the backup lacks may have been damaged, and not erased.
                 if backup.unreadable_bytes == 0 {

@@ -2,13 +2,19 @@
 
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
+use std::os::fd::OwnedFd;
+use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 
+use emberfs_types::Name;
+use rustix::fs::OFlags;
+
 use super::contents::download_xattrs;
-use super::plan::top;
+use super::marker::{self, Marker};
+use super::plan::{resolve, top};
 use super::target::Target;
 use super::tree::{Taken, Tree};
-use super::{Directories, RestorePlan, Start, no_backup_of_volume};
+use super::{Directories, RestorePlan, Start, no_backup_of_volume, walk};
 use crate::index::Index;
 use crate::{Progress, Result, Summary, parallel};
 
@@ -25,6 +31,8 @@ pub struct Volumes<'a> {
     pub allows_missing: bool,
     /// Whether the target keeps its own attributes.
     pub has_other_names: bool,
+    /// The target's path, if the restore is in place.
+    pub in_place: Option<&'a Path>,
 }
 
 /// What is left to do, and to report, once some volumes' trees are in place.
@@ -33,8 +41,8 @@ pub struct Filled {
     pub tops: Directories,
     pub missing: Vec<PathBuf>,
     pub displaced: Vec<PathBuf>,
-    /// The volumes below the path in which nothing has been skipped.
-    pub whole: BTreeSet<PathBuf>,
+    /// The markers of the volumes in which something may have been skipped.
+    pub markers: Vec<PathBuf>,
 }
 
 impl Filled {
@@ -43,7 +51,7 @@ impl Filled {
             self.tops.extend(other.tops);
             self.missing.extend(other.missing);
             self.displaced.extend(other.displaced);
-            self.whole.extend(other.whole);
+            self.markers.extend(other.markers);
         }
     }
 }
@@ -94,7 +102,36 @@ impl Volumes<'_> {
             tops.insert(path, (attributes, download_xattrs(index, inode, &attributes)?));
         }
         let (missing, displaced) = (missing.into_inner(), displaced.into_inner());
-        Ok(Filled { tops, missing, displaced, whole: BTreeSet::new() })
+        Ok(Filled { tops, missing, displaced, markers: Vec::new() })
+    }
+
+    /// Marks the volumes below the path that have no file. Any other is as it was until its turn comes.
+    pub fn mark_empty(&self) -> Result<()> {
+        let (plan, Some(into)) = (self.plan, self.in_place) else { return Ok(()) };
+        let inner = plan.backups.iter().filter(|it| top(it).len() > plan.path.len());
+        let is_empty = |it: &&Summary| {
+            matches!(walk::first_file(&into.join(plan.relative(&top(it)))), Ok(None))
+        };
+        let empty: Vec<_> = inner.filter(is_empty).collect();
+        parallel::map(empty, |backup| self.mark(backup).map(drop)).map(drop)
+    }
+
+    /// In place, gives a volume a durable marker. Returns that and the volume's top, unless it is another restore's.
+    fn mark(&self, backup: &Summary) -> Result<Option<(PathBuf, OwnedFd)>> {
+        let (Self { plan, target, .. }, Some(into)) = (self, self.in_place) else {
+            return Ok(None);
+        };
+        let (path, index) = (plan.relative(&top(backup)), plan.repository.index(backup));
+        // The restore of the volume will meet the same failure, and report it.
+        let is_in_backup = |name: &Path| {
+            let names = Vec::from_iter(Name::new(name.as_os_str().as_bytes()));
+            index.as_ref().is_ok_and(|it| matches!(resolve(it, &names), Ok(Some(_))))
+        };
+        let dir = target.open_beneath(&path, OFlags::DIRECTORY).map_err(target.error(&path))?;
+        let marker = Marker::find(&into.join(&path), backup.origin.path.as_ref(), is_in_backup)?;
+        let marker = target.or_skip(&path, marker.put_in_volume(target, &path))?.flatten();
+        rustix::fs::fsync(&dir).map_err(target.error(&path))?;
+        Ok(marker.map(|marker| (marker, dir)))
     }
 
     /// Restores the volumes below the path. They go by depth, since an outer one enters an inner one's top.
@@ -105,11 +142,19 @@ impl Volumes<'_> {
         }
         let restore = |backup: &Summary| {
             let (path, skipped) = (plan.relative(&top(backup)), target.skipped());
+            let own = self.mark(backup)?;
             let restored = plan.repository.index(backup).and_then(|index| {
                 plan.start(backup, &index)?.map(|start| self.restore(&index, start)).transpose()
             });
             let mut filled = target.or_skip(&path, restored)?.flatten().unwrap_or_default();
-            filled.whole.extend((target.skipped() == skipped).then_some(path));
+            match own {
+                Some((marker, dir)) if target.skipped() == skipped => {
+                    // This commits the whole volume.
+                    rustix::fs::fsync(&dir).map_err(target.error(&path))?;
+                    marker::remove(target, &marker)?;
+                }
+                _ => filled.markers.extend(own.map(|(marker, _)| marker)),
+            }
             Ok(filled)
         };
         let threads = if target.is_emberfs() { AT_ONCE } else { 1 };
