@@ -40,3 +40,5 @@ A program of one thread that sends or copies from a file that it has open for wr
 fsx copies from its writable descriptor, so on the bare mount `copies_within_a_file_follow_random_writes_and_truncations` takes over that part.
 
 `the_gate_leaves_alone_the_flags_of_a_descriptor_whose_copy_is_in_a_socket` fails without the fix. It ran on Linux 7.3, which also needs the flag.
+
+The refusal narrows a promise, so it is among the known issues as BM5.

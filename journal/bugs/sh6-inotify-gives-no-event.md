@@ -16,7 +16,7 @@ It reads the watches from a file that the daemon keeps, since a sweep would dela
 If all of a node's processes are killed at once, the connection is aborted, and no call that raises such an event can succeed on it any more. That stays open, as case SH6e.
 
 **SH6d.** A change that came through a [substitute](f8-moved-directory-estale.md) raised its event on that inode, which nobody watched. It now gives the directory a rescan, and so does a write to a file whose dentry is in a substitute.
-The same mistake made a watch deaf if it was added on a substitute. That call now gives `ESTALE`. Its last request looks like a step of its path, so the error also meets a path that only passes through a substitute.
+The same mistake made a watch deaf if it was added on a substitute. That call now gives `ESTALE`.
 
 **Y21.** A removed file's open dentry hid its older ones from the notifier. The notifier now looks again twice a second until the kernel has dropped the inode. That needs no table of names, and survives a restart.
 
@@ -33,4 +33,14 @@ No test has a million watches.
 
 ## Cost
 
-Some writes have two events. While short-lived processes use the bare mount, sweeps take up to 2% of a processor. A node stops later by the time of one rescan for each watch.
+Some writes have two events. While short-lived processes use the bare mount, sweeps take up to 2% of a processor. A node that has watches stops up to a second later.
+
+## Attack
+
+An independent test of these fixes found two regressions.
+
+**BM3.** The last rescans were made one by one, each by the mount's path. A stop with 10,000 watches took 12.9 s, and after a kill of the supervisor most were lost, since the path soon led to the new mount.
+Eight threads now enter the mount once each, and stop after a second. The watches that are left get nothing, as before the fix, which is part of SH6e. The test's script was rerun, and is not among the cases, since it measures time.
+
+**BM4.** `inotify_add_watch` also gave `ESTALE` for a file below a substitute, because a step of a path makes the same request as the final check. The kernel's stack tells them apart, and `a_watch_that_would_hear_nothing…` now also watches such a file.
+The directory itself is refused for as long as another process renames without a pause. We kept that, since the watch would hear nothing.

@@ -264,6 +264,12 @@ fn a_watch_that_would_hear_nothing_of_a_moved_directory_is_refused() {
     let cluster = cluster();
     let (dir, inotify) = (open_substitute(&cluster), Inotify::init(InitFlags::IN_CLOEXEC).unwrap());
     assert_eq!(inotify.add_watch(&below(&dir, ""), NAMES), Err(nix::errno::Errno::ESTALE));
+
+    // A file in it has only one inode.
+    shell(&cluster, 1, false, ": >outer/box/log");
+    let mut watcher = Watcher::on(&below(&dir, "log"), Mask::IN_MODIFY);
+    shell(&cluster, 1, false, "echo news >>outer/box/log");
+    watcher.until("MODIFY");
 }
 
 /// The notifier has no descriptor free for longer than it takes to fail twenty times.

@@ -365,6 +365,16 @@ fn the_gate_leaves_alone_the_flags_of_a_descriptor_that_the_parent_has_under_ano
     assert!(complaint.is_empty() || String::from_utf8_lossy(&complaint).contains("[Errno 22]"));
 }
 
+/// Linux 6.18 and 7.3 need `O_DIRECT` for this, and the gate cannot set that flag alone.
+#[test]
+#[should_panic(expected = "the transfer is refused")]
+fn known_bug_a_transfer_from_a_writable_descriptor_succeeds() {
+    let cluster = cluster(3);
+    let (file, (_reader, writer)) = (open(&cluster, 2), io::pipe().unwrap());
+    let sent = rustix::fs::sendfile(writer, &file, Some(&mut 0), 100);
+    assert_ne!(sent, Err(Errno::INVAL), "the transfer is refused");
+}
+
 /// No process has the copy during the call, and its receiver could set `O_APPEND` at any time.
 #[test]
 fn the_gate_leaves_alone_the_flags_of_a_descriptor_whose_copy_is_in_a_socket() {

@@ -4,6 +4,11 @@
 //! mount. The invalidator outlives the daemon and the supervisor, so it makes the echoes, and answers them itself.
 //! The attributes that it invents mislead nobody, since every later request fails.
 
+use std::path::Path;
+use std::thread;
+use std::time::Duration;
+
+use emberfs_host::now;
 use emberfs_types::{Errno, FileId, Inode, Kind, Reply, Timestamp, WatchEvent};
 use rustix::process::geteuid;
 
@@ -15,13 +20,27 @@ use crate::device::Device;
 use crate::encode::ReplyKind;
 use crate::page_cache::POISONED_SIZE;
 
+/// A restart's outage grows by the time that the rescans take, so any that are left after this long are dropped.
+const RAISING_MAX: Duration = Duration::from_secs(1);
+/// With several, the thread that answers need not sleep between requests.
+const THREADS: usize = 8;
+
 /// Raises the rescans. Another thread must [`answer`] meanwhile.
-pub fn raise(files: &[FileId], mount: &std::path::Path) {
-    for file in files {
-        let rescan = WatchEvent::Rescan { inode: file.inode, is_urgent: true };
-        let Ok(echo) = Echo::enter(mount, file.volume) else { break };
-        _ = echo.raise(&rescan);
-    }
+pub fn raise(files: &[FileId], mount: &Path) {
+    let until = now() + RAISING_MAX;
+    // The path is used only once, since it leads to a new mount once the next supervisor has started.
+    let raise_all = |files: &[FileId]| {
+        let Ok(mut echo) = Echo::enter(mount, files[0].volume) else { return };
+        for file in files.iter().take_while(|_| now() < until) {
+            echo.volume = file.volume;
+            _ = echo.raise(&WatchEvent::Rescan { inode: file.inode, is_urgent: true });
+        }
+    };
+    thread::scope(|scope| {
+        for part in files.chunks(files.len().div_ceil(THREADS).max(1)) {
+            _ = thread::Builder::new().name("echo".into()).spawn_scoped(scope, || raise_all(part));
+        }
+    });
 }
 
 /// Answers a request if it is part of an echo, and returns whether it did.

@@ -232,6 +232,11 @@ pub fn stack(tid: u32) -> Stack {
     }
 }
 
+/// Whether a thread waits in a step of a path, and not in the check on the file that it has found.
+pub fn is_walking_path(tid: u32) -> bool {
+    fs::read_to_string(format!("/proc/{tid}/stack")).is_ok_and(|it| it.contains(" filename_lookup"))
+}
+
 /// Whether no process can start to use `io_uring`.
 pub fn is_uring_disabled() -> bool {
     match fs::read_to_string("/proc/sys/kernel/io_uring_disabled") {

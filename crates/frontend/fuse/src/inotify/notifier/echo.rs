@@ -27,7 +27,7 @@ const PATH_ONLY: OFlags = OFlags::PATH.union(OFlags::NOFOLLOW).union(OFlags::CLO
 
 /// One thread's way into the mount.
 pub struct Echo {
-    volume: VolumeId,
+    pub volume: VolumeId,
     directory: OwnedFd,
     /// The removed files that the kernel may still have a dentry for, by number.
     removed: RefCell<BTreeSet<u64>>,

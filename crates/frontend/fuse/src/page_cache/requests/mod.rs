@@ -462,7 +462,9 @@ impl PageCache {
             (_, _, Syscall::Uring) | (Purpose::Truncate(_), _, Syscall::Submit) => {
                 return Next::Reply(Err(Errno::EOPNOTSUPP));
             }
-            (_, _, Syscall::Watch) => return Next::Reply(Err(Errno::ESTALE)),
+            (_, _, Syscall::Watch) if !inspection::is_walking_path(request.tid) => {
+                return Next::Reply(Err(Errno::ESTALE));
+            }
             (_, _, Syscall::Plain | Syscall::Splice) | (_, Op::Write(_), Syscall::Kernel) => {}
             (_, Op::Write(write), Syscall::Append) => write.offset = None,
             (Purpose::Write { end, .. }, Op::Write(write), _) if write.offset.is_none() => {
