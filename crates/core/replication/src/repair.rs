@@ -42,6 +42,10 @@ const QUEUED_MAX: usize = 64 * BLOCKS_MAX;
 const ATTEMPT_MIN: Duration = Duration::from_millis(500);
 const ATTEMPT_MAX: Duration = Duration::from_secs(2);
 
+/// A patch of this size that comes late shows a narrow link. Later ones get up to this much more time.
+const LARGE_PATCH: usize = 256 << 10;
+const TRANSIT_MAX: Duration = Duration::from_secs(16);
+
 /// The wait after a round in which no copy helped. It doubles likewise.
 const RETRY_MIN: Duration = Duration::from_millis(50);
 const RETRY_MAX: Duration = Duration::from_secs(4);
@@ -66,6 +70,8 @@ pub(crate) struct Repairs {
     /// The copy that was asked last. Another is asked next, since it may have what that one lacks.
     last_source: Option<NodeId>,
     failed_rounds: u32,
+    /// How long after its deadline a patch is still awaited, while its source is alive.
+    transit: Duration,
     retry_at: Instant,
     /// What the last round found on no reachable copy.
     unrepairable: Option<DamageReport>,
@@ -210,10 +216,15 @@ impl Repairs {
     }
 
     pub fn handle_patch(&mut self, from: NodeId, transfer: TransferId, patch: Patch) {
-        let Phase::Fetching(attempt) = &mut self.phase else { return };
-        if (attempt.source, attempt.transfer) != (from, transfer) {
-            return;
-        }
+        let attempt = match &mut self.phase {
+            Phase::Fetching(it) if (it.source, it.transfer) == (from, transfer) => it,
+            _ => {
+                if patch.body.len() >= LARGE_PATCH && self.has_work() {
+                    self.transit = (2 * self.transit).clamp(ATTEMPT_MAX, TRANSIT_MAX);
+                }
+                return;
+            }
+        };
         if patch.body.is_empty() {
             self.unhelpful.insert(from, true);
             self.phase = Phase::Idle;
@@ -259,7 +270,10 @@ impl VolumeCopy {
         let repairs = &mut self.repairs;
         let has_work = repairs.has_work();
         let attempt = match &mut repairs.phase {
-            Phase::Idle if !has_work => return Instant::NEVER,
+            Phase::Idle if !has_work => {
+                repairs.transit = Duration::ZERO;
+                return Instant::NEVER;
+            }
             Phase::Idle if cx.now < repairs.retry_at => return repairs.retry_at,
             Phase::Idle if !can_repair => return cx.now + RETRY_MAX,
             Phase::Idle => {
@@ -273,17 +287,16 @@ impl VolumeCopy {
         let is_in_the_way = cx.journal.fill() >= FILL_EASY
             && self.log.weight(self.area.offered, self.committed.get())
                 > cx.config.log_bytes as u64 / 4;
+        let transit = if cx.is_live(attempt.source) { repairs.transit } else { Duration::ZERO };
+        let deadline = attempt.deadline + transit;
         let offered = self.log.position_at(self.area.offered);
         if let Some(patch) = attempt.patch.take_if(|it| can_repair && Some(it.snapshot) == offered)
         {
             repairs.unhelpful.clear();
             (repairs.failed_rounds, repairs.unrepairable) = (0, None);
             repairs.inspect(cx, self.volume, Some(patch));
-        } else if cx.now < attempt.deadline
-            && can_repair
-            && (attempt.patch.is_some() || !is_in_the_way)
-        {
-            return attempt.deadline;
+        } else if cx.now < deadline && can_repair && (attempt.patch.is_some() || !is_in_the_way) {
+            return deadline.min(attempt.deadline.max(cx.now + ATTEMPT_MIN));
         } else {
             repairs.unhelpful.insert(attempt.source, false);
             repairs.phase = Phase::Idle;
