@@ -20,9 +20,9 @@ That names the newest such handle, and the latest start of such a process. The n
 
 ## Cost
 
-A restart with a summary gives `EIO` to older processes that lost nothing. If the summary covers a process, each later restart does so again until the machine reboots.
+A restart with a summary gives one `EIO` to each older process that lost nothing. At first every later restart did so again (case BF2). A process's own fence now shows that it has had that error.
 After a rollback, release 0.4 ignores the summary.
 
 ## Test
 
-`a_fence_that_finds_the_table_full_outlives_restarts` in the engine, whose first form was the expected failure, and the two tests after it. It has not been shown on a real node.
+`a_fence_that_finds_the_table_full_outlives_restarts` in the engine, whose first form was the expected failure, and the three tests after it. The timed case BF2 fills the table of a real node.

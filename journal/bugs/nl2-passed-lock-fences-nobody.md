@@ -22,6 +22,8 @@ A process that is handed a descriptor whose lock is already lost can still read 
 ## Cost
 
 While a node has a lock of an open file in one volume, each change that is sent to another node for another volume waits for a look at its process's descriptors, for at most 50 ms. Logged writes do not wait.
+The independent test of fences at 53f08a77 measured that: with 3,000 descriptors a delivery took 60 to 85 ms in place of 1 (case BF1). So after eight inspections a process's changes carry tags, as if it shared the locks.
+That ties the two volumes. If the node is lost while the second volume is down, those locks do not pass on until it returns. At version 2, and for each new lock, the inspection remains.
 While a descriptor with a lost lock stays open, every change on that node waits for such a look.
 
 ## Test

@@ -14,10 +14,9 @@ The supervisor ended the mount before it killed the programs in `fail_stop`. The
 
 The supervisor also kills them before it ends the mount. And the library kills its own process if a call gives one of those errors and the mount is found dead.
 A program without the library, or one that has never reached the node, still sees the errors of a node that was killed whole.
+So do calls that pass no hook, such as `fflush`, and reads that the gate fails with `EPERM` (BF6, open).
 
-## Cost
-
-Such an error from a socket costs a `fail_stop` program one lookup on the mount.
+At first a socket's own `ENOTCONN` could kill or stall the program too (case BF4). Calls on sockets are now left out.
 
 ## Test
 

@@ -245,8 +245,8 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
         self.writers.confine_fences();
     }
 
-    /// A handle of a file that fails for a process, and whether the process may have a sound one too.
-    pub fn fenced_handle(&self, process: ProcessId, file: FileId) -> Option<(Handle, bool)> {
+    /// A handle of a file that fails for a process.
+    pub fn fenced_handle(&self, process: ProcessId, file: FileId) -> Option<Handle> {
         self.writers.fenced_handle(process, file)
     }
 

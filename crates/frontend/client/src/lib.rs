@@ -79,7 +79,7 @@ pub mod calls {
     pub use crate::kept_paths::{before_chdir, renamed};
     pub use crate::locks::{Conflict, flock, lock, note_kernel_lock, test_lock};
     pub use crate::mappings::{before_making_writable, map_privately};
-    pub use crate::nesting::in_call;
+    pub use crate::nesting::{in_call, in_call_on};
     pub use crate::paths::{
         At, access, is_mount, link, mkdir, open, readlink, remove, rename, set_attributes, stat,
         symlink,

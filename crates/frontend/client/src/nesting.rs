@@ -22,9 +22,14 @@ fn depth() -> Option<&'static AtomicU32> {
 
 /// Runs one of the program's calls. It has nothing to drop, so a cancellation may unwind through it.
 pub fn in_call<T>(call: impl FnOnce() -> T) -> T {
+    in_call_on(-1, call)
+}
+
+/// The same for a call whose first argument may be the descriptor `fd`.
+pub fn in_call_on<T>(fd: std::os::fd::RawFd, call: impl FnOnce() -> T) -> T {
     let depth = depth();
     depth.map(|depth| depth.fetch_add(1, SeqCst));
-    let result = crate::mount_end::checking(call);
+    let result = crate::mount_end::checking(fd, call);
     // A handler may have forked, which empties the child's counters.
     depth.map(|depth| depth.fetch_update(SeqCst, SeqCst, |depth| depth.checked_sub(1)));
     result

@@ -160,6 +160,7 @@ layouts! {
     WriteOut { size: u32, padding: u32 }
     FallocateIn { fh: u64, offset: u64, len: u64, mode: i32, padding: u32 }
     IoctlIn { fh: u64, flags: u32, command: u32, argument: u64, in_size: u32, out_size: u32 }
+    IoctlOut { result: i32, flags: u32, in_vectors: u32, out_vectors: u32, data: u64 }
     PollIn { fh: u64, kernel_handle: u64, flags: u32, events: u32 }
     PollOut { events: u32, padding: u32 }
     LseekIn { fh: u64, offset: u64, whence: i32, padding: u32 }

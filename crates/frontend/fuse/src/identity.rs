@@ -62,6 +62,18 @@ pub(crate) fn answer(uid: u32, request: &abi::LockIn) -> Option<abi::FileLock> {
     (uid == geteuid().as_raw()).then_some(lock)
 }
 
+/// The same for a directory, whose locks the kernel keeps to itself. The prober asks with an `ioctl`.
+pub(crate) fn answer_ioctl(uid: u32, request: &abi::IoctlIn) -> Option<abi::IoctlOut> {
+    let is_probers = request.command == sys::GET_HANDLE as u32 && uid == geteuid().as_raw();
+    is_probers.then_some(abi::IoctlOut {
+        result: 0,
+        flags: 0,
+        in_vectors: 0,
+        out_vectors: 0,
+        data: request.fh,
+    })
+}
+
 /// Has `prober` identify some descriptors of a thread, on the mount with this device. Those that have
 /// been closed meanwhile are left out.
 pub(crate) fn probe(
@@ -112,7 +124,11 @@ pub fn run_prober(order: &str) -> io::Result<()> {
         if (rustix::fs::makedev(stat.stx_dev_major, stat.stx_dev_minor), stat.stx_ino)
             == (device, inode)
         {
-            found.push([sys::conflict_at(file, HANDLE)?, sys::conflict_at(file, OWNER)?]);
+            found.push(if u32::from(stat.stx_mode) & libc::S_IFMT == libc::S_IFDIR {
+                [sys::handle_of(file)?, 0]
+            } else {
+                [sys::conflict_at(file, HANDLE)?, sys::conflict_at(file, OWNER)?]
+            });
         }
     }
     println!("{}", format(&found));

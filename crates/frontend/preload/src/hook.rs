@@ -1,6 +1,7 @@
 //! Helpers for all hooks: finding the original C library function, and converting C arguments and
 //! errors.
 
+use std::any::Any;
 use std::ffi::{CStr, c_char, c_int, c_void};
 use std::os::fd::{AsRawFd, BorrowedFd};
 use std::sync::atomic::AtomicPtr;
@@ -35,7 +36,8 @@ macro_rules! hook {
                         Err(errno) => $crate::hook::Failure::with(errno.0),
                     }
                 };
-                emberfs_client::calls::in_call(|| $body)
+                let fd = [$($crate::hook::number(&$argument),)* -1][0];
+                emberfs_client::calls::in_call_on(fd, || $body)
             }
         }
     };
@@ -71,6 +73,13 @@ macro_rules! look_up_at_load {
     };
 }
 pub(crate) use look_up_at_load;
+
+/// An argument as a descriptor's number, or -1 if its type rules that out.
+pub fn number(argument: &impl Any) -> c_int {
+    let argument: &dyn Any = argument;
+    let word = || argument.downcast_ref().copied().map(crate::forwarded::integer);
+    argument.downcast_ref().copied().or_else(word).unwrap_or(-1)
+}
 
 /// Something that the kernel must know for real before it is given a call.
 pub trait Need {

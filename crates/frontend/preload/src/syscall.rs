@@ -105,9 +105,11 @@ unsafe extern "C-unwind" fn whole_system_call(
     fifth: usize,
     sixth: usize,
 ) -> isize {
-    calls::in_call(|| match system_call(&[number, first, second, third, fourth, fifth]) {
-        Ok(()) => unsafe { unhooked(number, [first, second, third, fourth, fifth, sixth]) },
-        Err(errno) => Failure::with(errno.0),
+    calls::in_call_on(integer(first), || {
+        match system_call(&[number, first, second, third, fourth, fifth]) {
+            Ok(()) => unsafe { unhooked(number, [first, second, third, fourth, fifth, sixth]) },
+            Err(errno) => Failure::with(errno.0),
+        }
     })
 }
 

@@ -28,6 +28,8 @@ pub struct Tree<'a> {
     pub path_of: &'a dyn Fn(VolumeId) -> Option<String>,
     /// Whether an owner on this node may hold a lock on a file.
     pub may_hold_lock: &'a dyn Fn(FileId, LockOwner) -> bool,
+    /// Whether a file has a handle that fails for a process.
+    pub has_fenced_handle: &'a dyn Fn(emberfs_types::ProcessId, FileId) -> bool,
 }
 
 /// The engine, as the server needs it for answering.
@@ -59,6 +61,7 @@ impl Server {
         (start, call, hints): (Start, PathCall, Hints),
         mut paths: Bytes,
         handles: &mut Handles,
+        tree: Tree,
     ) -> Result<Job, Outcome> {
         let channel = self.channels.get_mut(&id).expect("a channel outlives its records");
         let mut authenticator = channel.authenticator.lock();
@@ -101,6 +104,12 @@ impl Server {
                 PathOp::Open { place: first, flags, mode, handle: handles.allocate() }
             }
             PathCall::Enter => return Err(Outcome::Declined),
+            // No step of a walk names a handle. The mount finds it out.
+            PathCall::SetAttributes { .. }
+                if first.1.is_empty() && (tree.has_fenced_handle)(channel.process, first.0) =>
+            {
+                return Err(Outcome::Declined);
+            }
             PathCall::SetAttributes { attributes, follow } => {
                 let Attributes { mode, uid, gid, atime, mtime } = attributes;
                 let change = SetAttr { mode, uid, gid, atime, mtime, ..SetAttr::default() };

@@ -261,7 +261,11 @@ mod tests {
     fn a_few_polls_keep_no_thread_awake_but_a_long_run_does() {
         let dir = tempfile::tempdir().unwrap();
         let (mut server, _, sender) = connect(dir.path());
-        let tree = Tree { path_of: &|_| None, may_hold_lock: &|_, _| false };
+        let tree = Tree {
+            path_of: &|_| None,
+            may_hold_lock: &|_, _| false,
+            has_fenced_handle: &|_, _| false,
+        };
         let poll = Request::File { file: FileId::ROOT, open: OpenId(1), call: FileCall::Stat };
         let is_busy = |_| {
             let waiter = sender.ask(&poll, &[]).unwrap();
@@ -277,7 +281,11 @@ mod tests {
     fn the_first_turn_after_a_stall_takes_every_record_without_a_bell() {
         let dir = tempfile::tempdir().unwrap();
         let (mut server, _, sender) = connect(dir.path());
-        let tree = Tree { path_of: &|_| None, may_hold_lock: &|_, _| false };
+        let tree = Tree {
+            path_of: &|_| None,
+            may_hold_lock: &|_, _| false,
+            has_fenced_handle: &|_, _| false,
+        };
         let mut gather = |at| server.gather(at, &mut Handles::default(), tree);
         let began = now();
         assert!(!gather(began));

@@ -146,7 +146,7 @@ impl<L: RecoveryTable> Writers<L> {
         }
     }
 
-    pub(super) fn fence_volume(&mut self, volume: VolumeId) {
+    fn fence_volume(&mut self, volume: VolumeId) {
         let upto = self.lock_holders.newest();
         self.lock_holders.note_lost_change(upto);
         self.set_fence(Scope::Volume(volume), Fence::unreported(upto));
@@ -476,8 +476,8 @@ impl<L: RecoveryTable> Writers<L> {
             || self.fences.by_scope.range(handle(0)..handle(u64::MAX)).any(is_on_file)
     }
 
-    /// A handle of a file that fails for a process, and whether the process may have a sound one too.
-    pub fn fenced_handle(&self, process: ProcessId, file: FileId) -> Option<(Handle, bool)> {
+    /// A handle of a file that fails for a process.
+    pub fn fenced_handle(&self, process: ProcessId, file: FileId) -> Option<Handle> {
         self.is_open(file).then_some(())?;
         let own = self.fences.by_scope.get(&Scope::Process(process, file.volume)).map(|it| it.0);
         let upto = self.missing_fence(process, file.volume, false).or(own).map(|it| it.upto);
@@ -486,8 +486,7 @@ impl<L: RecoveryTable> Writers<L> {
             if let Scope::Handle(handle, _) = *it.0 { Some(handle) } else { None }
         });
         let older = upto.into_iter().flat_map(|it| self.handles.upto(it)).map(|it| it.0);
-        let handle = older.chain(failed).filter(|&it| self.handles.file(it) == Some(file)).max()?;
-        Some((handle, self.handles.has_opened_after(process, file, handle)))
+        older.chain(failed).find(|&it| self.handles.file(it) == Some(file))
     }
 
     pub fn fenced(&self) -> BTreeSet<ProcessId> {
@@ -503,8 +502,8 @@ impl<L: RecoveryTable> Writers<L> {
         fences.sort_by_key(|(_, fence, _)| (fence.upto, !fence.is_reported));
         let mut summaries = Vec::new();
         for (scope, fence, slot) in fences {
-            if let Scope::Process(ProcessId { pid: SUMMARY_PID, started }, volume) = scope {
-                summaries.push((volume, Summary { upto: fence.upto, started }, slot));
+            if let Scope::Process(ProcessId { pid: SUMMARY_PID, started }, _) = scope {
+                summaries.push((Summary { upto: fence.upto, started }, slot));
                 continue;
             }
             self.track_fence(scope, fence, Some(slot));

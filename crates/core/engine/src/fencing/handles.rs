@@ -58,11 +58,6 @@ impl Handles {
         older().any(|(handle, _)| is_own(handle)) || (older().next().is_some() && !has_opened())
     }
 
-    pub fn has_opened_after(&self, process: ProcessId, file: FileId, older: Handle) -> bool {
-        let mut newer = self.files.range(older..).filter(|it| *it.0 != older);
-        newer.any(|(handle, it)| it.0 == file && self.openers.get(handle) == Some(&process))
-    }
-
     pub fn upto(&self, last: Handle) -> impl Iterator<Item = (Handle, FileId)> {
         self.files.range(..=last).map(|(&handle, it)| (handle, it.0))
     }

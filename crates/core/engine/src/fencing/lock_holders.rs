@@ -11,7 +11,7 @@
 
 mod guards;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -32,6 +32,9 @@ pub(crate) use guards::{Guard, TagRequests};
 /// A route takes a probe at its next renewal. One that is dropped is sent again.
 const PROBE_LIFE: Duration = Duration::from_secs(1);
 const PROBES_MAX: usize = 4096;
+
+/// After this many inspections of one process, a tag is worth its commit.
+const INSPECTIONS_MAX: u32 = 8;
 
 /// Clones share the table.
 #[derive(Clone, Default)]
@@ -64,10 +67,8 @@ struct Table {
     shareable: BTreeMap<VolumeId, Shareables>,
     inspected: BTreeMap<(ProcessId, VolumeId), Inspected>,
     losers: BTreeMap<ProcessId, Loser>,
-    /// The processes whose fences an earlier daemon may have had no room for, and those of them that have
-    /// been made losers for that.
+    /// The processes whose fences an earlier daemon may have had no room for.
     suspects: Summary,
-    known_suspects: BTreeSet<ProcessId>,
     last_lost_change: LostChange,
     /// Each shard's, so that giving one needs the table only for reading.
     permits: [CachePadded<Mutex<Permits>>; ShardId::COUNT],
@@ -97,6 +98,7 @@ struct Inspected {
     /// The number of the last lock that the process has been inspected for.
     upto: u64,
     is_under_way: bool,
+    count: u32,
     /// The numbers of the locks, not lost, that it was found to share.
     shares: Vec<u64>,
     /// Those, and the lost ones. It is not inspected for them again.
@@ -153,10 +155,15 @@ impl Table {
         self.losers.insert(process, Loser { number, upto, is_told: false, fenced_in: None });
     }
 
+    /// A loss that reaches beyond the summary's handles is later than all that the summary stands for.
+    fn is_suspect(&self, process: ProcessId) -> bool {
+        (1..=self.suspects.started).contains(&process.started)
+            && self.losers.get(&process).is_none_or(|it| it.upto <= Some(self.suspects.upto))
+    }
+
     fn add_suspect(&mut self, process: ProcessId) {
-        if self.known_suspects.insert(process) {
-            let earlier = self.losers.get(&process).and_then(|it| it.upto);
-            self.add_loser(process, self.suspects.upto.max(earlier.unwrap_or_default()));
+        if self.is_suspect(process) {
+            self.add_loser(process, Handle(self.suspects.upto.0 + 1));
         }
     }
 
@@ -210,7 +217,12 @@ impl Table {
         (!std::mem::replace(&mut state.is_under_way, true)).then_some(())?;
         let lock =
             |it: &Shareable| LostLock { taker: it.lock.taker.filter(|_| !it.has_left), ..it.lock };
-        let mut locks: Vec<_> = self.unchecked(process, volume).map(lock).collect();
+        let found = &self.inspected[&(process, volume)].found;
+        let mut locks: Vec<_> =
+            (self.shareable.get(&volume).into_iter().flat_map(|it| &it.by_number))
+                .filter(|(number, it)| it.lock.taker != Some(process) && !found.contains(number))
+                .map(|it| lock(it.1))
+                .collect();
         locks.sort_by_key(|lock| lock.handle);
         let is_loser = self.losers.contains_key(&process);
         Some(Inspection {
@@ -437,15 +449,22 @@ impl LockHolders {
         if has_any { self.lock().take_number() } else { 0 }
     }
 
-    /// Forgets that a process was found, before a [mark](Self::mark_inspections), not to share locks.
-    pub fn expire_inspections(&self, process: ProcessId, mark: u64) {
+    /// Forgets that a process was found, before a [mark](Self::mark_inspections), not to share locks that may have passed on.
+    pub fn expire_inspections(&self, process: ProcessId, mark: u64, now: Instant) {
         if mark > 0 {
-            for (_, state) in self.lock().inspected.range_mut(all_of(process)) {
-                if state.upto < mark {
+            let Table { inspected, shareable, sessions, .. } = &mut *self.lock();
+            for ((_, volume), state) in inspected.range_mut(all_of(process)) {
+                let may_be_lost = shareable.get(volume).is_some_and(|it| it.lost > 0)
+                    || sessions.get(volume).is_none_or(|it| now >= it.1);
+                if may_be_lost && state.upto < mark {
                     state.upto = 0;
                 }
             }
         }
+    }
+
+    pub fn is_inspected_often(&self, process: ProcessId) -> bool {
+        self.read().inspected.range(all_of(process)).any(|it| it.1.count >= INSPECTIONS_MAX)
     }
 
     /// The inspection of a process for a volume's locks, unless one is under way.
@@ -470,6 +489,7 @@ impl LockHolders {
             state.shares.extend((!it.is_lost).then_some(number));
         }
         (state.upto, state.is_under_way) = (upto, false);
+        state.count = state.count.saturating_add(1);
         state.was_too_late = inspection.was_too_late;
         if is_heir {
             table.add_loser(process, self.newest());
@@ -499,9 +519,7 @@ impl LockHolders {
     /// A process's loss of a lock, unless that has fenced it in `volume` from the start.
     pub(super) fn loss(&self, process: ProcessId, volume: VolumeId) -> Option<Loser> {
         let mut table = self.read();
-        if (1..=table.suspects.started).contains(&process.started)
-            && !table.known_suspects.contains(&process)
-        {
+        if table.is_suspect(process) {
             drop(table);
             self.lock().add_suspect(process);
             table = self.read();
@@ -544,7 +562,6 @@ impl LockHolders {
     pub fn forget(&self, process: ProcessId) {
         let mut table = self.lock();
         table.losers.remove(&process);
-        table.known_suspects.remove(&process);
         while let Some(at) = table.of_exited.iter().rposition(|it| it.0 == process) {
             let holder = table.of_exited.swap_remove(at);
             table.remove(holder);

@@ -46,6 +46,9 @@ pub fn end_mount(
     let entries = entries(table);
     let kept: BTreeSet<_> =
         entries.iter().filter_map(|(_, entry)| entry.as_ref()?.shareable_lock()).collect();
+    let has_summary = entries.iter().any(|(_, entry)| {
+        matches!(entry, Some(RecoveryEntry::Fence(Scope::Process(it, _), _)) if it.pid == SUMMARY_PID)
+    });
     let mut is_needed = !kept.is_empty();
     for (slot, entry) in entries {
         let Some(entry) = entry else {
@@ -60,6 +63,8 @@ pub fn end_mount(
                 table.clear(slot);
                 table.put(slot, &open.expect("an entry can be encoded"));
             }
+            // It shows that its process has had the summary's error.
+            RecoveryEntry::Fence(Scope::Locks(..), _) if has_summary => {}
             RecoveryEntry::LostLock(..) | RecoveryEntry::LostRangeLock(..) => {}
             RecoveryEntry::Open(..)
             | RecoveryEntry::OpenedIn(..)

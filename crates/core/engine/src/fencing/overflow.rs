@@ -7,7 +7,7 @@
 
 use std::collections::BTreeSet;
 
-use emberfs_types::{Handle, ProcessId, RecoveryTable, VolumeId};
+use emberfs_types::{Handle, ProcessId, RecoveryTable};
 
 use super::{Fence, RecoveryEntry, Scope, Slot, Writers};
 
@@ -47,7 +47,7 @@ impl<L: RecoveryTable> Writers<L> {
             Scope::Process(process, _) | Scope::Locks(process, _)
                 if process.started < STARTED_MAX =>
             {
-                Summary { upto, started: process.started }
+                Summary { upto: upto.max(self.lock_holders.newest()), started: process.started }
             }
             _ => Summary { upto, started: 0 },
         };
@@ -82,16 +82,17 @@ impl<L: RecoveryTable> Writers<L> {
     }
 
     /// Raises every fence that an earlier daemon's summaries may stand for.
-    pub(super) fn recover_summaries(&mut self, found: Vec<(VolumeId, Summary, Slot)>) {
-        let Some(&(volume, ..)) = found.first() else { return };
-        let summary = found.iter().fold(Summary::default(), |all, it| all.union(it.1));
+    pub(super) fn recover_summaries(&mut self, found: Vec<(Summary, Slot)>) {
+        if found.is_empty() {
+            return;
+        }
+        let summary = found.iter().fold(Summary::default(), |all, it| all.union(it.0));
         tracing::warn!("the recovery table was full, so older descriptors and processes get EIO");
-        let slots = found.into_iter().map(|it| it.2).collect();
+        let slots = found.into_iter().map(|it| it.1).collect();
         self.overflow = Overflow { unstored: BTreeSet::new(), summary, slots, is_permanent: true };
         for (handle, file) in self.handles.upto(summary.upto).collect::<Vec<_>>() {
             self.fence(Scope::Handle(handle, file.volume), false);
         }
-        self.fence_volume(volume);
         self.lock_holders.suspect_all(summary);
         self.overflow.is_permanent = summary.started > 0;
         self.drop_unneeded_summary();

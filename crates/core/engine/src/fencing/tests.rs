@@ -385,6 +385,21 @@ fn a_fence_that_finds_the_table_full_outlives_its_mount() {
 }
 
 #[test]
+fn a_table_that_was_full_costs_an_older_process_only_one_error() {
+    let (mut writers, count) = overfill();
+    writers.lose(Unconfirmed::of(&call(OTHER, 2, write())));
+    let mut writers = start(writers.into_recovery_table());
+    (1..=count).for_each(|it| writers.closed(Handle(it)));
+    assert_eq!(writers.admit(&call(WRITER, 3, write())), Err(EioCause::Fenced));
+    for ends_mount in [false, true] {
+        let mut table = writers.into_recovery_table();
+        assert!(!ends_mount || end_mount(&mut table, |_| true));
+        writers = start(table);
+        assert_eq!(writers.admit(&call(WRITER, 3, write())), Ok(()));
+    }
+}
+
+#[test]
 fn a_table_that_was_full_is_empty_once_its_files_are_closed() {
     for restarts in [false, true] {
         let (mut writers, count) = overfill();
@@ -392,7 +407,7 @@ fn a_table_that_was_full_is_empty_once_its_files_are_closed() {
             writers = start(writers.into_recovery_table());
         }
         (1..=count).for_each(|it| writers.closed(Handle(it)));
-        assert_eq!(writers.report_losses(OTHER, FileId::ROOT, None), restarts);
+        assert!(!writers.report_losses(OTHER, FileId::ROOT, None), "no change was lost");
         assert!(!end_mount(&mut writers.into_recovery_table(), |_| true));
     }
 }

@@ -91,8 +91,15 @@ impl Route {
             && pending.call.arrival == Arrival::Waiting
             && (is_change(op) || (is_read(op) && !shared.config.trusts_clock));
         let wait = &mut pending.guard_wait;
-        let guard =
-            || shared.lock_holders.guard(process, self.volume, is_change(op), &mut wait.last_lock);
+        let guard = || {
+            shared.lock_holders.guard_after(
+                pending.inspections_before,
+                process,
+                self.volume,
+                is_change(op),
+                &mut wait.last_lock,
+            )
+        };
         let Some(guard) = needs_guard.then(guard).flatten() else { return Ok(None) };
         if self.checks_locally(shared) {
             // The primary would turn it back within this turn, again and again.
@@ -106,13 +113,24 @@ impl Route {
         let may_be_refused =
             shared.version < Version::V3 && !shared.config.trusts_clock && is_change(op);
         let longest = if may_be_refused { INSPECTION_WAIT_BEFORE_REFUSAL } else { INSPECTION_WAIT };
+        let (holders, last_lock) = (&shared.lock_holders, wait.last_lock.unwrap_or_default());
+        // A process needs an inspection for each change. One that makes many takes tags instead, as if it had the locks.
+        let is_repeat = !suspected.is_empty()
+            && shared.version >= Version::V3
+            && holders.was_cleared(process, &suspected, last_lock);
+        let has_tags = is_repeat
+            && holders.have_notes(&suspected, self.volume)
+            && holders.tags(&guard, self.volume, last_lock).is_ok();
         if !suspected.is_empty()
+            && !has_tags
             && shared.now < *wait.inspected_by.get_or_insert(shared.now + longest)
         {
             for volume in suspected {
                 writers.inspect(process, volume);
             }
-            return Err(NotYet);
+            if !is_repeat || !writers.lock_holders.is_inspected_often(process) {
+                return Err(NotYet);
+            }
         }
         if shared.version < Version::V3 {
             let mut guarded = Guarded { guard, reliance: Reliance::None, reading: None };

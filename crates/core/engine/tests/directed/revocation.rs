@@ -431,16 +431,16 @@ fn at_version_2_a_deadline_stops_a_late_change_and_nothing_new_is_sent() {
 }
 
 /// A worker that shares the holder's descriptor sends a change, which is delayed until the lock has been lost.
-fn delay_workers_change(has_worked_before: bool) {
+fn delay_workers_change(earlier_jobs: u32) {
     let mut pair = Pair::on(D, Rig::new());
     let worker = pair.data.open(D, pair.writer.file);
-    if has_worked_before {
+    for job in 0..earlier_jobs {
         let top = Open {
             file: FileId::root_of(worker.file.volume),
             handle: pair.data.new_handle(),
             ..worker
         };
-        pair.call(top, create("its last job")).unwrap();
+        pair.call(top, create(&format!("job {job}"))).unwrap();
     }
     pair.data.inherited.push((worker.pid, pair.holder.handle));
     pair.data.delay(|from, _, message| from == D && message.contains("Call"));
@@ -452,12 +452,13 @@ fn delay_workers_change(has_worked_before: bool) {
 
 #[test]
 fn a_late_change_ends_with_a_lock_that_was_handed_over_before_its_processs_inspection() {
-    delay_workers_change(false);
+    delay_workers_change(0);
 }
 
 #[test]
 fn a_late_change_ends_with_a_lock_that_was_handed_over_after_its_processs_inspection() {
-    delay_workers_change(true);
+    delay_workers_change(1);
+    delay_workers_change(20);
 }
 
 /// The cluster is at version 2, and the second volume's copies are guests. The process is on `D`.

@@ -51,8 +51,7 @@ impl Shard {
         let lacks_handle = call.handle.is_none() && call.op.mutates() && !call.op.changes_names();
         let fenced =
             lacks_handle.then(|| self.engine.fenced_handle(call.caller.process, call.file));
-        let (Some((fenced, may_have_other)), Recipient::Kernel(thread)) =
-            (fenced.flatten(), call.caller.recipient)
+        let (Some(fenced), Recipient::Kernel(thread)) = (fenced.flatten(), call.caller.recipient)
         else {
             return self.admit(id, call);
         };
@@ -65,10 +64,8 @@ impl Shard {
             let used = emberfs_fuse::descriptor_of_change(thread)
                 .map(|fd| Descriptors::of(call.caller.process.pid, &mount).only(fd));
             if let Some(used) = used.filter(|it| it.has(call.file)) {
-                // No prober can identify a directory.
                 let open = used.identify(&[call.file], &mount, prober()).unwrap_or_default();
-                let known = open.first().map(|it| it.handle);
-                call.handle = known.or_else(|| (!may_have_other).then_some(fenced));
+                call.handle = open.first().map(|it| it.handle);
             }
             if let Some(common) = common.upgrade() {
                 common.mailboxes.tell(shard, move |shard: &mut Shard| shard.admit(id, call));

@@ -318,6 +318,7 @@ impl Shard {
         let tree = Tree {
             path_of: &|volume| Some(self.engine.placement(volume)?.path),
             may_hold_lock: &|file, owner| self.engine.may_hold_lock(file, owner),
+            has_fenced_handle: &|it, file| self.engine.fenced_handle(it, file).is_some(),
         };
         let mut has_traffic = self.library.gather(self.now, &mut self.handles, tree);
         self.report_flush()?;

@@ -78,6 +78,13 @@ impl Session {
             self.device.reply(header.unique, Ok(lock.as_bytes()));
             return None;
         }
+        if header.opcode == opcode::IOCTL
+            && let Ok(request) = Arguments(args.0).take()
+            && let Some(handle) = identity::answer_ioctl(header.uid, &request)
+        {
+            self.device.reply(header.unique, Ok(handle.as_bytes()));
+            return None;
+        }
         if self.inotify.answer(&self.device, &header, Arguments(args.0)) {
             return None;
         }

@@ -16,6 +16,8 @@ pub(crate) struct Guard {
     process: ProcessId,
     /// A loss with a later number than this ends the guard for good.
     since: u64,
+    /// The inspections before this [mark](LockHolders::mark_inspections) do not clear the call.
+    mark: u64,
     /// Each session's volume and number.
     sessions: Vec<(VolumeId, u64)>,
 }
@@ -53,13 +55,33 @@ impl Table {
             || self.inspected.get(&(process, volume)).is_some_and(|it| it.was_too_late)
     }
 
+    /// Whether a process may have been handed a lock up to the number `last_lock`, since an inspection before `mark`.
+    fn may_have_received(
+        &self,
+        process: ProcessId,
+        volume: VolumeId,
+        mark: u64,
+        last_lock: u64,
+    ) -> bool {
+        self.inspected.get(&(process, volume)).is_some_and(|it| it.upto < mark)
+            && self.shareable[&volume]
+                .by_number
+                .range(..=last_lock)
+                .any(|it| it.1.lock.taker != Some(process))
+    }
+
     /// The files of a volume on which a process has a lock, or may have inherited one up to the number `last_lock`.
-    fn locked_files(&self, process: ProcessId, volume: VolumeId, last_lock: u64) -> LockedFiles {
+    fn locked_files(
+        &self,
+        &Guard { process, mark, .. }: &Guard,
+        volume: VolumeId,
+        last_lock: u64,
+    ) -> LockedFiles {
         let found = self.inspected.get(&(process, volume));
         let may_share = |number: u64| {
             found.is_some_and(|it| it.shares.contains(&number))
                 || (number <= last_lock
-                    && found.is_none_or(|it| it.upto < number || it.was_too_late))
+                    && found.is_none_or(|it| it.upto < number.max(mark) || it.was_too_late))
         };
         let shareable = self.shareable.get(&volume).into_iter().flat_map(|it| &it.by_number);
         let shared = shareable.filter(|it| may_share(*it.0)).map(|it| it.1.lock.file.inode);
@@ -92,13 +114,26 @@ impl LockHolders {
         is_change: bool,
         last_lock: &mut Option<u64>,
     ) -> Option<Guard> {
+        self.guard_after(0, process, volume, is_change, last_lock)
+    }
+
+    /// The same for a call that the inspections before `mark` do not clear.
+    pub fn guard_after(
+        &self,
+        mark: u64,
+        process: ProcessId,
+        volume: VolumeId,
+        is_change: bool,
+        last_lock: &mut Option<u64>,
+    ) -> Option<Guard> {
         let table = self.read();
         let last_lock = *last_lock.get_or_insert(table.serial);
         let held = table.held.range(all_of(process)).map(|(&(_, it), _)| it);
         let shared = table.shareable.keys().copied().filter(|&it| {
             !table.held.contains_key(&(process, it))
                 && (table.counts_as_heir(process, it)
-                    || table.has_unchecked(process, it, last_lock))
+                    || table.has_unchecked(process, it, last_lock)
+                    || table.may_have_received(process, it, mark, last_lock))
         });
         let others = held.chain(shared).filter(|&other| other != volume);
         let sessions: Vec<_> = others.map(|it| (it, table.session(it).0)).collect();
@@ -106,7 +141,7 @@ impl LockHolders {
         let loser = table.losers.get(&process).filter(|_| is_change);
         let has_lost = loser.is_some_and(|it| !it.is_told && it.fenced_in != Some(volume));
         let since = if has_lost { 0 } else { table.serial };
-        (has_lost || !sessions.is_empty()).then_some(Guard { process, since, sessions })
+        (has_lost || !sessions.is_empty()).then_some(Guard { process, since, mark, sessions })
     }
 
     /// The guard's volumes in which its process is not known to have a lock. An inspection may clear it.
@@ -118,6 +153,18 @@ impl LockHolders {
                 !table.held.contains_key(&(process, it)) && !table.counts_as_heir(process, it)
             })
             .collect()
+    }
+
+    /// Whether a process has at some time been inspected for all of these volumes' locks up to the number `last_lock`.
+    pub fn was_cleared(&self, process: ProcessId, volumes: &[VolumeId], last_lock: u64) -> bool {
+        let table = self.read();
+        !volumes.iter().any(|&it| table.has_unchecked(process, it, last_lock))
+    }
+
+    /// Whether each of these volumes has a note for the calls to `volume`.
+    pub fn have_notes(&self, volumes: &[VolumeId], volume: VolumeId) -> bool {
+        let table = self.read();
+        volumes.iter().all(|it| table.tags.get(it).is_some_and(|it| it.known.contains_key(&volume)))
     }
 
     /// Until when the guard's locks are sure to be held, by this node's clock.
@@ -164,7 +211,7 @@ impl LockHolders {
             return Err(missing);
         }
         for &(other, _) in &guard.sessions {
-            let files = table.locked_files(guard.process, other, last_lock);
+            let files = table.locked_files(guard, other, last_lock);
             let tags = table.tags.entry(other).or_default();
             if let Some(&(note, ref noted, asked)) = tags.known.get(&volume)
                 && noted.covers(&files)
