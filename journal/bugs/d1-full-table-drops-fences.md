@@ -16,7 +16,8 @@ A quarter of the table is kept for fences, but every open file and every process
 A fence can neither wait nor be refused, since its loss has already happened. Reserving a slot at each open would halve the limit on open files, and would not bound the fences of processes.
 
 So the last sixteenth of the table is now kept for entries whose number is bounded. A fence of a process or a handle that finds no other room is covered by its shard's one summary entry (`fencing/overflow.rs`).
-That names the newest such handle, and the latest start of such a process. The next daemon fences all handles and processes up to those. The entry has an existing form, so no version is needed.
+The next daemon fences all handles up to the newest such one, and if need be all processes that started before itself.
+We first compared the processes' ids, but on a real node those do not rise with time. The entry has an existing form, so no version is needed.
 
 ## Cost
 

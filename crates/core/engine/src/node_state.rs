@@ -52,6 +52,11 @@ impl NodeState {
         Self { kept_sessions, ..self }
     }
 
+    /// Gives the engines a way to tell when a process started. They ask only after the recovery table has been full.
+    pub fn date_processes_by(&self, start_of: fn(emberfs_types::ProcessId) -> Option<Instant>) {
+        self.lock_holders.date_processes_by(start_of);
+    }
+
     /// What the engines' replicators have in common.
     pub const fn totals(&self) -> &Arc<NodeTotals> {
         &self.totals

@@ -502,8 +502,9 @@ impl<L: RecoveryTable> Writers<L> {
         fences.sort_by_key(|(_, fence, _)| (fence.upto, !fence.is_reported));
         let mut summaries = Vec::new();
         for (scope, fence, slot) in fences {
-            if let Scope::Process(ProcessId { pid: SUMMARY_PID, started }, _) = scope {
-                summaries.push((Summary { upto: fence.upto, started }, slot));
+            if let Scope::Process(ProcessId { pid: SUMMARY_PID, started }, volume) = scope {
+                let started = Instant(started);
+                summaries.push((volume, Summary { upto: fence.upto, started }, slot));
                 continue;
             }
             self.track_fence(scope, fence, Some(slot));

@@ -11,7 +11,7 @@
 
 mod guards;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -69,6 +69,9 @@ struct Table {
     losers: BTreeMap<ProcessId, Loser>,
     /// The processes whose fences an earlier daemon may have had no room for.
     suspects: Summary,
+    /// Asks the kernel when a process started, and lists those that it has shown to be later than that.
+    start_of: Option<fn(ProcessId) -> Option<Instant>>,
+    unsuspected: BTreeSet<ProcessId>,
     last_lost_change: LostChange,
     /// Each shard's, so that giving one needs the table only for reading.
     permits: [CachePadded<Mutex<Permits>>; ShardId::COUNT],
@@ -157,12 +160,16 @@ impl Table {
 
     /// A loss that reaches beyond the summary's handles is later than all that the summary stands for.
     fn is_suspect(&self, process: ProcessId) -> bool {
-        (1..=self.suspects.started).contains(&process.started)
+        self.suspects.started > Instant::default()
+            && process.pid != 0
+            && !self.unsuspected.contains(&process)
             && self.losers.get(&process).is_none_or(|it| it.upto <= Some(self.suspects.upto))
     }
 
     fn add_suspect(&mut self, process: ProcessId) {
-        if self.is_suspect(process) {
+        if self.start_of.and_then(|ask| ask(process)) > Some(self.suspects.started) {
+            self.unsuspected.insert(process);
+        } else if self.is_suspect(process) {
             self.add_loser(process, Handle(self.suspects.upto.0 + 1));
         }
     }
@@ -525,6 +532,10 @@ impl LockHolders {
             table = self.read();
         }
         table.losers.get(&process).copied().filter(|it| it.fenced_in != Some(volume))
+    }
+
+    pub fn date_processes_by(&self, start_of: fn(ProcessId) -> Option<Instant>) {
+        self.lock().start_of = Some(start_of);
     }
 
     /// Has each process that a summary covers count as the loser of a lock, from its next call on.

@@ -1,27 +1,24 @@
 //! The fences of processes and handles for which the recovery table has no room.
 //!
 //! A fence cannot be refused, and nothing bounds how many processes need one. So a shard keeps one *summary*
-//! entry for all that it could not store. It names the newest of their handles, and the latest start of
-//! their processes. The next daemon fences every handle and every process up to those. Like the
+//! entry for all that it could not store. It names the newest of their handles, and says whether any is a
+//! process's. The next daemon fences every handle up to that, and then every process older than itself. Like the
 //! [filter](super::evicted), that can give a needless error, but never omits one.
 
 use std::collections::BTreeSet;
 
-use emberfs_types::{Handle, ProcessId, RecoveryTable};
+use emberfs_types::{Handle, Instant, ProcessId, RecoveryTable, VolumeId};
 
 use super::{Fence, RecoveryEntry, Scope, Slot, Writers};
 
 /// A summary is stored as the fence of a process with this pid, which an earlier release can read.
 pub(super) const SUMMARY_PID: u32 = u32::MAX;
 
-/// The daemon's own calls have a greater number in place of a start time. No later daemon meets them.
-const STARTED_MAX: u64 = 1 << 48;
-
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(super) struct Summary {
     pub upto: Handle,
-    /// Zero if it stands for no process.
-    pub started: u64,
+    /// Its processes had started by this time, which the next daemon brings down to its own start. Zero if it has none.
+    pub started: Instant,
 }
 
 impl Summary {
@@ -34,6 +31,8 @@ impl Summary {
 pub(super) struct Overflow {
     unstored: BTreeSet<Scope>,
     summary: Summary,
+    /// Any volume of this shard.
+    volume: VolumeId,
     /// There are two after a crash while the summary was being replaced.
     slots: Vec<Slot>,
     /// The summary also stands for an earlier daemon's fences of processes, whose ends nobody can tell.
@@ -43,23 +42,35 @@ pub(super) struct Overflow {
 impl<L: RecoveryTable> Writers<L> {
     pub(super) fn add_to_summary(&mut self, scope: Scope, upto: Handle) {
         let needed = match scope {
-            Scope::Handle(upto, _) => Summary { upto, started: 0 },
-            Scope::Process(process, _) | Scope::Locks(process, _)
-                if process.started < STARTED_MAX =>
-            {
-                Summary { upto: upto.max(self.lock_holders.newest()), started: process.started }
+            Scope::Handle(upto, _) => Summary { upto, ..Summary::default() },
+            Scope::Process(..) | Scope::Locks(..) => {
+                Summary { upto: upto.max(self.lock_holders.newest()), started: Instant::NEVER }
             }
-            _ => Summary { upto, started: 0 },
+            _ => Summary { upto, ..Summary::default() },
         };
         self.overflow.unstored.insert(scope);
-        let summary = needed.union(self.overflow.summary);
+        self.overflow.volume = scope.volume();
+        self.store_summary(needed.union(self.overflow.summary));
+    }
+
+    /// Takes a time by which the earlier daemon had ended, and fences the processes that its summary covers.
+    pub(super) fn date_summary(&mut self, ended: Instant) {
+        let Summary { upto, started } = self.overflow.summary;
+        if self.overflow.is_permanent {
+            let summary = Summary { upto, started: started.min(ended) };
+            self.store_summary(summary);
+            self.lock_holders.suspect_all(summary);
+        }
+    }
+
+    fn store_summary(&mut self, summary: Summary) {
         if summary == self.overflow.summary && !self.overflow.slots.is_empty() {
             return;
         }
-        let all = ProcessId { pid: SUMMARY_PID, started: summary.started };
+        let all = ProcessId { pid: SUMMARY_PID, started: summary.started.0 };
         let fence = Fence::unreported(summary.upto);
         if let Some(slot) =
-            self.store(&RecoveryEntry::Fence(Scope::Process(all, scope.volume()), fence))
+            self.store(&RecoveryEntry::Fence(Scope::Process(all, self.overflow.volume), fence))
         {
             self.overflow.summary = summary;
             let older = std::mem::replace(&mut self.overflow.slots, vec![slot]);
@@ -81,20 +92,19 @@ impl<L: RecoveryTable> Writers<L> {
         }
     }
 
-    /// Raises every fence that an earlier daemon's summaries may stand for.
-    pub(super) fn recover_summaries(&mut self, found: Vec<(Summary, Slot)>) {
-        if found.is_empty() {
-            return;
-        }
-        let summary = found.iter().fold(Summary::default(), |all, it| all.union(it.0));
-        tracing::warn!("the recovery table was full, so older descriptors and processes get EIO");
-        let slots = found.into_iter().map(|it| it.1).collect();
-        self.overflow = Overflow { unstored: BTreeSet::new(), summary, slots, is_permanent: true };
+    /// Fences the handles that an earlier daemon's summaries may stand for.
+    pub(super) fn recover_summaries(&mut self, found: Vec<(VolumeId, Summary, Slot)>) {
+        let Some(&(volume, ..)) = found.first() else { return };
+        let summary = found.iter().fold(Summary::default(), |all, it| all.union(it.1));
+        tracing::warn!(
+            "the recovery table has been full, so older descriptors and processes can get EIO"
+        );
+        let (unstored, slots) = (BTreeSet::new(), found.into_iter().map(|it| it.2).collect());
+        self.overflow = Overflow { unstored, summary, volume, slots, is_permanent: true };
         for (handle, file) in self.handles.upto(summary.upto).collect::<Vec<_>>() {
             self.fence(Scope::Handle(handle, file.volume), false);
         }
-        self.lock_holders.suspect_all(summary);
-        self.overflow.is_permanent = summary.started > 0;
+        self.overflow.is_permanent = summary.started > Instant::default();
         self.drop_unneeded_summary();
     }
 }

@@ -32,6 +32,7 @@ impl<L: RecoveryTable> Writers<L> {
     /// Takes a time by which the earlier daemon had ended, and the id of the recovery table.
     pub fn note_start(&mut self, started: Instant, table_id: u64) {
         (self.past.earlier_until, self.past.table_id) = (started + LEASE_TERM, table_id);
+        self.date_summary(started);
         for (until, _) in self.past.deadlines.values_mut() {
             *until = self.past.earlier_until;
             self.lock_holders.promise_all(*until);

@@ -14,7 +14,11 @@ const OTHER: ProcessId = ProcessId { pid: 2, started: 2 };
 
 fn start(table: MemoryRecoveryTable) -> Writers<MemoryRecoveryTable> {
     let free = FreeSlots::of(&table);
-    Writers::recover(table, ShardId::FIRST, free, LockHolders::default()).unwrap()
+    let mut writers =
+        Writers::recover(table, ShardId::FIRST, free, LockHolders::default()).unwrap();
+    writers.lock_holders.date_processes_by(|it| Some(Instant(it.started)));
+    writers.date_summary(Instant(OTHER.started));
+    writers
 }
 
 fn call(process: ProcessId, inode: u64, op: Op) -> Call {
