@@ -21,7 +21,7 @@ We first compared the processes' ids, but on a real node those do not rise with 
 
 ## Cost
 
-A restart with a summary gives one `EIO` to each older process that lost nothing. At first every later restart did so again (case BF2). A process's own fence now shows that it has had that error.
+A restart with a summary fences each older process once, even if it lost nothing. At first every later restart did so again (case BF2). A process's own fence now shows that it has had that error.
 After a rollback, release 0.4 ignores the summary.
 
 ## Test

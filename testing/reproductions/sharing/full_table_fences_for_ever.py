@@ -45,8 +45,11 @@ def case():
             process.child.kill(), process.child.wait()
         rig.until("the volume", lambda: rig.serves(here))
         made.append(bystander.ask(f"os.mkdir('{here}/{turn}')"))
+        if turn == 0:  # A refused lookup does not count as the report of a fence.
+            rig.until("the report", lambda: bystander.ask(f"os.mkdir('{here}/told')") is None)
         synced.append(rig.run(f"sync -f {here}", env=rig.LIBRARY)[0])
-    return not any(made[1:] + synced[1:]), f"the bystander's mkdir gave {made}, and `sync -f` exited with {synced}"
+    is_right = (rig.CONTROL or made[0] == "EIO") and not any(made[1:] + synced[1:])
+    return is_right, f"the bystander's mkdir gave {made}, and `sync -f` exited with {synced}"
 
 
 rig.main(case)

@@ -573,6 +573,7 @@ impl LockHolders {
     pub fn forget(&self, process: ProcessId) {
         let mut table = self.lock();
         table.losers.remove(&process);
+        table.unsuspected.remove(&process);
         while let Some(at) = table.of_exited.iter().rposition(|it| it.0 == process) {
             let holder = table.of_exited.swap_remove(at);
             table.remove(holder);
