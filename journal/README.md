@@ -573,7 +573,7 @@ test and its cost. An id is the letter of the review's area and a number. [The k
 - [RL2. Cyrus answered "550 User unknown" while its node stopped](bugs/rl2-cyrus-bounces-as-node-stops.md)
 - [RL3, RL4. A `syncfs` that the node never saw succeeded over a lost write](bugs/rl3-syncfs-is-not-seen.md)
 - [MA5a. Dovecot's `subscriptions.lock` outlived its server](bugs/ma5-subscriptions-lock-stays.md)
-- [SH8c. Threads that shared an open file description caused a false `EDEADLK`](bugs/sh8c-false-deadlock.md)
+- [SH8c. Threads that share an open file description cause a false `EDEADLK`](bugs/sh8c-false-deadlock.md)
 - [SH9. A fenced descriptor still changed its file's attributes](bugs/sh9-fenced-descriptor-changes-attributes.md)
 - [ST7. Damage to a replica's index fenced that server's lock holders](bugs/st7-index-damage-takes-locks.md)
 - [PR6. A crowd that had lost its locks made other processes' calls fail](bugs/pr6-crowd-of-losers.md)

@@ -1,6 +1,6 @@
-# SH8c. Threads that shared an open file description caused a false `EDEADLK`
+# SH8c. Threads that share an open file description cause a false `EDEADLK`
 
-The independent test of sharing found this at 1156deb3.
+The independent test of sharing found this at 1156deb3. It is open.
 
 ## How it showed
 
@@ -10,15 +10,11 @@ One thread held a byte, and another waited for a second through the same descrip
 
 The search for deadlocks took the description for a process. The kernel's request does not tell them apart.
 
-## Fix
+## What was tried
 
-If a waiter already holds a lock, and its owner is not known to be its process, the daemon reads its system call. A wait of a description gets a reserved pid, and both searches pass over it.
-A primary of 0.4 still counts it. So does any primary if the thread has not fallen asleep within about 3 ms.
-
-## Cost
-
-A true deadlock of such locks now lasts, as on Linux. `F_GETLK` shows no pid for a lock that was taken in that way.
+We read the waiter's system call, and left the waits of descriptions out of the search, as Linux does. Case SH8c then passed.
+But the independent test of fences at 53f08a77 showed that a true deadlock of such locks now lasted, against the manual's promise. A hang is worse than a false error, so we undid that.
 
 ## Test
 
-Case SH8c, which was an expected failure.
+Case SH8c, as an expected failure.

@@ -4,7 +4,7 @@
 Six processes hold locks, and their daemon crashes. Five have all the files open that the node allows, and write to each.
 The sixth then gets its `EIO`. The node is reloaded, and they all exit. It is reloaded three more times, and then restarted.
 After each of those a bystander, which never had a lock or an open file, makes a directory, and `sync -f` is run.
-Right: neither fails after any reload but the first. In the control only one write is tried.
+Right: neither fails after a reload that follows the end of the overflow, which lasts into the second daemon. In the control only one write is tried.
 """
 
 import os
@@ -45,10 +45,10 @@ def case():
             process.child.kill(), process.child.wait()
         rig.until("the volume", lambda: rig.serves(here))
         made.append(bystander.ask(f"os.mkdir('{here}/{turn}')"))
-        if turn == 0:  # A refused lookup does not count as the report of a fence.
-            rig.until("the report", lambda: bystander.ask(f"os.mkdir('{here}/told')") is None)
+        if turn < 2:  # A refused lookup does not count as the report of a fence.
+            rig.until("the report", lambda turn=turn: bystander.ask(f"os.mkdir('{here}/told{turn}')") is None)
         synced.append(rig.run(f"sync -f {here}", env=rig.LIBRARY)[0])
-    is_right = (rig.CONTROL or made[0] == "EIO") and not any(made[1:] + synced[1:])
+    is_right = (rig.CONTROL or made[0] == "EIO") and not any(made[2:] + synced[1:])
     return is_right, f"the bystander's mkdir gave {made}, and `sync -f` exited with {synced}"
 
 

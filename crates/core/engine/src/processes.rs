@@ -250,11 +250,6 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
         self.writers.fenced_handle(process, file)
     }
 
-    /// Whether a wait could be part of a deadlock, and its owner is not known to be a process.
-    pub fn may_deadlock_as_open_file(&self, call: &Call, owner: emberfs_types::LockOwner) -> bool {
-        self.writers.may_deadlock_as_open_file(call, owner)
-    }
-
     /// The open files that have lost their locks.
     pub fn lost_locks(&self) -> impl Iterator<Item = LostLock> {
         self.writers.lost_locks()

@@ -433,9 +433,6 @@ impl<W: Clone + Eq> LockTable<W> {
         let mut visited = BTreeSet::new();
         let mut pending = vec![(inode, claim)];
         while let Some((inode, waiting)) = pending.pop() {
-            if waiting.lock.pid == Lock::NO_PROCESS {
-                continue;
-            }
             for owner in blockers(self.held(inode), &waiting).map(OwnedLock::owner) {
                 if owner == claim.owner() {
                     return true;

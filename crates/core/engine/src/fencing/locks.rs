@@ -207,14 +207,6 @@ impl<L: RecoveryTable> Writers<L> {
         self.locks.by_owner.contains_key(&(file, owner))
     }
 
-    /// Whether a wait could be part of a deadlock, and its owner is not known to be a process.
-    pub fn may_deadlock_as_open_file(&self, call: &Call, owner: LockOwner) -> bool {
-        let process = call.caller.process;
-        matches!(owner, LockOwner::Range(_))
-            && self.heirs.owners.get(&process) != Some(&owner)
-            && (self.may_hold_lock(call.file, owner) || self.lock_holders.holds_any(process))
-    }
-
     /// The owners whose locks on a file were taken through a handle.
     pub fn lock_owners(&self, file: FileId, handle: Handle) -> Vec<LockOwner> {
         (self.locks.by_owner.range((file, LockOwner::Range(0))..))

@@ -109,14 +109,11 @@ impl Route {
         for (&request_id, sent) in
             self.sent.iter_mut().filter(|(_, it)| it.pending.waits_for_lock())
         {
-            let Op::Lock { lock: Lock { owner: owner @ LockOwner::Range(_), pid, .. }, .. } =
+            let Op::Lock { lock: Lock { owner: owner @ LockOwner::Range(_), .. }, .. } =
                 sent.pending.call.op
             else {
                 continue;
             };
-            if pid == Lock::NO_PROCESS {
-                continue;
-            }
             let origin = (shared.config.node, self.volume, request_id);
             let mut probes =
                 holders.probes(owner, std::mem::replace(&mut sent.probing.taken_at, now));

@@ -66,21 +66,8 @@ impl Shard {
                     let (process, open) = (call.caller.process, Some((call.file, handle)));
                     self.closes.insert(id, Close { process, open, began: self.now });
                 }
-                self.mark_open_files_wait(&mut call, origin.thread);
                 self.admit_with_handle(id, call);
             }
-        }
-    }
-
-    /// The kernel's request does not say whether a lock is an open file description's.
-    fn mark_open_files_wait(&self, call: &mut Call, thread: u32) {
-        if let Op::Lock { mut lock, wait: true } = call.op
-            && lock.mode != LockMode::Unlocked
-            && self.engine.may_deadlock_as_open_file(call, lock.owner)
-            && emberfs_fuse::waits_as_open_file(thread)
-        {
-            lock.pid = emberfs_types::Lock::NO_PROCESS;
-            call.op = Op::Lock { lock, wait: true };
         }
     }
 

@@ -135,14 +135,6 @@ fn sleeping_call(tid: u32, tries: u32) -> Option<(libc::c_long, Vec<u64>)> {
     Some((number?, registers))
 }
 
-/// Whether a thread is known to wait for a lock of an open file description.
-pub fn waits_as_open_file(tid: u32) -> bool {
-    sleeping_call(tid, 20).is_some_and(|(number, registers)| {
-        number == libc::SYS_fcntl
-            && registers.get(1).is_some_and(|&it| it as i32 == libc::F_OFD_SETLKW)
-    })
-}
-
 /// The descriptor through which a thread is changing a file's attributes, unless it has given a path.
 /// This can take a second.
 pub fn descriptor_of_change(tid: u32) -> Option<u32> {
