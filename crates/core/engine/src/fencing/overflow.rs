@@ -11,8 +11,8 @@ use emberfs_types::{Handle, Instant, ProcessId, RecoveryTable, VolumeId};
 
 use super::{Fence, RecoveryEntry, Scope, Slot, Writers};
 
-/// A summary is stored as the fence of a process with this pid, which an earlier release can read.
-pub(super) const SUMMARY_PID: u32 = u32::MAX;
+/// A summary is stored as the fence of a process with this pid, which no kernel gives. An earlier release can read it.
+pub(super) const SUMMARY_PID: u32 = 1 << 30;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(super) struct Summary {
