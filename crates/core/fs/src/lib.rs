@@ -99,4 +99,6 @@ pub struct Plan {
     pub touches: SmallVec<[InodeId; 4]>,
     /// Whether the edit would take the volume beyond its quota.
     pub exceeds_quota: bool,
+    /// What the volume would hold after the edit.
+    pub usage: emberfs_types::Usage,
 }

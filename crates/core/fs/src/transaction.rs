@@ -243,6 +243,6 @@ impl<'a, A: SharedArea> Transaction<'a, A> {
         } else {
             Index(0)
         };
-        Ok(Plan { answer, edit, commit_dependency, touches, exceeds_quota })
+        Ok(Plan { answer, edit, commit_dependency, touches, exceeds_quota, usage })
     }
 }

@@ -404,8 +404,7 @@ impl Volume {
         let mut trash = self.trash;
         for (&inode, &kept_at) in inodes.iter().filter_map(|it| self.orphans.get_key_value(it)) {
             let orphan = self.inode(area, inode)?;
-            let usage = orphan.map(|it| self.usage_of(area, inode, &it)).transpose()?;
-            let usage = usage.unwrap_or(Usage { bytes: 0, files: 1 });
+            let usage = self.orphan_usage(area, inode)?;
             used = used.minus(usage);
             if let (Some(orphan), Some(offset), Some(trash)) = (orphan, kept_at, &mut trash) {
                 trash.held = trash.held.plus(usage);
@@ -425,6 +424,12 @@ impl Volume {
             edit.changes.push(Change::put_meta(MetaKey::Usage, &used));
         }
         Ok(edit)
+    }
+
+    /// What reclaiming an orphan would free.
+    pub fn orphan_usage(&self, area: &impl SharedArea, inode: InodeId) -> Result<Usage, Miss> {
+        let usage = self.inode(area, inode)?.map(|it| self.usage_of(area, inode, &it));
+        usage.unwrap_or(Ok(Usage { bytes: 0, files: 1 }))
     }
 }
 

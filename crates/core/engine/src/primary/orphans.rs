@@ -46,14 +46,17 @@ pub(super) struct Reaper {
     next: InodeId,
     /// Orphans that nobody claimed, and when that was found.
     reclaimable: BTreeMap<InodeId, Instant>,
-    /// When the present sweep of all the orphans began, unless it has had to pass over one.
+    /// The orphans of this round that have a lease or an uncommitted change, and so cannot go yet.
+    unready: BTreeSet<InodeId>,
+    /// Such orphans that nobody had open when they were last asked about.
+    closed_unready: BTreeSet<InodeId>,
+    /// When the present sweep of all the orphans began, unless it has passed over one.
     sweep: Option<Instant>,
-    /// The beginning and end of a whole sweep whose finds have yet to be reclaimed.
-    swept: Option<(Instant, Instant)>,
-    /// Every orphan that nobody had open at this time has been reclaimed.
-    cleared: Instant,
-    /// Since when changes have waited for [`Self::cleared`] to advance.
-    urgent_since: Option<Instant>,
+    /// When the last whole sweep began.
+    swept: Instant,
+    /// Since when changes have waited for another.
+    sweep_wanted: Option<Instant>,
+    urgent_until: Instant,
     /// The nodes whose changes wait for room, and until when.
     awaiting_room: BTreeMap<NodeId, Instant>,
 }
@@ -72,27 +75,30 @@ impl Reaper {
     pub fn start_over(&mut self) {
         self.awaited.clear();
         self.reclaimable.clear();
-        (self.sweep, self.swept) = (None, None);
+        self.closed_unready.clear();
+        (self.sweep, self.swept) = Default::default();
     }
 
-    /// Hastens the reclaiming of what was free when a change `arrived`. False if that is done, or is stuck.
-    pub fn hurry(&mut self, arrived: Instant, now: Instant) -> bool {
-        arrived >= self.cleared && now - *self.urgent_since.get_or_insert(now) < SWEEP_WAIT
+    /// Whether a change must wait for a sweep that begins after it `arrived`. It need not if that is stuck.
+    pub fn awaits_sweep(&mut self, arrived: Instant, now: Instant) -> bool {
+        arrived >= self.swept && now - *self.sweep_wanted.get_or_insert(now) < SWEEP_WAIT
     }
 
-    fn end_round(&mut self, now: Instant) {
+    /// Notes that a change waits at the quota.
+    pub fn hurry(&mut self, now: Instant) {
+        self.urgent_until = now + IDLE;
+    }
+
+    /// The orphans that nobody is known to have open.
+    pub fn closed(&self) -> impl Iterator<Item = InodeId> {
+        self.reclaimable.keys().chain(&self.closed_unready).copied()
+    }
+
+    fn end_round(&mut self) {
         if self.next == InodeId(0)
             && let Some(began) = self.sweep.take()
         {
-            self.swept.get_or_insert((began, now));
-        }
-    }
-
-    fn note_clearing(&mut self) {
-        let is_reclaimed =
-            |&mut (_, end): &mut _| self.reclaimable.values().all(|&found| found > end);
-        if let Some((began, _)) = self.swept.take_if(is_reclaimed) {
-            (self.cleared, self.urgent_since) = (began, None);
+            (self.swept, self.sweep_wanted) = (began, None);
         }
     }
 
@@ -110,11 +116,12 @@ impl Primary {
             self.reaper.ask_at = env.shared.next_period(IDLE);
             self.ask_about_orphans(env.shared);
         }
-        self.reaper.note_clearing();
-        let is_urgent = self.reaper.urgent_since.is_some_and(|since| now - since < SWEEP_WAIT);
+        let is_urgent = now < self.reaper.urgent_until;
         if is_urgent {
             env.shared.wake_at(now + BUSY);
-            if self.reaper.awaited.is_empty() && self.reaper.swept.is_none() {
+            if self.reaper.awaited.is_empty()
+                && (self.reaper.sweep_wanted.is_some() || !self.reaper.closed_unready.is_empty())
+            {
                 self.reaper.ask_at = self.reaper.ask_at.min(now + BUSY);
             }
         }
@@ -200,14 +207,19 @@ impl Primary {
     /// Starts a round, or asks again those who have not answered.
     fn ask_about_orphans(&mut self, shared: &mut Shared) {
         if self.reaper.awaited.is_empty() {
-            let is_eligible = |inode: &InodeId| {
+            let is_ready = |inode: &InodeId| {
                 self.fs.last_change(*inode) <= self.commits.committed()
                     && !self.leases.is_leased(*inode)
-                    && !self.reaper.reclaimable.contains_key(inode)
             };
-            let size = if self.reaper.urgent_since.is_some() { URGENT_BATCH } else { BATCH };
+            let is_urgent =
+                self.reaper.sweep_wanted.is_some() || shared.now < self.reaper.urgent_until;
+            let is_eligible = |inode: &InodeId| {
+                (is_urgent || is_ready(inode)) && !self.reaper.reclaimable.contains_key(inode)
+            };
+            let size = if is_urgent { URGENT_BATCH } else { BATCH };
             let batch: Vec<_> =
                 self.fs.orphans_from(self.reaper.next).filter(is_eligible).take(size).collect();
+            self.reaper.unready = batch.iter().copied().filter(|it| !is_ready(it)).collect();
             if self.reaper.next == InodeId(0) {
                 self.reaper.sweep = Some(shared.now);
             }
@@ -226,7 +238,7 @@ impl Primary {
             self.send_recalls(shared);
             self.reaper.next = batch.get(size - 1).map_or(InodeId(0), |last| last.next());
             if batch.is_empty() {
-                return self.reaper.end_round(shared.now);
+                return self.reaper.end_round();
             }
             self.reaper.round += 1;
             self.reaper.unclaimed = batch.into_iter().collect();
@@ -260,6 +272,7 @@ impl Primary {
         }
         for inode in in_use {
             reaper.unclaimed.remove(inode);
+            reaper.closed_unready.remove(inode);
         }
         if reaper.awaited.is_empty() {
             let unclaimed = std::mem::take(&mut reaper.unclaimed);
@@ -267,8 +280,15 @@ impl Primary {
                 reaper.ask_at = shared.now + BUSY;
                 shared.wake_at(reaper.ask_at);
             }
-            reaper.reclaimable.extend(unclaimed.into_iter().map(|inode| (inode, shared.now)));
-            reaper.end_round(shared.now);
+            for inode in unclaimed {
+                if reaper.unready.contains(&inode) {
+                    reaper.closed_unready.insert(inode);
+                } else {
+                    reaper.closed_unready.remove(&inode);
+                    reaper.reclaimable.insert(inode, shared.now);
+                }
+            }
+            reaper.end_round();
         }
     }
 }

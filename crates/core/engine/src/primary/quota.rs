@@ -9,7 +9,7 @@
 
 use std::time::Duration;
 
-use emberfs_types::{Errno, InodeId, Instant, VolumeSpace};
+use emberfs_types::{Errno, InodeId, Instant, SharedArea, Usage, VolumeSpace};
 
 use super::execute::Outcome;
 use super::{Job, Primary};
@@ -22,7 +22,7 @@ const MARGIN: u64 = 16 << 20;
 const CLOSE_WAIT: Duration = Duration::from_secs(1);
 
 /// The kernel passes on the changes to one file or directory one at a time, so their waits add up (R11).
-/// For this long after a refusal, a change waits only for the removed files that nobody has open.
+/// For this long after a refusal, a change waits only if the removed files that nobody has open make room for it.
 const REFUSAL_LASTS: Duration = Duration::from_secs(2);
 
 impl Primary {
@@ -36,18 +36,41 @@ impl Primary {
 
     /// Refuses a change that exceeds the quota. Returns `None` if the change should be parked,
     /// because removed files still count, and a write that follows an `rm` is expected to succeed.
-    pub(super) fn refuse_over_quota(&mut self, job: &Job, now: Instant) -> Option<Outcome> {
+    pub(super) fn refuse_over_quota(
+        &mut self,
+        job: &Job,
+        after: Usage,
+        area: &impl SharedArea,
+        now: Instant,
+    ) -> Option<Outcome> {
         let has_orphans = self.fs.orphans_from(InodeId(0)).next().is_some();
         let (arrived, is_queued) = (job.arrived, job.arrived < self.is_over_quota_until);
-        if has_orphans
-            && self.reaper.has_started(now)
-            && (self.reaper.hurry(arrived, now) || (!is_queued && now - arrived < CLOSE_WAIT))
-        {
-            return None;
+        if has_orphans && self.reaper.has_started(now) {
+            let has_time = now - arrived < CLOSE_WAIT;
+            if self.reaper.awaits_sweep(arrived, now)
+                || (has_time && self.may_fit_soon(after, area))
+            {
+                self.reaper.hurry(now);
+                return None;
+            } else if has_time && !is_queued {
+                return None;
+            }
         }
         if has_orphans {
             self.is_over_quota_until = now + REFUSAL_LASTS;
         }
         Some(Outcome::plain(Err(Errno::EDQUOT), self.commits.last()))
+    }
+
+    /// Whether the quota may allow this usage once the orphans that nobody has open are reclaimed.
+    fn may_fit_soon(&self, mut after: Usage, area: &impl SharedArea) -> bool {
+        /// With more than these, it is assumed to.
+        const COUNTED_MAX: usize = 512;
+        let mut space = self.space();
+        self.reaper.closed().enumerate().any(|(counted, inode)| {
+            let Ok(freed) = self.fs.orphan_usage(area, inode) else { return true };
+            (space.used, after) = (space.used.minus(freed), after.minus(freed));
+            counted == COUNTED_MAX || space.allows(after)
+        })
     }
 }
