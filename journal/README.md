@@ -137,6 +137,7 @@ The code, its reviews and these pages are the work of language models. An *indep
 - [A tree that a storage engineer can read](readability.md)
 - [Attacking replication and the engine by reading](checks/attacks.md)
 - [Fault tests that were changed, and whether they are as strict](checks/changed-tests.md)
+- [What was weakened between releases 0.3 and 0.4](checks/what-was-weakened.md)
 - [Auditing the promises on separate machines](checks/audit.md)
 - [From empty servers to moved mail](way-in.md)
 - [Revoking keys, and rotating the authority](keys.md)

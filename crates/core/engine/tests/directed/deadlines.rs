@@ -419,7 +419,7 @@ fn a_call_that_was_already_slow_outlasts_a_takeover() {
     let open = rig.create(D);
     rig.lose(|_, _, message| message.contains("CallRequest"));
     let call = rig.begin_mounted(open, durable());
-    rig.run(Duration::from_millis(1200));
+    rig.run(Duration::from_millis(1300));
     rig.lose(|from, to, _| from == A || to == A);
     assert!(rig.finish(call).is_ok(), "the takeover failed a call");
 }

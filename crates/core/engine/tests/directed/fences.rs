@@ -365,6 +365,22 @@ fn known_bug_an_fsync_through_a_later_descriptor_misses_a_write_that_was_lost_wi
     assert!(answer.is_err(), "the fsync has succeeded over a lost write");
 }
 
+/// W20. The descriptor is older than the loss, but is for another file of the volume.
+#[test]
+#[should_panic(expected = "the fsync has succeeded over a lost write")]
+fn known_bug_an_fsync_of_another_file_misses_a_write_that_was_lost_with_the_primary() {
+    let mut rig = Rig::new();
+    let (writer, syncer) = (rig.create(A), rig.create(B));
+    rig.run(LONG);
+    rig.isolate(&[A]);
+    rig.call(writer, write("lost")).unwrap();
+    rig.call(syncer, write("later")).unwrap();
+    let answer = rig.call(syncer, Op::Sync);
+    let reader = rig.open(B, writer.file);
+    assert_eq!(rig.call(reader, READ), Ok(Reply::Data("".into())));
+    assert!(answer.is_err(), "the fsync has succeeded over a lost write");
+}
+
 #[test]
 fn an_fsync_on_a_node_that_was_away_misses_no_write_that_was_lost_with_the_primary() {
     let mut rig = Rig::new();
@@ -721,6 +737,23 @@ fn a_lock_holders_change_to_another_volume_waits_for_the_fate_of_its_lock() {
         run_both(&mut locks, &mut data, SHORT);
         assert_eq!(data.finish(change).is_err(), is_lost);
     }
+}
+
+#[test]
+fn a_change_to_another_volume_fails_after_two_seconds_if_its_lock_stays_in_doubt() {
+    let mut locks = Rig::new();
+    let mut data = locks.second_shard();
+    let holder = locks.create(D);
+    let writer = Open { pid: holder.pid, ..data.create(D) };
+    locks.call(holder, lock(LockOwner::Range(1), LockMode::Exclusive)).unwrap();
+    data.get_tag(&mut locks, holder);
+    locks.isolate(&[D]);
+    data.run(Duration::from_secs(3));
+    let change = data.begin(writer, write("new"));
+    data.run(Duration::from_millis(1900));
+    assert_eq!(data.answer(change), None);
+    data.run(Duration::from_millis(200));
+    assert_eq!(data.answer(change), Some(Err(Errno::EIO)));
 }
 
 /// The second shard's clock stands still while the first lets the lock pass on.

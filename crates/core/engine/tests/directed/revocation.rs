@@ -346,6 +346,19 @@ fn a_dead_volume_holds_no_other_volumes_locks() {
     assert_eq!(pair.call(in_top(pair.rival), look_up()), Err(Errno::ENOENT));
 }
 
+/// W21. Only the other volume can say that no change under the lock is still on its way.
+#[test]
+#[should_panic(expected = "a sound volume's lock stays held")]
+fn known_bug_a_lock_stays_held_while_another_volume_is_down() {
+    let mut pair = Pair::on(D, Rig::new());
+    pair.call(pair.writer, write("mail")).unwrap();
+    pair.call(pair.writer, Op::Sync).unwrap();
+    pair.data.paused = vec![A, B, C];
+    pair.locks.reboot(D);
+    pair.run(Duration::from_secs(15));
+    assert!(pair.rival_gets_lock(), "a sound volume's lock stays held");
+}
+
 #[test]
 fn a_note_comes_to_cover_the_locks_that_are_taken_after_it() {
     for count in [1, 100] {

@@ -318,6 +318,15 @@ mod tests {
         assert!((30..34).contains(&rate_beside(false, |rate| Some(5000 + rate * 50))));
     }
 
+    /// W28. Mail takes 1.2 times its usual time at 400 MB/s.
+    #[test]
+    #[should_panic(expected = "the rebuild is too fast for mail")]
+    fn known_bug_a_rebuild_slows_mail_by_over_a_fifth() {
+        let rate = rate_beside(false, |rate| Some(500 + rate / 4));
+        assert!(rate >= 200);
+        assert!(rate < 400, "the rebuild is too fast for mail");
+    }
+
     #[test]
     fn each_rebuild_is_up_to_speed_within_two_seconds() {
         let (mut node, latency) = (Node::default(), |rate| Some(500 + rate / 4));
