@@ -25,9 +25,9 @@ A volume that has files is marked only during its own turn. A volume keeps 2,048
 
 ## Cost and limits
 
-BB4 is open. The only witness that the old `prune` would delete is an object among the packs, which no manifest could then name. We kept the fix, since a false alarm is better than a missed loss.
+Only a cluster at version 4 enters backups as done, which mends BB4 for upgrades and rollbacks. It remains for the old command after `finalize`. The only witness that the old `prune` would delete is an object among the packs, which no manifest could then name. We kept the fix, since a false alarm is better than a missed loss.
 After the erasure of a single file, `undelete` again leaves out a file of that name in another directory that has taken the path.
 
 ## Test
 
-Cases BB1 to BB7.
+Cases BB1 to BB7. The same test found BB8, a gap in the fix of RT1: a marker's text cannot hold a path that is not UTF-8, so such a marker now always counts.

@@ -15,7 +15,7 @@ The receipt was the only evidence of a complete backup, since a catalog also nam
 
 ## Fix
 
-A complete backup enters `done/ID` in its catalog, and `prune` takes that out before it deletes anything. If it cannot, as on a full disk, it does so afterwards.
+At version 4, a complete backup enters `done/ID` in its catalog, and `prune` takes that out before it deletes anything. If it cannot, as on a full disk, it does so afterwards.
 We did not record the pruned backups instead, since all that an earlier release had pruned would then look lost.
 
 An expired manifest with `EIO` is removed once a later backup has been read in full. Any other is kept, with all older objects, and the command fails after the rest of its work.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""This release takes backups, and an earlier release's `prune` removes the expired ones. EMBERFS_OLD is that build.
+"""This release takes backups before `finalize`, and an earlier release prunes them. EMBERFS_OLD is that build.
 
 Right: nothing is lost, so `verify` passes, and a restore of the newest backups succeeds.
 The control prunes with this release.
@@ -16,6 +16,7 @@ def case():
     old = os.environ.get("EMBERFS_OLD", "") + "/emberfs"
     rig.need(os.path.exists(old), "set EMBERFS_OLD to the build of an earlier release")
     c = Plant(tail=schedule())
+    must(f"sed -i 's/^first_version = .*/first_version = 3/' {c.dir}/cluster.toml")
     c.up().volume("a", "b")
     top = c.mount(1)
     must(f"emberfs backup run -r {top}")

@@ -95,7 +95,8 @@ impl Site {
         };
         adjust(&mut options);
         let snapshot = VolumeSnapshot::open(self.disk.snapshot(), volume).unwrap().unwrap();
-        self.repository.back_up(&origin, snapshot, options, &Progress::default())
+        let backup = self.repository.back_up(&origin, snapshot, options, &Progress::default())?;
+        self.repository.enter_as_done(&backup).map(|()| backup)
     }
 
     pub fn last_manifest(&self) -> Manifest {

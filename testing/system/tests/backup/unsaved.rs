@@ -95,3 +95,12 @@ fn a_finished_restores_marker_does_not_come_back_with_its_directory() {
     json_of(&mut undelete(&home));
     assert_eq!(shell(&home, "ls -A"), "m\n");
 }
+
+#[test]
+fn verify_misses_an_older_backup_that_has_lost_both_its_manifest_and_its_receipt() {
+    let (cluster, repo) = (healthy(builder()), Repo::in_directory());
+    let [lost, _] = [(); 2].map(|()| repo.run(&cluster.mount(1)));
+    let traces = repo.objects("").into_iter().filter(|path| path.ends_with(text(&lost["id"])));
+    traces.for_each(|path| fs::remove_file(path).unwrap());
+    repo.fails(&[&"verify"], "damaged");
+}

@@ -20,7 +20,7 @@ use std::thread;
 use std::time::Duration;
 
 use crate::backup::Lock;
-use crate::manifest::BackupId;
+use crate::manifest::{BackupId, Summary};
 use crate::repository::{VolumeStore, is_prefix};
 use crate::storage::Storage;
 use crate::{Error, Repository, Result, parallel};
@@ -77,6 +77,14 @@ fn update(storage: &Storage, name: &str, wanted: impl Fn(&Lines) -> Result<Lines
 }
 
 impl Repository {
+    /// Has a complete backup be missed even if its receipt is lost too. This needs a cluster at version 4,
+    /// since the `prune` of an earlier release would then look like such a loss.
+    pub fn enter_as_done(&self, backup: &Summary) -> Result<()> {
+        let name = self.volume(backup.origin.path.as_bytes()).catalog_name();
+        let line = [format!("{DONE}{}", backup.id)].into();
+        update(&self.storage, &name, |stored| Ok(stored | &line))
+    }
+
     /// The prefixes of the volumes at or below `path` that have, or have had, a backup or a lock.
     pub(crate) fn known_volumes(&self, path: &[u8]) -> Result<BTreeSet<String>> {
         let (mut prefixes, above) = (read(&self.storage, VOLUMES)?, self.prefix(path));
@@ -129,11 +137,6 @@ impl VolumeStore<'_> {
     /// Whether the catalog says that a backup has been complete, and has not been pruned.
     pub fn is_entered_as_done(&self, id: BackupId) -> Result<bool> {
         Ok(self.catalog()?.contains(&format!("{DONE}{id}")))
-    }
-
-    pub fn enter_as_done(&self, id: BackupId) -> Result<()> {
-        let line = [format!("{DONE}{id}")].into();
-        update(self.storage(), &self.catalog_name(), |stored| Ok(stored | &line))
     }
 
     pub fn enter_as_pruned(&self, ids: &BTreeSet<BackupId>) -> Result<()> {
