@@ -325,6 +325,7 @@ test and its cost. An id is the letter of the review's area and a number. [The k
 - [S8 again. A few thousand changes made an import drop every lost row](bugs/s8-many-changes-drop-every-lost-row.md)
 - [S8 again. An import that was far behind dropped every lost row](bugs/s8-import-far-behind.md)
 - [S8 and J26. An import dropped data that may have been current](bugs/s8-import-withheld.md)
+- [BJ1 and BJ2. Beside a withheld import, `status` said that all mail could be read](bugs/bj2-status-beside-a-withheld-import.md)
 - [S9. Damage to the last flush passed for a torn write](bugs/s9-flush-confirmed-before-its-marker.md)
 - [J27. A volume forgot its older accepted losses](bugs/j27-forgotten-losses.md)
 - [AD2r. One volume made the node give up another's journal](bugs/ad2r-kept-journal-given-up.md)

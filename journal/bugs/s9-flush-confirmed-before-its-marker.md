@@ -26,10 +26,13 @@ Damage to both a record and everything after it still looks like a torn write. T
 On a disk, a commit waits for two flushes, and a lone one takes one more page of the ring. On tmpfs a marker needs no flush.
 One writer of 4 KiB on three nodes, on a very busy machine, had medians of 0.34, 0.49 and 4.36 ms before, and 0.84, 3.19 and 3.05 ms after, in alternating runs. The old programs were a release build and the new ones were not, so that is only a rough guide.
 
+Each step of an election waits for two flushes too. In the independent test of this fix, a takeover took 3.7 s in place of 3.4 with flushes of 100 ms, and 5.7 s in place of 4.0 with 200 ms (BJ4).
+A `volume move` took about three times as long with 40 to 60 ms. By the code, a disk now counts as slow from 125 ms a flush, where it was 250.
+
 ## Test
 
 `damage_to_a_flush_just_before_a_crash_is_reported`, which was an expected failure, and `damage_to_a_record_that_was_copied_forward_last_is_reported`.
 
-The new timing made seed 18 of the simulator's `--packs` refill a disk with 17 MB in chunks of 4 KiB. That alone took 18.4 of the 20 s that a recovery may take. The limit is now twice the time of such an import, if that is longer.
+The new timing made seed 18 of the simulator's `--packs` refill a disk with 17 MB in chunks of 4 KiB. That alone took 18.4 of the 20 s that a recovery may take. If an import is still under way then, the limit is now twice the time of its jobs.
 
 The simulator's `damage_journals` stays as it is. Its seed 71032257 is not this bug: there the damage was reported, and the only sound record was on a replaced copy, which cannot offer records.

@@ -373,6 +373,19 @@ impl VolumeCopy {
 
     /// Has patches read for the other copies, once this one has digested as far as they have.
     pub fn serve_repairs(&mut self, cx: &mut Cx<'_>) {
+        if self.withholds_import() {
+            // It will not get that far by itself, and the others must learn that nobody can help them.
+            let offered = self.area.offered;
+            let is_ahead = |_: &NodeId, it: &mut (PatchRequest, _)| it.0.at_least > offered;
+            for (node, (request, _)) in self.repairs.requests.extract_if(.., is_ahead) {
+                let (snapshot, body) = Default::default();
+                cx.send(
+                    node,
+                    self.volume,
+                    Topic::Patch(request.transfer, Patch { snapshot, body }),
+                );
+            }
+        }
         if self.repairs.requests.is_empty() || !self.is_area_settled() {
             return;
         }

@@ -734,6 +734,7 @@ fn a_withheld_import_goes_on_once_a_source_is_sound_or_the_loss_is_accepted() {
         assert_eq!(world.act(C, |core, _| core.accept_import(V)), Some(false));
         assert!(longest_stall(&mut world, ms(20_000)) < ms(50));
         assert!(status(&world, C).withholds_import);
+        assert!(status(&world, A).unrepairable.is_some(), "the damage is said to be under repair");
         assert!(stored(&mut world, C).digested.index.0 < file.0);
         assert!(status(&world, A).pressure < 0.5, "writers wait for a copy that cannot catch up");
         if is_accepted {
