@@ -45,6 +45,7 @@ def case():
     restore = f"emberfs backup restore /v/ada --into {v}/ada {REPO} --at {whole}"
     must(f"emberfs volume set {v} --quota-files {'off' if rig.CONTROL else 50}")
     rig.need(bool(run(restore)[0]) != rig.CONTROL, "the first restore did not end as planned")
+    rig.need(rig.CONTROL or os.path.exists(f"{v}/ada/EMBERFS-RESTORE-INCOMPLETE"), "there is no marker")
     must(f"emberfs volume set {v} --quota-files off")
 
     if rig.VARIANT:

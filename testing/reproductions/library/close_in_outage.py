@@ -6,6 +6,7 @@
   killed    The same for a program in `fail_stop`. Right: it lives.
   slow      The descriptor is real, and has an uncommitted write. The daemon crashes 3 s into the close, and is restarted.
             Right: the close ends within 5 s. In the control the daemon does not crash.
+  syncfs    The same, with a `syncfs` in place of the close.
 """
 
 import os
@@ -17,7 +18,7 @@ import rig
 
 
 def case():
-    is_slow = rig.VARIANT == "slow"
+    is_slow = rig.VARIANT in ("slow", "syncfs")
     options = "" if is_slow or rig.CONTROL else "--unfinalized"
     if rig.VARIANT == "killed":
         rig.must(f"cp {os.path.realpath(sys.executable)} worker")
@@ -40,9 +41,10 @@ def case():
         cluster.fault("cut 1")
         time.sleep(4)
     began = time.monotonic()
-    answer = job.ask("os.close(fd)")
+    call = "syncfs" if rig.VARIANT == "syncfs" else "close"
+    answer = job.ask("__import__('ctypes').CDLL(None).syncfs(fd)" if call == "syncfs" else "os.close(fd)")
     took = time.monotonic() - began
-    return took < 5.5 if is_slow else answer is None, f"close gave {answer or 'success'} after {took:.1f} s"
+    return took < 5.5 if is_slow else answer is None, f"{call} gave {answer or 'success'} after {took:.1f} s"
 
 
 rig.main(case)

@@ -2,6 +2,7 @@
 """One bit flips in a small file of one stopped node's data directory, and the node starts again.
 
 member:    in `nodes.json`, node 2's number becomes 6.
+unchecked: the same, in a file without a checksum, as release 0.4 writes it.
 forgotten: in `nodes.json`, the number of node 5, which has been retired, becomes 1.
 watermark: in `map-watermark.json`, the era 0 becomes 1. All three nodes were down, as after a power cut.
 
@@ -18,6 +19,7 @@ from rig import CONTROL, VARIANT, eventually, main, must, need, run, serves, unt
 
 FLIPS = {
     "member": ("nodes.json", '"node":2', '"node":6', [3]),
+    "unchecked": ("nodes.json", '"node":2', '"node":6', [3]),
     "forgotten": ("nodes.json", '"node":5', '"node":1', [3]),
     "watermark": ("map-watermark.json", '"era":0', '"era":1', [3, 1, 2]),
 }
@@ -39,7 +41,7 @@ def case():
     before = members()
     c.kill(*nodes)
     path = Path("data3", name)
-    text = path.read_text()
+    text = path.read_text().rstrip() if VARIANT == "unchecked" else path.read_text()
     need(text.count(old) == 1, f"unexpected contents: {text}")
     path.write_text("" if CONTROL else text.replace(old, new))
     c.start(*nodes)

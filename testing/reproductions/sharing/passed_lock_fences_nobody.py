@@ -5,6 +5,7 @@ On node 2 a dispatcher takes a flock in volume a, and passes the descriptor to a
 The worker reads a counter in volume b. Node 2 loses the lock. Node 4 takes it, adds one and syncs. The worker then adds one and syncs.
 VARIANT `cut`: node 2 is cut off from a's primary after the handing over. The worker had made one other change between the flock and the handing over.
 VARIANT `crash`: node 2's daemon crashes while the descriptor is still in the socket. The worker makes its other change, and only then takes it.
+VARIANT `crash-read`: the same, but already the worker's read must fail.
 With `-library`, node 2's processes have the library. Right: the worker gets an error. In the control it makes no other change.
 """
 import os
@@ -47,6 +48,9 @@ def case():
         os.stat(f"{near}/a/lock")
     finish_last_job(), take_job()
     seen = worker.ask(read(near))
+    if "read" in rig.VARIANT:
+        rig.need(rival.answer() is None, "the lock did not pass on")
+        return rig.failed(seen), f"the worker's read gave {seen}"
     "crash" in rig.VARIANT or cluster.fault("cut 2 --peer 4")
     rig.need(rival.answer() is None, "the lock did not pass on")
     rival.must(write(rival.must(read(far)) + 1))

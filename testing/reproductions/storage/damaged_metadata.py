@@ -4,6 +4,8 @@
 ext4, xfs: the inode of one table of the index, so that opening it gives EUCLEAN.
 ballast:   the inode of `store/ballast`, which holds no data.
 directory: one bad sector, in the directory `store/segments`.
+store:     the same in `store`.
+index:     the same in `store/index`.
 
 Right: the node serves its mount and catches up by itself, as it does if the same files are garbage or are gone.
 Control: the file or directory is deleted instead.
@@ -32,7 +34,7 @@ def case():
     need(c.start(3), "no plain restart")
     c.stop(3)
     disk, store = c.disks[3], Path(c.data(3), "store")
-    others = {"ballast": store / "ballast", "directory": store / "segments"}
+    others = {"ballast": store / "ballast", "directory": store / "segments", "store": store, "index": store / "index"}
     path = others.get(VARIANT) or min(store.glob("index/*.sst"))
     inode = path.stat().st_ino
     if CONTROL:
@@ -41,7 +43,7 @@ def case():
         disk.detach()
         if VARIANT == "xfs":
             must(f"xfs_db -x -c 'inode {inode}' -c 'write -c core.gen 1234' {disk.device}")
-        elif VARIANT == "directory":
+        elif VARIANT in ("directory", "store", "index"):
             disk.tell("bad " + must(f"debugfs -R 'bmap <{inode}> 0' {disk.device}").split()[-1])
         else:
             must(f"debugfs -w -R 'set_inode_field <{inode}> block[0] 0' {disk.device}")
