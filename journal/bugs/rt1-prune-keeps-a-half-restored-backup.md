@@ -20,4 +20,4 @@ A backup replaces an expired one only if that has all its markers too. `verify` 
 
 ## Test
 
-Cases RT1a and RT1b.
+Cases RT1a and RT1b. The first fix missed the marker of a directory whose name is not UTF-8, since its text has lost those bytes. Such a marker now always counts (case BB8).

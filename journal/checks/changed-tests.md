@@ -1267,3 +1267,47 @@ Those repairs have had no second reader. Nor have the later changes to the cases
 `a_fail_stop_program_is_killed_when_an_upgrade_fails…`, or to three engine tests in which a dead caller's cancelled change now ends with `EINTR`.
 
 `reloads_in_quick_succession_fail_no_call` was [weakened](../flaky-tests.md#reloads-in-quick-succession-y24) until Y24 was fixed.
+
+## Since a3776512
+
+### Judged by the independent tests of the fixes
+
+[Those tests](independent-tests-of-a3776512.md) read the edits that came with the fixes which they attacked. They found nothing lost where only a name, a signature or the mark of an expected failure had changed.
+
+| change | verdict |
+| --- | --- |
+| fsx on the bare mount has no `copy_file_range` | **Weaker**, because the product is (BM5). |
+| AL6's control has `O_DIRECT`, and `many_open_files.py stale` opens read-only | As strict for their own bugs. Both avoid BM5. |
+| Case CO6, unedited | **Weaker in effect**, since `volume move` now refuses before the handover. Case CO6b has been added, and reaches it. |
+| `at_version_2_a_deadline_stops…` | **Weaker** for guests. It no longer shows that a timely write under a lock succeeds, since that is now refused (C17). |
+| M14's test in the mount | **Weaker alone**: it checks the list, and not its effect. That is left to `opens_that_fail…`, which the check did not run. |
+| M13's two tests | Together as strict. The one that passes shows only that a request was made. |
+| F8-race's test | It demands a stricter answer. But `await_sleep` hides that a caller which is still running gets `ESTALE`. |
+| E18's test of 30 writers, and its expected failure with 150 | Stricter. Neither covered refusals, which case BM1 now does. |
+| Two tests in `s3.rs` wait for the catalog's entry | As strict. They can no longer meet a store that freezes before that. |
+| `a_change_that_has_been_sent…` runs for 5 ms first | The same assertions. The child no longer ends in the instant of its change. |
+| D1's three tests | As strict, but they missed BF2. |
+| `pass_token`, `lock_files.rs`, case O1b, `a_migration_refuses_running_nodes…`, `a_finalized_cluster_of_release_0_2…` | As strict. O1b can no longer use the programs of 0.2. |
+| `a_node_that_missed_finalizing…`, `known_bug_until_a_migration…` and `known_bug_a_restart_s_wait…` are removed | Fair. The first two states are refused now, with tests, and a test on real nodes replaces the third. |
+| `reloads_in_quick_succession…`, `a_node_on_an_unmigrated_directory…`, `only_the_operator_restarts…`, `run_with_old_map.py`, F8-restart, `unhooked.txt`, cases SH9, AF7b and AF2d | Stricter |
+
+### Judged by a later review
+
+It wrote none of these changes. It read the Rust tests, and did not run them.
+
+| change | verdict |
+| --- | --- |
+| The simulator's limit for recovery (00bfd145) | **Looser, against our rule for fault tests, and not restored (W26).** It was raised after seed 18 of `--packs` had failed. It is now 8 ms for each chunk of the largest store, if that is over 20 s, even if no disk was emptied. So a stall can pass in any run with over 2,500 chunks. A limit as strict would add only the time of the imports that really ran. |
+| The engine's rig makes instant flushes follow each other in one step (ca70fb93) | Fair, although it changed the timing after two tests had failed. The real flusher does not wait for the engine either, a flush that takes time still takes it, and no limit changed. But those tests say nothing of what the second flush costs. |
+| The journal's `crash.rs` (ca70fb93) | Stricter. The new offsets damage the same records, and the sweep of pages is as wide. The merged test adds a busy and a full journal. It accepts any report of damage, where one of its halves demanded exactly one entry, which `damage_to_a_confirmed_entry…` still does. |
+| Three tests in the store's `lagging.rs` accept the loss (ae5b8f63) | As strict about what an import keeps and drops. They no longer show that it ends without the operator, which is the cost of S8's fix. |
+| `a_failed_write_gives_its_directory_a_rescan…` (cd1e3725) | Stricter. It demands an urgent rescan, and still none before the write is made. |
+| `a_volume_remembers_its_latest_erasures…` (df4e40b6) | As strict. It tests both sides of the new bound. |
+| `a_table_that_was_full_is_empty…` (087c2dd7) | As strict. It had demanded an error of `syncfs` where no change was lost, and now forbids it. |
+| Case RT1 waits for the quota (df4e40b6) | As strict, since the wait comes before the trigger. The case lacked the original's check that the marker exists, which we added. |
+| Cases RT0, RT6 and RL6, against the originals | RT0 is stricter, and the others are the same. |
+| Case BC1 passes if `doctor` refuses the reload (8e044f5a) | **Weaker.** It now ends before any delivery, although the errors remain. Case BC1d has the original's steps, and still shows them. The engine's test that stands for BC1c shows only that the change waits, and not that it is then made. |
+| Case BF2, against the original | BF2VERDICT |
+
+**Removing J1 from the suspected bugs was right.** The manual of 1156deb3 already said that a lock is lost by its taker and by those who share the open file, and a test there demanded that other children get no error.
+So no promise was narrowed. The journal's comparison with a killed parent is not exact, since here the parent lives on, and may be waiting for that child. A program that locks for its child must pass it the descriptor of a `flock`.

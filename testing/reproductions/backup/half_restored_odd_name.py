@@ -16,7 +16,9 @@ def case():
     mail = deliver(f"{v}/home", 40)
     must(f"mv {v}/home {v}/{name} && emberfs backup init {REPO} && emberfs backup run {v} {REPO} && rm -r {v}/{name}")
     restore = f"emberfs backup restore /v/{name} --into {v}/{name} {REPO} --at {backups()[0]['id']}"
-    rig.until("the removal", lambda: " 0 B (" in must(f"emberfs volume set {v} --quota-files 20"))
+    must(f"emberfs volume set {v} --quota-files 10")
+    rig.until("the removed files to stop counting", lambda: rig.run(f"touch {v}/probe")[0] == 0)
+    must(f"emberfs volume set {v} --quota-files 20")
     rig.need("quota exceeded" in say(restore)[1], "the restore has not failed at the quota")
     must(f"ls {v}/{name}/EMBERFS-RESTORE-INCOMPLETE && emberfs volume set {v} --quota-files off")
     say(f"emberfs backup run {v} {REPO} && emberfs backup prune /v --keep-last 1 {REPO}")

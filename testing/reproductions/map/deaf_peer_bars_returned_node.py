@@ -25,7 +25,7 @@ def case():
     c.cut(3, 100), c.start(1)
     until("node 1", lambda: c.is_mounted(1) and serves("m1"))
     until("the withdrawal", lambda: not any(it["is_given_up"] for it in json.loads(must("emberfs node list --json m2"))))
-    works = eventually(lambda: serves("m1/v"), 30)
+    works = eventually(lambda: serves("m1/v"), 10 if VARIANT else 30)
     run("emberfs status --cluster m2", show=True)
     return works, f"node 1 can write: {works}; node 2 can: {serves('m2/v')}"
 

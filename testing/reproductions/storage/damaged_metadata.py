@@ -49,7 +49,7 @@ def case():
             must(f"debugfs -w -R 'set_inode_field <{inode}> block[0] 0' {disk.device}")
         disk.attach()
     c.boot(3)
-    eventually(lambda: c.processes[3].poll() is not None or c.is_healthy(3), 30)
+    eventually(lambda: c.processes[3].poll() is not None or c.is_healthy(3), 12 if VARIANT in ("store", "index") else 30)
     is_healthy, has_mount = c.is_healthy(3), serves("m3/v")
     print(c.complaints(3, 3))
     return is_healthy and has_mount, f"healthy: {is_healthy}; mount works: {has_mount}; exit: {c.processes[3].poll()}"
