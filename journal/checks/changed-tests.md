@@ -1286,6 +1286,9 @@ Those repairs have had no second reader. Nor have the later changes to the cases
 | E18's test of 30 writers, and its expected failure with 150 | Stricter. Neither covered refusals, which case BM1 now does. |
 | Two tests in `s3.rs` wait for the catalog's entry | As strict. They can no longer meet a store that freezes before that. |
 | `a_change_that_has_been_sent…` runs for 5 ms first | The same assertions. The child no longer ends in the instant of its change. |
+| The simulator's limit for recovery, three tests in `lagging.rs`, and case BC1 | **Weaker**, as the review below also found. S8's two tests ignored whether the import was withheld, and now assert it. |
+| The journal's `crash.rs` | Stricter about damage. It drops the direct check that no marker is written before its flush. |
+| The engine's rig, replication's `disk.rs`, and case H7-reload | As strict |
 | D1's three tests | As strict, but they missed BF2. |
 | `pass_token`, `lock_files.rs`, case O1b, `a_migration_refuses_running_nodes…`, `a_finalized_cluster_of_release_0_2…` | As strict. O1b can no longer use the programs of 0.2. |
 | `a_node_that_missed_finalizing…`, `known_bug_until_a_migration…` and `known_bug_a_restart_s_wait…` are removed | Fair. The first two states are refused now, with tests, and a test on real nodes replaces the third. |
@@ -1297,17 +1300,18 @@ It wrote none of these changes. It read the Rust tests, and did not run them.
 
 | change | verdict |
 | --- | --- |
-| The simulator's limit for recovery (00bfd145) | **Looser, against our rule for fault tests, and not restored (W26).** It was raised after seed 18 of `--packs` had failed. It is now 8 ms for each chunk of the largest store, if that is over 20 s, even if no disk was emptied. So a stall can pass in any run with over 2,500 chunks. A limit as strict would add only the time of the imports that really ran. |
+| The simulator's limit for recovery (00bfd145, 85ed6545) | **Still looser, narrowly (W26).** It was raised after seed 18 of `--packs` had failed, against our rule. It is 8 ms for each chunk of the largest store, if that is over 20 s. It now applies only if some import is under way at 20 s. But that import may be stalled, or have begun late, and the time is given to every volume. |
+| Case BB4 founds its cluster at version 3 (e7985a41) | **Weaker.** The original's bug remains after `finalize`. Case BB4b has its steps. |
 | The engine's rig makes instant flushes follow each other in one step (ca70fb93) | Fair, although it changed the timing after two tests had failed. The real flusher does not wait for the engine either, a flush that takes time still takes it, and no limit changed. But those tests say nothing of what the second flush costs. |
 | The journal's `crash.rs` (ca70fb93) | Stricter. The new offsets damage the same records, and the sweep of pages is as wide. The merged test adds a busy and a full journal. It accepts any report of damage, where one of its halves demanded exactly one entry, which `damage_to_a_confirmed_entry…` still does. |
-| Three tests in the store's `lagging.rs` accept the loss (ae5b8f63) | As strict about what an import keeps and drops. They no longer show that it ends without the operator, which is the cost of S8's fix. |
+| Three tests in the store's `lagging.rs` accept the loss (ae5b8f63) | **Weaker, because the product is.** They are as strict about what an import keeps and drops, but no longer show that it ends without the operator, which is the cost of S8's fix. |
 | `a_failed_write_gives_its_directory_a_rescan…` (cd1e3725) | Stricter. It demands an urgent rescan, and still none before the write is made. |
 | `a_volume_remembers_its_latest_erasures…` (df4e40b6) | As strict. It tests both sides of the new bound. |
 | `a_table_that_was_full_is_empty…` (087c2dd7) | As strict. It had demanded an error of `syncfs` where no change was lost, and now forbids it. |
 | Case RT1 waits for the quota (df4e40b6) | As strict, since the wait comes before the trigger. The case lacked the original's check that the marker exists, which we added. |
 | Cases RT0, RT6 and RL6, against the originals | RT0 is stricter, and the others are the same. |
 | Case BC1 passes if `doctor` refuses the reload (8e044f5a) | **Weaker.** It now ends before any delivery, although the errors remain. Case BC1d has the original's steps, and still shows them. The engine's test that stands for BC1c shows only that the change waits, and not that it is then made. |
-| Case BF2, against the original | BF2VERDICT |
+| Case BF2, against the original | **Weaker.** It newly demands the first error, but excuses the second reload, and has the bystander retry. At a54739b8 the original still fails, with `EIO` after all five restarts, although `syncfs` is mended. What remains needs no full table, and a3776512 has it too: a refused lookup does not count as the report of a fence. The new expected failure BF2b shows that. |
 
 **Removing J1 from the suspected bugs was right.** The manual of 1156deb3 already said that a lock is lost by its taker and by those who share the open file, and a test there demanded that other children get no error.
 So no promise was narrowed. The journal's comparison with a killed parent is not exact, since here the parent lives on, and may be waiting for that child. A program that locks for its child must pass it the descriptor of a `flock`.

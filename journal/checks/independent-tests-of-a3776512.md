@@ -1,6 +1,6 @@
 # Independent tests of a3776512, and of its fixes
 
-Three tests took a3776512, and four more each took one group of fixes. All ran the unchanged programs as separate processes, and repeated each find with a control.
+Three tests took a3776512, and six more each took one group of fixes. All ran the unchanged programs as separate processes, and repeated each find with a control.
 The machine was overloaded throughout, so slow calls are only leads. An open id is a row of [the known issues](../../docs/known-issues.md).
 Their verdicts on edited tests are in [changed-tests.md](changed-tests.md#since-a3776512).
 
@@ -74,7 +74,7 @@ Leads:
 Restores matched the mount through upgrades and rollbacks from 0.3 and 0.4. Twenty backups and 207 prunes held on a mock of S3 that broke 4% of its answers.
 It did not run large uploads on a slow link, the files `*#1`, or wrong clocks.
 
-It found [seven regressions](../bugs/bb1-regressions-of-the-backup-fixes.md), BB1 to BB7, of which BB4 is open. BB8 was RT1 for a name that is not UTF-8, and is fixed.
+It found [seven regressions](../bugs/bb1-regressions-of-the-backup-fixes.md), BB1 to BB7, of which a part of BB4 is open (BB4b). BB8 was RT1 for a name that is not UTF-8, and is fixed.
 
 Leads: a spent marker once reached `EMBERFS-MAYBE-MOVED`, which is fixed. A `prune` whose credentials can only delete would leave BB4's state (BB4r).
 
@@ -102,7 +102,7 @@ V21, ST7, PR6, J28, LI15, AF2c, AF3, RL3 and MA5a were only read, and so was RL5
 | find | outcome |
 | --- | --- |
 | BF1. A stranger's lock slowed every change. | [Fixed](../bugs/nl2-passed-lock-fences-nobody.md), except at version 2 |
-| BF2. After one full table, every reload fenced all older processes. | [Fixed](../bugs/d1-full-table-drops-fences.md) |
+| BF2. After one full table, every reload fenced all older processes. | [Fixed](../bugs/d1-full-table-drops-fences.md), except for BF2b |
 | BF3, BF5. `fchmod` failed on a sound descriptor, and succeeded on a fenced one. | [Fixed](../bugs/sh9-fenced-descriptor-changes-attributes.md), except for SH9b |
 | BF4. A socket's `ENOTCONN` killed a `fail_stop` program. | [Fixed](../bugs/rl2-cyrus-bounces-as-node-stops.md) |
 | BF6. Such a program sees errors after its whole node is killed. | Open |
@@ -123,5 +123,31 @@ It did not run Go, Postfix, Exim, Cyrus, or Dovecot under the library. LI7, LI8,
 | BM5. Transfers from a writable descriptor are refused. | Open |
 
 Leads: `open_kept_path` leaks a descriptor if another file takes the name. A withheld target of a rename may give false events (BM6). A slow opener may miss the 40 ms for which a removed file is kept at a quota (BM7).
+
+## The fixes of journals and imports, up to ae5b8f63
+
+Twenty-six power cuts of all nodes lost nothing. Nearly full journals opened whole through upgrades and rollbacks, and `emberfs check` passed with 147,081 calls. Give-ups, J27, PR9 and AD2r were only read.
+
+| find | outcome |
+| --- | --- |
+| BJ1, BJ2. Beside a withheld import, `status` said that all mail could be read. | [Fixed](../bugs/bj2-status-beside-a-withheld-import.md) |
+| BJ3. One bad block can stop a volume. | Open |
+| BJ4. The second flush lengthens takeovers on slow disks. | Open |
+
+Leads, none of them tried: a withheld import on a nearly full disk, with lost rows, or under load; the time that a journal of gigabytes takes to open; a damaged journal of 0.4 whose reserve is spent.
+On tmpfs, `dev slow` costs only one flush, so most cases never meet the second.
+
+## The fixes of deadlines and drains, at df4e40b6
+
+Freezes of 1.5 to 3.2 s under load, H7-reload with writers, and `ok-to-stop` on slow links held. Y23, RT6, BC1 and BC2 were only read.
+It did not try CO3 with many threads, mixed releases, a long freeze with a cut, or random faults.
+
+| find | outcome |
+| --- | --- |
+| BD1. Closes are charged for a freeze that ended seconds ago, since each renews the record of it (`poll_close`). It is a regression. | Open |
+| BD2. After a crash beside a hung disk, calls wait for the disk. The supervisor takes a daemon that hangs in its start for sound. | Open |
+| BD3. `node drain` takes a primary's silence for "no copy is on its way" (`follow_late_copies`). | Open |
+| BD4. Two nodes that are cut off together give up a healthy one, since any one answer will do (`note_contact`). | Open |
+| BD5. Threads that `lseek` one lazy descriptor wait for a frozen daemon in turn. | Open |
 
 The repairs of all these finds have had no independent test.

@@ -1,6 +1,7 @@
 #!/usr/bin/env python3
 """This release takes backups before `finalize`, and an earlier release prunes them. EMBERFS_OLD is that build.
 
+VARIANT `finalized` takes them after `finalize`.
 Right: nothing is lost, so `verify` passes, and a restore of the newest backups succeeds.
 The control prunes with this release.
 """
@@ -16,7 +17,8 @@ def case():
     old = os.environ.get("EMBERFS_OLD", "") + "/emberfs"
     rig.need(os.path.exists(old), "set EMBERFS_OLD to the build of an earlier release")
     c = Plant(tail=schedule())
-    must(f"sed -i 's/^first_version = .*/first_version = 3/' {c.dir}/cluster.toml")
+    if rig.VARIANT != "finalized":
+        must(f"sed -i 's/^first_version = .*/first_version = 3/' {c.dir}/cluster.toml")
     c.up().volume("a", "b")
     top = c.mount(1)
     must(f"emberfs backup run -r {top}")
