@@ -66,6 +66,8 @@ impl<'a> MountPath<'a> {
 
     fn find(At(dir, path): At<'a>, may_be_empty: bool) -> Option<Self> {
         let fits = path.len() < libc::PATH_MAX as usize && (may_be_empty || !path.is_empty());
+        // A handler that forked would return to this search in a child, whose state has been wiped.
+        let signals = BlockedSignals::new();
         let process = Process::get().filter(|_| fits && !settings::leaves_paths_to_kernel())?;
         if path.starts_with(b"/") {
             let (mount, path) = process.mounts.by_path(path)?;
@@ -77,12 +79,11 @@ impl<'a> MountPath<'a> {
                 path,
                 start_mount: None,
                 lazy: None,
-                _signals: BlockedSignals::new(),
+                _signals: signals,
             });
         }
         let may_be_real = || !path.is_empty() && process.mounts.any();
         (descriptors::may_be_lazy(dir.as_raw_fd()) || may_be_real()).then_some(())?;
-        let signals = BlockedSignals::new();
         if let Some(lazy) = descriptors::lazy(dir.as_raw_fd()) {
             let (key, start) = (lazy.key(), Start::Open(lazy.open(), lazy.file()));
             let is_usable = lazy.is_directory() || path.is_empty();
