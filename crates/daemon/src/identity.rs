@@ -62,7 +62,11 @@ pub fn cluster_version(config: &Config) -> Result<ClusterVersion, Error> {
 /// Fails for a cluster without an id. Nothing would tell its disks, its map and its removed volumes from
 /// others of the same name.
 pub fn expect_id(config: &Config) -> Result<(), Error> {
-    if config.needs_migration() { Err(Error::Unmigrated(config.data_dir.clone())) } else { Ok(()) }
+    if !config.needs_migration() {
+        return Ok(());
+    }
+    // A migration is the wrong advice for another cluster's directory.
+    stored_version(config).and(Err(Error::Unmigrated(config.data_dir.clone())))
 }
 
 /// For a migration: tells apart the clusters that have no ids yet, by their authorities.
