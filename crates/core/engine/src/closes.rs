@@ -95,7 +95,10 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
             self.shared.wake_soon();
             return None;
         }
-        behind.inspect(|&it| self.shared.stalls.note_close(close.process, it, self.shared.now));
+        // An exit's further closes follow one that has timed out. One that succeeds passes no wait on.
+        if let Some(stall) = behind.filter(|_| !left.is_empty()) {
+            self.shared.stalls.note_close(close.process, stall, self.shared.now);
+        }
         Some(match close.open {
             // As on Linux, a close does not repeat an error that its descriptor has just given.
             Some((file, handle))
