@@ -1,6 +1,6 @@
 # RT8. A restore of part of a lost home lets every user read it
 
-Suspected by the independent test of the operator's tools at a3776512, and then reproduced. It is open.
+Suspected by the independent test of the operator's tools at a3776512, and then reproduced.
 
 ## How it showed
 
@@ -12,8 +12,8 @@ A home had mode 700, and the Maildir in it could be read by all. The home was re
 
 ## Fix
 
-None has been tried. The restore could refuse a target whose parent is missing, or give those directories the owners and modes that the backup has.
+A missing directory gets the owner and mode of its namesake on the backed-up path, if not everybody could enter that. Directories above the volume are not looked at, since they exist wherever the volume does.
 
 ## Test
 
-Case RT8, as an expected failure.
+Case RT8.

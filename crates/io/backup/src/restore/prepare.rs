@@ -176,6 +176,7 @@ impl RestorePlan<'_> {
         let Some(backup) = backup else { return Ok(Owners::default()) };
         let above = backup.origin.ancestors.iter().take(self.path.len() + 1);
         let (mut of_path, mut is_file) = (above.map(|it| it.uid).collect::<Vec<_>>(), false);
+        let mut private = Vec::new();
         if let Some(index) = index {
             let inside = &self.path[top(backup).len()..];
             for end in 0..=inside.len() {
@@ -185,11 +186,16 @@ impl RestorePlan<'_> {
                     found => found?.and_then(|(_, found)| found),
                 };
                 of_path.push(found.map_or(0, |it| it.uid));
+                if let Some(found) =
+                    found.filter(|it| end > 0 && it.is(Kind::Directory) && it.mode & 0o001 == 0)
+                {
+                    private.push((OsStr::from_bytes(inside[end - 1].as_bytes()).into(), found));
+                }
                 is_file = found.is_some_and(|it| !it.is(Kind::Directory));
             }
         }
         let of_target = of_path.iter().rev().take(1 + usize::from(is_file)).copied().collect();
-        Ok(Owners { of_target, of_path })
+        Ok(Owners { of_target, of_path, private })
     }
 }
 

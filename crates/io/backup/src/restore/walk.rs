@@ -19,10 +19,12 @@ pub struct Owners {
     pub of_target: Vec<u32>,
     /// Those, and the owners of the directories above.
     pub of_path: Vec<u32>,
+    /// The directories on the way that not everybody could enter, by name.
+    pub private: Vec<(std::ffi::OsString, crate::index::Attributes)>,
 }
 
 /// Opens a directory one name at a time. With `makes`, it makes those that are missing, and only this user
-/// may enter the last.
+/// may enter the last. One that was private gets its owner and mode back.
 ///
 /// It follows only the links of root and of this user, and reads each itself, since one of those may lead to
 /// another user's. It refuses a stranger's directory as the target, and on the way if anyone could have made it.
@@ -47,7 +49,9 @@ pub fn open(path: &Path, owners: &Owners, makes: bool) -> io::Result<OwnedFd> {
     let mut dir = rustix::fs::open("/", OFlags::PATH | OFlags::CLOEXEC, Mode::empty())?;
     let (mut left, mut links, mut is_public) = (steps(&path::absolute(path)?, makes), 0, false);
     while let Some((name, may_make)) = left.pop() {
-        let mode = Mode::from_raw_mode(if left.is_empty() { 0o700 } else { 0o755 });
+        let private = owners.private.iter().find(|it| it.0 == name && !left.is_empty());
+        let mode =
+            Mode::from_raw_mode(if left.is_empty() || private.is_some() { 0o700 } else { 0o755 });
         let created = may_make.then(|| rustix::fs::mkdirat(&dir, &name, mode));
         let next = open(&dir, &name, OFlags::PATH | OFlags::NOFOLLOW);
         let next =
@@ -56,6 +60,13 @@ pub fn open(path: &Path, owners: &Owners, makes: bool) -> io::Result<OwnedFd> {
         if FileType::from_raw_mode(found.st_mode) != FileType::Symlink {
             if is_public {
                 expect_owner(&name, found.st_uid, &owners.of_path)?;
+            }
+            if let (Some((_, kept)), Some(Ok(())), [_, 0]) = (private, created, trusted)
+                && found.st_uid == 0
+            {
+                let new_dir = open(&next, ".".as_ref(), OFlags::DIRECTORY)?;
+                std::os::unix::fs::fchown(&new_dir, Some(kept.uid), Some(kept.gid))?;
+                rustix::fs::fchmod(&new_dir, Mode::from_raw_mode(kept.mode))?;
             }
             (dir, is_public) = (next, Mode::from_raw_mode(found.st_mode).contains(Mode::WOTH));
         } else if !trusted.contains(&found.st_uid) {
