@@ -22,6 +22,7 @@ The code, its reviews and these pages are the work of language models. An *indep
 - [Callers never yield](never-yielding.md)
 - [Polling on a machine whose cores are all busy](polling-when-busy.md)
 - [What the fixes cost, and what the first speed work gained](scorecards.md)
+- [What the fixes since release 0.4.0 cost](cost-of-correctness.md)
 - [The build](build.md)
 - [Tests that failed by chance](flaky-tests.md)
 - [The baseline](baseline.md)
@@ -634,3 +635,5 @@ test and its cost. An id is the letter of the review's area and a number. [The k
 - [Y22. A reload beside an unreachable primary fails calls on sound volumes](bugs/y22-reload-fails-sound-volumes.md)
 - [Y23. Five seeds of the simulator gave an unexplained `EIO`](bugs/y23-five-seeds.md)
 - [AU2, and two other runs of the audit that broke a time limit](bugs/au2-leads-of-the-audit.md)
+- [BD1. Closes were charged for a freeze that had ended](bugs/bd1-closes-inherit-a-freeze.md)
+- [LI2d. A handler that forked during the search for a path's mount crashed its child](bugs/li2d-fork-in-the-search-for-a-mount.md)

@@ -65,7 +65,7 @@ Leads:
 
 - A running restore brought back an erased user, and `give-up` succeeded on a node that was cut off. [Both](../bugs/restore-passes-over-a-new-erasure.md) are [fixed](../bugs/give-up-from-a-cut-off-node.md).
   So is the false success of [`disk replace` and `disk clean`](../bugs/st10-drain-ends-early.md).
-- A restore makes the missing directories above its target with mode 755. That is real, and open ([RT8](../bugs/rt8-restore-opens-a-home.md)).
+- A restore makes the missing directories above its target with mode 755. That was real ([RT8](../bugs/rt8-restore-opens-a-home.md)).
 - `--keep-going` restores a marker too, and release 0.4 may leave a newer one (RT5r).
 - Each seen once: a revoked node advises `enroll --renew`, which is refused. `disk age` fails just after a kill. If a repository has lost `config`, `verify` advises `backup init`, which is refused.
 
@@ -144,7 +144,7 @@ It did not try CO3 with many threads, mixed releases, a long freeze with a cut, 
 
 | find | outcome |
 | --- | --- |
-| BD1. Closes are charged for a freeze that ended seconds ago, since each renews the record of it (`poll_close`). It is a regression. | Open |
+| BD1. Closes are charged for a freeze that ended seconds ago, since each renews the record of it (`poll_close`). It is a regression. | [Fixed](../bugs/bd1-closes-inherit-a-freeze.md) |
 | BD2. After a crash beside a hung disk, calls wait for the disk. The supervisor takes a daemon that hangs in its start for sound. | Open |
 | BD3. `node drain` takes a primary's silence for "no copy is on its way" (`follow_late_copies`). | Open |
 | BD4. Two nodes that are cut off together give up a healthy one, since any one answer will do (`note_contact`). | Open |

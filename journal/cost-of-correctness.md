@@ -1,0 +1,16 @@
+# What the fixes since release 0.4.0 cost
+
+We ran `scripts/scorecard target/release --seconds 8 --only local,disk,tmpfs,server,dovecot` on 1156deb3 and a54739b8 in turn, three times each after one run to warm up, on an otherwise idle machine of 32 cores.
+[performance.md](../docs/performance.md#a-servers-load) has each run. These are the medians.
+
+| | 1156deb3 | a54739b8 |
+| --- | --- | --- |
+| write + fsync on disk: median and p99, in ms | 0.59, 2.3 | 0.97, 3.3 |
+| on tmpfs | 0.17, 0.55 | 0.20, 0.56 |
+| Dovecot's deliveries a second: on disk | 1,528 | 861 |
+| on tmpfs | 2,194 | 1,812 |
+| on local ext4, with each build's example | 1,670 | 1,114 |
+
+We did not measure the fixes one by one. The loss on disk fits [the second flush](bugs/s9-flush-confirmed-before-its-marker.md), which tmpfs does not need.
+The last row shows what the example's new settings cost without emberfs. The optimizer's profile was still that of 1156deb3, which may overstate the cost a little.
+The bare mount and an untrusted clock were not measured. In the warm-up, 1156deb3 had a p99 of 30 ms on tmpfs, while the host was busy.
