@@ -244,6 +244,7 @@ test and its cost. An id is the letter of the review's area and a number. [The k
 - [K45. Rows that every copy has lost stop all backups of their volume](bugs/k45-lost-rows-stop-backups.md)
 - [K49. A reload fences a process that keeps a lock](bugs/k49-reload-fences-lock-holders.md)
 - [K49. A reload fenced the holders of locks during a takeover, or beside full disks](bugs/k49-takeovers-and-full-disks.md)
+- [A healthy reload sometimes lost all of a node's locks](bugs/healthy-reload-loses-locks.md)
 - [K53. A node that is refused for its release does not say so](bugs/k53-refused-node-does-not-say-so.md)
 - [K59. Nodes with conflicting lists of revocations each accept a revoked certificate](bugs/k59-conflicting-revocations.md)
 - [L1. An ordinary user reads and writes root's files](bugs/l1-user-reads-roots-files.md)

@@ -120,6 +120,7 @@ pub struct Core {
     common: Arc<Common>,
     polling: Polling,
     flusher: Option<Flusher>,
+    pool: Arc<ShardPool<Shard>>,
     workers: Vec<Worker>,
     coordinator: Coordinator,
 }
@@ -195,13 +196,13 @@ impl Core {
         let shares_processor = config.polling == Polling::Auto && !parts.journal.is_volatile();
         let flusher = shares_processor.then(|| Flusher::new(parts.journal));
         emberfs_shm_server::give_turns(&common.runtime_dir)?;
-        Ok(Self { common, polling: config.polling, flusher, workers, coordinator })
+        Ok(Self { common, polling: config.polling, flusher, pool, workers, coordinator })
     }
 
     /// Serves until a signal says to stop, or until the node cannot go on. The calling thread is the
     /// first engine thread. The first calls may have been waiting `since` before the daemon started.
     pub fn run(self, since: Instant) -> Result<(), Error> {
-        let Self { common, polling, flusher, mut workers, coordinator } = self;
+        let Self { common, polling, flusher, pool, mut workers, coordinator } = self;
         if restart::has_waiting_calls(common.mount.session().as_fd()) {
             common.node_state.resume_waits(since, now());
         }
@@ -220,8 +221,10 @@ impl Core {
         for thread in threads {
             thread.join().expect("a panic ends the daemon");
         }
+        let mut kept = std::mem::take(&mut *emberfs_spin::lock(&common.kept_sessions));
+        // No thread has stopped a shard that was on its way from one to another.
+        kept.extend(pool.remove_rest().map(|mut shard| shard.kept_sessions()));
         common.mount.record_postponed();
-        let kept = std::mem::take(&mut *emberfs_spin::lock(&common.kept_sessions));
         // An unanswered request may be a close, which an old kernel would not send again.
         if !common.mount.session().owes_answers() {
             restart::keep_sessions(&common.runtime_dir, kept);

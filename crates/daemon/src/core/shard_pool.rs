@@ -64,6 +64,11 @@ impl<S> ShardPool<S> {
         self.lock(id).take()
     }
 
+    /// Removes every shard that is still there.
+    pub fn remove_rest(&self) -> impl Iterator<Item = S> {
+        ShardId::all().filter_map(|id| self.remove(id))
+    }
+
     pub fn add_spent(&self, id: ShardId, spent: Duration) {
         self.slots[id.index()].spent.fetch_add(spent.as_nanos() as u64, Relaxed);
     }
@@ -113,6 +118,14 @@ mod tests {
         assert_eq!(neglected(0, 3 * HELD_UP_AFTER), [0; 0], "its only shard is the one that runs");
         pool.begin_pass(1, std::iter::empty(), start);
         assert_eq!(neglected(0, 3 * HELD_UP_AFTER), [0; 0]);
+    }
+
+    #[test]
+    fn a_shard_that_no_thread_has_stopped_is_given_out_once_at_the_end() {
+        let pool = ShardPool::new(ShardId::all().collect(), 2);
+        pool.remove(ShardId::FIRST);
+        assert!(pool.remove_rest().eq(ShardId::all().skip(1)));
+        assert_eq!(pool.remove_rest().count(), 0);
     }
 
     #[test]

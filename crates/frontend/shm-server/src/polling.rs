@@ -258,6 +258,23 @@ mod tests {
     }
 
     #[test]
+    fn a_stopped_server_is_unsettled_by_a_record_but_not_by_a_bell() {
+        for has_record in [false, true] {
+            let dir = tempfile::tempdir().unwrap();
+            let (mut server, socket, sender) = connect(dir.path());
+            let _waiter = has_record.then(|| sender.ask(&REQUEST, &[]).unwrap());
+            server.adopt_arrivals();
+            server.stop();
+            while server.poll().is_some() {}
+            rustix::io::write(&socket, &[0]).unwrap();
+            let limit = Timespec { tv_sec: 60, tv_nsec: 0 };
+            assert_eq!(poll(&mut [PollFd::new(&server, PollFlags::IN)], Some(&limit)), Ok(1));
+            assert!(server.polling.is_ringing());
+            assert_eq!(server.is_settled(), !has_record);
+        }
+    }
+
+    #[test]
     fn a_few_polls_keep_no_thread_awake_but_a_long_run_does() {
         let dir = tempfile::tempdir().unwrap();
         let (mut server, _, sender) = connect(dir.path());
