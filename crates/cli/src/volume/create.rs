@@ -179,14 +179,19 @@ impl Create {
             ensure!(self.resume, "it is one already");
             return unstarted(cluster, path, volume);
         }
-        match DirBuilder::new().mode(0o755).create(path) {
-            Err(error) if error.kind() != ErrorKind::AlreadyExists => return Err(error.into()),
-            _ => {}
-        }
-        let covered = fs::symlink_metadata(path)?;
+        // The node may still know a volume that the map has lost.
+        let advice = "If a restored map has forgotten a volume there, start the nodes that hold it";
+        let covered = match DirBuilder::new().mode(0o755).create(path) {
+            Err(error) if error.kind() != ErrorKind::AlreadyExists => Err(error),
+            _ => fs::symlink_metadata(path),
+        };
+        let covered = match covered {
+            Err(error) if error.raw_os_error() == Some(Errno::EIO.0) => bail!("{error}. {advice}"),
+            covered => covered?,
+        };
         ensure!(covered.is_dir(), "it is not a directory");
         let dir = FileId::from_number(covered.ino());
-        ensure!(dir != FileId::root_of(dir.volume), "it is one already");
+        ensure!(dir != FileId::root_of(dir.volume), "it is one already. {advice}");
         let name = Name::new(path.file_name().context("it has no name")?.as_encoded_bytes())?;
         let way = way_to(cluster, &inside)?;
         check_names(cluster, &inside, &way)?;
