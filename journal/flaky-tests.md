@@ -78,3 +78,13 @@ An independent review judged that change weaker, and against our rule for fault 
 
 It healed its cut only after reaping the killed process. An exit now waits for its change, so the cut of 0.3 s became an outage, and the second process usually got only errors.
 The case now heals after at most 0.3 s more, and the second process still begins only after the reaping. That change has had no second reader.
+
+## A restore that downloaded a little too much
+
+`a_backup_uploads_about_what_has_changed…` allows a restore 176,000 bytes, and one took 176,341. The size varies by a few thousand from run to run. Release 0.4.0 took about 151,000.
+The search for an unfinished restore's marker had opened the backup's index a second time, and so downloaded its manifest again. It now uses the open one. The test is unchanged.
+
+## A forgotten volume that its node still knew
+
+In `a_volume_that_the_map_forgets…`, etcd was slow after its restore, so the restarted node went on with what its last daemon knew, as it has since the fix of CO2. `volume create` then refused the path, but without the advice to
+start the volume's nodes. It now gives that advice. The test is unchanged, and also passed with the node's wait for the map set to zero.

@@ -82,7 +82,13 @@ impl RestorePlan<'_> {
             return Ok(Some(whole));
         }
         for backup in self.enclosing.iter().chain(self.holder()) {
-            match self.half_restored_above(backup) {
+            let found =
+                match held.filter(|_| self.holder().is_some_and(|it| std::ptr::eq(it, backup))) {
+                    Some((index, _)) => self.half_restored_above(backup, index),
+                    None => (self.repository.index(backup))
+                        .and_then(|index| self.half_restored_above(backup, &index)),
+                };
+            match found {
                 Ok(None) => {}
                 // The restore itself needs no listing of the directories above.
                 Err(error) if error.is_damage() || matches!(error, Error::Unreadable(_)) => {}
@@ -92,8 +98,8 @@ impl RestorePlan<'_> {
         Ok(None)
     }
 
-    fn half_restored_above(&self, backup: &Summary) -> Result<Option<PathBuf>> {
-        let (index, depth) = (self.repository.index(backup)?, top(backup).len());
+    fn half_restored_above(&self, backup: &Summary, index: &Index<'_>) -> Result<Option<PathBuf>> {
+        let depth = top(backup).len();
         // An inner volume's backup may be from before that restore.
         let is_affected = |since| {
             let mut peers =
@@ -101,10 +107,10 @@ impl RestorePlan<'_> {
             peers.any(|it| it.id == backup.id || it.id.time() + moved::MARGIN >= since)
         };
         for end in depth..self.path.len() {
-            let Some((inode, _)) = resolve(&index, &self.path[depth..end])? else { break };
-            let listing = tree::list(&index, &(inode, PathBuf::new()))?;
+            let Some((inode, _)) = resolve(index, &self.path[depth..end])? else { break };
+            let listing = tree::list(index, &(inode, PathBuf::new()))?;
             let path = join(Path::new("/"), &self.path[..end]);
-            if marker::unfinished_since(&index, &listing, &path)?.is_some_and(is_affected) {
+            if marker::unfinished_since(index, &listing, &path)?.is_some_and(is_affected) {
                 return Ok(Some(path));
             }
         }
