@@ -88,3 +88,8 @@ The search for an unfinished restore's marker had opened the backup's index a se
 
 In `a_volume_that_the_map_forgets…`, etcd was slow after its restore, so the restarted node went on with what its last daemon knew, as it has since the fix of CO2. `volume create` then refused the path, but without the advice to
 start the volume's nodes. It now gives that advice. The test is unchanged, and also passed with the node's wait for the map set to zero.
+
+## Case NC6 depends on luck
+
+This expected failure showed its bug at once in one full run, and in none of five tries in the next. We know of no change between them that bears on it, so the bug stays open.
+The case is now `timed`, and NC6 lacks an expected failure that `make test` runs.
