@@ -174,6 +174,7 @@ delete_old_locks() {
     made=$(stat -c %Y "$lock") && [ "$made" -lt "$(stat -c %Y $WORK/cluster/migration.json)" ] && rm -v "$lock"
 }
 trust_clock() { sed -i '1i clock_runs_through_pauses = true' "$CONFIG"; }
+roles() { ROLES=$1; }  # for the load that the next boot starts
 stop() {  # ends the clients and then the node, as `systemctl stop` does
     note "$NODE stop"
     kill -STOP "$loaded" && pgrep --parent "$loaded" | xargs kill -KILL "$loaded"

@@ -131,9 +131,12 @@ impl Dovecot {
         Ok(Self { server, format: settings.format, imap: *imap, lmtp: *lmtp })
     }
 
-    /// Whether one of its programs, such as `imap`, has a process.
-    pub fn runs(&self, program: &str) -> bool {
-        self.server.programs().iter().any(|it| it == program)
+    /// Whether it has IMAP sessions, and all of them are hibernated.
+    pub fn hibernates(&self) -> Result<bool> {
+        let mut ss = std::process::Command::new("ss");
+        ss.args(["-Htnp", "state", "established", "src", &self.imap.to_string()]);
+        let owners = String::from_utf8(ss.output()?.stdout)?;
+        Ok(owners.contains("\"imap-hibernate\"") && !owners.contains("\"imap\""))
     }
 
     /// All that it has logged.

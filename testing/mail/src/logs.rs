@@ -34,14 +34,21 @@ impl Warnings {
         heads.map(|head| head.rsplit_once("mdbox: ").map_or(head, |(_, path)| path))
     }
 
+    /// How many lines say `words` of the same node and service as `like`. Their order tells nothing,
+    /// since the master reports a death through the worker's own channel.
+    fn count(&self, words: &str, like: &str) -> usize {
+        let is_alike = |line: &&String| (node(line), service(line)) == (node(like), service(like));
+        self.0.iter().filter(is_alike).filter(|line| line.contains(words)).count()
+    }
+
     /// Fails if any is unexpected.
     pub fn check(&self) -> Result<()> {
         let interrupted = self.interrupted();
         let is_expected = |line: &str| {
             let recovers = says(line, &MARKS) || says(line, &RECOVERY);
-            let is_killed_there = |it: &String| says(it, &KILLED) && node(it) == node(line);
             says(line, &KILLED)
-                || (line.contains(THROTTLED) && self.0.iter().any(is_killed_there))
+                || (line.contains(THROTTLED)
+                    && self.count(THROTTLED, line) <= self.count(KILLED[0], line))
                 || (recovers && user(line).is_some_and(|it| interrupted.contains(it)))
         };
         let rest: Vec<_> =
@@ -58,6 +65,11 @@ fn says(line: &str, any: &[&str]) -> bool {
 /// A site's lines begin as `node 1:`.
 fn node(line: &str) -> Option<&str> {
     line.split(':').next()
+}
+
+/// The master's lines have `service(lmtp)`.
+fn service(line: &str) -> Option<&str> {
+    Some(line.split_once("service(")?.1.split_once(')')?.0)
 }
 
 /// A worker's lines begin as `lmtp(ada)<pid>`.
@@ -77,13 +89,14 @@ mod tests {
     }
 
     #[test]
-    fn a_service_may_be_throttled_only_where_workers_were_killed() {
+    fn a_service_may_be_throttled_only_once_for_each_of_its_killed_workers() {
         let killed = "node 1: lmtp(2): Fatal: master: service(lmtp): child 2 killed with signal 9";
-        let check = |node| {
-            let throttled = format!("node {node}: master: Error: service(lmtp): {THROTTLED}");
-            Warnings(vec![killed.into(), throttled]).check()
+        let passes = |node, service, times| {
+            let throttled = format!("node {node}: master: Error: service({service}): {THROTTLED}");
+            Warnings([vec![killed.into()], vec![throttled; times]].concat()).check().is_ok()
         };
-        assert!(check(1).is_ok() && check(2).is_err());
+        assert!(passes(1, "lmtp", 1));
+        assert!(!passes(2, "lmtp", 1) && !passes(1, "imap", 1) && !passes(1, "lmtp", 2));
     }
 
     #[test]

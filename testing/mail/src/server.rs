@@ -59,17 +59,6 @@ impl Server {
         Ok(server)
     }
 
-    /// The names of its master's children.
-    pub fn programs(&self) -> Vec<String> {
-        let read = |path: String| fs::read_to_string(path).unwrap_or_default();
-        let children = |pid: &str| read(format!("/proc/{pid}/task/{pid}/children"));
-        let workers = children(children(&self.reaper.id().to_string()).trim());
-        workers
-            .split_whitespace()
-            .map(|pid| read(format!("/proc/{pid}/comm")).trim().into())
-            .collect()
-    }
-
     pub fn log(&self) -> String {
         String::from_utf8_lossy(&fs::read(&self.log).unwrap_or_default()).into_owned()
     }

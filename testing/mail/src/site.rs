@@ -78,9 +78,7 @@ impl Site {
                 // Until one worker has ended well, the master takes deaths for a broken set-up and
                 // backs off for up to a minute. On a real site one has; here the first visit ends one.
                 overrides: if self.hibernates_soon {
-                    // Without spare processes, a session is hibernated when no `imap` runs.
-                    "service lmtp {\n  service_count = 1\n}\nimap_hibernate_timeout = 5s\n\
-                     service imap {\n  process_min_avail = 0\n}"
+                    "service lmtp {\n  service_count = 1\n}\nimap_hibernate_timeout = 5s"
                 } else {
                     "service lmtp {\n  service_count = 1\n}"
                 },

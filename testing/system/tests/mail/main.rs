@@ -72,17 +72,17 @@ fn a_client_in_idle_hears_of_mail_in_an_mdbox_whoever_delivered_it() {
     check_idle(Format::Mdbox, [Way::Mount, Way::Library, Way::Mount]);
 }
 
-#[test]
-fn hibernated_clients_hear_of_mail_also_after_a_takeover_and_a_reload() {
+/// Mail comes for hibernated clients, also after a takeover and a reload.
+fn check_hibernation(format: Format) {
     let mut site = Site::on(cluster().start().unwrap()).unwrap();
     site.hibernates_soon = true;
-    site.start_dovecots(Format::Maildir, [Way::Library, Way::Library, Way::Mount], false).unwrap();
+    site.start_dovecots(format, [Way::Library, Way::Library, Way::Mount], false).unwrap();
     let mut clients = [2, 3].map(|node| Imap::open(site.dovecot(node).imap, "ada").unwrap());
     for client in &mut clients {
         client.idle().unwrap();
     }
     let mut check = |node, count: usize| {
-        let is_hibernated = |node| !site.dovecot(node).runs("imap");
+        let is_hibernated = |node| site.dovecot(node).hibernates().unwrap();
         wait_for("hibernation", || (is_hibernated(2) && is_hibernated(3)).then_some(())).unwrap();
         deliver(&site, node, "ada", Message(count as u64));
         for client in &mut clients {
@@ -101,15 +101,34 @@ fn hibernated_clients_hear_of_mail_also_after_a_takeover_and_a_reload() {
     check(2, 4);
 }
 
-/// Dovecot inherits the setting, so these tests are run again in a process that has it.
+#[test]
+fn a_hibernated_client_hears_of_mail_in_a_maildir() {
+    check_hibernation(Format::Maildir);
+}
+
+#[test]
+fn a_hibernated_client_hears_of_mail_in_an_mdbox() {
+    check_hibernation(Format::Mdbox);
+}
+
+/// Dovecot inherits the setting, so a pair of tests is run again in a process that has it.
+fn repeat_with(descriptors: &str, pair: &str) {
+    let mut tests = std::process::Command::new(std::env::current_exe().unwrap());
+    tests.arg(pair).env("EMBERFS_DESCRIPTORS", descriptors);
+    let printed = String::from_utf8(tests.output().unwrap().stdout).unwrap();
+    assert!(printed.contains("test result: ok. 2 passed"), "{descriptors}: {printed}");
+}
+
 #[test]
 fn dovecot_also_works_with_real_and_with_mixed_descriptors() {
     for descriptors in ["real", "mixed"] {
-        let mut tests = std::process::Command::new(std::env::current_exe().unwrap());
-        tests.arg("a_client_in_idle_hears").env("EMBERFS_DESCRIPTORS", descriptors);
-        let printed = String::from_utf8(tests.output().unwrap().stdout).unwrap();
-        assert!(printed.contains("test result: ok. 2 passed"), "{descriptors}: {printed}");
+        repeat_with(descriptors, "a_client_in_idle_hears");
     }
+}
+
+#[test]
+fn hibernation_also_works_with_real_descriptors() {
+    repeat_with("real", "a_hibernated_client_hears");
 }
 
 #[test]
