@@ -58,3 +58,17 @@ Only the tests marked "ran" were run. The rest was judged by reading, and nothin
 
 00bfd145 raised the simulator's limit for recovery from 20 s to twice the time of the longest import, if that is more, after a seed of `--packs` had failed.
 The new limit applies in every mode, and whether or not an import is under way. This review only read that change.
+
+## Restored since that review
+
+| test | now | ran on 447e5fa2 |
+| --- | --- | --- |
+| 5 | The loss of a writer on the bare mount excuses no error. The 5 s stay, since the primary records a loss only when the lease has ended, and a descriptor from before that must hear of it. A writer stops at its first error, so there is nothing to count. | `1-short` passed twice. |
+| 8 | Movers and senders begin after the migration. | The plan passed, with 118,000 transfers judged. |
+| 9 | Half of the freezes stop the supervisor too. A seed's other choices are as before. | One plan, whose two freezes happened to be short |
+| 15 | A service may be throttled once for each of its own workers that was killed on that node. | |
+| 18 | Hibernation is tested with the example's spare workers, in both formats, and with real descriptors too. | All three tests passed. |
+| 19 | `scripts/explore` draws a new seed. | The property tests passed with seed 170109. |
+
+The owner's cases D2a and D2b waited until no `imap` process ran. Their control timed out there too, on a local disk, while Dovecot's log showed a hibernated session.
+Our copies ask `ss` who has the connection. They and their controls pass.

@@ -203,7 +203,7 @@ class Volume:
                 self.covering[target].append((opened[target], who, call))
             if (call.verb, call.outcome) == ("fsync", "EIO") and target in self.logs:
                 self.failed_fsyncs[call.line] = target, opened[target]
-            if call.verb in ("append", "lock"):
+            if call.verb == "lock" or (call.verb, head[3]) == ("append", "library"):  # A write on the bare mount returns committed.
                 self.lease_uses[target].append((node, call))
             if call.verb == "truncate":
                 self.truncations[me].append((call.began, call.ended))
