@@ -23,7 +23,12 @@ More reads for each volume. If the root volume has busy mail of its own, most su
 
 Cases AR1a, AR1b and AR1c.
 
-## Is a warning enough?
+## A warning was not enough
 
-We looked at AR1b and AR1c again, and kept it. The promise is that a moved file is restored, or that the restore says that it may be missing. The command has restored all that its path's backup holds.
-The other files are another volume's removals, most of which are expunges, so a failure would meet nearly every such restore and nothing could clear it. The runbook has the step that fetches them.
+We first kept the warning for AR1b and AR1c. But each command exited with 0, and the mail was not back.
+A failure would meet nearly every such restore, and nothing could clear it. A copy in each volume could fill a new cluster, since a removed volume counts whole.
+
+So a restore in place now puts those files at the top of the mount, where a restore of `/` would. All volumes' restores share that directory. Each keeps the complete files that it finds, and leaves the others' temporary files alone.
+The cost is that a restore writes outside its `DIR`, which it says. It still only warns if its mount shows just a subtree, or its user cannot write at the top.
+
+Cases AR1b and AR1c now demand the mail. `restores_of_single_volumes_share_one_copy…` runs two restores at once.

@@ -16,7 +16,7 @@ use anyhow::{Context, Result, bail, ensure};
 use chrono::{DateTime, Utc};
 use clap::Args;
 use emberfs_admin::mounts;
-use emberfs_backup::is_left_by_restore;
+use emberfs_backup::{is_left_by_restore, is_unspent_marker};
 use emberfs_types::{
     AdminOp, Errno, FileId, InodeId, Kind, Removal, Reply, Trash, TrashOp, Version, VolumeId,
     erasure_tag,
@@ -84,7 +84,7 @@ pub fn run(arguments: &Arguments) -> Result<()> {
     let (start, present) = (cluster.path(&volume), files_below(&path, top.volume)?);
     let (id, former) = (Some(FileId::root_of(top.volume)), Vec::new());
     let mut waiting = vec![Directory { path: start, id, former }];
-    let (dry_run, [restored, skipped, linked, erased, folders]) =
+    let (dry_run, [restored, skipped, linked, erased, folders, markers]) =
         (arguments.dry_run, Default::default());
     let mut work = Undelete {
         cluster,
@@ -100,6 +100,7 @@ pub fn run(arguments: &Arguments) -> Result<()> {
         linked,
         erased,
         folders,
+        markers,
     };
     let (mut outcome, mut too_deep) = (Ok(()), None);
     while let Some(directory) = waiting.pop().filter(|_| outcome.is_ok()) {
@@ -130,6 +131,11 @@ pub fn run(arguments: &Arguments) -> Result<()> {
         "{} removed files or directories stay in the trash, because their names are taken. To bring one \
          back, rename what has its name within its directory, and give the command again",
         work.skipped.len()
+    );
+    ensure!(
+        work.markers.is_empty(),
+        "{} of the directories that have come back may be half restored",
+        work.markers.len()
     );
     let is_idle = work.restored.is_empty() && work.linked.is_empty();
     ensure!(!is_idle, "the trash has nothing to bring back at {} from that time", safe(&work.path));
@@ -284,6 +290,8 @@ struct Undelete {
     erased: BTreeSet<PathBuf>,
     /// Dovecot's folders, which have come back under new names.
     folders: BTreeSet<PathBuf>,
+    /// The markers of restores that have come back with their directories.
+    markers: BTreeSet<PathBuf>,
 }
 
 impl Undelete {
@@ -315,7 +323,8 @@ impl Undelete {
             // A deleted folder's index says so, and Dovecot would refuse to open the folder.
             let is_dead_index = self.folders.contains(&dir.path)
                 && removal.name.as_bytes().starts_with(b"dovecot.index");
-            let is_restores_own = is_left_by_restore(removal, dir.former.contains(&removal.dir));
+            let is_marker = is_unspent_marker(removal) && dir.former.contains(&removal.dir);
+            let is_restores_own = is_left_by_restore(removal) && !is_marker;
             if ((is_lock || is_restores_own) && path != wanted)
                 || is_dead_index
                 || !(path.starts_with(&wanted) || (is_directory && concerns(&path)))
@@ -349,6 +358,7 @@ impl Undelete {
                             Directory { path: path.clone(), id, former: vec![removal.inode] },
                         );
                     }
+                    self.markers.extend(is_marker.then(|| path.clone()));
                     self.restored.insert(path);
                 }
                 Err(Errno::EEXIST) if is_directory && let Some(same) = below.get_mut(&path) => {
@@ -450,6 +460,12 @@ impl Undelete {
     fn report(&self, json: bool) {
         for path in self.erased.iter().map(safe) {
             eprintln!("Note: {path} was erased, so what had that name until then is left out.");
+        }
+        for path in self.markers.iter().map(safe) {
+            eprintln!(
+                "Warning: {path} says that a restore there is unfinished. If that restore had ended, remove \
+                 this file. Otherwise finish it. Until then, later backups count as half restored."
+            );
         }
         if json {
             let [restored, skipped, linked] = [&self.restored, &self.skipped, &self.linked]

@@ -4,7 +4,7 @@
 `staged`: the new cluster is backed up after its first volume is back, and before the others are made.
 `root`: the home came from the root volume, whose own files are restored by their paths, as the runbook says.
 `removed`: the home came from a volume that was then removed.
-Right (docs/backup.md): the mail is restored, or a restore says that it may be missing.
+Right (docs/backup.md): the mail is restored.
 The control of `staged` leaves out that backup, and the others restore `/` with one command.
 """
 
@@ -65,7 +65,7 @@ def case():
     print(rig.contents("notes").decode())
     there = {rig.contents(f"{at}/{name}") for at, _, names in os.walk(new) for name in names}
     back = sum(data in there for data in mail)
-    return back == len(mail) or any(warned), f"{back} of {len(mail)} messages are back; warned: {any(warned)}"
+    return back == len(mail), f"{back} of {len(mail)} messages are back; warned: {any(warned)}"
 
 
 rig.main(case)

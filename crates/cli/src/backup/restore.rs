@@ -109,6 +109,7 @@ impl Restore {
                 .map_err(|error| Error::Refused(format!("{error:#}")))
         };
         let lock_files = &self.lock_files()?;
+        let mount = self.mount_if_in_place();
         let options = RestoreOptions {
             overwrite: self.overwrite,
             allow_missing_volumes: self.allow_missing_volumes,
@@ -116,7 +117,8 @@ impl Restore {
                 Error::File(..) => eprintln!("Skipped {}", safe(error.to_string())),
                 _ => eprintln!("Skipped {}: {}", safe(path), safe(error.to_string())),
             }),
-            create_volumes: self.is_in_place().then_some(&create_volumes),
+            create_volumes: mount.is_some().then_some(&create_volumes),
+            top: mount.as_ref().filter(|it| it.root == Path::new("/")).map(|it| &*it.point),
             lock_files,
         };
         if self.dry_run {
@@ -205,10 +207,10 @@ impl Restore {
         Ok(protections.into_iter().flat_map(|it| it.lock_files).collect())
     }
 
-    /// Whether the target is the same path in an emberfs mount.
-    fn is_in_place(&self) -> bool {
-        let mount = mounts::containing(&self.into).ok().flatten();
-        mount.is_some_and(|(_, inside)| names(&inside).eq(names(&self.path)))
+    /// The emberfs mount in which the target has the restored path, if there is one.
+    fn mount_if_in_place(&self) -> Option<mounts::Mount> {
+        let (mount, inside) = mounts::containing(&self.into).ok()??;
+        names(&inside).eq(names(&self.path)).then_some(mount)
     }
 }
 

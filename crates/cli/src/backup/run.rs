@@ -97,7 +97,27 @@ impl Options {
             follow(inner, json, &mut done, &mut failed);
             waiting = outer;
         }
+        if let Err(error) = self.warn_of_markers(location, &done) {
+            eprintln!(
+                "Note: the backups were not checked for half-restored directories: {error:#}."
+            );
+        }
         conclude(&done, failed.len(), total, json)
+    }
+
+    /// Such a backup is exact, but does not pass for the directory in a restore.
+    fn warn_of_markers(&self, location: &Location, done: &BTreeMap<String, Summary>) -> Result<()> {
+        if done.is_empty() {
+            return Ok(());
+        }
+        let repository = Repository::open(&location.access(Some(&self.paths[0]))?)?;
+        for path in repository.half_restored(done.values())?.iter().map(show::safe) {
+            eprintln!(
+                "Warning: {path} is half restored, so this backup will not pass for it. Finish that \
+                 restore, or remove EMBERFS-RESTORE-INCOMPLETE there, and take another backup."
+            );
+        }
+        Ok(())
     }
 
     /// The volumes to back up, by their top directories, each with a path that leads into it.

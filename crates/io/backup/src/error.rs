@@ -17,7 +17,7 @@ pub enum Error {
         "cannot use the repository {repository}: {cause}. Check that it can be reached, and for \
          S3 check the AWS_* variables"
     )]
-    Storage { repository: String, cause: String },
+    Storage { repository: String, cause: String, is_denied: bool },
     #[error(
         "{0} is not a backup repository. Create it with `emberfs backup init`. A directory must \
          be mounted at the same path on every node"

@@ -56,5 +56,7 @@ pub use error::{Error, Result};
 pub use manifest::{Addenda, BackupId, Member, Origin, Summary, date, in_run};
 pub use prune::{Pruned, Retention};
 pub use repository::{Access, Repository};
-pub use restore::{MaybeMoved, RestoreOptions, RestorePlan, Restored, is_left_by_restore};
+pub use restore::{
+    MaybeMoved, RestoreOptions, RestorePlan, Restored, is_left_by_restore, is_unspent_marker,
+};
 pub use verify::Verified;

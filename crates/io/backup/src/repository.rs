@@ -92,9 +92,7 @@ impl Repository {
         }
         let storage = Storage::probe(url, &access.variables)?;
         match storage.get(CONFIG) {
-            Err(Error::Missing(_))
-                if storage.list("manifests")?.is_empty()
-                    && !storage.exists(catalog::VOLUMES)? => {}
+            Err(Error::Missing(_)) if !has_backups(&storage)? => {}
             Ok(_) | Err(Error::Missing(_)) => return Err(Error::AlreadyARepository(url.clone())),
             Err(error) => return Err(error),
         }
@@ -108,7 +106,9 @@ impl Repository {
 
     /// Opens a repository, and checks the key.
     pub fn open(access: &Access) -> Result<Self> {
-        let config = match Storage::probe(&access.url, &access.variables)?.get(CONFIG) {
+        let storage = Storage::probe(&access.url, &access.variables)?;
+        let config = match storage.get(CONFIG) {
+            Err(Error::Missing(_)) if has_backups(&storage).unwrap_or(false) => None,
             Err(Error::Missing(_)) => return Err(Error::NotARepository(access.url.clone())),
             config => serde_json::from_slice::<Config>(&config?).ok(),
         };
@@ -117,7 +117,7 @@ impl Repository {
             .ok_or_else(|| {
                 let url = &access.url;
                 Error::Refused(format!(
-                    "{url}/{CONFIG} is damaged. Put back the copy kept with the key"
+                    "{url}/{CONFIG} is damaged or gone. Put back the copy kept with the key"
                 ))
             })?;
         if config.format != FORMAT {
@@ -243,6 +243,10 @@ impl Repository {
     pub(crate) fn prefix(&self, path: &[u8]) -> String {
         components(path).flat_map(|name| ["/".into(), self.key.pseudonym(name)]).collect()
     }
+}
+
+fn has_backups(storage: &Storage) -> Result<bool> {
+    Ok(!storage.list("manifests")?.is_empty() || storage.exists(catalog::VOLUMES)?)
 }
 
 /// Whether this has the form of a volume's prefix.

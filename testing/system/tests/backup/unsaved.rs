@@ -1,9 +1,12 @@
 //! Volumes that have no backup, or have lost one.
 
 use std::fs;
+use std::process::Command;
+
+use emberfs_harness::Cluster;
 
 use crate::trash::{shell, two_volumes, undelete};
-use crate::{Repo, builder, healthy, json_of, text};
+use crate::{Repo, builder, expect_failure, healthy, json_of, text};
 
 #[test]
 fn verify_misses_a_volume_without_a_backup_and_a_backup_that_has_left_no_trace() {
@@ -96,6 +99,65 @@ fn a_finished_restores_marker_does_not_come_back_with_its_directory() {
     assert_eq!(shell(&home, "ls -A"), "m\n");
 }
 
+/// Leaves the home `ada` half restored in place, after its message `large` has exceeded a quota.
+fn fail_a_restore(cluster: &Cluster, repo: &Repo) {
+    let top = cluster.mount(1);
+    shell(
+        &top,
+        "mkdir -p mail/ada; echo old > mail/ada/m; head -c 4M /dev/urandom > mail/ada/large",
+    );
+    repo.run(&top);
+    shell(&top, "rm mail/ada/large");
+    cluster.emberfs(&[&"volume", &"set", &top, &"--quota-bytes=2M"]).unwrap();
+    let home = top.join("mail/ada");
+    repo.fails(&[&"restore", &"/mail/ada", &"--into", &home, &"--overwrite"], "quota");
+    cluster.emberfs(&[&"volume", &"set", &top, &"--quota-bytes=1G"]).unwrap();
+}
+
+#[test]
+fn a_restore_that_keeps_going_does_not_bring_back_an_earlier_restores_marker() {
+    let (cluster, repo) = (healthy(builder()), Repo::in_directory());
+    let (top, home) = (cluster.mount(1), cluster.mount(1).join("mail/ada"));
+    fail_a_restore(&cluster, &repo);
+    let half = repo.run(&top);
+    for path in ["/mail", "/mail/ada"] {
+        shell(&top, "rm -r mail/ada");
+        let (into, at) = (top.join(&path[1..]), text(&half["id"]));
+        repo.fails(
+            &[&"restore", &path, &"--at", &at, &"--into", &into, &"--keep-going"],
+            "INCOMPLETE",
+        );
+        shell(&into, "rm $(ls EMBERFS-RESTORE-INCOMPLETE* | tail -1)");
+        shell(&home, "echo new > m");
+        repo.run(&top);
+        repo.ok(&[&"restore", &"/mail/ada", &"--into", &home, &"--overwrite"]);
+        assert_eq!(shell(&home, "cat m"), "new\n");
+    }
+}
+
+#[test]
+fn undelete_fails_if_it_brings_back_a_marker_that_no_restore_has_emptied() {
+    let (cluster, repo) = (healthy(builder()), Repo::in_directory());
+    let home = cluster.mount(1).join("mail/ada");
+    fail_a_restore(&cluster, &repo);
+    shell(&home, "rm EMBERFS-RESTORE-INCOMPLETE; echo new > m; rm -r $PWD");
+    expect_failure(&mut undelete(&home), "INCOMPLETE says that a restore there is unfinished");
+    assert_eq!(shell(&home, "cat m"), "new\n");
+}
+
+#[test]
+fn a_prune_that_may_delete_but_not_write_removes_nothing() {
+    let (cluster, repo) = (healthy(builder()), Repo::in_directory());
+    let [_, _] = [(); 2].map(|()| repo.run(&cluster.mount(1)));
+    shell(&repo.path(""), "chmod -R a-w $(find . -name catalogs)");
+    let prune = repo.command(&[&"prune", &"--keep-last=1"]);
+    let mut limited = Command::new("setpriv");
+    limited.arg("--bounding-set=-dac_override").arg(prune.get_program()).args(prune.get_args());
+    expect_failure(&mut limited, "Permission denied");
+    repo.ok(&[&"verify"]);
+    assert_eq!(repo.objects("manifests").len(), 2);
+}
+
 #[test]
 fn verify_misses_an_older_backup_that_has_lost_both_its_manifest_and_its_receipt() {
     let (cluster, repo) = (healthy(builder()), Repo::in_directory());
@@ -103,4 +165,20 @@ fn verify_misses_an_older_backup_that_has_lost_both_its_manifest_and_its_receipt
     let traces = repo.objects("").into_iter().filter(|path| path.ends_with(text(&lost["id"])));
     traces.for_each(|path| fs::remove_file(path).unwrap());
     repo.fails(&[&"verify"], "damaged");
+}
+
+#[test]
+fn a_repository_that_has_lost_its_config_is_not_taken_for_none() {
+    let (cluster, repo) = (healthy(builder()), Repo::in_directory());
+    repo.run(&cluster.mount(1));
+    shell(&repo.path(""), "rm */config");
+    repo.fails(&[&"verify"], "Put back the copy");
+}
+
+#[test]
+fn a_backup_names_the_directories_that_it_has_found_half_restored() {
+    let (cluster, repo) = (healthy(builder()), Repo::in_directory());
+    fail_a_restore(&cluster, &repo);
+    let said = repo.command(&[&"run", &cluster.mount(1)]).output().unwrap().stderr;
+    assert!(String::from_utf8_lossy(&said).contains("/mail/ada is half restored"));
 }

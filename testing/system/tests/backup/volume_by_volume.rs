@@ -3,7 +3,7 @@
 use serde_json::Value;
 
 use crate::trash::{shell, two_volumes};
-use crate::{Repo, builder, healthy};
+use crate::{Repo, builder, healthy, json_of};
 
 #[test]
 fn the_restore_of_one_volume_keeps_or_reports_what_may_have_moved_to_another() {
@@ -29,4 +29,29 @@ fn the_restore_of_one_volume_keeps_or_reports_what_may_have_moved_to_another() {
     let report = repo.ok(&[&"restore", &"/from", &"--into", &from]);
     assert_eq!(shell(&from, "cat EMBERFS-MAYBE-MOVED-*/*/ada/1"), "mail\n");
     assert_eq!(report["moves_may_be_missing_since"], Value::Null);
+}
+
+#[test]
+fn restores_of_single_volumes_share_one_copy_of_what_has_left_the_volume_above() {
+    let (old, repo) = (healthy(builder()), &Repo::in_directory());
+    two_volumes(&old);
+    shell(&old.mount(1), "mkdir ada; for n in $(seq 100); do echo $n > ada/$n; done");
+    repo.ok(&[&"run", &"--recursive", &old.mount(1)]);
+    shell(&old.mount(1), "mv ada to");
+    repo.run(&old.mount(1));
+    drop(old);
+
+    let new = healthy(builder());
+    let restores = ["/from", "/to"].into_iter().zip(two_volumes(&new));
+    let restores =
+        restores.map(|(path, into)| repo.command(&[&"restore", &path, &"--into", &into]));
+    std::thread::scope(|scope| {
+        for mut restore in restores {
+            scope.spawn(move || {
+                assert_eq!(json_of(restore.arg("--json"))["maybe_moved"][0]["whole"], true);
+            });
+        }
+    });
+    assert_eq!(shell(&new.mount(1), "find . -type f | wc -l"), "100\n");
+    assert_eq!(shell(&new.mount(1), "cat EMBERFS-MAYBE-MOVED-*/*/ada/7"), "7\n");
 }

@@ -3,7 +3,7 @@
 //! An attempt holds the marker's lock from before its first change until after its last, so no two run at
 //! once. A later attempt must read the same backups, or the target would hold a mixture of two trees.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::OsStr;
 use std::fs::{self, File, TryLockError};
 use std::io::{self, Read, Write};
@@ -182,12 +182,18 @@ pub fn remove(target: &Target, path: &Path) -> Result<()> {
     target.remove(path)
 }
 
-/// Whether a removed file is one that a restore had made for itself. A marker that was in force
-/// does not count if it comes back `with_its_directory`.
-pub fn is_left_by_restore(removal: &Removal, with_its_directory: bool) -> bool {
+/// Whether a removed file is one that a restore had made for itself.
+pub fn is_left_by_restore(removal: &Removal) -> bool {
     let name = OsStr::from_bytes(removal.name.as_bytes());
-    let is_spent_marker = is_name(name) && (removal.is_empty || !with_its_directory);
-    removal.kind != Kind::Directory && (is_spent_marker || Temporaries::maker_of(name).is_some())
+    removal.kind != Kind::Directory && (is_name(name) || Temporaries::maker_of(name).is_some())
+}
+
+/// Whether a removed file is a marker that no finished restore has emptied. Nothing shows whether it
+/// was still in force, or an operator or release 0.4 had done with it.
+pub fn is_unspent_marker(removal: &Removal) -> bool {
+    removal.kind == Kind::File
+        && !removal.is_empty
+        && is_name(OsStr::from_bytes(removal.name.as_bytes()))
 }
 
 /// The directories of a backup whose restores in place were unfinished. This reads its whole index.
@@ -248,15 +254,25 @@ pub fn unfinished_since(
     listing: &Listing,
     restored: &Path,
 ) -> Result<Option<DateTime<Utc>>> {
+    Ok(in_listing(index, listing, restored)?.into_values().min())
+}
+
+/// The markers of such restores, each with its time.
+pub fn in_listing(
+    index: &Index<'_>,
+    listing: &Listing,
+    restored: &Path,
+) -> Result<BTreeMap<InodeId, DateTime<Utc>>> {
+    let mut markers = BTreeMap::new();
     for (inode, _) in listing.files.iter().filter(|(_, path)| path.file_name().is_some_and(is_name))
     {
         if let Some((text, time)) = text_in_backup(index, *inode)?
             && text.starts_with(&first_line(restored))
         {
-            return Ok(Some(time));
+            markers.insert(*inode, time);
         }
     }
-    Ok(None)
+    Ok(markers)
 }
 
 /// Why such a backup does not pass for the directory.

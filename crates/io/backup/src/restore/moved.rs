@@ -6,22 +6,28 @@
 //! snapshot are restored, in a directory of their own. A volume that has been removed has lost every file.
 //!
 //! A site may be restored one volume at a time, so the volumes outside the restored path count too. Those above it
-//! and the removed ones get no such restore of their own, so each other volume's restore warns of what they have lost.
+//! and the removed ones get no such restore of their own, so the other volumes' restores put what those have lost
+//! at the top of the file system, where one copy serves them all.
 //!
 //! The backups lack some removals if they are older than the trash, if a shortage of space emptied it, or
 //! if one of them has been pruned. The files are then also [looked for](vanished) in the earlier trees.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::fs::File;
 use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use chrono::{DateTime, TimeDelta, Utc};
 use emberfs_types::{InodeId, Name, Removal, Timestamp, TrashMark};
+use rustix::fs::Access;
+use rustix::process::geteuid;
 
 use super::plan::top;
 use super::target::Target;
+use super::temporary::Temporaries;
 use super::tree::{self, Listing, Tree};
-use super::{RestorePlan, is_left_by_restore, removals, vanished};
+use super::{RestoreOptions, RestorePlan, is_left_by_restore, removals, vanished};
 use crate::index::Index;
 use crate::manifest::{BackupId, Manifest, SavedTrash, Summary, date, in_run};
 use crate::{Error, Progress, Result, parallel};
@@ -37,7 +43,7 @@ pub const MARGIN: TimeDelta = TimeDelta::minutes(1);
 pub struct MaybeMoved {
     /// The volume.
     pub volume: String,
-    /// Where the files are, relative to the target, if any were found.
+    /// Where the files are, if any were found. The path is relative to the target, unless it is outside that.
     pub directory: Option<PathBuf>,
     /// False if an earlier backup is damaged, so that some may be missing.
     pub is_whole: bool,
@@ -61,10 +67,11 @@ impl RestorePlan<'_> {
     pub(super) fn restore_maybe_moved(
         &self,
         target: &Target,
-        is_in_place: bool,
+        options: RestoreOptions<'_>,
         progress: &Progress,
     ) -> Result<(Vec<MaybeMoved>, Option<DateTime<Utc>>)> {
         let (mut all, mut gaps) = (Vec::new(), Vec::new());
+        let is_in_place = options.create_volumes.is_some();
         let Outside { backups: outside, removed: removed_outside, knows_all } = self.outside()?;
         // The backup of a volume that is not known may be of any age.
         gaps.extend((!knows_all).then_some(DateTime::UNIX_EPOCH));
@@ -98,11 +105,7 @@ impl RestorePlan<'_> {
             if may_have_left && !is_in_place {
                 gaps.extend(search(false).run(&site, is_removed)?);
             }
-            let is_whole = target.skipped() == 0;
-            if written.has_found || !is_whole {
-                let directory = written.has_found.then(|| directory.clone());
-                all.push(MaybeMoved { volume: backup.origin.path.clone(), directory, is_whole });
-            }
+            all.extend(written.report());
         }
         let above = outside.iter().filter(|it| self.path.starts_with(&top(it)));
         let holder = self.holder().filter(|it| !self.has_all_of(it));
@@ -122,7 +125,21 @@ impl RestorePlan<'_> {
             let since = search.run(&restored, is_removed)?;
             // A backup is dated after those that exist below it, so this comparison needs no margin.
             let is_later = self.backups.iter().any(|it| it.id < backup.id);
-            gaps.extend(since.filter(|_| is_removed || is_later || search.has_found));
+            let mut gap = since.filter(|_| is_removed || is_later || search.has_found);
+            let directory = &PathBuf::from(format!("{PREFIX}{}", backup.id));
+            if let Some(top) = options.top.filter(|_| gap.is_some())
+                && let Some(target) = &shared_target(top, directory, options)?
+            {
+                let mut written =
+                    Search { target, directory, writes: true, has_found: false, ..search };
+                gap = written.run(&restored, is_removed)?;
+                target.sync()?;
+                let whole = |it: MaybeMoved| MaybeMoved {
+                    directory: it.directory.map(|it| top.join(it)),
+                    ..it
+                };
+                all.extend(written.report().map(whole));
+            }
         }
         Ok((all, gaps.into_iter().min()))
     }
@@ -191,6 +208,26 @@ impl RestorePlan<'_> {
         }
         Ok(removed)
     }
+}
+
+/// The top of the file system, unless this user cannot have `directory` there.
+fn shared_target(
+    top: &Path,
+    directory: &Path,
+    options: RestoreOptions<'_>,
+) -> Result<Option<Target>> {
+    let is_anothers =
+        top.join(directory).symlink_metadata().is_ok_and(|it| it.uid() != geteuid().as_raw());
+    if is_anothers || rustix::fs::access(top, Access::READ_OK | Access::WRITE_OK).is_err() {
+        return Ok(None);
+    }
+    let dir = File::open(top).map_err(Error::file(top))?.into();
+    let options = RestoreOptions { overwrite: true, ..options };
+    let mut target =
+        Target::new(top, dir, Temporaries::beside_others(), options)?.skipping_quietly()?;
+    target.keep_complete_files();
+    target.enter(Path::new(""))?;
+    Ok(Some(target))
 }
 
 /// Trouble with backups that were not asked for must not fail a restore, unless the whole store has it.
@@ -279,6 +316,12 @@ struct Search<'a> {
 }
 
 impl Search<'_> {
+    fn report(&self) -> Option<MaybeMoved> {
+        let (volume, is_whole) = (self.backup.origin.path.clone(), self.target.skipped() == 0);
+        let directory = self.has_found.then(|| self.directory.into());
+        (self.has_found || !is_whole).then_some(MaybeMoved { volume, directory, is_whole })
+    }
+
     /// Returns the time after which a file that was moved to another of these volumes may be missing.
     fn run(
         &mut self,
@@ -313,7 +356,7 @@ impl Search<'_> {
                 let erased = self.plan.repository.erased_from(backup)?;
                 let above = Path::new(&backup.origin.path).join(&inside);
                 found.retain(|(path, it)| {
-                    !is_left_by_restore(it, false)
+                    !is_left_by_restore(it)
                         && !erased.covers_removal(above.join(path).as_os_str().as_bytes(), it.time)
                 });
                 // Otherwise a file that the backup lacks may have been damaged, and not erased.

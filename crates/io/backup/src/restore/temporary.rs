@@ -18,11 +18,17 @@ const PREFIX: &str = ".restoring-";
 #[derive(Clone)]
 pub struct Temporaries {
     restore: String,
+    spares_others: bool,
 }
 
 impl Temporaries {
     pub fn of(restore: &str) -> Self {
-        Self { restore: restore.into() }
+        Self { restore: restore.into(), spares_others: false }
+    }
+
+    /// For a directory that several restores fill at once, and that is below none of their markers.
+    pub fn beside_others() -> Self {
+        Self { restore: format!("{:016x}", rand::random::<u64>()), spares_others: true }
     }
 
     pub fn new_name(&self) -> String {
@@ -53,6 +59,7 @@ impl Temporaries {
                     Err(Errno::ISDIR | Errno::NOENT) => {}
                     other => other?,
                 },
+                Some(_) if self.spares_others => {}
                 // Another user's markers and files may be out of reach, and this restore needs neither.
                 Some(maker) if marker::exists_above(dir, maker).is_ok_and(|it| !it) => _ = remove(),
                 _ => {}

@@ -48,10 +48,12 @@ impl Listing {
         target.or_skip(path, outcome).map(drop)
     }
 
-    /// Fails if the directory, which has this path in the file system, was half restored.
-    pub fn expect_finished(&self, index: &Index<'_>, path: &Path) -> Result<()> {
-        let since = marker::unfinished_since(index, self, path)?;
-        since.map_or(Ok(()), |_| Err(refusal(&marker::half_restored(path))))
+    /// Fails if the directory, which has this path in the file system, was half restored. It then leaves
+    /// out that restore's marker, which would have the next restore here read old backups.
+    pub fn expect_finished(&mut self, index: &Index<'_>, path: &Path) -> Result<()> {
+        let markers = marker::in_listing(index, self, path)?;
+        self.files.retain(|(inode, _)| !markers.contains_key(inode));
+        if markers.is_empty() { Ok(()) } else { Err(refusal(&marker::half_restored(path))) }
     }
 }
 
@@ -185,7 +187,7 @@ impl<'a> Tree<'a> {
                          part by itself, by a path that leads further down"
                     ))));
                 }
-                let listing = list(index, directory)?;
+                let mut listing = list(index, directory)?;
                 listing.expect_whole(target, path)?;
                 if let Some(whole) = whole_path {
                     target.or_skip(path, listing.expect_finished(index, &whole.join(path)))?;

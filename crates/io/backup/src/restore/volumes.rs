@@ -71,7 +71,7 @@ impl Volumes<'_> {
     pub fn restore(
         &self,
         index: &Index<'_>,
-        Start { backup, path, inode, listing }: Start,
+        Start { backup, path, inode, mut listing }: Start,
     ) -> Result<Filled> {
         let (missing, displaced) = (RefCell::new(Vec::new()), RefCell::new(Vec::new()));
         let mount_point = |path: &Path| {
@@ -83,10 +83,11 @@ impl Volumes<'_> {
             Ok(())
         };
         listing.expect_whole(self.target, &path)?;
+        let whole: PathBuf = self.plan.whole_path().iter().chain(&path).collect();
+        let finished = listing.expect_finished(index, &whole);
         // The restored path itself has been checked before the restore began.
         if path != Path::new("") {
-            let whole = self.plan.whole_path().join(&path);
-            self.target.or_skip(&path, listing.expect_finished(index, &whole))?;
+            self.target.or_skip(&path, finished)?;
         }
         let (attributes, mut tops) = (listing.attributes, Directories::new());
         self.target.enter(&path)?;

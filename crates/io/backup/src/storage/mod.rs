@@ -105,7 +105,8 @@ impl Storage {
     }
 
     fn new(url: &str, variables: &BTreeMap<String, String>, retry_for: Duration) -> Result<Self> {
-        let failed = |cause: String| Error::Storage { repository: url.into(), cause };
+        let failed =
+            |cause: String| Error::Storage { repository: url.into(), cause, is_denied: false };
         let mut for_large_uploads = None;
         let store: Box<dyn ObjectStore> = match url.split_once("://") {
             Some(("s3", rest)) => {
@@ -323,7 +324,7 @@ impl Storage {
                 self.check_cancelled()?;
             }
             let cause = format!("a request got no answer in {DEADLINE:?}");
-            Err(Error::Storage { repository: self.url.clone(), cause })
+            Err(Error::Storage { repository: self.url.clone(), cause, is_denied: false })
         })
     }
 
@@ -338,11 +339,15 @@ impl Storage {
     fn failed(&self, error: &(dyn std::error::Error + 'static)) -> Error {
         // The client's own message leaves out the root cause, such as a refused connection.
         let causes = std::iter::successors(Some(error), |it| it.source());
+        let mut kinds = causes.clone().filter_map(|it| it.downcast_ref().map(io::Error::kind));
         let (mut cause, root) = (error.to_string(), causes.last().unwrap_or(error).to_string());
         if !cause.contains(&root) {
             cause = format!("{cause}: {root}");
         }
-        Error::Storage { repository: self.url.clone(), cause }
+        // Some stores also give the status 403 for a quota, so only S3's own code tells.
+        let is_denied =
+            kinds.any(|it| it == io::ErrorKind::PermissionDenied) || cause.contains("AccessDenied");
+        Error::Storage { repository: self.url.clone(), cause, is_denied }
     }
 }
 
