@@ -533,6 +533,7 @@ test and its cost. An id is the letter of the review's area and a number. [The k
 - [RT5r. An old restore's marker came back, and the next restore overwrote newer mail](bugs/rt5r-marker-comes-back.md)
 - [BB4r. A `prune` that could delete but not write left backups that looked lost](bugs/bb4r-prune-that-cannot-write.md)
 - [TT1. `prune` removed the backup that an unfinished restore needed](bugs/tt1-prune-removes-what-a-restore-needs.md)
+- [CM6. `volume create` and `volume remove` acted on the paths before a bad one](bugs/cm6-paths-before-a-bad-one.md)
 - [RT6. After a cancelled rebuild, `disk drain` and `disk replace` did not end](bugs/rt6-cancelled-rebuild-blocks-a-drain.md)
 - [BC1. In an upgrade from 0.3 on virtual machines, processes without a lock got `EIO`](bugs/bc1-guests-refuse-bystanders.md)
 - [BC2. A daemon that had started from its cache said that it was healthy](bugs/bc2-healthy-before-the-listing.md)

@@ -6,7 +6,7 @@
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use emberfs_admin::{self as admin, Request, Response, mounts};
 use emberfs_types::{AdminOp, FileId, Placement, Reply, VolumeId};
 use rustix::io::Errno;
@@ -32,20 +32,31 @@ pub fn volume_of(path: &Path) -> Result<Placement> {
     Ok(located)
 }
 
-/// As [`volume_of`], for any user, and while the volume is down. A node that follows the map is believed.
-pub fn volume_by_node(path: &Path) -> Result<Placement> {
+/// As [`volume_of`], for any user, and while the volume is down. A node that follows the map is then
+/// believed. So it is at any time unless the caller `may_wait` for the volume.
+pub fn volume_by_node(path: &Path, may_wait: bool) -> Result<Placement> {
     let located = admin::locate(path)?;
+    if is_top(path, &located)? {
+        return Ok(located);
+    }
     // Every lookup fails in a directory that is covered by a volume of which the node has not heard.
-    let may_be_covered = || {
-        let probe = path.join(".emberfs-locate").symlink_metadata();
+    let fails = |dir: &Path| {
+        let probe = dir.join("emberfs-locate").symlink_metadata();
         probe.is_err_and(|error| Errno::from_io_error(&error) == Some(Errno::IO))
     };
-    ensure!(
-        is_top(path, &located)? || !crate::status::ask(path)?.map_down || !may_be_covered(),
-        "cannot tell whether {} is in the volume {}, or in a newer one: neither it nor the map answers",
-        safe(path),
-        located.path
-    );
+    let status = crate::status::ask(path)?;
+    let top = status.mount.join(located.path.trim_start_matches('/'));
+    let doubt = if status.map_down {
+        fails(path).then_some("neither it nor the map answers")
+    } else {
+        // The path is tried again, since an outage may have ended meanwhile.
+        (may_wait && fails(path) && !fails(&top) && fails(path))
+            .then_some("it is closed for a volume of which this node has not heard")
+    };
+    if let Some(doubt) = doubt {
+        let (path, above) = (safe(path), located.path);
+        bail!("cannot tell whether {path} is in the volume {above}, or in a newer one: {doubt}");
+    }
     Ok(located)
 }
 

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """A node is enrolled at a running node's address. Then etcd is filled, and volumes are created, changed and removed.
 
-Right: each command fails, and has changed nothing.
+Right: each command fails, and has changed nothing. But `create --resume` of a volume that exists succeeds.
 """
 
 import os
@@ -22,6 +22,8 @@ def case():
     for words in "create m1/new", "set-top m1 --mode 700", "remove m1/v":
         if "refuses writes" not in run(f"emberfs volume {words}", limit=30, show=True)[1]:
             faults.append(words)
+    if run("emberfs volume create --resume m1/v", limit=30, show=True)[0]:
+        return False, "the creation of a volume that exists cannot be resumed"
     is_unchanged = not os.path.exists("m1/new") and serves("m1/v")
     return is_unchanged and not faults, f"not refused: {faults}; nothing has changed: {is_unchanged}"
 

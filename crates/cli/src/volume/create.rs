@@ -23,6 +23,7 @@ use emberfs_types::{
 };
 
 use super::batch::{BATCH, Batch};
+use super::new_paths::{self, NOT_EMPTY};
 use crate::cluster::{Cluster, wait_for, with_retries};
 use crate::{list, node_id};
 
@@ -115,7 +116,6 @@ impl Create {
 
     pub fn run(&self) -> Result<()> {
         let cluster = Cluster::behind(&self.paths[0])?;
-        cluster.expect_writable()?;
         let (fleet, mut known) = (self.candidates(&cluster)?, KnownVolumes::default());
         // A node checks in after it has put its volumes and removals back, so this precedes the listing.
         let may_lack_numbers = with_retries(|| cluster.map.may_lack_numbers())? && {
@@ -127,8 +127,12 @@ impl Create {
         for placement in &entries {
             known.count(placement);
         }
-        if may_lack_numbers {
-            known.skip_lost_numbers(&cluster)?;
+        if !new_paths::check(&cluster, &self.paths, &known.paths, self.resume)?.is_empty() {
+            cluster.expect_writable()?;
+            self.copies(&cluster, &fleet, &known)?;
+            if may_lack_numbers {
+                known.skip_lost_numbers(&cluster)?;
+            }
         }
         let mut batch = Batch::new(self.quiet);
         let begun = self.paths.iter().enumerate().try_for_each(|(done, path)| {
@@ -148,7 +152,7 @@ impl Create {
         batch.finish().and(begun)
     }
 
-    /// The fleet, with the nodes that are down or revoked left out of the choice if enough others are up.
+    /// The fleet, with the nodes that cannot take a copy left out of the choice if enough others are up.
     fn candidates(&self, cluster: &Cluster) -> Result<Fleet> {
         let mut members = cluster.members()?;
         let all = Fleet::new(&members);
@@ -176,22 +180,13 @@ impl Create {
     ) -> Result<Option<(Ownership, Placement)>> {
         let inside = cluster.inside(path)?;
         if let Some(&volume) = known.paths.get(&inside) {
-            ensure!(self.resume, "it is one already");
             return unstarted(cluster, path, volume);
         }
-        // The node may still know a volume that the map has lost.
-        let advice = "If a restored map has forgotten a volume there, start the nodes that hold it";
         let covered = match DirBuilder::new().mode(0o755).create(path) {
             Err(error) if error.kind() != ErrorKind::AlreadyExists => Err(error),
             _ => fs::symlink_metadata(path),
         };
-        let covered = match covered {
-            Err(error) if error.raw_os_error() == Some(Errno::EIO.0) => bail!("{error}. {advice}"),
-            covered => covered?,
-        };
-        ensure!(covered.is_dir(), "it is not a directory");
-        let dir = FileId::from_number(covered.ino());
-        ensure!(dir != FileId::root_of(dir.volume), "it is one already. {advice}");
+        let dir = new_paths::coverable(covered)?;
         let name = Name::new(path.file_name().context("it has no name")?.as_encoded_bytes())?;
         let way = way_to(cluster, &inside)?;
         check_names(cluster, &inside, &way)?;
@@ -228,9 +223,7 @@ impl Create {
     fn cover(&self, cluster: &Cluster, dir: FileId, number: VolumeId) -> Result<(VolumeId, u64)> {
         let (owner, nonce) = match cluster.administer(dir, AdminOp::Cover(number))? {
             Ok(Reply::Found(_, closed)) => covering(&closed).context("it has not been closed")?,
-            Err(Errno::ENOTEMPTY) => {
-                bail!("it is not empty; choose a new directory, and copy into it")
-            }
+            Err(Errno::ENOTEMPTY) => bail!(NOT_EMPTY),
             other => bail!("cannot check that it is empty ({other:?}); try again"),
         };
         if owner == number {
@@ -276,7 +269,7 @@ impl Create {
         let usable: BTreeSet<_> = copies.iter().filter(|&&node| fleet.is_active(node)).collect();
         ensure!(
             copies.len() == COPIES && usable.len() == COPIES,
-            "a volume needs a primary and two replicas, all different and active: see `emberfs node list`"
+            "a volume needs a primary and two replicas, all different and active, with working disks: see `emberfs node list`"
         );
         Ok(copies)
     }
@@ -318,7 +311,7 @@ fn unstarted(
 }
 
 /// The directories above a path, from `/` down.
-fn way_to(cluster: &Cluster, inside: &str) -> Result<Vec<Ancestor>> {
+pub(super) fn way_to(cluster: &Cluster, inside: &str) -> Result<Vec<Ancestor>> {
     let above: Vec<_> = Path::new(inside).ancestors().skip(1).collect();
     above.into_iter().rev().map(|dir| ancestor(&cluster.path(dir))).collect()
 }

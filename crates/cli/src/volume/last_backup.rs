@@ -14,18 +14,30 @@ use crate::{backup, print};
 
 const RISK: &str = "files that were moved out of it may be in no backup";
 
-/// Takes the backup if one is needed. Without a repository in the nodes' settings, the operator must.
-pub fn take(cluster: &Cluster, inside: &str, volume: VolumeId, copies: &[NodeId]) -> Result<()> {
+/// The settings for the backup, if one is needed. Without a repository in those, the operator must take it.
+pub fn settings_if_needed<'a>(
+    cluster: &'a Cluster,
+    inside: &str,
+    volume: VolumeId,
+) -> Result<Option<&'a Settings>> {
     if !has_unsaved_trash(cluster, volume)? {
-        return Ok(());
+        return Ok(None);
     }
-    let path = cluster.path(inside);
-    let Some(settings) = &cluster.config.backup else {
-        bail!(
+    cluster.config.backup.as_ref().map(Some).with_context(|| {
+        format!(
             "{RISK}. Run `emberfs backup run {} --repo REPO --key-file FILE` first, or give --skip-backup",
-            path.display()
-        );
-    };
+            cluster.path(inside).display()
+        )
+    })
+}
+
+pub fn take(
+    cluster: &Cluster,
+    settings: &Settings,
+    inside: &str,
+    volume: VolumeId,
+    copies: &[NodeId],
+) -> Result<()> {
     let attempt = || {
         if would_bury_backups(cluster, settings, inside, volume, copies)? {
             print(&format!(
@@ -33,7 +45,7 @@ pub fn take(cluster: &Cluster, inside: &str, volume: VolumeId, copies: &[NodeId]
             ));
             return Ok(());
         }
-        backup::back_up_volume(inside, path)
+        backup::back_up_volume(inside, cluster.path(inside))
     };
     attempt().with_context(|| {
         format!("{RISK}, and its last one has failed. Try again, or give --skip-backup")

@@ -3,6 +3,7 @@
 mod batch;
 mod create;
 mod last_backup;
+mod new_paths;
 mod remove;
 mod set;
 mod set_top;
@@ -129,7 +130,7 @@ pub fn create_missing(paths: &[PathBuf], quiet: bool) -> Result<()> {
 
 pub fn locate(Locate { path, no_follow, json }: &Locate) -> Result<()> {
     let path = if *no_follow { path.clone() } else { links::follow(path)? };
-    let placement = volume_by_node(&path)?;
+    let placement = volume_by_node(&path, !no_follow)?;
     let shown = Location::from(&placement);
     print(&if *json { serde_json::to_string(&shown)? } else { table(&[shown]) });
     Ok(())

@@ -11,6 +11,7 @@ use std::{fs, thread};
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
+use emberfs_admin::backup::Settings;
 use emberfs_admin::{self as admin, Request, Response};
 
 use emberfs_types::{
@@ -69,12 +70,10 @@ impl Remove {
                 .insert(found.path, found.volume);
         }
         let audience = Audience::of(&cluster)?;
-        let mut batch = Batch::default();
-        let begun = self.paths.iter().try_for_each(|path| {
-            let (cluster, audience, inside) = (&cluster, &audience, cluster.inside(path)?);
-            let (place, failure) =
-                (PathBuf::from(&inside), format!("cannot remove {}", path.display()));
-            batch.finish_if_blocking(&place)?;
+        let (cluster, audience, mut chosen) = (&cluster, &audience, Vec::new());
+        for path in &self.paths {
+            let (inside, failure) =
+                (cluster.inside(path)?, format!("cannot remove {}", path.display()));
             let below = volumes.range(format!("{inside}/")..format!("{inside}0")).next();
             ensure!(below.is_none(), "{failure}: it has volumes inside; remove those first");
             let listed = volumes.remove(&inside);
@@ -85,12 +84,58 @@ impl Remove {
             };
             withdraw(cluster, &mut contested, volume).with_context(|| failure.clone())?;
             if !self.dry_run || listed.or(unlisted).is_some() {
-                let job = move || self.remove(cluster, audience, &inside, volume).context(failure);
-                batch.add(place, job);
+                chosen.push((inside, volume, failure));
             }
-            Ok(())
-        });
-        batch.finish().and(begun)
+        }
+        let for_each = |is_quiet, job: &(dyn Fn(&str, VolumeId) -> Result<String> + Sync)| {
+            let mut batch = Batch::new(is_quiet);
+            for (inside, volume, failure) in &chosen {
+                batch.finish_if_blocking(inside.as_ref())?;
+                batch.add(inside.into(), || job(inside, *volume).context(failure.clone()));
+            }
+            batch.finish()
+        };
+        // Every volume is checked before the first is removed.
+        for_each(!self.dry_run, &|inside, volume| {
+            self.check(cluster, audience, inside, volume)?;
+            Ok(format!("Would remove volume {volume} ({inside})."))
+        })?;
+        if self.dry_run {
+            return Ok(());
+        }
+        for_each(false, &|inside, volume| self.remove(cluster, audience, inside, volume))
+    }
+
+    /// Fails if the volume cannot be removed, and changes nothing. Returns its copies, and the settings
+    /// for its last backup if it needs one.
+    fn check<'a>(
+        &self,
+        cluster: &'a Cluster,
+        audience: &Audience,
+        inside: &str,
+        volume: VolumeId,
+    ) -> Result<(Vec<NodeId>, Option<&'a Settings>)> {
+        ensure!(volume != VolumeId::ROOT, "the root volume cannot be removed");
+        let entry = with_retries(|| cluster.map.read(volume))?;
+        ensure!(
+            entry.is_some() || self.destroy_files,
+            "it is closed for volume {volume}, which the map does not have. Start the nodes that hold \
+             it, or finish its creation with `emberfs volume create --resume`, or give --destroy-files"
+        );
+        let (copies, mut backup) = (entry.map(|entry| entry.copies).unwrap_or_default(), None);
+        if self.destroy_files {
+            require_minority(&copies, &audience.down)?;
+        } else if !copies.is_empty() {
+            match fs::read_dir(cluster.path(inside)).and_then(|mut it| it.next().transpose()) {
+                Ok(None) if self.skip_backup => {}
+                Ok(None) => backup = last_backup::settings_if_needed(cluster, inside, volume)?,
+                Ok(Some(_)) => bail!(HOLDS_FILES),
+                // An earlier command has closed the volume, after it had done this.
+                Err(_) if closed_for(cluster, inside).is_some_and(|it| it.0 == volume) => {}
+                Err(error) => bail!("cannot check that it is empty ({error}); try again"),
+            }
+        }
+        Ok((copies, backup))
     }
 
     fn remove(
@@ -100,31 +145,12 @@ impl Remove {
         inside: &str,
         volume: VolumeId,
     ) -> Result<String> {
-        ensure!(volume != VolumeId::ROOT, "the root volume cannot be removed");
-        let entry = with_retries(|| cluster.map.read(volume))?;
-        ensure!(
-            entry.is_some() || self.destroy_files,
-            "it is closed for volume {volume}, which the map does not have. Start the nodes that hold \
-             it, or finish its creation with `emberfs volume create --resume`, or give --destroy-files"
-        );
-        let copies = entry.map(|entry| entry.copies).unwrap_or_default();
-        let is_empty =
-            || anyhow::Ok(fs::read_dir(cluster.path(inside))?.next().transpose()?.is_none());
-        if self.dry_run {
-            ensure!(self.destroy_files || copies.is_empty() || is_empty()?, HOLDS_FILES);
-            return Ok(format!("Would remove volume {volume} ({inside})."));
-        }
-        if !copies.is_empty() && !self.destroy_files && !self.skip_backup {
-            match is_empty() {
-                Ok(true) => last_backup::take(cluster, inside, volume, &copies)?,
-                Ok(false) => bail!(HOLDS_FILES),
-                // An earlier command has closed the volume, after it had done this.
-                Err(_) if closed_for(cluster, inside).is_some_and(|it| it.0 == volume) => {}
-                Err(error) => bail!("cannot check that it is empty ({error}); try again"),
-            }
+        let (copies, backup) = self.check(cluster, audience, inside, volume)?;
+        if let Some(settings) = backup {
+            last_backup::take(cluster, settings, inside, volume, &copies)?;
         }
         if !copies.is_empty() {
-            self.close(cluster, audience, volume, &copies)?;
+            self.close(cluster, volume)?;
         }
         // The volume may have been removed long ago, and its directory used since.
         let done = || {
@@ -169,16 +195,9 @@ impl Remove {
     }
 
     /// Has the volume refuse every call on a name from now on.
-    fn close(
-        &self,
-        cluster: &Cluster,
-        audience: &Audience,
-        volume: VolumeId,
-        copies: &[NodeId],
-    ) -> Result<()> {
+    fn close(&self, cluster: &Cluster, volume: VolumeId) -> Result<()> {
         let top = FileId::root_of(volume);
         if self.destroy_files {
-            require_minority(copies, &audience.down)?;
             // The volume may have no primary, and then the order is enough.
             let closed = cluster.administer(top, AdminOp::Condemn)?;
             ensure!(closed != Err(Errno::EBUSY), "it has volumes inside; remove those first");
@@ -251,7 +270,7 @@ fn require_minority(copies: &[NodeId], silent: &BTreeSet<NodeId>) -> Result<()> 
 }
 
 /// The volume for which the directory at this path is closed, and its nonce, if no volume covers it.
-fn closed_for(cluster: &Cluster, inside: &str) -> Option<(VolumeId, u64)> {
+pub(super) fn closed_for(cluster: &Cluster, inside: &str) -> Option<(VolumeId, u64)> {
     let dir = FileId::from_number(fs::symlink_metadata(cluster.path(inside)).ok()?.ino());
     // No directory is closed for the root volume, so this only reads.
     match cluster.administer(dir, AdminOp::Reopen(VolumeId::ROOT)) {
