@@ -22,3 +22,8 @@ A node that has not yet noticed the loss of the map is still believed.
 ## Test
 
 Case NT2r, and the test of `accept-loss` in `node::damage`.
+
+## Before the node has noticed
+
+Case NT2s showed the same wrong answer in the first seconds. `locate` now also fails if a lookup at the path gives `EIO`, while one in the volume's top does not.
+`--no-follow` and HTTP promise never to wait for a volume, so they still answer from the node's map. So does `locate` while the volume above is down, when it is needed most.

@@ -45,9 +45,13 @@ pub fn load_tls(config: &Config) -> Result<Option<Tls>, ConfigError> {
         tls.check(cluster, *node).map(|()| Some(tls))
     });
     tls.map_err(|error| {
-        let fix = format!(
-            "check the clock, or have the authority of {cluster:?} issue new files for node {node} with `emberfs enroll {node} --renew`"
-        );
+        let fix = if matches!(error, emberfs_net::CredentialsError::Revoked) {
+            format!("if this server is to be trusted again, give it the files of `emberfs enroll {node}`")
+        } else {
+            format!(
+                "check the clock, or have the authority of {cluster:?} issue new files for node {node} with `emberfs enroll {node} --renew`"
+            )
+        };
         ConfigError::field("tls", format!("would be refused by the peers ({error})"), fix)
     })
 }

@@ -316,8 +316,8 @@ impl Status {
             WaitingFor::Copies(nodes) => match nodes.as_slice() {
                 [] => "The copies are electing a primary.".into(),
                 [node] => format!(
-                    "Recovery waits for node {node}. Start it, or if it will never return, \
-                     run: emberfs give-up {node} {}",
+                    "Recovery waits for node {node}. Start it, or see its own status. If its copy \
+                     will never return, stop it, and run: emberfs give-up {node} {}",
                     self.mount.display()
                 ),
                 _ => format!(

@@ -31,8 +31,12 @@ pub struct Summary {
     pub serves: Vec<(VolumeId, Option<VolumeSpace>)>,
     /// Which certificates it uses and trusts.
     pub keys: Option<emberfs_net::KeyStatus>,
-    /// Its fail-stop programs and lock files.
+    /// Its fail-stop programs and lock files, as far as they are [comparable](Protections::comparable).
     pub protections: Option<Protections>,
+    /// All of them. Release 0.4 does not send these.
+    pub whole_protections: Option<Protections>,
+    /// Whether it serves its mount without its copies, since its disk has failed.
+    pub lacks_disk: bool,
     /// For each volume that it serves, the copies that are caught up and on sound disks, its own among them.
     pub sound_copies: Vec<(VolumeId, Vec<NodeId>)>,
     /// The other copies of its volumes with which it is in contact, as their primary or their replica.
@@ -79,6 +83,8 @@ impl From<&Status> for Summary {
             disk_full: status.engine.replication.space_low,
             keys: status.keys.clone(),
             protections: status.protections.clone().map(Protections::comparable),
+            whole_protections: status.protections.clone(),
+            lacks_disk: status.absence.is_some(),
             problems: status.problems(),
             rebuilds: status.rebuilds(),
             erased_through: Vec::new(),

@@ -9,7 +9,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use emberfs_admin::{self as admin, Config, Request, Response, load_tls, mounts};
+use emberfs_admin::{self as admin, Config, Request, Response, mounts};
 use emberfs_map::Map;
 use emberfs_map::Swap;
 use emberfs_placement::{Fleet, Step, Target};
@@ -82,13 +82,13 @@ impl Cluster {
         with_retries(|| self.map.members())
     }
 
-    /// Those of `members` that cannot take a copy, because they are down or have been revoked.
+    /// Those of `members` that cannot take a copy, because they are down, revoked or without their disks.
     pub fn unusable(&self, mut members: Vec<Member>) -> Result<BTreeSet<NodeId>> {
         let mut nodes = absent(&members);
-        if load_tls(&self.config)?.is_some_and(|tls| !tls.revocations().serials.is_empty()) {
-            members.retain(|member| !nodes.contains(&member.node));
-            nodes.extend(Survey::take(&self.config, &members)?.revoked());
-        }
+        members.retain(|member| !nodes.contains(&member.node));
+        let survey = Survey::take(&self.config, &members)?;
+        nodes.extend(survey.answers().filter(|it| it.1.lacks_disk).map(|it| it.0));
+        nodes.extend(survey.revoked());
         Ok(nodes)
     }
 

@@ -1,18 +1,19 @@
 //! `emberfs status --cluster`: compares what the map lists with what the nodes report.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Write;
 
 use anyhow::{Context, Result, ensure};
 use emberfs_admin::health::{Health, Problem};
+use emberfs_admin::summary::{PROBE_WAIT, Summary};
 use emberfs_admin::{Protections, Protocol, Rebuilds};
 use emberfs_types::{Member, MemberState, NodeId, Placement, Version, VolumeId, VolumeSpace};
 use serde::Serialize;
 
 use crate::cluster::Cluster;
 use crate::list;
-use crate::survey::Survey;
+use crate::survey::{SURVEYS_OF_CUT, Survey};
 
 /// The limits that keep the report on one screen. The JSON has everything.
 const LINES_MAX: usize = 12;
@@ -78,9 +79,12 @@ impl Report {
         let (survey, placements) = (survey?, placements.context(advice)?);
 
         let in_use = survey.answers().map(|(_, summary)| summary.protocol.in_use).max();
-        let usual = usual_protections(&survey);
-        let nodes: Vec<_> =
-            members.into_iter().filter_map(|it| Node::new(it, &survey, in_use, usual)).collect();
+        let protections = protections(&survey);
+        let usual = usual_among(protections.values().copied());
+        let describe = |it: &Member| {
+            Node::new(it.clone(), &survey, in_use, protections.get(&it.node).copied().zip(usual))
+        };
+        let nodes: Vec<_> = members.iter().filter_map(describe).collect();
         let mut reported = BTreeMap::<_, Vec<_>>::new();
         for (node, summary) in survey.answers() {
             for problem in &summary.problems {
@@ -97,6 +101,7 @@ impl Report {
         };
         let mut volumes: Vec<_> =
             placements.into_iter().filter(|it| !it.is_removed()).map(judge).collect();
+        add_cut_links(cluster, members, &mut volumes)?;
         volumes.sort_by_key(|volume| Reverse(volume.health));
 
         let has_bad_node = nodes.iter().any(|node| !node.up || !node.problems.is_empty());
@@ -174,10 +179,55 @@ fn quota_percent(VolumeSpace { used, quota }: VolumeSpace) -> Option<u64> {
     percent(used.bytes, quota.bytes).max(percent(used.files, quota.files))
 }
 
+/// Degrades the healthy volumes whose replicas do not reach each other. Replicas send each other nothing
+/// until a takeover, so only the probes that a survey has caused can show that, to a later survey.
+fn add_cut_links(
+    cluster: &Cluster,
+    mut members: Vec<Member>,
+    volumes: &mut [Volume],
+) -> Result<()> {
+    let link = |volume: &Volume| {
+        let mut replicas = volume.copies.clone();
+        replicas.retain(|&it| Some(it) != volume.primary);
+        replicas.sort_unstable();
+        <[NodeId; 2]>::try_from(replicas).ok().filter(|_| volume.health == Health::Healthy)
+    };
+    let mut doubted: BTreeSet<_> = volumes.iter().filter_map(link).collect();
+    for _ in 0..SURVEYS_OF_CUT {
+        if doubted.is_empty() {
+            break;
+        }
+        let ends: BTreeSet<_> = doubted.iter().flatten().collect();
+        members.retain(|it| ends.contains(&it.node));
+        std::thread::sleep(PROBE_WAIT);
+        let survey = Survey::take(&cluster.config, &members)?;
+        doubted.retain(|&[one, two]| survey.shows_cut(one, two));
+    }
+    for volume in volumes {
+        if let Some([one, two]) = link(volume).filter(|it| doubted.contains(it)) {
+            volume.health = Health::Degraded;
+            volume.problems.push(format!(
+                "Its replicas, nodes {one} and {two}, do not reach each other, so neither could take over. \
+                 Check the network."
+            ));
+        }
+    }
+    Ok(())
+}
+
+/// Each node's lists, whole unless some node runs a release with other defaults.
+fn protections(survey: &Survey) -> BTreeMap<NodeId, &Protections> {
+    let each = |pick: fn(&Summary) -> Option<&Protections>| {
+        survey.answers().map(move |(node, summary)| Some((node, pick(summary)?)))
+    };
+    let whole = each(|it| it.whole_protections.as_ref()).collect::<Option<_>>();
+    whole.unwrap_or_else(|| each(|it| it.protections.as_ref()).flatten().collect())
+}
+
 /// The lists that most nodes have.
-fn usual_protections(survey: &Survey) -> Option<&Protections> {
+fn usual_among<'a>(all: impl Iterator<Item = &'a Protections>) -> Option<&'a Protections> {
     let mut counts = BTreeMap::<_, usize>::new();
-    for protections in survey.answers().flat_map(|(_, summary)| &summary.protections) {
+    for protections in all {
         *counts.entry(protections).or_default() += 1;
     }
     counts.into_iter().max_by_key(|&(_, count)| count).map(|(protections, _)| protections)
@@ -231,7 +281,7 @@ impl Node {
         Member { node, address, state, .. }: Member,
         survey: &Survey,
         in_use: Option<Version>,
-        usual: Option<&Protections>,
+        own_and_usual: Option<(&Protections, &Protections)>,
     ) -> Option<Self> {
         let answer = survey.of(node)?.as_ref();
         let problems = answer.iter().flat_map(|summary| &summary.problems);
@@ -239,7 +289,6 @@ impl Node {
         let refusal = unsupported.map(|version| {
             format!("Its peers refuse it. Install a release that supports protocol version {version}, and reload.")
         });
-        let own = answer.ok().and_then(|summary| summary.protections.as_ref());
         Some(Self {
             id: node,
             address,
@@ -254,7 +303,7 @@ impl Node {
                 .filter(|it| it.volumes.is_empty())
                 .map(|it| it.what.clone())
                 .chain(refusal)
-                .chain(own.zip(usual).into_iter().flat_map(differences))
+                .chain(own_and_usual.into_iter().flat_map(differences))
                 .collect(),
         })
     }

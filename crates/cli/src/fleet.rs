@@ -11,9 +11,10 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use clap::{Args, Subcommand};
+use emberfs_admin::summary::Summary;
 use emberfs_admin::{self as admin, Request};
 use emberfs_placement::{COPIES, Fleet};
-use emberfs_types::{Member, MemberState, NodeId, Placement};
+use emberfs_types::{Member, MemberState, NodeId, Placement, Version};
 use serde::Serialize;
 
 use crate::cluster::{Cluster, store_member};
@@ -212,18 +213,25 @@ impl Subject {
             return Ok(());
         }
         follow_moves(&cluster, node, held)?;
-        follow_late_copies(&cluster, node)
+        follow_late_copies(&cluster, node, state)
     }
 }
 
 /// Waits until no copy is on its way to the node, and those that have arrived have left again.
-fn follow_late_copies(cluster: &Cluster, node: NodeId) -> Result<()> {
-    let mut reported = None;
+/// Fails if no primary will say that of some volume.
+fn follow_late_copies(cluster: &Cluster, node: NodeId, state: MemberState) -> Result<()> {
+    let (mut reported, mut unheard) = (None, BTreeMap::new());
+    // A primary of release 0.4 does not say where its new copies are.
+    let may_be_source = |it: &Summary| {
+        it.replica_nodes.contains(&node)
+            || (it.protocol.newest < Version::V4 && it.rebuilds.copies > 0)
+    };
     loop {
         // A primary knows of a new copy before the map does, so it is asked first.
         let survey = Survey::take(&cluster.config, &cluster.members()?)?;
-        let source = survey.answers().find(|it| it.1.replica_nodes.contains(&node)).map(|it| it.0);
+        let source = survey.answers().find(|it| may_be_source(it.1)).map(|it| it.0);
         let held = held_by(cluster, node)?;
+        let earlier = std::mem::take(&mut unheard);
         if !held.is_empty() {
             follow_moves(cluster, node, held)?;
         } else if let Some(source) = source {
@@ -232,7 +240,22 @@ fn follow_late_copies(cluster: &Cluster, node: NodeId) -> Result<()> {
             }
             thread::sleep(SURVEY_EVERY);
         } else {
-            return Ok(());
+            let (served, mut unserved) = (survey.served(), cluster.volumes()?);
+            unserved.retain(|it| !served.contains_key(&it.volume));
+            // The peers refuse a forgotten node, so no copy reaches it.
+            if unserved.is_empty() || state == MemberState::Forgotten {
+                return Ok(());
+            }
+            for Placement { volume, path, primary, .. } in unserved {
+                let since = earlier.get(&volume).copied().unwrap_or_else(Instant::now);
+                ensure!(
+                    since.elapsed() < CHECK_EVERY,
+                    "node {node} holds no copy, but one of {path} may be on its way, since node {primary} does \
+                     not report that it serves that. See `emberfs status --cluster`, and run this command again"
+                );
+                unheard.insert(volume, since);
+            }
+            thread::sleep(POLL);
         }
     }
 }

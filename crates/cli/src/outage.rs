@@ -16,14 +16,12 @@ use emberfs_types::{Member, MemberState, NodeId, Placement, Version};
 
 use crate::cluster::{Cluster, store_member, with_retries};
 use crate::status::or_only_mount;
-use crate::survey::Survey;
+use crate::survey::{SURVEYS_OF_CUT, Survey};
 use crate::{list, node_id, print};
 
 /// How many copies a volume needs to commit.
 const QUORUM: usize = 2;
 const POLL: Duration = Duration::from_secs(1);
-/// Enough surveys for two nodes to connect in the meantime.
-const SURVEYS_MAX: usize = 10;
 /// How many volumes a refusal names.
 const SHOWN_MAX: usize = 10;
 
@@ -173,9 +171,7 @@ fn cut_link(volumes: &[Placement], survey: &Survey, stopped: &BTreeSet<NodeId>) 
     volumes.iter().find_map(|Placement { path, copies, .. }| {
         let others: Vec<_> = copies.iter().copied().filter(|it| !stopped.contains(it)).collect();
         let [one, two] = others[..] else { return None };
-        let misses =
-            |node, peer| matches!(survey.of(node), Some(Ok(it)) if it.silent_peers.contains(&peer));
-        (misses(one, two) || misses(two, one)).then(|| {
+        survey.shows_cut(one, two).then(|| {
             format!("Nodes {one} and {two} would be left with {path}, and do not reach each other.")
         })
     })
@@ -203,7 +199,7 @@ impl OkToStop {
         let volumes = cluster.volumes()?;
         // Each survey has the nodes probe each other, and the next reports who has not answered.
         let mut cut = None;
-        for round in 0..SURVEYS_MAX {
+        for round in 0..SURVEYS_OF_CUT {
             let survey = Survey::take(&cluster.config, &members)?;
             let objection = exposure(&volumes, &survey, &stopped)
                 .or_else(|| lack_of_successor(&volumes, &survey, &stopped));
@@ -265,6 +261,14 @@ impl GiveUp {
                 bail!("node {node} is alive: node {observer} hears it. {ADVICE}");
             }
         }
+        let silent: Vec<_> = survey.silent().filter(|node| !lost.contains(node)).collect();
+        ensure!(
+            silent.len() < survey.answers().count(),
+            "{} may be alive, and this server cut off, since these nodes do not answer it either: {}. \
+             Repair the network, or start more of them",
+            self.scope.name(),
+            list(silent)
+        );
         if let Some(exposure) = exposure(&volumes, &survey, &lost) {
             ensure!(
                 self.without_catching_up,

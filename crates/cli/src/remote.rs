@@ -3,22 +3,23 @@
 //! A node takes orders only on its Unix socket, where the kernel says who is asking. So the command
 //! runs on a server, and ssh authenticates the operator. The nodes need no second way in.
 
-use std::env;
 use std::ffi::OsString;
 use std::io::{self, IsTerminal};
 use std::os::unix::ffi::{OsStrExt, OsStringExt};
 use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::process::{Command, ExitCode};
+use std::{env, slice};
 
 use anyhow::{Context, Result, ensure};
-use emberfs_types::{MemberState, NodeId};
+use emberfs_types::{Member, MemberState, NodeId};
 
 use crate::cluster::with_retries;
 use crate::cluster_spec::ClusterSpec;
 use crate::keys::{Issuer, revoke_node};
 use crate::presence::absent;
 use crate::setup::host_of;
+use crate::survey::Survey;
 
 /// Replaces this process with ssh, so the exit code is the remote command's, or 255 if ssh fails.
 /// If the command forgets a node, this process stays, to revoke the node's certificates afterwards.
@@ -32,16 +33,23 @@ pub fn run(dir: &Path, forgets: Option<NodeId>) -> Result<ExitCode> {
     let mut members = with_retries(|| map.members())
         .context("the nodes cannot be listed; check etcd, or run the command on a server")?;
     // A revoked node may be in a thief's hands. The directory need not have the authority's files.
-    if let Ok(issuer) = Issuer::open(dir) {
-        members.retain(|member| !issuer.has_shut_out(member.node));
-    }
+    let issuer = Issuer::open(dir).ok();
+    members.retain(|member| !issuer.as_ref().is_some_and(|it| it.has_shut_out(member.node)));
+    // A frozen node still takes connections.
+    let answers = |member: &Member| {
+        let survey = |issuer| Survey::take_as_authority(issuer, slice::from_ref(member)).ok();
+        issuer.as_ref().and_then(survey).is_none_or(|it| it.answers().next().is_some())
+    };
     // Every node can write to the map, so an address must be well formed before ssh sees it.
-    let (node, host) = (members.iter())
+    let mut listening = (members.iter())
         .filter(|member| member.state == MemberState::Active && absent([*member]).is_empty())
-        .find_map(|member| Some((member.node, host_of(&member.address)?)))
-        .context(
-            "no active node takes a connection from here; check the servers and the firewall",
-        )?;
+        .filter_map(|member| Some((member, host_of(&member.address)?)))
+        .peekable();
+    // If none answers, it may be this machine's key that they refuse.
+    let first = listening.peek().copied();
+    let (Member { node, .. }, host) = (listening.find(|it| answers(it.0)).or(first)).context(
+        "no active node takes a connection from here; check the servers and the firewall",
+    )?;
 
     let ssh = env::var("EMBERFS_SSH").unwrap_or_else(|_| "ssh -l root".into());
     let mut words = ssh.split_whitespace();

@@ -24,6 +24,8 @@ const STEP_TIMEOUT: Duration = Duration::from_secs(10);
 /// Each node that is being asked takes a thread and a descriptor.
 const AT_ONCE: usize = 2048;
 const STACK_SIZE: usize = 256 << 10;
+/// How many surveys must [show a cut](Survey::shows_cut). Two nodes have time to connect meanwhile.
+pub const SURVEYS_OF_CUT: usize = 10;
 
 /// Each node's summary, or the reason why it gave none. Forgotten nodes are not asked.
 pub struct Survey(BTreeMap<NodeId, Result<Summary, String>>);
@@ -78,6 +80,18 @@ impl Survey {
     /// The nodes that answered.
     pub fn answers(&self) -> impl Iterator<Item = (NodeId, &Summary)> {
         self.0.iter().filter_map(|(&node, answer)| Some((node, answer.as_ref().ok()?)))
+    }
+
+    /// The nodes that were asked, and did not answer.
+    pub fn silent(&self) -> impl Iterator<Item = NodeId> {
+        self.0.iter().filter_map(|(&node, answer)| answer.is_err().then_some(node))
+    }
+
+    /// Whether one of two nodes reports that the other has not answered the probe of an earlier survey.
+    pub fn shows_cut(&self, one: NodeId, two: NodeId) -> bool {
+        let misses =
+            |node, peer| matches!(self.of(node), Some(Ok(it)) if it.silent_peers.contains(&peer));
+        misses(one, two) || misses(two, one)
     }
 
     /// The nodes that answered with a revoked certificate.

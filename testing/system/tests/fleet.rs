@@ -403,6 +403,60 @@ fn a_node_that_is_cut_off_gives_up_nobody() {
 }
 
 #[test]
+fn a_node_that_is_cut_off_gives_up_no_rack() {
+    let cluster = racked(3).start().unwrap();
+    cluster.kill_together(&[1, 3]).unwrap();
+    let nodes: serde_json::Value =
+        serde_json::from_str(&run(&cluster, "node list --json @2").unwrap()).unwrap();
+    let line =
+        format!("give-up --without-catching-up --rack {} @2", nodes[0]["rack"].as_str().unwrap());
+    let is_in_doubt = || run(&cluster, &line).unwrap_err().contains("may be alive").then_some(());
+    wait_for("node 2 to miss the others", is_in_doubt).unwrap();
+}
+
+#[test]
+fn a_drain_fails_while_no_primary_says_where_a_volume_is_being_copied() {
+    let cluster = racked(4).start().unwrap();
+    let copies: Vec<_> = volumes(&cluster, 1).unwrap()[0].copies().collect();
+    let spare = cluster.nodes().find(|node| !copies.contains(node)).unwrap();
+    cluster.kill_together(&copies).unwrap();
+    let drain = format!("node drain {spare} @{spare}");
+    assert!(run(&cluster, &drain).unwrap_err().contains("may be on its way"));
+    copies.into_iter().try_for_each(|node| cluster.start(node)).unwrap();
+    cluster.wait_until_healthy().unwrap();
+    run(&cluster, &drain).unwrap();
+}
+
+#[test]
+fn no_volume_is_made_or_removed_by_a_command_that_has_a_bad_path() {
+    let cluster = racked(3).start().unwrap();
+    populate(&cluster, 1, "--spread");
+    run(&cluster, "volume create @1/empty").unwrap();
+    fs::create_dir_all(cluster.mount(1).join("full/inner")).unwrap();
+    std::os::unix::fs::symlink("full", cluster.mount(1).join("link")).unwrap();
+    let names = |dir| fs::read_dir(cluster.mount(1).join(dir)).unwrap().count();
+    let state = || (volumes(&cluster, 1).unwrap().len(), ["", "full", "full/inner"].map(names));
+    let before = state();
+    let creations = [
+        "@1/new",
+        "@1/0",
+        "@1/full",
+        "@1/no/parent",
+        "@1/link/a",
+        "@1/full/inner/a @1/full/inner",
+        "--replicas=1,2",
+    ];
+    let removals = ["@1/empty", "@1/0", "@1/full", "@1"];
+    let creations = creations.map(|bad| format!("volume create @1/new {bad}"));
+    for line in
+        creations.into_iter().chain(removals.map(|bad| format!("volume remove @1/empty {bad}")))
+    {
+        run(&cluster, &line).unwrap_err();
+        assert_eq!(state(), before, "{line}");
+    }
+}
+
+#[test]
 fn a_node_is_not_given_up_while_anyone_hears_it() {
     let cluster = racked(4).start().unwrap();
     cluster.cut(3, Some(2), Direction::Both).unwrap();

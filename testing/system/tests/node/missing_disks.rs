@@ -85,6 +85,21 @@ fn a_running_node_waits_for_a_disk_that_is_unmounted() {
 }
 
 #[test]
+fn a_new_volume_gets_no_copy_on_a_node_without_its_disk() {
+    let cluster = small_cluster().nodes(4).start().unwrap();
+    cluster.wait_until_healthy().unwrap();
+    let (_, mounted) = give_disk(&cluster);
+    cluster.kill(3).unwrap();
+    drop(mounted);
+    wait_for_absence(&cluster, |reason| reason.is_some());
+    for name in ["a", "b", "c"] {
+        let path = cluster.mount(1).join(name);
+        cluster.emberfs(&[&"volume", &"create", &path]).unwrap();
+        assert!(!cluster.locate(&path).unwrap().replicas.contains(&emberfs_types::NodeId(3)));
+    }
+}
+
+#[test]
 fn a_node_does_not_start_before_its_disk_is_mounted() {
     let cluster = cluster_with_mail();
     let (disk, mounted) = give_disk(&cluster);

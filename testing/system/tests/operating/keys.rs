@@ -563,6 +563,24 @@ fn a_revoked_primary_stays_out_until_it_is_enrolled_on_purpose() {
 }
 
 #[test]
+fn a_remote_command_passes_over_a_node_that_takes_connections_but_does_not_answer() {
+    let mut site = Site::running(3);
+    drop(site.servers.remove(0));
+    let listen = || std::net::TcpListener::bind(site.ports[0].address()).ok();
+    let _frozen = wait_for("node 1's port", listen).unwrap();
+    let mut remote = site.emberfs("--remote admin status");
+    assert!(!expect(remote.env("EMBERFS_SSH", "true"), 0, &["Running on"]).contains("node 1"));
+}
+
+#[test]
+fn a_node_that_knows_itself_revoked_does_not_advise_a_renewal() {
+    let site = Site::running(4);
+    site.revoke_on_nodes("4 --dir admin", "All 3 nodes refuse");
+    site.copy("revoked.pem", 4);
+    site.run("doctor --config etc4/config.toml", 1, "`emberfs enroll 4`");
+}
+
+#[test]
 fn a_rotation_from_an_old_backup_keeps_the_revocations() {
     let site = Site::running(4);
     let (thief, old) = (Thief::rob(&site.path("etc4")), fs::read(site.path("admin/revoked.pem")));

@@ -33,8 +33,8 @@ struct Probe {
     concerned: BTreeSet<NodeId>,
     /// Whether they are to give the node up if nobody hears it.
     gives_up: bool,
-    /// Whether any other node has answered. Otherwise it may be this node that is cut off.
-    has_contact: bool,
+    /// The nodes that have answered, and this one. If they are few, it may be they that are cut off.
+    reached: BTreeSet<NodeId>,
     began: Instant,
     reply: SyncSender<Outcome>,
 }
@@ -43,7 +43,7 @@ impl Probes {
     /// Notes that another node has answered.
     pub fn note_contact(&mut self, peer: NodeId) {
         for probe in &mut self.0 {
-            probe.has_contact |= peer != probe.missing;
+            probe.reached.extend(Some(peer).filter(|&it| it != probe.missing));
         }
     }
 
@@ -86,7 +86,7 @@ impl Coordinator {
                 missing,
                 concerned,
                 gives_up,
-                has_contact: false,
+                reached: [me].into(),
                 began: now(),
                 reply,
             });
@@ -97,18 +97,16 @@ impl Coordinator {
     pub(super) fn continue_probes(&mut self, now: Instant) {
         for probe in std::mem::take(&mut self.probes.0) {
             let (missing, is_over) = (probe.missing, now - probe.began >= LISTEN_UNTIL);
-            if !probe.has_contact {
+            let near = self.members.group_of(self.about.config.node);
+            let mut silent: BTreeSet<_> = near.chain(probe.concerned.iter().copied()).collect();
+            silent.retain(|&it| !probe.reached.contains(&it) && !self.members.is_forgotten(it));
+            if !self.outnumbers(&probe.reached, &silent) {
+                silent.remove(&missing);
                 if is_over {
-                    let doubt =
-                        format!("no other node answers this one, so node {missing} may be alive");
-                    _ = probe
-                        .reply
-                        .send(Err(doubt + ". Start a second node, or repair the network"));
+                    _ = probe.reply.send(Err(doubt(missing, &silent)));
                     continue;
                 }
-                let me = self.about.config.node;
-                let near: BTreeSet<_> = self.members.group_of(me).collect();
-                for &node in near.union(&probe.concerned).filter(|it| ![me, missing].contains(it)) {
+                for node in silent {
                     self.send(node, Control::Missing(node));
                 }
             }
@@ -132,15 +130,27 @@ impl Coordinator {
         }
     }
 
+    /// Only one side of a partition outnumbers the rest. A tie goes to the root volume's quorum.
+    fn outnumbers(&self, reached: &BTreeSet<NodeId>, silent: &BTreeSet<NodeId>) -> bool {
+        let has_root = || {
+            let copies = self.root_copies();
+            2 * copies.iter().filter(|it| reached.contains(it)).count() > copies.len()
+        };
+        reached.len() > silent.len() || (reached.len() == silent.len() && has_root())
+    }
+
+    fn root_copies(&self) -> Vec<NodeId> {
+        let root = |shard: &mut Shard| shard.engine().placement(VolumeId::ROOT);
+        self.common.mailboxes.ask(ShardId::FIRST, root).map(|it| it.copies).unwrap_or_default()
+    }
+
     /// Probes the root volume's nodes until one answers, since any message brings the cluster version.
     /// A node that holds no copy would otherwise not learn it before its first call.
     pub(super) fn ask_for_version(&self) {
         if self.has_heard_version || self.common.version.get() >= Version::NEWEST {
             return;
         }
-        let root = |shard: &mut Shard| shard.engine().placement(VolumeId::ROOT);
-        let copies = self.common.mailboxes.ask(ShardId::FIRST, root).map(|it| it.copies);
-        for node in copies.into_iter().flatten().filter(|&it| it != self.about.config.node) {
+        for node in self.root_copies().into_iter().filter(|&it| it != self.about.config.node) {
             self.send(node, Control::Missing(node));
         }
     }
@@ -169,4 +179,13 @@ impl Coordinator {
     fn hears(&self, node: NodeId) -> bool {
         self.common.mailboxes.ask_all(move |shard| shard.engine().hears(node)).contains(&true)
     }
+}
+
+fn doubt(missing: NodeId, silent: &BTreeSet<NodeId>) -> String {
+    let silent: Vec<_> = silent.iter().map(NodeId::to_string).collect();
+    format!(
+        "node {missing} may be alive, and this one cut off, since these nodes do not answer it either: {}. \
+         Repair the network, or start more of them, if need be with empty disks",
+        silent.join(", ")
+    )
 }
