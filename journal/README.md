@@ -538,6 +538,7 @@ test and its cost. An id is the letter of the review's area and a number. [The k
 - [BD3. `node drain` took a primary's silence for an answer](bugs/bd3-drain-takes-silence-for-an-answer.md)
 - [RT2b and MA5c. `status --cluster` called a cluster with a hidden fault healthy](bugs/rt2b-status-misses-two-faults.md)
 - [RC6. Commands chose a node that could not serve, or advised what is refused](bugs/rc6-commands-choose-a-useless-node.md)
+- [O1r. The new package left an unmigrated cluster without a daemon that could start](bugs/o1r-package-on-an-unmigrated-cluster.md)
 - [RT6. After a cancelled rebuild, `disk drain` and `disk replace` did not end](bugs/rt6-cancelled-rebuild-blocks-a-drain.md)
 - [BC1. In an upgrade from 0.3 on virtual machines, processes without a lock got `EIO`](bugs/bc1-guests-refuse-bystanders.md)
 - [BC2. A daemon that had started from its cache said that it was healthy](bugs/bc2-healthy-before-the-listing.md)

@@ -143,8 +143,20 @@ fn the_package_runs_a_cluster_that_is_upgraded_with_its_files_open() {
     let events: Vec<Value> =
         log.lines().map(|line| serde_json::from_str(line).expect(line)).collect();
     assert!(events.iter().any(|it| it["message"] == "running" && it["span"]["node"] == 1), "{log}");
+    check_upgrade_of_unmigrated_node(&root, package);
     expect(root.dpkg().args(["--purge", "emberfs"]), 0, &[]);
     assert!(!root.join("usr").exists() && root.join("data1/store").exists());
+}
+
+/// The package is refused only while a node without a `cluster_id` has its mount.
+fn check_upgrade_of_unmigrated_node(root: &Root, package: &str) {
+    let mount = "/run/emberfs /mnt/emberfs fuse.emberfs rw 0 0\n";
+    fs::create_dir(root.join("proc")).unwrap();
+    for (config, mounts, code) in [("", mount, 1), ("", "", 0), ("cluster_id = \"1\"", mount, 0)] {
+        fs::write(root.join("etc/emberfs/config.toml"), config).unwrap();
+        fs::write(root.join("proc/mounts"), mounts).unwrap();
+        expect(root.dpkg().args(["--install", package]), code, &[]);
+    }
 }
 
 /// The benchmarks are missing until their own package is installed.
