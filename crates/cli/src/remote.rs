@@ -50,6 +50,8 @@ pub fn run(dir: &Path, forgets: Option<NodeId>) -> Result<ExitCode> {
     let (Member { node, .. }, host) = (listening.find(|it| answers(it.0)).or(first)).context(
         "no active node takes a connection from here; check the servers and the firewall",
     )?;
+    // It locks the directory, which a revocation needs too.
+    drop(issuer);
 
     let ssh = env::var("EMBERFS_SSH").unwrap_or_else(|_| "ssh -l root".into());
     let mut words = ssh.split_whitespace();

@@ -573,6 +573,17 @@ fn a_remote_command_passes_over_a_node_that_takes_connections_but_does_not_answe
 }
 
 #[test]
+fn a_remote_command_does_not_keep_the_authority_locked() {
+    let site = Site::running(3);
+    let mut remote = site.emberfs("--remote admin node forget 3");
+    expect(
+        remote.env("EMBERFS_SSH", "flock --nonblock --conflict-exit-code 7 admin false"),
+        1,
+        &["Running on"],
+    );
+}
+
+#[test]
 fn a_node_that_knows_itself_revoked_does_not_advise_a_renewal() {
     let site = Site::running(4);
     site.revoke_on_nodes("4 --dir admin", "All 3 nodes refuse");
