@@ -12,7 +12,8 @@ use std::ops::Range;
 use bytes::Bytes;
 use emberfs_types::{Change, Errno, IO_MAX, Index, Kind, Query, Reading, Reply, SharedArea, Write};
 
-use crate::transaction::{File, Outcome, Transaction, require};
+use crate::fetches::Miss;
+use crate::transaction::{File, Outcome, Stop, Transaction, require};
 use crate::{FILE_MAX, access};
 
 pub(crate) fn require_regular(file: &File) -> Result<(), Errno> {
@@ -102,8 +103,28 @@ impl<A: SharedArea> Transaction<'_, A> {
 
     /// A lower bound on the data in a range, for a file that has holes. Any other file needs none.
     fn replaced_data(&self, file: &File, range: Range<u64>, may_wait: bool) -> Outcome<u64> {
-        let has_holes = (1..file.inode.size).contains(&file.inode.stored);
-        if has_holes { self.count_data(file, range, may_wait) } else { Ok(0) }
+        Ok(if has_holes(file) { self.count_data(file, range, may_wait)?.at_least } else { 0 })
+    }
+
+    /// An upper bound on the data that is left without a range. Only a quota is worth a wait for
+    /// the disk, and a removal must work even where the file's rows are lost.
+    fn data_without(&self, file: &File, range: Range<u64>) -> Outcome<u64> {
+        let (stored, has_quota) = (file.inode.stored, self.volume.space.bytes_left().is_some());
+        if range.start == 0 && range.end >= file.inode.size {
+            return Ok(0);
+        } else if !has_holes(file) {
+            return Ok(stored);
+        }
+        let count = |range: Range<u64>| match self.count_data(file, range.clone(), has_quota) {
+            Err(Stop::Missed(Miss::Damaged(_))) => self.count_data(file, range, false),
+            counted => counted,
+        };
+        let removed = count(range.clone())?;
+        let left = stored.saturating_sub(removed.at_least);
+        if removed.at_least == removed.at_most {
+            return Ok(left);
+        }
+        Ok(left.min(count(0..range.start)?.at_most + count(range.end..file.inode.size)?.at_most))
     }
 
     fn limit_stored(&mut self, file: &File, limit: u64) {
@@ -116,11 +137,10 @@ impl<A: SharedArea> Transaction<'_, A> {
         if size > file.inode.size {
             self.require_space()?;
         }
-        // This must work even where the file's rows are lost, so it never waits for them.
-        let removed = self.replaced_data(file, size..file.inode.size, false)?;
+        let left = self.data_without(file, size..file.inode.size)?;
         self.modify(file).size = size;
         self.punch(file, size..file.inode.size);
-        self.limit_stored(file, file.inode.stored.saturating_sub(removed));
+        self.limit_stored(file, left);
         Ok(())
     }
 
@@ -143,10 +163,9 @@ impl<A: SharedArea> Transaction<'_, A> {
         }
         self.modify(file).size = if grows { end } else { file.inode.size };
         if zero {
-            let has_quota = self.volume.space.bytes_left().is_some();
-            let removed = self.replaced_data(file, offset..end, has_quota)?;
+            let left = self.data_without(file, offset..end)?;
             self.punch(file, offset..end.min(file.inode.size));
-            self.limit_stored(file, file.inode.stored.saturating_sub(removed));
+            self.limit_stored(file, left);
         }
         self.drop_setid(file, drop_setid);
         Ok(Reply::Done)
@@ -166,4 +185,9 @@ impl<A: SharedArea> Transaction<'_, A> {
             self.change(file).mode = access::without_setid(self.caller(), &file.inode);
         }
     }
+}
+
+/// Whether a file may have both data and holes.
+fn has_holes(file: &File) -> bool {
+    (1..file.inode.size).contains(&file.inode.stored)
 }

@@ -19,6 +19,13 @@ struct Pass {
     queries: usize,
 }
 
+/// Bounds on the bytes of data in a range.
+#[derive(Default)]
+pub(crate) struct DataCount {
+    pub at_least: u64,
+    pub at_most: u64,
+}
+
 impl<A: SharedArea> Transaction<'_, A> {
     pub fn seek(&mut self, file: &File, mut offset: u64, hole: bool) -> Outcome<Reply> {
         require_regular(file)?;
@@ -35,17 +42,19 @@ impl<A: SharedArea> Transaction<'_, A> {
         Ok(Reply::Offset(size))
     }
 
-    /// How many bytes of a range are known to be data. That is too few if the file has very many
-    /// holes there, or if the shared area would have to be waited for and `may_wait` is false.
-    pub fn count_data(&self, file: &File, range: Range<u64>, may_wait: bool) -> Outcome<u64> {
+    /// How many bytes of a range are data. The bounds differ if the file has very many holes
+    /// there, or if the shared area would have to be waited for and `may_wait` is false.
+    pub fn count_data(&self, file: &File, range: Range<u64>, may_wait: bool) -> Outcome<DataCount> {
         let (mut offset, end) = (range.start, range.end.min(file.inode.size));
-        let (mut data, mut pass) = (0, Pass::default());
+        let (mut count, mut pass) = (DataCount::default(), Pass::default());
         while offset < end {
             let (is_data, until) = self.span_at(file, offset, &mut pass, may_wait)?;
-            data += if is_data == Some(true) { until.min(end) - offset } else { 0 };
+            let len = until.min(end) - offset;
+            count.at_least += if is_data == Some(true) { len } else { 0 };
+            count.at_most += if is_data == Some(false) { 0 } else { len };
             offset = until;
         }
-        Ok(data)
+        Ok(count)
     }
 
     /// Whether the byte at `offset` is data, if that is known, and up to where the same holds.

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use emberfs_fs::Miss;
-use emberfs_types::{Block, Damage, Edit, Index, InodeId, Kind, Op, Reply};
+use emberfs_types::{AdminOp, Block, Damage, Edit, Index, InodeId, Kind, Op, Reply};
 
 use crate::fixture::*;
 
@@ -297,4 +297,45 @@ fn a_seek_finds_the_hole_behind_any_number_of_undigested_writes() {
         }
         assert_eq!(primary.run(file, &Op::Seek { offset: 0, hole: true }), Ok(Reply::Offset(200)));
     }
+}
+
+/// A cold file of 3,000 bytes under a quota, with a hundred separate bytes from each of these offsets.
+fn sparse_file(starts: &[u64]) -> (Primary, InodeId) {
+    let mut primary = Primary::new();
+    primary.run(ROOT, &Op::Admin(AdminOp::SetQuota { bytes: Some(1 << 20), files: None })).unwrap();
+    let file = primary.make(ROOT, "file", Kind::File);
+    primary.run(file, &truncate(3000)).unwrap();
+    for offset in starts.iter().flat_map(|&start| (start..start + 200).step_by(2)) {
+        primary.run(file, &write(Some(offset), "a")).unwrap();
+    }
+    primary.digest_all();
+    primary.area.is_cold = true;
+    (primary, file)
+}
+
+#[test]
+fn data_that_is_cut_or_punched_out_of_a_sparse_file_stops_counting() {
+    let punch = |len| Op::Allocate { offset: 500, len, zero: true, grow: false, drop_setid: false };
+    let cuts = [(truncate(1000), 0), (truncate(1020), 10), (truncate(1180), 90)];
+    for (op, left) in cuts.into_iter().chain([(punch(1000), 0), (punch(680), 10)]) {
+        let (mut primary, file) = sparse_file(&[1000]);
+        primary.run(file, &op).unwrap();
+        assert_eq!(primary.stat(file).stored, left, "{op:?}");
+    }
+}
+
+#[test]
+fn a_damaged_sparse_file_can_be_truncated_under_a_quota() {
+    let (mut primary, file) = sparse_file(&[1000]);
+    assert!(primary.disk.damage_file(VOLUME, file));
+    primary.run(file, &truncate(1020)).unwrap();
+    assert!(primary.stat(file).stored >= 10);
+}
+
+#[test]
+#[should_panic(expected = "TC3b")]
+fn known_bug_a_cut_amid_hundreds_of_pieces_is_counted_exactly() {
+    let (mut primary, file) = sparse_file(&[1000, 2000]);
+    primary.run(file, &truncate(1500)).unwrap();
+    assert_eq!(primary.stat(file).stored, 100, "TC3b");
 }

@@ -1,0 +1,28 @@
+# TC3. Data that was cut out of a sparse file still counted against the quota
+
+Found by the independent test of the core at 447e5fa2.
+
+## How it showed
+
+A sparse file had 20 MiB in 320 pieces. After a truncation or a punch had left only holes, it still counted 16 MiB, and mail that fitted got `EDQUOT`.
+
+## Cause
+
+Both calls subtracted the data that they could count in the removed range. A count ends after 64 pieces, and a truncation did not wait for the disk at all.
+
+## Fix
+
+If the count of what goes is inexact, both also count what is left, and take the better bound. Under a quota they wait for the disk. Damage leaves a range uncounted, and fails neither call.
+
+## Test
+
+`data_that_is_cut_or_punched_out_of_a_sparse_file_stops_counting`, which failed without the fix.
+
+## Cost
+
+Under a quota, such a call on a file with holes can wait for up to 192 reads of the index, and more between undigested writes. A truncation to nothing reads none.
+
+## What remains
+
+With over 64 pieces on both sides of the cut, the count is still too high (TC3b). A call is planned afresh after each read, so counting without a limit would take quadratic time on the engine's thread, and could pass the call's 5 s.
+An exact count needs a query that sums a range in the store. That has not been tried.
