@@ -2,6 +2,7 @@
 //! beforehand (`journal/one-configuration.md`).
 
 use std::fs;
+use std::path::Path;
 
 use rustix::thread::{CapabilitySet, capabilities};
 
@@ -28,6 +29,11 @@ pub enum Unsupported {
         "/proc does not show this pid namespace: mount it afresh, as `unshare --mount-proc` does"
     )]
     ForeignProc,
+    #[error(
+        "a node needs /proc/self/stack and /proc/kallsyms to recognize io_uring: \
+         use a kernel and a container that have them, or set `kernel.io_uring_disabled = 2`"
+    )]
+    NoStacks,
 }
 
 /// Gives the kernel's release, if a node can run on it.
@@ -47,14 +53,28 @@ pub fn check_privileges() -> Result<(), Unsupported> {
         (CapabilitySet::SYS_ADMIN, "CAP_SYS_ADMIN"),
         (CapabilitySet::SYS_PTRACE, "CAP_SYS_PTRACE"),
     ];
+    let has_stacks = fs::read("/proc/self/stack").is_ok() && Path::new("/proc/kallsyms").exists();
     if let Some((_, name)) = needed.into_iter().find(|it| !held.contains(it.0)) {
         Err(Unsupported::Capability(name))
     } else if fs::read("/proc/sys/kernel/yama/ptrace_scope").is_ok_and(|it| it == b"3\n") {
         Err(Unsupported::NoTracing)
     } else if fs::read_link("/proc/self").ok() != Some(std::process::id().to_string().into()) {
         Err(Unsupported::ForeignProc)
+    } else if !has_stacks && !is_uring_disabled() {
+        Err(Unsupported::NoStacks)
     } else {
         Ok(())
+    }
+}
+
+/// Whether no process can start to use `io_uring`.
+pub fn is_uring_disabled() -> bool {
+    match fs::read_to_string("/proc/sys/kernel/io_uring_disabled") {
+        Ok(setting) => setting.trim() == "2",
+        // A kernel without `io_uring` lacks the setting.
+        Err(error) => {
+            error.kind() == std::io::ErrorKind::NotFound && Path::new("/proc/sys").exists()
+        }
     }
 }
 

@@ -9,6 +9,7 @@
 //! could make that wait for ever.
 
 use std::fs;
+use std::io::ErrorKind::{NotFound, PermissionDenied};
 use std::path::Path;
 use std::sync::LazyLock;
 
@@ -206,7 +207,7 @@ pub enum Stack {
     /// `io_uring` has made it.
     Uring,
     Other,
-    /// Nothing yet, since the thread has a processor.
+    /// Nothing yet, since the thread has a processor, or we lack memory or a descriptor.
     Running,
     /// The kernel has no stack traces, or we may not inspect this thread.
     Hidden,
@@ -220,6 +221,7 @@ pub fn stack(tid: u32) -> Stack {
         Ok(stack) if stack.contains(" io_read") || stack.contains(" io_write") => Stack::Uring,
         Ok(stack) if stack.contains("fuse_") => Stack::Other,
         Ok(_) if *HAS_SYMBOLS => Stack::Running,
+        Err(error) if !matches!(error.kind(), NotFound | PermissionDenied) => Stack::Running,
         _ => Stack::Hidden,
     }
 }
@@ -227,17 +229,6 @@ pub fn stack(tid: u32) -> Stack {
 /// Whether a thread waits in a step of a path, and not in the check on the file that it has found.
 pub fn is_walking_path(tid: u32) -> bool {
     fs::read_to_string(format!("/proc/{tid}/stack")).is_ok_and(|it| it.contains(" filename_lookup"))
-}
-
-/// Whether no process can start to use `io_uring`.
-pub fn is_uring_disabled() -> bool {
-    match fs::read_to_string("/proc/sys/kernel/io_uring_disabled") {
-        Ok(setting) => setting.trim() == "2",
-        // A kernel without `io_uring` lacks the setting.
-        Err(error) => {
-            error.kind() == std::io::ErrorKind::NotFound && Path::new("/proc/sys").exists()
-        }
-    }
 }
 
 fn name_of(tid: u32) -> Vec<u8> {

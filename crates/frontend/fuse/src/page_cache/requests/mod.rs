@@ -390,9 +390,8 @@ impl PageCache {
                     request.unchecked = Some(io);
                     return Next::Inspecting(call, now() + INSPECT_PAUSE.max(waited / 4));
                 }
-                Stack::Running | Stack::Hidden => {
-                    io.is_nonblocking && !inspection::is_uring_disabled()
-                }
+                Stack::Running => io.is_nonblocking && !emberfs_host::is_uring_disabled(),
+                Stack::Hidden => !emberfs_host::is_uring_disabled(),
             };
             if is_refused {
                 return Next::Reply(Err(Errno::EOPNOTSUPP));
