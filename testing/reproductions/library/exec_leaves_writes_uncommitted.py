@@ -4,7 +4,8 @@
 A shell under the library tests a path on the mount, and then becomes a program without the library, as a static program is.
 That opens a file. Its node, the primary, is cut off. It writes, and calls `syncfs`. The server is then lost.
 With VARIANT `syscall` the program keeps the library, and calls `syscall(SYS_syncfs)`.
-Right: the write or the `syncfs` fails, or the write survives. In the control the shell has no library, or `syncfs()` is called.
+With `unguarded` a program under the library writes through an inherited descriptor, and then becomes `sync -f` without the library.
+Right: the write or the `syncfs` fails, or the write survives. In the control the shell has no library, or `syncfs()` is called, or the program has none.
 """
 
 import os
@@ -17,11 +18,21 @@ import rig
 SYS_SYNCFS = {"x86_64": 306, "aarch64": 267}[os.uname().machine]
 
 
-def case():
-    cluster = rig.Dev()
-    cluster.volume("v")
-    time.sleep(4)  # A new volume's writes wait for their commit at first.
-    path, keeps_library = f"{cluster.mount(1)}/v/f", rig.VARIANT == "syscall"
+def write_before_exec(cluster, path):
+    rig.save(path, b"old")
+    Path("wrapper").write_text(f'#!/bin/sh\nexec 9>>{path}\nLD_PRELOAD=$LATER exec {sys.executable} "$@"\n')
+    os.chmod("wrapper", 0o755)
+    sys.executable = f"{rig.WORK}/wrapper"
+    job = rig.Process({} if rig.CONTROL else {"LATER": rig.LIBRARY["LD_PRELOAD"]})
+    job.must(f"os.stat('{path}').st_size")
+    cluster.fault("cut 1")
+    written = job.ask("os.write(9, b'new')")
+    sync = "print(__import__('ctypes').CDLL(None).syncfs(9), flush=True), input()"
+    return written, job.ask(f"os.execve(sys.executable, [sys.executable, '-c', {sync!r}], {{}})"), job
+
+
+def write_after_exec(cluster, path):
+    keeps_library = rig.VARIANT == "syscall"
     if not keeps_library:
         Path("wrapper").write_text(f'#!/bin/sh\ntest -e {path}\nunset LD_PRELOAD\nexec {sys.executable} "$@"\n')
         os.chmod("wrapper", 0o755)
@@ -33,6 +44,15 @@ def case():
     cluster.fault("cut 1")
     written = job.ask("os.write(fd, b'new')")
     synced = job.ask(f"libc.syscall({SYS_SYNCFS}, fd)" if keeps_library and not rig.CONTROL else "libc.syncfs(fd)")
+    return written, synced, job
+
+
+def case():
+    cluster = rig.Dev()
+    cluster.volume("v")
+    time.sleep(4)  # A new volume's writes wait for their commit at first.
+    write = write_before_exec if rig.VARIANT == "unguarded" else write_after_exec
+    written, synced, _running = write(cluster, f"{cluster.mount(1)}/v/f")
     cluster.fault("kill 1")
     rig.until("a takeover", lambda: rig.serves(f"{cluster.mount(2)}/v"))
     found = rig.contents(f"{cluster.mount(2)}/v/f")

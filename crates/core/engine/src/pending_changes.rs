@@ -31,10 +31,6 @@ pub trait ProcessProbe: Send + Sync {
     fn has_exited(&self) -> bool;
     /// Whether it has let go of its descriptors. That comes earlier, and the reader of its pipe can see it.
     fn is_exiting(&self) -> bool;
-    /// Whether an `exec` may have given it a program without the library.
-    fn may_lack_library(&self) -> bool {
-        false
-    }
 }
 
 /// A change's place in the order of arrival at the node.
@@ -94,6 +90,8 @@ struct Table {
 struct LibraryUser {
     /// A bit for each shard that has a log of it.
     shards: u32,
+    /// A bit for each shard that has last seen it with an exit guard.
+    guarded: u32,
     probe: Arc<dyn ProcessProbe>,
     ancestors: Option<Arc<[u32]>>,
     /// The number that its latest channel took. A process needs new channels after an `exec`.
@@ -243,8 +241,8 @@ impl PendingChanges {
     }
 
     pub fn add_log(&self, process: ProcessId, shard: ShardId, probe: Arc<dyn ProcessProbe>) {
-        let (shards, ancestors, connected, releases, outlived) = Default::default();
-        let new = LibraryUser { shards, probe, ancestors, connected, releases, outlived };
+        let (shards, guarded, ancestors, connected, releases, outlived) = Default::default();
+        let new = LibraryUser { shards, guarded, probe, ancestors, connected, releases, outlived };
         self.lock().users.entry(process).or_insert(new).shards |= 1 << shard.index();
     }
 
@@ -271,10 +269,16 @@ impl PendingChanges {
         }
     }
 
-    /// Whether the program that a process is now running has the library.
-    pub fn has_library(&self, process: ProcessId) -> bool {
-        let probe = self.lock().users.get(&process).map(|it| Arc::clone(&it.probe));
-        probe.is_some_and(|it| !it.may_lack_library())
+    pub fn note_exit_guard(&self, process: ProcessId, shard: ShardId, is_open: bool) {
+        if let Some(user) = self.lock().users.get_mut(&process) {
+            user.guarded &= !(1 << shard.index());
+            user.guarded |= u32::from(is_open) << shard.index();
+        }
+    }
+
+    /// Whether the program that a process is now running has the library, and its exit guard in this shard.
+    pub fn has_exit_guard(&self, process: ProcessId, shard: ShardId) -> bool {
+        self.lock().users.get(&process).is_some_and(|it| it.guarded & 1 << shard.index() != 0)
     }
 
     /// Whether the process may have begun a change that has not reached an engine yet.

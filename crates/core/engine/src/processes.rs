@@ -108,6 +108,12 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
         self.shared.pending_changes.note_channel(process);
     }
 
+    /// Notes whether the end of such a process's program will come as a [`Close`](crate::Close). If not,
+    /// its changes through the kernel are committed before they return.
+    pub fn note_exit_guard(&mut self, process: ProcessId, is_open: bool) {
+        self.shared.pending_changes.note_exit_guard(process, self.shared.config.shard, is_open);
+    }
+
     /// Takes the pids of all of a process's ancestors. If it dies in the middle of a change, only their
     /// locks and those that it shared then wait for that change.
     pub fn handle_ancestors(&mut self, process: ProcessId, pids: Vec<u32>) {

@@ -7,7 +7,7 @@
 //! close cannot be told from one by a program that lives on. Last, the engine waits for the commits.
 
 use emberfs_host::ProcStatus;
-use emberfs_shm::Slot;
+use emberfs_shm::{ExecCookie, Slot};
 use emberfs_types::{Arrival, Call, CallId, Instant, Lock, Op, ProcessId};
 use rustc_hash::FxHashMap;
 
@@ -29,6 +29,12 @@ struct HeldClose {
 }
 
 impl Server {
+    /// Whether the program that a process is now running has opened an exit guard of this shard.
+    pub fn has_exit_guard(&self, process: ProcessId) -> bool {
+        let mut own = self.by_process.get(&process).into_iter().flatten();
+        own.any(|id| self.channels[id].has_exit_guard && ExecCookie::is_in(process.pid, id.0))
+    }
+
     /// Takes the close of an exit guard, which comes as `unlock`.
     pub(crate) fn hold_close(&mut self, id: CallId, process: ProcessId, thread: u32, unlock: Lock) {
         if !self.changes_of(process).is_empty() && ProcStatus::all_lack_descriptors(process.pid) {

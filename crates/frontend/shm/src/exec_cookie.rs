@@ -37,10 +37,10 @@ impl ExecCookie {
         if result == 0 { Ok(Self(timer)) } else { Err(io::Error::last_os_error()) }
     }
 
-    /// Whether a process is seen to have any cookie.
-    pub fn is_any_in(pid: u32) -> bool {
+    /// Whether a process is seen to have a channel's cookie.
+    pub fn is_in(pid: u32, channel: u32) -> bool {
         File::open(format!("/proc/{pid}/timers"))
-            .is_ok_and(|it| !Self::channels(it.as_fd()).is_empty())
+            .is_ok_and(|it| Self::channels(it.as_fd()).contains(&channel))
     }
 
     /// The channels whose cookies a process has, given its open `timers`. Only its newest fifty

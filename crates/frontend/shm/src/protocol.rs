@@ -243,7 +243,8 @@ pub enum Outcome {
     /// Nothing was done, because the node lacks a probe: of the process's credentials for a call on
     /// a path, or of the descriptor for a call on an open file.
     Unproven,
-    /// Nothing was done, because the node lacks a [`crate::Probe::LockOwner`].
+    /// Nothing was done, because the node lacks a [`crate::Probe::LockOwner`], which an `fcntl` lock and a
+    /// change need.
     UnknownLockOwner,
     /// Nothing was done, because the path leads into a volume of the shard with this number.
     Elsewhere(u8),

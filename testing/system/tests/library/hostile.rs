@@ -47,6 +47,14 @@ struct Liar {
 
 impl Liar {
     fn connect(scene: &Scene) -> Self {
+        let liar = Self::connect_without_exit_guard(scene);
+        let guard = [Probe::Directory, Probe::LockOwner { channel: liar.channel }];
+        let flags = OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL;
+        let _ = rustix::fs::open(path_of(&scene.mount, &guard), flags, 0.into());
+        liar
+    }
+
+    fn connect_without_exit_guard(scene: &Scene) -> Self {
         let connected = || {
             let socket = UnixStream::connect(&scene.socket).unwrap();
             rustix::net::recv(&socket, &mut [0], RecvFlags::PEEK).unwrap();
@@ -200,6 +208,18 @@ fn nobody_can_make_the_node_wait_by_giving_it_a_descriptor_to_close() {
             let socket = UnixStream::connect(scene.socket.with_file_name(name)).unwrap();
             assert_eq!(errno(fd_passing::send(socket.as_fd(), b"x", [probe.as_fd()])), libc::EPERM);
         }
+    });
+}
+
+/// The library of release 0.4 opens a guard only for its locks, or when it gets this answer.
+#[test]
+fn a_process_whose_exit_would_not_wait_for_a_change_cannot_begin_one() {
+    check_alone(|cluster| {
+        let scene = Scene::set(cluster);
+        let unlink = |liar: Liar| liar.ask(on_path(Start::Mount, UNLINK, 0), b"/notice\0");
+        assert_eq!(unlink(Liar::connect_without_exit_guard(&scene)), Outcome::UnknownLockOwner);
+        scene.assert_untouched();
+        assert_eq!(unlink(Liar::connect(&scene)), Outcome::Done);
     });
 }
 

@@ -66,6 +66,10 @@ impl Shard {
                     let (process, open) = (call.caller.process, Some((call.file, handle)));
                     self.closes.insert(id, Close { process, open, began: self.now });
                 }
+                if call.handle.is_some() && call.op.mutates() {
+                    let process = call.caller.process;
+                    self.engine.note_exit_guard(process, self.library.has_exit_guard(process));
+                }
                 self.admit_with_handle(id, call);
             }
         }
@@ -320,10 +324,6 @@ struct KernelProbe {
 }
 
 impl ProcessProbe for KernelProbe {
-    fn may_lack_library(&self) -> bool {
-        !emberfs_shm::ExecCookie::is_any_in(self.pid)
-    }
-
     fn has_exited(&self) -> bool {
         !emberfs_host::is_alive(&self.pidfd)
     }

@@ -1,0 +1,27 @@
+# RL10, Y14r. The node relied on an exit guard that the process did not have
+
+The independent test of the clients at a3776512 suspected RL10. Y14r was a remainder of [SH1](sh1-change-outlives-its-caller.md).
+
+## How it showed
+
+**RL10.** A program under the library looked at a path, wrote through an inherited descriptor while its node was cut off, and became a program without the library. That one's `syncfs` succeeded, and the write was lost with the node.
+
+**Y14r.** The node made changes for a process without a guard, as one with the library of 0.4 usually is. If that process was killed, nothing kept its change from landing on another machine's later one.
+
+## Cause
+
+The node took any channel for proof of a guard. The library opens one only for its own changes, and only in their shard.
+
+## Fix
+
+Each channel records whether its guard has been opened. Until then the shard answers a request for a change with `UnknownLockOwner`, and commits the process's changes through the kernel before they return.
+Every release of the library knows that answer. The one of 0.4 opens its guard and asks again if the call is on a file, and leaves a call on a path to the kernel.
+
+## Cost
+
+A process that writes only through the kernel, as by stdio, waits for a commit at each write, like one without the library. A child's first change in a shard, and the first after a reload, takes a new guard: one round trip and four FUSE requests.
+The library of 0.4 is slower to change names until it has a guard. None of this was measured.
+
+## Test
+
+Case RL10, and `a_process_whose_exit_would_not_wait_for_a_change_cannot_begin_one`. Both failed before the fix.
