@@ -105,20 +105,24 @@ fn start(config: &Config, path: &Path, since: Instant) -> Result<(Core, Instant)
     if env::var_os(GATE_VARIABLE).is_none_or(|it| it != "1") {
         return Err(Error::MountLacksGate);
     }
-    identity::expect_id(config)?;
-    let disks = Disks::new(config, path);
-    // The next daemon assumes that this one is gone once it gets the lock, so only our exit may
-    // release it.
-    let claimed = disks.claim().map(std::mem::forget);
-    let failed_disk = claimed.err().map(|error| Absence::of_disk(disks, error)).transpose()?;
-    if failed_disk.is_none() {
-        disk_presence::watch(config, identity::disks(config).map(Into::into))?;
-    }
     let device = io::stdin().as_fd().try_clone_to_owned()?;
-    let (kept_until, kept) = restart::take_sessions(&config.runtime_dir())?;
-    let prepare =
-        || Ok((open(config, kept, failed_disk)?, InvalidatorLink::connect(&config.runtime_dir())));
-    let (mut parts, link) = restart::refusing_late_calls(config, device.as_fd(), since, prepare)?;
+    // Every step that uses a disk belongs in here, since the disk may hang.
+    let prepare = || {
+        identity::expect_id(config)?;
+        let disks = Disks::new(config, path);
+        // The next daemon assumes that this one is gone once it gets the lock, so only our exit may
+        // release it.
+        let claimed = disks.claim().map(std::mem::forget);
+        let failed_disk = claimed.err().map(|error| Absence::of_disk(disks, error)).transpose()?;
+        if failed_disk.is_none() {
+            disk_presence::watch(config, identity::disks(config).map(Into::into))?;
+        }
+        let (kept_until, kept) = restart::take_sessions(&config.runtime_dir())?;
+        let parts = open(config, kept, failed_disk)?;
+        Ok((parts, kept_until, InvalidatorLink::connect(&config.runtime_dir())))
+    };
+    let (mut parts, kept_until, link) =
+        restart::refusing_late_calls(config, device.as_fd(), since, prepare)?;
     if now() >= kept_until {
         parts.engines.iter_mut().for_each(Engine::end_kept_sessions);
     }
