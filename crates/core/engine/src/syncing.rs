@@ -4,17 +4,21 @@
 //! or lost (R6). So a sync sends nothing, and only watches those that it found.
 
 use emberfs_types::{
-    CALL_DEADLINE, CallId, FileId, Handle, Instant, Journal, Position, ProcessId, RecoveryTable,
-    SharedArea, VolumeId,
+    CALL_DEADLINE, CallId, FileId, Handle, Instant, Journal, LATE, Position, ProcessId,
+    RecoveryTable, SharedArea, VolumeId,
 };
 
 use crate::Engine;
 use crate::message::RequestId;
 use crate::route::Route;
+use crate::stalls::Stall;
 
 /// What a sync still waits for in one engine.
 #[derive(Debug)]
 pub struct SyncPoint {
+    began: Instant,
+    /// The restart or freeze that it may have waited through. That counts only while the primaries are silent.
+    behind: Option<Stall>,
     deadline: Instant,
     /// How many changes had been lost when it began.
     losses: u64,
@@ -41,14 +45,19 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
     /// Begins to wait for every change that has returned so far.
     pub fn begin_sync(&self) -> SyncPoint {
         let logged = self.routes.values().flat_map(Route::logged_writes).collect();
-        let deadline = self.shared.now + CALL_DEADLINE;
-        SyncPoint { deadline, losses: self.writers.losses(), logged, last: None }
+        let began = self.shared.now;
+        let (behind, deadline) = (self.shared.stalls.absence_before(began), began + CALL_DEADLINE);
+        SyncPoint { began, behind, deadline, losses: self.writers.losses(), logged, last: None }
     }
 
     /// Whether those changes are committed, or `None` while that is not known.
     pub fn poll_sync(&self, point: &mut SyncPoint) -> Option<bool> {
         if self.writers.losses() != point.losses || self.shared.now >= point.deadline {
             return Some(false);
+        }
+        let now = self.shared.now;
+        if now - point.began >= LATE {
+            self.shared.stalls.note_unanswered(point.began, now);
         }
         let mut logged = self.routes.values().flat_map(Route::logged_writes);
         if point.last.is_none() && logged.any(|id| point.logged.contains(&id)) {
@@ -65,6 +74,14 @@ impl<J: Journal, S: SharedArea, L: RecoveryTable> Engine<J, S, L> {
             let first = self.routes.get(volume).and_then(|route| route.leased_writes().next());
             first.is_some_and(|first| first <= *last)
         });
+        let mut left = appended.iter().map(|it| it.0).chain(leased.iter().map(|it| it.0));
+        if now - point.began >= LATE
+            && left.all(|volume| self.is_primary_silent(volume))
+            && let Some(stall) = point.behind.take()
+        {
+            point.began = point.began.min(stall.began());
+            point.deadline = point.began + CALL_DEADLINE;
+        }
         (appended.is_empty() && leased.is_empty()).then_some(true)
     }
 
