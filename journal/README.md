@@ -588,6 +588,7 @@ test and its cost. An id is the letter of the review's area and a number. [The k
 - [RL10, Y14r. The node relied on an exit guard that the process did not have](bugs/rl10-no-exit-guard.md)
 - [BD2. After a crash beside a hung disk, calls waited for the disk](bugs/bd2-start-on-a-hung-disk.md)
 - [AL5b. A `syncfs` waited afresh after a restart of its daemon](bugs/al5b-syncfs-starts-afresh.md)
+- [BM6. A rename that changed nothing raised the events of a move](bugs/bm6-rename-between-links.md)
 - [RL6. A lock file outlasted its maker's exit](bugs/rl6-lock-file-outlasts-exit.md)
 - [RL5. Under the library, `fallocate` ignored `O_SYNC`](bugs/rl5-fallocate-ignores-o-sync.md)
 - [RL1. A lock file that its live maker had forgotten stayed for good](bugs/rl1-forgotten-lock-file.md)

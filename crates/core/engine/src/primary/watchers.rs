@@ -281,6 +281,13 @@ impl Watchers {
         }
     }
 
+    /// Whether a job is a rename through a kernel that watches one of these inodes.
+    pub fn would_raise_move(&self, job: &Job, inodes: &[InodeId]) -> bool {
+        let subscriber = || self.subscribers.nodes.get(&kernel_of(Some(job))?);
+        matches!(job.request.op, Op::Rename { .. })
+            && subscriber().is_some_and(|it| inodes.iter().any(|&inode| it.watches(inode)))
+    }
+
     /// Queues events for their watchers, except at the node whose kernel has raised them.
     fn queue(&mut self, index: Index, events: &[WatchEvent], own_kernel: Option<NodeId>) {
         for (&node, subscriber) in &mut self.subscribers.nodes {

@@ -299,6 +299,22 @@ fn a_node_is_not_told_what_its_own_kernel_has_done() {
     assert_eq!((heard(rig, A), heard(rig, B)), (vec![created("mounted")], vec![]));
 }
 
+/// A kernel sends such a rename only if the second link is newer than its lookup. It would raise the events of a move.
+#[test]
+fn a_watching_kernel_must_repeat_a_rename_between_two_links_of_one_file() {
+    for (renamer, expected) in [(B, Err(Errno::ESTALE)), (D, Ok(Reply::Done))] {
+        let rig = &mut Rig::new();
+        let top = watch_top(rig, B, renamer);
+        let (name, to_name) = (place("one").name, place("other").name);
+        let target = make(rig, top, "one").file.inode;
+        rig.call(top, Op::Link { name: to_name.clone(), target }).unwrap();
+        let rename = Op::Rename { name, to_dir: InodeId::ROOT, to_name, mode: RenameMode::Replace };
+        assert_eq!(rig.call(top, rename.clone()), Ok(Reply::Done));
+        let id = rig.begin_mounted(top, rename);
+        assert_eq!(rig.finish(id), expected);
+    }
+}
+
 #[test]
 fn a_kernel_is_told_of_its_own_write_to_a_file_that_it_may_have_under_an_old_name() {
     let orders = [["watch", "open", "move"], ["open", "move", "watch"], ["watch", "move", "open"]];
