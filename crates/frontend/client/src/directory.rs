@@ -13,8 +13,8 @@ use crate::open_file::{Offset, OpenFile, with_descriptor};
 /// `getdents64`. Gives the number of bytes, and whether they are known to end the listing.
 pub fn read_entries(fd: BorrowedFd, buffer: &mut [u8]) -> Served<(usize, bool)> {
     with_descriptor(fd, |descriptor| {
-        let own = descriptor.is_directory().then(|| descriptor.lock_offset())??;
-        descriptor.serve(|open| list(open, &own, buffer))
+        let (own, left) = descriptor.is_directory().then(|| descriptor.lock_offset_in_time())??;
+        descriptor.serve_within(left, |open| list(open, &own, buffer))
     })
 }
 

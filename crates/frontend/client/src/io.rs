@@ -3,6 +3,7 @@
 use std::io::{IoSlice, IoSliceMut};
 use std::os::fd::{AsRawFd, BorrowedFd};
 use std::sync::MutexGuard;
+use std::time::Duration;
 
 use emberfs_shm::{FileCall, Outcome, READ_MAX, Request, WRITE_MAX};
 use emberfs_types::{Errno, IO_MAX, Lock};
@@ -37,9 +38,9 @@ impl Target {
 
 impl Descriptor<'_> {
     #[expect(clippy::redundant_closure_for_method_calls, reason = "the lifetime must be general")]
-    fn fstat(self) -> Served<Stat> {
+    fn fstat(self, timeout: Duration) -> Served<Stat> {
         let _turn = self.process.give_way(self.key);
-        self.serve(|open| open.stat())
+        self.serve_within(timeout, |open| open.stat())
     }
 
     /// Writes through the kernel, for a call that has already had effects and so cannot be
@@ -378,12 +379,15 @@ pub fn read(fd: BorrowedFd, buffers: &mut [IoSliceMut], offset: Option<u64>) -> 
 pub fn seek(fd: BorrowedFd, offset: i64, whence: i32) -> Served<u64> {
     may_be_lazy(fd.as_raw_fd()).then_some(())?;
     with_descriptor(fd, |descriptor| {
-        let own = descriptor.lock_offset()?;
+        let (own, left) = match whence {
+            libc::SEEK_END => descriptor.lock_offset_in_time()?,
+            _ => (descriptor.lock_offset()?, NODE_TIMEOUT),
+        };
         let base = match whence {
             libc::SEEK_SET => Ok(0),
             libc::SEEK_CUR => Ok(own.get()?),
             libc::SEEK_END if !descriptor.is_directory() => {
-                descriptor.fstat()?.map(|stat| stat.inode.size)
+                descriptor.fstat(left)?.map(|stat| stat.inode.size)
             }
             _ => return None,
         };
@@ -401,9 +405,8 @@ pub fn sync(fd: BorrowedFd) -> Served<()> {
 }
 
 /// `fstat`.
-#[expect(clippy::redundant_closure_for_method_calls, reason = "the lifetime must be general")]
 pub fn fstat(fd: BorrowedFd) -> Served<Stat> {
-    with_descriptor(fd, |descriptor| descriptor.fstat())
+    with_descriptor(fd, |descriptor| descriptor.fstat(NODE_TIMEOUT))
 }
 
 /// `ftruncate`.

@@ -180,7 +180,7 @@ impl<'a> Descriptor<'a> {
         (!lazy.has_real_descriptor()).then_some(offset)
     }
 
-    /// The same for a read or a write, with what is left of its time for a frozen daemon. It waits for one
+    /// The same for a call that needs the node, with what is left of its time for a frozen daemon. It waits for one
     /// without the offset, or the threads that share that would wait in turn (R11).
     pub fn lock_offset_in_time(&self) -> Option<(Offset<'a>, Duration)> {
         let began = emberfs_shm::now();
