@@ -590,6 +590,8 @@ test and its cost. An id is the letter of the review's area and a number. [The k
 - [AL5b. A `syncfs` waited afresh after a restart of its daemon](bugs/al5b-syncfs-starts-afresh.md)
 - [BM6. A rename that changed nothing raised the events of a move](bugs/bm6-rename-between-links.md)
 - [BD5. Threads that sought the end of one file waited for a frozen daemon in turn](bugs/bd5-seeks-wait-in-turn.md)
+- [RL9. A cancelled thread leaked a descriptor](bugs/rl9-cancelled-thread-leaks.md)
+- [V25c, V25d, V25e. More calls met a placeholder behind a link to `/dev/fd`](bugs/v25c-paths-through-placeholders.md)
 - [RL6. A lock file outlasted its maker's exit](bugs/rl6-lock-file-outlasts-exit.md)
 - [RL5. Under the library, `fallocate` ignored `O_SYNC`](bugs/rl5-fallocate-ignores-o-sync.md)
 - [RL1. A lock file that its live maker had forgotten stayed for good](bugs/rl1-forgotten-lock-file.md)

@@ -5,6 +5,7 @@ Right, for each variant:
   jump     After handlers have left `fchmod` and `fsync` by `siglongjmp`, an open directory still works.
   fork     A child that is forked by a handler returns from it, and does not crash.
   cancel   `open` and `fsync` are cancellation points.
+  leak     A cancelled thread leaks no descriptor in `closedir`, `scandir` or a failing `open`.
   listing  Threads that call `getdents64` on one descriptor get each name once between them.
   appends  After children have appended through an inherited descriptor, its offset is the end of the file.
   tell     An `fsync` covers all bytes before an offset that `lseek` has given, while another thread writes.

@@ -1,7 +1,7 @@
 #!/usr/bin/python3 -B
 """library-differs-from-the-mount.py BINARIES NEW_SCRATCH_DIRECTORY CASE...
 
-No fault. Calls through libc must do under the library what they do on the mount. The cases are link, socket, stack, stopped, stopped-holder, below-link, o-path, empty-path and not-a-socket."""
+No fault. Calls through libc must do under the library what they do on the mount. The cases are link, socket, stack, stopped, stopped-holder, below-link, o-path, empty-path, access and not-a-socket."""
 import sys
 
 from small_cluster import *
@@ -60,6 +60,9 @@ os.symlink(f"/dev/fd/{fd}", here + "/link")
 AT_FDCWD, AT_EMPTY_PATH, STATX_BASIC_STATS, SIZE_OFFSET = -100, 0x1000, 0x7ff, 40
 out = ctypes.create_string_buffer(256)
 assert not ctypes.CDLL(None).statx(AT_FDCWD, (here + "/link").encode(), AT_EMPTY_PATH, STATX_BASIC_STATS, out) and out.raw[SIZE_OFFSET] == 5""",
+    "access": """
+os.chmod(here + "/file", 0o644), os.symlink(f"/dev/fd/{os.open(here + '/file', os.O_RDONLY)}", here + "/link")
+assert not os.access(here + "/link", os.X_OK)""",
     "not-a-socket": """
 assert ctypes.CDLL(None, use_errno=True).sendto(fd, b"x", 1, 0, None, 0) < 0 and ctypes.get_errno() == errno.ENOTSOCK""",
 }

@@ -90,11 +90,11 @@ pub mod calls {
     };
     pub use crate::streams::{stream_closing, stream_opened};
     pub use crate::syncing::{sync_mount, sync_mounts};
-    pub use crate::sys::uninterrupted;
+    pub use crate::sys::{uncancelled, uninterrupted};
     pub use crate::upgrade::{
         before_child, before_credentials_change, before_exec, before_exit, before_thread,
         before_vfork, has_lazy_files, placeholders_end, setting_descriptor_limit, upgrade,
-        upgrade_all, upgrade_path, upgrade_to_write,
+        upgrade_all, upgrade_directories, upgrade_path, upgrade_to_write,
     };
     pub use crate::watching::note_watch;
 }

@@ -300,7 +300,7 @@ pub fn open(at: At, flags: i32, mode: u32) -> Served<OwnedFd> {
         && if has(libc::O_CREAT) { !has(libc::O_DIRECTORY) } else { !has(libc::O_EXCL) };
     let place = at.place().filter(|place| is_usual && !place.process.may_exec.load(SeqCst))?;
     (!has(libc::O_DIRECTORY) || place.lazy_path_len().is_some()).then_some(())?;
-    let process = place.process;
+    let (process, _cancellation) = (place.process, NoCancellation::new());
     let new_placeholder = || {
         let fd = descriptors::new_placeholder(has(libc::O_CLOEXEC))?;
         Some((process.table.placeholder_entry(fd.as_raw_fd())?, fd))

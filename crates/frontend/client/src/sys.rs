@@ -187,6 +187,11 @@ impl Drop for BlockedSignals {
 /// them may wait without limit. It keeps `errno`.
 pub fn uninterrupted<T>(calls: impl FnOnce() -> T) -> T {
     let _signals = BlockedSignals::new();
+    uncancelled(calls)
+}
+
+/// Runs calls that must not act as cancellation points.
+pub fn uncancelled<T>(calls: impl FnOnce() -> T) -> T {
     let _cancellation = NoCancellation::new();
     calls()
 }

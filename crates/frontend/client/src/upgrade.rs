@@ -92,6 +92,11 @@ pub fn upgrade_all() {
     upgrade_those(|_| true);
 }
 
+/// Upgrades every directory, and returns whether there was any.
+pub fn upgrade_directories() -> bool {
+    scan(|_, lazy| lazy.is_directory()).filter(|lazy| upgrade_file(lazy).is_ok()).count() > 0
+}
+
 /// Upgrades what the process may be unable to upgrade with other credentials: the directories, which
 /// need their whole path, and the files of a mount that not every user can reach.
 pub fn before_credentials_change() {

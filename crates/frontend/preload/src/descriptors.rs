@@ -28,9 +28,17 @@ unsafe fn open_at(
         Some(Ok(fd)) => fd.into_raw_fd(),
         Some(Err(errno)) => fail(errno.0).into(),
         None => opened(past_placeholders(next, |&fd| {
-            fd < 0 && flags & libc::O_NOFOLLOW == 0 && is_loop()
+            flags & libc::O_NOFOLLOW == 0
+                && if fd < 0 { is_loop() } else { flags & libc::O_PATH != 0 && close_if_link(fd) }
         })),
     }
+}
+
+/// Returns whether it has closed the descriptor. An `open` that follows links finds one only in a placeholder.
+fn close_if_link(fd: c_int) -> bool {
+    let kind = descriptor(opened(fd)).and_then(crate::transfer::kind);
+    kind == Some(rustix::fs::FileType::Symlink)
+        && calls::uninterrupted(|| unsafe { libc::close(fd) }) == 0
 }
 
 /// Whether the last error was `ELOOP`, which is what opening a placeholder gives.

@@ -105,7 +105,7 @@ impl Ours {
         let fd = self.fd();
         unsafe {
             libc::free(self.0.cast());
-            libc::close(fd)
+            calls::uncancelled(|| libc::close(fd))
         }
     }
 }

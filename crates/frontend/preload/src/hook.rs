@@ -32,6 +32,9 @@ macro_rules! hook {
                     let upgraded = Ok(())$($(.and_then(|()| $crate::hook::Need::upgrade($need)))+)?;
                     let function = std::mem::transmute::<*mut std::ffi::c_void, Option<Function>>(NEXT.get());
                     match upgraded.and(function.ok_or(emberfs_types::Errno::ENOSYS)) {
+                        Ok(function) if $($($crate::hook::Need::is_path(&$need) ||)+)? false => {
+                            $crate::hook::past_lazy_directories(|| function($($argument),*))
+                        }
                         Ok(function) => function($($argument),*),
                         Err(errno) => $crate::hook::Failure::with(errno.0),
                     }
@@ -84,6 +87,10 @@ pub fn number(argument: &impl Any) -> c_int {
 /// Something that the kernel must know for real before it is given a call.
 pub trait Need {
     unsafe fn upgrade(self) -> Result<(), Errno>;
+
+    fn is_path(&self) -> bool {
+        false
+    }
 }
 
 impl Need for c_int {
@@ -105,6 +112,10 @@ impl Need for (c_int, *const c_char) {
     unsafe fn upgrade(self) -> Result<(), Errno> {
         unsafe { upgrade_at(self.0, self.1) }
     }
+
+    fn is_path(&self) -> bool {
+        true
+    }
 }
 
 pub unsafe fn upgrade_at(dir: c_int, path: *const c_char) -> Result<(), Errno> {
@@ -123,6 +134,14 @@ pub fn past_placeholders<T>(next: impl Fn() -> T, met_placeholder: impl FnOnce(&
     }
     calls::upgrade_all();
     next()
+}
+
+/// The same for any call on a path. It gives `ENOTDIR` if the path goes on below a placeholder.
+pub fn past_lazy_directories<T: Failure + PartialEq>(call: impl Fn() -> T) -> T {
+    let result = call();
+    let errno = unsafe { *libc::__errno_location() };
+    let may_have_met_one = errno == libc::ENOTDIR && result == T::with(errno);
+    if may_have_met_one && calls::upgrade_directories() { call() } else { result }
 }
 
 /// The result by which a C function says that it has failed.

@@ -7,7 +7,7 @@ use emberfs_client::{Served, Stat, calls};
 use emberfs_types::{FileId, Inode, Timestamp};
 use libc::{AT_EMPTY_PATH, AT_FDCWD, AT_NO_AUTOMOUNT, AT_SYMLINK_NOFOLLOW};
 
-use crate::hook::{at, descriptor, hook, is_plausible, past_placeholders, status};
+use crate::hook::{at, descriptor, hook, is_plausible, past_placeholders, status, string};
 
 type Path = *const c_char;
 type Out = *mut libc::stat;
@@ -78,23 +78,30 @@ unsafe fn statx_at(
 }
 
 /// Leaves a call to the kernel. If it follows links and still finds one, that is most likely a placeholder.
-fn through_kernel(flags: c_int, next: impl Fn() -> c_int, mode: impl Fn() -> u32) -> c_int {
-    let follows = flags & (AT_SYMLINK_NOFOLLOW | AT_EMPTY_PATH) == 0;
+unsafe fn through_kernel(
+    path: Path,
+    flags: c_int,
+    next: impl Fn() -> c_int,
+    mode: impl Fn() -> u32,
+) -> c_int {
+    let follows = || {
+        flags & AT_SYMLINK_NOFOLLOW == 0 && unsafe { string(path) }.is_some_and(|it| !it.is_empty())
+    };
     past_placeholders(next, |&result| {
-        result == 0 && follows && mode() & libc::S_IFMT == libc::S_IFLNK
+        result == 0 && mode() & libc::S_IFMT == libc::S_IFLNK && follows()
     })
 }
 
 hook!(stat | stat64(path: Path, out: Out) -> c_int, needs [(AT_FDCWD, path)],
-    |next| status(|| stat_at(AT_FDCWD, path, out, 0), || through_kernel(0, next, || (*out).st_mode)));
+    |next| status(|| stat_at(AT_FDCWD, path, out, 0), || through_kernel(path, 0, next, || (*out).st_mode)));
 hook!(lstat | lstat64(path: Path, out: Out) -> c_int, needs [(AT_FDCWD, path)],
     |next| status(|| stat_at(AT_FDCWD, path, out, AT_SYMLINK_NOFOLLOW), next));
 hook!(fstat | fstat64(fd: c_int, out: Out) -> c_int, needs [fd],
     |next| status(|| stat_at(fd, ITSELF, out, AT_EMPTY_PATH), next));
 hook!(fstatat | fstatat64(dir: c_int, path: Path, out: Out, flags: c_int) -> c_int, needs [(dir, path)],
-    |next| status(|| stat_at(dir, path, out, flags), || through_kernel(flags, next, || (*out).st_mode)));
+    |next| status(|| stat_at(dir, path, out, flags), || through_kernel(path, flags, next, || (*out).st_mode)));
 hook!(statx(dir: c_int, path: Path, flags: c_int, mask: c_uint, out: *mut libc::statx) -> c_int, needs [(dir, path)],
-    |next| status(|| statx_at(dir, path, flags, mask, out), || through_kernel(flags, next, || (*out).stx_mode.into())));
+    |next| status(|| statx_at(dir, path, flags, mask, out), || through_kernel(path, flags, next, || (*out).stx_mode.into())));
 
 // The C library guesses this limit from the type of the file system, and for FUSE it guesses 127.
 

@@ -49,7 +49,7 @@ fn checked(result: isize) -> Result<usize, Errno> {
 }
 
 /// The type of a file, without a request to the node.
-fn kind(fd: BorrowedFd) -> Option<FileType> {
+pub fn kind(fd: BorrowedFd) -> Option<FileType> {
     match calls::is_lazy_directory(std::os::fd::AsRawFd::as_raw_fd(&fd)) {
         Some(true) => Some(FileType::Directory),
         Some(false) => Some(FileType::RegularFile),
