@@ -195,22 +195,27 @@ pub fn open_real_file(process: &Process, lazy: &LazyFile) -> Result<OwnedFd, Err
     let connection = || process.with_connection(lazy.key(), |it| Some(it.serial));
     let open = |flags| process.mounts.open_probe(mount, &[probe], flags);
     let before = connection();
-    let by_name = find_by_kept_path(lazy).and_then(|named| {
-        // After this lookup, the node takes the thread's next open of the file for the upgrade.
+    // No link in `/proc` passes `O_NOFOLLOW`, and no later call can add it.
+    let named = (!flags.contains(OFlags::NOFOLLOW)).then(|| find_by_kept_path(lazy)).flatten();
+    let by_name = named.and_then(|named| {
+        // The node takes the thread's next open of the file for the upgrade, unless another lookup comes first.
         open(OFlags::PATH | OFlags::CLOEXEC).ok()?;
-        if flags.contains(OFlags::NOFOLLOW) {
-            return open_kept_path(lazy, flags);
-        }
         let number = rustix::path::DecInt::from_fd(&named);
         let link = b"/proc/thread-self/fd/".iter().chain(number.as_bytes()).copied();
         rustix::fs::open(ShortPath::<32>::collect(link)?.as_bytes(), flags, Mode::empty()).ok()
     });
+    let is_by_name = by_name.is_some();
     let mut opened = by_name.map_or_else(|| open(flags), Ok);
-    let may_have_restarted = before.is_none() || before != connection();
-    if opened.is_ok() && may_have_restarted && open(OFlags::PATH | OFlags::CLOEXEC).is_ok() {
-        // The file is still lazy: one daemon answered the lookup, and the next took the open for an
-        // ordinary one. Closing that descriptor would drop the process's locks on the file.
+    // The node may have taken the open for an ordinary one, as when an earlier daemon answered the lookup.
+    let is_in_doubt = is_by_name || before.is_none() || before != connection();
+    let is_still_lazy = || open(OFlags::PATH | OFlags::CLOEXEC).is_ok();
+    if opened.is_ok() && is_in_doubt && is_still_lazy() {
+        // Closing such a descriptor would drop the process's locks on the file.
         std::mem::forget(std::mem::replace(&mut opened, open(flags)));
+        if opened.is_ok() && is_still_lazy() {
+            std::mem::forget(opened);
+            return Err(Errno::EIO);
+        }
     }
     match opened {
         Err(Raw::ACCESS) => {
@@ -232,20 +237,6 @@ fn find_by_kept_path(lazy: &LazyFile) -> Option<OwnedFd> {
     let path = CStr::from_bytes_until_nul(&path).ok().filter(|it| !it.is_empty())?;
     let found = open(path, OFlags::PATH | OFlags::CLOEXEC, Mode::empty()).ok()?;
     is_on(found.as_fd(), lazy.key().mount.device, lazy.file().number()).then_some(found)
-}
-
-/// Opens a file by its path again, for `O_NOFOLLOW`, which no link in `/proc` passes and no later call can add.
-#[inline(never)]
-fn open_kept_path(lazy: &LazyFile, flags: OFlags) -> Option<OwnedFd> {
-    let path = lazy.kept_path();
-    let path = CStr::from_bytes_until_nul(&path).ok()?;
-    let found = open(path, flags | OFlags::NONBLOCK | OFlags::NOCTTY, Mode::empty()).ok()?;
-    if is_on(found.as_fd(), lazy.key().mount.device, lazy.file().number()) {
-        return Some(found);
-    }
-    // Another file has only just taken the name. Closing it would drop the process's locks on it.
-    std::mem::forget(found);
-    None
 }
 
 /// Opens a lazy directory by its current path, so that the kernel's dentry tree has it in the right
