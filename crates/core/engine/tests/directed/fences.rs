@@ -365,6 +365,27 @@ fn known_bug_an_fsync_through_a_later_descriptor_misses_a_write_that_was_lost_wi
     assert!(answer.is_err(), "the fsync has succeeded over a lost write");
 }
 
+/// RL11.
+#[test]
+fn an_fsync_commits_the_changes_that_returned_after_its_files_last_one() {
+    for (node, is_own) in [(A, true), (A, false), (D, false)] {
+        let mut rig = Rig::new();
+        let (other, syncer) = (rig.create(A), rig.create(node));
+        let changer = if is_own { Open { pid: syncer.pid, ..other } } else { other };
+        rig.run(LONG);
+        for (file, op) in [(FileId::ROOT, create("new")), (other.file, write("new"))] {
+            rig.delay(|from, to, _| from == A && to != D);
+            let handle = if file == other.file { other.handle } else { rig.new_handle() };
+            rig.call(Open { file, handle, ..changer }, op).unwrap();
+            let sync = rig.begin(syncer, Op::Sync);
+            rig.run(Duration::from_millis(100));
+            assert_eq!(rig.answer(sync), None, "the fsync has passed an uncommitted change");
+            rig.heal();
+            rig.finish(sync).unwrap();
+        }
+    }
+}
+
 /// W20. The descriptor is older than the loss, but is for another file of the volume.
 #[test]
 #[should_panic(expected = "the fsync has succeeded over a lost write")]
