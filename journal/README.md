@@ -603,6 +603,9 @@ test and its cost. An id is the letter of the review's area and a number. [The k
 - [RL3, RL4. A `syncfs` that the node never saw succeeded over a lost write](bugs/rl3-syncfs-is-not-seen.md)
 - [MA5a. Dovecot's `subscriptions.lock` outlived its server](bugs/ma5-subscriptions-lock-stays.md)
 - [SH8c. Threads that share an open file description cause a false `EDEADLK`](bugs/sh8c-false-deadlock.md)
+- [RL11. An `fsync` did not wait for the volume's changes after its file's last one](bugs/rl11-fsync-passes-later-changes.md)
+- [W20. An `fsync` succeeds although a write to another file was lost with the primary](bugs/w20-fsync-of-another-file.md)
+- [PR7. Beside a crowd on one lock, a healthy reload dropped all of a node's locks](bugs/pr7-withdrawn-wait-counts-as-late.md)
 - [SH9. A fenced descriptor still changed its file's attributes](bugs/sh9-fenced-descriptor-changes-attributes.md)
 - [ST7. Damage to a replica's index fenced that server's lock holders](bugs/st7-index-damage-takes-locks.md)
 - [PR6. A crowd that had lost its locks made other processes' calls fail](bugs/pr6-crowd-of-losers.md)

@@ -129,8 +129,11 @@ impl Route {
         }
         // A call that is not late itself must not keep on record the stall that it came after.
         let late = self.pending().filter(|it| it.is_timed() && now - it.arrived >= LATE);
-        // An administrative call is no system call, and ends with this daemon.
-        let late = late.filter(|it| !matches!(it.call.op, Op::Admin(_)));
+        // An administrative call is no system call, and ends with this daemon. A wait for a lock has
+        // had no limit until it was interrupted.
+        let late = late.filter(|it| {
+            !matches!(it.call.op, Op::Admin(_) | Op::Lock { wait: true, .. }) || is_unlock(&it.call)
+        });
         shared.stalls.note_unanswered(late.map(Pending::began).min().unwrap_or(now), now);
         if now < first {
             return shared.wake_at(first);

@@ -647,3 +647,20 @@ fn a_waiter_for_which_the_file_has_too_many_locks_is_refused() {
     let refusals: Vec<_> = waits.into_iter().filter_map(|it| rig.finish(it).err()).collect();
     assert_eq!(refusals, [Errno::ENOLCK; 6]);
 }
+
+/// PR7.
+#[test]
+fn a_withdrawn_wait_for_a_lock_costs_the_next_daemon_no_time() {
+    let mut rig = Rig::new();
+    let holder = rig.create(B);
+    rig.call(holder, lock(0)).unwrap();
+    let waiter = rig.open(D, holder.file);
+    let wait = rig.begin_mounted(waiter, wait_for_lock(1));
+    rig.run(4 * SETTLE);
+    rig.delay(|_, _, message| message.contains("CallReply"));
+    rig.interrupt(D, wait);
+    rig.run(SETTLE / 10);
+    rig.heal();
+    assert_eq!(rig.finish(wait), Err(Errno::EINTR));
+    assert_eq!(rig.waiting_since(D), None);
+}
