@@ -606,6 +606,7 @@ test and its cost. An id is the letter of the review's area and a number. [The k
 - [RL11. An `fsync` did not wait for the volume's changes after its file's last one](bugs/rl11-fsync-passes-later-changes.md)
 - [W20. An `fsync` succeeds although a write to another file was lost with the primary](bugs/w20-fsync-of-another-file.md)
 - [PR7. Beside a crowd on one lock, a healthy reload dropped all of a node's locks](bugs/pr7-withdrawn-wait-counts-as-late.md)
+- [A second after a takeover, one late heartbeat failed a call](bugs/one-late-heartbeat-fails-a-call.md)
 - [SH9. A fenced descriptor still changed its file's attributes](bugs/sh9-fenced-descriptor-changes-attributes.md)
 - [ST7. Damage to a replica's index fenced that server's lock holders](bugs/st7-index-damage-takes-locks.md)
 - [PR6. A crowd that had lost its locks made other processes' calls fail](bugs/pr6-crowd-of-losers.md)

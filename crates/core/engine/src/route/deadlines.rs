@@ -72,7 +72,7 @@ impl Route {
     pub(super) fn is_out_of_time(&self, pending: &Pending, shared: &Shared) -> bool {
         let (Pending { id, call, role, behind, .. }, now) = (pending, shared.now);
         let has_waited_in_vain = |stall: Stall| {
-            (self.liveness.is_silent(now) && now >= stall.began() + CALL_DEADLINE)
+            (self.liveness.has_proved_silent(now) && now >= stall.began() + CALL_DEADLINE)
                 || shared.stalls.would_time_out(call, *role, stall, now)
         };
         id.is_some()

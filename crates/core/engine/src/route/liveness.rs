@@ -72,6 +72,11 @@ impl Liveness {
         self.silent_since.is_some_and(|since| now - since > RENEW)
     }
 
+    /// As [`Self::is_silent`], but the time for which no renewal has been waiting does not count.
+    pub fn has_proved_silent(&self, now: Instant) -> bool {
+        self.is_silent(if self.heard < self.asked { now } else { self.asked })
+    }
+
     pub fn expects_takeover(&self, now: Instant) -> bool {
         self.is_silent(now) && self.silent_since.is_some_and(|it| now - it < TIMING.takeover_max())
     }
