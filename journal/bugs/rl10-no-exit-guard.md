@@ -14,14 +14,16 @@ The node took any channel for proof of a guard. The library opens one only for i
 
 ## Fix
 
-Each channel records whether its guard has been opened. Until then the shard answers a request for a change with `UnknownLockOwner`, and commits the process's changes through the kernel before they return.
+A word in each process log now says whether there is a guard. The library sets it, and so does the node when it sees one opened. Until then the shard answers a request for a change with `UnknownLockOwner`, and commits the process's changes through the kernel before they return.
 Every release of the library knows that answer. The one of 0.4 opens its guard and asks again if the call is on a file, and leaves a call on a path to the kernel.
+
+At first only the node kept that record. Each child, and each process after a reload, then had to open its guard again, at five FUSE requests.
 
 ## Cost
 
-A process that writes only through the kernel, as by stdio, waits for a commit at each write, like one without the library. A child's first change in a shard, and the first after a reload, takes a new guard: one round trip and four FUSE requests.
+A process that writes only through the kernel, as by stdio, waits for a commit at each write, like one without the library.
 The library of 0.4 is slower to change names until it has a guard. None of this was measured.
 
 ## Test
 
-Case RL10, and `a_process_whose_exit_would_not_wait_for_a_change_cannot_begin_one`. Both failed before the fix.
+Case RL10, and `a_process_whose_exit_would_not_wait_for_a_change_cannot_begin_one`. The case failed before the fix.

@@ -346,7 +346,9 @@ impl Connection {
     /// killed, and the node holds that close until it has settled what the process leaves behind (R6).
     pub fn guard_exit(&self, process: &Process) -> Option<()> {
         let check = || self.key.lock_owner().is_on(self.key.mount.device).then_some(());
-        check().or_else(|| self.probe_lock_owner(process).and_then(|()| check()))
+        check().or_else(|| self.probe_lock_owner(process).and_then(|()| check()))?;
+        self.sender.note_exit_guard();
+        Some(())
     }
 
     /// Asks through the exit guard for the commit of a lazy file's changes. `None` if the node cannot be asked so.

@@ -188,14 +188,7 @@ impl<'a> MountPath<'a> {
             connection.guard_exit(self.process)?;
         }
         let retry = if self.lazy.is_some() { Retry::Briefly } else { Retry::Never };
-        let payload = [self.path, b"\0", second].map(IoSlice::new);
-        let ask = || {
-            let reply = connection.ask(&request, &payload, retry)?;
-            Some(reply).filter(|reply| reply.outcome != Outcome::UnknownLockOwner).or_else(|| {
-                connection.probe_lock_owner(self.process)?;
-                connection.ask(&request, &payload, retry)
-            })
-        };
+        let ask = || connection.ask(&request, &[self.path, b"\0", second].map(IoSlice::new), retry);
         if let reply @ Some(_) = Some(ask()?).filter(|reply| reply.outcome != Outcome::Unproven) {
             return reply;
         }

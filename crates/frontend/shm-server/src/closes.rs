@@ -32,7 +32,9 @@ impl Server {
     /// Whether the program that a process is now running has opened an exit guard of this shard.
     pub fn has_exit_guard(&self, process: ProcessId) -> bool {
         let mut own = self.by_process.get(&process).into_iter().flatten();
-        own.any(|id| self.channels[id].has_exit_guard && ExecCookie::is_in(process.pid, id.0))
+        own.any(|id| {
+            self.channels[id].log.receiver.has_exit_guard() && ExecCookie::is_in(process.pid, id.0)
+        })
     }
 
     /// Takes the close of an exit guard, which comes as `unlock`.

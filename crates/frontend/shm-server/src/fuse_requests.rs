@@ -297,7 +297,7 @@ impl Server {
                 if let Some(channel) = self.probed_channel(inode as u32, &call.caller) {
                     // A later close may be by a thread that has a table of descriptors to itself.
                     channel.lock_owner.get_or_insert(lock.owner);
-                    channel.has_exit_guard = true;
+                    channel.log.receiver.note_exit_guard();
                 }
                 self.hold_close(id, call.caller.process, origin.thread, *lock);
                 return Intercepted::Held;

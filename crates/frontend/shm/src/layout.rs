@@ -6,6 +6,7 @@
 //!        8 │ generation      the node revokes here      │
 //!       16 │ attached        the process has mapped it  │
 //!       24 │ sync time       how long its fsync took    │
+//!       32 │ guarded         it has an exit guard       │
 //!       64 │ taken, freed    the node's progress        │
 //!       80 │ appended        where a logged append ends │
 //!      128 │ counters        the process's own counts   │
@@ -30,6 +31,8 @@ pub const GENERATION: usize = 8;
 pub const ATTACHED: usize = 16;
 /// The nanoseconds that the process waited for its last fsync, until the node has read them.
 pub const SYNC_TIME: usize = 24;
+/// Zero until the process has an exit guard. The node sets it for a library of release 0.4 or earlier.
+pub const GUARDED: usize = 32;
 /// Records before this place may have been acted on.
 pub const TAKEN: usize = 64;
 /// Every logged write before this place has been answered, and the space can be used again.
@@ -262,6 +265,7 @@ fn golden() {
         .text("doubt", &Slot(1).doubt().to_string())
         .text("attached", &ATTACHED.to_string())
         .text("sync time", &SYNC_TIME.to_string())
+        .text("guarded", &GUARDED.to_string())
         .text("appended", &format!("{:?}", (APPENDED, Appended::Lost.encode())))
         .text("socket", crate::SOCKET)
         .check();

@@ -11,9 +11,9 @@ use rustix::mm::{MapFlags, ProtFlags};
 use rustix::thread::futex::{self, Timespec};
 
 use crate::layout::{
-    self, APPENDED, ATTACHED, Appended, Counter, FREED, GENERATION, Generation, Header, LOG_BYTES,
-    OUTCOME_MAX, READ_MAX, REQUEST_MAX, RING_BYTES, RING_START, SLOTS, SYNC_TIME, Slot, TAIL,
-    TAKEN, Tail, WRITE_MAX,
+    self, APPENDED, ATTACHED, Appended, Counter, FREED, GENERATION, GUARDED, Generation, Header,
+    LOG_BYTES, OUTCOME_MAX, READ_MAX, REQUEST_MAX, RING_BYTES, RING_START, SLOTS, SYNC_TIME, Slot,
+    TAIL, TAKEN, Tail, WRITE_MAX,
 };
 use crate::memory::Memory;
 use crate::{ControlView, Outcome, Request, liveness};
@@ -106,6 +106,15 @@ impl Sender {
         claim.state().store(Slot::WAITING, Relaxed);
         let published = self.publish(request, payload, Some(claim.slot), |_, _| true)?;
         Ok(Waiter { claim, published })
+    }
+
+    /// Tells the node that the process has an exit guard, which may be older than this log.
+    pub fn note_exit_guard(&self) {
+        let word = self.memory.u64(GUARDED);
+        // The node polls this cache line.
+        if word.load(Relaxed) == 0 {
+            word.store(1, Relaxed);
+        }
     }
 
     /// Tells the node how long an fsync took.

@@ -156,8 +156,7 @@ fn a_process_with_nothing_unsynced_carries_on_after_a_restart() {
         restart(cluster);
         // The old permit has run out by now, since another node has taken over.
         file.write_all(b" again").and_then(|()| file.sync_all()).unwrap();
-        // The first change on the new channel renews the exit guard.
-        wait_until_served(&dir, || file.set_len(12).and_then(|()| file.sync_all()).unwrap());
+        wait_until_served(&dir, || file.sync_all().unwrap());
         served(&dir, || {
             write_by_library(&file, b" and again").and_then(|()| file.sync_all()).unwrap();
         });

@@ -554,7 +554,6 @@ fn lazy_files_outlive_the_daemon_and_a_wait_for_a_lock_goes_on() {
             _ = locked.lock();
             is_back.read_exact(&mut [0]).unwrap();
             wait_until_served(&dir, || drop(fs::metadata(&dir)));
-            crate::open_exit_guard(&dir);
             served(&dir, || file.write_all(b"two").and_then(|()| file.rewind()).unwrap());
             assert_eq!(listed.unwrap().count(), 1);
             upgrade(&file);
