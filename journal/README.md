@@ -596,6 +596,7 @@ test and its cost. An id is the letter of the review's area and a number. [The k
 - [RL8. Sieve skipped a filter as its node started](bugs/rl8-sieve-skips-filter.md)
 - [RL7. At a quota, Dovecot renumbered messages and Sieve misfiled them](bugs/rl7-dovecot-at-a-quota.md)
 - [TL2. A file with `O_NOFOLLOW` lost its locks and its fence in an upgrade](bugs/tl2-nofollow-loses-locks.md)
+- [LI2r, J5, J6. Three suspected bugs of the library](bugs/li2r-suspects-in-the-library.md)
 - [RL6. A lock file outlasted its maker's exit](bugs/rl6-lock-file-outlasts-exit.md)
 - [RL5. Under the library, `fallocate` ignored `O_SYNC`](bugs/rl5-fallocate-ignores-o-sync.md)
 - [RL1. A lock file that its live maker had forgotten stayed for good](bugs/rl1-forgotten-lock-file.md)

@@ -21,4 +21,4 @@ After any upgrade by path, the library now looks the reserved name up again, as 
 
 ## Test
 
-Cases TL2a to TL2e.
+Cases TL2a to TL2e. Case TL2f is the comparison with tmpfs that found it, and fails without the fix.

@@ -9,6 +9,8 @@ Right, for each variant:
   listing  Threads that call `getdents64` on one descriptor get each name once between them.
   appends  After children have appended through an inherited descriptor, its offset is the end of the file.
   tell     An `fsync` covers all bytes before an offset that `lseek` has given, while another thread writes.
+  sendfile A handler that runs once a pipe has the data finds the source's offset advanced, and can set it.
+  poll     `poll` gives `POLLNVAL` for each number that the program has not opened.
 The control makes the same calls on the bare mount.
 """
 
