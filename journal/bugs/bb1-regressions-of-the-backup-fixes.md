@@ -31,3 +31,8 @@ After the erasure of a single file, `undelete` again leaves out a file of that n
 ## Test
 
 Cases BB1 to BB7. The same test found BB8, a gap in the fix of RT1: a marker's text cannot hold a path that is not UTF-8, so such a marker now always counts.
+
+## Why BB4b stays
+
+The old `prune` only deletes. So it leaves, byte for byte, the repository that the loss of the same objects would, and no `verify` can pass the one and fail the other.
+It reads nothing that the old `restore` does not, except locks, which last six hours. So only a new format could stop it, and that would stop the old `restore` too.

@@ -134,6 +134,9 @@ impl Restore {
         {
             eprintln!("Note: --keep-going would skip a file that cannot be restored.");
         }
+        if let Err(Error::Incomplete(_, restored)) = &restored {
+            self.report(restored);
+        }
         let restored =
             restored.with_context(|| format!("{} was NOT restored", self.path.display()))?;
         // A volume that was left out below the path would count as removed.
@@ -142,6 +145,11 @@ impl Restore {
         if options.create_volumes.is_some() && !lacks_inner {
             self.record_arrival(plan);
         }
+        self.report(&restored);
+        Ok((files, bytes, restored))
+    }
+
+    fn report(&self, restored: &Restored) {
         for path in restored.missing_volumes.iter().map(safe) {
             eprintln!("Warning: the volume that holds {path} has no backup, and is left out.");
         }
@@ -183,7 +191,6 @@ impl Restore {
                 safe(&self.into)
             );
         }
-        Ok((files, bytes, restored))
     }
 
     /// The files are in place even if this fails, as it does with credentials that can only read.

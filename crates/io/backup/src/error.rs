@@ -74,6 +74,9 @@ pub enum Error {
     /// The request cannot be carried out as it stands. The text says why.
     #[error("{0}")]
     Refused(String),
+    /// A restore has run to its end, but is not whole. The text says why.
+    #[error("{0}")]
+    Incomplete(String, Box<crate::Restored>),
     #[error("the backup was stalled for so long that `prune` has deleted its data")]
     TakenForDead,
 }

@@ -127,3 +127,19 @@ fn a_backup_that_its_primary_dates_later_does_not_pass_for_an_earlier_time() {
     assert!(!passes(Some(date + chrono::TimeDelta::hours(1))));
     assert!(passes(None) && passes(Some(date)) && passes(Some(true_date)));
 }
+
+#[test]
+#[should_panic(expected = "it is taken for lost")]
+fn known_bug_a_backup_that_release_0_4_has_pruned_is_not_missed() {
+    let (site, [pruned, _]) = Site::with_backups();
+    // That release deletes all of a full backup's objects, and leaves the catalog alone.
+    let storage = &site.repository.storage;
+    for object in
+        ["manifests", "receipts", "data"].into_iter().flat_map(|it| storage.list(it).unwrap())
+    {
+        if object.name.contains(&pruned.to_string()) {
+            storage.delete(&object.name).unwrap();
+        }
+    }
+    assert_eq!(site.bad_backups(), [], "it is taken for lost");
+}

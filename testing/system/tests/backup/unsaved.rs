@@ -182,3 +182,14 @@ fn a_backup_names_the_directories_that_it_has_found_half_restored() {
     let said = repo.command(&[&"run", &cluster.mount(1)]).output().unwrap().stderr;
     assert!(String::from_utf8_lossy(&said).contains("/mail/ada is half restored"));
 }
+
+#[test]
+fn a_restore_does_not_let_others_list_a_missing_directory_above_its_target() {
+    let (cluster, repo) = (healthy(builder()), Repo::in_directory());
+    let top = cluster.mount(1);
+    shell(&top, "mkdir -p ada/cur; echo mail > ada/cur/1; chown -R 7 ada; chmod 711 ada");
+    repo.run(&top);
+    shell(&top, "rm -r ada");
+    repo.ok(&[&"restore", &"/ada/cur", &"--into", &top.join("ada/cur")]);
+    assert_eq!(shell(&top, "stat -c '%a %u' ada"), "711 7\n");
+}

@@ -20,11 +20,12 @@ use rustix::process::geteuid;
 use serde::{Deserialize, Serialize};
 
 use super::contents::{download, next_extent, open_inode};
-use super::plan::{names, resolve};
+use super::plan::{names, resolve, top};
 use super::target::{Target, in_proc};
 use super::temporary::Temporaries;
-use super::tree::Listing;
-use crate::index::{Index, Part, Value};
+use super::tree::{Listing, list};
+use super::{MARGIN, join};
+use crate::index::{Attributes, Index, Part, Value};
 use crate::{BackupId, Error, Repository, Result, Summary, date};
 
 const NAME: &str = "EMBERFS-RESTORE-INCOMPLETE";
@@ -222,15 +223,14 @@ pub fn half_restored_in(repository: &Repository, backup: &Summary) -> Result<BTr
     Ok(found)
 }
 
-/// The start of a file in a backup and its time, unless it is another user's, who must not be able to stop a restore.
-fn text_in_backup(index: &Index<'_>, inode: InodeId) -> Result<Option<(String, DateTime<Utc>)>> {
+/// The start of a regular file in a backup, and its attributes.
+fn text_in_backup(index: &Index<'_>, inode: InodeId) -> Result<Option<(String, Attributes)>> {
     let (kept, mut rows) = open_inode(index, inode)?;
     if kept.is(Kind::File)
-        && [0, geteuid().as_raw()].contains(&kept.uid)
         && let Some((0, extent)) = next_extent(&mut rows)?
     {
         let text = String::from_utf8_lossy(&download(index, &[extent])?[0]).into();
-        return Ok(Some((text, date(kept.mtime))));
+        return Ok(Some((text, kept)));
     }
     Ok(None)
 }
@@ -254,22 +254,58 @@ pub fn unfinished_since(
     listing: &Listing,
     restored: &Path,
 ) -> Result<Option<DateTime<Utc>>> {
-    Ok(in_listing(index, listing, restored)?.into_values().min())
+    let markers = in_listing(index, listing, restored)?.into_values();
+    Ok(markers.filter(is_trusted).map(|it| date(it.mtime)).min())
 }
 
-/// The markers of such restores, each with its time.
+/// Another user's marker may be forged. So it is reported, but keeps no file from being restored.
+pub fn is_trusted(marker: &Attributes) -> bool {
+    [0, geteuid().as_raw()].contains(&marker.uid)
+}
+
+/// The first directory of a backup above `path` whose restore in place was unfinished, and began at a time that `counts`.
+pub fn unfinished_above(
+    backup: &Summary,
+    index: &Index<'_>,
+    path: &[Name],
+    counts: impl Fn(DateTime<Utc>) -> bool,
+) -> Result<Option<PathBuf>> {
+    let depth = top(backup).len();
+    for end in depth..path.len() {
+        let Some((inode, _)) = resolve(index, &path[depth..end])? else { break };
+        let listing = list(index, &(inode, PathBuf::new()))?;
+        let dir = join(Path::new("/"), &path[..end]);
+        if unfinished_since(index, &listing, &dir)?.is_some_and(&counts) {
+            return Ok(Some(dir));
+        }
+    }
+    Ok(None)
+}
+
+/// The directory in the backup `above` whose unfinished restore keeps an inner volume's backup from passing.
+pub fn half_restored_around(
+    repository: &Repository,
+    above: &Summary,
+    inner: &Summary,
+) -> Result<Option<PathBuf>> {
+    let counts =
+        |since| above.origin.cluster == inner.origin.cluster && inner.id.time() + MARGIN >= since;
+    unfinished_above(above, &repository.index(above)?, &top(inner), counts)
+}
+
+/// Anybody's markers of a restore in place of the directory `restored`.
 pub fn in_listing(
     index: &Index<'_>,
     listing: &Listing,
     restored: &Path,
-) -> Result<BTreeMap<InodeId, DateTime<Utc>>> {
+) -> Result<BTreeMap<InodeId, Attributes>> {
     let mut markers = BTreeMap::new();
     for (inode, _) in listing.files.iter().filter(|(_, path)| path.file_name().is_some_and(is_name))
     {
-        if let Some((text, time)) = text_in_backup(index, *inode)?
+        if let Some((text, kept)) = text_in_backup(index, *inode)?
             && text.starts_with(&first_line(restored))
         {
-            markers.insert(*inode, time);
+            markers.insert(*inode, kept);
         }
     }
     Ok(markers)

@@ -13,7 +13,7 @@ use rustix::process::geteuid;
 use super::marker::{self, Marker, Terms};
 use super::plan::{resolve, top};
 use super::temporary::Temporaries;
-use super::tree::{self, DISPLACED};
+use super::tree::DISPLACED;
 use super::walk::{self, Owners};
 use super::{RestoreOptions, RestorePlan, Start, join, moved, no_backup_of_volume};
 use crate::index::Index;
@@ -99,22 +99,13 @@ impl RestorePlan<'_> {
     }
 
     fn half_restored_above(&self, backup: &Summary, index: &Index<'_>) -> Result<Option<PathBuf>> {
-        let depth = top(backup).len();
         // An inner volume's backup may be from before that restore.
         let is_affected = |since| {
             let mut peers =
                 self.backups.iter().filter(|it| it.origin.cluster == backup.origin.cluster);
             peers.any(|it| it.id == backup.id || it.id.time() + moved::MARGIN >= since)
         };
-        for end in depth..self.path.len() {
-            let Some((inode, _)) = resolve(index, &self.path[depth..end])? else { break };
-            let listing = tree::list(index, &(inode, PathBuf::new()))?;
-            let path = join(Path::new("/"), &self.path[..end]);
-            if marker::unfinished_since(index, &listing, &path)?.is_some_and(is_affected) {
-                return Ok(Some(path));
-            }
-        }
-        Ok(None)
+        marker::unfinished_above(backup, index, &self.path, is_affected)
     }
 
     /// Fails if the target has part of another tree, or a file in the way of one of `names`.
@@ -193,7 +184,7 @@ impl RestorePlan<'_> {
                 };
                 of_path.push(found.map_or(0, |it| it.uid));
                 if let Some(found) =
-                    found.filter(|it| end > 0 && it.is(Kind::Directory) && it.mode & 0o001 == 0)
+                    found.filter(|it| end > 0 && it.is(Kind::Directory) && it.mode & 0o005 != 0o005)
                 {
                     private.push((OsStr::from_bytes(inside[end - 1].as_bytes()).into(), found));
                 }

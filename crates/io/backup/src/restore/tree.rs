@@ -50,8 +50,16 @@ impl Listing {
 
     /// Fails if the directory, which has this path in the file system, was half restored. It then leaves
     /// out that restore's marker, which would have the next restore here read old backups.
-    pub fn expect_finished(&mut self, index: &Index<'_>, path: &Path) -> Result<()> {
-        let markers = marker::in_listing(index, self, path)?;
+    pub fn expect_finished(
+        &mut self,
+        index: &Index<'_>,
+        target: &Target,
+        path: &Path,
+    ) -> Result<()> {
+        let mut markers = marker::in_listing(index, self, path)?;
+        if markers.extract_if(.., |_, it| !marker::is_trusted(it)).count() > 0 {
+            target.note_doubt(path);
+        }
         self.files.retain(|(inode, _)| !markers.contains_key(inode));
         if markers.is_empty() { Ok(()) } else { Err(refusal(&marker::half_restored(path))) }
     }
@@ -190,7 +198,8 @@ impl<'a> Tree<'a> {
                 let mut listing = list(index, directory)?;
                 listing.expect_whole(target, path)?;
                 if let Some(whole) = whole_path {
-                    target.or_skip(path, listing.expect_finished(index, &whole.join(path)))?;
+                    target
+                        .or_skip(path, listing.expect_finished(index, target, &whole.join(path)))?;
                 }
                 if !target.make_directory(path)?
                     && let Some(kept) = listing.attributes.filter(|it| !it.is_mount_point())

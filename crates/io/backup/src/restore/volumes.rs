@@ -84,7 +84,7 @@ impl Volumes<'_> {
         };
         listing.expect_whole(self.target, &path)?;
         let whole: PathBuf = self.plan.whole_path().iter().chain(&path).collect();
-        let finished = listing.expect_finished(index, &whole);
+        let finished = listing.expect_finished(index, self.target, &whole);
         // The restored path itself has been checked before the restore began.
         if path != Path::new("") {
             self.target.or_skip(&path, finished)?;

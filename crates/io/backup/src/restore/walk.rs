@@ -19,7 +19,7 @@ pub struct Owners {
     pub of_target: Vec<u32>,
     /// Those, and the owners of the directories above.
     pub of_path: Vec<u32>,
-    /// The directories on the way that not everybody could enter, by name.
+    /// The directories on the way that not everybody could enter and list, by name.
     pub private: Vec<(std::ffi::OsString, crate::index::Attributes)>,
 }
 
