@@ -88,7 +88,7 @@ impl Cluster {
         members.retain(|member| !nodes.contains(&member.node));
         let survey = Survey::take(&self.config, &members)?;
         nodes.extend(survey.answers().filter(|it| it.1.lacks_disk).map(|it| it.0));
-        nodes.extend(survey.revoked());
+        nodes.extend(survey.refused());
         Ok(nodes)
     }
 

@@ -166,6 +166,15 @@ fn lack_of_successor(
     })
 }
 
+/// Describes a stopped node that serves a volume, and could not enter a handover in the map.
+fn lack_of_handover(survey: &Survey, stopped: &BTreeSet<NodeId>) -> Option<String> {
+    let mut own = survey.answers().filter(|(node, _)| stopped.contains(node));
+    let (node, _) = own.find(|(_, it)| !it.serves.is_empty() && !it.reaches_map())?;
+    Some(format!(
+        "Node {node} cannot hand its volumes over, since it does not reach the map. Their calls would wait for a lease term."
+    ))
+}
+
 /// Describes a volume whose remaining copies do not reach each other.
 fn cut_link(volumes: &[Placement], survey: &Survey, stopped: &BTreeSet<NodeId>) -> Option<String> {
     volumes.iter().find_map(|Placement { path, copies, .. }| {
@@ -202,7 +211,8 @@ impl OkToStop {
         for round in 0..SURVEYS_OF_CUT {
             let survey = Survey::take(&cluster.config, &members)?;
             let objection = exposure(&volumes, &survey, &stopped)
-                .or_else(|| lack_of_successor(&volumes, &survey, &stopped));
+                .or_else(|| lack_of_successor(&volumes, &survey, &stopped))
+                .or_else(|| lack_of_handover(&survey, &stopped));
             cut = cut_link(&volumes, &survey, &stopped);
             if objection.is_some() || (round > 0 && cut.is_none()) {
                 return Ok(objection);

@@ -94,11 +94,9 @@ impl Survey {
         misses(one, two) || misses(two, one)
     }
 
-    /// The nodes that answered with a revoked certificate.
-    pub fn revoked(&self) -> impl Iterator<Item = NodeId> {
-        let is_revoked =
-            |answer: &Result<_, String>| matches!(answer, Err(why) if why == Querier::REVOKED);
-        self.0.iter().filter_map(move |(&node, answer)| is_revoked(answer).then_some(node))
+    /// The silent nodes that were not merely late. They are down or revoked, or another has their address.
+    pub fn refused(&self) -> impl Iterator<Item = NodeId> {
+        self.silent().filter(|node| self.0[node].as_ref().is_err_and(|why| *why != late()))
     }
 
     /// Whether some node has seen the cluster reach this version.

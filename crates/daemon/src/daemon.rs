@@ -177,7 +177,7 @@ fn open(
     };
     let metadata_entries = recovery.copies.values().filter_map(|copy| copy.metadata.as_ref());
     let held = metadata_entries.map(|metadata| metadata.placement.clone());
-    let mut memory = emberfs_map::KnownEntries::open(held, config.data_dir.join("nodes.json"));
+    let mut memory = emberfs_map::KnownEntries::open(held, crate::twin::members_file(config));
     memory.lacks_journal = absence.is_some();
     let wake = mailboxes.map_waker();
     let map = emberfs_map::Service::start(config.open_map()?, config.node, memory, wake)?;

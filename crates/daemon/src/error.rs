@@ -66,6 +66,11 @@ pub enum Error {
     )]
     NodeUnmigrated(PathBuf),
     #[error(
+        "another server runs this node, at {0}. Keep this one off, or empty its disks and enroll it \
+         under a new number"
+    )]
+    Replaced(String),
+    #[error(
         "the disk of {} is not mounted on {}. Mount it, or an empty disk in its place. If the directory \
          is to do without that disk from now on, delete {} and restart the node",
         dir.display(), mount_point.display(), record.display()

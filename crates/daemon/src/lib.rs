@@ -40,6 +40,7 @@ pub mod settings;
 mod shared_area;
 mod slow_disks;
 mod supervisor;
+mod twin;
 mod usage;
 mod watchdog;
 

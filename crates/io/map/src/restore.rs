@@ -58,6 +58,12 @@ impl KnownEntries {
         }
     }
 
+    /// A node's address by the members that `file` holds, if that can be read.
+    pub fn address_in(file: &std::path::Path, node: NodeId) -> Option<String> {
+        let members: Vec<Member> = read(file).ok()?;
+        Some(members.into_iter().find(|it| it.node == node)?.address)
+    }
+
     pub(crate) fn watermark_file(&self) -> Option<PathBuf> {
         self.watermark_file.clone()
     }

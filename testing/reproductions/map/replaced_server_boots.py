@@ -1,0 +1,47 @@
+#!/usr/bin/env python3
+"""Server 2 dies, a new one takes its number, and the old one boots again.
+
+plaintext: the cluster has no TLS, and the new server is enrolled at a new address.
+renew:     it is enrolled at a new address with `--renew`, which leaves the old certificate valid.
+copied:    it gets the old one's files and address, as by a host name.
+hidden:    as `copied`, but the old server cannot reach the new one as it boots.
+
+Right: `enroll` refuses, or the old server does not start. Otherwise each can complete a quorum in a partition.
+"""
+
+import os
+
+import rig
+from fleet import Fleet
+from rig import VARIANT, WORK, must, run, until
+
+
+def case():
+    f = Fleet(3, settings='polling = "never"\n' + "plaintext = true\n" * (VARIANT == "plaintext"))
+    until("the list of nodes", lambda: b"10.9.0.2" in (rig.contents("data2/nodes.json") or b""))
+    f.kill(2)
+    if VARIANT in ("plaintext", "renew"):
+        renew = "--renew" * (VARIANT == "renew")
+        said = run(f"emberfs enroll 2 --dir cluster --address 10.9.0.4 {renew}", show=True)[1]
+        return "second node 2" in said and "10.9.0.4" not in must("emberfs node list m1"), said
+
+    f.must(2, "ip addr flush dev eth0 && ip addr add 10.9.0.22/24 dev eth0")
+    f.net[4] = pid = rig.spawn("unshare -n sleep 1000", "net").pid
+    until("a namespace", lambda: os.readlink(f"/proc/{pid}/ns/net") != os.readlink("/proc/self/ns/net"))
+    must(f"ip link add v4 type veth peer name eth0 netns {pid} && ip link set v4 master br0 up && ip neigh flush all")
+    f.must(4, "ip link set lo up && ip addr add 10.9.0.2/24 dev eth0 && ip link set eth0 up")
+    must("cp -a cluster/node/2 cluster/node/4")
+    text = f.config(4).read_text()
+    for name in "pid", "m", "data":
+        text = text.replace(f"{WORK}/{name}2", f"{WORK}/{name}4")
+    f.config(4).write_text(f'runtime_dir = "/dev/shm/machine4"\n{text}')
+    f.start(4)
+    until("the replacement", lambda: f.is_mounted(4) and f.is_well())
+    if VARIANT == "hidden":
+        f.mute(2, 2)
+    f.start(2)
+    until("the old server", lambda: f.is_mounted(2) and f.daemon(2) or not f.is_up(2))
+    return "another server runs this node" in f.log(2), f"the old server runs: {f.is_up(2)}"
+
+
+rig.main(case, "etcd etcdctl nft")
