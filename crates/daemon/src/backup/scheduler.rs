@@ -185,8 +185,13 @@ impl Schedule {
             if is_shown {
                 context.state.note_error(volume, error);
             }
-            self.pause_until(Instant::now() + retry_after);
+            self.pause_until(Instant::now() + self.backoff().min(retry_after));
         }
+    }
+
+    /// The first setbacks are mostly over at once, such as a primary that does not have its lease yet.
+    fn backoff(&self) -> Duration {
+        TICK.saturating_mul(4_u32.saturating_pow(self.failures))
     }
 }
 
@@ -199,4 +204,10 @@ fn a_new_primary_does_not_sit_out_the_pause_that_it_began_as_a_replica() {
         assert_eq!(schedule.is_idle(true, now), is_stand_in);
         assert!(!schedule.is_idle(false, now) && schedule.is_idle(false, now + RETRY_AFTER));
     }
+}
+
+#[test]
+fn only_repeated_setbacks_cost_the_whole_pause() {
+    let after = |failures| Schedule { failures, ..Schedule::new(Instant::now()) }.backoff();
+    assert!(after(1) < ORDER_TIMEOUT && after(3) >= RETRY_AFTER && after(u32::MAX) >= RETRY_AFTER);
 }

@@ -69,9 +69,7 @@ fn an_erased_marker_is_nowhere_after_the_runbooks_commands() {
     cluster.emberfs(&[&"volume", &"create", &volume]).unwrap();
     keep_deleted(&cluster, &volume);
     let has_backups = || repo.ok(&[&"list"]).as_array().is_some_and(|all| all.len() >= 2);
-    // After a setback the schedule rests for a minute, which is as long as one wait.
-    let wait = || wait_for("the schedule", || has_backups().then_some(()));
-    wait().or_else(|_| wait()).unwrap();
+    wait_for("the schedule", || has_backups().then_some(())).unwrap();
     // Small contents are kept in the index. Bob's mail keeps the segment and the backup's pack in use.
     let mail = format!(
         "mkdir -p ada/cur bob; head -c 900000 /dev/urandom > bob/own; echo both > bob/shared
