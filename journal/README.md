@@ -602,6 +602,8 @@ test and its cost. An id is the letter of the review's area and a number. [The k
 - [RL7. At a quota, Dovecot renumbered messages and Sieve misfiled them](bugs/rl7-dovecot-at-a-quota.md)
 - [TL2. A file with `O_NOFOLLOW` lost its locks and its fence in an upgrade](bugs/tl2-nofollow-loses-locks.md)
 - [LI2r, J5, J6. Three suspected bugs of the library](bugs/li2r-suspects-in-the-library.md)
+- [TL4. A cut during an expunge mangled another message of an mbox](bugs/tl4-cut-mangles-mbox.md)
+- [BM7. A slow `open` can miss a removed file](bugs/bm7-open-misses-a-removed-file.md)
 - [RL6. A lock file outlasted its maker's exit](bugs/rl6-lock-file-outlasts-exit.md)
 - [RL5. Under the library, `fallocate` ignored `O_SYNC`](bugs/rl5-fallocate-ignores-o-sync.md)
 - [RL1. A lock file that its live maker had forgotten stayed for good](bugs/rl1-forgotten-lock-file.md)

@@ -6,7 +6,7 @@ The independent test of the clients at a3776512 suspected RL10. Y14r was a remai
 
 **RL10.** A program under the library looked at a path, wrote through an inherited descriptor while its node was cut off, and became a program without the library. That one's `syncfs` succeeded, and the write was lost with the node.
 
-**Y14r.** The node made changes for a process without a guard, as one with the library of 0.4 usually is. If that process was killed, nothing kept its change from landing on another machine's later one.
+**Y14r.** The node made changes for a process without a guard, as one with the library of 0.4 usually is. With that library and with 0.3's, a killed process's delayed `unlink` or truncation landed after another machine had checked the file. That happened in four runs of four, and in none after the fix.
 
 ## Cause
 

@@ -389,6 +389,23 @@ fn known_bug_an_exchange_that_loses_a_race_twice_gets_no_estale() {
     assert_ne!(lose_race_twice(RenameFlags::EXCHANGE), libc::ESTALE, "the loser gets ESTALE");
 }
 
+#[test]
+#[should_panic(expected = "the opener gets an error")]
+fn known_bug_an_open_whose_file_is_reclaimed_twice_succeeds() {
+    let here = Machine::new();
+    fs::write(here.path("index"), "").unwrap();
+    let open_after = |losses: usize| {
+        let mut errors = std::iter::repeat_n(Err(Errno::ESTALE), losses);
+        here.answer_with(move |files, call| {
+            let error = matches!(call.op, Op::Open { .. }).then(|| errors.next()).flatten();
+            error.or_else(|| Some(files.execute(call)))
+        });
+        File::open(here.path("index"))
+    };
+    open_after(1).unwrap();
+    open_after(2).expect("the opener gets an error");
+}
+
 fn lose_race_twice(flags: RenameFlags) -> i32 {
     let here = Machine::new();
     fs::create_dir(here.path("job")).unwrap();
